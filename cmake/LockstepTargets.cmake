@@ -1,0 +1,42 @@
+# Everything that users run: the programs and the Python package.
+add_custom_target(lockstep_products)
+
+# Adds each directory that matches one of the glob patterns and has a CMakeLists.txt.
+function(lockstep_add_subdirectories)
+  foreach(pattern IN LISTS ARGN)
+    file(GLOB list_files CONFIGURE_DEPENDS ${pattern}/CMakeLists.txt)
+    foreach(list_file IN LISTS list_files)
+      cmake_path(GET list_file PARENT_PATH directory)
+      add_subdirectory(${directory})
+    endforeach()
+  endforeach()
+endfunction()
+
+# Builds the .cpp files of the current directory as the library `name`, linked to the other arguments.
+function(lockstep_add_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_library(${name} STATIC ${sources})
+  target_link_libraries(${name} PUBLIC ${ARGN})
+endfunction()
+
+# Builds the .cpp files of the current directory as the installed program `name`.
+function(lockstep_add_program name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name} ${sources})
+  target_link_libraries(${name} PRIVATE ${ARGN})
+  add_dependencies(lockstep_products ${name})
+  install(TARGETS ${name})
+endfunction()
+
+# Builds the .cpp files of the current directory as the GoogleTest program `name`.
+function(lockstep_add_test name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name} ${sources})
+  # Optimizing GoogleTest's macro expansions takes longer than running the tests.
+  target_compile_options(${name} PRIVATE -Og)
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name} PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+  add_test(NAME ${name} COMMAND ${name})
+  set_tests_properties(${name} PROPERTIES TIMEOUT 600)
+endfunction()

@@ -1,0 +1,34 @@
+// The state that Gang::save_checkpoint stores.
+#pragma once
+
+#include <vector>
+
+#include "lockstep/rectangle.h"
+#include "lockstep/types.h"
+
+namespace lockstep {
+
+/// A rank's memory for one rectangle of a global array.
+struct ArrayPatch {
+  Rectangle rectangle;
+  void* data = nullptr;  ///< The element at (rectangle.row, rectangle.column).
+  size_t row_stride_bytes = 0;
+};
+
+/// A global array of which each rank holds some tiles. The lowest rank that holds a tile stores it.
+struct RegionArray {
+  int64_t row_count = 0;
+  int64_t column_count = 0;
+  int64_t tile_size = 32;  ///< The side of a square tile, in elements.
+  ByteSpan fill_value;     ///< One element: the value of the tiles that no rank holds.
+  /// Each side of a patch lies on the tile grid or on the array's edge. Elements outside are ignored.
+  std::vector<ArrayPatch> patches;
+};
+
+struct CheckpointState {
+  ByteSpan shared_state;  ///< Equal on all ranks; rank 0's copy is stored.
+  ByteSpan rank_state;
+  std::vector<RegionArray> arrays;  ///< Equal on all ranks, except for the patches.
+};
+
+}  // namespace lockstep

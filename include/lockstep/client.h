@@ -1,0 +1,64 @@
+// The connection to a cluster. Link lockstep_client.
+#pragma once
+
+#include <memory>
+
+#include "lockstep/job_info.h"
+#include "lockstep/records.h"
+#include "lockstep/stream.h"
+
+namespace lockstep {
+
+struct ClientOptions {
+  std::filesystem::path cluster_file;  ///< A client.toml. Defaults to LOCKSTEP_CLUSTER.
+  /// An administrator may act as another user. Defaults to LOCKSTEP_USER, which workers set for services.
+  std::string acting_user;
+  /// How long a call keeps reconnecting and repeating its request, in addition to its own wait.
+  Duration request_timeout = std::chrono::seconds(60);
+};
+
+/// Thread-safe. It follows the leading coordinator; a call that finds none returns kDeadlineExceeded.
+/// Jobs belong to the cluster and continue when the client disconnects.
+class Client {
+ public:
+  static Result<std::unique_ptr<Client>> connect(const ClientOptions& options = {});
+  virtual ~Client() = default;
+
+  /// Uploads the job's programs and data, and returns once the job is durable.
+  /// Returns kInvalidArgument for a gang that exceeds the whole cluster.
+  virtual Result<JobId> submit_job(const Job& job) = 0;
+  /// Includes AttemptInfo::ranks and StageInfo::running_tasks.
+  virtual Result<JobInfo> get_job(JobId job_id) = 0;
+  /// Returns when the job has ended or after `timeout`; JobInfo::has_ended tells which. Omits the processes.
+  virtual Result<JobInfo> wait_for_job(JobId job_id, Duration timeout) = 0;
+  /// Oldest first, without their stages.
+  virtual Result<std::vector<JobInfo>> list_jobs() = 0;
+  virtual Status cancel_job(JobId job_id) = 0;
+  /// Returns the processes' output from `cursor` (initially 0) on, waiting up to `timeout` for some.
+  virtual Result<LogPage> read_logs(JobId job_id, uint64_t cursor, Duration timeout) = 0;
+  virtual Result<ClusterInfo> get_cluster() = 0;
+
+  /// Reads the committed output of a stage with is_output, in partition order. All of it comes from one
+  /// attempt. Returns kNotFound before the commit. A reader must not outlive its Client.
+  virtual Result<std::unique_ptr<RecordReader>> open_output(JobId job_id, StageIndex stage_index) = 0;
+  /// Reads a saved dataset, or the sealed segments of a stream without duplicates.
+  virtual Result<std::unique_ptr<RecordReader>> open_dataset(std::string_view name) = 0;
+  virtual Result<DatasetInfo> get_dataset(std::string_view name) = 0;
+  virtual Result<std::vector<DatasetInfo>> list_datasets(std::string_view name_prefix = {}) = 0;
+  virtual Status delete_dataset(std::string_view name) = 0;
+
+  /// Also succeeds if the user already has a stream of this name, so that several writers can call it.
+  virtual Status create_stream(std::string_view name, const StreamOptions& options = {}) = 0;
+  virtual Result<std::unique_ptr<StreamWriter>> open_stream_writer(
+      std::string_view name, const StreamWriterOptions& options = {}) = 0;
+  /// Durably sets an entry of DatasetInfo::attributes, through which a stream's writers can coordinate.
+  virtual Status set_stream_attribute(std::string_view name, std::string_view key,
+                                      std::string_view value) = 0;
+  /// Ends the stream. It keeps every acknowledged record, also those of failed writers.
+  virtual Status seal_stream(std::string_view name) = 0;
+
+  /// Administrators only. A draining worker gets no new work, and its blocks move to other workers.
+  virtual Status set_worker_draining(uint32_t worker_id, bool is_draining) = 0;
+};
+
+}  // namespace lockstep

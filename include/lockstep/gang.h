@@ -1,0 +1,52 @@
+// One rank's view of a gang attempt. Link lockstep_runtime.
+#pragma once
+
+#include "lockstep/checkpoint.h"
+#include "lockstep/stage_context.h"
+
+namespace lockstep {
+
+class Communicator;  // lockstep/collectives.h
+
+struct PartitionSize {
+  uint64_t record_count = 0;
+  uint64_t size_bytes = 0;
+};
+
+class Gang : public StageContext {
+ public:
+  virtual uint32_t rank() const = 0;
+  virtual uint32_t rank_count() const = 0;
+  /// The collectives of this attempt, and its placement on nodes.
+  virtual Communicator& communicator() = 0;
+
+  /// Returns the size of each partition of an input; all ranks get the same values. With open_partitions,
+  /// it lets a program assign input to ranks by any rule.
+  virtual Result<std::vector<PartitionSize>> get_partition_sizes(size_t input_index) const = 0;
+  /// Reads the given partitions in the given order. Several ranks may read one partition.
+  virtual std::unique_ptr<RecordReader> open_partitions(size_t input_index,
+                                                        std::span<const uint32_t> partition_indices) = 0;
+
+  /// Stages an entry of this attempt's key-value store, which the next fence publishes.
+  virtual Status put(std::string_view key, std::string_view value) = 0;
+  /// Returns when every rank has called it; get then finds the entries that any rank has put before it.
+  virtual Status fence() = 0;
+  /// Returns kNotFound at once if no fence has published `key`.
+  virtual Result<std::string> get(std::string_view key) = 0;
+
+  /// Collective. Copies `state` and returns; the commit runs in the background. It first waits for the
+  /// previous checkpoint. `round` must be equal on all ranks and exceed the previous or restored round.
+  virtual Status save_checkpoint(uint64_t round, const CheckpointState& state) = 0;
+  /// Returns when the latest save_checkpoint is acknowledged.
+  virtual Status wait_for_checkpoint() = 0;
+
+  /// The round of the last checkpoint that was acknowledged before this attempt, or 0 if there is none.
+  /// The restore functions read that checkpoint, and return kNotFound without one.
+  virtual uint64_t restored_round() const = 0;
+  virtual Result<std::string> restore_shared_state() = 0;
+  virtual Result<std::string> restore_rank_state() = 0;
+  /// Fills `patches` from CheckpointState::arrays[array_index]. Reads only the tiles that they intersect.
+  virtual Status restore_array(size_t array_index, std::span<const ArrayPatch> patches) = 0;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,93 @@
+// The definition of a job: a DAG of stages over partitioned datasets.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "lockstep/types.h"
+
+namespace lockstep {
+
+struct Program {
+  /// The executable that is sent to the workers; by default the client's own. If it is empty,
+  /// arguments[0] names a path or command that exists on the workers.
+  std::filesystem::path executable = "/proc/self/exe";
+  std::vector<std::string> arguments;
+  /// Further files, as content by name. Processes find them in LOCKSTEP_PROGRAM_DIRECTORY.
+  std::map<std::string, std::string> files;
+  std::map<std::string, std::string> environment;
+  std::filesystem::path working_directory;  ///< Used on the workers where it exists.
+  bool uses_runtime = true;                 ///< Whether the program calls serve_functions.
+
+  friend bool operator==(const Program&, const Program&) = default;
+};
+
+/// The index of a stage in Job::stages.
+using StageIndex = Identifier<struct StageTag, uint32_t>;
+
+/// The output of an earlier job's stage with this Stage::saved_name.
+struct SavedDataset {
+  std::string name;
+};
+
+/// A task stage consumes the stream while it is open. A gang stage starts when it is sealed.
+struct StreamSource {
+  std::string name;
+};
+
+/// Records that the client uploads with the job.
+struct UploadedDataset {
+  std::vector<std::vector<std::string>> partitions;
+};
+
+struct Input {
+  std::variant<StageIndex, SavedDataset, StreamSource, UploadedDataset> source;
+  /// Whether every task or rank reads all partitions. Otherwise task i reads partition i.
+  bool is_broadcast = false;
+};
+
+enum class StageKind {
+  kTask,     ///< Independent one-slot tasks, each retried by itself.
+  kGang,     ///< Ranks that start, fail and commit together.
+  kService,  ///< Long-running instances that use no slots, such as detector receivers.
+};
+
+struct Stage {
+  std::string name;  ///< Defaults to `function`.
+  StageKind kind = StageKind::kTask;
+  Program program;
+  std::string function;    ///< A key of the program's FunctionRegistry.
+  std::string parameters;  ///< At most 64 KiB. Larger values belong in an input or in Program::files.
+  std::vector<Input> inputs;
+  /// Ranks, service instances or tasks. 0 gives one task per partition of the first non-broadcast input.
+  uint32_t process_count = 0;
+  /// If nonzero, each process may write to each of this many partitions: a shuffle.
+  /// Otherwise process i writes partition i, and a consumer's task i waits only for it: a narrow edge.
+  uint32_t output_partition_count = 0;
+  bool is_output = false;  ///< Commits the output durably, for Client::open_output.
+  std::string saved_name;  ///< Also keeps the output under this name until it is deleted.
+  uint32_t max_user_failures = 3;
+  uint32_t max_infrastructure_failures = 20;
+  bool reserves_slots = false;  ///< A gang reserves its slots at submission, before its input is complete.
+  Duration collective_timeout = std::chrono::minutes(30);
+};
+
+struct Job {
+  std::string name;
+  std::vector<Stage> stages;
+  int32_t priority = 0;                      ///< Higher runs first.
+  std::vector<std::string> required_labels;  ///< Restricts processes and replicas to workers with them all.
+  Duration queue_timeout = std::chrono::hours(1);
+  /// A user's submissions with one key create one job. By default each Client::submit_job has its own key.
+  std::string submission_key;
+
+  StageIndex add_stage(Stage stage) {
+    stages.push_back(std::move(stage));
+    return {static_cast<uint32_t>(stages.size() - 1)};
+  }
+};
+
+}  // namespace lockstep

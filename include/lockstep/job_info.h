@@ -1,0 +1,120 @@
+// Snapshots of jobs and of the cluster.
+// A field named *_time is in seconds since the Unix epoch, on the coordinator's clock; 0 means not yet.
+#pragma once
+
+#include <optional>
+
+#include "lockstep/job.h"
+#include "lockstep/status.h"
+
+namespace lockstep {
+
+enum class JobState { kQueued, kRunning, kSucceeded, kFailed, kCancelled };
+enum class AttemptState { kLaunching, kRunning, kFenced, kCommitted };
+
+std::string_view to_string(JobState state);
+std::string_view to_string(AttemptState state);
+std::string_view to_string(StageKind kind);
+
+struct Progress {
+  uint64_t completed_count = 0;
+  uint64_t total_count = 0;
+  std::map<std::string, double> metrics;
+};
+
+struct ProcessInfo {
+  uint32_t index = 0;  ///< Rank or task index.
+  uint32_t worker_id = 0;
+  uint32_t pid = 0;  ///< 0 until the worker has reported it.
+};
+
+struct AttemptInfo {
+  uint32_t attempt_number = 0;
+  AttemptState state = AttemptState::kLaunching;
+  uint64_t restored_round = 0;
+  std::string abort_reason;
+  std::optional<uint32_t> failed_rank;
+  std::optional<uint32_t> failed_worker_id;
+  std::string log_tail;
+  /// From allocation to the first barrier, or to the start fence if there has been no barrier.
+  double wire_up_seconds = 0;
+  std::map<std::string, double> wire_up_phase_seconds;
+  std::vector<ProcessInfo> ranks;
+  double ready_time = 0;  ///< The input was readable and the previous attempt was fenced.
+  double allocation_time = 0;
+  double end_time = 0;      ///< Fenced or committed.
+  double release_time = 0;  ///< No process remained on a reachable worker.
+};
+
+struct StageInfo {
+  std::string name;
+  StageKind kind = StageKind::kTask;
+  JobState state = JobState::kQueued;
+  std::string wait_reason;
+  uint32_t process_count = 0;
+  uint32_t succeeded_task_count = 0;
+  uint32_t retried_task_count = 0;
+  std::vector<ProcessInfo> running_tasks;
+  uint64_t acknowledged_round = 0;
+  std::vector<AttemptInfo> attempts;
+  Progress progress;
+  double start_time = 0;
+  double end_time = 0;
+};
+
+struct JobInfo {
+  JobId job_id;
+  std::string name;
+  std::string user;
+  int32_t priority = 0;
+  JobState state = JobState::kQueued;
+  Status error;  ///< The cause, if the job failed or was cancelled.
+  std::string wait_reason;
+  uint32_t used_slot_count = 0;
+  double submit_time = 0;
+  double end_time = 0;
+  std::vector<StageInfo> stages;
+
+  bool has_ended() const { return state != JobState::kQueued && state != JobState::kRunning; }
+};
+
+struct LogChunk {
+  StageIndex stage_index;
+  uint32_t attempt_number = 0;
+  uint32_t process_index = 0;
+  bool is_standard_error = false;
+  std::string text;
+};
+
+struct LogPage {
+  std::vector<LogChunk> chunks;
+  uint64_t next_cursor = 0;
+  bool is_complete = false;  ///< The job has ended, and no more output follows.
+};
+
+struct CoordinatorInfo {
+  std::string address;
+  uint32_t pid = 0;
+  bool is_leader = false;
+};
+
+struct WorkerInfo {
+  uint32_t worker_id = 0;
+  std::string host;
+  uint32_t pid = 0;
+  std::string data_directory;
+  uint32_t slot_count = 0;
+  uint32_t free_slot_count = 0;
+  std::vector<std::string> labels;
+  std::string state;  ///< "live", "suspect", "draining", "drained" or "lost".
+};
+
+struct ClusterInfo {
+  std::vector<CoordinatorInfo> coordinators;
+  std::vector<WorkerInfo> workers;
+  uint32_t replication_factor = 0;
+  uint32_t stream_replication_factor = 0;
+  std::map<std::string, double> metrics;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,1 @@
+lockstep_add_test(common_test lockstep_common)
