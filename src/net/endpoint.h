@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "lockstep/status.h"
+
+namespace lockstep {
+
+struct Endpoint {
+  std::string host;  ///< An IPv4 address, an IPv6 address or a host name.
+  uint16_t port = 0;
+
+  /// Returns "HOST:PORT", with an IPv6 address in brackets.
+  std::string to_string() const;
+  friend bool operator==(const Endpoint&, const Endpoint&) = default;
+};
+
+/// Parses the format of Endpoint::to_string.
+Result<Endpoint> parse_endpoint(std::string_view text);
+
+/// Returns the first IPv4 address of the network interface `interface_name`.
+Result<std::string> get_interface_address(const std::string& interface_name);
+
+}  // namespace lockstep

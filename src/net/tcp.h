@@ -1,0 +1,28 @@
+// Listening and connecting. Every socket is non-blocking and close-on-exec, and has TCP_NODELAY set.
+#pragma once
+
+#include "common/file_descriptor.h"
+#include "net/endpoint.h"
+#include "net/event_loop.h"
+
+namespace lockstep {
+
+using SocketCallback = std::function<void(Result<FileDescriptor>)>;
+
+class TcpListener {
+ public:
+  using AcceptCallback = std::function<void(FileDescriptor)>;
+
+  /// Port 0 selects a free port.
+  static Result<std::unique_ptr<TcpListener>> listen(EventLoop& loop, const Endpoint& endpoint,
+                                                     AcceptCallback on_accepted);
+  virtual ~TcpListener() = default;
+
+  virtual uint16_t get_port() const = 0;
+};
+
+/// Fails with kUnavailable, also after `timeout`.
+[[nodiscard]] PendingOperation connect_tcp(EventLoop& loop, const Endpoint& endpoint, Duration timeout,
+                                           SocketCallback on_connected);
+
+}  // namespace lockstep
