@@ -29,6 +29,8 @@ struct CheckpointState {
   ByteSpan shared_state;  ///< Equal on all ranks; rank 0's copy is stored.
   ByteSpan rank_state;
   std::vector<RegionArray> arrays;  ///< Equal on all ranks, except for the patches.
+  /// Tile owners are computed once. When any rank's rectangles change, every rank must pass a new value.
+  uint64_t layout_version = 0;
 };
 
 }  // namespace lockstep

@@ -41,7 +41,8 @@ class Gang : public StageContext {
   virtual Status wait_for_checkpoint() = 0;
 
   /// The round of the last checkpoint that was acknowledged before this attempt, or 0 if there is none.
-  /// The restore functions read that checkpoint, and return kNotFound without one.
+  /// The restore functions read that checkpoint, and return kNotFound without one. Call them before the
+  /// first save_checkpoint, which replaces it.
   virtual uint64_t restored_round() const = 0;
   virtual Result<std::string> restore_shared_state() = 0;
   virtual Result<std::string> restore_rank_state() = 0;
