@@ -1,0 +1,30 @@
+// The interface of the linearizable key-value store that holds the cluster's durable records.
+#pragma once
+
+#include <functional>
+
+#include "metadata/transaction.h"
+
+namespace lockstep {
+
+/// Calls never block. A callback runs once, within a bounded time, and never inside the call that
+/// registered it. Destroying the store drops the callbacks of unfinished requests.
+/// Requests that are in flight together may execute in any order.
+class MetadataStore {
+ public:
+  using TransactionCallback = std::function<void(TransactionResult)>;
+  using SnapshotCallback = std::function<void(Result<MetadataSnapshot>)>;
+  /// Queues a function for the thread that runs the callbacks. A store may call it from any thread.
+  using CallbackExecutor = std::function<void(std::function<void()>)>;
+
+  virtual ~MetadataStore() = default;
+
+  /// Executes `transaction` at most once.
+  virtual void execute_transaction(Transaction transaction, TransactionCallback callback) = 0;
+
+  /// Reads all keys that start with the nonempty `prefix`, at one revision that includes every transaction
+  /// acknowledged before the call. After an error the caller repeats the call.
+  virtual void read_prefix(std::string prefix, SnapshotCallback callback) = 0;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,74 @@
+// Decides which stage gets which worker's slots. Performs no I/O. docs/scheduling.md has the policy.
+#pragma once
+
+#include <memory>
+
+#include "lockstep/status.h"
+#include "scheduler/scheduling_types.h"
+
+namespace lockstep {
+
+struct SchedulerOptions {
+  /// How long mark_worker_suspect lasts.
+  Duration suspicion_duration = std::chrono::seconds(30);
+};
+
+/// Deterministic and not thread-safe. The mutators only record facts; make_decisions acts on them.
+class Scheduler {
+ public:
+  explicit Scheduler(const SchedulerOptions& options = {});
+  ~Scheduler();
+
+  /// Adds or updates a worker. A new worker is not live.
+  void set_worker(WorkerId worker_id, const WorkerResources& resources);
+  /// Only a live worker that is not draining gets new work. Its allocations remain until they are released.
+  void set_worker_live(WorkerId worker_id, bool is_live);
+  void set_worker_draining(WorkerId worker_id, bool is_draining);
+  /// A stage uses a suspect worker only if the other live workers have too few slots in total.
+  void mark_worker_suspect(WorkerId worker_id, TimePoint now);
+  void clear_worker_suspicion(WorkerId worker_id);
+  bool is_worker_suspect(WorkerId worker_id) const;
+  /// Returns the slots that run nothing, reserved ones included.
+  uint32_t get_free_slot_count(WorkerId worker_id) const;
+
+  /// Returns kInvalidArgument if the workers with `required_labels`, live or not, have too few slots.
+  Status check_gang_size(uint32_t rank_count, const std::vector<std::string>& required_labels) const;
+
+  /// Must precede every call for a stage of the job. A lower `job_id` is older.
+  void add_job(JobId job_id, const JobPolicy& policy);
+  /// Withdraws the job's demand and releases its allocations. Ignores an unknown job.
+  void remove_job(JobId job_id);
+  uint32_t get_used_slot_count(JobId job_id) const;
+
+  /// Sets how many one-slot tasks could start now. Each ProcessPlacement decrements the count.
+  void set_task_demand(StageKey stage, uint32_t task_count);
+  /// The same for instances that use no slots. They are spread over the workers and never evicted.
+  void set_service_demand(StageKey stage, uint32_t instance_count);
+  /// Queues a gang, or updates its request without changing its position. A GangPlacement consumes the
+  /// request. To keep a failed gang's slots, release and request it before the next make_decisions, with
+  /// is_retry, and with reserves_slots until it is_ready.
+  void request_gang(StageKey stage, const GangRequest& request);
+  /// Withdraws the stage's request and reservation, if it has one.
+  void withdraw_gang(StageKey stage);
+
+  /// Frees the slots. Ignores an allocation that is already released or evicted.
+  void release_allocation(AllocationId allocation_id);
+
+  /// Record work that an earlier leader started on known workers. They succeed even if the slots are in use;
+  /// such a worker gets no new work until it has a free slot again.
+  AllocationId adopt_task(StageKey stage, WorkerId worker_id);
+  AllocationId adopt_service(StageKey stage, WorkerId worker_id);
+  AllocationId adopt_gang(StageKey stage, const std::vector<WorkerSlots>& workers);
+
+  /// Call it after each batch of events, and a few times a second for timeouts. It is cheap when idle.
+  SchedulingDecisions make_decisions(TimePoint now);
+
+  /// Returns why the stage's demand is not met, or an empty string if it has none.
+  std::string get_wait_reason(StageKey stage) const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,78 @@
+// The inputs and outputs of the Scheduler.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/identifiers.h"
+
+namespace lockstep {
+
+struct StageKey {
+  JobId job_id;
+  uint32_t stage_index = 0;
+
+  friend auto operator<=>(const StageKey&, const StageKey&) = default;
+};
+
+/// Identifies the slots of one task or gang attempt, or the placement of one service instance.
+/// Nonzero, and never reused by one Scheduler.
+using AllocationId = Identifier<struct AllocationTag>;
+
+struct WorkerResources {
+  uint32_t slot_count = 0;
+  std::vector<std::string> labels;
+};
+
+struct JobPolicy {
+  std::string user;
+  int32_t priority = 0;
+  std::vector<std::string> required_labels;
+  Duration queue_timeout = std::chrono::hours(1);
+};
+
+struct WorkerSlots {
+  WorkerId worker_id;
+  uint32_t slot_count = 0;
+
+  friend bool operator==(const WorkerSlots&, const WorkerSlots&) = default;
+};
+
+struct GangRequest {
+  uint32_t rank_count = 0;
+  bool is_ready = true;         ///< Whether the input and the restore point are readable.
+  bool reserves_slots = false;  ///< Whether the gang accumulates and holds slots while it is not ready.
+  bool is_retry = false;        ///< A retry precedes every unstarted gang of its priority.
+  std::vector<WorkerId> previous_workers;  ///< Preferred, in this order.
+};
+
+/// One task or service instance may start on `worker_id`. The caller chooses which of the stage.
+struct ProcessPlacement {
+  AllocationId allocation_id;
+  StageKey stage;
+  WorkerId worker_id;
+};
+
+struct GangPlacement {
+  AllocationId allocation_id;
+  StageKey stage;
+  std::vector<WorkerSlots> workers;  ///< Distinct workers; ranks are consecutive in this order.
+};
+
+struct QueueTimeout {
+  StageKey stage;
+  std::string wait_reason;
+};
+
+/// The caller applies the members in the order of their declaration.
+struct SchedulingDecisions {
+  /// Tasks to kill, from earlier decisions. Their allocations are already released. The caller adds them to
+  /// the stage's demand again, and does not count a failure.
+  std::vector<ProcessPlacement> evictions;
+  std::vector<GangPlacement> gangs;
+  std::vector<ProcessPlacement> processes;
+  /// Stages that waited for JobPolicy::queue_timeout with nothing running. Their demand is withdrawn.
+  std::vector<QueueTimeout> timeouts;
+};
+
+}  // namespace lockstep
