@@ -1,0 +1,53 @@
+// The records that the solver stage reads (docs/formats/solver-records.md).
+#pragma once
+
+#include <string>
+
+#include "lockstep/status.h"
+#include "lockstep/types.h"
+#include "ptycho/solver/records/image.h"
+
+namespace lockstep::ptycho {
+
+/// Marks a masked or saturated pixel, which does not constrain the solver.
+inline constexpr uint16_t kInvalidCount = 0xFFFF;
+/// The same for intensities. Every negative or non-finite intensity is invalid.
+inline constexpr float kInvalidIntensity = -1;
+
+/// Replaces `record` with an accepted frame, compressed without loss. `counts` is the cropped frame,
+/// row-major, with the beam at (height / 2, width / 2). `position` may have any origin and a fractional part.
+void encode_frame_record(uint64_t frame_index, Position position, FrameShape shape,
+                         std::span<const uint16_t> counts, std::string& record);
+/// The same for intensities such as max(count - mean dark, 0). If all valid intensities are integers below
+/// kInvalidCount, the record equals that of the overload for counts.
+void encode_frame_record(uint64_t frame_index, Position position, FrameShape shape,
+                         std::span<const float> intensities, std::string& record);
+
+/// Returns the record of a frame that the filter rejected. `reason` is a short name such as "blank".
+std::string encode_rejection_record(uint64_t frame_index, std::string_view reason);
+
+/// Returns the record of an initial probe. Its scale is arbitrary.
+std::string encode_probe_record(const Probe& probe);
+Result<Probe> decode_probe_record(ByteSpan record);
+
+enum class InputRecordKind : uint8_t { kCountFrame = 1, kIntensityFrame = 2, kRejection = 3 };
+
+/// A view of a frame record or a rejection record.
+struct InputRecord {
+  InputRecordKind kind = InputRecordKind::kRejection;
+  uint64_t frame_index = 0;
+  Position position;
+  FrameShape shape;
+  ByteSpan payload;  ///< The compressed pixels, or the reason of a rejection.
+};
+
+Result<InputRecord> parse_input_record(ByteSpan record);
+
+/// Writes each nonzero pixel i of `frame` to `pixels[pixel_order[i]]`; the caller has zeroed `pixels`.
+/// The overload for counts requires a kCountFrame. Returns the sum of the valid pixels.
+Result<double> decode_frame_pixels(const InputRecord& frame, std::span<const uint32_t> pixel_order,
+                                   std::span<uint16_t> pixels);
+Result<double> decode_frame_pixels(const InputRecord& frame, std::span<const uint32_t> pixel_order,
+                                   std::span<float> pixels);
+
+}  // namespace lockstep::ptycho

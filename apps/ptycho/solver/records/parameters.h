@@ -1,0 +1,45 @@
+// The options of the solver stage.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "lockstep/status.h"
+
+namespace lockstep::ptycho {
+
+inline constexpr uint32_t kMaximumRoundCount = 1'000'000;
+
+enum class AllreduceMode : uint32_t {
+  kRegion,  ///< A node exchanges only the object tiles that its frames cover.
+  kDense,   ///< Every node exchanges the whole object. The image is the same.
+};
+
+struct SolverParameters {
+  uint32_t round_count = 300;
+  uint32_t checkpoint_interval = 10;  ///< In rounds; 0 disables checkpoints.
+  AllreduceMode allreduce_mode = AllreduceMode::kRegion;
+  /// 0 keeps the mode count of the initial probe, or 1 without one.
+  uint32_t probe_mode_count = 0;
+  /// Models the fractional part of each position as a Fourier shift of the probe.
+  bool uses_subpixel_positions = false;
+  /// The fraction of the previous object step that is added to the next one, in [0, 1).
+  double momentum = 0;
+  /// For an estimated probe: its phase is `probe_curvature` * r^2 radians, r in object pixels from the
+  /// centre. Without a value the solver searches for it. See convert_defocus_to_curvature.
+  std::optional<double> probe_curvature;
+
+  friend bool operator==(const SolverParameters&, const SolverParameters&) = default;
+};
+
+/// Returns the curvature of a beam `defocus` downstream of its focus. All lengths are in metres.
+double convert_defocus_to_curvature(double defocus, double wavelength, double object_pixel_size);
+
+/// Returns kInvalidArgument, naming the parameter, if a value is out of range.
+Status validate_solver_parameters(const SolverParameters& parameters);
+
+/// Returns the value for Stage::parameters.
+std::string encode_solver_parameters(const SolverParameters& parameters);
+Result<SolverParameters> decode_solver_parameters(std::string_view encoded);
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,38 @@
+// The result of the solver stage, assembled from its output records (docs/formats/solver-records.md).
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "lockstep/records.h"
+#include "ptycho/solver/records/image.h"
+
+namespace lockstep::ptycho {
+
+/// expected_count = used_count + the rejected frames + the missing frames.
+struct FrameAccounting {
+  uint64_t expected_count = 0;
+  uint64_t used_count = 0;
+  uint64_t duplicate_count = 0;  ///< Records beyond the first of each frame index.
+  std::map<std::string, std::vector<uint64_t>> rejected_indices;  ///< By reason, ascending.
+  std::vector<uint64_t> missing_indices;                          ///< Ascending.
+};
+
+struct SolverResult {
+  ComplexImage object;
+  Probe probe;
+  std::vector<uint64_t> frame_indices;  ///< The used frames, ascending.
+  std::vector<Position> positions;      ///< Of each used frame, in `object`.
+  Position origin;                      ///< The input position that corresponds to pixel (0, 0) of `object`.
+  double error = 0;                     ///< Of `object` and `probe`.
+  std::vector<double> error_history;    ///< The error at the start of each round.
+  FrameAccounting frame_accounting;
+  /// Rank 0's time in the last attempt: "input", "setup", "compute", "collectives" and "checkpoint".
+  std::map<std::string, double> phase_seconds;
+};
+
+/// Reads all output records of the solver stage. Frames below `expected_frame_count` without a record are
+/// missing; a higher frame index raises the expected count.
+Result<SolverResult> read_solver_result(RecordReader& reader, uint64_t expected_frame_count);
+
+}  // namespace lockstep::ptycho
