@@ -1,0 +1,145 @@
+// The leading coordinator's view of stored data. A deterministic state machine that performs no I/O.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "common/identifiers.h"
+#include "metadata/transaction.h"
+#include "proto/common.pb.h"
+#include "proto/storage.pb.h"
+
+namespace lockstep {
+
+/// The catalog owns the metadata keys with this prefix.
+inline constexpr std::string_view kStorageKeyPrefix = "storage/";
+
+/// Identifies one call of retain_manifest. Nonzero, and valid only in the catalog that returned it.
+using RetentionId = Identifier<struct RetentionTag>;
+
+struct CatalogOptions {
+  Revision epoch = 0;               ///< The catalog adds compare_leader_epoch(epoch) to its transactions.
+  uint64_t seed = 0;                ///< Random, and different for each leader.
+  double unix_time_seconds = 0;     ///< The wall-clock time at the `now` of StorageCatalog::load.
+  uint32_t replication_factor = 3;  ///< Saved datasets and uploads.
+  uint32_t stream_replication_factor = 2;  ///< Streams.
+  /// The replicas of a disconnected worker are replaced after this time.
+  Duration repair_delay = std::chrono::seconds(10);
+  /// A new leader deletes nothing for this time, in which clients renew their leases.
+  Duration deletion_delay = std::chrono::seconds(10);
+};
+
+struct ReplicationPolicy {
+  uint32_t replication_factor = 0;  ///< 0: recomputable data, which is neither fsynced nor repaired.
+  std::vector<std::string> required_labels;
+};
+
+/// The origin of a StorageRequest.
+struct StorageCaller {
+  uint64_t connection_id = 0;  ///< This and `request_id` are only copied to the response.
+  uint64_t request_id = 0;
+  uint64_t session_id = 0;
+  std::string user;
+  bool is_administrator = false;
+};
+
+/// A stream or saved dataset. It shows only durable state.
+struct DatasetView {
+  uint64_t dataset_id = 0;  ///< Differs from that of a deleted dataset with the same name.
+  bool is_stream = false;
+  bool is_sealed = false;
+  /// Without locations. A stream's manifest only grows: part i is a sealed segment with section key i.
+  proto::Manifest manifest;
+  Status error;  ///< kDataLoss if every replica of a segment was lost before the segment was sealed.
+};
+
+struct CatalogEffects {
+  struct Command {
+    WorkerId worker_id;
+    proto::StorageCommand command;
+  };
+  struct Response {
+    uint64_t connection_id = 0;
+    uint64_t request_id = 0;
+    proto::StorageResponse response;
+  };
+  struct SaveResult {
+    uint64_t source_id = 0;
+    Status status;
+  };
+
+  /// Execute it and pass the result, whatever its outcome, to handle_transaction_result. One is in flight.
+  std::optional<Transaction> transaction;
+  std::vector<Command> commands;  ///< These and `responses` do not wait for `transaction`.
+  std::vector<Response> responses;
+  std::vector<RetentionId> changed_retentions;  ///< is_readable or is_durable may have changed.
+  std::vector<std::string> changed_datasets;    ///< Created, grown, sealed, failed or deleted.
+  std::vector<SaveResult> save_results;
+};
+
+enum class DrainState { kNone, kDraining, kDrained };
+
+/// One instance serves one epoch. The owner calls take_effects after each group of other calls.
+class StorageCatalog {
+ public:
+  /// Ignores the entries of `snapshot` outside kStorageKeyPrefix. Before the first advance_time, the owner
+  /// adds every unfenced writer and retains every manifest that its own durable records name.
+  static Result<std::unique_ptr<StorageCatalog>> load(const CatalogOptions& options,
+                                                      const MetadataSnapshot& snapshot, TimePoint now);
+  virtual ~StorageCatalog() = default;
+
+  /// Call about every 100 ms.
+  virtual void advance_time(TimePoint now) = 0;
+  /// Cheap when there are no effects.
+  virtual CatalogEffects take_effects() = 0;
+  virtual void handle_transaction_result(const TransactionResult& result) = 0;
+  virtual void handle_request(const StorageCaller& caller, const proto::StorageRequest& request) = 0;
+
+  /// Call for each accepted RegisterWorker. The worker's inventory follows through handle_report.
+  virtual void connect_worker(const proto::WorkerAddress& address, std::vector<std::string> labels) = 0;
+  /// The worker is lost: its replicas are unreadable until it has registered again.
+  virtual void disconnect_worker(WorkerId worker_id) = 0;
+  virtual void handle_report(WorkerId worker_id, const proto::StorageReport& report) = 0;
+  /// Whether the worker has reported all its blocks since connect_worker.
+  virtual bool has_inventory(WorkerId worker_id) const = 0;
+  /// Durable, and set by a client's request. Only a worker with kNone gets new work.
+  virtual DrainState get_drain_state(WorkerId worker_id) const = 0;
+
+  /// Protects the blocks of an attempt that were never retained. Call before launching the attempt.
+  virtual void add_writer(uint64_t writer_id) = 0;
+  /// Call once no further block of the attempt can be published: it is durably fenced or has been retained.
+  virtual void remove_writer(uint64_t writer_id) = 0;
+
+  /// Keeps the blocks of `manifest` and maintains their replicas. Several retentions may share a block.
+  /// BlockRef.worker_ids count as locations until those workers deny it, so new output is readable at once.
+  virtual RetentionId retain_manifest(const proto::Manifest& manifest, const ReplicationPolicy& policy) = 0;
+  /// Call once no durable record names the manifest. Blocks without a retention or lease are then deleted,
+  /// even if their attempt is still a writer.
+  virtual void release_manifest(RetentionId retention_id) = 0;
+  /// Whether every block has a replica on a connected worker. Constant time.
+  virtual bool is_readable(RetentionId retention_id) const = 0;
+  /// Whether every block is fsynced in replication_factor failure domains. To make task output durable,
+  /// retain it again with a nonzero factor, which starts the copies at once, and wait for this.
+  virtual bool is_durable(RetentionId retention_id) const = 0;
+  /// Names an unreadable block and its last known holders. Empty if is_readable.
+  virtual std::string describe_unreadable_block(RetentionId retention_id) const = 0;
+  /// Replaces every BlockRef.worker_ids and Manifest.workers with the current locations.
+  virtual void fill_locations(proto::Manifest& manifest) const = 0;
+  /// Keeps the blocks of a manifest that is sent to a client, until its StorageClient takes over the lease.
+  virtual void lease_manifest(const proto::Manifest& manifest) = 0;
+
+  /// Returns nullptr for an unknown name. Valid until the next non-const call. A user may delete a dataset
+  /// at any time, so a job retains the parts that it reads.
+  virtual const DatasetView* find_dataset(std::string_view name) const = 0;
+  /// Returns kInvalidArgument for a malformed name and kAlreadyExists for a used one.
+  virtual Status check_new_dataset_name(std::string_view name) const = 0;
+  /// Durably keeps `manifest` under `name`, and then emits a SaveResult. `source_id` identifies the job's
+  /// stage; a repetition with the same value succeeds, also after a failover.
+  virtual void save_dataset(uint64_t source_id, const std::string& name, const std::string& user,
+                            const proto::Manifest& manifest, std::vector<std::string> required_labels) = 0;
+
+  /// Counters and gauges by Prometheus name.
+  virtual std::map<std::string, double> get_metrics() const = 0;
+};
+
+}  // namespace lockstep
