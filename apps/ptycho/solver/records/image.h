@@ -9,6 +9,12 @@ namespace lockstep::ptycho {
 
 using Complex = std::complex<float>;
 
+/// Returns `left` * `right` without operator*'s handling of infinities, which costs a branch per product.
+inline Complex multiply_finite(Complex left, Complex right) {
+  return {left.real() * right.real() - left.imag() * right.imag(),
+          left.real() * right.imag() + left.imag() * right.real()};
+}
+
 inline constexpr uint32_t kMaximumFrameSide = 4096;
 inline constexpr uint32_t kMaximumProbeModeCount = 16;
 inline constexpr uint64_t kMaximumObjectPixelCount = uint64_t{1} << 30;

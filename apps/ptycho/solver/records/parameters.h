@@ -25,15 +25,16 @@ struct SolverParameters {
   bool uses_subpixel_positions = false;
   /// The fraction of the previous object step that is added to the next one, in [0, 1).
   double momentum = 0;
-  /// For an estimated probe: its phase is `probe_curvature` * r^2 radians, r in object pixels from the
-  /// centre. Without a value the solver searches for it. See convert_defocus_to_curvature.
-  std::optional<double> probe_curvature;
+  /// For an estimated probe: the sample's distance from the focus, from normalize_defocus.
+  /// Without a value, the solver searches for it.
+  std::optional<double> normalized_defocus;
 
   friend bool operator==(const SolverParameters&, const SolverParameters&) = default;
 };
 
-/// Returns the curvature of a beam `defocus` downstream of its focus. All lengths are in metres.
-double convert_defocus_to_curvature(double defocus, double wavelength, double object_pixel_size);
+/// Returns defocus * wavelength / object_pixel_size^2. All lengths are in metres, and a positive `defocus`
+/// puts the sample downstream of the focus.
+double normalize_defocus(double defocus, double wavelength, double object_pixel_size);
 
 /// Returns kInvalidArgument, naming the parameter, if a value is out of range.
 Status validate_solver_parameters(const SolverParameters& parameters);

@@ -1,0 +1,1 @@
+lockstep_add_library(lockstep_ptycho_simulation lockstep_ptycho_records lockstep_ptycho_fft)

@@ -1,0 +1,2 @@
+add_subdirectory(records)
+add_subdirectory(fft)

@@ -1,0 +1,42 @@
+#include "ptycho/solver/records/output_records.h"
+
+#include "ptycho/solver/records/input_records.h"
+#include "ptycho/solver/records/serialization.h"
+
+namespace lockstep::ptycho {
+
+std::string encode_summary_record(const SolverResult& result) {
+  std::string record;
+  FieldWriter writer(record);
+  writer.write_values(OutputRecordKind::kSummary, result.origin, result.error);
+  writer.write_array(result.error_history);
+  writer.write_array(encode_probe_record(result.probe));
+  for (const auto& [phase, seconds] : result.phase_seconds) {
+    writer.write_array(phase);
+    writer.write_values(seconds);
+  }
+  return record;
+}
+
+std::string encode_object_patch_record(FrameShape object_shape, const Rectangle& rectangle,
+                                       std::span<const Complex> values) {
+  std::string record;
+  FieldWriter writer(record);
+  writer.write_values(OutputRecordKind::kObjectPatch, object_shape, rectangle);
+  writer.write_array(values);
+  return record;
+}
+
+std::string encode_frame_list_record(const FrameList& frames) {
+  std::string record;
+  FieldWriter writer(record);
+  writer.write_values(OutputRecordKind::kFrameList, frames.duplicate_count);
+  writer.write_array(frames.used_frames);
+  for (const RejectedFrame& frame : frames.rejected_frames) {
+    writer.write_values(frame.frame_index);
+    writer.write_array(frame.reason);
+  }
+  return record;
+}
+
+}  // namespace lockstep::ptycho

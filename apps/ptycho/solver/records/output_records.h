@@ -1,0 +1,40 @@
+// The records that the solver stage writes (docs/formats/solver-records.md). read_solver_result reads them.
+#pragma once
+
+#include "lockstep/rectangle.h"
+#include "ptycho/solver/records/result.h"
+
+namespace lockstep::ptycho {
+
+enum class OutputRecordKind : uint8_t { kSummary = 1, kObjectPatch = 2, kFrameList = 3 };
+
+/// The value of the object pixels that no patch contains.
+inline constexpr Complex kInitialObjectValue = 1;
+
+struct UsedFrame {
+  uint64_t frame_index = 0;
+  Position position;
+};
+
+struct RejectedFrame {
+  uint64_t frame_index = 0;
+  std::string reason;
+
+  friend auto operator<=>(const RejectedFrame&, const RejectedFrame&) = default;
+};
+
+/// What became of one node's input records.
+struct FrameList {
+  std::vector<UsedFrame> used_frames;
+  std::vector<RejectedFrame> rejected_frames;  ///< May repeat an index, also one of a used frame.
+  uint64_t duplicate_count = 0;                ///< The frame records that repeated a used frame.
+};
+
+/// Encodes the probe, origin, error, error_history and phase_seconds of `result`.
+std::string encode_summary_record(const SolverResult& result);
+/// `values` are the row-major pixels of `rectangle`, in an object of `object_shape`.
+std::string encode_object_patch_record(FrameShape object_shape, const Rectangle& rectangle,
+                                       std::span<const Complex> values);
+std::string encode_frame_list_record(const FrameList& frames);
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,63 @@
+#include "ptycho/solver/records/parameters.h"
+
+#include <cmath>
+
+#include "ptycho/solver/records/image.h"
+#include "ptycho/solver/records/serialization.h"
+
+namespace lockstep::ptycho {
+
+double normalize_defocus(double defocus, double wavelength, double object_pixel_size) {
+  return defocus * wavelength / (object_pixel_size * object_pixel_size);
+}
+
+Status validate_solver_parameters(const SolverParameters& parameters) {
+  if (parameters.round_count == 0 || parameters.round_count > kMaximumRoundCount) {
+    return make_error(ErrorCode::kInvalidArgument, "round_count {} is outside the range 1 to {}",
+                      parameters.round_count, kMaximumRoundCount);
+  }
+  if (parameters.allreduce_mode > AllreduceMode::kDense) {
+    return make_error(ErrorCode::kInvalidArgument, "allreduce_mode {} is unknown",
+                      static_cast<uint32_t>(parameters.allreduce_mode));
+  }
+  if (parameters.probe_mode_count > kMaximumProbeModeCount) {
+    return make_error(ErrorCode::kInvalidArgument, "probe_mode_count {} exceeds the maximum of {}",
+                      parameters.probe_mode_count, kMaximumProbeModeCount);
+  }
+  if (!(parameters.momentum >= 0 && parameters.momentum < 1)) {
+    return make_error(ErrorCode::kInvalidArgument, "momentum {} is outside the range [0, 1)",
+                      parameters.momentum);
+  }
+  if (!std::isfinite(parameters.normalized_defocus.value_or(0))) {
+    return make_error(ErrorCode::kInvalidArgument, "normalized_defocus {} is not finite",
+                      *parameters.normalized_defocus);
+  }
+  return {};
+}
+
+std::string encode_solver_parameters(const SolverParameters& parameters) {
+  std::string encoded;
+  FieldWriter(encoded).write_values(
+      parameters.round_count, parameters.checkpoint_interval, parameters.allreduce_mode,
+      parameters.probe_mode_count, uint8_t{parameters.uses_subpixel_positions}, parameters.momentum,
+      uint8_t{parameters.normalized_defocus.has_value()}, parameters.normalized_defocus.value_or(0));
+  return encoded;
+}
+
+Result<SolverParameters> decode_solver_parameters(std::string_view encoded) {
+  SolverParameters parameters;
+  uint8_t uses_subpixel_positions = 0;
+  uint8_t has_defocus = 0;
+  double defocus = 0;
+  FieldReader reader(to_bytes(encoded));
+  reader.read_values(parameters.round_count, parameters.checkpoint_interval, parameters.allreduce_mode,
+                     parameters.probe_mode_count, uses_subpixel_positions, parameters.momentum, has_defocus,
+                     defocus);
+  LOCKSTEP_RETURN_IF_ERROR(reader.get_status("solver's parameter record"));
+  parameters.uses_subpixel_positions = uses_subpixel_positions != 0;
+  if (has_defocus != 0) parameters.normalized_defocus = defocus;
+  LOCKSTEP_RETURN_IF_ERROR(validate_solver_parameters(parameters));
+  return parameters;
+}
+
+}  // namespace lockstep::ptycho
