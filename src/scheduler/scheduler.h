@@ -8,11 +8,6 @@
 
 namespace lockstep {
 
-struct SchedulerOptions {
-  /// How long mark_worker_suspect lasts.
-  Duration suspicion_duration = std::chrono::seconds(30);
-};
-
 /// Deterministic and not thread-safe. The mutators only record facts; make_decisions acts on them.
 class Scheduler {
  public:
@@ -24,7 +19,8 @@ class Scheduler {
   /// Only a live worker that is not draining gets new work. Its allocations remain until they are released.
   void set_worker_live(WorkerId worker_id, bool is_live);
   void set_worker_draining(WorkerId worker_id, bool is_draining);
-  /// A stage uses a suspect worker only if the other live workers have too few slots in total.
+  /// A stage uses a suspect worker only if the other live workers have too few slots in total, or after it
+  /// has waited for suspect_avoidance_timeout.
   void mark_worker_suspect(WorkerId worker_id, TimePoint now);
   void clear_worker_suspicion(WorkerId worker_id);
   bool is_worker_suspect(WorkerId worker_id) const;

@@ -8,6 +8,18 @@
 
 namespace lockstep {
 
+struct SchedulerOptions {
+  /// How long Scheduler::mark_worker_suspect lasts.
+  Duration suspicion_duration = std::chrono::seconds(30);
+  /// How long a stage waits for other slots before it accepts those of suspect workers.
+  Duration suspect_avoidance_timeout = std::chrono::seconds(3);
+  /// The half-life of past usage in a user's share.
+  Duration usage_half_life = std::chrono::seconds(60);
+  /// Later gangs may run on slots that the first blocked gang has accumulated, up to this fraction of its
+  /// rank_count. journal/gang-backfill.md compares values.
+  double backfill_fraction = 0.25;
+};
+
 struct StageKey {
   JobId job_id;
   uint32_t stage_index = 0;
@@ -71,7 +83,7 @@ struct SchedulingDecisions {
   std::vector<ProcessPlacement> evictions;
   std::vector<GangPlacement> gangs;
   std::vector<ProcessPlacement> processes;
-  /// Stages that waited for JobPolicy::queue_timeout with nothing running. Their demand is withdrawn.
+  /// Stages that waited for JobPolicy::queue_timeout while their job ran nothing. Their demand is withdrawn.
   std::vector<QueueTimeout> timeouts;
 };
 

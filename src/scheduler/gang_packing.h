@@ -1,0 +1,30 @@
+// Chooses the slots of one gang. Every gang first completes a reservation, which then becomes its allocation.
+#pragma once
+
+#include <span>
+
+#include "scheduler/wait_queues.h"
+
+namespace lockstep::scheduling {
+
+/// Where a gang may take slots: free ones, those of `donors` and those of tasks of lower priority.
+struct SlotSources {
+  std::span<const WorkerTier> tiers;     ///< In order of preference.
+  std::span<Reservation* const> donors;  ///< In order of preference.
+};
+
+/// Returns whether grow_reservation would complete the reservation.
+bool can_complete_reservation(const WaitingGang& gang, const SlotSources& sources);
+
+/// Reserves as many of the missing slots as `sources` have, on few workers.
+void grow_reservation(SlotLedger& ledger, WaitingGang& gang, const SlotSources& sources);
+
+/// Exchanges slots on the reservation's least used workers for free slots of `freed_workers`, wherever that
+/// concentrates it. Repeated as tasks end, this moves a reservation onto whole workers without any eviction.
+void compact_reservation(SlotLedger& ledger, Reservation& reservation,
+                         std::span<const WorkerId> freed_workers);
+
+/// Evicts the borrowers of the complete reservation and turns it into an allocation.
+void allocate_reservation(SlotLedger& ledger, WaitingGang& gang, SchedulingDecisions& decisions);
+
+}  // namespace lockstep::scheduling

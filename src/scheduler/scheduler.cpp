@@ -1,0 +1,279 @@
+#include "scheduler/scheduler.h"
+
+#include "scheduler/scheduling_pass.h"
+
+namespace lockstep {
+namespace {
+
+using scheduling::GangWaitState;
+using scheduling::JobEntry;
+using scheduling::WaitingGang;
+using scheduling::WaitingStage;
+using scheduling::WorkerEntry;
+
+// Time alone changes decisions through timeouts, suspicions and the decay of usage.
+constexpr Duration kTimerInterval = std::chrono::milliseconds(100);
+
+std::string describe_labels(const std::vector<std::string>& labels) {
+  std::string text;
+  for (const std::string& label : labels)
+    text += fmt::format("{}'{}'", text.empty() ? " with labels " : ", ", label);
+  return text;
+}
+
+std::string describe_gang_wait(const WaitingGang& gang) {
+  const uint32_t rank_count = gang.request.rank_count;
+  switch (gang.state) {
+    case GangWaitState::kInputUnavailable:
+      return "waiting for its input or checkpoint to be readable";
+    case GangWaitState::kExceedsLiveCapacity:
+      return fmt::format("needs {} slots, but the live workers{} have {}", rank_count,
+                         describe_labels(gang.job->policy.required_labels),
+                         gang.job->pool->get_live_slot_count());
+    case GangWaitState::kAccumulating:
+      return fmt::format("first in the queue; has accumulated {} of {} slots",
+                         gang.reservation.slots.get_total(), rank_count);
+    case GangWaitState::kReserved:
+      return fmt::format("has reserved {} slots; waiting for its input or checkpoint to be readable",
+                         rank_count);
+    case GangWaitState::kQueued:
+      break;
+  }
+  return fmt::format("waiting for {} slots behind jobs that precede it by priority, fair share or age",
+                     rank_count);
+}
+
+}  // namespace
+
+struct Scheduler::State {
+  SchedulerOptions options;
+  scheduling::WorkerTable workers;
+  scheduling::SlotLedger ledger{workers};
+  scheduling::WaitQueues queues;
+  std::unordered_map<JobId, JobEntry> jobs;
+  std::unordered_map<std::string, scheduling::UserShare> shares;
+  std::set<std::pair<TimePoint, WorkerId>> suspicion_deadlines;
+  std::vector<StageKey> new_stages;  ///< Their request_time is not set yet.
+  bool has_changed = false;
+  TimePoint next_timer_time = TimePoint::min();
+
+  JobEntry& get_job(JobId job_id) {
+    const auto entry = jobs.find(job_id);
+    LOCKSTEP_CHECK(entry != jobs.end());
+    return entry->second;
+  }
+
+  /// A reservation that loses slots here replaces them in the next pass.
+  void apply_worker_change(const WorkerEntry& worker, bool keeps_reservations) {
+    if (!keeps_reservations) ledger.clear_reservations_on_worker(worker.worker_id);
+    workers.reindex_worker(worker);
+    has_changed = true;
+  }
+
+  void set_suspicion_deadline(WorkerId worker_id, std::optional<TimePoint> deadline) {
+    WorkerEntry& worker = workers.get_or_add_worker(worker_id);
+    if (worker.suspicion_deadline) suspicion_deadlines.erase({*worker.suspicion_deadline, worker_id});
+    if (deadline) suspicion_deadlines.emplace(*deadline, worker_id);
+    worker.suspicion_deadline = deadline;
+    apply_worker_change(worker, !deadline);
+  }
+
+  void expire_suspicions(TimePoint now) {
+    while (!suspicion_deadlines.empty() && suspicion_deadlines.begin()->first <= now) {
+      set_suspicion_deadline(suspicion_deadlines.begin()->second, std::nullopt);
+    }
+  }
+
+  std::vector<StageKey> list_expired_stages(TimePoint now) const {
+    std::vector<StageKey> stages;
+    const auto check_stage = [&](StageKey stage, const WaitingStage& waiting) {
+      if (waiting.get_stalled_duration(now) > waiting.job->policy.queue_timeout) stages.push_back(stage);
+    };
+    for (const auto& [stage, tasks] : queues.tasks) check_stage(stage, tasks);
+    for (const auto& [stage, instances] : queues.services) check_stage(stage, instances);
+    for (const auto& [stage, gang] : queues.gangs) {
+      // The job's service instances, which use no slots, may be producing the input.
+      if (gang.request.is_ready || gang.job->allocations.empty()) check_stage(stage, gang);
+    }
+    return stages;
+  }
+};
+
+Scheduler::Scheduler(const SchedulerOptions& options) : state_(std::make_unique<State>()) {
+  state_->options = options;
+}
+
+Scheduler::~Scheduler() = default;
+
+void Scheduler::set_worker(WorkerId worker_id, const WorkerResources& resources) {
+  WorkerEntry& worker = state_->workers.get_or_add_worker(worker_id);
+  std::set<std::string> labels(resources.labels.begin(), resources.labels.end());
+  if (worker.slot_count == resources.slot_count && worker.labels == labels) return;
+  worker.slot_count = resources.slot_count;
+  worker.labels = std::move(labels);
+  state_->apply_worker_change(worker, /*keeps_reservations=*/false);
+}
+
+void Scheduler::set_worker_live(WorkerId worker_id, bool is_live) {
+  WorkerEntry& worker = state_->workers.get_or_add_worker(worker_id);
+  worker.is_live = is_live;
+  state_->apply_worker_change(worker, worker.accepts_work());
+}
+
+void Scheduler::set_worker_draining(WorkerId worker_id, bool is_draining) {
+  WorkerEntry& worker = state_->workers.get_or_add_worker(worker_id);
+  worker.is_draining = is_draining;
+  state_->apply_worker_change(worker, worker.accepts_work());
+}
+
+void Scheduler::mark_worker_suspect(WorkerId worker_id, TimePoint now) {
+  state_->set_suspicion_deadline(worker_id, now + state_->options.suspicion_duration);
+}
+
+void Scheduler::clear_worker_suspicion(WorkerId worker_id) {
+  state_->set_suspicion_deadline(worker_id, std::nullopt);
+}
+
+bool Scheduler::is_worker_suspect(WorkerId worker_id) const {
+  const WorkerEntry* worker = state_->workers.find_worker(worker_id);
+  return worker != nullptr && worker->suspicion_deadline.has_value();
+}
+
+uint32_t Scheduler::get_free_slot_count(WorkerId worker_id) const {
+  const WorkerEntry* worker = state_->workers.find_worker(worker_id);
+  if (worker == nullptr) return 0;
+  return std::max<int64_t>(worker->count_unclaimed_slots(), 0) + worker->reserved_slot_count -
+         worker->borrowed_slot_count;
+}
+
+Status Scheduler::check_gang_size(uint32_t rank_count,
+                                  const std::vector<std::string>& required_labels) const {
+  const uint64_t slot_count = state_->workers.count_configured_slots(required_labels, rank_count);
+  if (rank_count <= slot_count) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "rank_count {} exceeds the {} slots of the cluster's workers{}", rank_count, slot_count,
+                    describe_labels(required_labels));
+}
+
+void Scheduler::add_job(JobId job_id, const JobPolicy& policy) {
+  auto& share = state_->shares.try_emplace(policy.user, state_->options.usage_half_life).first->second;
+  JobEntry job{
+      .policy = policy, .pool = state_->workers.acquire_pool(policy.required_labels), .share = &share};
+  const bool is_new = state_->jobs.emplace(job_id, std::move(job)).second;
+  LOCKSTEP_CHECK(is_new);
+}
+
+void Scheduler::remove_job(JobId job_id) {
+  const auto entry = state_->jobs.find(job_id);
+  if (entry == state_->jobs.end()) return;
+  for (const StageKey stage : list_job_stages(state_->queues.tasks, job_id)) set_task_demand(stage, 0);
+  for (const StageKey stage : list_job_stages(state_->queues.services, job_id)) set_service_demand(stage, 0);
+  for (const StageKey stage : list_job_stages(state_->queues.gangs, job_id)) withdraw_gang(stage);
+  while (!entry->second.allocations.empty()) release_allocation(*entry->second.allocations.begin());
+  state_->jobs.erase(entry);
+}
+
+uint32_t Scheduler::get_used_slot_count(JobId job_id) const {
+  const auto entry = state_->jobs.find(job_id);
+  return entry == state_->jobs.end() ? 0 : entry->second.used_slot_count;
+}
+
+void Scheduler::set_task_demand(StageKey stage, uint32_t task_count) {
+  if (!state_->queues.tasks.contains(stage)) {
+    if (task_count == 0) return;
+    state_->new_stages.push_back(stage);
+  }
+  state_->queues.set_task_demand(state_->get_job(stage.job_id), stage, task_count);
+  state_->has_changed = true;
+}
+
+void Scheduler::set_service_demand(StageKey stage, uint32_t instance_count) {
+  if (instance_count == 0) {
+    state_->queues.services.erase(stage);
+    return;
+  }
+  const auto [entry, is_new] = state_->queues.services.try_emplace(stage);
+  if (is_new) state_->new_stages.push_back(stage);
+  entry->second.job = &state_->get_job(stage.job_id);
+  entry->second.process_count = instance_count;
+  state_->has_changed = true;
+}
+
+void Scheduler::request_gang(StageKey stage, const GangRequest& request) {
+  LOCKSTEP_CHECK(request.rank_count > 0);
+  const auto [entry, is_new] = state_->queues.gangs.try_emplace(stage);
+  WaitingGang& gang = entry->second;
+  // The wait for slots and the wait for input each have the whole queue_timeout.
+  if (is_new || request.is_ready != gang.request.is_ready) state_->new_stages.push_back(stage);
+  if (request.rank_count != gang.request.rank_count) state_->ledger.clear_reservation(gang.reservation);
+  gang.job = gang.reservation.job = &state_->get_job(stage.job_id);
+  gang.reservation.stage = stage;
+  gang.request = request;
+  state_->has_changed = true;
+}
+
+void Scheduler::withdraw_gang(StageKey stage) {
+  const auto entry = state_->queues.gangs.find(stage);
+  if (entry == state_->queues.gangs.end()) return;
+  state_->ledger.clear_reservation(entry->second.reservation);
+  state_->queues.gangs.erase(entry);
+  state_->has_changed = true;
+}
+
+void Scheduler::release_allocation(AllocationId allocation_id) {
+  state_->ledger.release_allocation(allocation_id);
+  state_->has_changed = true;
+}
+
+AllocationId Scheduler::adopt_task(StageKey stage, WorkerId worker_id) {
+  state_->has_changed = true;
+  return state_->ledger.allocate_task(state_->get_job(stage.job_id), stage, worker_id, nullptr);
+}
+
+AllocationId Scheduler::adopt_service(StageKey stage, WorkerId worker_id) {
+  return state_->ledger.allocate_service(state_->get_job(stage.job_id), stage, worker_id);
+}
+
+AllocationId Scheduler::adopt_gang(StageKey stage, const std::vector<WorkerSlots>& workers) {
+  state_->has_changed = true;
+  return state_->ledger.allocate_gang(state_->get_job(stage.job_id), stage, workers);
+}
+
+SchedulingDecisions Scheduler::make_decisions(TimePoint now) {
+  State& state = *state_;
+  state.ledger.set_time(now);
+  state.expire_suspicions(now);
+  const bool is_timer_due = now >= state.next_timer_time;
+  if (!std::exchange(state.has_changed, false) && !is_timer_due) return {};
+
+  for (const StageKey stage : std::exchange(state.new_stages, {})) {
+    if (WaitingStage* waiting = state.queues.find_stage(stage)) waiting->request_time = now;
+  }
+  SchedulingDecisions decisions =
+      run_scheduling_pass(state.options, state.workers, state.ledger, state.queues, now);
+  if (!is_timer_due) return decisions;
+
+  state.next_timer_time = now + kTimerInterval;
+  for (const StageKey stage : state.list_expired_stages(now)) {
+    decisions.timeouts.push_back({stage, get_wait_reason(stage)});
+    set_task_demand(stage, 0);
+    set_service_demand(stage, 0);
+    withdraw_gang(stage);
+  }
+  return decisions;
+}
+
+std::string Scheduler::get_wait_reason(StageKey stage) const {
+  const scheduling::WaitQueues& queues = state_->queues;
+  if (const auto gang = queues.gangs.find(stage); gang != queues.gangs.end())
+    return describe_gang_wait(gang->second);
+  const WaitingStage* waiting = state_->queues.find_stage(stage);
+  if (waiting == nullptr) return {};
+  const std::string labels = describe_labels(waiting->job->policy.required_labels);
+  if (queues.services.contains(stage) || waiting->job->pool->get_live_slot_count() == 0) {
+    return fmt::format("waiting for a live worker{}", labels);
+  }
+  return fmt::format("{} tasks are waiting for free slots{}", queues.tasks.at(stage).process_count, labels);
+}
+
+}  // namespace lockstep

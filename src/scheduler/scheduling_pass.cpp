@@ -1,0 +1,333 @@
+#include "scheduler/scheduling_pass.h"
+
+#include <algorithm>
+#include <limits>
+#include <queue>
+
+#include "scheduler/gang_packing.h"
+
+namespace lockstep::scheduling {
+namespace {
+
+/// A waiting gang, or the oldest stage of a task queue. The smallest value is served first.
+struct QueuePosition {
+  int64_t negated_priority = 0;
+  bool is_unstarted = true;
+  uint64_t admission_number = std::numeric_limits<uint64_t>::max();
+  double usage = 0;
+  StageKey stage;
+
+  friend auto operator<=>(const QueuePosition&, const QueuePosition&) = default;
+};
+
+struct Candidate {
+  QueuePosition position;
+  WaitingGang* gang = nullptr;
+  const std::set<StageKey>* task_queue = nullptr;
+
+  bool operator>(const Candidate& other) const { return position > other.position; }
+};
+
+class SchedulingPass {
+ public:
+  SchedulingPass(const SchedulerOptions& options, WorkerTable& workers, SlotLedger& ledger,
+                 WaitQueues& queues, TimePoint now)
+      : options_(options),
+        workers_(workers),
+        ledger_(ledger),
+        queues_(queues),
+        now_(now),
+        freed_workers_(ledger.take_freed_workers()) {}
+
+  SchedulingDecisions make_decisions() && {
+    enqueue_gangs();
+    for (const auto& [key, queue] : queues_.task_queues) enqueue_tasks(queue);
+    while (!candidates_.empty()) {
+      const Candidate candidate = candidates_.top();
+      candidates_.pop();
+      if (candidate.gang != nullptr) {
+        serve_gang(*candidate.gang);
+      } else {
+        serve_task_queue(*candidate.task_queue);
+      }
+    }
+    for (Reservation* reservation : unready_reservations_) serve_owner_tasks(*reservation);
+    cancel_evicted_placements();
+    serve_services();
+    return std::move(decisions_);
+  }
+
+ private:
+  QueuePosition compute_position(const JobEntry& job, StageKey stage) const {
+    return {.negated_priority = -int64_t{job.policy.priority},
+            .usage = job.share->compute_usage(now_),
+            .stage = stage};
+  }
+
+  void enqueue_tasks(const std::set<StageKey>& queue) {
+    const StageKey stage = *queue.begin();
+    candidates_.push(
+        {.position = compute_position(*queues_.tasks.at(stage).job, stage), .task_queue = &queue});
+  }
+
+  void enqueue_gangs() {
+    std::vector<Candidate> holders;
+    for (auto& [stage, gang] : queues_.gangs) {
+      Candidate candidate{.position = compute_position(*gang.job, stage), .gang = &gang};
+      candidate.position.is_unstarted = !gang.request.is_retry;
+      if (gang.admission_number) candidate.position.admission_number = *gang.admission_number;
+      candidates_.push(candidate);
+      if (!gang.reservation.slots.empty()) holders.push_back(candidate);
+    }
+    std::sort(holders.begin(), holders.end(), std::greater());
+    for (const Candidate& holder : holders) later_reservations_.push_back(&holder.gang->reservation);
+  }
+
+  std::span<const WorkerTier> select_tiers(const JobEntry& job, uint32_t slot_count,
+                                           Duration wait_duration) const {
+    const std::span<const WorkerTier> tiers = job.pool->tiers;
+    const bool avoids_suspects = wait_duration < options_.suspect_avoidance_timeout &&
+                                 tiers[WorkerPool::kHealthyTier].total_slots.get_total() >= slot_count;
+    return avoids_suspects ? tiers.first(1) : tiers;
+  }
+
+  /// Returns whether an earlier gang of the job, which may produce the input of `stage`, needs slots.
+  bool has_waiting_producer_gang(StageKey stage) const {
+    return std::any_of(queues_.gangs.lower_bound({stage.job_id, 0}), queues_.gangs.find(stage),
+                       [](const auto& entry) {
+                         return entry.second.request.is_ready || entry.second.request.reserves_slots;
+                       });
+  }
+
+  /// Returns why `gang` may hold no slots at all.
+  std::optional<GangWaitState> find_ineligibility(const WaitingGang& gang) const {
+    const GangRequest& request = gang.request;
+    if (!request.is_ready && (!request.reserves_slots || has_waiting_producer_gang(gang.reservation.stage))) {
+      return GangWaitState::kInputUnavailable;
+    }
+    if (request.rank_count > gang.job->pool->get_live_slot_count())
+      return GangWaitState::kExceedsLiveCapacity;
+    return std::nullopt;
+  }
+
+  void serve_gang(WaitingGang& gang) {
+    std::erase(later_reservations_, &gang.reservation);
+    if (const std::optional<GangWaitState> state = find_ineligibility(gang)) {
+      gang.state = *state;
+      gang.blocked_time.reset();
+      ledger_.clear_reservation(gang.reservation);
+      return;
+    }
+    if (!gang.blocked_time) gang.blocked_time = now_;
+    const SlotSources sources{select_tiers(*gang.job, gang.request.rank_count, now_ - *gang.blocked_time),
+                              later_reservations_};
+    if (can_complete_reservation(gang, sources)) {
+      complete_gang(gang, sources);
+    } else if (may_accumulate(gang)) {
+      accumulate_slots(gang, sources);
+    } else if (!try_backfill(gang, sources.tiers)) {
+      gang.state = GangWaitState::kQueued;
+      ledger_.clear_reservation(gang.reservation);
+    }
+  }
+
+  /// Destroys `gang` if it is ready.
+  void complete_gang(WaitingGang& gang, const SlotSources& sources) {
+    const bool held_slots = !gang.reservation.slots.empty();
+    grow_reservation(ledger_, gang, sources);
+    if (held_slots && !gang.request.is_retry) compact_reservation(ledger_, gang.reservation, freed_workers_);
+    if (!gang.request.is_ready) {
+      gang.blocked_time.reset();
+      admit_gang(gang, GangWaitState::kReserved);
+      return;
+    }
+    allocate_reservation(ledger_, gang, decisions_);
+    queues_.gangs.erase(decisions_.gangs.back().stage);
+  }
+
+  void admit_gang(WaitingGang& gang, GangWaitState state) {
+    gang.state = state;
+    if (!gang.admission_number) gang.admission_number = ++queues_.admission_count;
+    if (!gang.request.is_ready) unready_reservations_.push_back(&gang.reservation);
+  }
+
+  /// An admitted gang precedes all tasks of its priority. A user's successive gangs would therefore starve
+  /// other users' tasks, unless admission waited for the tasks that precede the gang by fair share. Evicted
+  /// tasks are among those from the next pass on.
+  bool may_accumulate(const WaitingGang& gang) const {
+    if (accumulating_gang_ != nullptr) return false;
+    if (gang.admission_number || gang.request.is_retry) return true;
+    return decisions_.evictions.empty() &&
+           std::none_of(blocked_task_jobs_.begin(), blocked_task_jobs_.end(), [&](const JobEntry* job) {
+             return job->pool == gang.job->pool && job->share != gang.job->share;
+           });
+  }
+
+  void accumulate_slots(WaitingGang& gang, const SlotSources& sources) {
+    grow_reservation(ledger_, gang, sources);
+    admit_gang(gang, GangWaitState::kAccumulating);
+    accumulating_gang_ = &gang;
+    backfill_slot_budget_ = compute_backfill_budget(gang);
+  }
+
+  /// Backfill ends once `gang` lacks only the slots of backfilled gangs, so it cannot starve. The limit
+  /// leaves it enough slots even if the backfilled gangs never end.
+  uint64_t compute_backfill_budget(WaitingGang& gang) const {
+    if (gang.request.reserves_slots || gang.request.is_retry) return 0;
+    std::erase_if(gang.backfilled_gangs,
+                  [&](AllocationId other) { return ledger_.get_slot_count(other) == 0; });
+    uint64_t backfilled_slot_count = 0;
+    for (const AllocationId other : gang.backfilled_gangs)
+      backfilled_slot_count += ledger_.get_slot_count(other);
+    if (backfilled_slot_count >= gang.count_missing_slots()) return 0;
+    const uint32_t rank_count = gang.request.rank_count;
+    const uint64_t limit = std::min(static_cast<uint64_t>(options_.backfill_fraction * rank_count),
+                                    gang.job->pool->get_live_slot_count() - rank_count);
+    return limit - std::min(limit, backfilled_slot_count);
+  }
+
+  /// Starts `gang` on slots of the accumulating gang. Destroys `gang` if it returns true.
+  bool try_backfill(WaitingGang& gang, std::span<const WorkerTier> tiers) {
+    if (!gang.request.is_ready || gang.request.rank_count > backfill_slot_budget_ ||
+        gang.job->policy.priority < accumulating_gang_->job->policy.priority) {
+      return false;
+    }
+    const std::array donors{&accumulating_gang_->reservation};
+    if (!can_complete_reservation(gang, {tiers, donors})) return false;
+    backfill_slot_budget_ -= gang.request.rank_count;
+    complete_gang(gang, {tiers, donors});
+    accumulating_gang_->backfilled_gangs.push_back(decisions_.gangs.back().allocation_id);
+    return true;
+  }
+
+  /// Places one task, because each placement changes the user's position.
+  void serve_task_queue(const std::set<StageKey>& queue) {
+    const StageKey stage = *queue.begin();
+    const WaitingProcesses& tasks = queues_.tasks.at(stage);
+    const bool is_last_task = queue.size() == 1 && tasks.process_count == 1;
+    if (!try_place_task(stage, tasks)) {
+      blocked_task_jobs_.push_back(tasks.job);
+    } else if (!is_last_task) {
+      enqueue_tasks(queue);
+    }
+  }
+
+  bool try_place_task(StageKey stage, const WaitingProcesses& tasks) {
+    for (Reservation* reservation : unready_reservations_) {
+      if (reservation->job != tasks.job || reservation->idle_slots.empty()) continue;
+      place_owner_task(stage, *reservation);
+      return true;
+    }
+    for (const WorkerTier& tier : select_tiers(*tasks.job, 1, tasks.get_stalled_duration(now_))) {
+      if (!tier.free_slots.empty()) {
+        place_task(stage, tier.free_slots.find_best_fit(1).worker_id, nullptr);
+        return true;
+      }
+      if (!tier.idle_reserved_slots.empty()) {
+        place_task_on_reserved_slot(stage, *tasks.job, tier.idle_reserved_slots.find_best_fit(1).worker_id);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void place_task_on_reserved_slot(StageKey stage, const JobEntry& job, WorkerId worker_id) {
+    const std::vector<Reservation*>& reservations = workers_.get_worker(worker_id).reservations;
+    Reservation* lender =
+        *std::find_if(reservations.begin(), reservations.end(),
+                      [&](const Reservation* other) { return other->idle_slots.get_count(worker_id) > 0; });
+    // A gang must not evict a task of higher priority, so such a task takes the slot instead of borrowing it.
+    if (lender->job->policy.priority < job.policy.priority) {
+      ledger_.unreserve_slots(*std::exchange(lender, nullptr), {worker_id, 1});
+    }
+    place_task(stage, worker_id, lender);
+  }
+
+  /// Spreads the tasks, because packing them would free no worker.
+  void place_owner_task(StageKey stage, Reservation& reservation) {
+    const WorkerSlots idlest = reservation.idle_slots.find_best_fit(std::numeric_limits<uint32_t>::max());
+    place_task(stage, idlest.worker_id, &reservation);
+  }
+
+  /// Runs the job's remaining tasks on its reservation, evicting other jobs' tasks from it.
+  void serve_owner_tasks(Reservation& reservation) {
+    for (const StageKey stage : list_job_stages(queues_.tasks, reservation.stage.job_id)) {
+      while (queues_.tasks.contains(stage)) {
+        if (reservation.idle_slots.empty()) {
+          if (reservation.foreign_borrowers.empty()) return;
+          decisions_.evictions.push_back(ledger_.evict_task(*reservation.foreign_borrowers.rbegin()));
+        }
+        place_owner_task(stage, reservation);
+      }
+    }
+  }
+
+  void place_task(StageKey stage, WorkerId worker_id, Reservation* lender) {
+    const WaitingProcesses& tasks = queues_.tasks.at(stage);
+    decisions_.processes.push_back(
+        {ledger_.allocate_task(*tasks.job, stage, worker_id, lender), stage, worker_id});
+    placed_task_jobs_.push_back(tasks.job);
+    queues_.set_task_demand(*tasks.job, stage, tasks.process_count - 1);
+  }
+
+  /// Returns to the queue, unreported, each task that this pass has both placed and evicted.
+  void cancel_evicted_placements() {
+    if (decisions_.evictions.empty()) return;
+    std::set<AllocationId> evicted;
+    for (const ProcessPlacement& eviction : decisions_.evictions) evicted.insert(eviction.allocation_id);
+    const std::vector<ProcessPlacement> tasks = std::exchange(decisions_.processes, {});
+    for (size_t index = 0; index < tasks.size(); ++index) {
+      const ProcessPlacement& task = tasks[index];
+      if (evicted.erase(task.allocation_id) == 0) {
+        decisions_.processes.push_back(task);
+        continue;
+      }
+      const auto demand = queues_.tasks.find(task.stage);
+      const uint32_t task_count = demand == queues_.tasks.end() ? 1 : demand->second.process_count + 1;
+      queues_.set_task_demand(*placed_task_jobs_[index], task.stage, task_count);
+      queues_.tasks.at(task.stage).request_time = now_;
+    }
+    std::erase_if(decisions_.evictions, [&](const ProcessPlacement& eviction) {
+      return !evicted.contains(eviction.allocation_id);
+    });
+  }
+
+  /// Ties go to the highest worker_id, because tasks and gangs fill the lowest first.
+  void serve_services() {
+    for (auto& [stage, instances] : queues_.services) {
+      for (const WorkerTier& tier : instances.job->pool->tiers) {
+        for (; instances.process_count > 0 && !tier.service_loads.empty(); --instances.process_count) {
+          const WorkerId worker_id = tier.service_loads.find_last_smallest().worker_id;
+          decisions_.processes.push_back(
+              {ledger_.allocate_service(*instances.job, stage, worker_id), stage, worker_id});
+        }
+      }
+    }
+    std::erase_if(queues_.services, [](const auto& entry) { return entry.second.process_count == 0; });
+  }
+
+  const SchedulerOptions& options_;
+  WorkerTable& workers_;
+  SlotLedger& ledger_;
+  WaitQueues& queues_;
+  const TimePoint now_;
+  const std::vector<WorkerId> freed_workers_;
+
+  std::priority_queue<Candidate, std::vector<Candidate>, std::greater<>> candidates_;
+  std::vector<Reservation*> later_reservations_;    ///< Of gangs not yet served, the last in the order first.
+  std::vector<Reservation*> unready_reservations_;  ///< Of served gangs that wait for their input.
+  std::vector<const JobEntry*> blocked_task_jobs_;
+  std::vector<JobEntry*> placed_task_jobs_;  ///< Parallel to the tasks in decisions_.processes.
+  WaitingGang* accumulating_gang_ = nullptr;
+  uint64_t backfill_slot_budget_ = 0;
+  SchedulingDecisions decisions_;
+};
+
+}  // namespace
+
+SchedulingDecisions run_scheduling_pass(const SchedulerOptions& options, WorkerTable& workers,
+                                        SlotLedger& ledger, WaitQueues& queues, TimePoint now) {
+  return SchedulingPass(options, workers, ledger, queues, now).make_decisions();
+}
+
+}  // namespace lockstep::scheduling

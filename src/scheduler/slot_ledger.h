@@ -1,0 +1,88 @@
+// Records who holds each slot. It contains no policy.
+#pragma once
+
+#include <utility>
+
+#include "scheduler/user_share.h"
+#include "scheduler/worker_table.h"
+
+namespace lockstep::scheduling {
+
+struct JobEntry {
+  JobPolicy policy;
+  std::shared_ptr<const WorkerPool> pool;
+  UserShare* share = nullptr;
+  std::set<AllocationId> allocations;
+  uint32_t used_slot_count = 0;
+  TimePoint last_release_time = TimePoint::min();
+};
+
+/// The slots that a waiting gang holds. Tasks can borrow them until the gang starts.
+struct Reservation {
+  StageKey stage;
+  JobEntry* job = nullptr;
+  WorkerRanking slots;
+  WorkerRanking idle_slots;
+  std::set<std::pair<WorkerId, AllocationId>> borrowers;
+  std::set<AllocationId> foreign_borrowers;  ///< The borrowers that belong to other jobs.
+};
+
+class SlotLedger {
+ public:
+  explicit SlotLedger(WorkerTable& workers) : workers_(workers) {}
+
+  /// Sets the time to which later changes of usage are attributed.
+  void set_time(TimePoint now) { now_ = now; }
+
+  /// Uses an idle slot of `lender`, or an unreserved slot if `lender` is null.
+  AllocationId allocate_task(JobEntry& job, StageKey stage, WorkerId worker_id, Reservation* lender);
+  AllocationId allocate_service(JobEntry& job, StageKey stage, WorkerId worker_id);
+  AllocationId allocate_gang(JobEntry& job, StageKey stage, const std::vector<WorkerSlots>& workers);
+  /// Ignores an unknown `allocation_id`.
+  void release_allocation(AllocationId allocation_id);
+  /// Releases a task and returns its placement.
+  ProcessPlacement evict_task(AllocationId allocation_id);
+  /// Returns 0 for a released allocation.
+  uint32_t get_slot_count(AllocationId allocation_id) const;
+
+  void reserve_free_slots(Reservation& reservation, WorkerSlots slots);
+  /// Reserves the slots of the worker's youngest tasks of `priority`, which become borrowers.
+  void reserve_task_slots(Reservation& reservation, WorkerSlots slots, int32_t priority);
+  /// Moves idle slots first, then slots with their borrowers.
+  void transfer_slots(Reservation& source, Reservation& target, WorkerSlots slots);
+  /// Gives up idle slots first. Returns the borrowers of the others, which now own their slots.
+  std::vector<AllocationId> unreserve_slots(Reservation& reservation, WorkerSlots slots);
+  void clear_reservation(Reservation& reservation);
+  void clear_reservations_on_worker(WorkerId worker_id);
+
+  /// Returns the workers that may have gained free slots since the last call, possibly with duplicates.
+  std::vector<WorkerId> take_freed_workers() { return std::exchange(freed_workers_, {}); }
+
+ private:
+  enum class AllocationKind { kTask, kService, kGang };
+
+  struct Allocation {
+    AllocationKind kind = AllocationKind::kTask;
+    StageKey stage;
+    JobEntry* job = nullptr;
+    std::vector<WorkerSlots> workers;
+    uint32_t slot_count = 0;
+    Reservation* lender = nullptr;
+  };
+
+  AllocationId add_allocation(Allocation allocation);
+  // The callers of the next three functions reindex the worker.
+  void attach_task(AllocationId allocation_id, Reservation* lender);
+  void detach_task(AllocationId allocation_id);
+  void resize_reservation(Reservation& reservation, WorkerEntry& worker, int64_t difference);
+  /// Reindexes `worker`, after dropping its reservations if adopted work occupies their slots.
+  void reconcile_worker(WorkerEntry& worker);
+
+  WorkerTable& workers_;
+  std::unordered_map<AllocationId, Allocation> allocations_;
+  std::vector<WorkerId> freed_workers_;
+  uint64_t allocation_count_ = 0;
+  TimePoint now_;
+};
+
+}  // namespace lockstep::scheduling

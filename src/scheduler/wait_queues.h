@@ -1,0 +1,74 @@
+// The stages that wait for slots.
+#pragma once
+
+#include <tuple>
+
+#include "scheduler/slot_ledger.h"
+
+namespace lockstep::scheduling {
+
+struct WaitingStage {
+  JobEntry* job = nullptr;
+  /// Set by the first Scheduler::make_decisions that sees the demand.
+  TimePoint request_time;
+
+  /// Returns for how long the stage has waited while its job used no slots.
+  Duration get_stalled_duration(TimePoint now) const {
+    if (job->used_slot_count > 0) return {};
+    return now - std::max(request_time, job->last_release_time);
+  }
+};
+
+/// Tasks or service instances.
+struct WaitingProcesses : WaitingStage {
+  uint32_t process_count = 0;
+};
+
+enum class GangWaitState {
+  kQueued,
+  kInputUnavailable,
+  kExceedsLiveCapacity,
+  kAccumulating,
+  kReserved,
+};
+
+struct WaitingGang : WaitingStage {
+  GangRequest request;
+  Reservation reservation;
+  GangWaitState state = GangWaitState::kQueued;
+  /// Assigned when the gang first accumulates or reserves. From then on it replaces fair share in the order.
+  std::optional<uint64_t> admission_number;
+  std::optional<TimePoint> blocked_time;  ///< Since when the gang has lacked slots.
+  std::vector<AllocationId> backfilled_gangs;
+
+  uint32_t count_missing_slots() const { return request.rank_count - reservation.slots.get_total(); }
+};
+
+struct WaitQueues {
+  /// Priority, user and required labels. If one stage of such a queue finds no slot, neither do the others.
+  using TaskQueueKey = std::tuple<int32_t, std::string, std::vector<std::string>>;
+
+  std::map<StageKey, WaitingProcesses> tasks;
+  std::map<TaskQueueKey, std::set<StageKey>> task_queues;  ///< Indexes `tasks`. No queue is empty.
+  std::map<StageKey, WaitingProcesses> services;
+  std::map<StageKey, WaitingGang> gangs;
+  uint64_t admission_count = 0;
+
+  /// Updates `tasks` and `task_queues`. A `task_count` of 0 removes the stage.
+  void set_task_demand(JobEntry& job, StageKey stage, uint32_t task_count);
+  /// Returns null if the stage has no demand.
+  WaitingStage* find_stage(StageKey stage);
+};
+
+/// Returns the keys of `stages` that belong to `job_id`.
+template <typename Value>
+std::vector<StageKey> list_job_stages(const std::map<StageKey, Value>& stages, JobId job_id) {
+  std::vector<StageKey> keys;
+  for (auto entry = stages.lower_bound({job_id, 0}); entry != stages.end() && entry->first.job_id == job_id;
+       ++entry) {
+    keys.push_back(entry->first);
+  }
+  return keys;
+}
+
+}  // namespace lockstep::scheduling

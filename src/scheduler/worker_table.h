@@ -1,0 +1,76 @@
+// The workers' slot counts, indexed so that a placement never scans the workers.
+#pragma once
+
+#include <array>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "scheduler/worker_ranking.h"
+
+namespace lockstep::scheduling {
+
+/// Indexes a set of workers that accept new work.
+struct WorkerTier {
+  WorkerRanking total_slots;
+  WorkerRanking free_slots;
+  WorkerRanking idle_reserved_slots;
+  WorkerRanking service_loads;  ///< The instance count plus one, so that every worker has an entry.
+  std::map<int32_t, WorkerRanking> task_slots_by_priority;  ///< Without the tasks on reserved slots.
+
+  bool contains(WorkerId worker_id) const { return total_slots.get_count(worker_id) > 0; }
+};
+
+/// The workers that have a set of labels. Jobs that require the same labels share one pool.
+struct WorkerPool {
+  static constexpr size_t kHealthyTier = 0;
+  static constexpr size_t kSuspectTier = 1;
+
+  std::array<WorkerTier, 2> tiers;
+
+  uint64_t get_live_slot_count() const {
+    return tiers[kHealthyTier].total_slots.get_total() + tiers[kSuspectTier].total_slots.get_total();
+  }
+};
+
+struct Reservation;
+
+struct WorkerEntry {
+  WorkerId worker_id;
+  uint32_t slot_count = 0;
+  std::set<std::string> labels;
+  bool is_live = false;
+  bool is_draining = false;
+  std::optional<TimePoint> suspicion_deadline;
+
+  uint32_t gang_slot_count = 0;
+  uint32_t reserved_slot_count = 0;
+  uint32_t borrowed_slot_count = 0;  ///< The reserved slots that run tasks.
+  uint32_t service_count = 0;
+  std::map<int32_t, std::set<AllocationId>> tasks_by_priority;  ///< The tasks on unreserved slots.
+  std::vector<Reservation*> reservations;
+
+  bool accepts_work() const { return is_live && !is_draining; }
+  /// Returns the slots that are neither used nor reserved; negative if adopted work exceeds slot_count.
+  int64_t count_unclaimed_slots() const;
+};
+
+class WorkerTable {
+ public:
+  WorkerEntry& get_or_add_worker(WorkerId worker_id);
+  WorkerEntry& get_worker(WorkerId worker_id) { return workers_.at(worker_id); }
+  const WorkerEntry* find_worker(WorkerId worker_id) const;
+  /// Must follow every change to `worker`.
+  void reindex_worker(const WorkerEntry& worker);
+
+  /// The pool stays current while the caller holds it. Only its first use scans the workers.
+  std::shared_ptr<const WorkerPool> acquire_pool(const std::vector<std::string>& required_labels);
+  /// Counts the slots of the workers with `required_labels`, live or not, until the count reaches `limit`.
+  uint64_t count_configured_slots(const std::vector<std::string>& required_labels, uint64_t limit) const;
+
+ private:
+  std::unordered_map<WorkerId, WorkerEntry> workers_;
+  std::map<std::set<std::string>, std::shared_ptr<WorkerPool>> pools_;
+};
+
+}  // namespace lockstep::scheduling
