@@ -1,0 +1,217 @@
+// Collective operations between the ranks of one gang attempt. See docs/collectives.md.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "lockstep/checkpoint.h"
+#include "lockstep/collective_description.h"
+#include "lockstep/status.h"
+
+namespace lockstep {
+
+/// Page-aligned memory that the ranks of a node can access without a copy. It starts as zeros, and a page is
+/// committed when it is first touched. Copies share the memory, and the last one releases it.
+class SharedBuffer {
+ public:
+  SharedBuffer() = default;
+  SharedBuffer(std::shared_ptr<std::byte> data, size_t size_bytes)
+      : data_(std::move(data)), size_bytes_(size_bytes) {}
+
+  MutableByteSpan bytes() const { return {data_.get(), size_bytes_}; }
+
+  template <typename T>
+  std::span<T> as_span() const {
+    return {reinterpret_cast<T*>(data_.get()), size_bytes_ / sizeof(T)};
+  }
+
+ private:
+  std::shared_ptr<std::byte> data_;
+  size_t size_bytes_ = 0;
+};
+
+/// An operation that progresses in the background. Its buffers must stay valid and untouched until `wait`
+/// returns. Destruction and assignment wait too. It must not outlive its Communicator.
+class [[nodiscard]] Request {
+ public:
+  class Completion {
+   public:
+    virtual ~Completion() = default;
+    virtual Status wait() = 0;
+  };
+
+  Request() = default;
+  Request(Status status) : status_(std::move(status)) {}
+  explicit Request(std::unique_ptr<Completion> completion) : completion_(std::move(completion)) {}
+  Request(Request&&) noexcept = default;
+  Request& operator=(Request other) noexcept {
+    std::swap(completion_, other.completion_);
+    std::swap(status_, other.status_);
+    return *this;
+  }
+  ~Request() { static_cast<void>(wait()); }
+
+  /// Blocks until the operation has ended and returns its outcome, also on later calls.
+  Status wait() {
+    if (completion_) status_ = std::exchange(completion_, nullptr)->wait();
+    return status_;
+  }
+
+ private:
+  std::unique_ptr<Completion> completion_;
+  Status status_;
+};
+
+/// One global array of a region allreduce. All fields but the patches are equal on all ranks.
+///
+/// Patches lie in SharedBuffers. Each side of a patch is on the tile grid, or on or beyond the array's edge;
+/// elements outside the array are ignored. Patches may overlap in the array. Memory that is declared more
+/// than once for a tile counts once, so any or all ranks of a node may declare the patches of a node buffer.
+struct RegionDeclaration {
+  int64_t row_count = 0;
+  int64_t column_count = 0;
+  int64_t tile_size = 32;  ///< The side of a square tile, in elements.
+  DataType type = DataType::kInt32;
+  std::vector<ArrayPatch> contributed;  ///< The terms of the sum.
+  std::vector<ArrayPatch> needed;       ///< Receive the sum. For a sum in place, equal to `contributed`.
+};
+
+/// Identifies a planned region allreduce. The plan keeps pointers to the patches' memory.
+using RegionPlanId = Identifier<struct RegionPlanTag, uint32_t>;
+
+/// All ranks call the same collectives in the same order. They receive the same bits, which do not depend on
+/// timing. Not thread-safe.
+///
+/// An argument that is invalid by itself gives kInvalidArgument and has no effect. Ranks that disagree get
+/// kInvalidArgument, and an operation that makes no progress for the stage's collective timeout gives
+/// kDeadlineExceeded. After such an error, outputs are unspecified and every later operation fails.
+class Communicator {
+ public:
+  virtual ~Communicator() = default;
+
+  virtual uint32_t rank() const = 0;
+  virtual uint32_t rank_count() const = 0;
+  /// The ranks of a node are consecutive, and nodes are numbered in rank order.
+  virtual uint32_t node_index() const = 0;
+  virtual uint32_t local_rank() const = 0;
+  virtual std::span<const uint32_t> node_rank_counts() const = 0;
+  uint32_t node_count() const { return static_cast<uint32_t>(node_rank_counts().size()); }
+  uint32_t local_rank_count() const { return node_rank_counts()[node_index()]; }
+
+  /// Allocates a buffer for this rank, which collectives use without staging. Not collective.
+  virtual Result<SharedBuffer> allocate_buffer(size_t size_bytes) = 0;
+  /// Collective over this node's ranks, which pass the same `size_bytes` and get the same memory. If they all
+  /// pass it as the output of an allreduce, broadcast or allgather, the result is written once per node.
+  virtual Result<SharedBuffer> allocate_node_buffer(size_t size_bytes) = 0;
+  /// Returns when every rank of this node has called it, with their earlier writes visible. It does not wait
+  /// for Requests.
+  virtual Status node_barrier() = 0;
+
+  /// Runs `collective` to completion.
+  virtual Status run(const Collective& collective) = 0;
+  /// Starts `collective`, and copies its counts. The collectives of `run` and `start` execute one at a time
+  /// in call order. Sends and receives are concurrent with everything else.
+  virtual Request start(const Collective& collective) = 0;
+
+  /// Collective. Reduces in place one contribution per node: the ranks of a node pass the same range of a
+  /// node buffer. It begins once they have all called it, and is concurrent with every other operation. At
+  /// most 64 node and region allreduces may have been started since the oldest one that has not been waited
+  /// for.
+  virtual Request start_node_allreduce(MutableByteSpan values, DataType type, Reduction reduction) = 0;
+
+  /// Collective. Plans one exchange that sums all of `arrays`.
+  virtual Result<RegionPlanId> plan_region_allreduce(std::span<const RegionDeclaration> arrays) = 0;
+  /// Collective. Sets the needed patches to the sum of all contributed patches, with zeros where there is
+  /// none. It begins and overlaps like start_node_allreduce, and waits only for the nodes that share tiles.
+  virtual Request start_region_allreduce(RegionPlanId plan) = 0;
+
+  // Typed, blocking forms of the operations that CollectiveKind describes.
+
+  template <typename T>
+  using Input = std::span<const std::type_identity_t<T>>;
+  using Counts = std::span<const uint64_t>;
+
+  Status barrier() { return run({}); }
+
+  template <Reducible T>
+  Status allreduce(std::span<T> values, Reduction reduction = Reduction::kSum) {
+    return allreduce<T>(values, values, reduction);
+  }
+  template <Reducible T>
+  Status allreduce(Input<T> input, std::span<T> output, Reduction reduction = Reduction::kSum) {
+    return run(describe<T>({.kind = CollectiveKind::kAllreduce, .reduction = reduction}, input, output));
+  }
+  template <Reducible T>
+  Status reduce(Input<T> input, std::span<T> output, uint32_t root, Reduction reduction = Reduction::kSum) {
+    return run(
+        describe<T>({.kind = CollectiveKind::kReduce, .reduction = reduction, .root = root}, input, output));
+  }
+  template <Reducible T>
+  Status reduce_scatter(Input<T> input, std::span<T> output, Reduction reduction = Reduction::kSum) {
+    return run(describe<T>({.kind = CollectiveKind::kReduceScatter, .reduction = reduction}, input, output));
+  }
+  template <typename T>
+  Status broadcast(std::span<T> values, uint32_t root) {
+    return run(describe<T>({.kind = CollectiveKind::kBroadcast, .root = root}, {}, values));
+  }
+  template <typename T>
+  Status allgather(Input<T> input, std::span<T> output) {
+    return run(describe<T>({.kind = CollectiveKind::kAllgather}, input, output));
+  }
+  template <typename T>
+  Status allgather_v(Input<T> input, std::span<T> output, Counts output_counts) {
+    static_assert(sizeof(T) == get_element_size(get_data_type<T>()), "pass other types as bytes");
+    return run(
+        describe<T>({.kind = CollectiveKind::kAllgatherV, .output_counts = output_counts}, input, output));
+  }
+  template <typename T>
+  Status gather(Input<T> input, std::span<T> output, uint32_t root) {
+    return run(describe<T>({.kind = CollectiveKind::kGather, .root = root}, input, output));
+  }
+  template <typename T>
+  Status scatter(Input<T> input, std::span<T> output, uint32_t root) {
+    return run(describe<T>({.kind = CollectiveKind::kScatter, .root = root}, input, output));
+  }
+  template <typename T>
+  Status all_to_all(Input<T> input, std::span<T> output) {
+    return run(describe<T>({.kind = CollectiveKind::kAllToAll}, input, output));
+  }
+  template <typename T>
+  Status all_to_all_v(Input<T> input, Counts input_counts, std::span<T> output, Counts output_counts) {
+    static_assert(sizeof(T) == get_element_size(get_data_type<T>()), "pass other types as bytes");
+    return run(describe<T>(
+        {.kind = CollectiveKind::kAllToAllV, .input_counts = input_counts, .output_counts = output_counts},
+        input, output));
+  }
+  template <typename T>
+  Status send(std::span<T> values, uint32_t peer, uint32_t tag = 0) {
+    return run(describe<std::remove_const_t<T>>({.kind = CollectiveKind::kSend, .peer = peer, .tag = tag},
+                                                values, {}));
+  }
+  template <typename T>
+  Status receive(std::span<T> values, uint32_t peer, uint32_t tag = 0) {
+    return run(describe<T>({.kind = CollectiveKind::kReceive, .peer = peer, .tag = tag}, {}, values));
+  }
+
+  // Typed, asynchronous forms of the reductions in place.
+
+  template <Reducible T>
+  Request start_allreduce(std::span<T> values, Reduction reduction = Reduction::kSum) {
+    return start(describe<T>({.kind = CollectiveKind::kAllreduce, .reduction = reduction}, values, values));
+  }
+  template <Reducible T>
+  Request start_node_allreduce(std::span<T> values, Reduction reduction = Reduction::kSum) {
+    return start_node_allreduce(std::as_writable_bytes(values), get_data_type<T>(), reduction);
+  }
+
+ private:
+  template <typename T>
+  static Collective describe(Collective collective, std::span<const T> input, std::span<T> output) {
+    collective.input = std::as_bytes(input);
+    collective.output = std::as_writable_bytes(output);
+    collective.type = get_data_type<T>();
+    return collective;
+  }
+};
+
+}  // namespace lockstep

@@ -1,0 +1,62 @@
+// How the runtime creates a rank's Communicator.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "collectives/status_page.h"
+#include "common/file_descriptor.h"
+#include "common/identifiers.h"
+#include "lockstep/collectives.h"
+
+namespace lockstep {
+
+struct OpenedLink {
+  uint32_t peer_rank = 0;
+  uint32_t channel = 0;
+  bool is_initiator = false;
+  FileDescriptor socket;  ///< A connected stream socket with no unread handshake bytes.
+};
+
+/// Supplies connections to the ranks of other nodes. Calls come from either thread of a rank, never from both
+/// at once. Two ranks may request a link to each other at the same time, which gives two connections.
+class LinkProvider {
+ public:
+  virtual ~LinkProvider() = default;
+
+  /// Asks for a new connection and does not wait for it. Both ranks later get it from receive_link.
+  virtual Status request_link(uint32_t peer_rank, uint32_t channel) = 0;
+  /// Readable while receive_link has a link to return.
+  virtual int poll_descriptor() const = 0;
+  /// Returns the next opened link, or nothing if none is pending. Does not block.
+  virtual Result<std::optional<OpenedLink>> receive_link() = 0;
+};
+
+struct CommunicatorOptions {
+  uint32_t rank = 0;
+  std::vector<uint32_t> node_rank_counts;
+  AttemptId attempt_id;
+  /// An operation fails after this long without progress.
+  Duration timeout = std::chrono::minutes(10);
+  NodeFiles files;
+  std::unique_ptr<LinkProvider> link_provider;
+  /// Optional. Called once, on the caller's thread, when this rank's first blocking barrier has completed.
+  std::function<void()> on_first_barrier;
+};
+
+/// A Communicator whose sequence also includes the collectives that the runtime implements.
+class RuntimeCommunicator : public Communicator {
+ public:
+  /// The running hash of the arguments of all collectives that this rank has entered.
+  virtual uint64_t collective_hash() const = 0;
+
+  /// Enters a kFence or kCheckpoint (with the round as `argument`), and returns its sequence number.
+  virtual uint64_t enter_runtime_collective(OperationKind kind, uint64_t argument) = 0;
+  virtual void complete_runtime_collective(uint64_t sequence_number) = 0;
+};
+
+/// Waits for no other rank, opens no link and starts no thread. The first asynchronous operation starts one.
+Result<std::unique_ptr<RuntimeCommunicator>> create_communicator(CommunicatorOptions options);
+
+}  // namespace lockstep

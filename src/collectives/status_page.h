@@ -1,0 +1,83 @@
+// The memory through which a worker observes the collectives of its ranks. Link lockstep_status_page.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "common/memory_mapping.h"
+#include "lockstep/types.h"
+
+namespace lockstep {
+
+/// The memory files that all ranks of one attempt on one node share.
+struct NodeFiles {
+  FileDescriptor memory;  ///< Sparse and very large; only ranks map it.
+  FileDescriptor status_page;
+};
+
+Result<NodeFiles> create_node_files(uint32_t local_rank_count);
+
+/// Continues the values of CollectiveKind with the other operations that have a sequence number.
+enum class OperationKind : uint8_t {
+  kNodeAllreduce = 13,
+  kRegionPlan,
+  kRegionAllreduce,
+  kFence,
+  kCheckpoint
+};
+
+/// The arguments on which all ranks must agree. Unused fields are zero.
+struct OperationArguments {
+  OperationKind kind{};
+  uint8_t data_type = 0;
+  uint8_t reduction = 0;
+  uint32_t root = 0;
+  uint64_t count = 0;  ///< Elements, a digest of several counts, a plan or a round, depending on `kind`.
+
+  friend bool operator==(const OperationArguments&, const OperationArguments&) = default;
+};
+
+/// Returns text such as "allreduce(count=4, type=int64, reduction=sum)". Accepts any field values.
+std::string describe_arguments(const OperationArguments& arguments);
+
+/// Returns the running hash after `value`.
+uint64_t extend_hash(uint64_t hash, uint64_t value);
+uint64_t extend_hash(uint64_t hash, const OperationArguments& arguments);
+
+struct OperationRecord {
+  uint64_t sequence_number = 0;  ///< From 1; 0 before the first operation.
+  uint64_t hash = 0;             ///< Of the arguments of operations 1 to `sequence_number`.
+  OperationArguments arguments;
+};
+
+/// Ranks disagree if their hashes differ at one sequence number. While a rank has an incomplete operation,
+/// the ranks that have not entered it are the missing ones.
+struct RankStatus {
+  OperationRecord entered;                 ///< The latest operation that the rank has called.
+  uint64_t completed_sequence_number = 0;  ///< The rank has seen this and all earlier operations complete.
+  /// False while the rank computes, also if it has asynchronous operations that it has not waited for.
+  bool is_waiting = false;
+};
+
+/// Each rank writes its own entry from one thread. Reads never block, whatever state a writer is in.
+class StatusPage {
+ public:
+  static constexpr uint64_t kHistoryLength = 32;
+
+  static Result<StatusPage> map_file(int descriptor, uint32_t local_rank_count);
+
+  RankStatus read_status(uint32_t local_rank) const;
+  /// Returns nothing unless the operation is among the last kHistoryLength that the rank has entered.
+  std::optional<OperationRecord> find_record(uint32_t local_rank, uint64_t sequence_number) const;
+
+  void write_entered(uint32_t local_rank, const OperationRecord& record);
+  void write_completed(uint32_t local_rank, uint64_t sequence_number);
+  void write_waiting(uint32_t local_rank, bool is_waiting);
+
+ private:
+  explicit StatusPage(MemoryMapping mapping) : mapping_(std::move(mapping)) {}
+
+  MemoryMapping mapping_;
+};
+
+}  // namespace lockstep
