@@ -1,0 +1,113 @@
+#include "cluster/configuration.h"
+
+#include <sched.h>
+#include <unistd.h>
+
+#include <climits>
+
+#include "cluster/credentials.h"
+#include "cluster/limits.h"
+#include "cluster/toml_file.h"
+
+namespace lockstep {
+namespace {
+
+bool is_wildcard_address(const std::string& host) { return host == "0.0.0.0" || host == "::"; }
+
+std::string get_host_name() {
+  char name[HOST_NAME_MAX + 1] = {};
+  LOCKSTEP_CHECK(::gethostname(name, HOST_NAME_MAX) == 0);
+  return name;
+}
+
+std::string get_reachable_host(const std::string& listen_host) {
+  return is_wildcard_address(listen_host) ? get_host_name() : listen_host;
+}
+
+int count_usable_cores() {
+  cpu_set_t cores;
+  return ::sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
+}
+
+void read_worker_addresses(TomlReader& reader, const WorkerOverrides& overrides,
+                           WorkerConfiguration& worker) {
+  worker.listen_host = reader.get_string("listen_host", "0.0.0.0");
+  const std::string interface_name = overrides.interface_name.value_or(reader.get_string("interface", ""));
+  if (reader.has_key("interface") && reader.has_key("listen_host")) {
+    reader.add_error("interface", "and \"listen_host\" exclude each other");
+  }
+  if (!interface_name.empty()) {
+    const Result<std::string> address = get_interface_address(interface_name);
+    if (address.ok()) {
+      worker.listen_host = *address;
+    } else {
+      reader.add_error("interface", "is invalid: " + address.status().message());
+    }
+  }
+  worker.advertised_host = reader.get_string("advertised_host", get_reachable_host(worker.listen_host));
+  worker.gang_port = reader.get_integer("gang_port", 0, UINT16_MAX, 0);
+  worker.storage_port = reader.get_integer("storage_port", 0, UINT16_MAX, 0);
+}
+
+}  // namespace
+
+Result<CoordinatorConfiguration> load_coordinator_configuration(const std::filesystem::path& path) {
+  LOCKSTEP_ASSIGN_OR_RETURN(TomlReader reader, TomlReader::open(path));
+  CoordinatorConfiguration coordinator;
+  coordinator.cluster_id = reader.get_string("cluster_id");
+  const Endpoint& listen_endpoint = coordinator.listen_endpoint = reader.get_endpoint("listen_address");
+  coordinator.advertised_endpoint = reader.get_endpoint(
+      "advertised_address", Endpoint{get_reachable_host(listen_endpoint.host), listen_endpoint.port});
+  coordinator.credentials = get_credential_paths(reader.get_path("credentials_directory"));
+  coordinator.etcd_endpoints = reader.get_endpoints("etcd_addresses");
+  coordinator.etcd_credentials = get_credential_paths(reader.get_path("etcd_credentials_directory"));
+  coordinator.replication_factor = reader.get_integer(
+      "replication_factor", 1, kMaximumConfiguredReplicationFactor, coordinator.replication_factor);
+  coordinator.stream_replication_factor =
+      reader.get_integer("stream_replication_factor", 1, kMaximumConfiguredReplicationFactor,
+                         coordinator.stream_replication_factor);
+  const Endpoint dashboard_endpoint = reader.get_endpoint("dashboard_address", Endpoint());
+  if (!dashboard_endpoint.host.empty()) coordinator.dashboard_endpoint = dashboard_endpoint;
+  const std::filesystem::path data_key_file = reader.get_path("data_key_file");
+  LOCKSTEP_RETURN_IF_ERROR(reader.finish());
+  LOCKSTEP_ASSIGN_OR_RETURN(coordinator.data_key, read_data_key(data_key_file));
+  return coordinator;
+}
+
+Result<WorkerConfiguration> load_worker_configuration(const std::filesystem::path& path,
+                                                      const WorkerOverrides& overrides) {
+  LOCKSTEP_ASSIGN_OR_RETURN(TomlReader reader, TomlReader::open(path));
+  WorkerConfiguration worker;
+  worker.cluster_id = reader.get_string("cluster_id");
+  worker.coordinators = reader.get_endpoints("coordinator_addresses");
+  worker.credentials = get_credential_paths(reader.get_path("credentials_directory"));
+  worker.client_file = reader.get_path("client_file");
+  worker.worker_id =
+      overrides.worker_id.value_or(reader.get_integer("worker_id", 1, UINT32_MAX, overrides.worker_id));
+  worker.slot_count = overrides.slot_count.value_or(
+      reader.get_integer("slot_count", 0, kMaximumSlotsPerWorker, count_usable_cores()));
+  worker.labels = reader.get_strings("labels");
+  worker.labels.insert(worker.labels.end(), overrides.labels.begin(), overrides.labels.end());
+  worker.failure_domain =
+      overrides.failure_domain.value_or(reader.get_string("failure_domain", get_host_name()));
+  worker.data_directory = reader.get_path("data_directory", overrides.data_directory);
+  if (overrides.data_directory) worker.data_directory = std::filesystem::absolute(*overrides.data_directory);
+  read_worker_addresses(reader, overrides, worker);
+  worker.gpus = reader.get_strings("gpus");
+  worker.storage_quota_bytes = reader.get_integer("storage_quota_bytes", 0, INT64_MAX, 0);
+  const std::filesystem::path data_key_file = reader.get_path("data_key_file");
+  LOCKSTEP_RETURN_IF_ERROR(reader.finish());
+  LOCKSTEP_ASSIGN_OR_RETURN(worker.data_key, read_data_key(data_key_file));
+  return worker;
+}
+
+Result<ClientConfiguration> load_client_configuration(const std::filesystem::path& path) {
+  LOCKSTEP_ASSIGN_OR_RETURN(TomlReader reader, TomlReader::open(path));
+  ClientConfiguration client{.cluster_id = reader.get_string("cluster_id"),
+                             .coordinators = reader.get_endpoints("coordinator_addresses"),
+                             .credentials = get_credential_paths(reader.get_path("credentials_directory"))};
+  LOCKSTEP_RETURN_IF_ERROR(reader.finish());
+  return client;
+}
+
+}  // namespace lockstep

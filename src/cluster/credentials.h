@@ -1,0 +1,26 @@
+// Certificates and keys. A credentials directory holds ca.pem, certificate.pem and private_key.pem.
+#pragma once
+
+#include <vector>
+
+#include "net/tls.h"
+
+namespace lockstep {
+
+TlsCredentials get_credential_paths(const std::filesystem::path& credentials_directory);
+
+/// Creates `directory` and its missing parents, durably and accessible only to this user.
+Status create_private_directory(const std::filesystem::path& directory);
+
+/// Writes the credentials of a new, self-signed certificate authority.
+Status create_authority(const std::filesystem::path& authority_directory, const std::string& name);
+
+/// Writes credentials for `identity`. `hosts` become the certificate's subject alternative names.
+Status issue_credentials(const std::filesystem::path& authority_directory, const PeerIdentity& identity,
+                         const std::vector<std::string>& hosts,
+                         const std::filesystem::path& credentials_directory);
+
+Status create_data_key(const std::filesystem::path& path);
+Result<std::string> read_data_key(const std::filesystem::path& path);
+
+}  // namespace lockstep

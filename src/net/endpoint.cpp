@@ -1,0 +1,53 @@
+#include "net/endpoint.h"
+
+#include <arpa/inet.h>
+#include <ifaddrs.h>
+
+#include <charconv>
+#include <memory>
+
+namespace lockstep {
+
+std::string Endpoint::to_string() const {
+  if (host.find(':') != std::string::npos) return fmt::format("[{}]:{}", host, port);
+  return fmt::format("{}:{}", host, port);
+}
+
+Result<Endpoint> parse_endpoint(std::string_view text) {
+  const Status error =
+      make_error(ErrorCode::kInvalidArgument, "\"{}\" is not HOST:PORT with a port from 0 to 65535", text);
+  const size_t separator_index = text.rfind(':');
+  if (separator_index == std::string_view::npos) return error;
+  std::string_view host = text.substr(0, separator_index);
+  if (host.starts_with('[') && host.ends_with(']')) {
+    host = host.substr(1, host.size() - 2);
+  } else if (host.find_first_of(":/ ") != std::string_view::npos) {
+    return error;
+  }
+  uint16_t port = 0;
+  const char* end = text.data() + text.size();
+  const auto parsed = std::from_chars(text.data() + separator_index + 1, end, port);
+  if (host.empty() || parsed.ec != std::errc() || parsed.ptr != end) return error;
+  return Endpoint{std::string(host), port};
+}
+
+Result<std::string> get_interface_address(const std::string& interface_name) {
+  ifaddrs* first_entry = nullptr;
+  if (::getifaddrs(&first_entry) != 0) return make_errno_error("getifaddrs");
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first_entry, ::freeifaddrs);
+  std::string other_names;
+  for (const ifaddrs* entry = first_entry; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != AF_INET) continue;
+    if (entry->ifa_name == interface_name) {
+      char text[INET_ADDRSTRLEN];
+      ::inet_ntop(AF_INET, &reinterpret_cast<const sockaddr_in*>(entry->ifa_addr)->sin_addr, text,
+                  sizeof(text));
+      return std::string(text);
+    }
+    other_names += fmt::format(" {}", entry->ifa_name);
+  }
+  return make_error(ErrorCode::kNotFound, "interface \"{}\" has no IPv4 address; these have one:{}",
+                    interface_name, other_names);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,196 @@
+#include "net/tcp.h"
+
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+#include <deque>
+
+#include "common/log.h"
+#include "net/lifetime.h"
+
+namespace lockstep {
+namespace {
+
+using SocketAddress = asio::ip::tcp::endpoint;
+using Resolver = asio::ip::tcp::resolver;
+
+constexpr int kListenBacklog = 16384;  // The kernel lowers it to net.core.somaxconn.
+constexpr int kMaximumAcceptsPerTurn = 64;
+constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
+
+void enable_option(const FileDescriptor& socket, int level, int option) {
+  const int value = 1;
+  ::setsockopt(socket.get(), level, option, &value, sizeof(value));
+}
+
+Result<FileDescriptor> create_socket(const SocketAddress& address) {
+  FileDescriptor socket(::socket(address.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket.is_valid()) return make_errno_error("socket");
+  enable_option(socket, IPPROTO_TCP, TCP_NODELAY);
+  return socket;
+}
+
+std::optional<SocketAddress> parse_numeric_address(const Endpoint& endpoint) {
+  asio::error_code error;
+  const asio::ip::address address = asio::ip::make_address(endpoint.host, error);
+  if (error) return std::nullopt;
+  return SocketAddress(address, endpoint.port);
+}
+
+Result<SocketAddress> resolve_listen_address(EventLoop& loop, const Endpoint& endpoint) {
+  if (const auto address = parse_numeric_address(endpoint)) return *address;
+  asio::error_code error;
+  const auto entries =
+      Resolver(loop.get_context()).resolve(endpoint.host, std::to_string(endpoint.port), error);
+  if (error) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot resolve \"{}\": {}", endpoint.host,
+                      error.message());
+  }
+  return entries.begin()->endpoint();
+}
+
+class SocketListener final : public TcpListener {
+ public:
+  SocketListener(EventLoop& loop, FileDescriptor socket, uint16_t port, AcceptCallback on_accepted)
+      : socket_(std::move(socket)),
+        port_(port),
+        on_accepted_(std::make_shared<AcceptCallback>(std::move(on_accepted))),
+        watcher_(loop, socket_.get()),
+        retry_timer_(loop) {
+    start_accepting();
+  }
+
+  uint16_t get_port() const override { return port_; }
+
+ private:
+  void start_accepting() {
+    watcher_.watch_readable([this] { accept_connections(); });
+  }
+
+  void accept_connections() {
+    const auto observer = lifetime_.observe();
+    const auto on_accepted = on_accepted_;
+    for (int count = 0; count < kMaximumAcceptsPerTurn && !observer.expired(); ++count) {
+      FileDescriptor socket(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (!socket.is_valid()) {
+        if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) delay_accepting();
+        return;
+      }
+      enable_option(socket, IPPROTO_TCP, TCP_NODELAY);
+      (*on_accepted)(std::move(socket));
+    }
+  }
+
+  // The connection stays in the backlog, so an immediate retry would spin.
+  void delay_accepting() {
+    log_warning("port {}: {}", port_, make_errno_error("accept").message());
+    watcher_.watch_readable(nullptr);
+    retry_timer_.start(kAcceptRetryDelay, [this] { start_accepting(); });
+  }
+
+  FileDescriptor socket_;
+  uint16_t port_;
+  std::shared_ptr<AcceptCallback> on_accepted_;
+  DescriptorWatcher watcher_;
+  Timer retry_timer_;
+  Lifetime lifetime_;
+};
+
+/// Tries each address of the endpoint in turn.
+class ConnectOperation final : public Operation {
+ public:
+  ConnectOperation(EventLoop& loop, const Endpoint& endpoint, Duration timeout, SocketCallback on_connected)
+      : loop_(loop), endpoint_(endpoint), on_connected_(std::move(on_connected)), timer_(loop) {
+    timer_.start(timeout, [this, timeout] { fail(fmt::format("no answer in {:g} s", to_seconds(timeout))); });
+    if (const auto address = parse_numeric_address(endpoint)) {
+      addresses_.push_back(*address);
+      connect_to_next_address({});
+    } else {
+      resolve_host();
+    }
+  }
+
+ private:
+  void resolve_host() {
+    resolver_.emplace(loop_.get_context());
+    resolver_->async_resolve(endpoint_.host, std::to_string(endpoint_.port),
+                             [this, observer = lifetime_.observe()](const asio::error_code& error,
+                                                                    const Resolver::results_type& entries) {
+                               if (observer.expired() || !on_connected_) return;
+                               for (const auto& entry : entries) addresses_.push_back(entry.endpoint());
+                               connect_to_next_address(error.message());
+                             });
+  }
+
+  void connect_to_next_address(std::string previous_error) {
+    watcher_.reset();
+    if (addresses_.empty()) {
+      // Deferred, because the constructor may be the caller.
+      timer_.start({}, [this, reason = std::move(previous_error)] { fail(reason); });
+      return;
+    }
+    const SocketAddress address = addresses_.front();
+    addresses_.pop_front();
+    Result<FileDescriptor> socket = create_socket(address);
+    if (!socket.ok()) return connect_to_next_address(socket.status().message());
+    socket_ = *std::move(socket);
+    if (::connect(socket_.get(), address.data(), address.size()) != 0 && errno != EINPROGRESS) {
+      return connect_to_next_address(std::generic_category().message(errno));
+    }
+    watcher_.emplace(loop_, socket_.get());
+    watcher_->watch_writable([this] { handle_writable(); });
+  }
+
+  void handle_writable() {
+    int error = 0;
+    socklen_t size_bytes = sizeof(error);
+    ::getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size_bytes);
+    if (error != 0) return connect_to_next_address(std::generic_category().message(error));
+    finish(std::move(socket_));
+  }
+
+  void fail(std::string_view reason) {
+    finish(make_error(ErrorCode::kUnavailable, "cannot connect to {}: {}", endpoint_.to_string(), reason));
+  }
+
+  void finish(Result<FileDescriptor> result) {
+    timer_.cancel();
+    watcher_.reset();
+    socket_.reset();
+    std::exchange(on_connected_, nullptr)(std::move(result));
+  }
+
+  EventLoop& loop_;
+  Endpoint endpoint_;
+  SocketCallback on_connected_;
+  Timer timer_;
+  std::optional<Resolver> resolver_;
+  std::deque<SocketAddress> addresses_;
+  FileDescriptor socket_;
+  std::optional<DescriptorWatcher> watcher_;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<TcpListener>> TcpListener::listen(EventLoop& loop, const Endpoint& endpoint,
+                                                         AcceptCallback on_accepted) {
+  LOCKSTEP_ASSIGN_OR_RETURN(SocketAddress address, resolve_listen_address(loop, endpoint));
+  LOCKSTEP_ASSIGN_OR_RETURN(FileDescriptor socket, create_socket(address));
+  enable_option(socket, SOL_SOCKET, SO_REUSEADDR);
+  socklen_t size_bytes = address.size();
+  if (::bind(socket.get(), address.data(), size_bytes) != 0 || ::listen(socket.get(), kListenBacklog) != 0 ||
+      ::getsockname(socket.get(), address.data(), &size_bytes) != 0) {
+    return make_errno_error("cannot listen on " + endpoint.to_string());
+  }
+  return std::make_unique<SocketListener>(loop, std::move(socket), address.port(), std::move(on_accepted));
+}
+
+PendingOperation connect_tcp(EventLoop& loop, const Endpoint& endpoint, Duration timeout,
+                             SocketCallback on_connected) {
+  return std::make_unique<ConnectOperation>(loop, endpoint, timeout, std::move(on_connected));
+}
+
+}  // namespace lockstep

@@ -1,0 +1,1 @@
+lockstep_add_test(net_test lockstep_net lockstep_cluster)
