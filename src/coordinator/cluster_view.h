@@ -1,0 +1,40 @@
+// Read-only snapshots of the leader's state, for clients and the dashboard.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "lockstep/status.h"
+#include "lockstep/types.h"
+#include "proto/client.pb.h"
+
+namespace lockstep {
+
+/// What a stage's processes have reported to this leader.
+struct StageTelemetry {
+  struct VersionedPreview {
+    uint64_t version = 0;  ///< Increases with each image of this name.
+    std::shared_ptr<const proto::Preview> image;
+  };
+
+  std::vector<proto::Progress> history;  ///< Of a gang, in ascending order of completed_count.
+  std::map<std::string, VersionedPreview> previews;
+};
+
+/// Attempts, commits and the end of a job become visible when they are durable.
+class ClusterView {
+ public:
+  virtual ~ClusterView() = default;
+
+  virtual proto::ClusterInfo describe_cluster() const = 0;
+  /// Returns all active jobs and the newest `maximum_ended_job_count` ended ones, oldest first.
+  virtual proto::JobList list_jobs(size_t maximum_ended_job_count) const = 0;
+  /// Returns kNotFound for an unknown or expired job.
+  virtual Result<proto::JobInfo> describe_job(JobId job_id, bool includes_processes) const = 0;
+  virtual proto::Logs read_logs(JobId job_id, uint64_t cursor) const = 0;
+  /// Returns the telemetry by stage index.
+  virtual std::map<uint32_t, StageTelemetry> get_telemetry(JobId job_id) const = 0;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,66 @@
+// The options and outputs of the CoordinatorCore.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "lockstep/types.h"
+#include "metadata/transaction.h"
+
+namespace lockstep {
+
+/// Chosen by the driver. Nonzero, and never reused.
+using ConnectionId = Identifier<struct ConnectionTag>;
+
+/// Bounds on ended jobs. Jobs with and without committed output are counted separately.
+struct JobRetentionOptions {
+  Duration duration = std::chrono::hours(7 * 24);
+  size_t maximum_job_count = 10'000;
+  size_t maximum_record_size_bytes = size_t{64} << 20;  ///< Summed over the jobs' durable records.
+};
+
+struct CoordinatorOptions {
+  Revision epoch = 0;
+  uint64_t seed = 0;             ///< Random, and different for each leader.
+  double unix_time_seconds = 0;  ///< The wall-clock time at the `now` of CoordinatorCore::load.
+  uint32_t replication_factor = 3;
+  uint32_t stream_replication_factor = 2;
+
+  /// A worker that is silent for this long gets no new work.
+  Duration worker_suspicion_timeout = std::chrono::milliseconds(1300);
+  /// A worker that is silent for this long is lost, and its attempts fail.
+  Duration worker_timeout = std::chrono::milliseconds(2500);
+  /// A new leader schedules once all known workers have reported. If some are missing, it waits at least the
+  /// minimum, and up to the maximum while registrations keep arriving.
+  Duration minimum_recovery_duration = std::chrono::seconds(3);
+  Duration maximum_recovery_duration = std::chrono::seconds(15);
+  /// From the allocation of a gang to its start fence.
+  Duration launch_timeout = std::chrono::seconds(60);
+  /// How long committed task output may stay unreadable after its recomputation gave different content.
+  Duration divergence_timeout = std::chrono::seconds(30);
+  JobRetentionOptions job_retention;
+};
+
+/// Each source has at most one transaction in flight.
+enum class TransactionSource { kJobs, kStorage };
+
+/// No effect waits for another: the core emits a frame only when the records that it depends on are durable.
+struct CoordinatorEffects {
+  struct OutgoingFrame {
+    ConnectionId connection_id;
+    std::string bytes;  ///< A CoordinatorMessage for a worker, or a ClientResponse for a client.
+  };
+  struct PendingTransaction {
+    TransactionSource source = TransactionSource::kJobs;
+    Transaction transaction;
+  };
+
+  std::vector<OutgoingFrame> frames;
+  std::vector<ConnectionId> closed_connections;  ///< To be closed after `frames` are sent.
+  std::vector<PendingTransaction> transactions;
+  /// If this is an error, the driver discards the core and closes all connections. kUnavailable means that
+  /// another leader exists. kDataLoss means that the metadata store was rolled back, and the process exits.
+  Status stop_reason;
+};
+
+}  // namespace lockstep
