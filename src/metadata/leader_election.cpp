@@ -1,5 +1,7 @@
 #include "metadata/leader_election.h"
 
+#include <utility>
+
 namespace lockstep {
 namespace {
 
@@ -54,7 +56,7 @@ bool LeaderElection::should_take_over() const {
 }
 
 Transaction LeaderElection::make_heartbeat() const {
-  Transaction transaction{.reads = {kLeaderKey, kLeaderHeartbeatKey}};
+  Transaction transaction{.reads = {kLeaderKey, kLeaderHeartbeatKey}, .is_urgent = true};
   if (epoch_) transaction.comparisons.push_back(compare_leader_epoch(*epoch_));
   transaction.puts.push_back({epoch_ ? kLeaderHeartbeatKey : kStandbyHeartbeatKey, options_.candidate_name});
   return transaction;

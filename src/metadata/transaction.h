@@ -54,6 +54,7 @@ struct Transaction {
   std::vector<PutOperation> puts;
   std::vector<DeleteOperation> deletes;
   std::vector<std::string> reads;
+  bool is_urgent = false;  ///< Overtakes the requests that wait for a connection.
 };
 
 struct MetadataEntry {

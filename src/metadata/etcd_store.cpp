@@ -1,0 +1,264 @@
+// A member forwards a write to its Raft leader. If that leader has failed, the write is dropped and etcd
+// answers only after 7 s. The store therefore polls every member's status, sends requests to the Raft leader,
+// and abandons a request as soon as the term changes or only other members answer.
+#include "metadata/etcd_store.h"
+
+#include <condition_variable>
+#include <csignal>
+#include <deque>
+#include <thread>
+
+#include "metadata/etcd_connection.h"
+#include "metadata/etcd_protocol.h"
+
+namespace lockstep {
+namespace {
+
+using etcd::MemberConnection;
+
+constexpr Duration kStatusInterval = std::chrono::milliseconds(200);
+constexpr Duration kStatusIntervalWithoutLeader = std::chrono::milliseconds(25);
+constexpr Duration kStatusTimeout = std::chrono::milliseconds(1500);
+
+/// The member that gets the requests.
+struct Route {
+  size_t member_index = 0;
+  uint64_t term = 0;
+  bool is_leader = false;
+};
+
+struct Member {
+  std::unique_ptr<MemberConnection> status_connection;
+  Result<etcd::MemberStatus> status = Status(ErrorCode::kUnavailable, "no response yet");
+};
+
+/// The state of one thread that executes requests.
+struct Channel {
+  std::vector<std::unique_ptr<MemberConnection>> connections;  ///< By member index.
+  std::optional<Route> active_route;
+};
+
+/// Executes a request on a channel, and returns the function that delivers its result.
+using Request = std::function<std::function<void()>(Channel&)>;
+
+/// The thread receives no signal, so a write to a closed connection fails instead of raising SIGPIPE.
+std::thread start_thread_without_signals(std::function<void()> function) {
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  std::thread thread(std::move(function));
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  return thread;
+}
+
+class EtcdStore final : public MetadataStore {
+ public:
+  EtcdStore(EtcdOptions options, CallbackExecutor executor)
+      : options_(std::move(options)),
+        executor_(std::move(executor)),
+        members_(options_.endpoints.size()),
+        channels_(options_.connection_count) {}
+
+  ~EtcdStore() override {
+    {
+      const std::scoped_lock lock(mutex_);
+      is_stopping_ = true;
+      for (const Member& member : members_) {
+        if (member.status_connection) member.status_connection->interrupt_request();
+      }
+      interrupt_requests_if([](const Route&) { return true; });
+    }
+    request_queued_.notify_all();
+    route_changed_.notify_all();
+    for (std::thread& thread : threads_) thread.join();
+  }
+
+  Status start_threads() {
+    for (size_t index = 0; index < members_.size(); ++index) {
+      LOCKSTEP_ASSIGN_OR_RETURN(members_[index].status_connection,
+                                MemberConnection::create(options_, index, kStatusTimeout));
+      for (Channel& channel : channels_) {
+        LOCKSTEP_ASSIGN_OR_RETURN(channel.connections.emplace_back(),
+                                  MemberConnection::create(options_, index, options_.request_timeout));
+      }
+    }
+    for (Member& member : members_) {
+      threads_.push_back(start_thread_without_signals([this, &member] { monitor_member(member); }));
+    }
+    for (Channel& channel : channels_) {
+      threads_.push_back(start_thread_without_signals([this, &channel] { serve_requests(channel); }));
+    }
+    return {};
+  }
+
+  void execute_transaction(Transaction transaction, TransactionCallback callback) override {
+    const bool is_urgent = transaction.is_urgent;
+    const TimePoint deadline = Clock::now() + options_.request_timeout;
+    enqueue_request(is_urgent, [this, deadline, transaction = std::move(transaction),
+                                callback = std::move(callback)](Channel& channel) mutable {
+      return [callback = std::move(callback),
+              result = send_transaction(channel, transaction, deadline)]() mutable {
+        callback(std::move(result));
+      };
+    });
+  }
+
+  void read_prefix(std::string prefix, SnapshotCallback callback) override {
+    const TimePoint deadline = Clock::now() + options_.request_timeout;
+    enqueue_request(/*is_urgent=*/false, [this, deadline, prefix = std::move(prefix),
+                                          callback = std::move(callback)](Channel& channel) mutable {
+      return [callback = std::move(callback), snapshot = read_pages(channel, prefix, deadline)]() mutable {
+        callback(std::move(snapshot));
+      };
+    });
+  }
+
+ private:
+  void enqueue_request(bool is_urgent, Request request) {
+    const std::scoped_lock lock(mutex_);
+    requests_.insert(is_urgent ? requests_.begin() : requests_.end(), std::move(request));
+    request_queued_.notify_one();
+  }
+
+  /// Returns an empty function when the store stops.
+  Request wait_for_request() {
+    std::unique_lock lock(mutex_);
+    request_queued_.wait(lock, [&] { return is_stopping_ || !requests_.empty(); });
+    if (is_stopping_) return {};
+    Request request = std::move(requests_.front());
+    requests_.pop_front();
+    return request;
+  }
+
+  void serve_requests(Channel& channel) {
+    while (const Request request = wait_for_request()) {
+      executor_([deliver_result = request(channel), lifetime = std::weak_ptr(lifetime_token_)] {
+        if (!lifetime.expired()) deliver_result();
+      });
+    }
+    // Closing a TLS connection writes to it, which must happen on a thread that blocks SIGPIPE.
+    channel.connections.clear();
+  }
+
+  TransactionResult send_transaction(Channel& channel, const Transaction& transaction, TimePoint deadline) {
+    if (Status status = validate_transaction(transaction); !status.ok()) {
+      return {.outcome = TransactionOutcome::kInvalid, .error = std::move(status)};
+    }
+    const Result<std::string> body =
+        send_request(channel, etcd::kTransactionPath, etcd::encode_transaction(transaction), deadline);
+    Result<TransactionResult> result =
+        body.ok() ? etcd::decode_transaction_result(*body, transaction.reads.size()) : body.status();
+    if (!result.ok()) return {.outcome = TransactionOutcome::kUnknown, .error = result.status()};
+    return *std::move(result);
+  }
+
+  Result<MetadataSnapshot> read_pages(Channel& channel, const std::string& prefix, TimePoint deadline) {
+    MetadataSnapshot snapshot;
+    etcd::RangeRequest request{.prefix = prefix, .first_key = prefix, .key_limit = options_.page_key_count};
+    while (true) {
+      LOCKSTEP_ASSIGN_OR_RETURN(
+          const std::string body,
+          send_request(channel, etcd::kRangePath, etcd::encode_range_request(request), deadline));
+      LOCKSTEP_ASSIGN_OR_RETURN(etcd::RangePage page, etcd::decode_range_page(body));
+      if (request.revision == 0) snapshot.revision = request.revision = page.current_revision;
+      std::move(page.entries.begin(), page.entries.end(), std::back_inserter(snapshot.entries));
+      if (!page.has_more) return snapshot;
+      request.first_key = snapshot.entries.back().key + '\0';
+    }
+  }
+
+  /// `deadline` bounds the wait for a route.
+  Result<std::string> send_request(Channel& channel, const char* path, const std::string& body,
+                                   TimePoint deadline) {
+    std::unique_lock lock(mutex_);
+    route_changed_.wait_until(lock, deadline, [&] { return is_stopping_ || route_; });
+    if (is_stopping_ || !route_) return describe_missing_route();
+    channel.active_route = route_;
+    MemberConnection& connection = *channel.connections[route_->member_index];
+    lock.unlock();
+    Result<std::string> response = connection.send_request(path, body);
+    lock.lock();
+    channel.active_route.reset();
+    return response;
+  }
+
+  Status describe_missing_route() const {
+    std::string causes;
+    for (const Member& member : members_) {
+      if (!member.status.ok()) causes += "; " + member.status.status().message();
+    }
+    return make_error(ErrorCode::kUnavailable, "no etcd member reports a Raft leader{}", causes);
+  }
+
+  void monitor_member(Member& member) {
+    std::unique_lock lock(mutex_);
+    while (!is_stopping_) {
+      lock.unlock();
+      const Result<std::string> body = member.status_connection->send_request(etcd::kStatusPath, "{}");
+      lock.lock();
+      member.status = body.ok() ? etcd::decode_member_status(*body) : body.status();
+      update_route();
+      const Duration interval = route_ && route_->is_leader ? kStatusInterval : kStatusIntervalWithoutLeader;
+      route_changed_.wait_for(lock, interval, [&] { return is_stopping_; });
+    }
+    member.status_connection.reset();
+  }
+
+  // The callers of the next two functions hold `mutex_`.
+
+  void update_route() {
+    const bool had_route = std::exchange(route_, std::nullopt).has_value();
+    for (size_t index = 0; index < members_.size(); ++index) {
+      const Result<etcd::MemberStatus>& status = members_[index].status;
+      if (!status.ok() || !status->has_leader) continue;
+      if (!route_ ||
+          std::pair(status->term, status->is_leader) > std::pair(route_->term, route_->is_leader)) {
+        route_ = Route{index, status->term, status->is_leader};
+      }
+    }
+    if (!route_) return;
+    if (!had_route) route_changed_.notify_all();
+    interrupt_requests_if([&](const Route& route) {
+      return route.term < route_->term || !members_[route.member_index].status.ok();
+    });
+  }
+
+  void interrupt_requests_if(const std::function<bool(const Route&)>& is_obsolete) {
+    for (Channel& channel : channels_) {
+      if (channel.active_route && is_obsolete(*channel.active_route)) {
+        channel.connections[channel.active_route->member_index]->interrupt_request();
+      }
+    }
+  }
+
+  const EtcdOptions options_;
+  const CallbackExecutor executor_;
+  /// Expires with the store, which drops the results that `executor_` still holds.
+  const std::shared_ptr<bool> lifetime_token_ = std::make_shared<bool>();
+
+  std::mutex mutex_;
+  std::condition_variable request_queued_;
+  std::condition_variable route_changed_;
+  std::vector<Member> members_;
+  std::vector<Channel> channels_;
+  std::deque<Request> requests_;
+  std::optional<Route> route_;
+  bool is_stopping_ = false;
+  std::vector<std::thread> threads_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<MetadataStore>> open_etcd_store(const EtcdOptions& options,
+                                                       MetadataStore::CallbackExecutor executor) {
+  if (options.endpoints.empty() || options.connection_count == 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "EtcdOptions needs an endpoint and a nonzero connection_count");
+  }
+  auto store = std::make_unique<EtcdStore>(options, std::move(executor));
+  LOCKSTEP_RETURN_IF_ERROR(store->start_threads());
+  return store;
+}
+
+}  // namespace lockstep
