@@ -1,0 +1,1 @@
+lockstep_add_library(lockstep_rendezvous lockstep_common lockstep_proto)

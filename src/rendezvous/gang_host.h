@@ -1,0 +1,37 @@
+#pragma once
+
+#include "proto/gang.pb.h"
+
+namespace lockstep {
+
+/// The I/O of one GangMachine: its ranks, their blocks and its connections to other nodes.
+/// No function calls a handle_ function of the machine before it returns.
+class GangHost {
+ public:
+  virtual ~GangHost() = default;
+
+  /// Queues `message` on the ordered connection to a node. The first message to a lower index connects;
+  /// messages to a higher index wait for its connection. An error leads to handle_peer_disconnected.
+  virtual void send_to_peer(uint32_t node_index, const proto::PeerMessage& message) = 0;
+
+  /// Creates the local ranks, which do not yet enter user code. Leads to handle_ranks_launched.
+  virtual void launch_ranks() = 0;
+  /// All ranks of the gang exist: lets the local ranks enter user code.
+  virtual void start_ranks(proto::GangData data) = 0;
+  /// Answers the fence of every local rank.
+  virtual void complete_fence() = 0;
+  /// Makes the local ranks' output, or their oldest unacknowledged checkpoint, durable.
+  /// Leads to handle_blocks_stored.
+  virtual void store_blocks(bool is_output) = 0;
+  /// Answers the oldest unacknowledged checkpoint of every local rank.
+  virtual void acknowledge_checkpoint() = 0;
+  /// The last call. Ends the local ranks, and closes the connections after their queued messages.
+  /// Leads to handle_ranks_stopped.
+  virtual void stop_ranks(bool is_committed) = 0;
+
+  /// Returns a value that changes whenever the rank makes progress in a collective, send or receive.
+  virtual uint64_t get_progress_count(uint32_t local_rank) const = 0;
+  virtual proto::CollectiveStatus get_collective_status(uint32_t local_rank) const = 0;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "lockstep/types.h"
+#include "rendezvous/gang_topology.h"
+
+namespace lockstep {
+
+/// A peer that is silent for this long, while this worker runs, has failed.
+inline constexpr Duration kPeerTimeout = std::chrono::milliseconds(2200);
+/// Applies until a tree neighbour's first message, because its LaunchGang may arrive later than this node's.
+inline constexpr Duration kFirstContactTimeout = std::chrono::seconds(5);
+/// Every link is probed at least once in this many ticks.
+inline constexpr size_t kRotationTickCount = 20;
+
+/// Decides which nodes to ping, and detects silent ones. Of two nodes, the one with the higher index connects
+/// and pings. All times are those of an ActiveClock.
+class PeerMonitor {
+ public:
+  explicit PeerMonitor(const GangTopology& topology);
+
+  /// Records that ranks of this node exchange data with ranks of `node_index`.
+  void add_link(uint32_t node_index);
+  void record_message(uint32_t node_index, Duration active_time);
+
+  /// Returns the linked nodes to ping in this tick: a few in rotation, or all if `is_node_blocked`. A cut
+  /// link that is in use blocks the ranks, so a gang that makes progress needs few heartbeats.
+  std::vector<uint32_t> select_links_to_ping(bool is_node_blocked, Duration active_time);
+  std::optional<uint32_t> find_silent_peer(Duration active_time) const;
+
+  /// The tree neighbours, and all nodes that have exchanged a message with this one.
+  const std::set<uint32_t>& get_connected_peers() const { return connected_peers_; }
+
+ private:
+  bool is_tree_neighbour(uint32_t node_index) const;
+
+  const GangTopology& topology_;
+  std::set<uint32_t> connected_peers_;
+  std::set<uint32_t> links_;
+  uint32_t last_pinged_link_ = 0;
+  std::map<uint32_t, Duration> deadlines_;  ///< Of the nodes from which a message is due.
+};
+
+}  // namespace lockstep

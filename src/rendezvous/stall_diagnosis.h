@@ -1,0 +1,24 @@
+// Explains why ranks make no progress. Heartbeats carry the states of stalled ranks to the root, which
+// compares them. The states are of different ages, so each rule uses only facts that cannot change later.
+#pragma once
+
+#include <optional>
+
+#include "lockstep/types.h"
+#include "proto/gang.pb.h"
+
+namespace lockstep {
+
+/// Bounds the groups of one report. Further groups are left out.
+inline constexpr int kMaximumStalledGroupCount = 64;
+
+using StallReport = google::protobuf::RepeatedPtrField<proto::StalledRanks>;
+
+/// Adds `group`, whose ranks are higher than those in `report`, and merges groups with equal states.
+void add_stalled_ranks(StallReport& report, const proto::StalledRanks& group);
+
+/// Returns a failure if two ranks called different collectives, if a rank waits for one that has finished,
+/// or if a rank has waited for longer than `collective_timeout`.
+std::optional<proto::Failure> diagnose_stall(const StallReport& report, Duration collective_timeout);
+
+}  // namespace lockstep
