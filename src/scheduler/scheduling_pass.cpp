@@ -270,7 +270,7 @@ class SchedulingPass {
     queues_.set_task_demand(*tasks.job, stage, tasks.process_count - 1);
   }
 
-  /// Returns to the queue, unreported, each task that this pass has both placed and evicted.
+  /// Moves or requeues, unreported, each task that this pass has both placed and evicted.
   void cancel_evicted_placements() {
     if (decisions_.evictions.empty()) return;
     std::set<AllocationId> evicted;
@@ -286,6 +286,7 @@ class SchedulingPass {
       const uint32_t task_count = demand == queues_.tasks.end() ? 1 : demand->second.process_count + 1;
       queues_.set_task_demand(*placed_task_jobs_[index], task.stage, task_count);
       queues_.tasks.at(task.stage).request_time = now_;
+      try_place_task(task.stage, queues_.tasks.at(task.stage));
     }
     std::erase_if(decisions_.evictions, [&](const ProcessPlacement& eviction) {
       return !evicted.contains(eviction.allocation_id);

@@ -1,0 +1,19 @@
+// Jobs whose processes only sleep, and the users that submit them.
+#pragma once
+
+#include "lockstep/client.h"
+
+namespace lockstep::load {
+
+/// Returns a job with one task for each of `durations`.
+Job make_sleeping_task_job(std::span<const Duration> durations);
+Job make_sleeping_gang_job(uint32_t rank_count, Duration duration);
+
+/// Returns one client for each of `user_count` distinct users. Requires an administrator's `cluster_file`.
+Result<std::vector<std::unique_ptr<Client>>> connect_users(const std::filesystem::path& cluster_file,
+                                                           uint32_t user_count);
+
+/// Counts the slots of the workers that accept work and have all `required_labels`.
+uint32_t count_live_slots(const ClusterInfo& cluster, const std::vector<std::string>& required_labels = {});
+
+}  // namespace lockstep::load

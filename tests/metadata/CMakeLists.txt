@@ -1,0 +1,1 @@
+lockstep_add_test(metadata_test lockstep_metadata lockstep_cluster lockstep_net)

@@ -1,0 +1,1 @@
+lockstep_add_test(scheduler_test lockstep_scheduler)
