@@ -36,6 +36,7 @@ class Gang : public StageContext {
 
   /// Collective. Copies `state` and returns; the commit runs in the background. It first waits for the
   /// previous checkpoint. `round` must be equal on all ranks and exceed the previous or restored round.
+  /// It does not wait for other ranks' copies, so call node_barrier before changing state in a node buffer.
   virtual Status save_checkpoint(uint64_t round, const CheckpointState& state) = 0;
   /// Returns when the latest save_checkpoint is acknowledged.
   virtual Status wait_for_checkpoint() = 0;

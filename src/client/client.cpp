@@ -1,0 +1,227 @@
+#include "lockstep/client.h"
+
+#include <csignal>
+#include <future>
+#include <thread>
+
+#include "client/coordinator_channel.h"
+#include "client/info_conversion.h"
+#include "client/job_uploader.h"
+#include "cluster/configuration.h"
+#include "common/random.h"
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kMaximumRequestSizeBytes = size_t{4} << 20;
+constexpr size_t kSubmissionKeySizeBytes = 16;
+constexpr Duration kMaximumPollDuration = std::chrono::seconds(10);
+
+std::string get_environment_variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+/// Starts a thread that receives no signals, so that the application's threads handle them.
+std::thread start_loop_thread(EventLoop& loop) {
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  std::thread thread([&loop] { loop.run(); });
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  return thread;
+}
+
+/// Presents blocking calls over a CoordinatorChannel and a StorageClient that share a background thread.
+class ClusterClient final : public Client {
+ public:
+  ClusterClient(const ClientConfiguration& configuration, const TlsContext& tls_context,
+                const proto::OpenSession& session, Duration request_timeout)
+      : request_timeout_(request_timeout),
+        channel_(loop_, configuration.coordinators, tls_context, session),
+        loop_thread_(start_loop_thread(loop_)) {}
+
+  ~ClusterClient() override {
+    uploader_.reset();
+    storage_.reset();
+    loop_.stop();
+    loop_thread_.join();
+  }
+
+  Status wait_for_session() {
+    proto::ClientRequest request;
+    request.mutable_open_session();
+    LOCKSTEP_ASSIGN_OR_RETURN(const proto::ClientResponse response, call_coordinator(request));
+    storage_ = StorageClient::create(
+        loop_, {.data_key = response.session().data_key(),
+                .send_request = std::bind_front(&ClusterClient::send_storage_request, this)});
+    uploader_.emplace(*storage_);
+    return {};
+  }
+
+  Result<JobId> submit_job(const Job& job) override {
+    LOCKSTEP_ASSIGN_OR_RETURN(UploadedJob uploaded, uploader_->upload_job(job));
+    proto::ClientRequest request;
+    request.mutable_submit_job()->set_submission_key(
+        job.submission_key.empty() ? generate_random_bytes(kSubmissionKeySizeBytes) : job.submission_key);
+    *request.mutable_submit_job()->mutable_spec() = std::move(uploaded.spec);
+    LOCKSTEP_ASSIGN_OR_RETURN(const proto::ClientResponse response, call_coordinator(request));
+    return JobId{response.job_id()};
+  }
+
+  Result<JobInfo> get_job(JobId job_id) override { return poll_job(job_id, {}, /*includes_processes=*/true); }
+
+  Result<JobInfo> wait_for_job(JobId job_id, Duration timeout) override {
+    const TimePoint start_time = Clock::now();
+    while (true) {
+      const Duration wait_duration =
+          std::clamp(timeout - (Clock::now() - start_time), {}, kMaximumPollDuration);
+      LOCKSTEP_ASSIGN_OR_RETURN(JobInfo job, poll_job(job_id, wait_duration, /*includes_processes=*/false));
+      if (job.has_ended() || Clock::now() - start_time >= timeout) return job;
+    }
+  }
+
+  Result<std::vector<JobInfo>> list_jobs() override {
+    proto::ClientRequest request;
+    request.mutable_list_jobs();
+    LOCKSTEP_ASSIGN_OR_RETURN(const proto::ClientResponse response, call_coordinator(request));
+    return from_proto(response.jobs());
+  }
+
+  Status cancel_job(JobId job_id) override {
+    proto::ClientRequest request;
+    request.mutable_cancel_job()->set_job_id(job_id.value);
+    return call_coordinator(request).status();
+  }
+
+  Result<LogPage> read_logs(JobId job_id, uint64_t cursor, Duration timeout) override {
+    const TimePoint start_time = Clock::now();
+    proto::ClientRequest request;
+    request.mutable_get_logs()->set_job_id(job_id.value);
+    request.mutable_get_logs()->set_cursor(cursor);
+    while (true) {
+      const Duration wait_duration =
+          std::clamp(timeout - (Clock::now() - start_time), {}, kMaximumPollDuration);
+      request.mutable_get_logs()->set_wait_seconds(to_seconds(wait_duration));
+      LOCKSTEP_ASSIGN_OR_RETURN(const proto::ClientResponse response,
+                                call_coordinator(request, wait_duration));
+      LogPage page = from_proto(response.logs());
+      if (page.is_complete || !page.chunks.empty() || Clock::now() - start_time >= timeout) return page;
+    }
+  }
+
+  Result<ClusterInfo> get_cluster() override {
+    proto::ClientRequest request;
+    request.mutable_get_cluster();
+    LOCKSTEP_ASSIGN_OR_RETURN(const proto::ClientResponse response, call_coordinator(request));
+    return from_proto(response.cluster());
+  }
+
+  Result<std::unique_ptr<RecordReader>> open_output(JobId job_id, StageIndex stage_index) override {
+    proto::ClientRequest request;
+    request.mutable_get_output()->set_job_id(job_id.value);
+    request.mutable_get_output()->set_stage_index(stage_index.value);
+    LOCKSTEP_ASSIGN_OR_RETURN(proto::ClientResponse response, call_coordinator(request));
+    return storage_->open_manifest(std::move(*response.mutable_manifest()));
+  }
+
+  Result<std::unique_ptr<RecordReader>> open_dataset(std::string_view name) override {
+    return storage_->open_dataset(name);
+  }
+
+  Result<DatasetInfo> get_dataset(std::string_view name) override { return storage_->get_dataset(name); }
+
+  Result<std::vector<DatasetInfo>> list_datasets(std::string_view name_prefix) override {
+    return storage_->list_datasets(name_prefix);
+  }
+
+  Status delete_dataset(std::string_view name) override { return storage_->delete_dataset(name); }
+
+  Status create_stream(std::string_view name, const StreamOptions& options) override {
+    return storage_->create_stream(name, options);
+  }
+
+  Result<std::unique_ptr<StreamWriter>> open_stream_writer(std::string_view name,
+                                                           const StreamWriterOptions& options) override {
+    return storage_->open_stream_writer(name, options);
+  }
+
+  Status set_stream_attribute(std::string_view name, std::string_view key, std::string_view value) override {
+    return storage_->set_stream_attribute(name, key, value);
+  }
+
+  Status seal_stream(std::string_view name) override { return storage_->seal_stream(name); }
+
+  Status set_worker_draining(uint32_t worker_id, bool is_draining) override {
+    return storage_->set_worker_draining(worker_id, is_draining);
+  }
+
+ private:
+  /// `wait_duration` is how long the request asks the coordinator to wait.
+  Result<proto::ClientResponse> call_coordinator(const proto::ClientRequest& request,
+                                                 Duration wait_duration = {}) {
+    if (request.ByteSizeLong() > kMaximumRequestSizeBytes) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the request has {} bytes, which exceeds the limit of {}", request.ByteSizeLong(),
+                        kMaximumRequestSizeBytes);
+    }
+    const auto promise = std::make_shared<std::promise<Result<proto::ClientResponse>>>();
+    auto future = promise->get_future();
+    loop_.post([this, &request, wait_duration, promise] {
+      channel_.send_request(
+          request, request_timeout_ + wait_duration,
+          [promise](Result<proto::ClientResponse> response) { promise->set_value(std::move(response)); });
+    });
+    return future.get();
+  }
+
+  Result<JobInfo> poll_job(JobId job_id, Duration wait_duration, bool includes_processes) {
+    proto::ClientRequest request;
+    request.mutable_get_job()->set_job_id(job_id.value);
+    request.mutable_get_job()->set_wait_seconds(to_seconds(wait_duration));
+    request.mutable_get_job()->set_includes_processes(includes_processes);
+    LOCKSTEP_ASSIGN_OR_RETURN(const proto::ClientResponse response, call_coordinator(request, wait_duration));
+    return from_proto(response.job());
+  }
+
+  void send_storage_request(proto::StorageRequest storage_request,
+                            StorageClientOptions::ResponseCallback callback) {
+    proto::ClientRequest request;
+    *request.mutable_storage() = std::move(storage_request);
+    channel_.send_request(std::move(request), request_timeout_,
+                          [callback = std::move(callback)](Result<proto::ClientResponse> response) {
+                            if (!response.ok()) return callback(response.status());
+                            callback(std::move(*response->mutable_storage()));
+                          });
+  }
+
+  const Duration request_timeout_;
+  EventLoop loop_;
+  CoordinatorChannel channel_;
+  std::thread loop_thread_;
+  std::unique_ptr<StorageClient> storage_;
+  std::optional<JobUploader> uploader_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Client>> Client::connect(const ClientOptions& options) {
+  const std::string cluster_file = options.cluster_file.empty() ? get_environment_variable("LOCKSTEP_CLUSTER")
+                                                                : options.cluster_file.native();
+  if (cluster_file.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "no cluster is selected: pass its client.toml with --cluster, or set LOCKSTEP_CLUSTER");
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const ClientConfiguration configuration, load_client_configuration(cluster_file));
+  LOCKSTEP_ASSIGN_OR_RETURN(const TlsContext tls_context, TlsContext::load(configuration.credentials));
+  proto::OpenSession session;
+  session.set_session_id(generate_random_id());
+  session.set_acting_user(options.acting_user.empty() ? get_environment_variable("LOCKSTEP_USER")
+                                                      : options.acting_user);
+  auto client = std::make_unique<ClusterClient>(configuration, tls_context, session, options.request_timeout);
+  LOCKSTEP_RETURN_IF_ERROR(client->wait_for_session());
+  return client;
+}
+
+}  // namespace lockstep

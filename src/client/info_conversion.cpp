@@ -1,0 +1,129 @@
+#include "client/info_conversion.h"
+
+#include "common/error_message.h"
+
+namespace lockstep {
+namespace {
+
+template <typename Message, typename Value>
+std::vector<Value> convert_each(const google::protobuf::RepeatedPtrField<Message>& messages,
+                                Value (*convert)(const Message&)) {
+  std::vector<Value> values;
+  values.reserve(messages.size());
+  for (const Message& message : messages) values.push_back(convert(message));
+  return values;
+}
+
+std::map<std::string, double> convert_metrics(const google::protobuf::Map<std::string, double>& metrics) {
+  return {metrics.begin(), metrics.end()};
+}
+
+ProcessInfo convert_process(const proto::ProcessInfo& process) {
+  return {.index = process.index(), .worker_id = process.worker_id(), .pid = process.pid()};
+}
+
+AttemptInfo convert_attempt(const proto::AttemptInfo& attempt) {
+  return {
+      .attempt_number = attempt.attempt_number(),
+      .state = static_cast<AttemptState>(attempt.state()),
+      .restored_round = attempt.restored_round(),
+      .abort_reason = attempt.abort_reason(),
+      .failed_rank = attempt.has_failed_rank() ? std::optional(attempt.failed_rank()) : std::nullopt,
+      .failed_worker_id =
+          attempt.has_failed_worker_id() ? std::optional(attempt.failed_worker_id()) : std::nullopt,
+      .log_tail = attempt.log_tail(),
+      .wire_up_seconds = attempt.wire_up_seconds(),
+      .wire_up_phase_seconds = convert_metrics(attempt.wire_up_phase_seconds()),
+      .ranks = convert_each(attempt.ranks(), convert_process),
+      .ready_time = attempt.ready_time(),
+      .allocation_time = attempt.allocation_time(),
+      .end_time = attempt.end_time(),
+      .release_time = attempt.release_time(),
+  };
+}
+
+StageInfo convert_stage(const proto::StageInfo& stage) {
+  const proto::Progress& progress = stage.progress();
+  return {
+      .name = stage.name(),
+      .kind = static_cast<StageKind>(stage.kind()),
+      .state = static_cast<JobState>(stage.state()),
+      .wait_reason = stage.wait_reason(),
+      .process_count = stage.process_count(),
+      .succeeded_task_count = stage.succeeded_task_count(),
+      .retried_task_count = stage.retried_task_count(),
+      .running_tasks = convert_each(stage.running_tasks(), convert_process),
+      .acknowledged_round = stage.acknowledged_round(),
+      .attempts = convert_each(stage.attempts(), convert_attempt),
+      .progress = {progress.completed_count(), progress.total_count(), convert_metrics(progress.metrics())},
+      .start_time = stage.start_time(),
+      .end_time = stage.end_time(),
+  };
+}
+
+LogChunk convert_log_chunk(const proto::LogChunk& chunk) {
+  return {
+      .stage_index = {chunk.stage_index()},
+      .attempt_number = chunk.attempt_number(),
+      .process_index = chunk.process_index(),
+      .is_standard_error = chunk.is_standard_error(),
+      .text = chunk.text(),
+  };
+}
+
+CoordinatorInfo convert_coordinator(const proto::CoordinatorInfo& coordinator) {
+  return {.address = coordinator.address(), .pid = coordinator.pid(), .is_leader = coordinator.is_leader()};
+}
+
+WorkerInfo convert_worker(const proto::WorkerInfo& worker) {
+  return {
+      .worker_id = worker.address().worker_id(),
+      .host = worker.address().host(),
+      .pid = worker.pid(),
+      .data_directory = worker.data_directory(),
+      .slot_count = worker.slot_count(),
+      .free_slot_count = worker.free_slot_count(),
+      .labels = {worker.labels().begin(), worker.labels().end()},
+      .state = worker.state(),
+  };
+}
+
+}  // namespace
+
+JobInfo from_proto(const proto::JobInfo& job) {
+  return {
+      .job_id = {job.job_id()},
+      .name = job.name(),
+      .user = job.user(),
+      .priority = job.priority(),
+      .state = static_cast<JobState>(job.state()),
+      .error = to_status(job.error()),
+      .wait_reason = job.wait_reason(),
+      .used_slot_count = job.used_slot_count(),
+      .submit_time = job.submit_time(),
+      .end_time = job.end_time(),
+      .stages = convert_each(job.stages(), convert_stage),
+  };
+}
+
+std::vector<JobInfo> from_proto(const proto::JobList& list) {
+  return convert_each<proto::JobInfo, JobInfo>(list.jobs(), from_proto);
+}
+
+LogPage from_proto(const proto::Logs& logs) {
+  return {.chunks = convert_each(logs.chunks(), convert_log_chunk),
+          .next_cursor = logs.next_cursor(),
+          .is_complete = logs.is_complete()};
+}
+
+ClusterInfo from_proto(const proto::ClusterInfo& cluster) {
+  return {
+      .coordinators = convert_each(cluster.coordinators(), convert_coordinator),
+      .workers = convert_each(cluster.workers(), convert_worker),
+      .replication_factor = cluster.replication_factor(),
+      .stream_replication_factor = cluster.stream_replication_factor(),
+      .metrics = convert_metrics(cluster.metrics()),
+  };
+}
+
+}  // namespace lockstep

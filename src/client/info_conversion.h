@@ -1,0 +1,14 @@
+// Converts the coordinator's responses to the types of lockstep/job_info.h.
+#pragma once
+
+#include "lockstep/job_info.h"
+#include "proto/client.pb.h"
+
+namespace lockstep {
+
+JobInfo from_proto(const proto::JobInfo& job);
+std::vector<JobInfo> from_proto(const proto::JobList& list);
+LogPage from_proto(const proto::Logs& logs);
+ClusterInfo from_proto(const proto::ClusterInfo& cluster);
+
+}  // namespace lockstep

@@ -1,0 +1,2 @@
+lockstep_add_library(lockstep_runtime lockstep_api)
+target_link_libraries(lockstep_runtime PRIVATE lockstep_collectives lockstep_common lockstep_proto)

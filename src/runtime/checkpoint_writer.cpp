@@ -1,0 +1,124 @@
+#include "runtime/checkpoint_writer.h"
+
+#include "common/checksum.h"
+#include "common/record_format.h"
+
+namespace lockstep {
+
+Status CheckpointWriter::save_checkpoint(uint64_t round, const CheckpointState& state) {
+  if (round <= last_round_) {
+    return make_error(ErrorCode::kInvalidArgument, "checkpoint round {} must exceed the previous round {}",
+                      round, last_round_);
+  }
+  LOCKSTEP_RETURN_IF_ERROR(check_record_size(state.shared_state.size()).with_context("shared_state"));
+  LOCKSTEP_RETURN_IF_ERROR(check_record_size(state.rank_state.size()).with_context("rank_state"));
+  LOCKSTEP_RETURN_IF_ERROR(update_layout(state));
+
+  const uint64_t sequence_number = communicator_.enter_runtime_collective(OperationKind::kCheckpoint, round);
+  LOCKSTEP_RETURN_IF_ERROR(wait_for_checkpoint());
+  communicator_.complete_runtime_collective(sequence_number);
+
+  proto::ProcessMessage message;
+  LOCKSTEP_ASSIGN_OR_RETURN(*message.mutable_write(), copy_sections(state));
+  if (const int descriptor = buffer_file_.get(); !message.write().sections().empty()) {
+    LOCKSTEP_RETURN_IF_ERROR(channel_.send_message(message, {&descriptor, 1}));
+  }
+  proto::Checkpoint& checkpoint = *message.mutable_checkpoint();
+  checkpoint.set_round(round);
+  checkpoint.set_collective_hash(communicator_.collective_hash());
+  // Rank 0 counts the tiles of all ranks, so that the commit detects a tile that its owner did not write.
+  checkpoint.set_expected_key_count((communicator_.rank() == 0 ? 1 + stored_tile_count_ : 0) +
+                                    (state.rank_state.empty() ? 0 : 1));
+  last_round_ = round;
+  return pending_commit_.send_request(std::move(message));
+}
+
+Status CheckpointWriter::update_layout(const CheckpointState& state) {
+  Layout layout{.version = state.layout_version};
+  for (const RegionArray& array : state.arrays) {
+    LOCKSTEP_ASSIGN_OR_RETURN(layout.grids.emplace_back(), TileGrid::create(array));
+    std::vector<Rectangle>& rectangles = layout.rectangles.emplace_back();
+    for (const ArrayPatch& patch : array.patches) rectangles.push_back(patch.rectangle);
+  }
+  if (layout == layout_) return {};
+  // The version and the grids are equal on all ranks, so they agree on whether to enter assign_tiles.
+  if (layout.version == layout_.version && layout.grids == layout_.grids) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the patches of rank {} changed, but layout_version is still {}", communicator_.rank(),
+                      layout.version);
+  }
+  layout_ = std::move(layout);
+  owned_tiles_.clear();
+  stored_tile_count_ = 0;
+  for (size_t array_index = 0; array_index < layout_.grids.size(); ++array_index) {
+    LOCKSTEP_RETURN_IF_ERROR(assign_tiles(array_index));
+  }
+  return {};
+}
+
+Status CheckpointWriter::assign_tiles(size_t array_index) {
+  constexpr uint32_t kNoOwner = UINT32_MAX;
+  const TileGrid& grid = layout_.grids[array_index];
+  const std::vector<Rectangle>& rectangles = layout_.rectangles[array_index];
+  std::vector<uint32_t> owner_ranks(grid.get_tile_count(), kNoOwner);
+  std::map<size_t, size_t> patch_index_by_tile;
+  for (size_t patch_index = 0; patch_index < rectangles.size(); ++patch_index) {
+    for (const size_t tile_index : grid.find_intersecting_tiles(rectangles[patch_index])) {
+      owner_ranks[tile_index] = communicator_.rank();
+      patch_index_by_tile.emplace(tile_index, patch_index);
+    }
+  }
+  LOCKSTEP_RETURN_IF_ERROR(communicator_.allreduce(std::span(owner_ranks), Reduction::kMinimum));
+  stored_tile_count_ += owner_ranks.size() - std::count(owner_ranks.begin(), owner_ranks.end(), kNoOwner);
+  for (const auto& [tile_index, patch_index] : patch_index_by_tile) {
+    if (owner_ranks[tile_index] == communicator_.rank())
+      owned_tiles_.push_back({array_index, patch_index, tile_index});
+  }
+  return {};
+}
+
+Status CheckpointWriter::reserve_buffer(size_t size_bytes) {
+  if (size_bytes <= buffer_.bytes().size()) return {};
+  buffer_ = {};
+  LOCKSTEP_ASSIGN_OR_RETURN(buffer_file_, create_memory_file("lockstep-checkpoint", size_bytes));
+  LOCKSTEP_ASSIGN_OR_RETURN(buffer_,
+                            MemoryMapping::map_file(buffer_file_.get(), MemoryMapping::Access::kReadWrite));
+  return {};
+}
+
+Result<proto::Write> CheckpointWriter::copy_sections(const CheckpointState& state) {
+  const std::string header =
+      communicator_.rank() == 0 ? encode_checkpoint_header({state.shared_state, layout_.grids}) : "";
+  size_t size_bytes = header.size() + state.rank_state.size();
+  for (const OwnedTile& tile : owned_tiles_)
+    size_bytes += layout_.grids[tile.array_index].get_tile_size_bytes(tile.tile_index);
+  LOCKSTEP_RETURN_IF_ERROR(reserve_buffer(size_bytes));
+
+  proto::Write write;
+  write.set_is_checkpoint(true);
+  std::byte* position = buffer_.bytes().data();
+  const auto finish_section = [&](uint64_t key, size_t section_size_bytes) {
+    proto::Section& section = *write.add_sections();
+    section.set_key(key);
+    section.set_size_bytes(section_size_bytes);
+    section.set_crc32c(compute_crc32c({position, section_size_bytes}));
+    position += section_size_bytes;
+  };
+  for (const auto& [key, content] : {std::pair(kCheckpointHeaderKey, to_bytes(header)),
+                                     std::pair(get_rank_state_key(communicator_.rank()), state.rank_state)}) {
+    if (content.empty()) continue;
+    std::memcpy(position, content.data(), content.size());
+    finish_section(key, content.size());
+  }
+  for (const OwnedTile& tile : owned_tiles_) {
+    const TileGrid& grid = layout_.grids[tile.array_index];
+    grid.copy_elements(state.arrays[tile.array_index].patches[tile.patch_index],
+                       grid.view_tile(tile.tile_index, position));
+    finish_section(
+        get_first_tile_key(communicator_.rank_count(), layout_.grids, tile.array_index) + tile.tile_index,
+        grid.get_tile_size_bytes(tile.tile_index));
+  }
+  return write;
+}
+
+}  // namespace lockstep

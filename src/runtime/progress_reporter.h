@@ -1,0 +1,22 @@
+#pragma once
+
+#include "lockstep/job_info.h"
+#include "runtime/worker_channel.h"
+
+namespace lockstep {
+
+/// Sends progress, at a limited rate, and previews to the worker.
+class ProgressReporter {
+ public:
+  explicit ProgressReporter(WorkerChannel& channel) : channel_(channel) {}
+
+  void report_progress(const Progress& progress);
+  Status publish_preview(std::string_view name, uint32_t height, uint32_t width,
+                         std::span<const uint8_t> pixels);
+
+ private:
+  WorkerChannel& channel_;
+  TimePoint next_report_time_;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <functional>
+
+#include "runtime/worker_channel.h"
+
+namespace lockstep {
+
+/// Executes the Fork in `command` and those that continue it. Returns a child's socket in that child, and
+/// nothing in the template, which must then exit.
+Result<std::optional<FileDescriptor>> fork_ranks(WorkerChannel& channel, WorkerChannel::Message command,
+                                                 const std::function<int()>& fork_process);
+
+}  // namespace lockstep

@@ -1,0 +1,189 @@
+#include "runtime/rank_runner.h"
+
+#include <numeric>
+
+#include "runtime/checkpoint_reader.h"
+#include "runtime/checkpoint_writer.h"
+#include "runtime/process_context.h"
+#include "runtime/user_function.h"
+#include "runtime/worker_link_provider.h"
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kMaximumKeySizeBytes = 1024;
+constexpr size_t kMaximumValueSizeBytes = size_t{1} << 20;
+
+class GangContext final : public ProcessContext<Gang> {
+ public:
+  GangContext(WorkerChannel& channel, const proto::StartRank& command, RuntimeCommunicator& communicator)
+      : ProcessContext(channel, command, command.rank()),
+        command_(command),
+        communicator_(communicator),
+        checkpoint_writer_(channel, communicator, command.restored_round()) {}
+
+  Status run_function(const std::function<Status(Gang&)>& function) {
+    if (command_.has_checkpoint()) {
+      LOCKSTEP_ASSIGN_OR_RETURN(CheckpointReader reader, CheckpointReader::open(channel(), communicator_));
+      checkpoint_reader_.emplace(std::move(reader));
+    }
+    LOCKSTEP_RETURN_IF_ERROR(call_user_function<Gang>(function, *this));
+    LOCKSTEP_RETURN_IF_ERROR(flush_output());
+    return wait_for_checkpoint();
+  }
+
+  uint32_t rank() const override { return command_.rank(); }
+  uint32_t rank_count() const override { return communicator_.rank_count(); }
+  Communicator& communicator() override { return communicator_; }
+
+  Result<std::vector<PartitionSize>> get_partition_sizes(size_t input_index) const override {
+    LOCKSTEP_RETURN_IF_ERROR(check_input_index(input_index));
+    const proto::InputSummary& summary = command_.inputs(static_cast<int>(input_index));
+    std::vector<PartitionSize> sizes;
+    for (int index = 0; index < summary.partition_record_counts_size(); ++index) {
+      sizes.push_back({summary.partition_record_counts(index), summary.partition_sizes_bytes(index)});
+    }
+    return sizes;
+  }
+
+  std::unique_ptr<RecordReader> open_input(size_t input_index) override {
+    if (Status status = check_input_index(input_index); !status.ok())
+      return std::make_unique<FailedReader>(status);
+    const uint64_t partition_count = get_partition_count(input_index);
+    const bool is_broadcast =
+        command_.inputs(static_cast<int>(input_index)).edge() == proto::EDGE_KIND_BROADCAST;
+    const uint64_t begin = is_broadcast ? 0 : partition_count * rank() / rank_count();
+    const uint64_t end = is_broadcast ? partition_count : partition_count * (rank() + 1) / rank_count();
+    std::vector<uint32_t> partition_indices(end - begin);
+    std::iota(partition_indices.begin(), partition_indices.end(), begin);
+    return open_partitions(input_index, partition_indices);
+  }
+
+  std::unique_ptr<RecordReader> open_partitions(size_t input_index,
+                                                std::span<const uint32_t> partition_indices) override {
+    if (Status status = check_partition_indices(input_index, partition_indices); !status.ok())
+      return std::make_unique<FailedReader>(status);
+    if (partition_indices.empty()) return std::make_unique<InputReader>(channel(), std::nullopt);
+    proto::Read selection;
+    selection.set_input_index(input_index);
+    selection.mutable_keys()->Add(partition_indices.begin(), partition_indices.end());
+    return std::make_unique<InputReader>(channel(), std::move(selection));
+  }
+
+  Status put(std::string_view key, std::string_view value) override {
+    if (key.size() > kMaximumKeySizeBytes || value.size() > kMaximumValueSizeBytes) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the key has {} bytes and the value {}; the limits are {} and {}", key.size(),
+                        value.size(), kMaximumKeySizeBytes, kMaximumValueSizeBytes);
+    }
+    proto::KeyValue& entry = *next_fence_.add_entries();
+    entry.set_key(std::string(key));
+    entry.set_value(std::string(value));
+    return {};
+  }
+
+  Status fence() override {
+    proto::ProcessMessage request;
+    request.mutable_fence()->Swap(&next_fence_);
+    const uint64_t sequence_number = communicator_.enter_runtime_collective(OperationKind::kFence, 0);
+    LOCKSTEP_RETURN_IF_ERROR(channel().call_worker(std::move(request)).status());
+    communicator_.complete_runtime_collective(sequence_number);
+    return {};
+  }
+
+  Result<std::string> get(std::string_view key) override {
+    proto::ProcessMessage request;
+    request.mutable_get()->set_key(std::string(key));
+    LOCKSTEP_ASSIGN_OR_RETURN(const WorkerChannel::Message reply, channel().call_worker(std::move(request)));
+    return reply.content.reply().value();
+  }
+
+  Status save_checkpoint(uint64_t round, const CheckpointState& state) override {
+    return checkpoint_writer_.save_checkpoint(round, state);
+  }
+  Status wait_for_checkpoint() override { return checkpoint_writer_.wait_for_checkpoint(); }
+  uint64_t restored_round() const override { return command_.restored_round(); }
+
+  Result<std::string> restore_shared_state() override {
+    LOCKSTEP_RETURN_IF_ERROR(check_restore_point());
+    return checkpoint_reader_->restore_shared_state();
+  }
+
+  Result<std::string> restore_rank_state() override {
+    LOCKSTEP_RETURN_IF_ERROR(check_restore_point());
+    return checkpoint_reader_->restore_rank_state();
+  }
+
+  Status restore_array(size_t array_index, std::span<const ArrayPatch> patches) override {
+    LOCKSTEP_RETURN_IF_ERROR(check_restore_point());
+    return checkpoint_reader_->restore_array(array_index, patches);
+  }
+
+ private:
+  uint32_t get_partition_count(size_t input_index) const {
+    return command_.inputs(static_cast<int>(input_index)).partition_record_counts_size();
+  }
+
+  Status check_partition_indices(size_t input_index, std::span<const uint32_t> partition_indices) const {
+    LOCKSTEP_RETURN_IF_ERROR(check_input_index(input_index));
+    for (const uint32_t partition_index : partition_indices) {
+      if (partition_index < get_partition_count(input_index)) continue;
+      return make_error(ErrorCode::kInvalidArgument,
+                        "partition index {} is not below the partition count {} of input {}", partition_index,
+                        get_partition_count(input_index), input_index);
+    }
+    return {};
+  }
+
+  Status check_restore_point() const {
+    if (!checkpoint_reader_)
+      return make_error(ErrorCode::kNotFound, "the stage has no acknowledged checkpoint");
+    if (checkpoint_writer_.last_round() == restored_round()) return {};
+    return make_error(ErrorCode::kFailedPrecondition, "the checkpoint of round {} is replaced by round {}",
+                      restored_round(), checkpoint_writer_.last_round());
+  }
+
+  const proto::StartRank& command_;
+  RuntimeCommunicator& communicator_;
+  proto::Fence next_fence_;
+  CheckpointWriter checkpoint_writer_;
+  std::optional<CheckpointReader> checkpoint_reader_;
+};
+
+CommunicatorOptions make_communicator_options(WorkerChannel& channel, const proto::StartRank& command,
+                                              std::vector<FileDescriptor> descriptors) {
+  LOCKSTEP_CHECK(descriptors.size() == 3);
+  CommunicatorOptions options{
+      .rank = command.rank(),
+      .node_rank_counts = {command.node_rank_counts().begin(), command.node_rank_counts().end()},
+      .attempt_id = {command.attempt_id()},
+      .timeout = from_seconds(command.stage().collective_timeout_seconds()),
+      .files = {.memory = std::move(descriptors[0]), .status_page = std::move(descriptors[1])},
+      .link_provider = std::make_unique<WorkerLinkProvider>(std::move(descriptors[2])),
+  };
+  if (command.rank() == 0) {
+    options.on_first_barrier = [&channel] {
+      proto::ProcessMessage message;
+      message.set_has_completed_barrier(true);
+      static_cast<void>(channel.send_message(message));  // Only the reported wire-up time depends on it.
+    };
+  }
+  return options;
+}
+
+}  // namespace
+
+Status run_rank(WorkerChannel& channel, WorkerChannel::Message command,
+                const std::function<Status(Gang&)>& function) {
+  const proto::StartRank& start = command.content.start_rank();
+  const auto communicator =
+      create_communicator(make_communicator_options(channel, start, std::move(command.descriptors)));
+  const Status outcome = communicator.ok()
+                             ? GangContext(channel, start, **communicator).run_function(function)
+                             : communicator.status();
+  LOCKSTEP_RETURN_IF_ERROR(
+      send_finish(channel, outcome, outcome.ok() ? (*communicator)->collective_hash() : 0));
+  return outcome;
+}
+
+}  // namespace lockstep

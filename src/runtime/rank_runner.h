@@ -1,0 +1,13 @@
+#pragma once
+
+#include "lockstep/program.h"
+#include "runtime/worker_channel.h"
+
+namespace lockstep {
+
+/// Calls `function` for the rank that the StartRank in `command` describes, reports the outcome to the worker
+/// and returns it.
+Status run_rank(WorkerChannel& channel, WorkerChannel::Message command,
+                const std::function<Status(Gang&)>& function);
+
+}  // namespace lockstep

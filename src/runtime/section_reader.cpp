@@ -1,0 +1,49 @@
+#include "runtime/section_reader.h"
+
+#include "common/record_format.h"
+
+namespace lockstep {
+
+Result<std::optional<SectionReader::Section>> SectionReader::read_next() {
+  while (section_index_ == page_.sections_size()) {
+    if (!next_page_) return std::nullopt;
+    LOCKSTEP_RETURN_IF_ERROR(fetch_page());
+  }
+  const proto::Section& section = page_.sections(section_index_++);
+  if (section.size_bytes() > unread_bytes_.size()) {
+    return make_error(ErrorCode::kInternal, "section {} has {} bytes, but the worker delivered {}",
+                      section.key(), section.size_bytes(), unread_bytes_.size());
+  }
+  const ByteSpan content = unread_bytes_.first(section.size_bytes());
+  unread_bytes_ = unread_bytes_.subspan(content.size());
+  return Section{section.key(), content};
+}
+
+Status SectionReader::fetch_page() {
+  mapping_ = {};
+  proto::ProcessMessage request;
+  *request.mutable_read() = *next_page_;
+  LOCKSTEP_ASSIGN_OR_RETURN(WorkerChannel::Message reply, channel_.call_worker(std::move(request)));
+  if (!reply.descriptors.empty()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        mapping_, MemoryMapping::map_file(reply.descriptors[0].get(), MemoryMapping::Access::kReadOnly));
+  }
+  page_ = std::move(*reply.content.mutable_reply());
+  section_index_ = 0;
+  unread_bytes_ = mapping_.bytes();
+  next_page_->set_cursor(page_.next_cursor());
+  if (page_.next_cursor() == 0) next_page_.reset();
+  return {};
+}
+
+Result<std::optional<ByteSpan>> InputReader::read_next() {
+  while (unread_bytes_.empty()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto section, sections_.read_next());
+    if (!section) return std::nullopt;
+    unread_bytes_ = section->content;
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const ByteSpan record, pop_record(unread_bytes_));
+  return record;
+}
+
+}  // namespace lockstep

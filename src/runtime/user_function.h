@@ -1,0 +1,30 @@
+// The boundary between the runtime and user code.
+#pragma once
+
+#include <cstdio>
+#include <exception>
+
+#include "common/error_message.h"
+#include "runtime/worker_channel.h"
+
+namespace lockstep {
+
+/// Calls `function`, and converts an exception to a Status.
+template <typename Context>
+Status call_user_function(const std::function<Status(Context&)>& function, Context& context) {
+  try {
+    return function(context);
+  } catch (const std::exception& exception) {
+    return make_error(ErrorCode::kInternal, "uncaught exception: {}", exception.what());
+  }
+}
+
+inline Status send_finish(WorkerChannel& channel, const Status& outcome, uint64_t collective_hash = 0) {
+  std::fflush(nullptr);  // The worker forwards the log before it reports the outcome.
+  proto::ProcessMessage message;
+  message.mutable_finish()->set_collective_hash(collective_hash);
+  if (!outcome.ok()) *message.mutable_finish()->mutable_error() = to_proto(outcome);
+  return channel.send_message(message);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,51 @@
+// A process's connection to its worker (proto/runtime.proto).
+#pragma once
+
+#include <map>
+
+#include "common/message_socket.h"
+#include "proto/runtime.pb.h"
+
+namespace lockstep {
+
+/// Not thread-safe. Calls have no deadline, because the worker kills the process when its attempt ends.
+class WorkerChannel {
+ public:
+  struct Message {
+    proto::SupervisorMessage content;
+    std::vector<FileDescriptor> descriptors;
+  };
+
+  explicit WorkerChannel(FileDescriptor socket) : socket_(std::move(socket)) {}
+
+  Result<Message> receive_message();
+  Status send_message(const proto::ProcessMessage& message, std::span<const int> descriptors = {});
+
+  /// Sends a message that the worker answers, and returns the identifier for wait_for_reply.
+  Result<uint64_t> send_request(proto::ProcessMessage request, std::span<const int> descriptors = {});
+  /// Returns the Reply, or the error that it holds.
+  Result<Message> wait_for_reply(uint64_t request_id);
+  Result<Message> call_worker(proto::ProcessMessage request);
+
+ private:
+  FileDescriptor socket_;
+  uint64_t last_request_id_ = 0;
+  std::map<uint64_t, Message> unclaimed_replies_;
+};
+
+/// At most one request whose Reply is awaited later.
+class PendingRequest {
+ public:
+  explicit PendingRequest(WorkerChannel& channel) : channel_(channel) {}
+
+  /// Requires that wait_for_reply has returned since the previous call.
+  Status send_request(proto::ProcessMessage request, std::span<const int> descriptors = {});
+  /// Returns at once if no request is pending.
+  Status wait_for_reply();
+
+ private:
+  WorkerChannel& channel_;
+  std::optional<uint64_t> request_id_;
+};
+
+}  // namespace lockstep
