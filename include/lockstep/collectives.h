@@ -72,12 +72,31 @@ struct RegionDeclaration {
   int64_t column_count = 0;
   int64_t tile_size = 32;  ///< The side of a square tile, in elements.
   DataType type = DataType::kInt32;
+  uint32_t channel_count = 1;           ///< Consecutive values of `type` in one element.
   std::vector<ArrayPatch> contributed;  ///< The terms of the sum.
   std::vector<ArrayPatch> needed;       ///< Receive the sum. For a sum in place, equal to `contributed`.
 };
 
-/// Identifies a planned region allreduce. The plan keeps pointers to the patches' memory.
+/// Identifies a planned region allreduce. The plan keeps its patches' buffers allocated.
 using RegionPlanId = Identifier<struct RegionPlanTag, uint32_t>;
+
+/// How an allreduce moves data between nodes. journal/collective-schedules.md compares the choices.
+enum class AllreduceSchedule : uint8_t {
+  kAutomatic,       ///< Selects by size and node count.
+  kTree,            ///< The fewest messages; the root's link limits large sizes.
+  kRing,            ///< Only two peers per node, but two steps for every node.
+  kCirculant,       ///< The fewest bytes per node, in 2 ceil(log2 nodes) steps.
+  kTwoDimensional,  ///< The same bytes in 4 steps, with about 4 sqrt(nodes) messages per node.
+};
+
+/// Overrides for networks on which lockstep-bench-collectives shows a gain. 0 selects automatically.
+struct CollectiveTuning {
+  AllreduceSchedule schedule = AllreduceSchedule::kAutomatic;
+  /// Connections per node pair for large messages, each driven by another rank.
+  uint32_t connection_count = 0;
+  /// The unit of pipelining, from 4 KiB to 16 MiB.
+  uint32_t segment_size_bytes = 0;
+};
 
 /// All ranks call the same collectives in the same order. They receive the same bits, which do not depend on
 /// timing. Not thread-safe.
@@ -106,6 +125,9 @@ class Communicator {
   /// Returns when every rank of this node has called it, with their earlier writes visible. It does not wait
   /// for Requests.
   virtual Status node_barrier() = 0;
+
+  /// Collective. Applies to the operations that are called after it.
+  virtual Status set_tuning(const CollectiveTuning& tuning) = 0;
 
   /// Runs `collective` to completion.
   virtual Status run(const Collective& collective) = 0;

@@ -19,7 +19,8 @@ struct StoredRecord {
 struct alignas(64) RankEntry {
   std::atomic<uint64_t> entered_sequence_number;
   std::atomic<uint64_t> completed_sequence_number;
-  std::atomic<uint64_t> is_waiting;
+  std::atomic<uint32_t> is_waiting;
+  std::atomic<uint32_t> awaited_peer_plus_one;
   std::array<StoredRecord, StatusPage::kHistoryLength> history;
 };
 
@@ -46,6 +47,7 @@ constexpr KindFormat kKindFormats[] = {
     {"node_allreduce", "count={0}, type={1}, reduction={2}"},
     {"plan_region_allreduce", "shapes_digest={0:x}"},
     {"region_allreduce", "plan={0}"},
+    {"set_tuning", "digest={0:x}"},
     {"fence", ""},
     {"checkpoint", "round={0}"},
 };
@@ -113,13 +115,16 @@ Result<StatusPage> StatusPage::map_file(int descriptor, uint32_t local_rank_coun
 
 RankStatus StatusPage::read_status(uint32_t local_rank) const {
   const RankEntry& entry = get_entry(mapping_, local_rank);
+  RankStatus status{.completed_sequence_number = entry.completed_sequence_number,
+                    .is_waiting = entry.is_waiting != 0};
+  if (const uint32_t peer_plus_one = entry.awaited_peer_plus_one) status.awaited_peer = peer_plus_one - 1;
   for (int attempt = 0; attempt < kMaximumReadAttemptCount; ++attempt) {
-    const uint64_t completed_sequence_number = entry.completed_sequence_number;
     if (const auto record = find_record(local_rank, entry.entered_sequence_number)) {
-      return {*record, completed_sequence_number, entry.is_waiting != 0};
+      status.entered = *record;
+      break;
     }
   }
-  return {};
+  return status;
 }
 
 std::optional<OperationRecord> StatusPage::find_record(uint32_t local_rank, uint64_t sequence_number) const {
@@ -146,8 +151,10 @@ void StatusPage::write_completed(uint32_t local_rank, uint64_t sequence_number) 
   get_entry(mapping_, local_rank).completed_sequence_number.store(sequence_number, std::memory_order_release);
 }
 
-void StatusPage::write_waiting(uint32_t local_rank, bool is_waiting) {
-  get_entry(mapping_, local_rank).is_waiting.store(is_waiting, std::memory_order_release);
+void StatusPage::write_waiting(uint32_t local_rank, bool is_waiting, std::optional<uint32_t> awaited_peer) {
+  RankEntry& entry = get_entry(mapping_, local_rank);
+  entry.awaited_peer_plus_one.store(awaited_peer ? *awaited_peer + 1 : 0, std::memory_order_release);
+  entry.is_waiting.store(is_waiting, std::memory_order_release);
 }
 
 }  // namespace lockstep

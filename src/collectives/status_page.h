@@ -22,6 +22,7 @@ enum class OperationKind : uint8_t {
   kNodeAllreduce = 13,
   kRegionPlan,
   kRegionAllreduce,
+  kTuning,
   kFence,
   kCheckpoint
 };
@@ -57,6 +58,7 @@ struct RankStatus {
   uint64_t completed_sequence_number = 0;  ///< The rank has seen this and all earlier operations complete.
   /// False while the rank computes, also if it has asynchronous operations that it has not waited for.
   bool is_waiting = false;
+  std::optional<uint32_t> awaited_peer;  ///< The other rank, if it waits for a send or a receive.
 };
 
 /// Each rank writes its own entry from one thread. Reads never block, whatever state a writer is in.
@@ -72,7 +74,7 @@ class StatusPage {
 
   void write_entered(uint32_t local_rank, const OperationRecord& record);
   void write_completed(uint32_t local_rank, uint64_t sequence_number);
-  void write_waiting(uint32_t local_rank, bool is_waiting);
+  void write_waiting(uint32_t local_rank, bool is_waiting, std::optional<uint32_t> awaited_peer = {});
 
  private:
   explicit StatusPage(MemoryMapping mapping) : mapping_(std::move(mapping)) {}
