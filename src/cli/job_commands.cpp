@@ -1,0 +1,64 @@
+#include "cli/output.h"
+
+namespace lockstep::cli {
+namespace {
+
+constexpr Duration kLongPollTimeout = std::chrono::seconds(20);
+
+}  // namespace
+
+Status list_jobs(Client& client, const GlobalOptions& global) {
+  return print_result(global, client.list_jobs());
+}
+
+Status show_job(Client& client, const GlobalOptions& global, JobId job_id) {
+  return print_result(global, client.get_job(job_id));
+}
+
+Status wait_for_job(Client& client, const GlobalOptions& global, JobId job_id, double timeout_seconds) {
+  const bool has_timeout = timeout_seconds > 0;
+  JobInfo job;
+  do {
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        job, client.wait_for_job(job_id, has_timeout ? from_seconds(timeout_seconds) : kLongPollTimeout));
+  } while (!job.has_ended() && !has_timeout);
+  if (global.prints_json) LOCKSTEP_RETURN_IF_ERROR(show_job(client, global, job_id));
+  if (job.state == JobState::kSucceeded) return {};
+  if (job.state == JobState::kCancelled)
+    return make_error(ErrorCode::kCancelled, "job {} was cancelled", job_id);
+  if (job.state == JobState::kFailed)
+    return make_error(ErrorCode::kAborted, "job {} failed: {}", job_id, job.error.message());
+  return make_error(ErrorCode::kDeadlineExceeded, "job {} is still {} after {:g} s", job_id,
+                    to_string(job.state), timeout_seconds);
+}
+
+Status cancel_job(Client& client, const GlobalOptions& global, JobId job_id) {
+  LOCKSTEP_RETURN_IF_ERROR(client.cancel_job(job_id));
+  return global.prints_json ? show_job(client, global, job_id) : Status();
+}
+
+Status show_logs(Client& client, const GlobalOptions& global, JobId job_id, bool follows) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, client.wait_for_job(job_id, {}));
+  std::vector<LogChunk> json_chunks;
+  LogPage page;
+  do {
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        page, client.read_logs(job_id, page.next_cursor, follows ? kLongPollTimeout : Duration()));
+    for (const LogChunk& chunk : page.chunks) {
+      if (global.prints_json) {
+        json_chunks.push_back(chunk);
+        continue;
+      }
+      const StageInfo& stage = job.stages.at(chunk.stage_index.value);
+      const std::string prefix =
+          fmt::format("[{}, attempt {}, {} {}] ", stage.name, chunk.attempt_number,
+                      stage.kind == StageKind::kGang ? "rank" : "task", chunk.process_index);
+      fmt::print("{}", prefix_lines(prefix, chunk.text));
+    }
+    std::fflush(stdout);
+  } while (!page.is_complete && (follows || !page.chunks.empty()));
+  if (global.prints_json) print_json(json_chunks);
+  return {};
+}
+
+}  // namespace lockstep::cli

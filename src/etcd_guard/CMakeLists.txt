@@ -1,0 +1,4 @@
+find_package(nlohmann_json REQUIRED)
+
+lockstep_add_library(lockstep_etcd_guard lockstep_cluster)
+target_link_libraries(lockstep_etcd_guard PRIVATE lockstep_metadata lockstep_proto nlohmann_json::nlohmann_json)

@@ -1,0 +1,252 @@
+#include "etcd_guard/guard.h"
+
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "cluster/credentials.h"
+#include "cluster/subprocess.h"
+#include "common/file.h"
+#include "common/log.h"
+#include "etcd_guard/etcd_command.h"
+#include "etcd_guard/membership.h"
+#include "etcd_guard/status_service.h"
+#include "etcd_guard/write_ahead_log.h"
+
+namespace lockstep::etcd_guard {
+namespace {
+
+namespace fs = std::filesystem;
+using std::chrono::milliseconds;
+
+constexpr const char* kBootstrapMarkerName = "bootstrap-requested";
+constexpr const char* kReplacementMarkerName = "replacement-requested";
+constexpr milliseconds kWaitingPollInterval{50};
+constexpr milliseconds kStartingPollInterval{10};
+constexpr milliseconds kServingPollInterval{250};
+constexpr milliseconds kShutdownTimeout{500};
+constexpr milliseconds kPortReleaseTimeout{5000};
+
+bool has_marker(const EtcdConfiguration& configuration, const char* name) {
+  return ::access((configuration.data_directory / name).c_str(), F_OK) == 0;
+}
+
+Status create_marker(const EtcdConfiguration& configuration, const char* name) {
+  LOCKSTEP_RETURN_IF_ERROR(create_private_directory(configuration.data_directory));
+  return write_file_atomically(configuration.data_directory / name, "");
+}
+
+Status remove_marker(const EtcdConfiguration& configuration, const char* name) {
+  const fs::path path = configuration.data_directory / name;
+  if (::unlink(path.c_str()) == 0) return sync_directory(configuration.data_directory);
+  return errno == ENOENT ? Status() : make_errno_error(path.native());
+}
+
+bool is_serving(const std::optional<MemberStatus>& status) {
+  return status && status->state == MemberState::kServing;
+}
+
+/// The etcd process of a killed guard takes a moment to exit, and its log can grow until then.
+Status wait_for_free_ports(const EtcdConfiguration& configuration) {
+  const TimePoint deadline = Clock::now() + kPortReleaseTimeout;
+  const EtcdMember& member = configuration.get_own_member();
+  EventLoop loop;
+  for (const uint16_t port : {member.client_endpoint.port, member.peer_endpoint.port}) {
+    while (true) {
+      const Status status = TcpListener::listen(loop, {configuration.listen_host, port}, nullptr).status();
+      if (status.ok()) break;
+      if (status.code() != ErrorCode::kAlreadyExists || Clock::now() >= deadline) return status;
+      std::this_thread::sleep_for(kStartingPollInterval);
+    }
+  }
+  return {};
+}
+
+/// Keeps the latest discarded data for diagnosis.
+Status discard_member_data(const fs::path& data_directory) {
+  std::error_code error;
+  if (!fs::exists(data_directory / "member", error)) return {};
+  fs::remove_all(data_directory / "replaced-member", error);
+  if (!error) fs::rename(data_directory / "member", data_directory / "replaced-member", error);
+  if (error) return make_error(ErrorCode::kInternal, "{}: {}", data_directory.string(), error.message());
+  return sync_directory(data_directory);
+}
+
+class Guard {
+ public:
+  Guard(const EtcdConfiguration& configuration, fs::path executable, const TlsContext& context,
+        LogPosition position)
+      : configuration_(configuration),
+        executable_(std::move(executable)),
+        context_(context),
+        status_{.is_bootstrapping = has_marker(configuration, kBootstrapMarkerName), .position = position},
+        server_(context, status_) {
+    ::sigemptyset(&signals_);
+    for (const int signal_number : {SIGTERM, SIGINT, SIGCHLD, SIGPIPE}) ::sigaddset(&signals_, signal_number);
+    ::sigprocmask(SIG_BLOCK, &signals_, nullptr);
+  }
+
+  /// Returns kCancelled after SIGTERM or SIGINT.
+  Status run(bool forces_new_cluster) {
+    const EtcdMember& member = configuration_.get_own_member();
+    LOCKSTEP_RETURN_IF_ERROR(
+        server_.start_listening({configuration_.listen_host, member.guard_endpoint.port}));
+    while (true) {
+      joined_cluster_.reset();
+      if (!forces_new_cluster) LOCKSTEP_RETURN_IF_ERROR(wait_for_permission());
+      SubprocessOptions options{make_etcd_command(executable_, configuration_, joined_cluster_)};
+      options.ends_with_parent = true;
+      if (std::exchange(forces_new_cluster, false)) options.arguments.emplace_back("--force-new-cluster");
+      set_state(MemberState::kStarting);
+      LOCKSTEP_ASSIGN_OR_RETURN(const ProcessHandle etcd, ProcessHandle::spawn(options));
+      const Status status = supervise(etcd);
+      etcd.send_signal(SIGTERM);
+      if (!etcd.wait_for_exit(kShutdownTimeout)) etcd.send_signal(SIGKILL);
+      const int wait_status = etcd.reap();
+      LOCKSTEP_RETURN_IF_ERROR(status);
+      LOCKSTEP_RETURN_IF_ERROR(check_replacement_is_due(wait_status));
+      status_.position = {};
+      set_state(MemberState::kWaiting);
+    }
+  }
+
+ private:
+  void set_state(MemberState state) {
+    status_.state = state;
+    server_.set_status(status_);
+  }
+
+  Status wait_for_signal(milliseconds timeout) {
+    const timespec duration{.tv_nsec = std::chrono::nanoseconds(timeout).count()};
+    const int signal_number = ::sigtimedwait(&signals_, nullptr, &duration);
+    if (signal_number != SIGTERM && signal_number != SIGINT) return {};
+    return make_error(ErrorCode::kCancelled, "received signal {}", signal_number);
+  }
+
+  Status wait_for_permission() {
+    std::string logged_reason;
+    while (true) {
+      const Status status = request_permission();
+      if (status.ok()) return {};
+      if (std::exchange(logged_reason, status.message()) != status.message()) {
+        log_info("waiting to start etcd: {}", status.message());
+      }
+      LOCKSTEP_RETURN_IF_ERROR(wait_for_signal(kWaitingPollInterval));
+    }
+  }
+
+  Status request_permission() {
+    std::vector<std::optional<MemberStatus>> statuses;
+    for (const EtcdMember& member : configuration_.members) {
+      statuses.push_back(&member == &configuration_.get_own_member() ? status_
+                                                                     : query_member_status(context_, member));
+    }
+    Status status = check_start_without_quorum(statuses, configuration_.member_index);
+    for (size_t index = 0; index < statuses.size() && !status.ok(); ++index) {
+      const EtcdMember& server = configuration_.members[index];
+      if (is_serving(statuses[index]) && commit_empty_write(configuration_, server).ok()) {
+        status = status_.position.is_empty() ? replace_member(server) : Status();
+      }
+    }
+    return status;
+  }
+
+  Status replace_member(const EtcdMember& server) {
+    log_warning("replacing member {} through {}", configuration_.get_own_member().name, server.name);
+    LOCKSTEP_RETURN_IF_ERROR(discard_member_data(configuration_.data_directory));
+    LOCKSTEP_ASSIGN_OR_RETURN(joined_cluster_, replace_own_member(configuration_, server));
+    return remove_marker(configuration_, kReplacementMarkerName);
+  }
+
+  /// Returns success when etcd has exited or the operator has requested a replacement.
+  Status supervise(const ProcessHandle& etcd) {
+    while (!etcd.wait_for_exit({}) && !has_marker(configuration_, kReplacementMarkerName)) {
+      if (!is_serving(status_) && commit_empty_write(configuration_, configuration_.get_own_member()).ok()) {
+        LOCKSTEP_RETURN_IF_ERROR(remove_marker(configuration_, kBootstrapMarkerName));
+        status_.is_bootstrapping = false;
+        set_state(MemberState::kServing);
+        log_info("member {} is serving", configuration_.get_own_member().name);
+      }
+      LOCKSTEP_RETURN_IF_ERROR(
+          wait_for_signal(is_serving(status_) ? kServingPollInterval : kStartingPollInterval));
+    }
+    return {};
+  }
+
+  // With an old or corrupt disk, etcd panics or exits before it serves. A new member that does so has another
+  // defect, which a further replacement would not remove.
+  Status check_replacement_is_due(int wait_status) const {
+    if (has_marker(configuration_, kReplacementMarkerName)) return {};
+    if (WIFSIGNALED(wait_status)) {
+      return make_error(ErrorCode::kUnavailable, "etcd was killed by signal {}", WTERMSIG(wait_status));
+    }
+    if (configuration_.members.size() > 1 && !is_serving(status_) && !joined_cluster_ &&
+        !status_.is_bootstrapping) {
+      return {};
+    }
+    return make_error(ErrorCode::kInternal, "etcd exited with status {}", WEXITSTATUS(wait_status));
+  }
+
+  const EtcdConfiguration& configuration_;
+  fs::path executable_;
+  TlsContext context_;
+  MemberStatus status_;
+  StatusServer server_;
+  sigset_t signals_;
+  std::optional<std::string> joined_cluster_;
+};
+
+}  // namespace
+
+Status bootstrap_member(const EtcdConfiguration& configuration) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const LogPosition position, read_log_position(configuration.data_directory));
+  if (position.is_empty()) return create_marker(configuration, kBootstrapMarkerName);
+  return make_error(ErrorCode::kAlreadyExists, "{} already holds a member's data",
+                    configuration.data_directory.string());
+}
+
+Status run_member(const EtcdConfiguration& configuration, bool forces_new_cluster) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const fs::path executable, locate_executable("etcd"));
+  LOCKSTEP_ASSIGN_OR_RETURN(const TlsContext context, TlsContext::load(configuration.credentials));
+  LOCKSTEP_RETURN_IF_ERROR(wait_for_free_ports(configuration));
+  LOCKSTEP_RETURN_IF_ERROR(create_private_directory(configuration.data_directory));
+  LOCKSTEP_RETURN_IF_ERROR(remove_marker(configuration, kReplacementMarkerName));
+  LOCKSTEP_ASSIGN_OR_RETURN(const LogPosition position, read_log_position(configuration.data_directory));
+  const bool needs_own_data = forces_new_cluster || (configuration.members.size() == 1 &&
+                                                     !has_marker(configuration, kBootstrapMarkerName));
+  if (needs_own_data && position.is_empty()) {
+    return make_error(ErrorCode::kDataLoss,
+                      "{} holds no etcd data; restore it, or run `lockstep etcd bootstrap` for a new cluster",
+                      configuration.data_directory.string());
+  }
+  const Status status = Guard(configuration, executable, context, position).run(forces_new_cluster);
+  return status.code() == ErrorCode::kCancelled ? Status() : status;
+}
+
+Status request_replacement(const EtcdConfiguration& configuration, Duration timeout) {
+  if (configuration.members.size() == 1) {
+    return make_error(ErrorCode::kFailedPrecondition, "the only member of a cluster cannot be replaced");
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const TlsContext context, TlsContext::load(configuration.credentials));
+  const EtcdMember& own_member = configuration.get_own_member();
+  for (const EtcdMember& member : configuration.members) {
+    const std::optional<MemberStatus> status = query_member_status(context, member);
+    if (&member == &own_member ? !status : !is_serving(status)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "cannot replace {}: start {} with `lockstep etcd run` first", own_member.name,
+                        member.name);
+    }
+  }
+  LOCKSTEP_RETURN_IF_ERROR(create_marker(configuration, kReplacementMarkerName));
+  for (const TimePoint deadline = Clock::now() + timeout; Clock::now() < deadline;) {
+    if (!has_marker(configuration, kReplacementMarkerName) &&
+        is_serving(query_member_status(context, own_member))) {
+      return {};
+    }
+    std::this_thread::sleep_for(kWaitingPollInterval);
+  }
+  return make_error(ErrorCode::kDeadlineExceeded, "{} is not serving after {:g} s; see its log",
+                    own_member.name, to_seconds(timeout));
+}
+
+}  // namespace lockstep::etcd_guard

@@ -1,0 +1,22 @@
+// Runs an etcd member so that an old or empty disk cannot make the cluster lose an acknowledged write.
+// docs/formats/etcd-guard.md specifies the procedure.
+#pragma once
+
+#include "cluster/etcd_configuration.h"
+#include "lockstep/types.h"
+
+namespace lockstep::etcd_guard {
+
+/// Permits one start with an empty data directory. Required once for each member of a new cluster.
+Status bootstrap_member(const EtcdConfiguration& configuration);
+
+/// Runs the member as a child process until SIGTERM or SIGINT. Call it while the process has one thread.
+/// `forces_new_cluster` is the operator's override after the loss of two members: this member continues
+/// alone with its own data, which may lack acknowledged writes.
+Status run_member(const EtcdConfiguration& configuration, bool forces_new_cluster);
+
+/// Makes the running guard on this machine discard the member's data and rejoin, and waits until it serves.
+/// Returns kFailedPrecondition unless all other members are serving.
+Status request_replacement(const EtcdConfiguration& configuration, Duration timeout);
+
+}  // namespace lockstep::etcd_guard

@@ -1,0 +1,65 @@
+#include "etcd_guard/membership.h"
+
+#include <nlohmann/json.hpp>
+
+#include "metadata/etcd_connection.h"
+
+namespace lockstep::etcd_guard {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr Duration kRequestTimeout = std::chrono::seconds(3);
+
+Result<std::unique_ptr<etcd::MemberConnection>> connect_to_member(const EtcdConfiguration& configuration,
+                                                                  const EtcdMember& server) {
+  const EtcdOptions options{.endpoints = {{server.client_endpoint.host, server.client_endpoint.port}},
+                            .authority_file = configuration.credentials.ca_file,
+                            .certificate_file = configuration.credentials.certificate_file,
+                            .key_file = configuration.credentials.private_key_file};
+  return etcd::MemberConnection::create(options, 0, kRequestTimeout);
+}
+
+Result<std::string> replace_member(etcd::MemberConnection& connection, const EtcdMember& own_member) {
+  const std::string own_url = format_url(own_member.peer_endpoint);
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string listing,
+                            connection.send_request("/v3/cluster/member/list", "{}"));
+  const Json old_members = Json::parse(listing).at("members");
+  for (const Json& member : old_members) {
+    // A member has no name until its first start.
+    if (member.value("name", "") != own_member.name && member.at("peerURLs").at(0) != own_url) continue;
+    LOCKSTEP_RETURN_IF_ERROR(
+        connection.send_request("/v3/cluster/member/remove", Json{{"ID", member.at("ID")}}.dump()).status());
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const std::string response,
+      connection.send_request("/v3/cluster/member/add", Json{{"peerURLs", Json::array({own_url})}}.dump()));
+  const Json new_members = Json::parse(response).at("members");
+  std::string initial_cluster = fmt::format("{}={}", own_member.name, own_url);
+  for (const Json& member : new_members) {
+    const std::string url = member.at("peerURLs").at(0);
+    if (url != own_url) initial_cluster += fmt::format(",{}={}", member.value("name", "unstarted"), url);
+  }
+  return initial_cluster;
+}
+
+}  // namespace
+
+Status commit_empty_write(const EtcdConfiguration& configuration, const EtcdMember& server) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto connection, connect_to_member(configuration, server));
+  // Deletes the key "unused". Unlike a put, this also succeeds when etcd's quota is exhausted.
+  return connection->send_request("/v3/kv/deleterange", R"({"key": "dW51c2Vk"})").status();
+}
+
+Result<std::string> replace_own_member(const EtcdConfiguration& configuration, const EtcdMember& server) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto connection, connect_to_member(configuration, server));
+  try {
+    return replace_member(*connection, configuration.get_own_member());
+  } catch (const Json::exception& error) {
+    return make_error(ErrorCode::kInternal, "unexpected response of {}: {}", server.name, error.what());
+  }
+}
+
+std::string format_url(const Endpoint& endpoint) { return "https://" + endpoint.to_string(); }
+
+}  // namespace lockstep::etcd_guard

@@ -1,0 +1,17 @@
+// Blocking requests to one running etcd member. They can raise SIGPIPE.
+#pragma once
+
+#include "cluster/etcd_configuration.h"
+
+namespace lockstep::etcd_guard {
+
+/// Returns once `server` has applied a new log entry, which changes no key.
+Status commit_empty_write(const EtcdConfiguration& configuration, const EtcdMember& server);
+
+/// Removes the configuration's own member through `server` and adds it under a new member ID.
+/// Returns the value for its --initial-cluster. Can be repeated after a failure at any step.
+Result<std::string> replace_own_member(const EtcdConfiguration& configuration, const EtcdMember& server);
+
+std::string format_url(const Endpoint& endpoint);
+
+}  // namespace lockstep::etcd_guard

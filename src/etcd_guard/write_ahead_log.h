@@ -1,0 +1,13 @@
+#pragma once
+
+#include <filesystem>
+
+#include "etcd_guard/start_policy.h"
+
+namespace lockstep::etcd_guard {
+
+/// Returns the last intact entry in the write-ahead log of a stopped member, or an empty position without a
+/// log. etcd's API reports only the commit index, and only while the member runs and can vote.
+Result<LogPosition> read_log_position(const std::filesystem::path& data_directory);
+
+}  // namespace lockstep::etcd_guard

@@ -1,0 +1,1 @@
+lockstep_add_library(lockstep_launcher lockstep_client lockstep_cluster lockstep_etcd_guard)

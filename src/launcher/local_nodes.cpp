@@ -1,0 +1,126 @@
+#include "launcher/local_nodes.h"
+
+#include "cluster/cluster_directory.h"
+#include "cluster/credentials.h"
+#include "cluster/limits.h"
+#include "cluster/toml_file.h"
+#include "common/random.h"
+#include "etcd_guard/guard.h"
+
+namespace lockstep {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Each cluster has a loopback address of its own, so its ports cannot be taken by another cluster, not even
+// while it is stopped. They are below the ephemeral range, and apart from kDefaultCoordinatorPort.
+constexpr uint16_t kFirstLocalPort = 7420;
+
+std::string generate_loopback_address() {
+  const auto generate_octet = [] { return 2 + generate_random_id() % 253; };
+  return fmt::format("127.{}.{}.{}", generate_octet(), generate_octet(), generate_octet());
+}
+
+Status check_range(std::string_view name, size_t value, size_t minimum, size_t maximum) {
+  if (value >= minimum && value <= maximum) return {};
+  return make_error(ErrorCode::kInvalidArgument, "{} is {}, but must be from {} to {}", name, value, minimum,
+                    maximum);
+}
+
+Status check_options(const LocalClusterOptions& options) {
+  if (options.coordinator_count != 1 && options.coordinator_count != 3) {
+    return make_error(ErrorCode::kInvalidArgument, "coordinator_count is {}, but must be 1 or 3",
+                      options.coordinator_count);
+  }
+  LOCKSTEP_RETURN_IF_ERROR(check_range("worker_count", options.worker_count, 1, kMaximumLocalWorkerCount));
+  LOCKSTEP_RETURN_IF_ERROR(check_range("slot_count", options.slot_count, 1, kMaximumSlotsPerWorker));
+  LOCKSTEP_RETURN_IF_ERROR(
+      check_range("worker_labels.size()", options.worker_labels.size(), 0, options.worker_count));
+  return check_range("workers_per_failure_domain", options.workers_per_failure_domain, 1,
+                     options.worker_count);
+}
+
+/// Returns one comma-separated entry for each worker.
+Result<std::vector<std::string>> join_labels(const std::vector<std::vector<std::string>>& worker_labels) {
+  std::vector<std::string> entries;
+  for (const std::vector<std::string>& labels : worker_labels) {
+    std::string& entry = entries.emplace_back();
+    for (const std::string& label : labels) {
+      if (label.empty() || label.find(',') != std::string::npos) {
+        return make_error(ErrorCode::kInvalidArgument, "the label \"{}\" is empty or has a comma", label);
+      }
+      entry += (entry.empty() ? "" : ",") + label;
+    }
+  }
+  return entries;
+}
+
+}  // namespace
+
+fs::path get_definition_file(const fs::path& directory) { return directory / "cluster.toml"; }
+
+fs::path get_log_file(const fs::path& directory, std::string_view node_name) {
+  return directory / "logs" / fmt::format("{}.log", node_name);
+}
+
+Status define_local_cluster(const fs::path& directory, const LocalClusterOptions& options) {
+  LOCKSTEP_RETURN_IF_ERROR(check_options(options));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<std::string> labels, join_labels(options.worker_labels));
+  ClusterDefinition definition{
+      .failure_domain_count = (options.worker_count - 1) / options.workers_per_failure_domain + 1,
+      .replication_factor = options.replication_factor,
+      .stream_replication_factor = options.stream_replication_factor,
+      .worker_listen_host = generate_loopback_address(),
+      .storage_quota_bytes = options.storage_quota_bytes};
+  for (uint32_t index = 0; index < options.coordinator_count; ++index) {
+    const auto port = static_cast<uint16_t>(kFirstLocalPort + index * kPortsPerCoordinator);
+    definition.coordinators.push_back({definition.worker_listen_host, port});
+  }
+  LOCKSTEP_RETURN_IF_ERROR(initialize_cluster_directory(directory, definition));
+  for (uint32_t number = 1; number <= options.coordinator_count; ++number) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const EtcdConfiguration etcd, load_etcd_configuration(get_node_file(
+                                                                directory, fmt::format("etcd-{}", number))));
+    LOCKSTEP_RETURN_IF_ERROR(etcd_guard::bootstrap_member(etcd));
+  }
+  return TomlWriter()
+      .add("coordinator_count", options.coordinator_count)
+      .add("worker_count", options.worker_count)
+      .add("slot_count", options.slot_count)
+      .add("workers_per_failure_domain", options.workers_per_failure_domain)
+      .add("worker_labels", labels)
+      .write_to(get_definition_file(directory));
+}
+
+Result<std::vector<LocalNode>> load_local_nodes(const fs::path& directory) {
+  LOCKSTEP_ASSIGN_OR_RETURN(TomlReader reader, TomlReader::open(get_definition_file(directory)));
+  const size_t coordinator_count = reader.get_integer("coordinator_count", 1, 3);
+  const size_t worker_count = reader.get_integer("worker_count", 1, kMaximumLocalWorkerCount);
+  const size_t slot_count = reader.get_integer("slot_count", 1, kMaximumSlotsPerWorker);
+  const size_t domain_size = reader.get_integer("workers_per_failure_domain", 1, kMaximumLocalWorkerCount);
+  const std::vector<std::string> labels = reader.get_strings("worker_labels");
+  LOCKSTEP_RETURN_IF_ERROR(reader.finish());
+
+  std::vector<LocalNode> nodes;
+  for (size_t number = 1; number <= coordinator_count; ++number) {
+    const std::string etcd = fmt::format("etcd-{}", number);
+    nodes.push_back(
+        {LocalNodeKind::kEtcd, etcd, {"etcd", "run", "--config", get_node_file(directory, etcd)}});
+    const std::string name = fmt::format("coordinator-{}", number);
+    nodes.push_back(
+        {LocalNodeKind::kCoordinator, name, {"coordinator", "--config", get_node_file(directory, name)}});
+  }
+  for (size_t index = 0; index < worker_count; ++index) {
+    const std::string name = fmt::format("worker-{}", index + 1);
+    std::vector<std::string> arguments = {"worker",
+                                          "--config=" + get_node_file(directory, "worker").string(),
+                                          "--data-directory=" + (directory / "data" / name).string(),
+                                          fmt::format("--worker-id={}", index + 1),
+                                          fmt::format("--slots={}", slot_count),
+                                          fmt::format("--failure-domain=domain-{}", index / domain_size + 1)};
+    if (index < labels.size() && !labels[index].empty()) arguments.push_back("--labels=" + labels[index]);
+    nodes.push_back({LocalNodeKind::kWorker, name, std::move(arguments)});
+  }
+  return nodes;
+}
+
+}  // namespace lockstep
