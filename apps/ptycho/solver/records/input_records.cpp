@@ -150,6 +150,12 @@ void encode_frame_record(uint64_t frame_index, Position position, FrameShape sha
   encode_frame_record(frame_index, position, shape, counts, record);
 }
 
+void set_frame_record_position(Position position, std::string& record) {
+  constexpr size_t kOffset = sizeof(kSolverRecordVersion) + sizeof(InputRecordKind) + sizeof(uint64_t);
+  LOCKSTEP_CHECK(record.size() >= kOffset + sizeof(position));
+  write_value(position, &record[kOffset]);
+}
+
 std::string encode_rejection_record(uint64_t frame_index, std::string_view reason) {
   std::string record;
   FieldWriter(record).write_values(InputRecordKind::kRejection, frame_index);

@@ -23,6 +23,9 @@ void encode_frame_record(uint64_t frame_index, Position position, FrameShape sha
 void encode_frame_record(uint64_t frame_index, Position position, FrameShape shape,
                          std::span<const float> intensities, std::string& record);
 
+/// Replaces the position in a result of encode_frame_record.
+void set_frame_record_position(Position position, std::string& record);
+
 /// Returns the record of a frame that the filter rejected. `reason` is a short name such as "blank".
 std::string encode_rejection_record(uint64_t frame_index, std::string_view reason);
 

@@ -1,0 +1,23 @@
+// The probe with which a reconstruction starts (docs/solver.md).
+#pragma once
+
+#include "ptycho/solver/node_frames.h"
+
+namespace lockstep::ptycho {
+
+/// Collective. Returns the square root of each pixel's mean over the frames in which it is valid, row-major
+/// and centred. A pixel that is never valid gets a value from its neighbours.
+Result<std::vector<float>> compute_mean_amplitudes(Communicator& communicator, const NodeFrames& frames);
+
+/// Returns the beam whose far field has `mean_amplitudes`, at `normalized_defocus` from its focus.
+Probe estimate_probe(std::span<const float> mean_amplitudes, FrameShape shape, double normalized_defocus);
+
+/// Returns the normalized defocus at which the RMS radius of the beam's geometric shadow equals the frame's
+/// shorter side.
+double compute_defocus_scale(std::span<const float> mean_amplitudes, FrameShape shape);
+
+/// Returns `probe` with `mode_count` modes and the total intensity `intensity`. Surplus modes are dropped,
+/// and missing ones are weak modulations of the first. Returns kInvalidArgument if it is zero or not finite.
+Result<Probe> prepare_probe(Probe probe, uint32_t mode_count, double intensity);
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,83 @@
+#include "ptycho/solver/kernel/frame_kernel.h"
+
+#include <bit>
+#include <numbers>
+
+#include "lockstep/status.h"
+#include "ptycho/solver/fft/fourier_transform.h"
+#include "ptycho/solver/kernel/general_kernel.h"
+#include "ptycho/solver/kernel/tiled_kernel.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+bool is_tiled_side(uint32_t side) {
+  return std::has_single_bit(side) && side >= kMinimumRadix * kBlockSize &&
+         side <= kMaximumRadix * kBlockSize;
+}
+
+}  // namespace
+
+bool is_kernel_supported(KernelKind kind, FrameShape shape) {
+  if (kind == KernelKind::kGeneral) return true;
+  if (!is_tiled_side(shape.height) || !is_tiled_side(shape.width)) return false;
+  if (kind == KernelKind::kTiledAvx512) return __builtin_cpu_supports("avx512f");
+  return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma");
+}
+
+KernelKind select_fastest_kernel(FrameShape shape) {
+  for (const KernelKind kind : {KernelKind::kTiledAvx512, KernelKind::kTiledAvx2}) {
+    if (is_kernel_supported(kind, shape)) return kind;
+  }
+  return KernelKind::kGeneral;
+}
+
+std::unique_ptr<FrameKernel> make_frame_kernel(KernelKind kind, FrameShape shape, uint32_t mode_count) {
+  LOCKSTEP_CHECK(is_kernel_supported(kind, shape));
+  if (kind == KernelKind::kGeneral) return make_general_kernel(shape, mode_count);
+  return make_tiled_kernel(kind == KernelKind::kTiledAvx512 ? kAvx512Passes : kAvx2Passes, shape, mode_count);
+}
+
+std::vector<ComplexBlock> convert_to_blocks(const Probe& probe) {
+  const ProbeLayout layout(probe.shape.height, probe.shape.width);
+  std::vector<ComplexBlock> blocks(probe.mode_count * layout.get_block_count());
+  const Complex* value = probe.values.data();
+  for (size_t mode_start = 0; mode_start < blocks.size(); mode_start += layout.get_block_count()) {
+    for (size_t row = 0; row < probe.shape.height; ++row) {
+      for (size_t column = 0; column < probe.shape.width; ++column, ++value) {
+        ComplexBlock& block = blocks[mode_start + layout.get_block_index(row, column)];
+        block.real[column % kBlockSize] = value->real();
+        block.imaginary[column % kBlockSize] = value->imag();
+      }
+    }
+  }
+  return blocks;
+}
+
+Probe convert_to_probe(std::span<const ComplexBlock> blocks, FrameShape shape) {
+  const ProbeLayout layout(shape.height, shape.width);
+  Probe probe{static_cast<uint32_t>(blocks.size() / layout.get_block_count()), shape};
+  for (size_t mode_start = 0; mode_start < blocks.size(); mode_start += layout.get_block_count()) {
+    for (size_t row = 0; row < shape.height; ++row) {
+      for (size_t column = 0; column < shape.width; ++column) {
+        const ComplexBlock& block = blocks[mode_start + layout.get_block_index(row, column)];
+        probe.values.emplace_back(block.real[column % kBlockSize], block.imaginary[column % kBlockSize]);
+      }
+    }
+  }
+  return probe;
+}
+
+std::vector<Complex> make_shift_ramp(uint32_t size, double shift) {
+  const std::complex<double> step = std::polar(1.0, -2 * std::numbers::pi * shift / size);
+  std::vector<Complex> ramp(size, 1);
+  std::complex<double> factor = 1;
+  for (uint32_t index = 1; index <= size / 2; ++index) {
+    factor *= step;
+    ramp[index] = Complex(factor);
+    ramp[size - index] = Complex(std::conj(factor));  // The Nyquist frequency counts as negative.
+  }
+  return ramp;
+}
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,77 @@
+// The memory layouts of the solver's arrays. Real and imaginary parts are apart, so that SIMD code needs no
+// shuffles for complex arithmetic.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace lockstep::ptycho {
+
+/// The number of consecutive pixels of a row in one block.
+inline constexpr size_t kBlockSize = 16;
+
+template <typename Value>
+struct alignas(64) Block {
+  Value real[kBlockSize];
+  Value imaginary[kBlockSize];
+};
+
+using ComplexBlock = Block<float>;
+using SumBlock = Block<int32_t>;
+
+/// The order of a probe mode's blocks, in which the tiled kernel reads them sequentially. A mode is padded
+/// with zeros to multiples of kBlockSize in both dimensions.
+struct ProbeLayout {
+  ProbeLayout(size_t height, size_t width)
+      : row_group_count((height + kBlockSize - 1) / kBlockSize),
+        column_group_count((width + kBlockSize - 1) / kBlockSize) {}
+
+  size_t get_block_count() const { return kBlockSize * row_group_count * column_group_count; }
+  /// The pixel is element `column` % kBlockSize of this block.
+  size_t get_block_index(size_t row, size_t column) const {
+    return (row % kBlockSize * column_group_count + column / kBlockSize) * row_group_count + row / kBlockSize;
+  }
+  /// The index in a real array that has kBlockSize values per block.
+  size_t get_pixel_index(size_t row, size_t column) const {
+    return get_block_index(row, column) * kBlockSize + column % kBlockSize;
+  }
+
+  size_t row_group_count;
+  size_t column_group_count;
+};
+
+/// A complex image in which each row of real parts is followed by its row of imaginary parts.
+template <typename Value>
+struct PlanarView {
+  Value* data = nullptr;
+  size_t stride = 0;  ///< The elements from a real part to its imaginary part: half of a row's stride.
+
+  [[gnu::always_inline]] Value* get_real_row(size_t row) const { return data + 2 * row * stride; }
+  [[gnu::always_inline]] Value* get_imaginary_row(size_t row) const { return data + (2 * row + 1) * stride; }
+};
+
+/// Returns a PlanarView::stride for `width` pixels with which rows that are kBlockSize apart, the inputs of
+/// one butterfly, use different cache sets.
+constexpr size_t get_planar_stride(size_t width) { return (width + 31) / 32 * 32 + 2; }
+
+/// A term becomes the integer nearest to clamp(term * scale, -limit, limit).
+struct Quantization {
+  float scale = 1;
+  float limit = 0;
+};
+
+enum class PixelType : uint8_t { kCount, kIntensity };
+
+/// The operands of one frame's gradient terms.
+struct FrameOperands {
+  const void* pixels = nullptr;  ///< uint16_t counts or float intensities, in the kernel's pixel order.
+  PixelType pixel_type = PixelType::kCount;
+  PlanarView<const float> object;  ///< At the frame's top-left corner, like `object_sums`.
+  PlanarView<int32_t> object_sums;
+  const ComplexBlock* probe = nullptr;  ///< Consecutive modes, like `probe_sums`.
+  SumBlock* probe_sums = nullptr;
+  Quantization object_quantization;
+  Quantization probe_quantization;
+};
+
+}  // namespace lockstep::ptycho

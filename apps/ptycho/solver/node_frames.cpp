@@ -1,0 +1,203 @@
+#include "ptycho/solver/node_frames.h"
+
+#include <array>
+#include <cmath>
+#include <numeric>
+
+#include "ptycho/solver/node_memory.h"
+#include "ptycho/solver/rank_input.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+/// The range of a frame's total intensity in which the kernels' single-precision arithmetic is accurate.
+constexpr double kMinimumMeanFrameIntensity = 1e-3;
+constexpr double kMaximumFrameIntensity = 1e12;
+
+/// Sums over frames. The intensity is in fixed point, so that the order of the frames has no effect.
+struct FrameTotals {
+  static constexpr double kFractionScale = 0x1p32;
+
+  int64_t rejection_count = 0;
+  int64_t duplicate_count = 0;
+  int64_t frame_count = 0;
+  int64_t whole_intensity = 0;
+  int64_t fractional_intensity = 0;
+
+  void add_frame(double intensity) {
+    ++frame_count;
+    whole_intensity += static_cast<int64_t>(intensity);
+    fractional_intensity += static_cast<int64_t>((intensity - std::floor(intensity)) * kFractionScale);
+  }
+  double get_mean_intensity() const {
+    return (whole_intensity + fractional_intensity / kFractionScale) / frame_count;
+  }
+};
+
+/// The least and greatest value of one property of the frames.
+struct Extent {
+  double negated_minimum = -HUGE_VAL;
+  double maximum = -HUGE_VAL;
+
+  double get_minimum() const { return 0 - negated_minimum; }
+  void include_value(double value) {
+    negated_minimum = std::max(negated_minimum, -value);
+    maximum = std::max(maximum, value);
+  }
+};
+
+struct FrameExtents {
+  Extent row, column, height, width, kind;
+};
+
+/// Reduces a struct whose fields are all of type `Field`.
+template <typename Field, typename Struct>
+Result<Struct> reduce_fields(Communicator& communicator, const Struct& value, Reduction reduction) {
+  auto fields = std::bit_cast<std::array<Field, sizeof(Struct) / sizeof(Field)>>(value);
+  LOCKSTEP_RETURN_IF_ERROR(communicator.allreduce<Field>(fields, reduction));
+  return std::bit_cast<Struct>(fields);
+}
+
+Result<FrameExtents> reduce_extents(Communicator& communicator, const RankInput& input) {
+  FrameExtents extents;
+  for (const OwnedInputRecord& frame : input.frames) {
+    extents.row.include_value(frame.view.position.row);
+    extents.column.include_value(frame.view.position.column);
+    extents.height.include_value(frame.view.shape.height);
+    extents.width.include_value(frame.view.shape.width);
+    extents.kind.include_value(static_cast<double>(frame.view.kind));
+  }
+  return reduce_fields<double>(communicator, extents, Reduction::kMaximum);
+}
+
+/// Collective. Returns the error for an input without frames, with the rejections of all ranks.
+Status describe_empty_input(Communicator& communicator, const RankInput& input) {
+  std::string reasons;
+  for (const RejectedFrame& frame : input.rejected_frames) reasons.append(frame.reason).push_back('\0');
+  const uint64_t size_bytes = reasons.size();
+  std::vector<uint64_t> sizes(communicator.rank_count());
+  LOCKSTEP_RETURN_IF_ERROR(communicator.allgather<uint64_t>({&size_bytes, 1}, sizes));
+  std::string all_reasons(std::reduce(sizes.begin(), sizes.end()), '\0');
+  LOCKSTEP_RETURN_IF_ERROR(communicator.allgather_v<char>(reasons, all_reasons, sizes));
+  std::map<std::string_view, uint64_t> counts;
+  for (size_t offset = 0; offset < all_reasons.size();) {
+    const std::string_view reason(&all_reasons[offset]);
+    ++counts[reason];
+    offset += reason.size() + 1;
+  }
+  std::string message = "the scan has no usable frame";
+  for (const auto& [reason, count] : counts) message += fmt::format("; {} rejected as {}", count, reason);
+  return {ErrorCode::kInvalidArgument, message};
+}
+
+Position convert_to_object_position(Position position, Position origin, bool uses_subpixel_positions) {
+  const Position offset{position.row - origin.row, position.column - origin.column};
+  return uses_subpixel_positions ? offset : Position{std::round(offset.row), std::round(offset.column)};
+}
+
+/// Returns everything but the frame count and the intensity.
+Result<ScanSummary> summarize_extents(const FrameExtents& extents, bool uses_subpixel_positions) {
+  if (extents.height.get_minimum() != extents.height.maximum ||
+      extents.width.get_minimum() != extents.width.maximum) {
+    return make_error(ErrorCode::kInvalidArgument, "the frames' shapes vary from {} x {} to {} x {}",
+                      extents.height.get_minimum(), extents.width.get_minimum(), extents.height.maximum,
+                      extents.width.maximum);
+  }
+  const Position origin{extents.row.get_minimum(), extents.column.get_minimum()};
+  const Position last = convert_to_object_position({extents.row.maximum, extents.column.maximum}, origin,
+                                                   uses_subpixel_positions);
+  const double height = std::floor(last.row) + extents.height.maximum;
+  const double width = std::floor(last.column) + extents.width.maximum;
+  if (height * width > kMaximumObjectPixelCount) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the positions span rows {:.6g} to {:.6g} and columns {:.6g} to {:.6g}, so the object of "
+        "{:.6g} x {:.6g} pixels exceeds the maximum of {} pixels; check their units and outliers",
+        origin.row, extents.row.maximum, origin.column, extents.column.maximum, height, width,
+        kMaximumObjectPixelCount);
+  }
+  const bool has_intensities = extents.kind.maximum == static_cast<double>(InputRecordKind::kIntensityFrame);
+  return ScanSummary{.frame_shape = {static_cast<uint32_t>(extents.height.maximum),
+                                     static_cast<uint32_t>(extents.width.maximum)},
+                     .object_shape = {static_cast<uint32_t>(height), static_cast<uint32_t>(width)},
+                     .origin = origin,
+                     .pixel_type = has_intensities ? PixelType::kIntensity : PixelType::kCount};
+}
+
+/// Collective over the node. Allocates its frames, and returns the index of this rank's first one.
+Result<size_t> allocate_frames(Communicator& communicator, size_t rank_frame_count, NodeFrames& frames) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<size_t> offsets,
+                            compute_node_offsets(communicator, rank_frame_count));
+  const size_t node_frame_count = offsets.back();
+  NodeArrayAllocator allocator;
+  allocator.add_array(frames.positions, node_frame_count);
+  allocator.add_array(frames.pixels, node_frame_count * frames.get_frame_size_bytes());
+  LOCKSTEP_ASSIGN_OR_RETURN(frames.buffer, allocator.allocate_arrays(communicator));
+  return offsets[communicator.local_rank()];
+}
+
+Result<double> decode_frame(const InputRecord& frame, std::span<const uint32_t> order, PixelType type,
+                            std::byte* pixels) {
+  return type == PixelType::kCount
+             ? decode_frame_pixels(frame, order, {reinterpret_cast<uint16_t*>(pixels), order.size()})
+             : decode_frame_pixels(frame, order, {reinterpret_cast<float*>(pixels), order.size()});
+}
+
+Status validate_totals(const ScanSummary& scan) {
+  if (scan.frame_count > kMaximumUsedFrameCount) {
+    return make_error(ErrorCode::kInvalidArgument, "the scan's {} frames exceed the maximum of {}",
+                      scan.frame_count, kMaximumUsedFrameCount);
+  }
+  if (scan.mean_frame_intensity < kMinimumMeanFrameIntensity) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the mean total count of a frame, {:g}, is below the minimum of {:g}",
+                      scan.mean_frame_intensity, kMinimumMeanFrameIntensity);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<NodeFrames> load_node_frames(Gang& gang, bool uses_subpixel_positions) {
+  Communicator& communicator = gang.communicator();
+  LOCKSTEP_ASSIGN_OR_RETURN(RankInput input, read_rank_input(gang));
+  LOCKSTEP_ASSIGN_OR_RETURN(const FrameExtents extents, reduce_extents(communicator, input));
+  if (extents.height.maximum < 0) return describe_empty_input(communicator, input);
+
+  NodeFrames frames;
+  ScanSummary& scan = frames.scan;
+  LOCKSTEP_ASSIGN_OR_RETURN(scan, summarize_extents(extents, uses_subpixel_positions));
+  frames.kernel_kind = select_fastest_kernel(scan.frame_shape);
+  frames.rank_frames = {.rejected_frames = std::move(input.rejected_frames),
+                        .duplicate_count = input.duplicate_count};
+  LOCKSTEP_ASSIGN_OR_RETURN(size_t index, allocate_frames(communicator, input.frames.size(), frames));
+
+  const std::vector<uint32_t> order =
+      make_frame_kernel(frames.kernel_kind, scan.frame_shape, 1)->make_pixel_order();
+  FrameTotals totals{std::ssize(frames.rank_frames.rejected_frames),
+                     static_cast<int64_t>(input.duplicate_count)};
+  for (const auto& [bytes, frame] : input.frames) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const double intensity,
+                              decode_frame(frame, order, scan.pixel_type, frames.get_pixels(index)));
+    if (intensity > kMaximumFrameIntensity) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the total count {:g} of frame {} exceeds the maximum of {:g}", intensity,
+                        frame.frame_index, kMaximumFrameIntensity);
+    }
+    totals.add_frame(intensity);
+    frames.positions[index] =
+        convert_to_object_position(frame.position, scan.origin, uses_subpixel_positions);
+    frames.rank_frames.used_frames.push_back({frame.frame_index, frames.positions[index++]});
+  }
+
+  // This also publishes the frames to the node's other ranks.
+  LOCKSTEP_ASSIGN_OR_RETURN(totals, reduce_fields<int64_t>(communicator, totals, Reduction::kSum));
+  scan.frame_count = totals.frame_count;
+  scan.rejection_count = totals.rejection_count;
+  scan.duplicate_count = totals.duplicate_count;
+  scan.mean_frame_intensity = totals.get_mean_intensity();
+  LOCKSTEP_RETURN_IF_ERROR(validate_totals(scan));
+  return frames;
+}
+
+}  // namespace lockstep::ptycho

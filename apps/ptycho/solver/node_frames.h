@@ -1,0 +1,46 @@
+// Assigns the input to nodes and loads each node's frames into its shared memory.
+#pragma once
+
+#include "lockstep/collectives.h"
+#include "lockstep/gang.h"
+#include "ptycho/solver/kernel/frame_kernel.h"
+#include "ptycho/solver/records/output_records.h"
+
+namespace lockstep::ptycho {
+
+/// With more frames, a 32-bit sum would leave too few bits for each frame's term.
+inline constexpr uint64_t kMaximumUsedFrameCount = uint64_t{1} << 22;
+
+/// Equal on all ranks.
+struct ScanSummary {
+  FrameShape frame_shape;
+  FrameShape object_shape;
+  Position origin;           ///< The input position of the object's first pixel.
+  uint64_t frame_count = 0;  ///< The used frames.
+  uint64_t rejection_count = 0;
+  uint64_t duplicate_count = 0;
+  double mean_frame_intensity = 0;
+  PixelType pixel_type = PixelType::kCount;
+};
+
+struct NodeFrames {
+  ScanSummary scan;
+  KernelKind kernel_kind = KernelKind::kGeneral;  ///< Determines the pixel order.
+  std::span<Position> positions;                  ///< In the object, of each of this node's frames.
+  std::span<std::byte> pixels;
+  SharedBuffer buffer;
+  FrameList rank_frames;  ///< The records that this rank read.
+
+  size_t get_frame_size_bytes() const {
+    return scan.frame_shape.pixel_count() *
+           (scan.pixel_type == PixelType::kCount ? sizeof(uint16_t) : sizeof(float));
+  }
+  std::byte* get_pixels(size_t index) const { return &pixels[index * get_frame_size_bytes()]; }
+};
+
+/// Collective. Gives each node a share of input 0, in partition order, that is proportional to its ranks.
+/// Positions are rounded unless `uses_subpixel_positions`. Returns kInvalidArgument if there is no frame, if
+/// frames differ in shape, or if the scan exceeds a limit.
+Result<NodeFrames> load_node_frames(Gang& gang, bool uses_subpixel_positions);
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,82 @@
+#include "ptycho/solver/node_state.h"
+
+#include "ptycho/solver/node_memory.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+/// More bits do not lower the error, and shorter sums need fewer bytes on the network.
+constexpr uint64_t kMaximumQuantizedTerm = uint64_t{1} << 16;
+/// A gradient term is clamped at the value that would change the object, or the probe's peak, by this factor.
+constexpr float kMaximumRelativeTerm = 2;
+
+}  // namespace
+
+Quantization make_quantization(float maximum_term, uint64_t term_count) {
+  const auto limit = static_cast<float>(std::min(kMaximumQuantizedTerm, INT32_MAX / term_count));
+  return {limit / maximum_term, limit};
+}
+
+Quantization NodeState::get_object_quantization() const {
+  return make_quantization(kMaximumRelativeTerm * scalars->peak_intensity,
+                           uint64_t{region.maximum_overlap} * mode_count);
+}
+
+Quantization NodeState::get_probe_quantization() const {
+  return make_quantization(kMaximumRelativeTerm * std::sqrt(scalars->peak_intensity),
+                           frames.scan.frame_count);
+}
+
+Request NodeState::start_object_allreduce(Communicator& communicator) const {
+  return parameters.allreduce_mode == AllreduceMode::kDense
+             ? communicator.start_node_allreduce(object_sums)
+             : communicator.start_region_allreduce(object_plan);
+}
+
+Result<NodeState> allocate_node_state(Communicator& communicator, const SolverParameters& parameters,
+                                      NodeFrames frames, uint32_t mode_count) {
+  NodeState state{.parameters = parameters, .frames = std::move(frames), .mode_count = mode_count};
+  LOCKSTEP_ASSIGN_OR_RETURN(state.region,
+                            plan_object_region(communicator, state.frames, parameters.allreduce_mode));
+  const ScanSummary& scan = state.frames.scan;
+  const size_t padded_pixel_count = state.get_probe_layout().get_block_count() * kBlockSize;
+  const size_t block_count = mode_count * state.get_probe_layout().get_block_count();
+
+  NodeArrayAllocator replicated;
+  replicated.add_value(state.scalars);
+  replicated.add_array(state.probe, block_count);
+  replicated.add_array(state.probe_velocity, block_count);
+  replicated.add_array(state.probe_step_sizes, padded_pixel_count);
+  replicated.add_array(state.illumination, scan.frame_shape.pixel_count());
+  replicated.add_array(state.saved_probe_sums, ProbeSums::get_value_count(block_count, 0));
+  replicated.add_array(state.error_history, parameters.round_count);
+  LOCKSTEP_ASSIGN_OR_RETURN(state.replicated_buffer, replicated.allocate_arrays(communicator));
+
+  const size_t element_count = state.region.get_element_count();
+  std::array<std::span<int32_t>, 2> probe_sums;
+  NodeArrayAllocator local;
+  local.add_array(state.object, element_count);
+  local.add_array(state.object_velocity, parameters.momentum > 0 ? element_count : 0);
+  local.add_array(state.object_sums, element_count);
+  local.add_array(state.object_step_sizes, element_count / 2);
+  local.add_array(state.probe_intensity, padded_pixel_count);
+  for (std::span<int32_t>& values : probe_sums) {
+    local.add_array(values, ProbeSums::get_value_count(block_count, communicator.node_count()));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(state.buffer, local.allocate_arrays(communicator));
+  state.probe_sums = {ProbeSums(probe_sums[0], block_count), ProbeSums(probe_sums[1], block_count)};
+
+  if (parameters.allreduce_mode == AllreduceMode::kRegion) {
+    RegionDeclaration declaration{.row_count = 2 * int64_t{scan.object_shape.height},
+                                  .column_count = scan.object_shape.width,
+                                  .tile_size = kTileWidth};
+    if (communicator.local_rank() == 0) {
+      declaration.needed = declaration.contributed =
+          state.region.make_array_patches(state.object_sums, state.region.patches);
+    }
+    LOCKSTEP_ASSIGN_OR_RETURN(state.object_plan, communicator.plan_region_allreduce({&declaration, 1}));
+  }
+  return state;
+}
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,80 @@
+// The solver's arrays, of which the ranks of a node share one copy.
+#pragma once
+
+#include <array>
+
+#include "ptycho/solver/object_region.h"
+#include "ptycho/solver/probe_sums.h"
+
+namespace lockstep::ptycho {
+
+struct ReplicatedScalars {
+  float peak_intensity = 0;       ///< The probe's greatest intensity, summed over its modes.
+  float pending_probe_scale = 0;  ///< Quantization::scale of the previous round's probe gradient.
+  float illumination_scale = 0;   ///< Quantization::scale of NodeState::illumination.
+  uint32_t weight_round = 0;      ///< The latest round that starts with new preconditioners.
+  uint32_t slowest_rank = 0;
+};
+
+struct NodeState {
+  SolverParameters parameters;
+  NodeFrames frames;
+  ObjectRegion region;
+  uint32_t mode_count = 0;
+
+  // Identical on all nodes, and stored together in `replicated_buffer`: a checkpoint's shared state.
+  ReplicatedScalars* scalars = nullptr;
+  std::span<ComplexBlock> probe;
+  std::span<ComplexBlock> probe_velocity;
+  std::span<float> probe_step_sizes;  ///< In ProbeLayout, for all modes.
+  /// The quantized, row-major probe intensity from which `object_step_sizes` were computed.
+  std::span<int32_t> illumination;
+  std::span<int32_t> saved_probe_sums;  ///< In a checkpoint: the previous round's ProbeSums.
+  std::span<double> error_history;
+  SharedBuffer replicated_buffer;
+
+  // Complex arrays over `region`.
+  std::span<float> object;
+  std::span<float> object_velocity;  ///< Empty without momentum.
+  std::span<int32_t> object_sums;
+  std::span<float> object_step_sizes;  ///< Real, with rows of region.stride.
+
+  std::span<float> probe_intensity;  ///< In ProbeLayout, summed over the modes.
+  /// Rounds alternate between them, so that one is reduced while the other is accumulated.
+  std::array<ProbeSums, 2> probe_sums;
+  SharedBuffer buffer;
+  RegionPlanId object_plan;
+
+  ProbeLayout get_probe_layout() const {
+    return {frames.scan.frame_shape.height, frames.scan.frame_shape.width};
+  }
+  const ProbeSums& get_probe_sums(uint32_t round) const { return probe_sums[round % 2]; }
+  /// The step sizes of `area`'s row `row`.
+  float* get_object_step_sizes(const Rectangle& area, int64_t row) const {
+    return &object_step_sizes[(area.row + row - region.bounds.row) * region.stride + area.column -
+                              region.bounds.column];
+  }
+
+  /// The arrays over `region` that a checkpoint stores.
+  std::vector<std::span<float>> get_checkpoint_arrays() const {
+    if (parameters.momentum > 0) return {object, object_velocity};
+    return {object};
+  }
+
+  /// The quantizations of the gradient terms for the current probe.
+  Quantization get_object_quantization() const;
+  Quantization get_probe_quantization() const;
+
+  /// Collective. Sums `object_sums` over the nodes.
+  Request start_object_allreduce(Communicator& communicator) const;
+};
+
+/// Returns the quantization of terms up to `maximum_term` with which a sum of `term_count` terms fits 32
+/// bits.
+Quantization make_quantization(float maximum_term, uint64_t term_count);
+
+/// Collective. All arrays start as zeros.
+Result<NodeState> allocate_node_state(Communicator& communicator, const SolverParameters& parameters,
+                                      NodeFrames frames, uint32_t mode_count);
+
+}  // namespace lockstep::ptycho

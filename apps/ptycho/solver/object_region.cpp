@@ -1,0 +1,108 @@
+#include "ptycho/solver/object_region.h"
+
+#include "ptycho/solver/node_memory.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+/// Returns the tiles that `area` touches, in units of tiles.
+Rectangle get_touched_tiles(const Rectangle& area) {
+  const int64_t row = area.row / kTileHeight;
+  const int64_t column = area.column / kTileWidth;
+  return {row, column, (area.end_row() + kTileHeight - 1) / kTileHeight - row,
+          (area.end_column() + kTileWidth - 1) / kTileWidth - column};
+}
+
+Rectangle get_tile_pixels(const Rectangle& tiles, const Rectangle& object) {
+  return object.intersect({tiles.row * kTileHeight, tiles.column * kTileWidth, tiles.row_count * kTileHeight,
+                           tiles.column_count * kTileWidth});
+}
+
+Rectangle get_bounding_area(const NodeFrames& frames) {
+  if (frames.positions.empty()) return {};
+  const auto [top, bottom] = std::ranges::minmax(frames.positions, {}, &Position::row);
+  const auto [left, right] = std::ranges::minmax(frames.positions, {}, &Position::column);
+  const Rectangle first = get_frame_area({top.row, left.column}, frames.scan.frame_shape);
+  const Rectangle last = get_frame_area({bottom.row, right.column}, frames.scan.frame_shape);
+  return {first.row, first.column, last.end_row() - first.row, last.end_column() - first.column};
+}
+
+/// Row-major maps of all tiles of the object.
+struct TileMaps {
+  int64_t column_count = 0;
+  std::span<int32_t> node_frame_counts;
+  std::span<int32_t> scan_frame_counts;
+  /// The greatest claim owns a tile: that of the node with the most frames on it.
+  std::span<int32_t> claims;
+};
+
+int32_t make_claim(int32_t frame_count, const Communicator& communicator) {
+  const auto node_count = static_cast<int32_t>(communicator.node_count());
+  return std::min(frame_count, INT32_MAX / node_count - 1) * node_count +
+         static_cast<int32_t>(communicator.node_index());
+}
+
+void add_node_frames(const NodeFrames& frames, const Communicator& communicator, const TileMaps& maps) {
+  for (const Position& position : frames.positions) {
+    const Rectangle tiles = get_touched_tiles(get_frame_area(position, frames.scan.frame_shape));
+    for (int64_t row = tiles.row; row < tiles.end_row(); ++row) {
+      for (int64_t column = tiles.column; column < tiles.end_column(); ++column) {
+        const size_t index = row * maps.column_count + column;
+        maps.scan_frame_counts[index] = ++maps.node_frame_counts[index];
+        maps.claims[index] = make_claim(maps.node_frame_counts[index], communicator);
+      }
+    }
+  }
+}
+
+/// Returns the pixels of each run of `tiles` for which `is_selected(row, column)` holds.
+template <typename Predicate>
+std::vector<Rectangle> find_tile_runs(const Rectangle& tiles, const Rectangle& object,
+                                      Predicate is_selected) {
+  std::vector<Rectangle> runs;
+  for (int64_t row = tiles.row; row < tiles.end_row(); ++row) {
+    for (int64_t column = tiles.column; column < tiles.end_column(); ++column) {
+      const int64_t first_column = column;
+      while (column < tiles.end_column() && is_selected(row, column)) ++column;
+      if (column > first_column)
+        runs.push_back(get_tile_pixels({row, first_column, 1, column - first_column}, object));
+    }
+  }
+  return runs;
+}
+
+}  // namespace
+
+Result<ObjectRegion> plan_object_region(Communicator& communicator, const NodeFrames& frames,
+                                        AllreduceMode mode) {
+  const Rectangle object{0, 0, frames.scan.object_shape.height, frames.scan.object_shape.width};
+  const Rectangle object_tiles = get_touched_tiles(object);
+  TileMaps maps{.column_count = object_tiles.column_count};
+  NodeArrayAllocator allocator;
+  for (std::span<int32_t>* map : {&maps.node_frame_counts, &maps.scan_frame_counts, &maps.claims}) {
+    allocator.add_array(*map, object_tiles.row_count * object_tiles.column_count);
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer, allocator.allocate_arrays(communicator));
+  if (communicator.local_rank() == 0) add_node_frames(frames, communicator, maps);
+  Request count_request = communicator.start_node_allreduce(maps.scan_frame_counts);
+  LOCKSTEP_RETURN_IF_ERROR(communicator.start_node_allreduce(maps.claims, Reduction::kMaximum).wait());
+  LOCKSTEP_RETURN_IF_ERROR(count_request.wait());
+
+  const auto is_touched = [&](int64_t row, int64_t column) {
+    return maps.node_frame_counts[row * maps.column_count + column] > 0;
+  };
+  const auto is_owned = [&](int64_t row, int64_t column) {
+    return is_touched(row, column) &&
+           maps.claims[row * maps.column_count + column] % communicator.node_count() ==
+               communicator.node_index();
+  };
+  const Rectangle node_tiles = get_touched_tiles(get_bounding_area(frames));
+  const Rectangle bounds = mode == AllreduceMode::kDense ? object : get_tile_pixels(node_tiles, object);
+  return ObjectRegion{.bounds = bounds,
+                      .stride = get_planar_stride(bounds.column_count),
+                      .patches = find_tile_runs(node_tiles, object, is_touched),
+                      .owned_patches = find_tile_runs(node_tiles, object, is_owned),
+                      .maximum_overlap = static_cast<uint32_t>(std::ranges::max(maps.scan_frame_counts))};
+}
+
+}  // namespace lockstep::ptycho

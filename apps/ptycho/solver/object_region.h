@@ -1,0 +1,54 @@
+// The part of the object that one node holds.
+#pragma once
+
+#include "ptycho/solver/node_frames.h"
+#include "ptycho/solver/records/parameters.h"
+
+namespace lockstep::ptycho {
+
+/// The engine sees a PlanarView as an array with twice the rows, so its square tile has half as many pixel
+/// rows.
+inline constexpr int64_t kTileWidth = 32;
+inline constexpr int64_t kTileHeight = kTileWidth / 2;
+
+/// Rectangles are in object pixels. A patch is a run of tiles in one row of tiles, clipped to the object.
+struct ObjectRegion {
+  Rectangle bounds;                      ///< What the node's arrays span.
+  size_t stride = 0;                     ///< PlanarView::stride of those arrays.
+  std::vector<Rectangle> patches;        ///< The tiles that the node's frames touch.
+  std::vector<Rectangle> owned_patches;  ///< Those that this node stores. Each touched tile has one owner.
+  uint32_t maximum_overlap = 0;          ///< The most frames of the scan that touch one tile.
+
+  /// The size of one of the node's complex arrays.
+  size_t get_element_count() const { return 2 * bounds.row_count * stride; }
+
+  /// Returns the view of one of the node's complex arrays that starts at the first pixel of `area`.
+  template <typename Value>
+  PlanarView<Value> get_view(std::span<Value> array, const Rectangle& area) const {
+    return {array.data() + 2 * (area.row - bounds.row) * stride + (area.column - bounds.column), stride};
+  }
+
+  /// Describes `areas` of one of the node's complex arrays to the engine.
+  template <typename Value>
+  std::vector<ArrayPatch> make_array_patches(std::span<Value> array, std::span<const Rectangle> areas) const {
+    std::vector<ArrayPatch> array_patches;
+    for (const Rectangle& area : areas) {
+      array_patches.push_back({{2 * area.row, area.column, 2 * area.row_count, area.column_count},
+                               get_view(array, area).data,
+                               stride * sizeof(Value)});
+    }
+    return array_patches;
+  }
+};
+
+/// Returns the object pixels of a frame at `position`.
+inline Rectangle get_frame_area(Position position, FrameShape shape) {
+  return {static_cast<int64_t>(position.row), static_cast<int64_t>(position.column), shape.height,
+          shape.width};
+}
+
+/// Collective. In dense mode the bounds are the whole object.
+Result<ObjectRegion> plan_object_region(Communicator& communicator, const NodeFrames& frames,
+                                        AllreduceMode mode);
+
+}  // namespace lockstep::ptycho

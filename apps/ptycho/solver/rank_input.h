@@ -1,0 +1,25 @@
+// Selects and reads one rank's part of the solver's input.
+#pragma once
+
+#include "lockstep/gang.h"
+#include "ptycho/solver/records/input_records.h"
+#include "ptycho/solver/records/output_records.h"
+
+namespace lockstep::ptycho {
+
+struct OwnedInputRecord {
+  std::vector<std::byte> bytes;
+  InputRecord view;  ///< Into `bytes`. It stays valid when the record is moved.
+};
+
+struct RankInput {
+  std::vector<OwnedInputRecord> frames;  ///< Without duplicates, also across ranks.
+  std::vector<RejectedFrame> rejected_frames;
+  uint64_t duplicate_count = 0;
+};
+
+/// The records of input 0 are ordered by partition, frame index and content. Each node takes a range of them
+/// in proportion to its ranks, and its ranks divide the partitions of that range.
+Result<RankInput> read_rank_input(Gang& gang);
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,171 @@
+#include "ptycho/solver/reconstruction.h"
+
+#include "ptycho/solver/preconditioners.h"
+#include "ptycho/solver/updates.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+/// The probe gradients of earlier rounds are discarded, because the object is still nearly uniform.
+constexpr uint32_t kFirstProbeGradientRound = 2;
+
+}  // namespace
+
+Reconstruction::Reconstruction(Gang& gang, const NodeState& state, GradientPass gradient_pass)
+    : gang_(&gang),
+      communicator_(&gang.communicator()),
+      state_(&state),
+      gradient_pass_(std::move(gradient_pass)) {}
+
+Result<Reconstruction> Reconstruction::create(Gang& gang, const NodeState& state) {
+  LOCKSTEP_ASSIGN_OR_RETURN(GradientPass gradient_pass, GradientPass::create(gang.communicator(), state));
+  Reconstruction reconstruction(gang, state, std::move(gradient_pass));
+  NodeArrayAllocator allocator;
+  allocator.add_value(reconstruction.counters_);
+  LOCKSTEP_ASSIGN_OR_RETURN(reconstruction.buffer_, allocator.allocate_arrays(gang.communicator()));
+  return reconstruction;
+}
+
+Status Reconstruction::start_from_probe(const Probe& probe) {
+  round_ = 0;
+  if (communicator_->local_rank() == 0) {
+    std::ranges::fill(state_->replicated_buffer.as_span<int32_t>(), 0);
+    std::ranges::fill(state_->object_sums, 0);
+    for (const ProbeSums& sums : state_->probe_sums) std::ranges::fill(sums.get_values(), 0);
+    for (const Rectangle& patch : state_->region.patches) reset_object_patch(*state_, patch);
+  }
+  if (communicator_->rank() == 0) {
+    std::ranges::copy(convert_to_blocks(probe), state_->probe.begin());
+    analyze_probe(*state_, 0);
+  }
+  // The other nodes' copies are zero, so this sum is a broadcast.
+  return communicator_->start_node_allreduce(state_->replicated_buffer.as_span<int32_t>()).wait();
+}
+
+Status Reconstruction::restore_checkpoint() {
+  round_ = static_cast<uint32_t>(gang_->restored_round());
+  if (communicator_->local_rank() == 0) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::string shared_state, gang_->restore_shared_state());
+    const MutableByteSpan destination = state_->replicated_buffer.bytes();
+    if (shared_state.size() != destination.size()) {
+      return make_error(ErrorCode::kDataLoss, "the checkpoint's shared state has {} bytes, expected {}",
+                        shared_state.size(), destination.size());
+    }
+    std::ranges::copy(to_bytes(shared_state), destination.begin());
+    std::ranges::copy(state_->saved_probe_sums, state_->get_probe_sums(round_ - 1).get_values().begin());
+  }
+  if (communicator_->local_rank() == communicator_->local_rank_count() - 1) {
+    size_t array_index = 0;
+    for (const std::span<float> array : state_->get_checkpoint_arrays()) {
+      LOCKSTEP_RETURN_IF_ERROR(gang_->restore_array(
+          array_index++, state_->region.make_array_patches(array, state_->region.patches)));
+    }
+  }
+  LOCKSTEP_RETURN_IF_ERROR(communicator_->node_barrier());
+  return compute_object_step_sizes(*communicator_, *state_);
+}
+
+Status Reconstruction::save_checkpoint() {
+  if (communicator_->rank() == 0) {
+    std::ranges::copy(state_->get_probe_sums(round_ - 1).get_values().first(state_->saved_probe_sums.size()),
+                      state_->saved_probe_sums.begin());
+  }
+  // No frame touches a tile without an owner, so no restore reads the fill value.
+  static constexpr float kFillValue = 0;
+  const FrameShape shape = state_->frames.scan.object_shape;
+  CheckpointState checkpoint{.shared_state = state_->replicated_buffer.bytes()};
+  for (const std::span<float> array : state_->get_checkpoint_arrays()) {
+    checkpoint.arrays.push_back(
+        {2 * int64_t{shape.height}, shape.width, kTileWidth, encode_value(kFillValue)});
+    if (communicator_->local_rank() == 0) {
+      checkpoint.arrays.back().patches =
+          state_->region.make_array_patches(array, state_->region.owned_patches);
+    }
+  }
+  LOCKSTEP_RETURN_IF_ERROR(gang_->save_checkpoint(round_, checkpoint));
+  // The state must not change until local rank 0 has copied it.
+  return communicator_->node_barrier();
+}
+
+Status Reconstruction::compute_gradients() {
+  const ProbeSums& probe_sums = state_->get_probe_sums(round_);
+  if (state_->scalars->weight_round == round_) {
+    LOCKSTEP_RETURN_IF_ERROR(compute_step_sizes(*communicator_, *state_, probe_sums));
+  }
+  const TimePoint start = Clock::now();
+  object_scale_ = state_->get_object_quantization().scale;
+  gradient_pass_.accumulate_frames(probe_sums);
+  const TimePoint arrival = Clock::now();
+  probe_sums.record_compute_time(*communicator_, arrival - start);
+  std::atomic<TimePoint>& last_arrival = counters_->last_arrival_times[round_ % 2];
+  last_arrival = arrival;
+
+  Request object_request = state_->start_object_allreduce(*communicator_);
+  Request probe_request = communicator_->start_node_allreduce(probe_sums.get_values());
+  LOCKSTEP_RETURN_IF_ERROR(object_request.wait());
+  LOCKSTEP_RETURN_IF_ERROR(previous_probe_request_.wait());
+  previous_probe_request_ = std::move(probe_request);
+  collective_time_ += Clock::now() - last_arrival.load();
+  return {};
+}
+
+Status Reconstruction::apply_gradients() {
+  const std::vector<Rectangle>& patches = state_->region.patches;
+  const size_t item_count = 1 + patches.size();
+  size_t finished_count = 0;
+  for (; const auto item = counters_->update_items.claim_item(update_index_, item_count); ++finished_count) {
+    if (*item == 0) {
+      apply_probe_gradient();
+    } else {
+      update_object_patch(*state_, patches[*item - 1], object_scale_);
+    }
+  }
+  counters_->update_completion.finish_and_wait(update_index_++, item_count, finished_count);
+  ++round_;
+  if (!std::isnormal(state_->scalars->peak_intensity)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the solver diverged: the probe's peak intensity is {} in round {}",
+                      state_->scalars->peak_intensity, round_);
+  }
+  if (state_->parameters.allreduce_mode == AllreduceMode::kRegion) return {};
+  // A dense allreduce also leaves sums outside the node's patches.
+  const IndexRange part = get_equal_part(state_->object_sums.size(), communicator_->local_rank(),
+                                         communicator_->local_rank_count());
+  std::ranges::fill(state_->object_sums.subspan(part.begin, part.size()), 0);
+  return communicator_->node_barrier();
+}
+
+Result<double> Reconstruction::compute_final_error() {
+  const ProbeSums& probe_sums = state_->get_probe_sums(round_);
+  gradient_pass_.accumulate_frames(probe_sums);
+  Request probe_request = communicator_->start_node_allreduce(probe_sums.get_values());
+  LOCKSTEP_RETURN_IF_ERROR(previous_probe_request_.wait());
+  LOCKSTEP_RETURN_IF_ERROR(probe_request.wait());
+  if (communicator_->local_rank() == 0) record_previous_error();
+  const double error = get_error(round_);
+  LOCKSTEP_RETURN_IF_ERROR(communicator_->node_barrier());
+  return error;
+}
+
+double Reconstruction::get_error(uint32_t round) const {
+  return state_->get_probe_sums(round).get_error_sum() / static_cast<double>(state_->frames.scan.frame_count);
+}
+
+void Reconstruction::record_previous_error() const {
+  // The trials of a defocus search may have more rounds than the reconstruction.
+  if (round_ > 0 && round_ <= state_->error_history.size())
+    state_->error_history[round_ - 1] = get_error(round_ - 1);
+}
+
+void Reconstruction::apply_probe_gradient() const {
+  ReplicatedScalars& scalars = *state_->scalars;
+  const ProbeSums& sums = state_->get_probe_sums(round_ - 1);
+  const float scale = std::exchange(scalars.pending_probe_scale, state_->get_probe_quantization().scale);
+  record_previous_error();
+  scalars.slowest_rank = sums.find_slowest_rank(*communicator_);
+  if (round_ > kFirstProbeGradientRound) update_probe(*state_, sums.get_gradient(), scale);
+  std::ranges::fill(sums.get_values(), 0);
+  analyze_probe(*state_, round_ + 1);
+}
+
+}  // namespace lockstep::ptycho

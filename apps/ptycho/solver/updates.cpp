@@ -1,0 +1,144 @@
+#include "ptycho/solver/updates.h"
+
+#include <bit>
+#include <numeric>
+
+namespace lockstep::ptycho {
+namespace {
+
+/// The preconditioners are replaced when this fraction of the probe's intensity has changed.
+constexpr float kMaximumIlluminationChange = 0.1;
+constexpr float kProbeMomentum = 0;
+
+/// One partial result per lane, so that a reduction is vectorized with a fixed order.
+using LaneValues = std::array<float, kBlockSize>;
+
+void add_steps(float* __restrict values, const int32_t* sums, const float* step_sizes, float inverse_scale,
+               size_t count) {
+  for (size_t index = 0; index < count; ++index) {
+    values[index] += static_cast<float>(sums[index]) * inverse_scale * step_sizes[index];
+  }
+}
+
+void add_steps_with_momentum(float* __restrict values, float* __restrict velocities, float momentum,
+                             const int32_t* sums, const float* step_sizes, float inverse_scale,
+                             size_t count) {
+  for (size_t index = 0; index < count; ++index) velocities[index] *= momentum;
+  add_steps(velocities, sums, step_sizes, inverse_scale, count);
+  for (size_t index = 0; index < count; ++index) values[index] += velocities[index];
+}
+
+/// Computes `probe_intensity` and returns its maximum.
+float compute_probe_intensity(const NodeState& state) {
+  const size_t block_count = state.get_probe_layout().get_block_count();
+  LaneValues maxima{};
+  for (size_t block = 0; block < block_count; ++block) {
+    LaneValues intensities{};
+    for (size_t mode = 0; mode < state.mode_count; ++mode) {
+      const ComplexBlock& values = state.probe[mode * block_count + block];
+#pragma omp simd
+      for (size_t lane = 0; lane < kBlockSize; ++lane) {
+        intensities[lane] +=
+            values.real[lane] * values.real[lane] + values.imaginary[lane] * values.imaginary[lane];
+      }
+    }
+#pragma omp simd
+    for (size_t lane = 0; lane < kBlockSize; ++lane) {
+      maxima[lane] = intensities[lane] > maxima[lane] ? intensities[lane] : maxima[lane];
+    }
+    std::ranges::copy(intensities, &state.probe_intensity[block * kBlockSize]);
+  }
+  return std::ranges::max(maxima);
+}
+
+/// Calls `visit(intensity, illumination, lane)` for each pixel of the probe.
+template <typename Visitor>
+void visit_illumination(const NodeState& state, Visitor visit) {
+  const FrameShape shape = state.frames.scan.frame_shape;
+  const ProbeLayout layout = state.get_probe_layout();
+  for (size_t row = 0; row < shape.height; ++row) {
+    for (size_t column = 0; column < shape.width; column += kBlockSize) {
+      const float* intensities = &state.probe_intensity[layout.get_pixel_index(row, column)];
+      int32_t* illumination = &state.illumination[row * shape.width + column];
+      const size_t lane_count = std::min(kBlockSize, shape.width - column);
+#pragma omp simd
+      for (size_t lane = 0; lane < lane_count; ++lane) visit(intensities[lane], illumination[lane], lane);
+    }
+  }
+}
+
+bool has_illumination_changed(const NodeState& state) {
+  const Quantization rounding{state.scalars->illumination_scale, 0x1p22f};
+  LaneValues changes{};
+  LaneValues totals{};
+  visit_illumination(state, [&](float intensity, int32_t illumination, size_t lane) {
+    changes[lane] += std::abs(static_cast<float>(quantize_term(intensity, rounding) - illumination));
+    totals[lane] += static_cast<float>(illumination);
+  });
+  return std::accumulate(changes.begin(), changes.end(), 0.0f) >
+         kMaximumIlluminationChange * std::accumulate(totals.begin(), totals.end(), 0.0f);
+}
+
+}  // namespace
+
+void reset_object_patch(const NodeState& state, const Rectangle& patch) {
+  const auto fill_patch = [&](std::span<float> array, Complex value) {
+    const PlanarView<float> view = state.region.get_view(array, patch);
+    for (int64_t row = 0; row < patch.row_count; ++row) {
+      std::fill_n(view.get_real_row(row), patch.column_count, value.real());
+      std::fill_n(view.get_imaginary_row(row), patch.column_count, value.imag());
+    }
+  };
+  fill_patch(state.object, kInitialObjectValue);
+  if (!state.object_velocity.empty()) fill_patch(state.object_velocity, 0);
+}
+
+void update_object_patch(const NodeState& state, const Rectangle& patch, float scale) {
+  const size_t first_index = state.region.get_view(state.object, patch).data - state.object.data();
+  const auto momentum = static_cast<float>(state.parameters.momentum);
+  for (int64_t row = 0; row < 2 * patch.row_count; ++row) {
+    const size_t index = first_index + row * state.region.stride;
+    const float* step_sizes = state.get_object_step_sizes(patch, row / 2);
+    int32_t* sums = &state.object_sums[index];
+    if (state.object_velocity.empty()) {
+      add_steps(&state.object[index], sums, step_sizes, 1 / scale, patch.column_count);
+    } else {
+      add_steps_with_momentum(&state.object[index], &state.object_velocity[index], momentum, sums, step_sizes,
+                              1 / scale, patch.column_count);
+    }
+    std::fill_n(sums, patch.column_count, 0);
+  }
+}
+
+void update_probe(const NodeState& state, std::span<const SumBlock> gradient, float scale) {
+  const size_t block_count = state.get_probe_layout().get_block_count();
+  for (size_t first_block = 0; first_block < gradient.size(); first_block += block_count) {
+    for (size_t block = 0; block < block_count; ++block) {
+      const float* step_sizes = &state.probe_step_sizes[block * kBlockSize];
+      ComplexBlock& values = state.probe[first_block + block];
+      ComplexBlock& v = state.probe_velocity[first_block + block];
+      const SumBlock& sums = gradient[first_block + block];
+      add_steps_with_momentum(values.real, v.real, kProbeMomentum, sums.real, step_sizes, 1 / scale,
+                              kBlockSize);
+      add_steps_with_momentum(values.imaginary, v.imaginary, kProbeMomentum, sums.imaginary, step_sizes,
+                              1 / scale, kBlockSize);
+    }
+  }
+}
+
+void analyze_probe(const NodeState& state, uint32_t round) {
+  ReplicatedScalars& scalars = *state.scalars;
+  scalars.peak_intensity = compute_probe_intensity(state);
+  // The probe's weights follow the object, which changes ever more slowly: rounds 0, 4, 16, 64 and so on.
+  const bool is_scheduled =
+      round == 0 || (round > 1 && std::has_single_bit(round) && std::countr_zero(round) % 2 == 0);
+  if (!is_scheduled && !has_illumination_changed(state)) return;
+  const Quantization quantization = make_quantization(scalars.peak_intensity, state.region.maximum_overlap);
+  visit_illumination(state, [=](float intensity, int32_t& illumination, size_t) {
+    illumination = quantize_term(intensity, quantization);
+  });
+  scalars.illumination_scale = quantization.scale;
+  scalars.weight_round = round;
+}
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,9 @@
+add_executable(solver_kernel_benchmark kernel_benchmark.cpp)
+target_link_libraries(solver_kernel_benchmark PRIVATE lockstep_ptycho_kernel lockstep_ptycho_simulation)
+
+pkg_check_modules(OPEN_MPI IMPORTED_TARGET ompi-c)
+if(OPEN_MPI_FOUND)
+  add_executable(solver_mpi_benchmark mpi_benchmark.cpp)
+  target_compile_definitions(solver_mpi_benchmark PRIVATE OMPI_SKIP_MPICXX)
+  target_link_libraries(solver_mpi_benchmark PRIVATE lockstep_ptycho_solver_support PkgConfig::OPEN_MPI)
+endif()

@@ -1,0 +1,28 @@
+// A Gang without a cluster: its input is in memory, and its output and checkpoints are files.
+#pragma once
+
+#include "lockstep/collectives.h"
+#include "lockstep/gang.h"
+#include "lockstep/job.h"
+#include "ptycho/solver/records/result.h"
+
+namespace lockstep::ptycho {
+
+struct StandaloneStage {
+  std::string parameters;
+  std::vector<UploadedDataset> inputs;
+  std::filesystem::path directory;  ///< Shared by all ranks. It keeps every checkpoint.
+  uint64_t restored_round = 0;
+};
+
+/// Runs one rank of the solver and stores its output in `stage.directory`.
+Status run_standalone_solver(const StandaloneStage& stage, Communicator& communicator);
+
+/// Reads the output that run_standalone_solver stored.
+Result<SolverResult> read_standalone_result(const StandaloneStage& stage, uint32_t rank_count,
+                                            uint64_t expected_frame_count);
+
+/// Returns a reader of `records`, whose bytes must outlive it.
+std::unique_ptr<RecordReader> make_memory_reader(std::vector<ByteSpan> records);
+
+}  // namespace lockstep::ptycho
