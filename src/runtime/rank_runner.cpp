@@ -13,6 +13,8 @@ namespace {
 
 constexpr size_t kMaximumKeySizeBytes = 1024;
 constexpr size_t kMaximumValueSizeBytes = size_t{1} << 20;
+// The worker's timeout must expire first, because its error names the missing ranks.
+constexpr Duration kTimeoutMargin = std::chrono::seconds(5);
 
 class GangContext final : public ProcessContext<Gang> {
  public:
@@ -157,7 +159,7 @@ CommunicatorOptions make_communicator_options(WorkerChannel& channel, const prot
       .rank = command.rank(),
       .node_rank_counts = {command.node_rank_counts().begin(), command.node_rank_counts().end()},
       .attempt_id = {command.attempt_id()},
-      .timeout = from_seconds(command.stage().collective_timeout_seconds()),
+      .timeout = from_seconds(command.stage().collective_timeout_seconds()) + kTimeoutMargin,
       .files = {.memory = std::move(descriptors[0]), .status_page = std::move(descriptors[1])},
       .link_provider = std::make_unique<WorkerLinkProvider>(std::move(descriptors[2])),
   };

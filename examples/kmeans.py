@@ -1,0 +1,38 @@
+"""k-means clustering as a gang stage that resumes from its last checkpoint after a failure."""
+from collections.abc import Iterator
+
+import numpy as np
+from numpy.typing import NDArray
+
+import lockstep
+
+Points = NDArray[np.float64]
+
+TRUE_CENTERS = np.array([[0.0, 0.0], [6.0, 1.0], [2.0, 7.0]])
+ROUND_COUNT = 30
+
+
+def generate_points(seed: int) -> Points:
+    random = np.random.default_rng(seed)
+    return random.normal(TRUE_CENTERS[random.integers(len(TRUE_CENTERS), size=5000)])
+
+
+def fit_centers(gang: lockstep.Gang, batches: Iterator[Points]) -> Iterator[Points]:
+    points = np.concatenate(list(batches))
+    restored_round, centers, _ = gang.restore_checkpoint(np.array([[1.0, 1.0], [3.0, 2.0], [2.0, 3.0]]))
+    for round_number in range(restored_round + 1, ROUND_COUNT + 1):
+        distances = np.linalg.norm(points[:, np.newaxis] - centers, axis=2)
+        membership = np.eye(len(centers))[distances.argmin(axis=1)].T
+        centers = gang.allreduce(membership @ points) / gang.allreduce(membership.sum(axis=1, keepdims=True))
+        if round_number % 5 == 0:
+            gang.save_checkpoint(round_number, centers)
+    if gang.rank == 0:
+        yield centers
+
+
+if __name__ == "__main__":
+    with lockstep.connect() as client:
+        batches = client.parallelize(range(12), partition_count=12).map(generate_points)
+        [centers] = batches.map_gang(fit_centers, rank_count=6).collect()
+    np.testing.assert_allclose(centers, TRUE_CENTERS, atol=0.05)
+    print(f"centers:\n{centers.round(2)}")

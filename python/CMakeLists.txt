@@ -1,0 +1,21 @@
+set(Python_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The interpreter for which the package is built")
+find_package(Python REQUIRED COMPONENTS Interpreter Development.Module)
+find_package(pybind11 REQUIRED)
+
+set(package_directory ${CMAKE_CURRENT_BINARY_DIR}/lockstep)
+file(GLOB native_sources CONFIGURE_DEPENDS native/*.cpp)
+pybind11_add_module(lockstep_python NO_EXTRAS ${native_sources})
+target_compile_options(lockstep_python PRIVATE -O1)
+target_link_libraries(lockstep_python PRIVATE lockstep_client lockstep_launcher lockstep_runtime
+                                              lockstep_shuffle)
+set_target_properties(lockstep_python PROPERTIES OUTPUT_NAME _native
+                                                 LIBRARY_OUTPUT_DIRECTORY ${package_directory})
+add_dependencies(lockstep_products lockstep_python)
+
+# The build tree has the layout of the wheel: the sources, the extension and the programs.
+file(GLOB package_files CONFIGURE_DEPENDS lockstep/*.py lockstep/*.pyi lockstep/py.typed)
+file(MAKE_DIRECTORY ${package_directory})
+foreach(path IN LISTS package_files CMAKE_RUNTIME_OUTPUT_DIRECTORY)
+  cmake_path(GET path FILENAME name)
+  file(CREATE_LINK ${path} ${package_directory}/${name} SYMBOLIC)
+endforeach()

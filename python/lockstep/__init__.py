@@ -1,0 +1,58 @@
+"""Dataflow jobs whose stages can run as gangs. See docs/python.md."""
+from ._executor import run_gang_function
+from ._native import ClusterInfo, DatasetInfo, JobInfo
+from .client import Client, connect
+from .collectives import Patch, RegionArray, RegionPlan, Request
+from .dataset import Dataset
+from .errors import (
+    AbortedError,
+    AlreadyExistsError,
+    CancelledError,
+    DataLossError,
+    DeadlineExceededError,
+    FailedPreconditionError,
+    InvalidArgumentError,
+    JobFailedError,
+    LockstepError,
+    NotFoundError,
+    PermissionDeniedError,
+    ResourceExhaustedError,
+    UnavailableError,
+)
+from .gang import Checkpoint, Gang
+from .job import Job, JobOptions, Output
+from .stream import Stream, StreamWriter
+
+__all__ = [
+    "AbortedError",
+    "AlreadyExistsError",
+    "CancelledError",
+    "Checkpoint",
+    "Client",
+    "ClusterInfo",
+    "DataLossError",
+    "Dataset",
+    "DatasetInfo",
+    "DeadlineExceededError",
+    "FailedPreconditionError",
+    "Gang",
+    "InvalidArgumentError",
+    "Job",
+    "JobFailedError",
+    "JobInfo",
+    "JobOptions",
+    "LockstepError",
+    "NotFoundError",
+    "Output",
+    "Patch",
+    "PermissionDeniedError",
+    "RegionArray",
+    "RegionPlan",
+    "Request",
+    "ResourceExhaustedError",
+    "Stream",
+    "StreamWriter",
+    "UnavailableError",
+    "connect",
+    "run_gang_function",
+]

@@ -1,0 +1,111 @@
+"""The program of a Python job: how the client packages it, and how tasks and ranks run it."""
+import gc
+import io
+import os
+import pickle
+import sys
+import traceback
+import zipfile
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar
+
+from . import _native
+from ._plan import StageCode
+from ._serialization import serialize_value
+from .errors import LockstepError
+from .gang import Gang
+
+T = TypeVar("T")
+
+CODE_FILE_NAME = "stages.pickle"
+MODULES_FILE_NAME = "modules.zip"
+MAXIMUM_TRACEBACK_SIZE_BYTES = 3500
+# A slot is one core, and a template must have one thread when it forks.
+THREAD_LIMITS = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "MKL_NUM_THREADS": "1"}
+
+
+def archive_local_modules() -> bytes:
+    """Return a zip file of the pure-Python modules and packages imported from the script's directory."""
+    script_directory = Path(sys.path[0]).absolute()
+    content = io.BytesIO()
+    with zipfile.ZipFile(content, "w") as archive:
+        for name, module in sorted(sys.modules.items()):
+            if "." in name or name in ("__main__", __package__):
+                continue
+            path = Path(getattr(module, "__file__", None) or "")
+            if path == script_directory / f"{name}.py":
+                sources = [path]
+            elif path == script_directory / name / "__init__.py" and not any(path.parent.rglob("*.so")):
+                sources = sorted(path.parent.rglob("*.py"))
+            else:
+                continue
+            for source in sources:
+                entry = zipfile.ZipInfo(str(source.relative_to(script_directory)))
+                archive.writestr(entry, source.read_bytes())
+    return content.getvalue()
+
+
+def build_program(stages: list[StageCode], interpreter: str, environment: dict[str, str]) -> _native.Program:
+    program = _native.Program()
+    program.executable = ""
+    program.arguments = [interpreter, "-c", f"import {__name__} as executor; executor.serve_stages()"]
+    program.files = {CODE_FILE_NAME: serialize_value(stages), MODULES_FILE_NAME: archive_local_modules()}
+    search_path = os.pathsep.join(map(os.path.abspath, sys.path))
+    program.environment = {**THREAD_LIMITS, "PYTHONPATH": search_path, **environment, "PYTHONHASHSEED": "0"}
+    program.working_directory = os.getcwd()
+    return program
+
+
+def capture_failure(function: Callable[[], object]) -> bytes | None:
+    """Call `function`, and return the end of its traceback if it raises."""
+    try:
+        function()
+        return None
+    except BaseException:
+        return traceback.format_exc().encode(errors="replace")[-MAXIMUM_TRACEBACK_SIZE_BYTES:]
+    finally:
+        sys.stdout.flush()
+        sys.stderr.flush()
+
+
+def serve_stages() -> None:
+    """Load the job's code, and with it the imports, once; the ranks of a node then fork from this process."""
+    program_directory = Path(os.environ["LOCKSTEP_PROGRAM_DIRECTORY"])
+    sys.path.insert(0, str(program_directory / MODULES_FILE_NAME))
+    assert isinstance(sys.stdout, io.TextIOWrapper)
+    sys.stdout.reconfigure(line_buffering=True)
+    stages: list[StageCode] = pickle.loads((program_directory / CODE_FILE_NAME).read_bytes())
+    gc.freeze()  # A collection would otherwise copy the template's pages into every rank.
+    gc.set_threshold(50_000)  # Records are allocated in large batches and seldom form cycles.
+
+    def run_stage(context: _native.StageContext) -> bytes | None:
+        return capture_failure(lambda: stages[int(context.parameters)].run(context))
+
+    _native.serve_functions(run_stage, os.fork)
+
+
+def run_gang_function(function: Callable[[Gang], T]) -> T:
+    """Call `function` with the Gang of a rank that `lockstep run` started, and return its result.
+
+    Every rank calls it once. It gives MPI and PyTorch programs checkpoints, stage input and stage output.
+    """
+    results: list[T] = []
+    errors: list[BaseException] = []
+
+    def call_function(context: _native.Gang) -> None:
+        try:
+            with Gang(context) as gang:
+                results.append(function(gang))
+        except BaseException as error:
+            errors.append(error)
+            raise
+
+    try:
+        _native.run_gang_function(lambda context: capture_failure(lambda: call_function(context)))
+    except LockstepError:
+        if not errors:
+            raise
+    if errors:
+        raise errors[0]
+    return results[0]

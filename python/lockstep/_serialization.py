@@ -1,0 +1,41 @@
+"""Python records are stored in batches: each byte record of the engine is one pickled sequence."""
+import pickle
+from collections.abc import Iterable, Iterator
+from itertools import chain, islice
+from typing import Any
+
+import cloudpickle
+
+from .errors import InvalidArgumentError
+
+BATCH_SIZE_BYTES = 1 << 20
+MAXIMUM_BATCH_LENGTH = 8192
+
+
+def serialize_value(value: object) -> bytes:
+    return bytes(cloudpickle.dumps(value, pickle.HIGHEST_PROTOCOL))
+
+
+def serialize_records(records: Iterable[object]) -> Iterator[bytes]:
+    """Yield batches whose length adapts to the records' size."""
+    if isinstance(records, range):
+        yield serialize_value(records)
+        return
+    iterator = iter(records)
+    batch_length = 1
+    while batch := list(islice(iterator, batch_length)):
+        content = serialize_value(batch)
+        yield content
+        fitting_length = max(1, len(batch) * BATCH_SIZE_BYTES // len(content))
+        batch_length = min(fitting_length, 4 * batch_length, MAXIMUM_BATCH_LENGTH)
+
+
+def deserialize_batch(content: bytes) -> Any:
+    try:
+        return pickle.loads(content)
+    except (pickle.UnpicklingError, EOFError) as error:
+        raise InvalidArgumentError("the records were not written by Python; pass is_raw=True") from error
+
+
+def deserialize_records(batches: Iterable[bytes]) -> Iterator[Any]:
+    return chain.from_iterable(map(deserialize_batch, batches))

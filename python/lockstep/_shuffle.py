@@ -1,0 +1,171 @@
+"""Shuffles of Python objects over the engine's PairWriter and GroupReader.
+
+Keys are hashed into many more buckets than there are partitions. The engine routes, groups and spills
+batches by bucket, so a reducer holds one bucket in memory and no key is serialized by itself.
+"""
+import dataclasses
+import datetime
+import enum
+import numbers
+import pathlib
+import uuid
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from itertools import islice
+from typing import Any
+
+import numpy as np
+
+from . import _native
+from ._serialization import deserialize_batch, serialize_value
+
+Pair = tuple[Any, Any]
+Combiner = Callable[[Any, Any], Any]
+
+BUCKETS_PER_PARTITION = 64
+BUFFER_SIZE_BYTES = 16 << 20
+INITIAL_BUFFER_LENGTH = 16
+MAXIMUM_BUFFER_LENGTH = 1 << 20
+
+# Their hashes are equal in all processes of a job, which share PYTHONHASHSEED.
+_PRIMITIVE_KEY_TYPES = frozenset({int, str, bytes, float, bool})
+_OTHER_KEY_TYPES = (
+    numbers.Number, str, bytes, np.generic, enum.Enum, uuid.UUID, pathlib.PurePath,
+    datetime.date, datetime.time, datetime.timedelta,
+)
+
+
+def hash_key(key: Any) -> int:
+    """Return a hash that is equal for equal keys in every process, which hash(None) is not."""
+    if type(key) in _PRIMITIVE_KEY_TYPES:
+        return hash(key)
+    if isinstance(key, tuple):
+        return hash(tuple(map(hash_key, key)))
+    if key is None:
+        return 0
+    if isinstance(key, _OTHER_KEY_TYPES):
+        return hash(key)
+    if isinstance(key, frozenset):
+        return hash(frozenset(map(hash_key, key)))
+    if dataclasses.is_dataclass(key):
+        compared_fields = (field for field in dataclasses.fields(key) if field.compare)
+        return hash_key(tuple(getattr(key, field.name) for field in compared_fields))
+    raise TypeError(
+        f"a key of type {type(key).__name__} has no hash that is stable across processes; use numbers, "
+        "strings, bytes, dates, enums, None, or tuples, frozensets and frozen dataclasses of them"
+    )
+
+
+def adapt_buffer_length(buffer_length: int, size_bytes: int) -> int:
+    """Return how many records to buffer, after `buffer_length` of them serialized to `size_bytes`."""
+    fitting_length = max(1, buffer_length * BUFFER_SIZE_BYTES // size_bytes)
+    return min(fitting_length, 16 * buffer_length, MAXIMUM_BUFFER_LENGTH)
+
+
+def combine_pairs(pairs: Iterable[Pair], combiner: Combiner, key_limit: int | None = None) -> dict[Any, Any]:
+    """Combine the values of each key, and stop reading `pairs` at `key_limit` distinct keys."""
+    combined: dict[Any, Any] = {}
+    for key, value in pairs:
+        if key in combined:
+            combined[key] = combiner(combined[key], value)
+        else:
+            combined[key] = value
+            if len(combined) == key_limit:
+                break
+    return combined
+
+
+def bucket_pairs(
+    pairs: Iterable[Pair], partition_count: int, combiner: Combiner | None, input_index: int
+) -> Iterator[tuple[bytes, bytes]]:
+    """Yield (bucket, batch). A batch records the consumer's `input_index`, to tell a join's sides apart."""
+    bucket_count = BUCKETS_PER_PARTITION * partition_count + 1  # Odd, because integers hash to themselves.
+    iterator = iter(pairs)
+    buffer_length = INITIAL_BUFFER_LENGTH
+    while True:
+        buffered: Iterable[Pair] = islice(iterator, buffer_length)
+        if combiner is not None:
+            buffered = combine_pairs(iterator, combiner, buffer_length).items()
+        buckets: defaultdict[int, tuple[list[Any], list[Any]]] = defaultdict(lambda: ([], []))
+        for key, value in buffered:
+            key_hash = hash(key) if type(key) in _PRIMITIVE_KEY_TYPES else hash_key(key)
+            keys, values = buckets[key_hash % bucket_count]
+            keys.append(key)
+            values.append(value)
+        if not buckets:
+            return
+        size_bytes = 0
+        for bucket_index, (keys, values) in buckets.items():
+            batch = serialize_value((input_index, keys, values))
+            size_bytes += len(batch)
+            yield bucket_index.to_bytes(4, "big"), batch
+        buffer_length = adapt_buffer_length(buffer_length, size_bytes)
+
+
+def read_buckets(*readers: _native.RecordReader) -> Iterator[Iterator[tuple[int, list[Any], list[Any]]]]:
+    groups = _native.group_pairs(readers)
+    while groups.advance_key():
+        yield map(deserialize_batch, groups)
+
+
+def reduce_buckets(reader: _native.RecordReader, combiner: Combiner) -> Iterator[Pair]:
+    for batches in read_buckets(reader):
+        pairs = (pair for _, keys, values in batches for pair in zip(keys, values))
+        yield from combine_pairs(pairs, combiner).items()
+
+
+def extend_groups(groups: dict[Any, list[Any]], keys: list[Any], values: list[Any]) -> None:
+    for key, value in zip(keys, values):
+        groups[key].append(value)
+
+
+def group_buckets(reader: _native.RecordReader) -> Iterator[Pair]:
+    for batches in read_buckets(reader):
+        groups: dict[Any, list[Any]] = defaultdict(list)
+        for _, keys, values in batches:
+            extend_groups(groups, keys, values)
+        yield from groups.items()
+
+
+def match_pairs(left_pairs: Iterable[Pair], right_groups: dict[Any, list[Any]]) -> Iterator[Pair]:
+    return ((key, (left, right)) for key, left in left_pairs for right in right_groups.get(key, ()))
+
+
+def join_buckets(left_reader: _native.RecordReader, right_reader: _native.RecordReader) -> Iterator[Pair]:
+    """Hold each bucket of the right side, and stream the left side's batches, which follow it."""
+    for batches in read_buckets(right_reader, left_reader):
+        right_groups: dict[Any, list[Any]] = defaultdict(list)
+        for input_index, keys, values in batches:
+            if input_index == 1:
+                extend_groups(right_groups, keys, values)
+            else:
+                yield from match_pairs(zip(keys, values), right_groups)
+
+
+def join_broadcast(left_pairs: Iterable[Pair], right_pairs: Iterable[Pair]) -> Iterator[Pair]:
+    right_groups: dict[Any, list[Any]] = defaultdict(list)
+    for key, value in right_pairs:
+        right_groups[key].append(value)
+    return match_pairs(left_pairs, right_groups)
+
+
+def write_partitions(
+    task: _native.Task, records: Iterable[Any], partition_count: int, partitioner: Callable[[Any], int] | None
+) -> None:
+    """Write each record to the partition that `partitioner` selects, or else round-robin."""
+    indexed_records = enumerate(records, task.task_index)
+    buffer_length = INITIAL_BUFFER_LENGTH
+    while True:
+        partitions = defaultdict(list)
+        for index, record in islice(indexed_records, buffer_length):
+            partitions[partitioner(record) if partitioner else index % partition_count].append(record)
+        if not partitions:
+            return
+        size_bytes = 0
+        for partition_index, partition in partitions.items():
+            if not 0 <= partition_index < partition_count:
+                raise ValueError(f"partitioner returned {partition_index} for {partition_count} partitions")
+            batch = serialize_value(partition)
+            size_bytes += len(batch)
+            task.write_record(batch, partition_index)
+        buffer_length = adapt_buffer_length(buffer_length, size_bytes)

@@ -1,0 +1,243 @@
+"""Lazy, partitioned collections of Python objects."""
+import functools
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import islice
+from typing import TYPE_CHECKING, Any, Generic, TypeVar
+
+from . import _native, _shuffle
+from ._plan import Node, Operator, OperatorFunction
+from ._serialization import deserialize_records
+from .gang import Gang
+from .job import Job, JobOptions, Output
+
+if TYPE_CHECKING:
+    from .client import Client
+
+T = TypeVar("T", covariant=True)
+U = TypeVar("U")
+K = TypeVar("K")
+V = TypeVar("V")
+
+
+def check_positive(name: str, value: int) -> int:
+    if value < 1:
+        raise ValueError(f"{name} must be at least 1, not {value}")
+    return value
+
+
+class Dataset(Generic[T]):
+    """A recipe for records. Each action (collect, count, reduce, save, submit) runs it as a new job.
+
+    Records are serialized in batches, so a function must not modify a record after producing it.
+    """
+
+    def __init__(self, client: "Client", node: Node, partition_count: int | None = None) -> None:
+        self._client = client
+        self._node = node
+        self._partition_count = partition_count
+
+    def map(self, function: Callable[[T], U]) -> "Dataset[U]":
+        # Unlike the built-in map, a generator reports a StopIteration from `function` instead of truncating.
+        return self._transform("map", lambda _, records: (function(record) for record in records))
+
+    def flat_map(self, function: Callable[[T], Iterable[U]]) -> "Dataset[U]":
+        return self._transform(
+            "flat_map", lambda _, records: (result for record in records for result in function(record))
+        )
+
+    def filter(self, predicate: Callable[[T], object]) -> "Dataset[T]":
+        return self._transform(
+            "filter", lambda _, records: (record for record in records if predicate(record))
+        )
+
+    def map_partitions(self, function: Callable[[Iterator[T]], Iterable[U]]) -> "Dataset[U]":
+        return self._transform("map_partitions", lambda _, records: iter(function(records)))
+
+    def batch(self, size: int) -> "Dataset[list[T]]":
+        """Group consecutive records of each partition into lists of at most `size`."""
+        check_positive("size", size)
+        return self._transform("batch", lambda _, records: iter(lambda: list(islice(records, size)), []))
+
+    def repartition(
+        self, partition_count: int, partitioner: Callable[[T], int] | None = None
+    ) -> "Dataset[T]":
+        """Move each record to the partition that `partitioner` returns, or else spread them evenly."""
+        operator = Operator(
+            "repartition",
+            lambda task, records: _shuffle.write_partitions(task, records, partition_count, partitioner),
+            [self._node],
+            output_partition_count=check_positive("partition_count", partition_count),
+        )
+        return Dataset(self._client, operator, partition_count)
+
+    def reduce_by_key(
+        self: "Dataset[tuple[K, V]]", function: Callable[[V, V], V], partition_count: int | None = None
+    ) -> "Dataset[tuple[K, V]]":
+        """Merge each key's values with an associative `function`, both before and after the shuffle."""
+        return self._shuffle_pairs(
+            "reduce_by_key",
+            lambda _, reader: _shuffle.reduce_buckets(reader, function),
+            [self._node],
+            partition_count,
+            function,
+        )
+
+    def group_by_key(
+        self: "Dataset[tuple[K, V]]", partition_count: int | None = None
+    ) -> "Dataset[tuple[K, list[V]]]":
+        """Collect each key's values, in input order, into a list."""
+        return self._shuffle_pairs(
+            "group_by_key", lambda _, reader: _shuffle.group_buckets(reader), [self._node], partition_count
+        )
+
+    def join(
+        self: "Dataset[tuple[K, V]]",
+        other: "Dataset[tuple[K, U]]",
+        partition_count: int | None = None,
+        *,
+        is_broadcast: bool = False,
+    ) -> "Dataset[tuple[K, tuple[V, U]]]":
+        """Return (key, (value, other value)) for each two pairs with equal keys.
+
+        This dataset is streamed, so it should be the larger or more skewed one. With `is_broadcast` it is not
+        shuffled at all: each of its tasks holds all of `other`.
+        """
+        if not is_broadcast:
+            return self._shuffle_pairs(
+                "join",
+                lambda _, left, right: _shuffle.join_buckets(left, right),
+                [self._node, other._node],
+                partition_count,
+            )
+        operator = Operator(
+            "join", lambda _, left, right: _shuffle.join_broadcast(left, right), [self._node], [other._node]
+        )
+        joined: Dataset[tuple[K, tuple[V, U]]] = Dataset(self._client, operator, self._partition_count)
+        return joined if partition_count is None else joined.repartition(partition_count)
+
+    def map_gang(
+        self,
+        function: Callable[[Gang, Iterator[T]], Iterable[U] | None],
+        rank_count: int,
+        *,
+        partitioner: Callable[[int], int] | None = None,
+        reserves_slots: bool = False,
+    ) -> "Dataset[U]":
+        """Run `function` on `rank_count` ranks that start, fail and commit together.
+
+        `partitioner` maps an input partition's index to a rank; by default each rank gets consecutive
+        partitions. With `reserves_slots`, the slots are reserved while the input is still being produced.
+        """
+        is_raw = self._node.is_raw
+
+        def run_rank(context: _native.Gang, records: Iterator[Any]) -> Iterator[U]:
+            with Gang(context) as gang:
+                if partitioner is not None:
+                    reader = _open_assigned_partitions(context, gang, partitioner)
+                    records = reader if is_raw else deserialize_records(reader)
+                results = function(gang, records)
+                if results is not None:
+                    yield from results
+
+        operator = Operator(
+            getattr(function, "__name__", "map_gang"),
+            run_rank,
+            [self._node],
+            rank_count=check_positive("rank_count", rank_count),
+            reserves_slots=reserves_slots,
+        )
+        return Dataset(self._client, operator, rank_count)
+
+    def map_program(self, command: Sequence[str], rank_count: int, *, is_raw: bool = False) -> "Dataset[Any]":
+        """Run a program that is installed on the workers, such as an MPI program, as a gang.
+
+        It reads this dataset and writes the result through run_gang_function; with `is_raw`, as byte records.
+        """
+        operator = Operator(
+            command[0],
+            _forward_records,
+            [self._convert_to_raw() if is_raw else self._node],
+            rank_count=check_positive("rank_count", rank_count),
+            is_raw=is_raw,
+            command=list(command),
+        )
+        return Dataset(self._client, operator, rank_count)
+
+    def to_output(self, saved_name: str = "", *, is_raw: bool = False) -> Output:
+        """Describe this dataset as one output of Client.submit. With `is_raw`, its records are bytes."""
+        if is_raw:
+            return Output(self._convert_to_raw(), saved_name)
+        if isinstance(self._node, Operator) and not self._node.is_raw:
+            return Output(self._node, saved_name)
+        return Output(Operator("copy", _forward_records, [self._node]), saved_name)
+
+    def submit(self, options: JobOptions | None = None) -> Job:
+        """Start a job that computes this dataset, and return without waiting for it."""
+        return self._client.submit(self, options=options)
+
+    def collect(self) -> list[T]:
+        """Return all records, in partition order."""
+        return self.submit().collect()
+
+    def count(self) -> int:
+        return sum(self._transform("count", lambda _, records: [sum(1 for _ in records)]).collect())
+
+    def reduce(self, function: Callable[[T, T], T]) -> T:
+        """Merge all records, of which there must be one or more, with an associative `function`."""
+
+        def reduce_partition(_: object, records: Iterator[T]) -> list[T]:
+            return [functools.reduce(function, records, first) for first in list(islice(records, 1))]
+
+        partial_results: list[T] = self._transform("reduce", reduce_partition).collect()
+        return functools.reduce(function, partial_results)
+
+    def save(self, name: str, *, is_raw: bool = False) -> None:
+        """Keep the records in the cluster under `name`, for Client.load_dataset."""
+        self._client.submit(self.to_output(name, is_raw=is_raw)).wait()
+
+    def _transform(self, name: str, function: OperatorFunction) -> "Dataset[Any]":
+        return Dataset(self._client, Operator(name, function, [self._node]), self._partition_count)
+
+    def _convert_to_raw(self) -> Operator:
+        return Operator("write_raw", _forward_records, [self._node], is_raw=True)
+
+    def _shuffle_pairs(
+        self,
+        name: str,
+        function: OperatorFunction,
+        parents: Sequence[Node],
+        partition_count: int | None,
+        combiner: _shuffle.Combiner | None = None,
+    ) -> "Dataset[Any]":
+        if partition_count is None:
+            partition_count = self._partition_count or self._client.get_default_partition_count()
+        count = check_positive("partition_count", partition_count)
+
+        def write_pairs(input_index: int, task: _native.Task, pairs: Iterator[Any]) -> None:
+            task.write_pairs(_shuffle.bucket_pairs(pairs, count, combiner, input_index))
+
+        writers = [
+            Operator(
+                "shuffle",
+                functools.partial(write_pairs, input_index),
+                [parent],
+                output_partition_count=count,
+                is_raw=True,
+            )
+            for input_index, parent in enumerate(parents)
+        ]
+        return Dataset(self._client, Operator(name, function, writers), count)
+
+
+def _forward_records(_: object, records: Iterator[U]) -> Iterator[U]:
+    return records
+
+
+def _open_assigned_partitions(
+    context: _native.Gang, gang: Gang, partitioner: Callable[[int], int]
+) -> _native.RecordReader:
+    ranks = [partitioner(index) for index in range(context.get_partition_count(0))]
+    for index, rank in enumerate(ranks):
+        if rank not in range(gang.rank_count):
+            raise ValueError(f"partitioner({index}) returned {rank!r} for rank_count {gang.rank_count}")
+    return context.open_partitions(0, [index for index, rank in enumerate(ranks) if rank == gang.rank])

@@ -1,0 +1,164 @@
+"""One rank's view of a gang attempt."""
+import pickle
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import DTypeLike
+
+from . import _native
+from ._serialization import deserialize_records, serialize_records, serialize_value
+from .collectives import Array, Collectives, RegionArray, RegionPlan, Request
+from .errors import FailedPreconditionError
+
+
+class Checkpoint(NamedTuple):
+    round_number: int
+    shared_state: Any
+    rank_state: Any
+
+
+# Destroying a request waits for its peers, which would delay a failed rank's report.
+_abandoned_requests: list[Request] = []
+
+
+class Gang(Collectives[Array]):
+    """Valid until the gang function ends. Not thread-safe.
+
+    `start` has the asynchronous form of each collective: gang.start.allreduce(values).wait().
+    """
+
+    def __init__(self, context: _native.Gang) -> None:
+        communicator = context.communicator
+        super().__init__(communicator.rank, communicator.rank_count, self._run_collective)
+        self.start = Collectives(self.rank, self.rank_count, self._start_collective)
+        self.job_id = context.job_id
+        self.attempt_number = context.attempt_number
+        self.node_index = communicator.node_index
+        self.node_count = communicator.node_count
+        self.local_rank = communicator.local_rank
+        self.local_rank_count = communicator.local_rank_count
+        self._handles: tuple[_native.Gang, _native.Communicator] | None = (context, communicator)
+        self._pending_requests: set[Request] = set()
+        self._planned_patches: list[object] = []
+
+    def __enter__(self) -> "Gang":
+        return self
+
+    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
+        try:
+            while error_type is None and self._pending_requests:
+                self._pending_requests.pop().wait()
+        finally:
+            _abandoned_requests.extend(self._pending_requests)
+            self._handles = None
+
+    def allocate_array(
+        self, shape: int | Sequence[int], dtype: DTypeLike, *, is_node_shared: bool = False
+    ) -> Array:
+        """Return zeros in shared memory, which collectives use without staging.
+
+        With `is_node_shared`, all ranks of the node call it and get the same memory.
+        """
+        size_bytes = int(np.prod(shape)) * np.dtype(dtype).itemsize
+        buffer = self._communicator.allocate_buffer(size_bytes, is_node_shared)
+        return buffer.view(dtype).reshape(shape)
+
+    def node_barrier(self) -> None:
+        """Wait for the ranks of this node, and see their writes to node-shared arrays."""
+        self._communicator.node_barrier()
+
+    def plan_region_allreduce(self, *arrays: RegionArray) -> RegionPlan:
+        """Plan one exchange that sums all of `arrays`. Collective."""
+        declarations = []
+        for array in arrays:
+            contributed = list(array.contributed)
+            needed = contributed if array.needed is None else list(array.needed)
+            declarations.append((array.shape, array.tile_size, np.dtype(array.dtype), contributed, needed))
+        plan_id = self._communicator.plan_region_allreduce(declarations)
+        self._planned_patches.append(declarations)  # The plan points into their memory.
+
+        def start_exchange() -> Request:
+            request = self._communicator.start_region_allreduce(plan_id)
+            return Request(request, np.empty(0), self._pending_requests)
+
+        return RegionPlan(start_exchange)
+
+    def put(self, key: str, value: object) -> None:
+        """Stage an entry of this attempt's key-value store, which the next fence publishes."""
+        self._context.put(key, serialize_value(value))
+
+    def fence(self) -> None:
+        self._context.fence()
+
+    def get(self, key: str) -> Any:
+        """Return a value that a fence has published, or raise NotFoundError."""
+        return pickle.loads(self._context.get(key))
+
+    def save_checkpoint(
+        self, round_number: int, shared_state: object = None, rank_state: object = None
+    ) -> None:
+        """Copy the state, and commit it in the background. Collective.
+
+        `round_number` starts at 1 or more and increases. `shared_state` is equal on all ranks, and is stored
+        once.
+        """
+        self._context.save_checkpoint(
+            round_number,
+            serialize_value(shared_state) if self.rank == 0 else b"",
+            b"" if rank_state is None else serialize_value(rank_state),
+        )
+
+    def wait_for_checkpoint(self) -> None:
+        """Return when the latest save_checkpoint is acknowledged."""
+        self._context.wait_for_checkpoint()
+
+    def restore_checkpoint(self, shared_state: object = None, rank_state: object = None) -> Checkpoint:
+        """Return the last checkpoint of an earlier attempt, or else round 0 with the given initial state."""
+        if self._context.restored_round == 0:
+            return Checkpoint(0, shared_state, rank_state)
+        rank_content = self._context.restore_rank_state()
+        return Checkpoint(
+            self._context.restored_round,
+            pickle.loads(self._context.restore_shared_state()),
+            pickle.loads(rank_content) if rank_content else None,
+        )
+
+    def read_input(self, input_index: int = 0, *, is_raw: bool = False) -> Iterator[Any]:
+        """Iterate over this rank's share of a stage input; with `is_raw`, over its byte records."""
+        reader = self._context.open_input(input_index)
+
+        def read_record() -> bytes | None:
+            self._get_handles()
+            return next(reader, None)
+
+        records = iter(read_record, None)
+        return records if is_raw else deserialize_records(records)
+
+    def write_output(self, records: Iterable[Any], *, is_raw: bool = False) -> None:
+        """Append to this rank's partition of the stage output, which is committed when all ranks succeed."""
+        for record in records if is_raw else serialize_records(records):
+            self._context.write_record(record, None)
+
+    def report_progress(self, completed_count: int, total_count: int, **metrics: float) -> None:
+        self._context.report_progress(completed_count, total_count, metrics)
+
+    def _get_handles(self) -> tuple[_native.Gang, _native.Communicator]:
+        if self._handles is None:
+            raise FailedPreconditionError("the gang function has ended")
+        return self._handles
+
+    @property
+    def _context(self) -> _native.Gang:
+        return self._get_handles()[0]
+
+    @property
+    def _communicator(self) -> _native.Communicator:
+        return self._get_handles()[1]
+
+    def _run_collective(self, collective: _native.Collective, result: Array) -> Array:
+        self._communicator.run(collective)
+        return result
+
+    def _start_collective(self, collective: _native.Collective, result: Array) -> Request:
+        return Request(self._communicator.start(collective), result, self._pending_requests)

@@ -1,0 +1,62 @@
+"""Named datasets that grow until they are sealed."""
+from typing import TYPE_CHECKING, Any
+
+from . import _native
+from ._plan import Source
+from ._serialization import serialize_value
+from .dataset import Dataset
+
+if TYPE_CHECKING:
+    from .client import Client
+
+
+class StreamWriter:
+    """Appends in the background. Not thread-safe. Leaving its `with` block waits for durability."""
+
+    def __init__(self, writer: _native.StreamWriter, is_raw: bool) -> None:
+        self._writer = writer
+        self._is_raw = is_raw
+
+    def __enter__(self) -> "StreamWriter":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def append(self, record: Any) -> int:
+        """Copy `record`, and return its sequence number."""
+        return self._writer.append_record(record if self._is_raw else serialize_value([record]))
+
+    def get_acknowledged_sequence_number(self) -> int:
+        """Every record with a lower sequence number is durable."""
+        return self._writer.get_acknowledged_sequence_number()
+
+    def flush(self) -> None:
+        """Wait until every appended record is durable."""
+        self._writer.flush()
+
+    def close(self) -> None:
+        self._writer.close()
+
+
+class Stream:
+    """The result of Client.create_stream."""
+
+    def __init__(self, client: "Client", connection: _native.Client, name: str, is_raw: bool) -> None:
+        self.name = name
+        self._client = client
+        self._connection = connection
+        self._is_raw = is_raw
+
+    def open_writer(self, writer_name: str = "", first_sequence_number: int = 0) -> StreamWriter:
+        """Appends are idempotent by `writer_name`, which is random by default, and sequence number."""
+        writer = self._connection.open_stream_writer(self.name, writer_name, first_sequence_number)
+        return StreamWriter(writer, self._is_raw)
+
+    def to_dataset(self) -> Dataset[Any]:
+        """Tasks process the records as they arrive; the job ends after the stream is sealed."""
+        return Dataset(self._client, Source(_native.StreamSource(self.name), self._is_raw))
+
+    def seal(self) -> None:
+        """End the stream. It keeps every acknowledged record."""
+        self._connection.seal_stream(self.name)

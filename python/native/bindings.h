@@ -1,0 +1,62 @@
+// Shared by the translation units of the extension module lockstep._native.
+#pragma once
+
+#include <pybind11/chrono.h>
+#include <pybind11/pybind11.h>
+#include <pybind11/stl.h>
+#include <pybind11/stl/filesystem.h>
+
+#include "lockstep/records.h"
+
+namespace lockstep::python {
+
+namespace py = pybind11;
+
+void bind_jobs(py::module_& module);
+void bind_client(py::module_& module);
+void bind_runtime(py::module_& module);
+void bind_collectives(py::module_& module);
+
+/// Raises the exception of lockstep.errors that corresponds to an error.
+void unwrap(const Status& status);
+
+template <typename T>
+T unwrap(Result<T> result) {
+  unwrap(result.status());
+  return std::move(result).value();
+}
+
+/// Calls `function` without the GIL, and returns its value or raises its error.
+template <typename Function>
+auto call_without_gil(const Function& function) {
+  return unwrap([&] {
+    const py::gil_scoped_release release;
+    return function();
+  }());
+}
+
+/// Adapts a blocking method that returns a Status or a Result.
+template <typename Class, typename Outcome, typename... Arguments>
+auto wrap_method(Outcome (Class::*method)(Arguments...)) {
+  return [method](Class& object, Arguments... arguments) {
+    return call_without_gil([&] { return (object.*method)(arguments...); });
+  };
+}
+
+}  // namespace lockstep::python
+
+/// Identifiers are integers in Python.
+template <typename Tag, typename Integer>
+struct pybind11::detail::type_caster<lockstep::Identifier<Tag, Integer>> {
+  using Value = lockstep::Identifier<Tag, Integer>;
+  PYBIND11_TYPE_CASTER(Value, const_name("int"));
+
+  bool load(handle source, bool allows_conversion) {
+    make_caster<Integer> integer;
+    if (!integer.load(source, allows_conversion)) return false;
+    value.value = integer;
+    return true;
+  }
+
+  static handle cast(Value identifier, return_value_policy, handle) { return int_(identifier.value).release(); }
+};

@@ -1,0 +1,24 @@
+#include "bindings.h"
+
+namespace lockstep::python {
+
+void unwrap(const Status& status) {
+  if (status.ok()) return;
+  py::module_::import("lockstep.errors").attr("raise_error")(get_error_code_name(status.code()), py::bytes(status.message()));
+}
+
+PYBIND11_MODULE(_native, module) {
+  py::class_<RecordReader>(module, "RecordReader")
+      .def("__iter__", [](py::object reader) { return reader; })
+      .def("__next__", [](RecordReader& reader) {
+        const std::optional<ByteSpan> record = wrap_method(&RecordReader::read_next)(reader);
+        if (!record) throw py::stop_iteration();
+        return py::bytes(to_string_view(*record));
+      });
+  bind_jobs(module);
+  bind_client(module);
+  bind_collectives(module);
+  bind_runtime(module);
+}
+
+}  // namespace lockstep::python

@@ -1,0 +1,2 @@
+lockstep_add_library(lockstep_shuffle lockstep_api)
+target_link_libraries(lockstep_shuffle PRIVATE lockstep_common)

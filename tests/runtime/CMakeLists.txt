@@ -1,0 +1,1 @@
+lockstep_add_test(runtime_test lockstep_common lockstep_runtime)

@@ -1,0 +1,1 @@
+lockstep_add_test(shuffle_test lockstep_shuffle)
