@@ -21,6 +21,7 @@ find_package(fmt REQUIRED)
 include(cmake/LockstepTargets.cmake)
 
 lockstep_add_subdirectories(proto src/* apps/* python)
+include(cmake/LockstepInstall.cmake)
 if(LOCKSTEP_BUILD_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)

@@ -25,7 +25,7 @@ function(lockstep_add_program name)
   add_executable(${name} ${sources})
   target_link_libraries(${name} PRIVATE ${ARGN})
   add_dependencies(lockstep_products ${name})
-  install(TARGETS ${name})
+  install(TARGETS ${name} COMPONENT programs)
 endfunction()
 
 # Builds the .cpp files of the current directory as the GoogleTest program `name`.

@@ -19,3 +19,11 @@ foreach(path IN LISTS package_files CMAKE_RUNTIME_OUTPUT_DIRECTORY)
   cmake_path(GET path FILENAME name)
   file(CREATE_LINK ${path} ${package_directory}/${name} SYMBOLIC)
 endforeach()
+
+set(installed_package_directory lib/python3/dist-packages/lockstep)
+install(FILES ${package_files} DESTINATION ${installed_package_directory} COMPONENT python)
+install(TARGETS lockstep_python DESTINATION ${installed_package_directory} COMPONENT python)
+install(CODE "file(CREATE_LINK ../../../../bin
+                   \"\$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}/${installed_package_directory}/bin\" SYMBOLIC)"
+        COMPONENT python)
+install(TARGETS lockstep_python DESTINATION . COMPONENT wheel EXCLUDE_FROM_ALL)

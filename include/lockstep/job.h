@@ -71,6 +71,7 @@ struct Stage {
   std::string saved_name;  ///< Also keeps the output under this name until it is deleted.
   uint32_t max_user_failures = 3;
   uint32_t max_infrastructure_failures = 20;
+  uint32_t max_attempts = 0;    ///< If nonzero, limits the sum of both kinds of failure.
   bool reserves_slots = false;  ///< A gang reserves its slots at submission, before its input is complete.
   Duration collective_timeout = std::chrono::minutes(30);
 };

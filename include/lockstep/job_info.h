@@ -114,6 +114,7 @@ struct ClusterInfo {
   std::vector<WorkerInfo> workers;
   uint32_t replication_factor = 0;
   uint32_t stream_replication_factor = 0;
+  std::string dashboard_url;  ///< With this user's token. Empty if the dashboard is disabled.
   std::map<std::string, double> metrics;
 };
 

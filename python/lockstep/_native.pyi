@@ -168,6 +168,7 @@ class ClusterInfo:
     workers: list[WorkerInfo]
     replication_factor: int
     stream_replication_factor: int
+    dashboard_url: str
     metrics: dict[str, float]
 
 

@@ -122,6 +122,7 @@ ClusterInfo from_proto(const proto::ClusterInfo& cluster) {
       .workers = convert_each(cluster.workers(), convert_worker),
       .replication_factor = cluster.replication_factor(),
       .stream_replication_factor = cluster.stream_replication_factor(),
+      .dashboard_url = cluster.dashboard_url(),
       .metrics = convert_metrics(cluster.metrics()),
   };
 }

@@ -81,6 +81,7 @@ Status JobUploader::add_stage(const Job& job, const Stage& stage, uint32_t progr
   message.set_saved_name(stage.saved_name);
   message.set_max_user_failures(stage.max_user_failures);
   message.set_max_infrastructure_failures(stage.max_infrastructure_failures);
+  message.set_max_attempts(stage.max_attempts);
   message.set_reserves_slots(stage.reserves_slots);
   message.set_collective_timeout_seconds(to_seconds(stage.collective_timeout));
   for (const Input& input : stage.inputs) {

@@ -1,0 +1,27 @@
+"""Builds the extension module and the programs with CMake, and places both in the Python package."""
+import subprocess
+import sys
+from pathlib import Path
+
+from setuptools import Extension, setup
+from setuptools.command.build_ext import build_ext
+
+
+class BuildWithCMake(build_ext):  # type: ignore[misc]
+    def build_extension(self, extension: Extension) -> None:
+        package_directory = str(Path(self.get_ext_fullpath(extension.name)).parent.absolute())
+        interpreter = Path(sys.base_prefix, "bin", f"python3.{sys.version_info.minor}")
+        subprocess.run(["cmake", "--preset", "release", f"-DPython_EXECUTABLE={interpreter}"], check=True)
+        subprocess.run(["cmake", "--build", "build/release", "--target", "lockstep_products"], check=True)
+        install = ["cmake", "--install", "build/release", "--strip", "--prefix", package_directory]
+        for component in ("programs", "wheel"):
+            subprocess.run([*install, "--component", component], check=True)
+
+
+setup(
+    packages=["lockstep"],
+    package_dir={"": "python"},
+    package_data={"lockstep": ["py.typed", "*.pyi"]},
+    ext_modules=[Extension("lockstep._native", sources=[])],
+    cmdclass={"build_ext": BuildWithCMake},
+)
