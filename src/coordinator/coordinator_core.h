@@ -12,9 +12,6 @@ namespace lockstep {
 
 class ClusterView;
 
-/// The core owns the metadata keys with this prefix, and through its catalog those with kStorageKeyPrefix.
-inline constexpr std::string_view kCoordinatorKeyPrefix = "coordinator/";
-
 /// One instance serves one epoch. Not thread-safe. `now` never decreases.
 /// A connection delivers its messages in order, and belongs either to a worker or to a client.
 class CoordinatorCore {

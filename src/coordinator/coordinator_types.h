@@ -9,12 +9,16 @@
 
 namespace lockstep {
 
+/// The core owns the metadata keys with this prefix, and through its catalog those with kStorageKeyPrefix.
+inline constexpr std::string_view kCoordinatorKeyPrefix = "coordinator/";
+
 /// Chosen by the driver. Nonzero, and never reused.
 using ConnectionId = Identifier<struct ConnectionTag>;
 
 /// Bounds on ended jobs. Jobs with and without committed output are counted separately.
 struct JobRetentionOptions {
   Duration duration = std::chrono::hours(7 * 24);
+  Duration minimum_duration = std::chrono::minutes(10);  ///< Takes precedence over the next two bounds.
   size_t maximum_job_count = 10'000;
   size_t maximum_record_size_bytes = size_t{64} << 20;  ///< Summed over the jobs' durable records.
 };
@@ -25,6 +29,7 @@ struct CoordinatorOptions {
   double unix_time_seconds = 0;  ///< The wall-clock time at the `now` of CoordinatorCore::load.
   uint32_t replication_factor = 3;
   uint32_t stream_replication_factor = 2;
+  std::string data_key;  ///< Sent to clients in SessionOpened.
 
   /// A worker that is silent for this long gets no new work.
   Duration worker_suspicion_timeout = std::chrono::milliseconds(1300);
@@ -58,6 +63,7 @@ struct CoordinatorEffects {
   std::vector<OutgoingFrame> frames;
   std::vector<ConnectionId> closed_connections;  ///< To be closed after `frames` are sent.
   std::vector<PendingTransaction> transactions;
+  std::vector<std::string> log_lines;  ///< Events for the operator, as "event: key=value ...".
   /// If this is an error, the driver discards the core and closes all connections. kUnavailable means that
   /// another leader exists. kDataLoss means that the metadata store was rolled back, and the process exits.
   Status stop_reason;

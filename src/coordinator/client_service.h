@@ -1,0 +1,65 @@
+// The server side of proto/client.proto (docs/formats/client-protocol.md).
+#pragma once
+
+#include "coordinator/job_table.h"
+#include "net/tls.h"
+
+namespace lockstep::coordinator {
+
+/// Opens sessions, authorizes their requests, and holds the requests that wait for a job.
+class ClientService {
+ public:
+  ClientService(CoreContext& context, JobTable& jobs) : context_(context), jobs_(jobs) {}
+
+  void handle_request(ConnectionId connection_id, const PeerIdentity& identity,
+                      const proto::ClientRequest& request);
+  void handle_connection_closed(ConnectionId connection_id);
+  /// Answers the requests that wait for the jobs in CoreContext::updated_jobs, where possible.
+  void answer_waiting_requests();
+
+ private:
+  using WaiterKey = std::pair<JobId, uint64_t>;
+
+  struct Caller {
+    ConnectionId connection_id;
+    uint64_t request_id = 0;
+  };
+
+  struct Session {
+    uint64_t session_id = 0;
+    std::string user;
+    bool is_administrator = false;
+    std::set<WaiterKey> waiters;
+  };
+
+  struct Waiter {
+    explicit Waiter(LogicalClock& clock) : timeout(clock) {}
+
+    Caller caller;
+    proto::ClientRequest request;  ///< GetJob or GetLogs.
+    ScheduledCall timeout;
+  };
+
+  /// Each of these sends the response, now or later, unless it returns an error.
+  Status open_session(Caller caller, const PeerIdentity& identity, const proto::OpenSession& request);
+  Status dispatch_request(Caller caller, const proto::ClientRequest& request);
+  Status submit_job(Caller caller, const Session& session, const proto::SubmitJob& request);
+  Status cancel_job(Caller caller, const Session& session, JobId job_id);
+  Status get_output(Caller caller, const Session& session, const proto::GetOutput& request);
+  Status wait_for_job(Caller caller, Session& session, const proto::ClientRequest& request);
+
+  Status check_owner(const Session& session, JobId job_id) const;
+  /// Returns whether it has answered, which it always does if `has_timed_out`.
+  bool answer_if_ready(Caller caller, const proto::ClientRequest& request, bool has_timed_out);
+  void poll_waiter(WaiterKey key, bool has_timed_out);
+  void send_response(Caller caller, proto::ClientResponse response);
+  void send_error(Caller caller, const Status& error);
+
+  CoreContext& context_;
+  JobTable& jobs_;
+  std::unordered_map<ConnectionId, Session> sessions_;
+  std::map<WaiterKey, Waiter> waiters_;
+  uint64_t waiter_count_ = 0;
+};
+
+}  // namespace lockstep::coordinator

@@ -1,0 +1,42 @@
+// Runs the leader election, and loads the metadata when this coordinator wins.
+#pragma once
+
+#include "metadata/leader_election.h"
+#include "metadata/metadata_store.h"
+#include "net/event_loop.h"
+
+namespace lockstep::coordinator {
+
+struct ElectionCallbacks {
+  /// `snapshot` holds the keys that CoordinatorCore::load needs.
+  std::function<void(Revision epoch, const MetadataSnapshot& snapshot)> on_elected;
+  /// May also be called without a preceding on_elected.
+  std::function<void(std::string_view reason)> on_deposed;
+};
+
+class ElectionDriver {
+ public:
+  ElectionDriver(EventLoop& loop, MetadataStore& store, std::string candidate_name,
+                 ElectionCallbacks callbacks);
+
+  /// Gives up the current epoch, calls on_deposed and runs for a new one.
+  void resign(std::string_view reason);
+  /// Returns the candidate_name of the last leader observed, or an empty string.
+  const std::string& get_leader_name() const { return election_.get_leader_name(); }
+
+ private:
+  void poll_election();
+  void handle_result(const TransactionResult& result);
+  void read_snapshot(Revision epoch, size_t prefix_index, MetadataSnapshot snapshot);
+
+  MetadataStore& store_;
+  const ElectionOptions options_;
+  const ElectionCallbacks callbacks_;
+  LeaderElection election_;
+  uint64_t resignation_count_ = 0;
+  uint32_t poll_count_without_answer_ = 0;
+  Timer poll_timer_;
+  Timer read_retry_timer_;
+};
+
+}  // namespace lockstep::coordinator

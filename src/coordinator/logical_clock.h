@@ -1,0 +1,62 @@
+// The core's notion of time, and calls that are scheduled on it.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "lockstep/types.h"
+
+namespace lockstep::coordinator {
+
+/// Advances only through set_time.
+class LogicalClock {
+ public:
+  LogicalClock(TimePoint now, double unix_time_seconds)
+      : start_time_(now), now_(now), start_unix_time_seconds_(unix_time_seconds) {}
+
+  void set_time(TimePoint now);
+  /// Runs the ScheduledCalls whose delay has elapsed.
+  void run_due_calls();
+
+  TimePoint get_time() const { return now_; }
+  double get_unix_time() const { return start_unix_time_seconds_ + to_seconds(now_ - start_time_); }
+  /// Returns the time since construction without the pauses of this process. All timeouts use it.
+  Duration get_active_time() const { return active_time_; }
+  /// Returns whether the last pause of this process ended within `duration`.
+  bool has_paused_within(Duration duration) const;
+
+ private:
+  friend class ScheduledCall;
+  using CallKey = std::pair<Duration, uint64_t>;
+
+  TimePoint start_time_;
+  TimePoint now_;
+  double start_unix_time_seconds_;
+  Duration active_time_{};
+  std::optional<Duration> pause_end_time_;
+  uint64_t scheduled_call_count_ = 0;
+  std::map<CallKey, std::function<void()>> calls_;
+};
+
+/// A timer on a LogicalClock. Destruction cancels it, and may occur inside its callback.
+class ScheduledCall {
+ public:
+  explicit ScheduledCall(LogicalClock& clock) : clock_(clock) {}
+  ScheduledCall(const ScheduledCall&) = delete;
+  ~ScheduledCall() { cancel(); }
+
+  /// Replaces the pending callback.
+  void start(Duration delay, std::function<void()> callback);
+  void cancel() { clock_.calls_.erase(key_); }
+  bool is_pending() const { return clock_.calls_.contains(key_); }
+
+ private:
+  LogicalClock& clock_;
+  LogicalClock::CallKey key_{};
+};
+
+/// Returns the delay after the `failure_count`-th consecutive failure: none for the first, then exponential.
+Duration compute_retry_delay(uint32_t failure_count);
+
+}  // namespace lockstep::coordinator

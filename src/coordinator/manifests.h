@@ -1,0 +1,26 @@
+// Pure functions on manifests.
+#pragma once
+
+#include <optional>
+
+#include "lockstep/status.h"
+#include "proto/common.pb.h"
+
+namespace lockstep::coordinator {
+
+/// Identifies content by its checksums, independently of the blocks that store it.
+using Fingerprint = uint64_t;
+
+/// Depends on the order of its arguments.
+Fingerprint combine_fingerprints(Fingerprint first, Fingerprint second);
+Fingerprint compute_fingerprint(const proto::Manifest& manifest);
+
+/// Checks that the sections of each part add up to its block, and have keys in [`first_key`, `end_key`).
+Status validate_dataset_manifest(const proto::Manifest& manifest, uint64_t first_key, uint64_t end_key);
+/// Checks that the sections of each part add up to its block, and have `expected_key_count` distinct keys.
+Status validate_checkpoint_manifest(const proto::Manifest& manifest, uint64_t expected_key_count);
+
+/// Removes the locations, which are never stored.
+void clear_locations(proto::Manifest& manifest);
+
+}  // namespace lockstep::coordinator

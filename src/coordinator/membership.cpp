@@ -1,0 +1,202 @@
+#include "coordinator/membership.h"
+
+#include "coordinator/record_keys.h"
+
+namespace lockstep::coordinator {
+namespace {
+
+constexpr uint32_t kMaximumSlotCount = 65'536;
+constexpr size_t kMaximumWorkerRecordSizeBytes = 16'384;
+
+proto::WorkerRecord make_worker_record(const proto::RegisterWorker& registration) {
+  proto::WorkerRecord record;
+  *record.mutable_address() = registration.address();
+  record.set_slot_count(registration.slot_count());
+  *record.mutable_labels() = registration.labels();
+  record.set_pid(registration.pid());
+  record.set_data_directory(registration.data_directory());
+  return record;
+}
+
+std::vector<std::string> get_labels(const proto::WorkerRecord& record) {
+  return {record.labels().begin(), record.labels().end()};
+}
+
+}  // namespace
+
+Status Membership::load_records(const RecordSnapshot& snapshot) {
+  for (const std::string& key : snapshot.list_keys(kWorkerKeyPrefix)) {
+    proto::WorkerRecord record;
+    LOCKSTEP_RETURN_IF_ERROR(snapshot.parse_record(key, record));
+    const WorkerId worker_id{record.address().worker_id()};
+    Worker& worker = workers_[worker_id];
+    worker.state = record.is_lost() ? State::kLost : State::kSuspect;
+    worker.record = std::move(record);
+    update_resources(worker_id, worker);
+  }
+  return {};
+}
+
+Status Membership::check_registration(const proto::RegisterWorker& registration, uint64_t incarnation) const {
+  const WorkerId worker_id{registration.address().worker_id()};
+  if (worker_id.value == 0) return make_error(ErrorCode::kInvalidArgument, "worker_id must be at least 1");
+  if (registration.slot_count() > kMaximumSlotCount) {
+    return make_error(ErrorCode::kInvalidArgument, "slot_count {} exceeds the limit of {}",
+                      registration.slot_count(), kMaximumSlotCount);
+  }
+  if (make_worker_record(registration).ByteSizeLong() > kMaximumWorkerRecordSizeBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "the address, labels and data_directory exceed {} bytes",
+                      kMaximumWorkerRecordSizeBytes);
+  }
+  const auto entry = workers_.find(worker_id);
+  if (entry == workers_.end()) return {};
+  const Worker& worker = entry->second;
+  if (!worker.connection || worker.connection->incarnation == incarnation) return {};
+  // The caller repeats its request, because the other process may be a predecessor that will time out.
+  return make_error(ErrorCode::kUnavailable, "worker_id {} is in use by process {} on {}", worker_id,
+                    worker.record.pid(), worker.record.address().host());
+}
+
+void Membership::accept_worker(WorkerConnection connection, const proto::RegisterWorker& registration) {
+  const WorkerId worker_id{registration.address().worker_id()};
+  Worker& worker = workers_[worker_id];
+  close_connection(worker);
+  worker.connection = connection;
+  worker_ids_by_connection_[connection.connection_id] = worker_id;
+
+  proto::WorkerRecord record = make_worker_record(registration);
+  if (record.SerializeAsString() != worker.record.SerializeAsString()) {
+    worker.record = std::move(record);
+    writer_.put_record(make_worker_key(worker_id), worker.record);
+    update_resources(worker_id, worker);
+  }
+  record_activity(worker_id);
+  catalog_.connect_worker(worker.record.address(), get_labels(worker.record));
+
+  proto::Command command;
+  command.mutable_worker_accepted();
+  outbox_.send_command(connection, command);
+}
+
+void Membership::record_activity(WorkerId worker_id) {
+  Worker& worker = workers_.at(worker_id);
+  worker.last_activity_time = clock_.get_active_time();
+  set_state(worker_id, worker, State::kLive);
+}
+
+void Membership::disconnect_worker(WorkerId worker_id) {
+  Worker& worker = workers_.at(worker_id);
+  close_connection(worker);
+  worker.last_activity_time = clock_.get_active_time();
+  set_state(worker_id, worker, State::kSuspect);
+}
+
+void Membership::mark_worker_lost(WorkerId worker_id) {
+  Worker& worker = workers_.at(worker_id);
+  close_connection(worker);
+  set_state(worker_id, worker, State::kLost);
+  catalog_.disconnect_worker(worker_id);
+  worker.record.set_is_lost(true);
+  writer_.put_record(make_worker_key(worker_id), worker.record);
+}
+
+std::vector<WorkerId> Membership::check_workers() {
+  std::vector<WorkerId> timed_out_workers;
+  for (auto& [worker_id, worker] : workers_) {
+    if (worker.state == State::kLost) continue;
+    update_draining(worker_id, worker);
+    const Duration silence = clock_.get_active_time() - worker.last_activity_time;
+    if (silence >= options_.worker_suspicion_timeout) set_state(worker_id, worker, State::kSuspect);
+    if (silence >= options_.worker_timeout) timed_out_workers.push_back(worker_id);
+  }
+  return timed_out_workers;
+}
+
+std::optional<WorkerId> Membership::find_worker(ConnectionId connection_id) const {
+  const auto entry = worker_ids_by_connection_.find(connection_id);
+  if (entry == worker_ids_by_connection_.end()) return std::nullopt;
+  return entry->second;
+}
+
+ConnectionId Membership::get_connection_id(WorkerId worker_id) const {
+  return workers_.at(worker_id).connection.value_or(WorkerConnection{}).connection_id;
+}
+
+const proto::WorkerAddress& Membership::get_address(WorkerId worker_id) const {
+  return workers_.at(worker_id).record.address();
+}
+
+std::vector<WorkerId> Membership::list_suspect_workers() const {
+  std::vector<WorkerId> worker_ids;
+  for (const auto& [worker_id, worker] : workers_) {
+    if (worker.state == State::kSuspect) worker_ids.push_back(worker_id);
+  }
+  return worker_ids;
+}
+
+void Membership::send_command(WorkerId worker_id, const proto::Command& command,
+                              std::string_view shared_fields) {
+  const auto entry = workers_.find(worker_id);
+  if (entry == workers_.end() || !entry->second.connection) return;
+  outbox_.send_command(*entry->second.connection, command, shared_fields);
+}
+
+void Membership::describe_workers(proto::ClusterInfo& info) const {
+  double live_count = 0;
+  double slot_count = 0;
+  double free_slot_count = 0;
+  for (const auto& [worker_id, worker] : workers_) {
+    proto::WorkerInfo& worker_info = *info.add_workers();
+    *worker_info.mutable_address() = worker.record.address();
+    worker_info.set_pid(worker.record.pid());
+    worker_info.set_data_directory(worker.record.data_directory());
+    worker_info.set_slot_count(worker.record.slot_count());
+    *worker_info.mutable_labels() = worker.record.labels();
+    worker_info.set_state(get_state_name(worker_id, worker));
+    if (worker.state == State::kLost) continue;
+    worker_info.set_free_slot_count(scheduler_.get_free_slot_count(worker_id));
+    live_count += worker.state == State::kLive ? 1 : 0;
+    slot_count += worker_info.slot_count();
+    free_slot_count += worker_info.free_slot_count();
+  }
+  auto& metrics = *info.mutable_metrics();
+  metrics["lockstep_workers"] = static_cast<double>(workers_.size());
+  metrics["lockstep_live_workers"] = live_count;
+  metrics["lockstep_slots"] = slot_count;
+  metrics["lockstep_free_slots"] = free_slot_count;
+}
+
+void Membership::set_state(WorkerId worker_id, Worker& worker, State state) {
+  if (std::exchange(worker.state, state) != state)
+    scheduler_.set_worker_live(worker_id, state == State::kLive);
+}
+
+void Membership::update_resources(WorkerId worker_id, Worker& worker) {
+  scheduler_.set_worker(worker_id,
+                        {.slot_count = worker.record.slot_count(), .labels = get_labels(worker.record)});
+  update_draining(worker_id, worker);
+}
+
+void Membership::update_draining(WorkerId worker_id, Worker& worker) {
+  const bool is_draining = catalog_.get_drain_state(worker_id) != DrainState::kNone;
+  if (std::exchange(worker.is_draining, is_draining) != is_draining) {
+    scheduler_.set_worker_draining(worker_id, is_draining);
+  }
+}
+
+void Membership::close_connection(Worker& worker) {
+  if (!worker.connection) return;
+  worker_ids_by_connection_.erase(worker.connection->connection_id);
+  outbox_.close_connection(worker.connection->connection_id);
+  worker.connection.reset();
+}
+
+const char* Membership::get_state_name(WorkerId worker_id, const Worker& worker) const {
+  if (worker.state == State::kLost) return "lost";
+  if (worker.state == State::kSuspect) return "suspect";
+  const DrainState drain_state = catalog_.get_drain_state(worker_id);
+  if (drain_state == DrainState::kNone) return "live";
+  return drain_state == DrainState::kDraining ? "draining" : "drained";
+}
+
+}  // namespace lockstep::coordinator

@@ -1,0 +1,35 @@
+// The keys of the coordinator's durable records (docs/formats/records.md).
+#pragma once
+
+#include <string>
+
+#include "common/identifiers.h"
+
+namespace lockstep::coordinator {
+
+inline constexpr uint32_t kRecordFormatVersion = 1;
+/// Separates a record's key from the suffix of one of its chunks.
+inline constexpr char kChunkSeparator = '#';
+
+inline constexpr char kSequenceKey[] = "coordinator/sequence";
+inline constexpr char kRollbackKey[] = "coordinator/rollback";
+inline constexpr char kJobCounterKey[] = "coordinator/job_counter";
+inline constexpr char kWorkerKeyPrefix[] = "coordinator/workers/";
+inline constexpr char kJobKeyPrefix[] = "coordinator/jobs/";
+inline constexpr char kEndedJobKeyPrefix[] = "coordinator/ended_jobs/";
+
+inline std::string make_worker_key(WorkerId worker_id) {
+  return fmt::format("{}{:010}", kWorkerKeyPrefix, worker_id.value);
+}
+
+inline std::string make_job_key(JobId job_id) { return fmt::format("{}{:016}", kJobKeyPrefix, job_id.value); }
+
+inline std::string make_ended_job_key(JobId job_id) {
+  return fmt::format("{}{:016}", kEndedJobKeyPrefix, job_id.value);
+}
+
+inline std::string make_stage_key(JobId job_id, uint32_t stage_index) {
+  return fmt::format("coordinator/stages/{:016}/{:04}", job_id.value, stage_index);
+}
+
+}  // namespace lockstep::coordinator
