@@ -72,7 +72,7 @@ std::vector<const WorkerEntry*> ReplicaRepair::select_copy_targets(BlockKey key,
   for (const ReplicaEntry& replica : block.replicas) {
     if (!block.is_complete(replica) || workers.is_draining(replica.worker_id)) continue;
     const WorkerEntry* holder = workers.find_worker(replica.worker_id);
-    if (replica.is_durable || replica.is_assumed) {
+    if (replica.is_durable || replica.is_assumed || !holder->has_inventory) {
       domains.insert(holder->address.failure_domain());
     } else if (!contains_value(failed_worker_ids, replica.worker_id.value)) {
       unsynced_holders.push_back(holder);
@@ -81,7 +81,8 @@ std::vector<const WorkerEntry*> ReplicaRepair::select_copy_targets(BlockKey key,
 
   std::vector<const WorkerEntry*> targets;
   for (const WorkerEntry* holder : unsynced_holders) {
-    if (domains.size() < policy.replication_factor && domains.insert(holder->address.failure_domain()).second) {
+    if (domains.size() < policy.replication_factor &&
+        domains.insert(holder->address.failure_domain()).second) {
       targets.push_back(holder);
     }
   }

@@ -57,8 +57,8 @@ class StorageService {
   virtual void handle_coordinator_disconnected() = 0;
   virtual void handle_command(const proto::StorageCommand& command) = 0;
 
-  /// Stores a new block. Fails after 60 s without enough replica targets: with kResourceExhausted if disks
-  /// are full, and otherwise with kUnavailable. The catalog deletes the blocks of cancelled writes.
+  /// Stores a new block. Fails with kResourceExhausted after 10 s of full disks, and with kUnavailable
+  /// after 60 s without enough replica targets. The catalog deletes the blocks of cancelled writes.
   [[nodiscard]] virtual PendingOperation write_block(BlockWrite write, BlockCallback on_written) = 0;
 
   /// Reads one page of the sections of `manifest` that have one of `keys`, as proto::Read specifies.
@@ -76,6 +76,9 @@ class StorageService {
                                                             std::function<void(Status)> on_fetched) = 0;
   /// Serves `path` to the workers that fetch a file with this `sha256`, for as long as `path` exists.
   virtual void offer_program_file(std::string sha256, std::filesystem::path path) = 0;
+
+  /// Runs `work` on the thread that blocks on the disk, in call order.
+  virtual void run_on_disk_thread(Callback work) = 0;
 };
 
 }  // namespace lockstep

@@ -1,0 +1,121 @@
+#include "storage/block_file.h"
+
+#include <charconv>
+
+#include "common/checksum.h"
+#include "common/record_format.h"
+
+namespace lockstep::storage {
+namespace {
+
+constexpr uint64_t kMagicNumber = 0x4b4c42504554534c;  // "LSTEPBLK"
+constexpr uint32_t kFormatVersion = 1;
+constexpr size_t kIdDigitCount = 16;
+constexpr size_t kScanBufferSizeBytes = size_t{64} << 10;
+
+struct EncodedHeader {
+  uint64_t magic_number = kMagicNumber;
+  uint32_t format_version = kFormatVersion;
+  uint32_t header_crc32c = 0;
+  BlockKey key;
+  uint64_t first_sequence_number = 0;
+  uint64_t written_size_bytes = 0;
+  uint64_t synced_size_bytes = 0;
+  uint32_t written_crc32c = 0;
+  uint32_t synced_crc32c = 0;
+};
+static_assert(sizeof(EncodedHeader) == kBlockHeaderSizeBytes);
+
+uint32_t compute_header_crc32c(EncodedHeader header) {
+  header.header_crc32c = 0;
+  return compute_crc32c(encode_value(header));
+}
+
+/// Follows the record boundaries through the consecutive pieces of a block.
+class RecordScanner {
+ public:
+  void consume_bytes(ByteSpan bytes, BlockScan& scan) {
+    while (!bytes.empty()) {
+      const bool is_in_header = header_.size() < kRecordHeaderSizeBytes;
+      const ByteSpan piece = bytes.first(std::min<size_t>(
+          bytes.size(), is_in_header ? kRecordHeaderSizeBytes - header_.size() : remaining_bytes_));
+      bytes = bytes.subspan(piece.size());
+      offset_ += piece.size();
+      scan.crc32c = compute_crc32c(piece, scan.crc32c);
+      if (!is_in_header) {
+        remaining_bytes_ -= piece.size();
+      } else if (header_.append(to_string_view(piece)).size() == kRecordHeaderSizeBytes) {
+        std::memcpy(&remaining_bytes_, header_.data(), kRecordHeaderSizeBytes);
+      }
+      if (header_.size() == kRecordHeaderSizeBytes && remaining_bytes_ == 0) {
+        header_.clear();
+        scan.whole_records = {offset_, scan.crc32c};
+        ++scan.record_count;
+      }
+    }
+  }
+
+ private:
+  uint64_t offset_ = 0;
+  std::string header_;            ///< The bytes of the current record's length that have been seen.
+  uint32_t remaining_bytes_ = 0;  ///< Of the current record's content.
+};
+
+}  // namespace
+
+std::string get_block_file_name(BlockKey key) { return format_block_key(key) + ".block"; }
+
+std::optional<BlockKey> parse_block_file_name(std::string_view name) {
+  if (name.size() <= 2 * kIdDigitCount) return std::nullopt;
+  BlockKey key;
+  const char* unique_digits = name.data() + kIdDigitCount + 1;
+  std::from_chars(name.data(), name.data() + kIdDigitCount, key.writer_id, 16);
+  std::from_chars(unique_digits, unique_digits + kIdDigitCount, key.unique_id, 16);
+  return name == get_block_file_name(key) ? std::optional(key) : std::nullopt;
+}
+
+Status write_block_header(DiskFile& file, BlockKey key, const BlockHeader& header) {
+  EncodedHeader encoded{.key = key,
+                        .first_sequence_number = header.first_sequence_number,
+                        .written_size_bytes = header.written.size_bytes,
+                        .synced_size_bytes = header.synced.size_bytes,
+                        .written_crc32c = header.written.crc32c,
+                        .synced_crc32c = header.synced.crc32c};
+  encoded.header_crc32c = compute_header_crc32c(encoded);
+  return file.write_range(0, encode_value(encoded));
+}
+
+Result<BlockHeader> read_block_header(DiskFile& file, BlockKey key) {
+  EncodedHeader encoded;
+  LOCKSTEP_RETURN_IF_ERROR(file.read_range(0, std::as_writable_bytes(std::span(&encoded, 1))));
+  const bool is_intact =
+      encoded.magic_number == kMagicNumber && encoded.header_crc32c == compute_header_crc32c(encoded);
+  if (is_intact && encoded.format_version != kFormatVersion) {
+    return make_error(ErrorCode::kFailedPrecondition, "block {} has format version {}, expected {}",
+                      format_block_key(key), encoded.format_version, kFormatVersion);
+  }
+  if (!is_intact || encoded.key != key) {
+    return make_error(ErrorCode::kDataLoss, "block {} has a corrupt header", format_block_key(key));
+  }
+  return BlockHeader{.written = {encoded.written_size_bytes, encoded.written_crc32c},
+                     .synced = {encoded.synced_size_bytes, encoded.synced_crc32c},
+                     .first_sequence_number = encoded.first_sequence_number};
+}
+
+Result<BlockScan> scan_block(DiskFile& file, uint64_t size_bytes, bool counts_records) {
+  BlockScan scan;
+  RecordScanner records;
+  std::vector<std::byte> buffer(std::min(size_bytes, kScanBufferSizeBytes));
+  for (uint64_t offset = 0; offset < size_bytes; offset += buffer.size()) {
+    const MutableByteSpan bytes = std::span(buffer).first(std::min(buffer.size(), size_bytes - offset));
+    LOCKSTEP_RETURN_IF_ERROR(file.read_range(kBlockHeaderSizeBytes + offset, bytes));
+    if (counts_records) {
+      records.consume_bytes(bytes, scan);
+    } else {
+      scan.crc32c = compute_crc32c(bytes, scan.crc32c);
+    }
+  }
+  return scan;
+}
+
+}  // namespace lockstep::storage

@@ -1,0 +1,32 @@
+// Fetches byte ranges of blocks from their replicas in parallel, with requests batched for each holder.
+#pragma once
+
+#include "storage/transfer_context.h"
+
+namespace lockstep::storage {
+
+struct FetchRange {
+  size_t block_index = 0;  ///< In FetchPlan::blocks.
+  uint64_t offset = 0;
+  MutableByteSpan destination;     ///< Valid while the operation exists.
+  std::optional<uint32_t> crc32c;  ///< Without it, the caller verifies the bytes.
+};
+
+struct FetchPlan {
+  std::vector<proto::BlockRef> blocks;               ///< Their worker_ids are in order of preference.
+  std::map<uint32_t, proto::WorkerAddress> workers;  ///< The local worker needs no entry.
+  std::vector<FetchRange> ranges;
+  std::string program_sha256;  ///< See wire::ReadRanges.
+};
+
+struct FetchResult {
+  Status status;
+  proto::WorkerAddress last_holder;  ///< The worker that served or failed last.
+};
+
+/// Each range comes from one holder. It moves to another if that one fails, is silent or has corrupt bytes,
+/// and the catalog is asked for new locations when none is left. `on_fetched` may destroy the operation.
+[[nodiscard]] PendingOperation fetch_ranges(TransferContext& context, FetchPlan plan,
+                                            std::function<void(const FetchResult&)> on_fetched);
+
+}  // namespace lockstep::storage
