@@ -35,7 +35,7 @@ class JobDataset {
   bool is_fragment_readable(uint32_t index) const;
   std::optional<Fingerprint> get_fragment_fingerprint(uint32_t index) const;
   /// Returns nullptr if the fragment has no data.
-  const RetainedManifest* get_fragment_data(uint32_t index) const { return fragments_[index].data.get(); }
+  RetainedManifest* get_fragment_data(uint32_t index) const { return fragments_[index].data.get(); }
   /// Returns the range [first, end) of the fragments that can hold a part of `selection`.
   std::pair<uint32_t, uint32_t> get_fragment_range(PartitionSelection selection) const;
 

@@ -23,8 +23,14 @@ RetainedManifest::~RetainedManifest() {
   });
 }
 
+void RetainedManifest::require_verified_replicas() {
+  is_unverified_ = true;
+  update_readability();
+}
+
 void RetainedManifest::update_readability() {
-  const bool is_readable = context_.catalog->is_readable(retention_id_);
+  is_unverified_ = is_unverified_ && !is_durable();
+  const bool is_readable = !is_unverified_ && context_.catalog->is_readable(retention_id_);
   if (std::exchange(is_readable_, is_readable) == is_readable) return;
   if (on_readability_changed_) on_readability_changed_(is_readable);
 }

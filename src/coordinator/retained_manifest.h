@@ -24,6 +24,8 @@ class RetainedManifest {
     return context_.catalog->describe_unreadable_block(retention_id_);
   }
 
+  /// Makes the manifest unreadable until the catalog has once seen all the replicas that its policy requires.
+  void require_verified_replicas();
   /// Called when the catalog reports a change of the retention.
   void update_readability();
 
@@ -32,6 +34,7 @@ class RetainedManifest {
   proto::Manifest manifest_;
   const RetentionId retention_id_;
   bool is_readable_;
+  bool is_unverified_ = false;
   ReadabilityCallback on_readability_changed_;
 };
 

@@ -180,7 +180,7 @@ void TaskStage::handle_task_finished(const proto::TaskFinished& finished) {
     return;
   } else if (Result<proto::Manifest> manifest = make_task_manifest(finished, attempt.task_index);
              manifest.ok()) {
-    accept_output(attempt.task_index, finished.input_fingerprint(), std::move(*manifest));
+    accept_output(attempt, finished.input_fingerprint(), std::move(*manifest));
   } else {
     owner_.fail_job(manifest.status());
   }
@@ -204,7 +204,9 @@ bool TaskStage::is_result_current(uint32_t task_index, Fingerprint input_fingerp
          inputs_.compute_fingerprint(task_index) == input_fingerprint;
 }
 
-void TaskStage::accept_output(uint32_t task_index, Fingerprint input_fingerprint, proto::Manifest manifest) {
+void TaskStage::accept_output(const Attempt& attempt, Fingerprint input_fingerprint,
+                              proto::Manifest manifest) {
+  const uint32_t task_index = attempt.task_index;
   if (!is_result_current(task_index, input_fingerprint)) return;
   const std::optional<Fingerprint> previous = output_.get_fragment_fingerprint(task_index);
   const bool has_changed = previous && *previous != compute_fingerprint(manifest);
@@ -218,6 +220,7 @@ void TaskStage::accept_output(uint32_t task_index, Fingerprint input_fingerprint
   const std::unique_ptr<RetainedManifest> previous_data =
       output_.set_fragment(task_index, std::move(manifest));
   if (is_committed_ && output_.get_policy().replication_factor > 0) write_record();
+  if (!attempt.input_fingerprint) verify_adopted_output(task_index);
 
   const bool is_complete = output_.get_fingerprint(kAllPartitions).has_value();
   if (is_complete && !previous) end_time_ = context_.clock.get_unix_time();

@@ -80,8 +80,9 @@ class TaskStage final : public StageController {
   Result<proto::Manifest> make_task_manifest(const proto::TaskFinished& finished, uint32_t task_index) const;
   /// Whether a result with this input could still become the task's output.
   bool is_result_current(uint32_t task_index, Fingerprint input_fingerprint) const;
-  void accept_output(uint32_t task_index, Fingerprint input_fingerprint, proto::Manifest manifest);
+  void accept_output(const Attempt& attempt, Fingerprint input_fingerprint, proto::Manifest manifest);
   void accept_reported_result(const proto::TaskFinished& finished);
+  void verify_adopted_output(uint32_t task_index);
   void clear_reported_results();
   void write_record();
 

@@ -11,6 +11,8 @@ namespace {
 constexpr uint32_t kReadFailureLimit = 3;
 // A service instance that has run for this long starts again with no failures counted.
 constexpr Duration kServiceFailureResetDuration = std::chrono::seconds(60);
+// The time for the catalog to confirm or replace the replicas of an adopted attempt.
+constexpr Duration kVerificationTimeout = std::chrono::seconds(2);
 
 bool has_replica_on(const StorageCatalog& catalog, proto::Manifest manifest, uint32_t worker_id) {
   catalog.fill_locations(manifest);
@@ -170,12 +172,17 @@ void TaskStage::accept_reported_result(const proto::TaskFinished& finished) {
   clear_locations(*manifest);
   output_.set_fragment(index, std::move(*manifest));
   tasks_[index].input_fingerprint = finished.input_fingerprint();
-  const RetainedManifest& data = *output_.get_fragment_data(index);
-  if (is_replicated ? !data.is_durable() : !data.is_readable()) {
+  if (!output_.get_fragment_data(index)->is_durable()) {
     output_.reset_fragment(index, fingerprint);
   } else if (tasks_[index].state == TaskState::kRunning) {
     kill_attempt(tasks_[index].attempt_id);
   }
+}
+
+// An earlier leader may have abandoned the attempt, and deleted replicas that it had already written.
+void TaskStage::verify_adopted_output(uint32_t task_index) {
+  output_.get_fragment_data(task_index)->require_verified_replicas();
+  if (!output_.is_fragment_readable(task_index)) retry_task_after(task_index, kVerificationTimeout);
 }
 
 void TaskStage::clear_reported_results() {

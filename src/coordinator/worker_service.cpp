@@ -22,12 +22,10 @@ void WorkerService::start_recovery() {
 }
 
 void WorkerService::handle_message(ConnectionId connection_id, const proto::WorkerMessage& message) {
-  const proto::RegisterWorker* registration = nullptr;
   if (!context_.membership.find_worker(connection_id)) {
-    if (!message.events().empty() && message.events(0).has_register_worker()) {
-      registration = &message.events(0).register_worker();
-    }
-    if (registration == nullptr || !register_worker({connection_id, message.incarnation()}, *registration)) {
+    const bool is_registration = !message.events().empty() && message.events(0).has_register_worker();
+    if (!is_registration ||
+        !register_worker({connection_id, message.incarnation()}, message.events(0).register_worker())) {
       context_.outbox.close_connection(connection_id);
       return;
     }
@@ -35,8 +33,6 @@ void WorkerService::handle_message(ConnectionId connection_id, const proto::Work
   const WorkerId worker_id = context_.membership.find_worker(connection_id).value();
   context_.membership.record_activity(worker_id);
   for (const proto::WorkerEvent& event : message.events()) handle_event(worker_id, event);
-  // The other events come first, because a GangFailed among them gives the real cause.
-  if (registration != nullptr) fail_unreported_attempts(worker_id, *registration);
 
   if (!awaited_workers_.contains(worker_id)) return;
   last_report_time_ = context_.clock.get_active_time();
@@ -58,6 +54,7 @@ bool WorkerService::register_worker(WorkerConnection connection, const proto::Re
   reconcile_gangs(worker_id, registration);
   reconcile_tasks(worker_id, registration);
   reconcile_jobs(worker_id, registration);
+  fail_unreported_attempts(worker_id, registration);
   return true;
 }
 

@@ -1,0 +1,1 @@
+lockstep_add_test(coordinator_test lockstep_coordinator)

@@ -1,0 +1,232 @@
+#include "coordinator/scripted_cluster.h"
+#include "proto/storage_control.pb.h"
+#include "support/status_matchers.h"
+
+namespace lockstep {
+namespace {
+
+using namespace std::chrono_literals;
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class TaskStageTest : public testing::Test {
+ protected:
+  std::vector<uint32_t> list_task_indices(uint32_t stage_index) const {
+    std::vector<uint32_t> indices;
+    for (const RunningTask& task : cluster_.list_tasks(stage_index))
+      indices.push_back(task.launch.attempt().task_index());
+    return indices;
+  }
+
+  RunningTask get_first_task(uint32_t stage_index) const { return cluster_.list_tasks(stage_index).at(0); }
+
+  // Returns the worker that holds the output.
+  uint32_t finish_first_task(uint32_t stage_index, const Sections& output = {}) {
+    const RunningTask task = get_first_task(stage_index);
+    cluster_.finish_task(task, output);
+    return task.worker_id;
+  }
+
+  uint64_t submit_shuffle() {
+    return *cluster_.submit_job(make_job(
+        {{.process_count = 1, .output_partition_count = 2}, {.input_stages = {0}, .is_output = true}}));
+  }
+
+  storage::wire::CatalogResponse send_stream_request(storage::wire::CatalogRequest body) {
+    body.set_dataset_name("frames");
+    proto::ClientRequest request;
+    request.mutable_storage()->set_body(body.SerializeAsString());
+    storage::wire::CatalogResponse response;
+    EXPECT_TRUE(response.ParseFromString(cluster_.execute_request(request)->storage().body()));
+    EXPECT_EQ(response.error().message(), "");
+    return response;
+  }
+
+  ScriptedCluster cluster_{5, 2};
+};
+
+TEST_F(TaskStageTest, StartsNarrowConsumerBeforeProducerStageCompletes) {
+  ASSERT_OK(cluster_.submit_job(make_job({{.process_count = 3}, {.input_stages = {0}}})));
+  cluster_.finish_task(cluster_.list_tasks(0).at(1), {{1, "b"}});
+  EXPECT_THAT(list_task_indices(1), ElementsAre(1));
+}
+
+TEST_F(TaskStageTest, SendsShuffleConsumerOnlyItsSectionsAfterAllProducers) {
+  ASSERT_OK(cluster_.submit_job(
+      make_job({{.process_count = 2, .output_partition_count = 5}, {.input_stages = {0}}})));
+  finish_first_task(0, {{0, "a"}, {1, "bb"}, {2, "cccc"}, {3, "d"}, {4, "e"}});
+  EXPECT_THAT(list_task_indices(1), IsEmpty());
+  finish_first_task(0, {{0, "f"}});
+  const proto::Manifest input = cluster_.list_tasks(1).at(2).launch.inputs(0);
+  ASSERT_EQ(input.parts_size(), 1);
+  EXPECT_THAT(input.parts(0).section_keys(), ElementsAre(UINT64_MAX, 2, UINT64_MAX));
+  EXPECT_THAT(input.parts(0).section_sizes_bytes(), ElementsAre(3, 4, 2));
+}
+
+TEST_F(TaskStageTest, PublishesOutputOnlyWhenItsCommitIsDurable) {
+  const uint64_t job_id = *cluster_.submit_job(make_job({{.process_count = 1, .is_output = true}}));
+  cluster_.hold_transactions(true);
+  finish_first_task(0, {{0, "a"}});
+  EXPECT_EQ(cluster_.get_job(job_id).state(), proto::JOB_STATE_RUNNING);
+  EXPECT_FALSE(cluster_.get_output(job_id, 0).ok());
+  cluster_.hold_transactions(false);
+  EXPECT_EQ(cluster_.get_job(job_id).state(), proto::JOB_STATE_SUCCEEDED);
+  EXPECT_EQ(cluster_.get_output(job_id, 0)->parts(0).block().worker_ids_size(), 3);
+}
+
+TEST_F(TaskStageTest, FailsJobAtUserFailureLimitAndKillsOtherTasks) {
+  const uint64_t job_id = *cluster_.submit_job(make_job({{.process_count = 2}}));
+  for (uint32_t attempt_number = 1; attempt_number <= 3; ++attempt_number) {
+    EXPECT_EQ(get_first_task(0).launch.attempt().attempt_number(), attempt_number);
+    cluster_.fail_task(get_first_task(0), {ErrorCode::kInternal, "division by zero"}, true);
+    cluster_.advance_time(200ms);
+  }
+  EXPECT_EQ(cluster_.get_job(job_id).state(), proto::JOB_STATE_FAILED);
+  EXPECT_THAT(cluster_.get_job(job_id).error().message(), HasSubstr("division by zero"));
+  EXPECT_THAT(list_task_indices(0), IsEmpty());
+}
+
+TEST_F(TaskStageTest, DiscardsLateDuplicateOfPausedWorker) {
+  const uint64_t job_id = *cluster_.submit_job(make_job({{.process_count = 1, .is_output = true}}));
+  const RunningTask paused_task = get_first_task(0);
+  cluster_.get_worker(paused_task.worker_id).is_silent = true;
+  cluster_.advance_time(3s);
+  const RunningTask retry = get_first_task(0);
+  cluster_.connect_worker(paused_task.worker_id);
+  cluster_.finish_task(paused_task, {{0, "late"}});
+  EXPECT_EQ(cluster_.get_job(job_id).state(), proto::JOB_STATE_RUNNING);
+  cluster_.finish_task(retry, {{0, "accepted"}});
+  const proto::Manifest output = *cluster_.get_output(job_id, 0);
+  ASSERT_EQ(output.parts_size(), 1);
+  EXPECT_EQ(output.parts(0).block().id().writer_id(), retry.launch.attempt().attempt_id());
+}
+
+TEST_F(TaskStageTest, KeepsConsumerResultsIfRecomputedOutputIsEqual) {
+  submit_shuffle();
+  const uint32_t holder_id = finish_first_task(0, {{0, "a"}, {1, "b"}});
+  finish_first_task(1, {{0, "A"}});
+  cluster_.crash_worker(holder_id);
+  finish_first_task(0, {{0, "a"}, {1, "b"}});
+  EXPECT_THAT(list_task_indices(1), ElementsAre(1));
+}
+
+TEST_F(TaskStageTest, RerunsAllConsumersIfRecomputedOutputDiffers) {
+  submit_shuffle();
+  const uint32_t holder_id = finish_first_task(0, {{0, "a"}, {1, "b"}});
+  finish_first_task(1, {{0, "A"}});
+  cluster_.crash_worker(holder_id);
+  finish_first_task(0, {{0, "b"}, {1, "a"}});
+  ASSERT_THAT(list_task_indices(1), ElementsAre(0, 1));
+  EXPECT_EQ(cluster_.list_tasks(1).at(1).launch.attempt().attempt_number(), 2);
+}
+
+TEST_F(TaskStageTest, NamesNondeterministicStageBehindCommitAfterFailover) {
+  const uint64_t job_id = *cluster_.submit_job(make_job({{.process_count = 1},
+                                                         {.input_stages = {0}, .is_output = true},
+                                                         {.input_stages = {0}, .is_output = true}}));
+  const uint32_t holder_id = finish_first_task(0, {{0, "first"}});
+  finish_first_task(1, {{0, "FIRST"}});
+  cluster_.crash_worker(holder_id);
+  ASSERT_OK(cluster_.fail_over());
+  finish_first_task(0, {{0, "second"}});
+  cluster_.advance_time(31s);
+  EXPECT_EQ(cluster_.get_job(job_id).state(), proto::JOB_STATE_FAILED);
+  EXPECT_THAT(cluster_.get_job(job_id).error().message(), HasSubstr("\"stage0\" is nondeterministic"));
+  EXPECT_OK(cluster_.get_output(job_id, 1));
+}
+
+TEST_F(TaskStageTest, RecomputesInputThatReadersRepeatedlyCannotFetch) {
+  submit_shuffle();
+  finish_first_task(0, {{0, "a"}, {1, "b"}});
+  for (int failure_count = 0; failure_count < 3; ++failure_count) {
+    EXPECT_THAT(list_task_indices(0), IsEmpty());
+    cluster_.fail_task(get_first_task(1), {ErrorCode::kUnavailable, "no replica answers"}, false);
+    cluster_.advance_time(500ms);
+  }
+  EXPECT_THAT(list_task_indices(0), ElementsAre(0));
+}
+
+TEST_F(TaskStageTest, KeepsFinishedAndRunningTasksAcrossFailover) {
+  const uint64_t job_id = submit_shuffle();
+  finish_first_task(0, {{0, "a"}, {1, "b"}});
+  finish_first_task(1, {{0, "A"}});
+  const RunningTask running_task = get_first_task(1);
+  ASSERT_OK(cluster_.fail_over());
+  cluster_.finish_task(running_task, {{1, "B"}});
+  EXPECT_EQ(cluster_.get_job(job_id).state(), proto::JOB_STATE_SUCCEEDED);
+  EXPECT_EQ(cluster_.get_output(job_id, 1)->parts_size(), 2);
+}
+
+TEST_F(TaskStageTest, RerunsConsumersWhoseLineageIsUnverifiableAfterFailover) {
+  submit_shuffle();
+  const uint32_t holder_id = finish_first_task(0, {{0, "a"}, {1, "b"}});
+  finish_first_task(1, {{0, "A"}});
+  cluster_.get_worker(holder_id).finished_tasks.erase(cluster_.get_worker(holder_id).finished_tasks.begin());
+  ASSERT_OK(cluster_.fail_over());
+  EXPECT_THAT(list_task_indices(1), IsEmpty());
+  finish_first_task(0, {{0, "b"}, {1, "a"}});
+  EXPECT_THAT(list_task_indices(1), ElementsAre(0, 1));
+}
+
+TEST_F(TaskStageTest, DoesNotCountEvictionAsFailure) {
+  proto::JobSpec tasks = make_job({{.process_count = 10}});
+  tasks.mutable_stages(0)->set_max_attempts(1);
+  ASSERT_OK(cluster_.submit_job(tasks));
+  proto::JobSpec urgent_gang = make_job({{.kind = proto::STAGE_KIND_GANG, .process_count = 10}});
+  urgent_gang.set_priority(1);
+  ASSERT_OK(cluster_.submit_job(urgent_gang));
+  EXPECT_THAT(list_task_indices(0), IsEmpty());
+  const proto::LaunchGang gang = cluster_.find_gang().value();
+  ASSERT_OK(cluster_.send_commit(gang, cluster_.prepare_commit(gang, 1, std::nullopt)));
+  EXPECT_EQ(list_task_indices(0).size(), 10);
+}
+
+TEST_F(TaskStageTest, ReplacesServiceInstanceOfLostWorker) {
+  const uint64_t job_id =
+      *cluster_.submit_job(make_job({{.kind = proto::STAGE_KIND_SERVICE, .process_count = 2}}));
+  EXPECT_EQ(cluster_.get_job(job_id).used_slot_count(), 0);
+  cluster_.crash_worker(get_first_task(0).worker_id);
+  EXPECT_THAT(list_task_indices(0), ElementsAre(0, 1));
+}
+
+TEST_F(TaskStageTest, RunsTaskForSealedSegmentWhileStreamIsOpen) {
+  storage::wire::CatalogRequest request;
+  request.mutable_create_stream();
+  send_stream_request(request);
+  proto::JobSpec spec = make_job({{.is_output = true}});
+  spec.mutable_stages(0)->add_inputs()->set_stream_name("frames");
+  const uint64_t job_id = *cluster_.submit_job(spec);
+  request.mutable_open_writer()->set_writer_name("receiver");
+  request.mutable_open_writer()->set_stream_writer_id(7);
+  send_stream_request(request);
+  storage::wire::UpdateWriter& update = *request.mutable_update_writer();
+  update.set_writer_name("receiver");
+  update.set_stream_writer_id(7);
+  update.set_open_segment_count(1);
+  const storage::wire::OpenSegment segment = send_stream_request(request).assignment().segments().at(0);
+  for (const auto& replica : segment.replicas()) {
+    proto::BlockRef& block =
+        cluster_.get_worker(replica.address().worker_id()).blocks[segment.id().unique_id()];
+    *block.mutable_id() = segment.id();
+    block.set_size_bytes(8);
+  }
+  storage::wire::SegmentSeal& seal = *update.add_seals();
+  seal.set_index(segment.index());
+  seal.mutable_prefix()->set_record_count(1);
+  seal.mutable_prefix()->set_size_bytes(8);
+  update.set_is_closing(true);
+  send_stream_request(request);
+
+  EXPECT_EQ(get_first_task(0).launch.task_count(), 0);
+  ASSERT_OK(cluster_.fail_over());
+  finish_first_task(0, {{0, "filtered"}});
+  EXPECT_EQ(cluster_.get_job(job_id).state(), proto::JOB_STATE_RUNNING);
+  request.set_seal_stream(true);
+  send_stream_request(request);
+  EXPECT_EQ(cluster_.get_job(job_id).state(), proto::JOB_STATE_SUCCEEDED);
+}
+
+}  // namespace
+}  // namespace lockstep
