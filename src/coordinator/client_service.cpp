@@ -4,6 +4,8 @@
 #include <limits>
 
 #include "common/error_message.h"
+#include "coordinator/record_keys.h"
+#include "dashboard/access_token.h"
 
 namespace lockstep::coordinator {
 namespace {
@@ -13,6 +15,14 @@ constexpr size_t kMaximumSessionWaiterCount = 65'536;
 constexpr double kMaximumWaitSeconds = 30.0 * 24 * 3600;
 
 }  // namespace
+
+Status ClientService::load_token_key(const RecordSnapshot& snapshot) {
+  if (snapshot.bodies.contains(kTokenKeyRecordKey))
+    return snapshot.parse_record(kTokenKeyRecordKey, token_key_);
+  token_key_.set_key(context_.options.initial_token_key);
+  context_.writer.put_record(kTokenKeyRecordKey, token_key_);
+  return {};
+}
 
 void ClientService::handle_request(ConnectionId connection_id, const PeerIdentity& identity,
                                    const proto::ClientRequest& request) {
@@ -40,11 +50,11 @@ Status ClientService::open_session(Caller caller, const PeerIdentity& identity,
   }
   Session& session = sessions_[caller.connection_id];
   session.session_id = request.session_id();
-  session.user = is_acting ? request.acting_user() : identity.name;
-  session.is_administrator = identity.role == PeerRole::kAdministrator && !is_acting;
+  session.principal.user = is_acting ? request.acting_user() : identity.name;
+  session.principal.is_administrator = identity.role == PeerRole::kAdministrator && !is_acting;
 
   proto::ClientResponse response;
-  response.mutable_session()->set_user(session.user);
+  response.mutable_session()->set_user(session.principal.user);
   response.mutable_session()->set_data_key(context_.options.data_key);
   // A client that comes from a newer leader must not read the older state of a deposed one.
   context_.writer.call_when_leadership_confirmed(
@@ -68,13 +78,13 @@ Status ClientService::dispatch_request(Caller caller, const proto::ClientRequest
     case proto::ClientRequest::kGetOutput:
       return get_output(caller, session, request.get_output());
     case proto::ClientRequest::kGetLogs:
-      LOCKSTEP_RETURN_IF_ERROR(check_owner(session, {request.get_logs().job_id()}));
+      LOCKSTEP_RETURN_IF_ERROR(jobs_.check_access(session.principal, {request.get_logs().job_id()}));
       return wait_for_job(caller, session, request);
     case proto::ClientRequest::kGetJob:
       return wait_for_job(caller, session, request);
     case proto::ClientRequest::kStorage:
       context_.catalog->handle_request({caller.connection_id.value, caller.request_id, session.session_id,
-                                        session.user, session.is_administrator},
+                                        session.principal.user, session.principal.is_administrator},
                                        request.storage());
       return {};
     case proto::ClientRequest::kListJobs:
@@ -94,7 +104,7 @@ Status ClientService::dispatch_request(Caller caller, const proto::ClientRequest
 }
 
 Status ClientService::submit_job(Caller caller, const Session& session, const proto::SubmitJob& request) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const JobId job_id, jobs_.submit_job(session.user, request));
+  LOCKSTEP_ASSIGN_OR_RETURN(const JobId job_id, jobs_.submit_job(session.principal.user, request));
   proto::ClientResponse response;
   response.set_job_id(job_id.value);
   context_.writer.call_when_durable([this, caller, response] { send_response(caller, response); });
@@ -102,8 +112,8 @@ Status ClientService::submit_job(Caller caller, const Session& session, const pr
 }
 
 Status ClientService::cancel_job(Caller caller, const Session& session, JobId job_id) {
-  LOCKSTEP_RETURN_IF_ERROR(check_owner(session, job_id));
-  if (JobController* job = jobs_.find_controller(job_id)) job->cancel_job(session.user);
+  LOCKSTEP_RETURN_IF_ERROR(jobs_.check_access(session.principal, job_id));
+  if (JobController* job = jobs_.find_controller(job_id)) job->cancel_job(session.principal.user);
   jobs_.update_plans();
   context_.writer.call_when_durable([this, caller] { send_response(caller, {}); });
   return {};
@@ -111,7 +121,7 @@ Status ClientService::cancel_job(Caller caller, const Session& session, JobId jo
 
 Status ClientService::get_output(Caller caller, const Session& session, const proto::GetOutput& request) {
   const JobId job_id{request.job_id()};
-  LOCKSTEP_RETURN_IF_ERROR(check_owner(session, job_id));
+  LOCKSTEP_RETURN_IF_ERROR(jobs_.check_access(session.principal, job_id));
   proto::ClientResponse response;
   proto::Manifest& manifest = *response.mutable_manifest();
   LOCKSTEP_ASSIGN_OR_RETURN(manifest, jobs_.get_output({job_id, request.stage_index()}));
@@ -140,11 +150,14 @@ Status ClientService::wait_for_job(Caller caller, Session& session, const proto:
   return {};
 }
 
-Status ClientService::check_owner(const Session& session, JobId job_id) const {
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::string owner, jobs_.get_owner(job_id));
-  if (session.is_administrator || session.user == owner) return {};
-  return make_error(ErrorCode::kPermissionDenied, "job {} belongs to user {}, not to user {}", job_id, owner,
-                    session.user);
+proto::ClusterInfo ClientService::describe_cluster(const Principal& principal) const {
+  proto::ClusterInfo info = jobs_.describe_cluster();
+  for (const proto::CoordinatorInfo& coordinator : info.coordinators()) {
+    if (!coordinator.is_leader() || coordinator.dashboard_address().empty()) continue;
+    info.set_dashboard_url(fmt::format("http://{}/#token={}", coordinator.dashboard_address(),
+                                       dashboard::issue_access_token(get_token_key(), principal)));
+  }
+  return info;
 }
 
 bool ClientService::answer_if_ready(Caller caller, const proto::ClientRequest& request, bool has_timed_out) {
@@ -157,7 +170,9 @@ bool ClientService::answer_if_ready(Caller caller, const proto::ClientRequest& r
     const bool is_active =
         jobs_.find_controller(job_id) != nullptr && jobs_.get_archive().find_job(job_id) == nullptr;
     if (!has_timed_out && is_active) return false;
-    Result<proto::JobInfo> info = jobs_.describe_job(job_id, request.get_job().includes_processes());
+    const Principal& principal = sessions_.at(caller.connection_id).principal;
+    Result<proto::JobInfo> info =
+        jobs_.describe_job(principal, job_id, request.get_job().includes_processes());
     if (!info.ok()) {
       send_error(caller, info.status());
       return true;

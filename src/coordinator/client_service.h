@@ -11,6 +11,10 @@ class ClientService {
  public:
   ClientService(CoreContext& context, JobTable& jobs) : context_(context), jobs_(jobs) {}
 
+  /// Loads the key of the dashboard's access tokens, or stores CoordinatorOptions::initial_token_key.
+  Status load_token_key(const RecordSnapshot& snapshot);
+  const std::string& get_token_key() const { return token_key_.key(); }
+
   void handle_request(ConnectionId connection_id, const PeerIdentity& identity,
                       const proto::ClientRequest& request);
   void handle_connection_closed(ConnectionId connection_id);
@@ -27,8 +31,7 @@ class ClientService {
 
   struct Session {
     uint64_t session_id = 0;
-    std::string user;
-    bool is_administrator = false;
+    Principal principal;
     std::set<WaiterKey> waiters;
   };
 
@@ -48,7 +51,7 @@ class ClientService {
   Status get_output(Caller caller, const Session& session, const proto::GetOutput& request);
   Status wait_for_job(Caller caller, Session& session, const proto::ClientRequest& request);
 
-  Status check_owner(const Session& session, JobId job_id) const;
+  proto::ClusterInfo describe_cluster(const Principal& principal) const;
   /// Returns whether it has answered, which it always does if `has_timed_out`.
   bool answer_if_ready(Caller caller, const proto::ClientRequest& request, bool has_timed_out);
   void poll_waiter(WaiterKey key, bool has_timed_out);
@@ -60,6 +63,7 @@ class ClientService {
   std::unordered_map<ConnectionId, Session> sessions_;
   std::map<WaiterKey, Waiter> waiters_;
   uint64_t waiter_count_ = 0;
+  proto::TokenKeyRecord token_key_;
 };
 
 }  // namespace lockstep::coordinator

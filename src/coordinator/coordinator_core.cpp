@@ -16,6 +16,7 @@ class LeaderCore final : public CoordinatorCore {
 
   Status load_records(const RecordSnapshot& snapshot) {
     LOCKSTEP_RETURN_IF_ERROR(context_.membership.load_records(snapshot));
+    LOCKSTEP_RETURN_IF_ERROR(clients_.load_token_key(snapshot));
     workers_.start_recovery();
     return jobs_.load_records(snapshot);
   }
@@ -75,6 +76,7 @@ class LeaderCore final : public CoordinatorCore {
 
   void set_driver_info(proto::ClusterInfo info) override { jobs_.set_driver_info(std::move(info)); }
   const ClusterView& get_view() const override { return jobs_; }
+  const std::string& get_token_key() const override { return clients_.get_token_key(); }
 
  private:
   void update_plans() {

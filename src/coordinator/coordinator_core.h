@@ -39,8 +39,10 @@ class CoordinatorCore {
 
   /// Sets the fields of ClusterInfo that only the driver knows: the coordinators and the process's metrics.
   virtual void set_driver_info(proto::ClusterInfo info) = 0;
-  /// Read-only access to jobs and workers (coordinator/cluster_view.h).
+  /// Read-only access to jobs and workers (dashboard/cluster_view.h).
   virtual const ClusterView& get_view() const = 0;
+  /// Returns the key that verifies the dashboard's access tokens.
+  virtual const std::string& get_token_key() const = 0;
 };
 
 }  // namespace lockstep

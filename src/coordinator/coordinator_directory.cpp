@@ -28,7 +28,8 @@ void CoordinatorDirectory::describe_coordinators(proto::ClusterInfo& info) const
 
 std::string CoordinatorDirectory::find_dashboard_address(const std::string& address) const {
   const auto entry = entries_.find(address);
-  return entry == entries_.end() ? "" : entry->second.info.dashboard_address();
+  return entry == entries_.end() || address == own_info_.address() ? ""
+                                                                   : entry->second.info.dashboard_address();
 }
 
 void CoordinatorDirectory::refresh_entries() {

@@ -16,7 +16,7 @@ class CoordinatorDirectory {
 
   /// Adds this coordinator as the leader, and the live others.
   void describe_coordinators(proto::ClusterInfo& info) const;
-  /// Returns an empty string if the coordinator at `address` is unknown or has no dashboard.
+  /// Returns an empty string if the coordinator at `address` is this one, is unknown or has no dashboard.
   std::string find_dashboard_address(const std::string& address) const;
 
  private:

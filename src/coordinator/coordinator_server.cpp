@@ -11,6 +11,7 @@
 #include "coordinator/coordinator_directory.h"
 #include "coordinator/core_driver.h"
 #include "coordinator/election_driver.h"
+#include "dashboard/dashboard_server.h"
 #include "metadata/etcd_store.h"
 #include "net/tcp.h"
 
@@ -19,6 +20,7 @@ namespace coordinator {
 namespace {
 
 constexpr Duration kDriverInfoInterval = std::chrono::milliseconds(50);
+constexpr size_t kTokenKeySizeBytes = 32;
 
 // Threads that start later inherit the signal mask.
 Result<FileDescriptor> open_termination_signals() {
@@ -81,6 +83,10 @@ class CoordinatorServer {
     LOCKSTEP_ASSIGN_OR_RETURN(const auto listener,
                               TcpListener::listen(loop_, configuration_.listen_endpoint,
                                                   std::bind_front(&CoreDriver::accept_connection, &driver_)));
+    if (const auto& endpoint = configuration_.dashboard_endpoint) {
+      LOCKSTEP_ASSIGN_OR_RETURN(dashboard_, dashboard::DashboardServer::start(loop_, *endpoint));
+    }
+    driver_info_timer_.start_periodic(kDriverInfoInterval, [this] { update_driver_info(); });
     log_info("coordinator started: address={}", configuration_.listen_endpoint.to_string());
     loop_.run();
     return exit_status_;
@@ -94,21 +100,22 @@ class CoordinatorServer {
         .unix_time_seconds = to_seconds(std::chrono::system_clock::now().time_since_epoch()),
         .replication_factor = configuration_.replication_factor,
         .stream_replication_factor = configuration_.stream_replication_factor,
-        .data_key = configuration_.data_key};
+        .data_key = configuration_.data_key,
+        .initial_token_key = generate_random_bytes(kTokenKeySizeBytes)};
     Result<std::unique_ptr<CoordinatorCore>> core = CoordinatorCore::load(options, snapshot, Clock::now());
     if (!core.ok()) {
       exit_with(core.status());
       return;
     }
     log_info("leadership acquired: epoch={} record_count={}", epoch, snapshot.entries.size());
+    if (dashboard_) dashboard_->serve_as_leader((*core)->get_view(), (*core)->get_token_key());
     driver_.start_core(std::move(*core));
     update_driver_info();
-    driver_info_timer_.start_periodic(kDriverInfoInterval, [this] { update_driver_info(); });
   }
 
   void stop_leading(std::string_view reason) {
     log_warning("leadership lost: reason={:?}", reason);
-    driver_info_timer_.cancel();
+    if (dashboard_) dashboard_->serve_as_standby("");
     driver_.stop_core();
   }
 
@@ -118,6 +125,11 @@ class CoordinatorServer {
   }
 
   void update_driver_info() {
+    if (driver_.get_core() == nullptr) {
+      if (dashboard_)
+        dashboard_->serve_as_standby(directory_.find_dashboard_address(election_.get_leader_name()));
+      return;
+    }
     proto::ClusterInfo info;
     directory_.describe_coordinators(info);
     add_process_metrics(info);
@@ -134,6 +146,7 @@ class CoordinatorServer {
   CoreDriver driver_;
   CoordinatorDirectory directory_;
   ElectionDriver election_;
+  std::unique_ptr<dashboard::DashboardServer> dashboard_;
   Timer driver_info_timer_;
   Status exit_status_;
 };

@@ -30,6 +30,8 @@ struct CoordinatorOptions {
   uint32_t replication_factor = 3;
   uint32_t stream_replication_factor = 2;
   std::string data_key;  ///< Sent to clients in SessionOpened.
+  /// Random. It signs the dashboard's access tokens, unless an earlier leader has stored a key.
+  std::string initial_token_key;
 
   /// A worker that is silent for this long gets no new work.
   Duration worker_suspicion_timeout = std::chrono::milliseconds(1300);

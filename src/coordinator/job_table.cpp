@@ -14,10 +14,10 @@ Status make_unknown_job_error(JobId job_id) {
   return make_error(ErrorCode::kNotFound, "job {} does not exist, or its retention has expired", job_id);
 }
 
-void clear_ranks_above(int maximum_rank_count, proto::JobInfo& info) {
+void clear_large_rank_tables(proto::JobInfo& info) {
   for (proto::StageInfo& stage : *info.mutable_stages()) {
     for (proto::AttemptInfo& attempt : *stage.mutable_attempts()) {
-      if (attempt.ranks_size() > maximum_rank_count) attempt.clear_ranks();
+      if (attempt.ranks_size() > kMaximumStoredRankCount) attempt.clear_ranks();
     }
   }
 }
@@ -116,7 +116,7 @@ void JobTable::write_ended_record(JobController& job) {
   const JobId job_id = job.get_job_id();
   ending_jobs_.insert(job_id);
   proto::EndedJobRecord record = job.make_ended_record();
-  clear_ranks_above(kMaximumStoredRankCount, *record.mutable_info());
+  clear_large_rank_tables(*record.mutable_info());
   if (record.info().state() == proto::JOB_STATE_FAILED) {
     context_.outbox.add_log_line(
         fmt::format("job failed: job_id={} reason={:?}", job_id, record.info().error().message()));
@@ -197,10 +197,14 @@ JobController* JobTable::find_controller(JobId job_id) const {
   return entry != controllers_.end() && entry->second->is_started() ? entry->second.get() : nullptr;
 }
 
-Result<std::string> JobTable::get_owner(JobId job_id) const {
-  if (const JobArchive::EndedJob* job = archive_.find_job(job_id)) return job->record.info().user();
-  if (const JobController* job = find_controller(job_id)) return job->get_record().user();
-  return make_unknown_job_error(job_id);
+Status JobTable::check_access(const Principal& principal, JobId job_id) const {
+  const JobArchive::EndedJob* ended_job = archive_.find_job(job_id);
+  const JobController* job = find_controller(job_id);
+  if (ended_job == nullptr && job == nullptr) return make_unknown_job_error(job_id);
+  const std::string& owner = ended_job != nullptr ? ended_job->summary.user() : job->get_record().user();
+  if (principal.has_access_to(owner)) return {};
+  return make_error(ErrorCode::kPermissionDenied, "job {} belongs to user {}, not to user {}", job_id, owner,
+                    principal.user);
 }
 
 Result<proto::Manifest> JobTable::get_output(StageKey stage) const {
@@ -254,14 +258,20 @@ proto::JobList JobTable::list_jobs(size_t maximum_ended_job_count) const {
   return list;
 }
 
-Result<proto::JobInfo> JobTable::describe_job(JobId job_id, bool includes_processes) const {
-  if (const JobArchive::EndedJob* job = archive_.find_job(job_id)) {
-    proto::JobInfo info = job->record.info();
-    if (!includes_processes) clear_ranks_above(0, info);
-    return info;
+Result<proto::JobInfo> JobTable::describe_job(const Principal& principal, JobId job_id,
+                                              bool includes_processes) const {
+  const JobArchive::EndedJob* ended_job = archive_.find_job(job_id);
+  const JobController* job = find_controller(job_id);
+  if (ended_job == nullptr && job == nullptr) return make_unknown_job_error(job_id);
+  proto::JobInfo info =
+      ended_job != nullptr ? ended_job->record.info() : job->describe_job(includes_processes);
+  for (proto::StageInfo& stage : *info.mutable_stages()) {
+    for (proto::AttemptInfo& attempt : *stage.mutable_attempts()) {
+      if (!includes_processes) attempt.clear_ranks();
+      if (!principal.has_access_to(info.user())) attempt.clear_log_tail();
+    }
   }
-  if (const JobController* job = find_controller(job_id)) return job->describe_job(includes_processes);
-  return make_unknown_job_error(job_id);
+  return info;
 }
 
 proto::Logs JobTable::read_logs(JobId job_id, uint64_t cursor) const {

@@ -1,11 +1,11 @@
 // All jobs of the cluster, from submission to expiry.
 #pragma once
 
-#include "coordinator/cluster_view.h"
 #include "coordinator/job_archive.h"
 #include "coordinator/job_controller.h"
 #include "coordinator/log_store.h"
 #include "coordinator/telemetry_store.h"
+#include "dashboard/cluster_view.h"
 
 namespace lockstep::coordinator {
 
@@ -29,8 +29,7 @@ class JobTable final : public ClusterView {
 
   /// Returns nullptr if the job has no controller, or its record is not yet durable.
   JobController* find_controller(JobId job_id) const;
-  /// Returns kNotFound for an unknown or expired job.
-  Result<std::string> get_owner(JobId job_id) const;
+  proto::Logs read_logs(JobId job_id, uint64_t cursor) const;
   /// Returns the durably committed output, without locations, or kNotFound.
   Result<proto::Manifest> get_output(StageKey stage) const;
   const JobArchive& get_archive() const { return archive_; }
@@ -40,8 +39,12 @@ class JobTable final : public ClusterView {
 
   proto::ClusterInfo describe_cluster() const override;
   proto::JobList list_jobs(size_t maximum_ended_job_count) const override;
-  Result<proto::JobInfo> describe_job(JobId job_id, bool includes_processes) const override;
-  proto::Logs read_logs(JobId job_id, uint64_t cursor) const override;
+  Status check_access(const Principal& principal, JobId job_id) const override;
+  Result<proto::JobInfo> describe_job(const Principal& principal, JobId job_id,
+                                      bool includes_processes) const override;
+  proto::Logs read_log_tail(JobId job_id, size_t size_bytes) const override {
+    return logs_.read_tail(job_id, size_bytes);
+  }
   std::map<uint32_t, StageTelemetry> get_telemetry(JobId job_id) const override {
     return telemetry_.get_job_telemetry(job_id);
   }

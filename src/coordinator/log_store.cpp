@@ -50,6 +50,17 @@ proto::Logs LogStore::read_page(JobId job_id, uint64_t cursor) const {
   return page;
 }
 
+proto::Logs LogStore::read_tail(JobId job_id, size_t size_bytes) const {
+  const auto entry = logs_.find(job_id);
+  if (entry == logs_.end()) return {};
+  const Log& log = entry->second;
+  size_t index = log.chunks.size();
+  for (size_t tail_size_bytes = 0; index > 0 && tail_size_bytes < size_bytes;) {
+    tail_size_bytes += get_memory_size(log.chunks[--index]);
+  }
+  return read_page(job_id, first_cursor_ + log.dropped_chunk_count + index);
+}
+
 void LogStore::remove_log(JobId job_id) {
   if (const auto entry = logs_.extract(job_id)) set_size(job_id, entry.mapped(), 0);
 }

@@ -25,6 +25,8 @@ class LogStore {
   void append_chunk(JobId job_id, const proto::LogChunk& chunk);
   /// The page is_complete if no chunk follows it. A cursor of another leader reads from the beginning.
   proto::Logs read_page(JobId job_id, uint64_t cursor) const;
+  /// Returns the last chunks, with about `size_bytes` in total.
+  proto::Logs read_tail(JobId job_id, size_t size_bytes) const;
   void remove_log(JobId job_id);
 
  private:

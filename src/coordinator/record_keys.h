@@ -13,6 +13,7 @@ inline constexpr char kChunkSeparator = '#';
 
 inline constexpr char kSequenceKey[] = "coordinator/sequence";
 inline constexpr char kRollbackKey[] = "coordinator/rollback";
+inline constexpr char kTokenKeyRecordKey[] = "coordinator/token_key";
 inline constexpr char kJobCounterKey[] = "coordinator/job_counter";
 inline constexpr char kWorkerKeyPrefix[] = "coordinator/workers/";
 inline constexpr char kJobKeyPrefix[] = "coordinator/jobs/";

@@ -1,7 +1,7 @@
 // Progress histories and previews for the dashboard, in the leader's memory.
 #pragma once
 
-#include "coordinator/cluster_view.h"
+#include "dashboard/cluster_view.h"
 #include "scheduler/scheduling_types.h"
 
 namespace lockstep::coordinator {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "common/principal.h"
 #include "lockstep/status.h"
 #include "lockstep/types.h"
 #include "proto/client.pb.h"
@@ -30,9 +31,12 @@ class ClusterView {
   virtual proto::ClusterInfo describe_cluster() const = 0;
   /// Returns all active jobs and the newest `maximum_ended_job_count` ended ones, oldest first.
   virtual proto::JobList list_jobs(size_t maximum_ended_job_count) const = 0;
-  /// Returns kNotFound for an unknown or expired job.
-  virtual Result<proto::JobInfo> describe_job(JobId job_id, bool includes_processes) const = 0;
-  virtual proto::Logs read_logs(JobId job_id, uint64_t cursor) const = 0;
+  /// Returns kNotFound for an unknown or expired job, and kPermissionDenied for another user's.
+  virtual Status check_access(const Principal& principal, JobId job_id) const = 0;
+  /// Omits the log tails unless `principal` has access to the job.
+  virtual Result<proto::JobInfo> describe_job(const Principal& principal, JobId job_id,
+                                              bool includes_processes) const = 0;
+  virtual proto::Logs read_log_tail(JobId job_id, size_t size_bytes) const = 0;
   /// Returns the telemetry by stage index.
   virtual std::map<uint32_t, StageTelemetry> get_telemetry(JobId job_id) const = 0;
 };

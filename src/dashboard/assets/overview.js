@@ -1,0 +1,74 @@
+// The cluster's slots, workers, queue and jobs.
+
+import {fetchJson} from "./api.js";
+import {
+  createDefinitionList, createElement, createSection, createStateLabel, createTable, formatDuration,
+  formatNumber, formatPercentage,
+} from "./dom.js";
+
+// Consecutive multiples of the golden angle are distant hues.
+const HUE_STEP_DEGREES = 137.5;
+
+function createJobLink(job) {
+  return createElement("a", {href: `#job=${job.job_id}`}, `${job.job_id} ${job.name}`);
+}
+
+function createSummary({metrics, coordinator_count, replication_factor}) {
+  const usedSlotCount = metrics.lockstep_slots - metrics.lockstep_free_slots;
+  return createSection("Cluster", createDefinitionList([
+    ["Live workers", `${formatNumber(metrics.lockstep_live_workers)} / ${formatNumber(metrics.lockstep_workers)}`],
+    ["Used slots", `${formatNumber(usedSlotCount)} / ${formatNumber(metrics.lockstep_slots)}`],
+    ["Active jobs", formatNumber(metrics.lockstep_active_jobs)],
+    ["Coordinators", coordinator_count],
+    ["Replication factor", replication_factor],
+    ["Stored", `${(metrics.lockstep_storage_replica_bytes / 1e9).toFixed(2)} GB`],
+    ["Unreadable blocks", formatNumber(metrics.lockstep_storage_unreadable_blocks)],
+  ]));
+}
+
+function createSlotBar({jobs, metrics}) {
+  const segments = jobs.filter((job) => job.used_slot_count > 0).map((job) => createElement("a", {
+    href: `#job=${job.job_id}`,
+    title: `${job.job_id} ${job.name} (${job.user}): ${job.used_slot_count} slots`,
+    style: {
+      width: formatPercentage(job.used_slot_count, metrics.lockstep_slots),
+      background: `hsl(${(job.job_id * HUE_STEP_DEGREES) % 360} 50% 40%)`,
+    },
+  }, `${job.job_id} ${job.name}`));
+  return createSection("Slots by job", createElement("div", {class: "slots"}, segments));
+}
+
+function createWorkerGrid({workers}) {
+  const cells = workers.map((worker) => createElement("div", {
+    "class": "worker",
+    "data-state": worker.state,
+    "title": `worker ${worker.worker_id} on ${worker.host}: ${worker.state}, ` +
+             `${worker.free_slot_count} of ${worker.slot_count} slots free`,
+  }, createElement("span", {
+    style: {height: formatPercentage(worker.slot_count - worker.free_slot_count, worker.slot_count)},
+  })));
+  return createSection("Workers", createElement("div", {class: "workers"}, cells));
+}
+
+function createQueue({jobs, time}) {
+  const rows = jobs.filter((job) => job.wait_reason)
+    .sort((first, second) => second.priority - first.priority)
+    .map((job) => [createJobLink(job), job.user, job.priority, formatDuration(time - job.submit_time),
+                   job.wait_reason]);
+  return createSection("Queue", createTable(["Job", "User", "Priority", "Age", "Reason"], rows, "No job waits."));
+}
+
+function createJobList({jobs, time}) {
+  const rows = jobs.map((job) => [
+    createJobLink(job), job.user, createStateLabel(job.state), job.used_slot_count,
+    new Date(job.submit_time * 1000).toLocaleString(), formatDuration((job.end_time || time) - job.submit_time),
+  ]).reverse();
+  const headings = ["Job", "User", "State", "Slots", "Submitted", "Duration"];
+  return createSection("Jobs", createTable(headings, rows, "No job has been submitted."));
+}
+
+export async function loadOverview() {
+  const overview = await fetchJson("overview");
+  return [createSummary, createSlotBar, createWorkerGrid, createQueue, createJobList]
+    .map((createPart) => createPart(overview));
+}

@@ -1,0 +1,14 @@
+// The response bodies of the dashboard's API (docs/dashboard.md). Invalid UTF-8 becomes U+FFFD.
+#pragma once
+
+#include "dashboard/cluster_view.h"
+
+namespace lockstep::dashboard {
+
+std::string format_overview(const proto::ClusterInfo& cluster, const proto::JobList& jobs);
+std::string format_job(const proto::JobInfo& job, const std::map<uint32_t, StageTelemetry>& telemetry);
+std::string format_logs(const proto::Logs& logs);
+/// Uses the Prometheus text format. A name that ends in _total is a counter.
+std::string format_metrics(const std::map<std::string, double>& metrics);
+
+}  // namespace lockstep::dashboard
