@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "rendezvous/active_clock.h"
+#include "common/active_clock.h"
 #include "rendezvous/worker_host.h"
 
 namespace lockstep {

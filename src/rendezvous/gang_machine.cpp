@@ -99,6 +99,7 @@ void GangMachine::handle_parent_message(proto::PeerMessage& message) {
     if (message.has_data() && !data_) {
       distribute_data(message);
     } else if (message.has_start_ranks() && data_) {
+      master_port_ = message.start_ranks().master_port();
       pass_start_fence();
     }
   } else if (message.fence_completed().sequence_number() == exchange_.get_completed_count() + 1) {
@@ -128,7 +129,7 @@ void GangMachine::pass_start_fence() {
   state_ = State::kRunning;
   launch_report_.set_has_passed_start_fence(true);
   proto::PeerMessage message;
-  message.mutable_start_ranks();
+  message.mutable_start_ranks()->set_master_port(master_port_);
   send_to_children(message);
   if (topology_.is_root()) report_wire_up();
   // A program with its own transport may connect any pair of nodes.

@@ -2,8 +2,8 @@
 
 #include <functional>
 
+#include "common/active_clock.h"
 #include "common/identifiers.h"
-#include "rendezvous/active_clock.h"
 #include "rendezvous/gang_host.h"
 #include "rendezvous/key_value_exchange.h"
 #include "rendezvous/peer_monitor.h"
@@ -69,6 +69,10 @@ class GangMachine {
   /// Sends again what a coordinator needs after it has accepted a registration.
   void repeat_reports();
 
+  /// The root sets the port before its ranks are launched. The other nodes have it after the start fence.
+  void set_master_port(uint32_t port) { master_port_ = port; }
+  uint32_t master_port() const { return master_port_; }
+
   State state() const { return state_; }
   bool is_active() const { return state_ == State::kLaunching || state_ == State::kRunning; }
   AttemptId attempt_id() const { return {launch_.attempt_id()}; }
@@ -126,6 +130,7 @@ class GangMachine {
   proto::GangLaunched launch_report_;
   std::set<uint32_t> launched_subtrees_;  ///< Children, and this node for its own ranks.
   proto::GangWiredUp wire_up_report_;
+  uint32_t master_port_ = 0;
 
   KeyValueExchange exchange_;
   VoteCollector votes_;

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <map>
+#include <vector>
+
+#include "common/file_descriptor.h"
+
+namespace lockstep {
+
+/// The exit status of a process whose exec failed. It has written the reason to its standard error.
+inline constexpr int kExecFailureExitStatus = 127;
+
+/// Variables by name.
+using Environment = std::map<std::string, std::string, std::less<>>;
+
+struct ProcessImage {
+  std::vector<std::string> arguments;            ///< arguments[0] is looked up in the environment's PATH.
+  std::vector<std::string> working_directories;  ///< The process uses the first that exists.
+  int nice_increment = 0;
+};
+
+/// A child that leads a new process group, and that calls exec only when it is told to. No call waits for the
+/// child, so a slow disk does not block the caller.
+///
+/// The child stays in this process's session. A new session would be a new scheduler autogroup, which gets an
+/// equal share of the CPUs whatever its nice value is.
+class ForkedProcess {
+ public:
+  /// `descriptors` become the child's descriptors from 1 on. Its standard input is /dev/null.
+  static Result<ForkedProcess> fork_child(const ProcessImage& image,
+                                          std::span<const FileDescriptor> descriptors);
+
+  pid_t pid() const { return pid_; }
+  Status execute_program(const Environment& environment) &&;
+
+ private:
+  pid_t pid_ = 0;
+  FileDescriptor environment_file_;
+  FileDescriptor start_event_;
+};
+
+}  // namespace lockstep

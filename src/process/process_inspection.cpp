@@ -1,0 +1,68 @@
+#include "process/process_inspection.h"
+
+#include <charconv>
+
+#include "common/file.h"
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kMaximumProcFileSizeBytes = size_t{8} << 20;
+/// Bounds the time that one inspection takes from the control thread.
+constexpr size_t kMaximumInspectedProcessCount = 64;
+
+std::string read_proc_file(pid_t pid, std::string_view name) {
+  Result<std::string> content = read_file(fmt::format("/proc/{}/{}", pid, name), kMaximumProcFileSizeBytes);
+  return content.ok() ? std::move(*content) : std::string();
+}
+
+/// Returns the rest of the first entry that starts with `prefix`.
+std::optional<std::string> find_entry(std::string_view entries, char separator, std::string_view prefix) {
+  while (!entries.empty()) {
+    const std::string_view entry = entries.substr(0, entries.find(separator));
+    if (entry.starts_with(prefix)) return std::string(entry.substr(prefix.size()));
+    entries.remove_prefix(std::min(entry.size() + 1, entries.size()));
+  }
+  return std::nullopt;
+}
+
+bool is_suspended(pid_t pid, std::string_view state) {
+  if (state.starts_with('T') || state.starts_with('t')) return true;
+  if (!state.starts_with('S') && !state.starts_with('D')) return false;
+  // A frozen process has no state of its own. It sleeps in one of these kernel functions.
+  const std::string wait_channel = read_proc_file(pid, "wchan");
+  return wait_channel == "__refrigerator" || wait_channel == "do_freezer_trap";
+}
+
+}  // namespace
+
+std::vector<pid_t> list_children(pid_t pid) {
+  const std::string text = read_proc_file(pid, fmt::format("task/{}/children", pid));
+  std::vector<pid_t> children;
+  const char* const end = text.data() + text.size();
+  for (const char* position = text.data(); position < end; ++position) {
+    pid_t child = 0;
+    position = std::from_chars(position, end, child).ptr;
+    if (child > 0) children.push_back(child);
+  }
+  return children;
+}
+
+std::optional<std::string> find_initial_variable(pid_t pid, std::string_view name) {
+  return find_entry(read_proc_file(pid, "environ"), '\0', fmt::format("{}=", name));
+}
+
+std::optional<SuspendedProcess> find_suspended_process(pid_t pid) {
+  std::vector<pid_t> pids{pid};
+  for (size_t index = 0; index < std::min(pids.size(), kMaximumInspectedProcessCount); ++index) {
+    const std::string status = read_proc_file(pids[index], "status");
+    if (is_suspended(pids[index], find_entry(status, '\n', "State:\t").value_or(""))) {
+      return SuspendedProcess{pids[index], find_entry(status, '\n', "voluntary_ctxt_switches:").value_or("")};
+    }
+    const std::vector<pid_t> children = list_children(pids[index]);
+    pids.insert(pids.end(), children.begin(), children.end());
+  }
+  return std::nullopt;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,30 @@
+// Facts about processes, from /proc. A process that no longer exists gives an empty result.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace lockstep {
+
+/// Returns the children of the main thread of `pid`, which include the orphans that it has inherited.
+std::vector<pid_t> list_children(pid_t pid);
+
+/// Returns the value that the variable `name` had when `pid`, or the process from which it forked, called
+/// exec.
+std::optional<std::string> find_initial_variable(pid_t pid, std::string_view name);
+
+/// Two equal samples show that the process has not run between them.
+struct SuspendedProcess {
+  pid_t pid = 0;
+  std::string context_switch_count;
+
+  friend bool operator==(const SuspendedProcess&, const SuspendedProcess&) = default;
+};
+
+/// Returns `pid` or a descendant that is stopped by a signal or a debugger, or is frozen.
+std::optional<SuspendedProcess> find_suspended_process(pid_t pid);
+
+}  // namespace lockstep

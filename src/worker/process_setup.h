@@ -1,0 +1,32 @@
+// The arguments, environment and priority of a stage's processes (docs/formats/runtime-protocol.md).
+#pragma once
+
+#include "cluster/configuration.h"
+#include "process/forked_process.h"
+#include "proto/worker.pb.h"
+
+namespace lockstep {
+
+/// The descriptor of a process's socket to its worker.
+inline constexpr int kRuntimeDescriptor = 3;
+inline constexpr char kGpuVariable[] = "CUDA_VISIBLE_DEVICES";
+
+ProcessImage make_process_image(const WorkerConfiguration& configuration,
+                                const proto::DefineStage& definition,
+                                const std::filesystem::path& program_directory);
+
+/// Returns the variables that all processes of the stage share.
+Environment make_stage_environment(const WorkerConfiguration& configuration,
+                                   const proto::DefineStage& definition,
+                                   const std::filesystem::path& program_directory);
+
+/// Returns the worker's own variables, without those of the launcher that started it.
+Environment get_inherited_environment();
+
+/// Sets a variable from the form NAME=VALUE.
+void set_variable(Environment& environment, std::string_view entry);
+
+/// Returns the variables of both. Those of `overrides` take precedence.
+Environment merge_environments(const Environment& defaults, Environment overrides);
+
+}  // namespace lockstep

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <filesystem>
+#include <list>
+
+#include "lockstep/status.h"
+#include "net/event_loop.h"
+#include "proto/worker.pb.h"
+
+namespace lockstep {
+
+class StorageService;
+
+struct ProgramCacheOptions {
+  std::filesystem::path directory;  ///< Must be empty.
+  proto::WorkerAddress own_address;
+  /// These bound the programs that no process uses. The least recently used ones are deleted first.
+  uint64_t maximum_unused_size_bytes = uint64_t{512} << 20;
+  size_t maximum_unused_program_count = 8;
+};
+
+/// Keeps one directory for each distinct set of program files, and fetches them from other workers.
+class ProgramCache {
+ public:
+  using ReadyCallback = std::function<void(Result<std::filesystem::path> program_directory)>;
+
+  ProgramCache(EventLoop& loop, StorageService& storage, ProgramCacheOptions options);
+  ~ProgramCache();
+
+  /// Calls `on_ready` when the stage's program is on this worker. It stays there until the returned operation
+  /// is destroyed. `preferred_holder` may be nullptr, or a worker that is still fetching the program.
+  [[nodiscard]] PendingOperation acquire_program(const proto::DefineStage& definition,
+                                                 const proto::WorkerAddress* preferred_holder,
+                                                 ReadyCallback on_ready);
+
+ private:
+  struct Entry;
+  class Lease;
+
+  void start_fetches(Entry& entry, const proto::DefineStage& definition,
+                     const proto::WorkerAddress* preferred_holder);
+  void handle_file_fetched(Entry& entry, const Status& status);
+  bool has_cached_file(const std::string& sha256) const;
+  void evict_unused_programs();
+
+  EventLoop& loop_;
+  StorageService& storage_;
+  ProgramCacheOptions options_;
+  std::list<Entry> entries_;  ///< The most recently acquired comes first.
+  uint64_t directory_count_ = 0;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <list>
+
+#include "worker/user_process.h"
+
+namespace lockstep {
+
+/// Answers one process's Read requests from the block store.
+class ReadServer {
+ public:
+  /// `on_failure` gets the reason why a block cannot be read. It may destroy the server.
+  ReadServer(StorageService& storage, UserProcess& process, std::function<void(proto::Failure)> on_failure)
+      : storage_(storage), process_(process), on_failure_(std::move(on_failure)) {}
+
+  /// `checkpoint` is nullptr if the process has none.
+  void serve_read(uint64_t request_id, const proto::Read& read,
+                  const google::protobuf::RepeatedPtrField<proto::Manifest>& inputs,
+                  const proto::Manifest* checkpoint);
+  void cancel_reads() { operations_.clear(); }
+
+ private:
+  StorageService& storage_;
+  UserProcess& process_;
+  std::function<void(proto::Failure)> on_failure_;
+  std::list<PendingOperation> operations_;
+};
+
+}  // namespace lockstep

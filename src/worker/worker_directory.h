@@ -1,0 +1,26 @@
+// The files in a worker's data directory, other than those of its block store.
+#pragma once
+
+#include <filesystem>
+
+#include "common/file_descriptor.h"
+
+namespace lockstep {
+
+inline constexpr char kStorageDirectoryName[] = "storage";
+inline constexpr char kProgramDirectoryName[] = "programs";
+/// The working directory of processes whose Program.working_directory does not exist on this worker.
+inline constexpr char kWorkingDirectoryName[] = "work";
+/// Holds a temporary directory for each attempt that needs one.
+inline constexpr char kAttemptDirectoryName[] = "attempts";
+
+/// Locks `data_directory` until the result is closed, creates its subdirectories, and deletes the temporary
+/// files of earlier incarnations. Fails with kFailedPrecondition if another worker holds the lock.
+Result<FileDescriptor> open_data_directory(const std::filesystem::path& data_directory);
+
+/// Returns 0 if no revision has been written.
+Result<uint64_t> read_commit_revision(const std::filesystem::path& data_directory);
+/// Blocks until the revision is durable.
+Status write_commit_revision(const std::filesystem::path& data_directory, uint64_t revision);
+
+}  // namespace lockstep

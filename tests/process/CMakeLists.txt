@@ -1,0 +1,1 @@
+lockstep_add_test(process_test lockstep_process)

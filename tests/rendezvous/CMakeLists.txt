@@ -1,0 +1,1 @@
+lockstep_add_test(rendezvous_test lockstep_rendezvous)
