@@ -1,0 +1,1 @@
+lockstep_add_test(storage_test lockstep_storage)

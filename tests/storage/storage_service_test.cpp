@@ -1,0 +1,244 @@
+#include <fstream>
+#include <future>
+
+#include "common/checksum.h"
+#include "common/file.h"
+#include "common/memory_mapping.h"
+#include "storage/loopback_cluster.h"
+#include "support/status_matchers.h"
+
+namespace lockstep::storage {
+namespace {
+
+using testing::ElementsAre;
+using testing::UnorderedElementsAre;
+using Sections = std::vector<std::pair<uint64_t, std::string>>;
+
+constexpr uint64_t kWriterId = 5;
+
+std::string read_content(const SectionPage& page) {
+  EXPECT_OK(page.status);
+  if (!page.memory_file.is_valid()) return {};
+  const auto mapping = MemoryMapping::map_file(page.memory_file.get(), MemoryMapping::Access::kReadOnly);
+  return std::string(to_string_view(mapping->bytes()));
+}
+
+void corrupt_file(const std::filesystem::path& path) {
+  std::fstream(path, std::ios::in | std::ios::out).seekp(100) << "corruption";
+}
+
+class StorageServiceTest : public testing::Test {
+ protected:
+  /// Writes one block, and adds it to `manifest_`.
+  proto::BlockRef write_part(uint32_t worker_id, Sections sections, uint32_t replication_factor,
+                             std::vector<std::string> required_labels = {}) {
+    const auto owner = std::make_shared<Sections>(std::move(sections));
+    BlockWrite write{kWriterId, {}, owner, replication_factor, std::move(required_labels)};
+    proto::Part& part = *manifest_.add_parts();
+    for (const auto& [key, content] : *owner) {
+      write.ranges.push_back(to_bytes(content));
+      part.add_section_keys(key);
+      part.add_section_sizes_bytes(content.size());
+      part.add_section_record_counts(1);
+      part.add_section_crc32cs(compute_crc32c(to_bytes(content)));
+    }
+    proto::BlockRef block = *part.mutable_block() = cluster_.write_block(worker_id, write).value();
+    cluster_.use_catalog([&](StorageCatalog& catalog) {
+      proto::Manifest retained;
+      *retained.add_parts() = part;
+      retention_id_ = catalog.retain_manifest(retained, {replication_factor, write.required_labels});
+      catalog.fill_locations(manifest_);
+    });
+    return block;
+  }
+
+  bool is_durable() {
+    bool result = false;
+    cluster_.use_catalog([&](StorageCatalog& catalog) { result = catalog.is_durable(retention_id_); });
+    return result;
+  }
+
+  proto::ProgramFile write_program(const std::string& content, uint32_t replication_factor) {
+    proto::ProgramFile file;
+    *file.mutable_block() = write_part(1, {{0, content}}, replication_factor);
+    file.set_sha256("digest");
+    file.set_is_executable(true);
+    return file;
+  }
+
+  LoopbackCluster cluster_{5};
+  proto::Manifest manifest_;
+  RetentionId retention_id_;
+};
+
+TEST_F(StorageServiceTest, ReadsSectionsInKeyOrderAndThenPartOrder) {
+  write_part(1, {{0, "a0"}, {1, "a1"}, {2, ""}, {1, "A1"}}, 0);
+  write_part(2, {{1, "b1"}, {0, "b0"}}, 0);
+  EXPECT_EQ(read_content(cluster_.read_sections(1, manifest_, {1, 7, 0})), "a1A1b1a0b0");
+  const SectionPage page = cluster_.read_sections(3, manifest_);
+  EXPECT_EQ(read_content(page), "a0b0a1A1b1");
+  EXPECT_EQ(page.reply.sections_size(), 6);
+  EXPECT_EQ(page.reply.next_cursor(), 0);
+  EXPECT_FALSE(cluster_.read_sections(3, manifest_, {2}).memory_file.is_valid());
+}
+
+TEST_F(StorageServiceTest, DividesLargeReadsIntoPages) {
+  const std::string content = generate_content(33 << 20);
+  write_part(1, {{0, content}, {1, "small"}, {2, content}}, 0);
+  const SectionPage first = cluster_.read_sections(2, manifest_);
+  EXPECT_TRUE(read_content(first) == content + "small");
+  const SectionPage second = cluster_.read_sections(2, manifest_, {}, first.reply.next_cursor());
+  EXPECT_TRUE(read_content(second) == content);
+  EXPECT_EQ(second.reply.next_cursor(), 0);
+}
+
+TEST_F(StorageServiceTest, ReadsThousandsOfSmallSections) {
+  Sections sections;
+  std::string expected;
+  for (uint64_t key = 0; key < 20'000; ++key)
+    expected += sections.emplace_back(key, std::to_string(key)).second;
+  write_part(1, std::move(sections), 2);
+  EXPECT_TRUE(read_content(cluster_.read_sections(4, manifest_)) == expected);
+}
+
+TEST_F(StorageServiceTest, RejectsSectionsThatExceedTheirBlock) {
+  write_part(1, {{0, "abc"}}, 0);
+  manifest_.mutable_parts(0)->set_section_sizes_bytes(0, uint64_t{1} << 50);
+  EXPECT_THAT(cluster_.read_sections(1, manifest_).status,
+              HasError(ErrorCode::kInvalidArgument, "inconsistent"));
+}
+
+TEST_F(StorageServiceTest, PlacesReplicasOnLabelledWorkers) {
+  EXPECT_THAT(write_part(2, {{0, "abc"}}, 3, {"odd"}).worker_ids(), UnorderedElementsAre(1, 3, 5));
+  EXPECT_THAT(write_part(4, {}, 2).worker_ids(), UnorderedElementsAre(4, 5));
+}
+
+TEST_F(StorageServiceTest, WriteReplacesDeadAndSilentTargets) {
+  cluster_.stop_worker(2, /*notifies_catalog=*/false);
+  cluster_.silence_worker(3);
+  EXPECT_THAT(write_part(1, {{0, generate_content(1 << 20)}}, 3).worker_ids(), UnorderedElementsAre(1, 4, 5));
+}
+
+TEST_F(StorageServiceTest, ReadSkipsDeadAndSilentHolders) {
+  const std::string content = generate_content(1 << 20);
+  for (int index = 0; index < 8; ++index) write_part(1, {{index, content}}, 3);
+  cluster_.stop_worker(1, /*notifies_catalog=*/false);
+  cluster_.silence_worker(2);
+  EXPECT_EQ(read_content(cluster_.read_sections(5, manifest_)).size(), 8 * content.size());
+}
+
+TEST_F(StorageServiceTest, ReadFindsReplicasThatTheManifestDoesNotName) {
+  write_part(1, {{0, "abc"}}, 2);
+  manifest_.mutable_parts(0)->mutable_block()->clear_worker_ids();
+  EXPECT_EQ(read_content(cluster_.read_sections(5, manifest_)), "abc");
+}
+
+TEST_F(StorageServiceTest, ReadOfLostBlockNamesItsHolder) {
+  write_part(1, {{0, "abc"}}, 0);
+  cluster_.stop_worker(1);
+  const SectionPage page = cluster_.read_sections(2, manifest_);
+  EXPECT_THAT(page.status, HasError(ErrorCode::kUnavailable, "cannot read block 0000000000000005-"));
+  EXPECT_EQ(page.suspect_worker_id, 1);
+}
+
+TEST_F(StorageServiceTest, ReadOfOnlyCorruptReplicaFailsAndMakesTheBlockUnreadable) {
+  write_part(1, {{0, generate_content(1000)}}, 0);
+  corrupt_file(cluster_.list_block_files(1).at(0));
+  EXPECT_THAT(cluster_.read_sections(2, manifest_).status, HasError(ErrorCode::kDataLoss, "checksum"));
+  EXPECT_EQ(cluster_.get_metric("unreadable_blocks"), 1);
+}
+
+TEST_F(StorageServiceTest, CorruptReplicaIsSkippedAndRepaired) {
+  const std::string content = generate_content(5 << 20);
+  write_part(1, {{0, content}}, 3, {"odd"});
+  corrupt_file(cluster_.list_block_files(1).at(0));
+  EXPECT_TRUE(read_content(cluster_.read_sections(1, manifest_)) == content);
+  ASSERT_TRUE(wait_until([&] { return cluster_.get_metric("copies_total") == 1; }));
+  cluster_.stop_worker(3);
+  cluster_.stop_worker(5);
+  EXPECT_TRUE(read_content(cluster_.read_sections(2, manifest_)) == content);
+}
+
+TEST_F(StorageServiceTest, RepairSkipsACorruptSource) {
+  const std::string content = generate_content(5 << 20);
+  write_part(1, {{0, content}}, 3);
+  ASSERT_TRUE(wait_until([&] { return is_durable(); }));
+  const auto holder_ids = manifest_.parts(0).block().worker_ids();
+  corrupt_file(cluster_.list_block_files(holder_ids[0]).at(0));
+  cluster_.stop_worker(holder_ids[2]);
+  ASSERT_TRUE(wait_until([&] { return cluster_.get_metric("copies_total") >= 2 && is_durable(); }));
+  cluster_.stop_worker(holder_ids[1]);
+  EXPECT_TRUE(read_content(cluster_.read_sections(5, manifest_)) == content);
+}
+
+TEST_F(StorageServiceTest, LostReplicaIsReplacedAndTheSurplusDeletedWhenItsWorkerReturns) {
+  write_part(1, {{0, "abc"}}, 3);
+  cluster_.stop_worker(2);
+  ASSERT_TRUE(wait_until([&] { return is_durable() && cluster_.count_block_files() == 4; }));
+  cluster_.start_worker(2);
+  ASSERT_TRUE(wait_until([&] { return cluster_.count_block_files() == 3; }));
+  EXPECT_TRUE(is_durable());
+}
+
+TEST_F(StorageServiceTest, SecondRetentionMakesTaskOutputDurable) {
+  write_part(1, {{0, "abc"}}, 0);
+  cluster_.use_catalog(
+      [&](StorageCatalog& catalog) { retention_id_ = catalog.retain_manifest(manifest_, {2}); });
+  ASSERT_TRUE(wait_until([&] { return is_durable(); }));
+  EXPECT_EQ(cluster_.count_block_files(), 2);
+  cluster_.stop_worker(1);
+  EXPECT_EQ(read_content(cluster_.read_sections(3, manifest_)), "abc");
+}
+
+TEST_F(StorageServiceTest, DrainingMovesAllReplicas) {
+  write_part(1, {{0, "abc"}}, 3);
+  EXPECT_THAT(cluster_.create_client()->set_worker_draining(2, true),
+              HasErrorCode(ErrorCode::kPermissionDenied));
+  ASSERT_OK(cluster_.create_client("admin")->set_worker_draining(2, true));
+  DrainState state{};
+  EXPECT_TRUE(wait_until([&] {
+    cluster_.use_catalog([&](StorageCatalog& catalog) { state = catalog.get_drain_state({2}); });
+    return state == DrainState::kDrained;
+  }));
+  EXPECT_THAT(cluster_.list_block_files(2), ElementsAre());
+  EXPECT_EQ(cluster_.count_block_files(), 3);
+}
+
+TEST_F(StorageServiceTest, ProgramFileSpreadsThroughAChainOfConcurrentFetches) {
+  const std::string content = generate_content(5 << 20);
+  const proto::ProgramFile file = write_program(content, 1);
+  std::vector<std::future<Status>> statuses;
+  for (uint32_t worker_id = 5; worker_id >= 1; --worker_id) {
+    statuses.push_back(std::async(std::launch::async, [&, worker_id] {
+      return cluster_.fetch_program_file(worker_id, file, std::max(worker_id - 1, 1U));
+    }));
+  }
+  for (std::future<Status>& status : statuses) ASSERT_OK(status.get());
+  for (uint32_t worker_id = 1; worker_id <= 5; ++worker_id) {
+    EXPECT_TRUE(*read_file(cluster_.get_program_path(worker_id), content.size()) == content);
+    EXPECT_EQ(access(cluster_.get_program_path(worker_id).c_str(), X_OK), 0);
+  }
+}
+
+TEST_F(StorageServiceTest, CachedProgramFileIsServedWithoutItsBlock) {
+  const proto::ProgramFile file = write_program("program", 1);
+  ASSERT_OK(cluster_.fetch_program_file(2, file, /*holder_id=*/3));
+  cluster_.stop_worker(1);
+  ASSERT_OK(cluster_.fetch_program_file(4, file, /*holder_id=*/2));
+  EXPECT_EQ(*read_file(cluster_.get_program_path(4), 100), "program");
+}
+
+TEST_F(StorageServiceTest, FetchesAnEmptyProgramFile) {
+  ASSERT_OK(cluster_.fetch_program_file(4, write_program("", 2), 1));
+  EXPECT_EQ(std::filesystem::file_size(cluster_.get_program_path(4)), 0);
+}
+
+TEST_F(StorageServiceTest, RefusesTheDirectoryOfAnotherCluster) {
+  cluster_.stop_worker(1);
+  EventLoop loop;
+  EXPECT_THAT(StorageService::start(loop, {.cluster_id = "other", .directory = cluster_.get_directory(1)}),
+              HasError(ErrorCode::kFailedPrecondition, "holds the data of cluster 'test'"));
+}
+
+}  // namespace
+}  // namespace lockstep::storage
