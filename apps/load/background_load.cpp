@@ -144,9 +144,7 @@ class LoadGenerator final : public BackgroundLoad {
   Status stop_and_cancel_jobs() {
     thread_ = {};
     for (const auto& [job_id, client] : std::exchange(active_jobs_, {})) {
-      // Any other error means that the job has ended since the last sample.
-      if (Status status = client->cancel_job(job_id); status.code() == ErrorCode::kDeadlineExceeded)
-        return status;
+      LOCKSTEP_RETURN_IF_ERROR(client->cancel_job(job_id));
     }
     return thread_status_;
   }

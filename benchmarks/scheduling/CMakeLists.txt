@@ -1,0 +1,5 @@
+add_executable(bench-backfill-policies backfill_policies.cpp)
+target_link_libraries(bench-backfill-policies PRIVATE lockstep_load lockstep_scheduler)
+
+add_executable(bench-simulated-coordinator simulated_coordinator_load.cpp)
+target_link_libraries(bench-simulated-coordinator PRIVATE lockstep_simulation)

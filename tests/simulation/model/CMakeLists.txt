@@ -1,0 +1,2 @@
+lockstep_add_library(lockstep_simulation lockstep_coordinator lockstep_metadata lockstep_rendezvous)
+target_include_directories(lockstep_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)

@@ -1,0 +1,96 @@
+#include "simulation/model/job_generator.h"
+
+#include <numeric>
+
+namespace lockstep::simulation {
+namespace {
+
+constexpr uint32_t kFailureLimit = 1000;
+
+proto::JobSpec make_empty_job(const std::string& name) {
+  proto::JobSpec spec;
+  spec.set_name(name);
+  spec.add_programs()->add_arguments("simulated");
+  return spec;
+}
+
+proto::Stage& add_stage(proto::JobSpec& spec, proto::StageKind kind, uint32_t process_count) {
+  proto::Stage& stage = *spec.add_stages();
+  stage.set_name(fmt::format("{}.{}", spec.name(), spec.stages_size() - 1));
+  stage.set_function("deterministic");
+  stage.set_kind(kind);
+  stage.set_process_count(process_count);
+  stage.set_max_user_failures(kFailureLimit);
+  stage.set_max_infrastructure_failures(kFailureLimit);
+  return stage;
+}
+
+uint32_t draw_rank_count(World& world) {
+  return world.kernel.draw_integer(
+      1, std::reduce(world.shape.slot_counts.begin(), world.shape.slot_counts.end()));
+}
+
+/// Makes the last stage read the stage `producer_index`.
+void add_edge(Kernel& kernel, proto::JobSpec& spec, uint32_t producer_index) {
+  const proto::Stage& producer = spec.stages(producer_index);
+  proto::Stage& consumer = *spec.mutable_stages()->rbegin();
+  const bool is_shuffle = producer.output_partition_count() > 0;
+  const uint32_t partition_count = is_shuffle ? producer.output_partition_count() : producer.process_count();
+  if (consumer.kind() == proto::STAGE_KIND_TASK && consumer.inputs().empty() && kernel.draw_boolean(0.8))
+    consumer.set_process_count(partition_count);
+  proto::StageInput& input = *consumer.add_inputs();
+  input.set_stage_index(producer_index);
+  if (is_shuffle) input.set_edge(proto::EDGE_KIND_SHUFFLE);
+  if (consumer.process_count() != partition_count) input.set_edge(proto::EDGE_KIND_BROADCAST);
+}
+
+void add_random_stage(World& world, proto::JobSpec& spec) {
+  Kernel& kernel = world.kernel;
+  const uint32_t index = spec.stages_size();
+  if (kernel.draw_boolean(0.4)) {
+    add_stage(spec, proto::STAGE_KIND_GANG, draw_rank_count(world))
+        .set_reserves_slots(kernel.draw_boolean(0.3));
+  } else {
+    const bool is_service = index == 0 && kernel.draw_boolean(0.15);
+    proto::Stage& stage = add_stage(spec, is_service ? proto::STAGE_KIND_SERVICE : proto::STAGE_KIND_TASK,
+                                    kernel.draw_integer(1, 5));
+    if (kernel.draw_boolean(0.4)) stage.set_output_partition_count(kernel.draw_integer(1, 4));
+    if (kernel.draw_boolean(0.3)) stage.set_function(kNondeterministicFunction);
+  }
+  if (index >= 1) add_edge(kernel, spec, kernel.draw_boolean(0.8) ? index - 1 : 0);
+  if (index >= 2 && kernel.draw_boolean(0.4)) add_edge(kernel, spec, kernel.draw_integer(0, index - 2));
+}
+
+}  // namespace
+
+proto::JobSpec make_single_stage_job(const std::string& name, proto::StageKind kind, uint32_t process_count) {
+  proto::JobSpec spec = make_empty_job(name);
+  spec.mutable_programs(0)->set_uses_runtime(true);
+  add_stage(spec, kind, process_count);
+  return spec;
+}
+
+proto::JobSpec generate_batch_job(World& world, const std::string& name) {
+  Kernel& kernel = world.kernel;
+  proto::JobSpec spec = make_empty_job(name);
+  spec.set_priority(kernel.draw_boolean(0.2) ? 1 : 0);
+  spec.mutable_programs(0)->set_uses_runtime(kernel.draw_boolean(0.8));
+  for (uint32_t index = 0, count = kernel.draw_integer(1, 4); index < count; ++index) {
+    add_random_stage(world, spec);
+    spec.mutable_stages(index)->set_is_output(index + 1 == count || kernel.draw_boolean(0.2));
+  }
+  if (kernel.draw_boolean(0.2)) spec.mutable_stages()->rbegin()->set_saved_name(name);
+  return spec;
+}
+
+proto::JobSpec generate_stream_job(World& world, const std::string& name) {
+  proto::JobSpec spec = make_single_stage_job(name, proto::STAGE_KIND_TASK, 0);
+  spec.mutable_stages(0)->add_inputs()->set_stream_name(name);
+  proto::Stage& gang = add_stage(spec, proto::STAGE_KIND_GANG, draw_rank_count(world));
+  gang.add_inputs()->set_stage_index(0);
+  gang.set_reserves_slots(true);
+  gang.set_is_output(true);
+  return spec;
+}
+
+}  // namespace lockstep::simulation

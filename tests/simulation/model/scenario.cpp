@@ -1,0 +1,108 @@
+#include "simulation/model/scenario.h"
+
+#include "simulation/model/fault_injector.h"
+#include "simulation/model/job_generator.h"
+
+namespace lockstep::simulation {
+namespace {
+
+constexpr Duration kStartPhaseDuration = 3s;
+constexpr Duration kFaultPhaseDuration = 20s;
+constexpr Duration kCompletionTimeout = 240s;
+constexpr Duration kConvergenceTimeout = 120s;
+
+ClusterShape draw_cluster_shape(Kernel& kernel) {
+  ClusterShape shape{.coordinator_count = kernel.draw_boolean(0.7) ? 3U : 1U,
+                     .replication_factor = kernel.draw_integer(2, 3)};
+  // A gang's tree has inner nodes from 10 workers on.
+  const bool is_large = kernel.draw_boolean(0.1);
+  shape.slot_counts.resize(is_large ? 13 : kernel.draw_integer(4, 6));
+  for (uint32_t& slot_count : shape.slot_counts) slot_count = is_large ? 1 : kernel.draw_integer(1, 3);
+  return shape;
+}
+
+class Scenario {
+ public:
+  explicit Scenario(Kernel& kernel) : kernel_(kernel), job_count_(kernel.draw_integer(2, 5)) {}
+
+  void run_phases() {
+    // A coordinator refuses a gang that exceeds the workers that have ever registered.
+    kernel_.run_for(kStartPhaseDuration);
+    faults_.emplace(cluster_, clients_[0], jobs_, kFaultPhaseDuration);
+    for (size_t index = 0; index < job_count_; ++index) {
+      kernel_.schedule_action(kernel_.draw_duration(500ms, kFaultPhaseDuration), [this] { add_job(); });
+    }
+    wait_until_resolved([this] { return find_unfinished_job(); }, kCompletionTimeout);
+    wait_until_resolved([this] { return find_leak_or_missing_replica(); }, kConvergenceTimeout);
+    for (JobWorkload& job : jobs_) job.repeat_final_reads();
+    check_job_count();
+    wait_until_resolved([this] { return find_unfinished_job(); }, kCompletionTimeout);
+  }
+
+ private:
+  void add_job() {
+    const std::string name = fmt::format("workload-{}", jobs_.size());
+    const auto generate_job = kernel_.draw_boolean(0.25) ? generate_stream_job : generate_batch_job;
+    SimulatedClient& client = kernel_.draw_element(clients_);
+    jobs_.emplace_back(cluster_.world, client, generate_job(cluster_.world, name));
+  }
+
+  /// `find_problem` returns a description, or an empty string once there is no problem.
+  void wait_until_resolved(const std::function<std::string()>& find_problem, Duration timeout) {
+    if (kernel_.run_until([&] { return find_problem().empty(); }, timeout)) return;
+    kernel_.check_invariant(false, "liveness: {}", find_problem());
+  }
+
+  std::string find_unfinished_job() const {
+    if (!faults_->has_finished()) return "faults are active";
+    const auto job = std::ranges::find_if_not(jobs_, &JobWorkload::is_finished);
+    return job == jobs_.end() ? "" : job->describe_progress();
+  }
+
+  std::string find_leak_or_missing_replica() const {
+    std::map<storage::BlockKey, uint32_t> replica_counts;
+    for (const JobWorkload& job : jobs_) {
+      for (const storage::BlockKey key : job.list_output_blocks()) replica_counts[key] = 0;
+    }
+    for (const auto& [worker_id, worker] : cluster_.workers) {
+      if (!worker || !worker->is_idle())
+        return fmt::format("worker {} is not registered and idle", worker_id);
+      for (const auto& [key, replica] : cluster_.disks.at(worker_id).replicas) {
+        if (!replica_counts.contains(key))
+          return fmt::format("worker {} keeps garbage block {}", worker_id, storage::format_block_key(key));
+        replica_counts[key] += replica.is_synced() ? 1 : 0;
+      }
+    }
+    for (const auto& [key, count] : replica_counts) {
+      if (count < cluster_.world.shape.replication_factor)
+        return fmt::format("output block {} has {} replicas", storage::format_block_key(key), count);
+    }
+    return {};
+  }
+
+  void check_job_count() {
+    proto::ClientRequest request;
+    request.mutable_list_jobs();
+    clients_[0].send_request(request, [this](const proto::ClientResponse& response) {
+      kernel_.check_invariant(std::cmp_equal(response.jobs().jobs_size(), job_count_),
+                              "{} submissions created {} jobs", job_count_, response.jobs().jobs_size());
+    });
+  }
+
+  Kernel& kernel_;
+  size_t job_count_;
+  SimulatedCluster cluster_{kernel_, draw_cluster_shape(kernel_)};
+  std::array<SimulatedClient, 2> clients_{{{cluster_.world, "first"}, {cluster_.world, "second"}}};
+  std::deque<JobWorkload> jobs_;
+  std::optional<FaultInjector> faults_;
+};
+
+}  // namespace
+
+ScenarioResult run_scenario(uint64_t seed, bool prints_trace) {
+  Kernel kernel(seed, prints_trace);
+  Scenario(kernel).run_phases();
+  return {kernel.get_violation(), kernel.get_step_count(), kernel.get_branch_counts()};
+}
+
+}  // namespace lockstep::simulation

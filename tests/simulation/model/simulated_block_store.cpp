@@ -1,0 +1,165 @@
+#include "simulation/model/simulated_block_store.h"
+
+#include "common/error_message.h"
+
+namespace lockstep::simulation {
+
+namespace wire = storage::wire;
+using storage::BlockKey;
+using storage::to_block_key;
+
+void Disk::drop_unsynced_writes() {
+  std::erase_if(replicas, [](const auto& entry) { return entry.second.synced_size_bytes == 0; });
+  for (auto& [key, replica] : replicas) replica.size_bytes = replica.synced_size_bytes;
+}
+
+SimulatedBlockStore::SimulatedBlockStore(World& world, WorkerId worker_id, Disk& disk,
+                                         const Lifetime& process, ReportSender send_report)
+    : world_(world),
+      worker_id_(worker_id),
+      disk_(disk),
+      lifetime_(process.create_sibling()),
+      send_report_(std::move(send_report)),
+      incarnation_(world.kernel.draw_identifier()) {
+  for (auto& [key, replica] : disk_.replicas) replica.is_verified = false;
+  world_.running_stores[worker_id_] = this;
+}
+
+void SimulatedBlockStore::send_inventory() {
+  wire::WorkerStorageReport report;
+  wire::Inventory& inventory = *report.mutable_inventory();
+  inventory.set_incarnation(incarnation_);
+  inventory.set_disk_id(disk_.disk_id);
+  for (const auto& [key, replica] : disk_.replicas) *inventory.add_replicas() = describe_replica(key);
+  send_report_(report);
+}
+
+void SimulatedBlockStore::handle_command(const wire::WorkerStorageCommand& command) {
+  Kernel& kernel = world_.kernel;
+  for (const proto::BlockId& id : command.deletions()) delete_replica(to_block_key(id));
+  wire::WorkerStorageReport report;
+  for (const proto::BlockId& id : command.probes())
+    *report.add_probed_replicas() = describe_replica(to_block_key(id));
+  if (!command.probes().empty()) send_report_(report);
+  for (const wire::CopyBlock& copy : command.copies()) {
+    kernel.schedule_action(lifetime_, kernel.draw_duration(1ms, 500ms), [this, copy] { copy_block(copy); });
+  }
+  for (const wire::FenceSegment& fence : command.fences()) {
+    kernel.schedule_action(lifetime_, kernel.draw_duration(1ms, 100ms),
+                           [this, fence] { fence_segment(fence); });
+  }
+}
+
+bool SimulatedBlockStore::is_reachable_from(MachineId machine) const {
+  return !lifetime_.is_paused() && world_.network.can_exchange(machine, get_worker_machine(worker_id_));
+}
+
+const Replica* SimulatedBlockStore::find_replica(BlockKey key) const {
+  const auto entry = disk_.replicas.find(key);
+  return entry == disk_.replicas.end() ? nullptr : &entry->second;
+}
+
+void SimulatedBlockStore::write_replica(BlockKey key, const Replica& replica) {
+  world_.kernel.print_trace("worker {} writes block {:016x}-{:016x}, synced: {}", worker_id_, key.writer_id,
+                            key.unique_id, replica.is_synced());
+  disk_.replicas[key] = replica;
+  report_replica(key);
+}
+
+void SimulatedBlockStore::delete_replica(BlockKey key) {
+  world_.kernel.print_trace("worker {} deletes block {:016x}-{:016x}", worker_id_, key.writer_id,
+                            key.unique_id);
+  disk_.replicas.erase(key);
+  report_replica(key);
+}
+
+bool SimulatedBlockStore::accepts_writer(const wire::SegmentReplica& target,
+                                         uint64_t stream_writer_id) const {
+  return target.incarnation() == incarnation_ && !is_writer_fenced(stream_writer_id);
+}
+
+bool SimulatedBlockStore::append_record(const wire::SegmentReplica& target, BlockKey key,
+                                        uint64_t stream_writer_id, uint64_t sequence_number) {
+  if (!accepts_writer(target, stream_writer_id)) return false;
+  ++disk_.replicas.try_emplace(key, Replica{.first_sequence_number = sequence_number})
+        .first->second.size_bytes;
+  report_replica(key);
+  return true;
+}
+
+bool SimulatedBlockStore::sync_segment(const wire::SegmentReplica& target, BlockKey key,
+                                       uint64_t stream_writer_id) {
+  const auto entry = disk_.replicas.find(key);
+  if (entry == disk_.replicas.end() || !accepts_writer(target, stream_writer_id)) return false;
+  entry->second.synced_size_bytes = entry->second.size_bytes;
+  report_replica(key);
+  return true;
+}
+
+wire::Replica SimulatedBlockStore::describe_replica(BlockKey key) const {
+  wire::Replica description;
+  *description.mutable_id() = storage::to_block_id(key);
+  if (const Replica* replica = find_replica(key)) {
+    description.set_size_bytes(replica->size_bytes);
+    description.set_state(replica->is_synced() && replica->is_verified ? wire::REPLICA_STATE_DURABLE
+                                                                       : wire::REPLICA_STATE_UNSYNCED);
+  }
+  return description;
+}
+
+void SimulatedBlockStore::report_replica(BlockKey key) {
+  wire::WorkerStorageReport report;
+  *report.add_replicas() = describe_replica(key);
+  send_report_(report);
+}
+
+void SimulatedBlockStore::copy_block(const wire::CopyBlock& command) {
+  const BlockKey key = to_block_key(command.block().id());
+  std::vector<const SimulatedBlockStore*> sources{this};
+  for (const proto::WorkerAddress& address : command.sources()) {
+    sources.push_back(find_reachable_store(world_, get_worker_machine(worker_id_), {address.worker_id()}));
+  }
+  const auto source = std::find_if(sources.begin(), sources.end(), [&](const SimulatedBlockStore* store) {
+    const Replica* replica = store == nullptr ? nullptr : store->find_replica(key);
+    return replica != nullptr && replica->size_bytes >= command.block().size_bytes();
+  });
+
+  wire::WorkerStorageReport report;
+  wire::CopyResult& result = *report.add_copy_results();
+  *result.mutable_id() = command.block().id();
+  if (source == sources.end()) {
+    world_.kernel.count_branch("block copy found no source");
+    *result.mutable_error() = to_proto({ErrorCode::kUnavailable, "no source has the block"});
+  } else {
+    world_.kernel.count_branch("block copied or verified");
+    const Replica& replica = *(*source)->find_replica(key);
+    const uint64_t size_bytes = *source == this ? replica.size_bytes : command.block().size_bytes();
+    write_replica(key, {size_bytes, size_bytes, replica.first_sequence_number});
+  }
+  send_report_(report);
+}
+
+void SimulatedBlockStore::fence_segment(const wire::FenceSegment& command) {
+  world_.kernel.print_trace("worker {} fences segment {:016x}", worker_id_, command.id().unique_id());
+  fenced_stream_writers_.insert(command.stream_writer_id());
+  wire::WorkerStorageReport report;
+  wire::FencedSegment& answer = *report.add_fenced_segments();
+  *answer.mutable_id() = command.id();
+  answer.set_incarnation(incarnation_);
+  answer.set_disk_id(disk_.disk_id);
+  if (const Replica* replica = find_replica(to_block_key(command.id()))) {
+    world_.kernel.count_branch("nonempty segment fenced");
+    answer.mutable_prefix()->set_first_sequence_number(replica->first_sequence_number);
+    answer.mutable_prefix()->set_record_count(replica->size_bytes);
+    answer.mutable_prefix()->set_size_bytes(replica->size_bytes);
+  }
+  send_report_(report);
+}
+
+SimulatedBlockStore* find_reachable_store(World& world, MachineId source, WorkerId worker_id) {
+  const auto entry = world.running_stores.find(worker_id);
+  return entry != world.running_stores.end() && entry->second->is_reachable_from(source) ? entry->second
+                                                                                         : nullptr;
+}
+
+}  // namespace lockstep::simulation

@@ -1,0 +1,72 @@
+// A model of a worker's block store, which speaks storage_control.proto with the production catalog.
+#pragma once
+
+#include "proto/storage_control.pb.h"
+#include "simulation/model/world.h"
+
+namespace lockstep::simulation {
+
+struct Replica {
+  uint64_t size_bytes = 0;  ///< A stream record has one byte.
+  uint64_t synced_size_bytes = 0;
+  uint64_t first_sequence_number = 0;  ///< Of a stream segment.
+  bool is_verified = true;
+
+  bool is_synced() const { return synced_size_bytes == size_bytes; }
+};
+
+/// What outlives a worker process.
+struct Disk {
+  uint64_t disk_id = 0;
+  std::map<storage::BlockKey, Replica> replicas;
+  uint64_t latest_commit_revision = 0;
+
+  void drop_unsynced_writes();
+};
+
+class SimulatedBlockStore {
+ public:
+  using ReportSender = std::function<void(const storage::wire::WorkerStorageReport&)>;
+
+  SimulatedBlockStore(World& world, WorkerId worker_id, Disk& disk, const Lifetime& process,
+                      ReportSender send_report);
+  ~SimulatedBlockStore() { world_.running_stores.erase(worker_id_); }
+
+  void send_inventory();
+  void handle_command(const storage::wire::WorkerStorageCommand& command);
+
+  bool is_reachable_from(MachineId machine) const;
+  const Replica* find_replica(storage::BlockKey key) const;
+  void write_replica(storage::BlockKey key, const Replica& replica);
+  void delete_replica(storage::BlockKey key);
+
+  bool is_writer_fenced(uint64_t stream_writer_id) const {
+    return fenced_stream_writers_.contains(stream_writer_id);
+  }
+  /// Returns false if the writer is fenced or `target` names another incarnation.
+  bool append_record(const storage::wire::SegmentReplica& target, storage::BlockKey key,
+                     uint64_t stream_writer_id, uint64_t sequence_number);
+  /// Returns whether the appended records are acknowledged.
+  bool sync_segment(const storage::wire::SegmentReplica& target, storage::BlockKey key,
+                    uint64_t stream_writer_id);
+
+ private:
+  bool accepts_writer(const storage::wire::SegmentReplica& target, uint64_t stream_writer_id) const;
+  storage::wire::Replica describe_replica(storage::BlockKey key) const;
+  void report_replica(storage::BlockKey key);
+  void copy_block(const storage::wire::CopyBlock& command);
+  void fence_segment(const storage::wire::FenceSegment& command);
+
+  World& world_;
+  WorkerId worker_id_;
+  Disk& disk_;
+  Lifetime lifetime_;
+  ReportSender send_report_;
+  uint64_t incarnation_;
+  std::set<uint64_t> fenced_stream_writers_;
+};
+
+/// Returns null unless the worker is running and can exchange data with `source`.
+SimulatedBlockStore* find_reachable_store(World& world, MachineId source, WorkerId worker_id);
+
+}  // namespace lockstep::simulation

@@ -1,0 +1,206 @@
+#include "simulation/model/simulated_gang_node.h"
+
+#include "rendezvous/failure.h"
+#include "simulation/model/block_access.h"
+
+namespace lockstep::simulation {
+
+SimulatedGangNode::SimulatedGangNode(World& world, WorkerId worker_id, const Lifetime& process,
+                                     GangMachine& machine, Registry& registry)
+    : world_(world),
+      worker_id_(worker_id),
+      lifetime_(process.create_sibling()),
+      machine_(machine),
+      registry_(registry),
+      attempt_id_(machine.attempt_id()) {
+  registry_[attempt_id_] = this;
+  world_.checker.record_launch(machine_.launch(), machine_.definition().stage().process_count());
+}
+
+SimulatedGangNode::~SimulatedGangNode() {
+  registry_.erase(attempt_id_);
+  world_.checker.record_node_end(attempt_id_, worker_id_);
+}
+
+void SimulatedGangNode::schedule_step(Duration maximum_delay, Action action) {
+  world_.kernel.schedule_action(lifetime_, world_.kernel.draw_duration(maximum_delay / 100, maximum_delay),
+                                std::move(action));
+}
+
+void SimulatedGangNode::attach_peer(uint32_t node_index, std::unique_ptr<Socket> socket) {
+  socket->on_frame = [this, node_index](const std::string& frame) {
+    machine_.handle_peer_message(node_index, parse_message<proto::PeerMessage>(frame));
+  };
+  socket->on_closed = [this, node_index] {
+    peers_[node_index].socket.reset();
+    machine_.handle_peer_disconnected(node_index, {ErrorCode::kUnavailable, "connection closed"});
+  };
+  Peer& peer = peers_[node_index];
+  for (std::string& frame : std::exchange(peer.unsent_frames, {})) socket->send_frame(std::move(frame));
+  peer.socket = std::move(socket);
+  peer.has_connected = true;
+}
+
+void SimulatedGangNode::connect_to_peer(uint32_t node_index) {
+  proto::GangHello hello;
+  hello.set_attempt_id(attempt_id_.value);
+  hello.set_source_node_index(machine_.topology().node_index());
+  const MachineId target = get_worker_machine({machine_.launch().nodes(node_index).address().worker_id()});
+  attach_peer(node_index, world_.network.open_connection(get_worker_machine(worker_id_), lifetime_, target,
+                                                         hello.SerializeAsString()));
+}
+
+void SimulatedGangNode::send_to_peer(uint32_t node_index, const proto::PeerMessage& message) {
+  Peer& peer = peers_[node_index];
+  if (!peer.has_connected && node_index < machine_.topology().node_index()) connect_to_peer(node_index);
+  if (peer.socket) {
+    peer.socket->send_frame(message.SerializeAsString());
+  } else {
+    peer.unsent_frames.push_back(message.SerializeAsString());
+  }
+}
+
+void SimulatedGangNode::crash_rank() {
+  world_.checker.record_node_end(attempt_id_, worker_id_);
+  schedule_step(10ms, [this] {
+    machine_.handle_failure(make_user_failure({ErrorCode::kInternal, "the rank crashed"},
+                                              machine_.topology().first_local_rank()));
+  });
+}
+
+void SimulatedGangNode::deliver_foreign_message() {
+  schedule_step(10ms, [this] {
+    proto::PeerMessage message;
+    message.set_attempt_id(world_.kernel.draw_identifier());
+    message.mutable_fence_completed()->set_sequence_number(fence_count_ + 1);
+    machine_.handle_peer_message(machine_.topology().parent(), message);
+  });
+}
+
+void SimulatedGangNode::launch_ranks() {
+  const proto::LaunchGang& launch = machine_.launch();
+  world_.kernel.print_trace("worker {} launches node {} of job {} stage {} attempt {} ({:016x})", worker_id_,
+                            launch.node_index(), launch.job_id(), launch.stage_index(),
+                            launch.attempt_number(), attempt_id_.value);
+  schedule_step(300ms, [this] {
+    world_.checker.record_ranks_created(machine_.launch());
+    machine_.handle_ranks_launched(std::vector<uint32_t>(machine_.topology().local_rank_count(), 1), {});
+  });
+}
+
+void SimulatedGangNode::start_ranks(proto::GangData data) {
+  world_.checker.record_user_code_entry(machine_.launch(), data.restored_round());
+  schedule_step(100ms, [this, data = std::move(data)] {
+    if (const Status status = load_data(data); !status.ok())
+      return machine_.handle_failure(make_infrastructure_failure(status));
+    enter_fence();
+  });
+}
+
+Status SimulatedGangNode::load_data(const proto::GangData& data) {
+  const MachineId reader = get_worker_machine(worker_id_);
+  for (const proto::Manifest& manifest : data.inputs()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const Sections sections, read_sections(world_, reader, manifest));
+    input_.add_value(sum_sections(sections));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const Sections checkpoint, read_sections(world_, reader, data.checkpoint()));
+  round_ = data.restored_round();
+  if (round_ == 0) return {};
+  const bool is_complete = checkpoint.size() == machine_.topology().rank_count();
+  world_.kernel.check_invariant(is_complete, "P4: job {} restored a partial checkpoint",
+                                machine_.launch().job_id());
+  if (is_complete) state_ = checkpoint.at(machine_.topology().first_local_rank());
+  return {};
+}
+
+std::string SimulatedGangNode::describe_state() const {
+  return fmt::format("{:x}/{}/{:x}", attempt_id_.value, round_, state_.compute_checksum());
+}
+
+void SimulatedGangNode::enter_fence() {
+  const GangTopology& topology = machine_.topology();
+  KeyValues entries;
+  entries.Add()->set_value(describe_state());
+  for (uint32_t local_rank = 0; local_rank < topology.local_rank_count(); ++local_rank) {
+    entries[0].set_key(std::to_string(topology.first_local_rank() + local_rank));
+    machine_.handle_fence(local_rank, entries);
+  }
+}
+
+void SimulatedGangNode::complete_fence() {
+  ++fence_count_;
+  const std::string expected = describe_state();
+  for (uint32_t rank = 0; rank < machine_.topology().rank_count(); ++rank) {
+    const std::string_view actual = machine_.find_value(std::to_string(rank)).value_or("nothing");
+    world_.kernel.check_invariant(actual == expected,
+                                  "P2: a fence of job {} returned {} for rank {} instead of {}",
+                                  machine_.launch().job_id(), actual, rank, expected);
+  }
+  schedule_step(500ms, [this] { finish_round(); });
+}
+
+void SimulatedGangNode::finish_round() {
+  machine_.handle_first_barrier({});
+  state_ = compute_round(std::move(state_), input_, ++round_);
+  continue_after_round();
+}
+
+void SimulatedGangNode::continue_after_round() {
+  const uint32_t local_rank_count = machine_.topology().local_rank_count();
+  if (round_ == kRoundCount) {
+    for (uint32_t local_rank = 0; local_rank < local_rank_count; ++local_rank)
+      machine_.handle_rank_finished(local_rank, round_);
+    return;
+  }
+  if (round_ % kCheckpointInterval == 0) {
+    awaits_checkpoint_ = pending_checkpoint_.has_value();
+    if (awaits_checkpoint_) return;
+    pending_checkpoint_ = {round_, state_};
+    proto::Checkpoint checkpoint;
+    checkpoint.set_round(round_);
+    checkpoint.set_expected_key_count(1);
+    for (uint32_t local_rank = 0; local_rank < local_rank_count; ++local_rank)
+      machine_.handle_checkpoint(local_rank, checkpoint);
+  }
+  enter_fence();
+}
+
+Sections SimulatedGangNode::make_sections(bool is_output) const {
+  const GangTopology& topology = machine_.topology();
+  Sections sections;
+  for (uint32_t local_rank = 0; local_rank < topology.local_rank_count(); ++local_rank) {
+    const uint32_t rank = topology.first_local_rank() + local_rank;
+    sections[rank] = is_output ? compute_rank_output(state_, rank) : pending_checkpoint_.value().second;
+    if (is_output) sections[rank].origins[{machine_.launch().stage_index(), 0}] = attempt_id_.value;
+  }
+  return sections;
+}
+
+void SimulatedGangNode::store_blocks(bool is_output) {
+  schedule_step(300ms, [this, is_output] {
+    const std::optional<proto::Part> part = write_block(
+        world_, worker_id_, attempt_id_, make_sections(is_output), machine_.launch().replication_factor());
+    if (!part) return store_blocks(is_output);
+    machine_.handle_blocks_stored({*part});
+  });
+}
+
+void SimulatedGangNode::acknowledge_checkpoint() {
+  const uint64_t round = std::exchange(pending_checkpoint_, std::nullopt).value().first;
+  world_.kernel.print_trace("worker {}: round {} of job {} is acknowledged", worker_id_, round,
+                            machine_.launch().job_id());
+  world_.checker.record_checkpoint_acknowledgement(machine_.launch(), round);
+  if (awaits_checkpoint_) schedule_step(1ms, [this] { continue_after_round(); });
+}
+
+void SimulatedGangNode::stop_ranks(bool is_committed) {
+  world_.kernel.print_trace("worker {} stops its ranks of job {}, committed: {}", worker_id_,
+                            machine_.launch().job_id(), is_committed);
+  if (is_committed) world_.checker.record_output_acknowledgement(attempt_id_);
+  world_.checker.record_node_end(attempt_id_, worker_id_);
+  lifetime_ = lifetime_.create_sibling();
+  peers_.clear();
+  schedule_step(100ms, [this] { machine_.handle_ranks_stopped(); });
+}
+
+}  // namespace lockstep::simulation

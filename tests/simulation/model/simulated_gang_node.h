@@ -1,0 +1,67 @@
+// The ranks and peer connections of one production GangMachine.
+#pragma once
+
+#include "rendezvous/gang_machine.h"
+#include "simulation/model/world.h"
+
+namespace lockstep::simulation {
+
+/// The ranks read the whole input and run kRoundCount rounds. Each round is a fence in which every rank
+/// publishes its attempt, round and state. Checkpoints commit while the next rounds run.
+class SimulatedGangNode final : public GangHost {
+ public:
+  using Registry = std::map<AttemptId, SimulatedGangNode*>;
+
+  /// The node is in `registry` while it exists.
+  SimulatedGangNode(World& world, WorkerId worker_id, const Lifetime& process, GangMachine& machine,
+                    Registry& registry);
+  ~SimulatedGangNode() override;
+
+  void attach_peer(uint32_t node_index, std::unique_ptr<Socket> socket);
+  void crash_rank();
+  /// Delivers the next fence result from the parent, as it would be in another attempt.
+  void deliver_foreign_message();
+
+  void send_to_peer(uint32_t node_index, const proto::PeerMessage& message) override;
+  void launch_ranks() override;
+  void start_ranks(proto::GangData data) override;
+  void complete_fence() override;
+  void store_blocks(bool is_output) override;
+  void acknowledge_checkpoint() override;
+  void stop_ranks(bool is_committed) override;
+  uint64_t get_progress_count(uint32_t) const override { return round_; }
+  proto::CollectiveStatus get_collective_status(uint32_t) const override { return {}; }
+
+ private:
+  struct Peer {
+    std::unique_ptr<Socket> socket;
+    std::vector<std::string> unsent_frames;
+    bool has_connected = false;
+  };
+
+  void schedule_step(Duration maximum_delay, Action action);
+  void connect_to_peer(uint32_t node_index);
+  Status load_data(const proto::GangData& data);
+  std::string describe_state() const;
+  void enter_fence();
+  void finish_round();
+  void continue_after_round();
+  Sections make_sections(bool is_output) const;
+
+  World& world_;
+  WorkerId worker_id_;
+  Lifetime lifetime_;
+  GangMachine& machine_;
+  Registry& registry_;
+  AttemptId attempt_id_;
+  std::map<uint32_t, Peer> peers_;
+
+  Value input_;
+  Value state_;
+  uint64_t round_ = 0;  ///< The last completed round.
+  uint64_t fence_count_ = 0;
+  std::optional<std::pair<uint64_t, Value>> pending_checkpoint_;
+  bool awaits_checkpoint_ = false;
+};
+
+}  // namespace lockstep::simulation

@@ -1,0 +1,43 @@
+// The data that simulated jobs compute. It is small, but shows any lost, repeated or mixed input.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "proto/job.pb.h"
+
+namespace lockstep::simulation {
+
+/// Stage::function of a task stage whose every attempt writes different content.
+inline constexpr char kNondeterministicFunction[] = "nondeterministic";
+inline constexpr uint64_t kRoundCount = 8;
+inline constexpr uint64_t kCheckpointInterval = 2;
+
+uint64_t combine_hashes(uint64_t first, uint64_t second);
+
+/// The content of one section.
+struct Value {
+  /// The same in every correct execution.
+  uint64_t number = 0;
+  /// The attempt of each gang and nondeterministic task, by stage and task index, from which this derives.
+  std::map<std::pair<uint32_t, uint32_t>, uint64_t> origins;
+  /// Whether this derives from two attempts of one origin.
+  bool is_mixed = false;
+
+  void add_value(const Value& other);
+  uint32_t compute_checksum() const;
+};
+
+/// By section key.
+using Sections = std::map<uint64_t, Value>;
+
+uint64_t compute_stream_sum(uint64_t first_sequence_number, uint64_t end_sequence_number);
+/// A task without a shuffle is linear in `input`, so the sum over a stream is independent of its segments.
+Sections compute_task_output(const proto::Stage& stage, uint32_t task_index, Value input);
+Value compute_round(Value state, const Value& input, uint64_t round);
+Value compute_rank_output(Value state, uint32_t rank);
+
+/// Evaluates a job without faults. Returns Value::number by stage and partition.
+std::vector<std::vector<uint64_t>> evaluate_job(const proto::JobSpec& spec, uint64_t stream_record_count);
+
+}  // namespace lockstep::simulation

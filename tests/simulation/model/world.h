@@ -1,0 +1,42 @@
+// The state that all simulated machines share.
+#pragma once
+
+#include "metadata/memory_store.h"
+#include "simulation/model/network.h"
+#include "simulation/model/promise_checker.h"
+#include "simulation/model/values.h"
+#include "storage/block_key.h"
+
+namespace lockstep::simulation {
+
+class SimulatedBlockStore;
+
+inline constexpr MachineId kMetadataMachine{90'000};
+inline constexpr MachineId kClientMachine{80'000};
+
+inline MachineId get_coordinator_machine(size_t index) { return {70'000 + static_cast<uint32_t>(index)}; }
+inline MachineId get_worker_machine(WorkerId worker_id) { return {worker_id.value}; }
+
+struct ClusterShape {
+  std::vector<uint32_t> slot_counts;  ///< Element i belongs to worker_id i + 1.
+  uint32_t coordinator_count = 1;
+  uint32_t replication_factor = 3;
+  uint32_t stream_replication_factor = 2;
+  Duration minimum_task_duration = 5ms;
+  Duration maximum_task_duration = 3s;
+};
+
+struct World {
+  Kernel& kernel;
+  const ClusterShape shape;
+  Network network{kernel};
+  PromiseChecker checker{kernel};
+  MemoryDatabase metadata;
+  /// The probability that a transaction is slow, and that its outcome is unknown.
+  double metadata_fault_probability = 0;
+  std::map<WorkerId, SimulatedBlockStore*> running_stores;
+  /// The content of every block ever written. It is readable only from a disk that holds a replica.
+  std::map<storage::BlockKey, Sections> block_contents;
+};
+
+}  // namespace lockstep::simulation

@@ -1,0 +1,34 @@
+#include <gtest/gtest.h>
+
+#include "simulation/model/scenario.h"
+
+namespace lockstep::simulation {
+namespace {
+
+TEST(SimulationTest, SeedDeterminesExecution) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    const ScenarioResult first = run_scenario(seed);
+    const ScenarioResult second = run_scenario(seed);
+    EXPECT_EQ(first.step_count, second.step_count) << "seed " << seed;
+    EXPECT_EQ(first.branch_counts, second.branch_counts) << "seed " << seed;
+  }
+}
+
+TEST(SimulationTest, KeepsPromisesUnderRandomFaults) {
+  BranchCounts branch_counts;
+  for (uint64_t seed = 0; seed < 400; ++seed) {
+    const ScenarioResult result = run_scenario(seed);
+    ASSERT_EQ(result.violation, "") << "reproduce with: run_simulation --trace --seed " << seed;
+    for (const auto& [name, count] : result.branch_counts) branch_counts[name] += count;
+  }
+  for (const std::string_view name :
+       {"gang restored a checkpoint", "task repeated", "leader deposed", "leader's transaction rejected",
+        "stream writer fenced", "nonempty segment fenced", "read found no replica",
+        "block copy found no source", "connection of an ended attempt refused", "job succeeded",
+        "job cancelled", "fault: transaction applied after its timeout"}) {
+    EXPECT_GT(branch_counts[name], 0U) << name;
+  }
+}
+
+}  // namespace
+}  // namespace lockstep::simulation
