@@ -51,9 +51,12 @@ void BlockStore::append_group(std::span<PendingAppend> appends) {
 
 Status BlockStore::check_append(const wire::Append& request, ByteSpan payload,
                                 const BlockPrefix& written) const {
-  if (request.stream_writer_id() != 0 && (request.incarnation() != options_.incarnation ||
-                                          fenced_writer_ids_.contains(request.stream_writer_id()))) {
-    return make_error(ErrorCode::kAborted, "the segment is fenced");
+  if (request.stream_writer_id() != 0 && request.incarnation() != options_.incarnation) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the worker has restarted since the segment was assigned");
+  }
+  if (request.stream_writer_id() != 0 && fenced_writer_ids_.contains(request.stream_writer_id())) {
+    return make_error(ErrorCode::kAborted, "the stream writer is fenced");
   }
   const bool is_repeated =
       request.offset() < written.size_bytes && payload.size() <= written.size_bytes - request.offset();
@@ -169,6 +172,15 @@ Result<BlockPrefix> BlockStore::verify_replica(BlockKey key) {
   report_replica(key);
   if (entry != nullptr && !entry->is_corrupt) return entry->header.written;
   return make_error(ErrorCode::kDataLoss, "block {} is missing or corrupt", format_block_key(key));
+}
+
+Status BlockStore::verify_complete_replica(const proto::BlockRef& block) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const BlockPrefix prefix, verify_replica(to_block_key(block.id())));
+  // A segment's replica can extend beyond the sealed size.
+  if (prefix == BlockPrefix{block.size_bytes(), block.crc32c()} || prefix.size_bytes > block.size_bytes())
+    return {};
+  return make_error(ErrorCode::kDataLoss, "the replica has {} intact bytes, expected {}", prefix.size_bytes,
+                    block.size_bytes());
 }
 
 Status BlockStore::install_copy(BlockKey temporary_key, BlockKey key, uint64_t first_sequence_number) {

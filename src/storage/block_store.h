@@ -34,10 +34,12 @@ class BlockStore {
   static Result<BlockStore> open(Disk& disk, const BlockStoreOptions& options);
 
   /// Executes `appends` in order, with one sync for each file that needs it. An append fails with
-  /// kResourceExhausted on a full disk, and with kAborted if its segment is fenced.
+  /// kResourceExhausted on a full disk, and with kAborted if its stream writer is fenced.
   void append_group(std::span<PendingAppend> appends);
   /// Reads the replica, shortens it to its intact prefix, syncs it and returns that prefix.
   Result<BlockPrefix> verify_replica(BlockKey key);
+  /// Like verify_replica, but also fails if the intact prefix does not hold all of `block`.
+  Status verify_complete_replica(const proto::BlockRef& block);
   /// Atomically and durably replaces the replica of `key` by a synced temporary block.
   Status install_copy(BlockKey temporary_key, BlockKey key, uint64_t first_sequence_number);
   void delete_replica(BlockKey key);

@@ -46,15 +46,9 @@ void ReplicaCopier::start_copy(wire::CopyBlock command) {
   const BlockKey key = to_block_key(command.block().id());
   // The result of the copy in progress also answers this command.
   if (active_copies_.contains(key)) return;
-  const BlockPrefix expected{command.block().size_bytes(), command.block().crc32c()};
   ActiveCopy& copy = active_copies_[key] = {std::move(command), {kTemporaryWriterId, generate_random_id()}};
   disk_thread_.submit_task(
-      [key, expected](BlockStore& store) -> Status {
-        LOCKSTEP_ASSIGN_OR_RETURN(const BlockPrefix prefix, store.verify_replica(key));
-        // A segment's replica can extend beyond the sealed size.
-        if (prefix == expected || prefix.size_bytes > expected.size_bytes) return {};
-        return make_error(ErrorCode::kDataLoss, "the local replica is incomplete");
-      },
+      [block = copy.command.block()](BlockStore& store) { return store.verify_complete_replica(block); },
       [this, &copy](const Status& status) { status.ok() ? finish_copy(copy, status) : download_copy(copy); });
 }
 

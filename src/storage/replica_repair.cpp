@@ -40,6 +40,8 @@ void ReplicaRepair::examine_block(BlockKey key) {
     return schedule_repair(key, std::max(repair.due_time, earliest_time));
   }
   forget_repair(key);
+  // The next leader may recover an open segment again, and then relies on its original replicas.
+  if (block->is_open_segment) return;
   // A worker that has registered again may have lost its replica.
   if (!std::ranges::all_of(keepers, &WorkerEntry::has_inventory)) return;
   for (const ReplicaEntry& replica : block->replicas) {

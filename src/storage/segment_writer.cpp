@@ -54,8 +54,9 @@ WriterEffects SegmentWriter::poll_effects(TimePoint now) {
   time_ += std::min(now - std::exchange(last_poll_time_, now), kMaximumTimeStep);
   WriterEffects effects;
   if (!status_.ok() || is_closed()) return effects;
+  if (is_fenced_ && !requested_seal_count_) reopen_writer();
   detect_stalls();
-  send_batches(effects);
+  if (!is_fenced_) send_batches(effects);
   if (phase_ == Phase::kWriting && is_close_requested_ && batches_.empty() && !requested_seal_count_) {
     abandon_segments();
     phase_ = Phase::kClosing;
@@ -155,6 +156,11 @@ void SegmentWriter::handle_append_result(const AppendTag& tag, const Status& sta
     return candidate.assignment.index() == tag.segment_index;
   });
   if (segment == active_segments_.end()) return;
+  if (status.code() == ErrorCode::kAborted) {
+    // The leader that ordered the fence may have failed before it recorded the recovery.
+    is_fenced_ = true;
+    return;
+  }
   if (!status.ok()) {
     const auto& replica = segment->assignment.replicas(static_cast<int>(tag.replica_index));
     return handle_replica_failure(replica.address().worker_id(), status);
@@ -284,16 +290,19 @@ void SegmentWriter::handle_refusal(const Status& error) {
     last_error_ = error;
     request_retry_time_ = time_ + kRetryInterval;
   } else if (code == ErrorCode::kAborted) {
-    // The catalog recovers the segments with all acknowledged records. The writer resumes as a new one.
-    abandon_segments();
-    seals_.clear();
-    spare_segments_.clear();
-    previous_stream_writer_id_ =
-        std::exchange(stream_writer_id_, std::max<uint64_t>(stream_writer_id_ + 1, 1));
-    phase_ = Phase::kOpening;
+    is_fenced_ = true;
   } else {
     status_ = error;
   }
+}
+
+void SegmentWriter::reopen_writer() {
+  abandon_segments();
+  seals_.clear();
+  spare_segments_.clear();
+  previous_stream_writer_id_ = std::exchange(stream_writer_id_, std::max<uint64_t>(stream_writer_id_ + 1, 1));
+  phase_ = Phase::kOpening;
+  is_fenced_ = false;
 }
 
 void SegmentWriter::check_timeout() {

@@ -86,6 +86,8 @@ class SegmentWriter {
 
   void accept_assignment(const wire::WriterAssignment& assignment);
   void handle_refusal(const Status& error);
+  /// Continues as a new writer, once the catalog has recovered the segments of this one.
+  void reopen_writer();
   void advance_acknowledgements();
   /// Ends all active segments at their acknowledged size. Their other batches are sent again.
   void abandon_segments();
@@ -109,6 +111,7 @@ class SegmentWriter {
   uint64_t dataset_id_ = 0;
   Phase phase_ = Phase::kOpening;
   bool is_close_requested_ = false;
+  bool is_fenced_ = false;
   Status status_;
 
   std::deque<RecordBatch> batches_;  ///< The unacknowledged ones.

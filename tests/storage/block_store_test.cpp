@@ -132,7 +132,7 @@ TEST_F(BlockStoreTest, FenceRejectsAppendsEvenToSegmentsThatDoNotExistYet) {
 TEST_F(BlockStoreTest, RestartFencesOpenSegments) {
   const wire::Append request = make_append("a");
   restart_store();
-  EXPECT_THAT(execute_append(request, "a"), HasErrorCode(ErrorCode::kAborted));
+  EXPECT_THAT(execute_append(request, "a"), HasError(ErrorCode::kFailedPrecondition, "restarted"));
 }
 
 TEST_F(BlockStoreTest, FenceExcludesAPartialRecord) {

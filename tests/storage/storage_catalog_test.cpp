@@ -1,0 +1,218 @@
+#include "proto/storage_control.pb.h"
+#include "storage/block_key.h"
+#include "storage/test_catalog.h"
+#include "support/status_matchers.h"
+
+namespace lockstep::storage {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr BlockKey kKey{7, 1};
+constexpr uint64_t kSizeBytes = 100;
+
+proto::Manifest make_manifest(const std::vector<uint32_t>& worker_ids = {}, uint64_t part_count = 1) {
+  proto::Manifest manifest;
+  for (uint64_t index = 0; index < part_count; ++index) {
+    proto::BlockRef& block = *manifest.add_parts()->mutable_block();
+    *block.mutable_id() = to_block_id({kKey.writer_id, kKey.unique_id + index});
+    block.set_size_bytes(kSizeBytes);
+    block.mutable_worker_ids()->Add(worker_ids.begin(), worker_ids.end());
+  }
+  return manifest;
+}
+
+class StorageCatalogTest : public testing::Test {
+ protected:
+  StorageCatalogTest() {
+    fail_over_catalog();
+    advance_time(11s);
+  }
+
+  void fail_over_catalog() {
+    catalog_ = elect_catalog(database_, {}, now_);
+    for (uint32_t worker_id = 1; worker_id <= 4; ++worker_id)
+      connect_empty_worker(make_worker_address(worker_id));
+  }
+
+  void connect_empty_worker(const proto::WorkerAddress& address) {
+    catalog_->connect_worker(address, {});
+    wire::WorkerStorageReport report;
+    report.mutable_inventory();
+    catalog_->handle_report({address.worker_id()}, make_envelope<proto::StorageReport>(report));
+  }
+
+  void report_replica(uint32_t worker_id, wire::ReplicaState state = wire::REPLICA_STATE_DURABLE,
+                      uint64_t size_bytes = kSizeBytes, bool answers_probe = false) {
+    wire::WorkerStorageReport report;
+    wire::Replica& replica = answers_probe ? *report.add_probed_replicas() : *report.add_replicas();
+    *replica.mutable_id() = to_block_id(kKey);
+    replica.set_size_bytes(size_bytes);
+    replica.set_state(state);
+    catalog_->handle_report({worker_id}, make_envelope<proto::StorageReport>(report));
+  }
+
+  void renew_session(uint64_t sequence_number, const std::vector<uint64_t>& writer_ids) {
+    wire::CatalogRequest request;
+    request.mutable_leases()->set_sequence_number(sequence_number);
+    request.mutable_leases()->mutable_writer_ids()->Add(writer_ids.begin(), writer_ids.end());
+    catalog_->handle_request({.session_id = 1}, make_envelope<proto::StorageRequest>(request));
+  }
+
+  void apply_effects() {
+    while (true) {
+      const CatalogEffects effects = catalog_->take_effects();
+      for (const auto& [worker_id, envelope] : effects.commands) {
+        const auto command = parse_envelope<wire::WorkerStorageCommand>(envelope);
+        if (command.deletions_size() > 0) deleting_worker_ids_.push_back(worker_id.value);
+        if (command.copies_size() > 0) copying_worker_ids_.push_back(worker_id.value);
+      }
+      std::ranges::copy(effects.changed_retentions, std::back_inserter(changed_retentions_));
+      for (const CatalogEffects::SaveResult& result : effects.save_results)
+        save_statuses_.push_back(result.status);
+      if (!effects.transaction) return;
+      catalog_->handle_transaction_result(database_.execute_transaction(*effects.transaction));
+    }
+  }
+
+  void advance_time(Duration duration) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; apply_effects()) {
+      catalog_->advance_time(now_ += 100ms);
+    }
+  }
+
+  MemoryDatabase database_;
+  TimePoint now_;
+  std::unique_ptr<StorageCatalog> catalog_;
+  std::vector<uint32_t> deleting_worker_ids_;
+  std::vector<uint32_t> copying_worker_ids_;
+  std::vector<RetentionId> changed_retentions_;
+  std::vector<Status> save_statuses_;
+};
+
+TEST_F(StorageCatalogTest, ManifestLocationCountsUntilTheWorkerDeniesIt) {
+  const RetentionId retention_id = catalog_->retain_manifest(make_manifest({2}), {});
+  report_replica(2, wire::REPLICA_STATE_UNSYNCED, 10);
+  EXPECT_TRUE(catalog_->is_readable(retention_id));
+  apply_effects();
+  changed_retentions_.clear();
+
+  report_replica(2, wire::REPLICA_STATE_DURABLE, 10, /*answers_probe=*/true);
+  apply_effects();
+  EXPECT_FALSE(catalog_->is_readable(retention_id));
+  EXPECT_THAT(changed_retentions_, ElementsAre(retention_id));
+  EXPECT_THAT(catalog_->describe_unreadable_block(retention_id), HasSubstr("last known workers: [2]"));
+}
+
+TEST_F(StorageCatalogTest, WorkerThatReturnsWithAnEmptyDiskLosesItsReplicas) {
+  report_replica(1);
+  const RetentionId retention_id = catalog_->retain_manifest(make_manifest(), {});
+  connect_empty_worker(make_worker_address(1));
+  EXPECT_FALSE(catalog_->is_readable(retention_id));
+}
+
+TEST_F(StorageCatalogTest, DeletesUnpublishedBlocksOnlyAfterTheirWriterIsRemoved) {
+  catalog_->add_writer(kKey.writer_id);
+  report_replica(1);
+  advance_time(100s);
+  EXPECT_THAT(deleting_worker_ids_, ElementsAre());
+  catalog_->remove_writer(kKey.writer_id);
+  advance_time(1s);
+  EXPECT_THAT(deleting_worker_ids_, ElementsAre(1));
+}
+
+TEST_F(StorageCatalogTest, DeletesABlockOfALiveWriterAfterItsLastRetention) {
+  catalog_->add_writer(kKey.writer_id);
+  report_replica(1);
+  const RetentionId first_id = catalog_->retain_manifest(make_manifest(), {});
+  catalog_->release_manifest(catalog_->retain_manifest(make_manifest(), {}));
+  advance_time(1s);
+  EXPECT_THAT(deleting_worker_ids_, ElementsAre());
+  catalog_->release_manifest(first_id);
+  advance_time(1s);
+  EXPECT_THAT(deleting_worker_ids_, ElementsAre(1));
+}
+
+TEST_F(StorageCatalogTest, DeposedLeaderDeletesNothing) {
+  elect_catalog(database_, {}, now_);
+  report_replica(1);
+  advance_time(100s);
+  EXPECT_THAT(deleting_worker_ids_, ElementsAre());
+}
+
+TEST_F(StorageCatalogTest, LeaseSurvivesAFailoverAndAStaleRenewalButExpires) {
+  fail_over_catalog();
+  report_replica(1);
+  advance_time(9s);
+  renew_session(2, {kKey.writer_id});
+  renew_session(1, {});
+  advance_time(59s);
+  EXPECT_THAT(deleting_worker_ids_, ElementsAre());
+  advance_time(2s);
+  EXPECT_THAT(deleting_worker_ids_, ElementsAre(1));
+}
+
+TEST_F(StorageCatalogTest, PauseOfTheLeaderExpiresNoLease) {
+  renew_session(1, {kKey.writer_id});
+  report_replica(1);
+  now_ += 1h;
+  advance_time(1s);
+  EXPECT_THAT(deleting_worker_ids_, ElementsAre());
+}
+
+TEST_F(StorageCatalogTest, RepairsAfterTheDelayInAnotherFailureDomain) {
+  proto::WorkerAddress same_domain = make_worker_address(3);
+  same_domain.set_failure_domain("1");
+  connect_empty_worker(same_domain);
+  report_replica(1);
+  report_replica(2);
+  const RetentionId retention_id = catalog_->retain_manifest(make_manifest(), {2});
+  catalog_->disconnect_worker({2});
+  advance_time(9s);
+  EXPECT_FALSE(catalog_->is_durable(retention_id));
+  EXPECT_THAT(copying_worker_ids_, ElementsAre());
+  advance_time(9s);
+  EXPECT_THAT(copying_worker_ids_, ElementsAre(4));
+}
+
+TEST_F(StorageCatalogTest, UnsyncedReplicasNeverJustifyDeletingADurableOne) {
+  report_replica(1, wire::REPLICA_STATE_UNSYNCED);
+  report_replica(2, wire::REPLICA_STATE_UNSYNCED);
+  report_replica(3);
+  catalog_->retain_manifest(make_manifest(), {2});
+  advance_time(5s);
+  EXPECT_THAT(deleting_worker_ids_, ElementsAre());
+  EXPECT_THAT(copying_worker_ids_, ElementsAre(1));
+}
+
+TEST_F(StorageCatalogTest, SavesADatasetOfSeveralTransactionsOncePerSource) {
+  catalog_->save_dataset(11, "result", "alice", make_manifest({}, 70'000), {});
+  EXPECT_EQ(catalog_->find_dataset("result"), nullptr);
+  apply_effects();
+  fail_over_catalog();
+  catalog_->save_dataset(11, "result", "alice", {}, {});
+  catalog_->save_dataset(12, "result", "alice", {}, {});
+  apply_effects();
+  EXPECT_THAT(save_statuses_, ElementsAre(IsOk(), IsOk(), HasErrorCode(ErrorCode::kAlreadyExists)));
+  EXPECT_EQ(catalog_->find_dataset("result")->manifest.parts_size(), 70'000);
+}
+
+TEST_F(StorageCatalogTest, InterruptedSaveLeavesNothing) {
+  catalog_->save_dataset(11, "result", "alice", make_manifest({}, 70'000), {});
+  database_.execute_transaction(catalog_->take_effects().transaction.value());
+  fail_over_catalog();
+  apply_effects();
+  EXPECT_EQ(catalog_->find_dataset("result"), nullptr);
+  EXPECT_EQ(database_.read_prefix("storage/datasets/").entries.size(), 0);
+}
+
+TEST_F(StorageCatalogTest, RefusesRecordsOfAnotherFormatVersion) {
+  const MetadataSnapshot snapshot{.entries = {{"storage/draining/1", "\x08\x02"}}};
+  EXPECT_THAT(StorageCatalog::load({}, snapshot, now_),
+              HasError(ErrorCode::kFailedPrecondition, "version 2"));
+}
+
+}  // namespace
+}  // namespace lockstep::storage
