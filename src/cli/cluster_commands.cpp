@@ -29,7 +29,9 @@ Status initialize_cluster(const std::string& directory, const std::vector<std::s
 Status start_cluster(const GlobalOptions& global, const std::string& directory,
                      const LocalClusterOptions& options) {
   LOCKSTEP_ASSIGN_OR_RETURN(const std::filesystem::path client_file, start_local_cluster(directory, options));
-  return print_result<StartedCluster>(global, StartedCluster{client_file});
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto client, Client::connect({.cluster_file = client_file}));
+  LOCKSTEP_ASSIGN_OR_RETURN(ClusterInfo info, client->get_cluster());
+  return print_result<StartedCluster>(global, StartedCluster{client_file, std::move(info)});
 }
 
 Status add_cluster_user(const std::string& directory, const std::string& name, bool is_administrator) {

@@ -15,6 +15,8 @@ inline constexpr ExternalCommand kExternalCommands[] = {
     {false, "simulate", "lockstep-ptycho", "Simulate a detector or replay a scan"},
     {false, "pipeline", "lockstep-ptycho", "Turn each series of a detector into a reconstruction"},
     {true, "scan", "lockstep-ptycho", "Time from the end of a scan to its image"},
+    {true, "ingest", "lockstep-ptycho", "Sustained rate of durable ingest"},
+    {true, "pipeline", "lockstep-ptycho", "Latency of consecutive scans"},
     {true, "wire-up", "lockstep-ptycho", "Time from allocation to a gang's first barrier"},
     {true, "allreduce", "lockstep-bench-collectives", "Time of one allreduce"},
     {true, "collectives", "lockstep-bench-collectives", "Every collective over a range of sizes"},

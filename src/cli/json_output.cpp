@@ -119,7 +119,8 @@ void print_document(const Json& document) {
 }  // namespace
 
 void print_json(const StartedCluster& cluster) {
-  print_document({{"client_file", cluster.client_file.string()}});
+  print_document(
+      {{"client_file", cluster.client_file.string()}, {"dashboard_url", cluster.info.dashboard_url}});
 }
 
 void print_json(const ClusterInfo& cluster) {
@@ -127,6 +128,7 @@ void print_json(const ClusterInfo& cluster) {
                   {"workers", convert_all(cluster.workers, convert_worker)},
                   {"replication_factor", cluster.replication_factor},
                   {"stream_replication_factor", cluster.stream_replication_factor},
+                  {"dashboard_url", cluster.dashboard_url},
                   {"metrics", cluster.metrics}});
 }
 

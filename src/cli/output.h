@@ -7,6 +7,7 @@ namespace lockstep::cli {
 
 struct StartedCluster {
   std::filesystem::path client_file;
+  ClusterInfo info;
 };
 
 void print_text(const StartedCluster& cluster);

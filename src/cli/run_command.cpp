@@ -81,9 +81,9 @@ Result<Job> make_job(const RunOptions& options) {
               .kind = StageKind::kGang,
               .process_count = options.rank_count};
   LOCKSTEP_ASSIGN_OR_RETURN(stage.program, make_program(options));
-  if (options.max_attempts > 0) {
+  stage.max_attempts = options.max_attempts;
+  if (options.max_attempts > 0)
     stage.max_user_failures = stage.max_infrastructure_failures = options.max_attempts;
-  }
   return Job{.name = options.name.empty() ? stage.name : options.name,
              .stages = {std::move(stage)},
              .priority = options.priority,

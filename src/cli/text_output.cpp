@@ -80,7 +80,8 @@ std::string prefix_lines(std::string_view prefix, std::string_view text) {
 }
 
 void print_text(const StartedCluster& cluster) {
-  fmt::print("The cluster is ready. Pass --cluster {0} or set\nLOCKSTEP_CLUSTER={0}\n",
+  fmt::print("The cluster is ready, with {} workers.\n{}Select it with: export LOCKSTEP_CLUSTER={}\n",
+             cluster.info.workers.size(), prefix_lines("Dashboard: ", cluster.info.dashboard_url),
              cluster.client_file.string());
 }
 
@@ -102,6 +103,7 @@ void print_text(const ClusterInfo& cluster) {
   print_table(rows);
   fmt::print("\nReplicas: {} of checkpoints and output, {} of streams and gang input\n",
              cluster.replication_factor, cluster.stream_replication_factor);
+  fmt::print("{}", prefix_lines("Dashboard: ", cluster.dashboard_url));
 }
 
 void print_text(const JobInfo& job) {

@@ -65,7 +65,7 @@ Result<KeyPair> generate_key_pair(const std::string& name, std::string_view role
                   X509_time_adj_ex(X509_getm_notBefore(certificate), -kClockSkewDays, 0, nullptr) &&
                   X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDays, 0, nullptr) &&
                   add_subject_field(certificate, NID_organizationalUnitName, role_name) &&
-                  add_subject_field(certificate, NID_commonName, name) &&
+                  (name.empty() || add_subject_field(certificate, NID_commonName, name)) &&
                   X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificate.get())) &&
                   X509_set_pubkey(certificate, pair.private_key.get());
   for (const Extension& extension : extensions) {

@@ -1,0 +1,1 @@
+lockstep_add_test(cluster_test lockstep_cluster)

@@ -1,0 +1,1 @@
+lockstep_add_test(etcd_guard_test lockstep_etcd_guard lockstep_proto)

@@ -1,0 +1,141 @@
+"""The client commands of the `lockstep` program."""
+
+import json
+import shutil
+import signal
+
+import pytest
+
+from support.cluster import (
+    LOCKSTEP,
+    get_gang_stage,
+    is_process_running,
+    run_lockstep,
+    run_program,
+    wait_until,
+)
+
+
+def write_script(path, body):
+    path.write_text(f"#!/bin/sh\n{body}\n")
+    path.chmod(0o755)
+    return path
+
+
+def test_status_lists_the_running_nodes(cluster):
+    status = cluster.get_status()
+    assert [(entry["pid"], entry["is_leader"]) for entry in status["coordinators"]] == [
+        (cluster.get_node_pid("coordinator-1"), True)
+    ]
+    assert [worker["worker_id"] for worker in status["workers"]] == [1, 2, 3, 4]
+    for worker in status["workers"]:
+        name = f"worker-{worker['worker_id']}"
+        assert worker["pid"] == cluster.get_node_pid(name)
+        assert worker["data_directory"] == str(cluster.get_data_directory(name))
+        assert worker["slot_count"] == worker["free_slot_count"] == 8
+
+
+def test_cluster_option_works_before_and_after_the_command(shared_cluster):
+    option = ["--cluster", shared_cluster.client_file]
+    assert "leader" in run_lockstep(*option, "status").stdout
+    assert "jobs" in json.loads(run_lockstep("job", "list", *option, "--json").stdout)
+
+
+def test_run_forwards_both_output_streams_of_every_rank(shared_cluster):
+    script = "echo $LOCKSTEP_RANK/$LOCKSTEP_RANK_COUNT/$LOCKSTEP_ATTEMPT_NUMBER; echo $GREETING >&2"
+    result = shared_cluster.run("run", "--ranks", 9, "--env", "GREETING=hello", "--", "sh", "-c", script)
+    assert sorted(result.stdout.split()) == [f"{rank}/9/1" for rank in range(9)]
+    assert result.stderr.count("hello\n") == 9
+
+
+def test_run_passes_arguments_unchanged(shared_cluster):
+    arguments = ["[1,2]", "", "--json", "--", "two words"]
+    result = shared_cluster.run("run", "--ranks", 1, "--", "printf", "%s\\n", *arguments)
+    assert result.stdout.splitlines() == arguments
+
+
+def test_run_uploads_a_local_program_and_its_files(shared_cluster, tmp_path):
+    script = write_script(tmp_path / "script", 'echo "$0"; cat "$LOCKSTEP_PROGRAM_DIRECTORY/input.txt"')
+    (tmp_path / "input.txt").write_text("content\n")
+    result = shared_cluster.run("run", "--ranks", 1, "--file", "input.txt", "--", "./script", cwd=tmp_path)
+    path, content = result.stdout.splitlines()
+    assert path.startswith(str(shared_cluster.directory)) and path != str(script)
+    assert content == "content"
+
+
+def test_failed_job_names_the_rank_and_keeps_its_log(shared_cluster):
+    script = 'if [ "$LOCKSTEP_RANK" = 2 ]; then printf "bad \\377 input\\n"; exit 7; fi; sleep 600'
+    result = shared_cluster.run(
+        "run", "--json", "--ranks", 3, "--max-attempts", 2, "--", "sh", "-c", script, check=False
+    )
+    assert result.returncode == 1 and "rank 2" in result.stderr
+    job = json.loads(result.stdout)
+    attempts = get_gang_stage(job)["attempts"]
+    assert job["state"] == "failed"
+    assert [(attempt["state"], attempt["failed_rank"]) for attempt in attempts] == [("fenced", 2)] * 2
+    assert "| bad" in shared_cluster.run("job", "show", job["job_id"]).stdout
+    assert "[sh, attempt 2, rank 2] bad" in shared_cluster.run("job", "logs", job["job_id"]).stdout
+    assert shared_cluster.run_json("job", "logs", job["job_id"])["logs"][0]["text"] == "bad \ufffd input\n"
+
+
+def test_wait_times_out_and_cancel_ends_the_ranks(shared_cluster):
+    job_id = shared_cluster.submit_program("--ranks", 10, "--", "sleep", 600)
+    ranks = shared_cluster.wait_for_running_attempt(job_id)["ranks"]
+    assert "still running" in shared_cluster.run("job", "wait", job_id, "--timeout", 0.01, check=False).stderr
+    shared_cluster.run("job", "cancel", job_id)
+    assert shared_cluster.wait_for_job(job_id)["state"] == "cancelled"
+    wait_until(lambda: not any(is_process_running(rank["pid"]) for rank in ranks))
+
+
+def test_interrupt_cancels_the_job(shared_cluster):
+    process = shared_cluster.start_command(
+        "run", "--ranks", 1, "--", "sh", "-c", "echo $LOCKSTEP_JOB_ID; sleep 600"
+    )
+    job_id = int(process.stdout.readline())
+    process.send_signal(signal.SIGINT)
+    assert process.wait() == 1
+    assert shared_cluster.get_job(job_id)["state"] == "cancelled"
+
+
+def test_user_cannot_manage_other_users_work(shared_cluster, tmp_path):
+    run_lockstep("cluster", "add-user", "--directory", shared_cluster.directory, "cli-user")
+    shutil.move(shared_cluster.directory / "users/cli-user", tmp_path)
+    user_file = tmp_path / "cli-user/client.toml"
+    job_id = shared_cluster.submit_program("--ranks", 1, "--", "sleep", 600)
+    for command in (["job", "cancel", job_id], ["drain", 1]):
+        assert run_lockstep(*command, client_file=user_file, check=False).returncode == 1
+    shared_cluster.run("job", "cancel", job_id)
+    own_job = json.loads(
+        run_lockstep("run", "--json", "--ranks", 1, "--", "true", client_file=user_file).stdout
+    )
+    assert (own_job["user"], own_job["state"]) == ("cli-user", "succeeded")
+
+
+@pytest.mark.parametrize(
+    "arguments, expected_message",
+    [
+        (["run", "--ranks", 33, "--", "true"], "33"),
+        (["run", "--ranks", 0, "--", "true"], "--ranks"),
+        (["run", "--ranks", 1], "PROGRAM is missing"),
+        (["run", "--ranks", 1, "--", "absent-program"], "absent-program"),
+        (["run", "--ranks", 1, "--env", "ABSENT_VARIABLE", "--", "true"], "ABSENT_VARIABLE"),
+        (["job", "show", 999999], "999999"),
+        (["job", "show", "first"], "first"),
+        (["data", "delete", "absent-dataset"], "absent-dataset"),
+        (["status", "--cluster", "/absent/client.toml"], "/absent/client.toml"),
+        (["job"], "a subcommand is required"),
+    ],
+)
+def test_error_names_the_cause(shared_cluster, arguments, expected_message):
+    result = shared_cluster.run(*arguments, check=False)
+    assert result.returncode in (1, 2) and result.stdout == ""
+    assert expected_message in result.stderr
+
+
+def test_application_commands_execute_the_sibling_program(tmp_path):
+    shutil.copy(LOCKSTEP, tmp_path)
+    write_script(tmp_path / "lockstep-ptycho", 'echo "$LOCKSTEP_CLUSTER" "$@"')
+    result = run_program(
+        tmp_path / "lockstep", "--cluster", "client.toml", "--json", "bench", "scan", "--seed", 3
+    )
+    assert result.stdout == "client.toml bench scan --seed 3 --json\n"

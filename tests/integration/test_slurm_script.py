@@ -1,0 +1,34 @@
+"""The Slurm script, with an `srun` that starts every task on this host."""
+
+import random
+
+from support.cluster import REPOSITORY_DIRECTORY, make_environment, run_program
+
+SRUN = """#!/bin/bash
+while [[ $1 == --* || $1 =~ ^([0-9]+|none)$ ]]; do shift; done
+for index in 0 1 2; do
+  SLURM_NODEID=$index SLURMD_NODENAME=machine$index "${@/%\\/worker//worker$index}" &
+done
+trap 'kill $(jobs -p); wait' TERM
+wait
+"""
+
+
+def test_script_runs_a_command_on_all_nodes_and_removes_the_cluster(tmp_path):
+    address = f"127.1.{random.randrange(256)}.{random.randrange(1, 255)}"
+    for name, text in {"srun": SRUN, "hostname": f"#!/bin/sh\necho {address}\n"}.items():
+        (tmp_path / name).write_text(text)
+        (tmp_path / name).chmod(0o755)
+    directory = tmp_path / "work"
+    directory.mkdir()
+    environment = make_environment() | {
+        "SLURM_JOB_ID": "7",
+        "SLURM_JOB_NUM_NODES": "3",
+        "LOCKSTEP_INTERFACE": "lo",
+    }
+    environment |= {"PATH": f"{tmp_path}:{environment['PATH']}", "TMPDIR": str(directory)}
+    command = "lockstep status | grep --count live; lockstep run --ranks 3 -- echo done"
+    script = REPOSITORY_DIRECTORY / "deploy/slurm/run-with-cluster"
+    result = run_program(script, "sh", "-c", command, env=environment, cwd=directory)
+    assert result.stdout.split() == ["3", "done", "done", "done"]
+    assert not any(directory.iterdir())
