@@ -132,11 +132,7 @@ void GangMachine::pass_start_fence() {
   message.mutable_start_ranks()->set_master_port(master_port_);
   send_to_children(message);
   if (topology_.is_root()) report_wire_up();
-  // A program with its own transport may connect any pair of nodes.
-  if (!definition_->program().uses_runtime()) {
-    for (uint32_t node_index = 0; node_index < topology_.node_count(); ++node_index)
-      handle_link_opened(node_index);
-  }
+  if (!definition_->program().uses_runtime()) peer_monitor_.add_all_links();
   host_->start_ranks(std::move(*data_));
 }
 

@@ -1,6 +1,12 @@
 #include "rendezvous/peer_monitor.h"
 
 namespace lockstep {
+namespace {
+
+/// For the first ping on a link that no rank is known to have used. With one rotation it stays below 10 s.
+constexpr Duration kUnusedLinkTimeout = std::chrono::milliseconds(4500);
+
+}  // namespace
 
 PeerMonitor::PeerMonitor(const GangTopology& topology)
     : topology_(topology),
@@ -13,6 +19,11 @@ PeerMonitor::PeerMonitor(const GangTopology& topology)
 
 void PeerMonitor::add_link(uint32_t node_index) {
   if (node_index < topology_.node_index() && !is_tree_neighbour(node_index)) links_.insert(node_index);
+}
+
+void PeerMonitor::add_all_links() {
+  has_all_links_ = true;
+  for (uint32_t node_index = 0; node_index < topology_.node_count(); ++node_index) add_link(node_index);
 }
 
 void PeerMonitor::record_message(uint32_t node_index, Duration active_time) {
@@ -31,7 +42,9 @@ std::vector<uint32_t> PeerMonitor::select_links_to_ping(bool is_node_blocked, Du
   for (size_t step = 0; step < link_count; ++step) {
     const auto next_link = links_.upper_bound(last_pinged_link_);
     last_pinged_link_ = next_link == links_.end() ? *links_.begin() : *next_link;
-    const bool has_no_pending_ping = deadlines_.emplace(last_pinged_link_, active_time + kPeerTimeout).second;
+    const bool is_unused = has_all_links_ && !connected_peers_.contains(last_pinged_link_);
+    const Duration deadline = active_time + (is_unused ? kUnusedLinkTimeout : kPeerTimeout);
+    const bool has_no_pending_ping = deadlines_.emplace(last_pinged_link_, deadline).second;
     if (has_no_pending_ping) node_indices.push_back(last_pinged_link_);
   }
   connected_peers_.insert(node_indices.begin(), node_indices.end());

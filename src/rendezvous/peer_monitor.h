@@ -10,8 +10,9 @@ namespace lockstep {
 
 /// A peer that is silent for this long, while this worker runs, has failed.
 inline constexpr Duration kPeerTimeout = std::chrono::milliseconds(2200);
-/// Applies until a tree neighbour's first message, because its LaunchGang may arrive later than this node's.
-inline constexpr Duration kFirstContactTimeout = std::chrono::seconds(5);
+/// Applies until a tree neighbour's first message, and to opening a connection. The neighbour's LaunchGang
+/// may arrive late, and some networks take seconds to set up the path to a new peer.
+inline constexpr Duration kFirstContactTimeout = std::chrono::seconds(8);
 /// Every link is probed at least once in this many ticks.
 inline constexpr size_t kRotationTickCount = 20;
 
@@ -21,8 +22,10 @@ class PeerMonitor {
  public:
   explicit PeerMonitor(const GangTopology& topology);
 
-  /// Records that ranks of this node exchange data with ranks of `node_index`.
+  /// Records that a rank of this node is connected to a rank of `node_index`.
   void add_link(uint32_t node_index);
+  /// Adds a link to every node, for a program whose own transport may connect any pair.
+  void add_all_links();
   void record_message(uint32_t node_index, Duration active_time);
 
   /// Returns the linked nodes to ping in this tick: a few in rotation, or all if `is_node_blocked`. A cut
@@ -39,6 +42,7 @@ class PeerMonitor {
   const GangTopology& topology_;
   std::set<uint32_t> connected_peers_;
   std::set<uint32_t> links_;
+  bool has_all_links_ = false;
   uint32_t last_pinged_link_ = 0;
   std::map<uint32_t, Duration> deadlines_;  ///< Of the nodes from which a message is due.
 };

@@ -1,6 +1,7 @@
 #include "worker/gang_driver.h"
 
 #include "collectives/status_page.h"
+#include "common/log.h"
 #include "rendezvous/failure.h"
 #include "worker/gang_network.h"
 #include "worker/process_setup.h"
@@ -73,7 +74,10 @@ class GangDriver final : public GangHost {
     for (RankSession& rank : ranks_) rank.acknowledge_checkpoint();
   }
 
-  void stop_ranks(bool /*is_committed*/) override {
+  void stop_ranks(bool is_committed) override {
+    const proto::LaunchGang& launch = machine_.launch();
+    log_info("gang {}: job_id={} stage_index={} attempt_number={}", is_committed ? "committed" : "aborted",
+             launch.job_id(), launch.stage_index(), launch.attempt_number());
     for (RankSession& rank : ranks_) {
       rank.process().kill_process();
       rank.release_resources();

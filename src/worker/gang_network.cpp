@@ -131,7 +131,6 @@ void GangNetwork::open_rank_link(uint32_t local_rank, const Frame& frame) {
         make_error(ErrorCode::kInvalidArgument, "rank {} sent an invalid OpenLink", rank), rank));
   }
   const uint32_t node_index = topology.get_node_of_rank(request.peer_rank());
-  machine_.handle_link_opened(node_index);
   proto::GangHello hello = make_hello(node_index);
   hello.mutable_rank_link()->set_source_rank(rank);
   hello.mutable_rank_link()->set_target_rank(request.peer_rank());
@@ -141,6 +140,7 @@ void GangNetwork::open_rank_link(uint32_t local_rank, const Frame& frame) {
       machine_.launch().nodes(node_index).address(), std::move(hello),
       [=, this](Result<FileDescriptor> socket) {
         if (!socket.ok()) return machine_.handle_peer_disconnected(node_index, socket.status());
+        machine_.handle_link_opened(node_index);
         deliver_rank_link(
             {local_rank, describe_link(request.peer_rank(), request.channel(), true), std::move(*socket)});
         link_operations_.erase(operation);

@@ -1,12 +1,12 @@
 #include "worker/gang_port.h"
 
 #include "net/authentication.h"
+#include "rendezvous/peer_monitor.h"
 
 namespace lockstep {
 namespace {
 
 constexpr uint32_t kGangProtocolVersion = 1;
-constexpr Duration kConnectTimeout = std::chrono::seconds(7);
 constexpr Duration kHeldConnectionTimeout = std::chrono::seconds(10);
 constexpr size_t kMaximumHeldConnectionCount = 1024;
 
@@ -45,7 +45,7 @@ PendingOperation GangPort::connect_to_peer(const proto::WorkerAddress& address, 
                                            SocketCallback on_connected) {
   hello.set_protocol_version(kGangProtocolVersion);
   return connect_authenticated(loop_, {address.host(), static_cast<uint16_t>(address.gang_port())}, key_,
-                               hello.SerializeAsString(), kConnectTimeout, std::move(on_connected));
+                               hello.SerializeAsString(), kFirstContactTimeout, std::move(on_connected));
 }
 
 Status GangPort::check_hello(const std::string& bytes) const {
