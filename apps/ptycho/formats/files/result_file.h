@@ -1,0 +1,22 @@
+// Writes a reconstruction as one HDF5 file that is both CXI and NeXus (docs/formats/result-file.md).
+#pragma once
+
+#include <filesystem>
+
+#include "ptycho/formats/scan_geometry.h"
+#include "ptycho/solver/records/result.h"
+
+namespace lockstep::ptycho {
+
+/// How a result was produced.
+struct ResultProvenance {
+  std::string command;  ///< The command line.
+  /// Such as "source", "job_id", "series_id", "attempt_count" and "round_count". A key contains no '/'.
+  std::map<std::string, std::string> configuration;
+};
+
+/// Replaces the file at `path` atomically and durably.
+Status write_result_file(const std::filesystem::path& path, const SolverResult& result,
+                         const ScanGeometry& geometry, const ResultProvenance& provenance);
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,40 @@
+// Combines a scan's metadata with the user's options (docs/input-formats.md).
+#pragma once
+
+#include "ptycho/formats/scan_metadata.h"
+
+namespace lockstep::ptycho {
+
+/// The user's description of the experiment. Each value overrides the metadata. Trivially copyable.
+struct GeometryOptions {
+  uint32_t crop_size = 0;  ///< The side of the square around the beam; 0 keeps the detector's shape.
+  std::optional<double> photon_energy_ev;
+  std::optional<double> detector_distance;  ///< In metres.
+  std::optional<double> pixel_size;         ///< Of the detector, in metres.
+  std::optional<Position> beam_center;      ///< In pixels of the frame as the detector sends it.
+  /// Flips or rotates each cropped frame, and replaces ScanMetadata::detector_axes.
+  std::optional<AxisMapping> detector_orientation;
+  AxisMapping position_axes;  ///< Applied to each translation.
+};
+
+/// Lengths are in metres. Trivially copyable.
+struct ScanGeometry {
+  FrameShape frame_shape;  ///< Of a cropped and oriented frame, and of the probe.
+  uint32_t beam_row = 0;   ///< The detector pixel that becomes the centre of the cropped frame.
+  uint32_t beam_column = 0;
+  double wavelength = 0;
+  double object_pixel_height = 0;
+  double object_pixel_width = 0;
+  AxisMapping detector_orientation;
+  AxisMapping translation_axes;
+
+  /// Returns the position in object pixels of the frame that was taken at `translation`.
+  Position convert_to_position(Translation translation) const;
+  /// Reverses convert_to_position. A whole-pixel position survives the round trip exactly.
+  Translation convert_to_translation(Position position) const;
+};
+
+/// Returns kInvalidArgument, naming the value, if one is out of range or neither argument has it.
+Result<ScanGeometry> make_scan_geometry(const ScanMetadata& metadata, const GeometryOptions& options);
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,58 @@
+// What a scan file or a detector's start message says about a scan.
+#pragma once
+
+#include <optional>
+
+#include "ptycho/formats/frame.h"
+
+namespace lockstep::ptycho {
+
+inline constexpr uint64_t kMaximumScanFrameCount = uint64_t{1} << 26;
+
+/// The product of a photon's energy in electronvolts and its wavelength in metres.
+inline constexpr double kPhotonEnergyTimesWavelength = 1.2398419843320026e-6;
+
+/// A sample translation, in metres.
+struct Translation {
+  double x = 0;
+  double y = 0;
+
+  friend bool operator==(const Translation&, const Translation&) = default;
+};
+
+/// One of the eight flips and rotations of a plane. The axes are swapped first and then negated.
+/// In a frame, x is the column and y is the row.
+struct AxisMapping {
+  bool swaps_axes = false;
+  bool negates_x = false;
+  bool negates_y = false;
+
+  friend bool operator==(const AxisMapping&, const AxisMapping&) = default;
+};
+
+/// Parses the new x and y in terms of the old ones: "x,y" (no change), "-x,y", "y,-x" and so on.
+Result<AxisMapping> parse_axis_mapping(std::string_view text);
+
+/// Lengths are in metres. A value that the source omits, or reports as 0, is empty.
+struct ScanMetadata {
+  uint64_t frame_count = 0;                   ///< 0 if unknown.
+  FrameShape detector_shape;                  ///< 0 x 0 if unknown (Stream V1 with header_detail "none").
+  PixelType pixel_type = PixelType::kUint16;  ///< Informative: each frame states its own.
+  std::optional<double> wavelength;
+  std::optional<double> detector_distance;
+  std::optional<double> pixel_height;
+  std::optional<double> pixel_width;
+  std::optional<Position> beam_center;     ///< In detector pixels.
+  std::optional<double> saturation_value;  ///< The largest valid pixel value.
+  AxisMapping detector_axes;  ///< Maps a translation to the frame's axes, as CXI's basis_vectors do.
+  std::vector<uint32_t> masked_pixels;  ///< Row-major indices, in any order.
+  std::vector<float> mean_dark_frame;   ///< Empty, or one value per detector pixel.
+
+  friend bool operator==(const ScanMetadata&, const ScanMetadata&) = default;
+};
+
+/// The result has about 100 bytes, plus 4 for each masked pixel and each pixel of a dark frame.
+std::string encode_scan_metadata(const ScanMetadata& metadata);
+Result<ScanMetadata> decode_scan_metadata(ByteSpan record);
+
+}  // namespace lockstep::ptycho
