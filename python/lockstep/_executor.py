@@ -10,6 +10,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
+import numpy as np
+
 from . import _native
 from ._plan import StageCode
 from ._serialization import serialize_value
@@ -76,6 +78,7 @@ def serve_stages() -> None:
     assert isinstance(sys.stdout, io.TextIOWrapper)
     sys.stdout.reconfigure(line_buffering=True)
     stages: list[StageCode] = pickle.loads((program_directory / CODE_FILE_NAME).read_bytes())
+    os.register_at_fork(after_in_child=np.random.seed)  # Ranks must not share one random sequence.
     gc.freeze()  # A collection would otherwise copy the template's pages into every rank.
     gc.set_threshold(50_000)  # Records are allocated in large batches and seldom form cycles.
 

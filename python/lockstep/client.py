@@ -107,7 +107,7 @@ class Client:
     def get_default_partition_count(self) -> int:
         """Return the live slot count, limited to the core count for a cluster on this host."""
         workers = [worker for worker in self.get_cluster().workers if worker.state == "live"]
-        is_local = all(worker.host == "127.0.0.1" for worker in workers)
+        is_local = all(worker.host.startswith("127.") for worker in workers)
         limit = len(os.sched_getaffinity(0)) if is_local else MAXIMUM_DEFAULT_PARTITION_COUNT
         return max(1, min(limit, sum(worker.slot_count for worker in workers)))
 

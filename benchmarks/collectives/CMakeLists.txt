@@ -1,0 +1,16 @@
+# The peers of `lockstep bench collectives`.
+foreach(library ompi-c mpich)
+  pkg_check_modules(${library} IMPORTED_TARGET ${library})
+  if(${library}_FOUND)
+    string(REPLACE ompi-c openmpi name ${library}_collectives)
+    add_executable(${name} mpi_collectives.cpp)
+    target_compile_definitions(${name} PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
+    target_link_libraries(${name} PRIVATE lockstep_collective_harness PkgConfig::${library})
+  endif()
+endforeach()
+
+find_library(GLOO_LIBRARY gloo)
+if(GLOO_LIBRARY)
+  add_executable(gloo_collectives gloo_collectives.cpp)
+  target_link_libraries(gloo_collectives PRIVATE lockstep_collective_harness lockstep_runtime ${GLOO_LIBRARY})
+endif()
