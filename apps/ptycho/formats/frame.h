@@ -34,6 +34,13 @@ constexpr size_t get_pixel_size_bytes(PixelType type) {
   return type == PixelType::kUint8 ? 1 : type == PixelType::kUint16 ? 2 : 4;
 }
 
+/// Calls `visitor` with a zero of the unsigned integer type that has the size of `type`.
+template <typename Visitor>
+auto visit_pixel_word(PixelType type, Visitor visitor) {
+  if (type == PixelType::kUint8) return visitor(uint8_t{});
+  return type == PixelType::kUint16 ? visitor(uint16_t{}) : visitor(uint32_t{});
+}
+
 inline size_t get_raw_size_bytes(const FrameView& frame) {
   return frame.shape.pixel_count() * get_pixel_size_bytes(frame.pixel_type);
 }

@@ -9,6 +9,9 @@ namespace lockstep::ptycho {
 
 inline constexpr uint64_t kMaximumScanFrameCount = uint64_t{1} << 26;
 
+/// The bits of a NeXus or DECTRIS pixel mask that mark a defect.
+inline constexpr uint32_t kNexusDefectBits = 0xFFFF;
+
 /// The product of a photon's energy in electronvolts and its wavelength in metres.
 inline constexpr double kPhotonEnergyTimesWavelength = 1.2398419843320026e-6;
 
@@ -26,6 +29,8 @@ struct AxisMapping {
   bool swaps_axes = false;
   bool negates_x = false;
   bool negates_y = false;
+
+  AxisMapping get_inverse() const { return swaps_axes ? AxisMapping{true, negates_y, negates_x} : *this; }
 
   friend bool operator==(const AxisMapping&, const AxisMapping&) = default;
 };
@@ -50,6 +55,15 @@ struct ScanMetadata {
 
   friend bool operator==(const ScanMetadata&, const ScanMetadata&) = default;
 };
+
+/// Empties each optional value that is 0, which is what a detector reports until an operator sets it.
+void clear_unset_values(ScanMetadata& metadata);
+
+/// Checks the size limits, and that the mask and the dark frame fit the detector.
+Status validate_scan_metadata(const ScanMetadata& metadata);
+
+/// Returns 1 for each masked pixel of the detector and 0 for the others.
+std::vector<uint32_t> make_mask_array(const ScanMetadata& metadata);
 
 /// The result has about 100 bytes, plus 4 for each masked pixel and each pixel of a dark frame.
 std::string encode_scan_metadata(const ScanMetadata& metadata);

@@ -5,6 +5,8 @@
 
 namespace lockstep::ptycho {
 
+inline constexpr double kMetresPerAngstrom = 1e-10;
+
 /// Returns the metres per `unit`, which is a name or symbol such as "m", "um" or "Microns".
 Result<double> parse_length_unit(std::string_view unit);
 

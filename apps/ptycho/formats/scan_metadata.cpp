@@ -1,0 +1,103 @@
+#include "ptycho/formats/scan_metadata.h"
+
+#include "ptycho/formats/input_error.h"
+#include "ptycho/formats/text.h"
+#include "ptycho/solver/records/serialization.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+/// Calls `visitor` for the optional fields, in the order of their encoding.
+void visit_optional_fields(auto& metadata, auto visitor) {
+  for (auto* field : {&metadata.wavelength, &metadata.detector_distance, &metadata.pixel_height,
+                      &metadata.pixel_width, &metadata.saturation_value}) {
+    visitor(*field);
+  }
+  visitor(metadata.beam_center);
+}
+
+uint8_t pack_axis_mapping(AxisMapping mapping) {
+  return mapping.swaps_axes | mapping.negates_x << 1 | mapping.negates_y << 2;
+}
+
+AxisMapping unpack_axis_mapping(uint8_t bits) { return {(bits & 1) != 0, (bits & 2) != 0, (bits & 4) != 0}; }
+
+}  // namespace
+
+Result<AxisMapping> parse_axis_mapping(std::string_view text) {
+  std::string normalized = to_lower_case(text);
+  std::erase_if(normalized, [](char character) { return character == ' ' || character == '+'; });
+  for (uint8_t bits = 0; bits < 8; ++bits) {
+    const AxisMapping mapping = unpack_axis_mapping(bits);
+    if (normalized == fmt::format("{}{},{}{}", mapping.negates_x ? "-" : "", mapping.swaps_axes ? 'y' : 'x',
+                                  mapping.negates_y ? "-" : "", mapping.swaps_axes ? 'x' : 'y')) {
+      return mapping;
+    }
+  }
+  return make_input_error(R"(the axes {} must name x and y once each, as in "x,y", "-x,y" or "y,-x")",
+                          quote_input(text));
+}
+
+void clear_unset_values(ScanMetadata& metadata) {
+  visit_optional_fields(metadata, []<typename Value>(std::optional<Value>& field) {
+    if (field == Value{}) field.reset();
+  });
+}
+
+Status validate_scan_metadata(const ScanMetadata& metadata) {
+  if (metadata.frame_count > kMaximumScanFrameCount) {
+    return make_input_error("the scan has {} frames; the maximum is {}", metadata.frame_count,
+                            kMaximumScanFrameCount);
+  }
+  const FrameShape shape = metadata.detector_shape;
+  if (shape != FrameShape{})
+    LOCKSTEP_RETURN_IF_ERROR(make_detector_shape(shape.height, shape.width).status());
+  if (!metadata.masked_pixels.empty() && std::ranges::max(metadata.masked_pixels) >= shape.pixel_count()) {
+    return make_input_error("masked pixel {} is outside the {} x {} detector",
+                            std::ranges::max(metadata.masked_pixels), shape.height, shape.width);
+  }
+  if (!metadata.mean_dark_frame.empty() && metadata.mean_dark_frame.size() != shape.pixel_count()) {
+    return make_input_error("the dark frame has {} pixels, but the detector is {} x {}",
+                            metadata.mean_dark_frame.size(), shape.height, shape.width);
+  }
+  return {};
+}
+
+std::vector<uint32_t> make_mask_array(const ScanMetadata& metadata) {
+  std::vector<uint32_t> mask(metadata.detector_shape.pixel_count());
+  for (const uint32_t index : metadata.masked_pixels) mask.at(index) = 1;
+  return mask;
+}
+
+std::string encode_scan_metadata(const ScanMetadata& metadata) {
+  std::string record;
+  FieldWriter writer(record);
+  writer.write_values(metadata.frame_count, metadata.detector_shape, metadata.pixel_type,
+                      pack_axis_mapping(metadata.detector_axes));
+  visit_optional_fields(metadata, [&]<typename Value>(const std::optional<Value>& field) {
+    writer.write_values(uint8_t{field.has_value()}, field.value_or(Value{}));
+  });
+  writer.write_array(metadata.masked_pixels);
+  writer.write_array(metadata.mean_dark_frame);
+  return record;
+}
+
+Result<ScanMetadata> decode_scan_metadata(ByteSpan record) {
+  ScanMetadata metadata;
+  FieldReader reader(record);
+  uint8_t axis_bits = 0;
+  reader.read_values(metadata.frame_count, metadata.detector_shape, metadata.pixel_type, axis_bits);
+  metadata.detector_axes = unpack_axis_mapping(axis_bits);
+  visit_optional_fields(metadata, [&](auto& field) {
+    uint8_t has_value = 0;
+    reader.read_values(has_value, field.emplace());
+    if (has_value == 0) field.reset();
+  });
+  reader.read_array(metadata.masked_pixels);
+  reader.read_array(metadata.mean_dark_frame);
+  LOCKSTEP_RETURN_IF_ERROR(reader.get_status("scan metadata"));
+  LOCKSTEP_RETURN_IF_ERROR(validate_scan_metadata(metadata));
+  return metadata;
+}
+
+}  // namespace lockstep::ptycho
