@@ -23,4 +23,11 @@ Status replace_file(const std::filesystem::path& path,
 
 Status replace_file_content(const std::filesystem::path& path, std::string_view content);
 
+/// Returns `result`, with `path` before the message of an error.
+template <typename T>
+Result<T> add_path_to_error(const std::filesystem::path& path, Result<T> result) {
+  if (!result.ok()) return result.status().with_context(path.string());
+  return result;
+}
+
 }  // namespace lockstep::ptycho

@@ -1,0 +1,141 @@
+#include "ptycho/formats/files/hdf5_reader.h"
+
+#include <array>
+#include <climits>
+
+#include "ptycho/formats/files/array_shape.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+Status make_read_error(std::string_view path) {
+  return make_hdf5_error(ErrorCode::kInvalidArgument, fmt::format("cannot read {}", path));
+}
+
+/// Calls an HDF5 function whose last arguments are a buffer for a name and its size.
+template <typename Function, typename... Arguments>
+std::string read_name(Function function, Arguments... arguments) {
+  std::array<char, PATH_MAX> name{};
+  function(arguments..., name.data(), name.size() - 1);
+  return name.data();
+}
+
+}  // namespace
+
+Hdf5Dataset::Hdf5Dataset(std::string path, Hdf5Handle handle)
+    : path_(std::move(path)), handle_(std::move(handle)) {
+  const Hdf5Handle space(H5Dget_space(get_id()));
+  std::array<hsize_t, H5S_MAX_RANK> sizes{};
+  const int rank = H5Sget_simple_extent_dims(space.get(), sizes.data(), nullptr);
+  const bool is_empty = rank < 0 || H5Sget_simple_extent_type(space.get()) == H5S_NULL;
+  shape_.assign(sizes.begin(), sizes.begin() + (is_empty ? 1 : rank));
+}
+
+Status Hdf5Dataset::read_hyperslab(std::span<const hsize_t> start, std::span<const hsize_t> shape,
+                                   const Hdf5Handle& type, void* values) const {
+  const Hdf5Handle memory_space(H5Screate_simple(static_cast<int>(shape.size()), shape.data(), nullptr));
+  const Hdf5Handle file_space(H5Dget_space(get_id()));
+  if (H5Sselect_hyperslab(file_space.get(), H5S_SELECT_SET, start.data(), nullptr, shape.data(), nullptr) <
+      0) {
+    return make_read_error(path_);
+  }
+  return read_selection(type, memory_space.get(), file_space.get(), values);
+}
+
+std::string Hdf5Dataset::read_text_attribute(const char* name) const {
+  if (H5Aexists(get_id(), name) <= 0) return "";
+  const Hdf5Handle attribute(H5Aopen(get_id(), name, H5P_DEFAULT));
+  const Hdf5Handle type(H5Aget_type(attribute.get()));
+  const Hdf5Handle space(H5Aget_space(attribute.get()));
+  if (H5Tget_class(type.get()) != H5T_STRING || H5Sget_simple_extent_npoints(space.get()) != 1) return "";
+  if (H5Tis_variable_str(type.get()) <= 0) {
+    std::string padded_text(H5Tget_size(type.get()), '\0');
+    H5Aread(attribute.get(), type.get(), padded_text.data());
+    return padded_text.substr(0, padded_text.find('\0'));
+  }
+  char* characters = nullptr;
+  H5Aread(attribute.get(), type.get(), &characters);
+  std::string text = characters == nullptr ? "" : characters;
+  H5free_memory(characters);
+  return text;
+}
+
+Result<size_t> Hdf5Dataset::count_elements(uint64_t maximum_count) const {
+  const Result<uint64_t> count = count_array_elements(shape_, maximum_count);
+  if (!count.ok()) return count.status().with_context(path_);
+  return *count;
+}
+
+Status Hdf5Dataset::read_selection(const Hdf5Handle& type, hid_t memory_space, hid_t file_space,
+                                   void* values) const {
+  if (H5Dread(get_id(), type.get(), memory_space, file_space, H5P_DEFAULT, values) < 0)
+    return make_read_error(path_);
+  return {};
+}
+
+bool Hdf5Reader::is_hdf5_file(const std::filesystem::path& path) {
+  initialize_hdf5();
+  return H5Fis_hdf5(path.c_str()) > 0;
+}
+
+Result<Hdf5Reader> Hdf5Reader::open(const std::filesystem::path& path) {
+  initialize_hdf5();
+  Hdf5Handle file(H5Fopen(path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT));
+  if (!file.is_valid()) return make_read_error("the file as HDF5");
+  return Hdf5Reader(std::move(file));
+}
+
+Result<bool> Hdf5Reader::has_link(const std::string& path) const {
+  // H5Lexists fails if a parent group is absent.
+  for (size_t end = 0; end != std::string::npos;) {
+    end = path.find('/', end + 1);
+    const htri_t exists = H5Lexists(file_.get(), path.substr(0, end).c_str(), H5P_DEFAULT);
+    if (exists < 0) return make_read_error(path);
+    if (exists == 0) return false;
+  }
+  return true;
+}
+
+Result<Hdf5Dataset> Hdf5Reader::open_dataset(const std::string& path) const {
+  Hdf5Handle handle(H5Dopen2(file_.get(), path.c_str(), H5P_DEFAULT));
+  if (!handle.is_valid()) return make_read_error(path);
+  Hdf5Dataset dataset(path, std::move(handle));
+  LOCKSTEP_RETURN_IF_ERROR(check_virtual_sources(dataset));
+  return dataset;
+}
+
+Result<std::optional<Hdf5Dataset>> Hdf5Reader::find_dataset(const std::vector<std::string>& paths) const {
+  for (const std::string& path : paths) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const bool exists, has_link(path));
+    if (!exists) continue;
+    LOCKSTEP_ASSIGN_OR_RETURN(Hdf5Dataset dataset, open_dataset(path));
+    return std::optional(std::move(dataset));
+  }
+  return std::nullopt;
+}
+
+// HDF5 reads an absent source as fill values and reports no error.
+Status Hdf5Reader::check_virtual_sources(const Hdf5Dataset& dataset) const {
+  const Hdf5Handle properties(H5Dget_create_plist(dataset.get_id()));
+  if (H5Pget_layout(properties.get()) != H5D_VIRTUAL) return {};
+  size_t source_count = 0;
+  H5Pget_virtual_count(properties.get(), &source_count);
+  const std::filesystem::path own_path = read_name(H5Fget_name, dataset.get_id());
+  for (size_t index = 0; index < source_count; ++index) {
+    const std::filesystem::path name = read_name(H5Pget_virtual_filename, properties.get(), index);
+    const std::string source_dataset = read_name(H5Pget_virtual_dsetname, properties.get(), index);
+    // "%b" numbers the sources of an unlimited dataset, which ends at the last one that exists.
+    if ((name.string() + source_dataset).find("%b") != std::string::npos) continue;
+    std::filesystem::path source_path = name == "." ? own_path : own_path.parent_path() / name;
+    if (!is_hdf5_file(source_path)) source_path = own_path.parent_path() / name.filename();
+    const Result<Hdf5Reader> source = open(source_path);
+    if (!source.ok() ||
+        !Hdf5Handle(H5Dopen2(source->file_.get(), source_dataset.c_str(), H5P_DEFAULT)).is_valid()) {
+      return make_read_error(
+          fmt::format("{} in {}, a source of {}", source_dataset, source_path.string(), dataset.get_path()));
+    }
+  }
+  return {};
+}
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,64 @@
+// Reads datasets of an HDF5 file.
+#pragma once
+
+#include <filesystem>
+
+#include "ptycho/formats/files/hdf5_handle.h"
+
+namespace lockstep::ptycho {
+
+class Hdf5Dataset {
+ public:
+  Hdf5Dataset(std::string path, Hdf5Handle handle);
+
+  const std::string& get_path() const { return path_; }
+  hid_t get_id() const { return handle_.get(); }
+  const std::vector<uint64_t>& get_shape() const { return shape_; }
+
+  /// Converts all elements to `Value`. Fails if there are none or more than `maximum_count`.
+  template <typename Value>
+  Result<std::vector<Value>> read_values(uint64_t maximum_count) const {
+    LOCKSTEP_ASSIGN_OR_RETURN(const size_t count, count_elements(maximum_count));
+    std::vector<Value> values(count);
+    LOCKSTEP_RETURN_IF_ERROR(read_selection(make_hdf5_type<Value>(), H5S_ALL, H5S_ALL, values.data()));
+    return values;
+  }
+
+  Status read_hyperslab(std::span<const hsize_t> start, std::span<const hsize_t> shape,
+                        const Hdf5Handle& type, void* values) const;
+
+  /// Returns "" unless the attribute is one string.
+  std::string read_text_attribute(const char* name) const;
+
+ private:
+  Result<size_t> count_elements(uint64_t maximum_count) const;
+  Status read_selection(const Hdf5Handle& type, hid_t memory_space, hid_t file_space, void* values) const;
+
+  std::string path_;
+  Hdf5Handle handle_;
+  std::vector<uint64_t> shape_;
+};
+
+class Hdf5Reader {
+ public:
+  static bool is_hdf5_file(const std::filesystem::path& path);
+  static Result<Hdf5Reader> open(const std::filesystem::path& path);
+
+  /// `path` is absolute. The link may dangle.
+  Result<bool> has_link(const std::string& path) const;
+
+  /// Fails if the dataset, or a source of a virtual dataset, is absent.
+  Result<Hdf5Dataset> open_dataset(const std::string& path) const;
+
+  /// Opens the first of `paths` that has a link.
+  Result<std::optional<Hdf5Dataset>> find_dataset(const std::vector<std::string>& paths) const;
+
+ private:
+  explicit Hdf5Reader(Hdf5Handle file) : file_(std::move(file)) {}
+
+  Status check_virtual_sources(const Hdf5Dataset& dataset) const;
+
+  Hdf5Handle file_;
+};
+
+}  // namespace lockstep::ptycho

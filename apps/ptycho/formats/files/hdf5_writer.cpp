@@ -1,0 +1,109 @@
+#include "ptycho/formats/files/hdf5_writer.h"
+
+#include "ptycho/formats/files/file_io.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+/// An empty `shape` gives a scalar.
+Hdf5Handle make_dataspace(const std::vector<hsize_t>& shape) {
+  return Hdf5Handle(H5Screate_simple(static_cast<int>(shape.size()), shape.data(), nullptr));
+}
+
+}  // namespace
+
+Status Hdf5Writer::write_file(const std::filesystem::path& path,
+                              const std::function<Status(Hdf5Writer&)>& write_content) {
+  initialize_hdf5();
+  return replace_file(path, [&](const std::filesystem::path& temporary_path) -> Status {
+    Hdf5Writer writer(temporary_path);
+    LOCKSTEP_RETURN_IF_ERROR(write_content(writer));
+    writer.check_result(H5Fclose(writer.file_.release()));
+    return writer.status_;
+  });
+}
+
+Hdf5Writer::Hdf5Writer(const std::filesystem::path& path)
+    : file_(check_result(H5Fcreate(path.c_str(), H5F_ACC_EXCL, H5P_DEFAULT, H5P_DEFAULT))),
+      link_properties_(H5Pcreate(H5P_LINK_CREATE)) {
+  check_result(H5Pset_create_intermediate_group(link_properties_.get(), 1));
+}
+
+hid_t Hdf5Writer::check_result(hid_t result) {
+  if (result < 0 && status_.ok()) status_ = make_hdf5_error(ErrorCode::kInternal, "HDF5");
+  return result;
+}
+
+void Hdf5Writer::create_group(const std::string& path, const std::string& nexus_class) {
+  const Hdf5Handle group(
+      check_result(H5Gcreate2(file_.get(), path.c_str(), link_properties_.get(), H5P_DEFAULT, H5P_DEFAULT)));
+  set_attribute(path, "NX_class", nexus_class);
+}
+
+void Hdf5Writer::create_soft_link(const std::string& path, const std::string& target) {
+  check_result(
+      H5Lcreate_soft(target.c_str(), file_.get(), path.c_str(), link_properties_.get(), H5P_DEFAULT));
+}
+
+void Hdf5Writer::write_quantity(const std::string& path, double value, const std::string& units) {
+  write_scalar(path, value);
+  set_attribute(path, "units", units);
+}
+
+void Hdf5Writer::write_text(const std::string& path, const std::string& text) {
+  const char* characters = text.c_str();
+  write_dataset(path, make_hdf5_text_type(), {}, &characters);
+}
+
+void Hdf5Writer::set_attribute(const std::string& path, const char* name, const std::string& text) {
+  const char* characters = text.c_str();
+  write_attribute(path, name, {}, &characters);
+}
+
+void Hdf5Writer::set_list_attribute(const std::string& path, const char* name,
+                                    const std::vector<const char*>& texts) {
+  write_attribute(path, name, {texts.size()}, texts.data());
+}
+
+Hdf5Handle Hdf5Writer::create_frame_dataset(const std::string& path, uint64_t frame_count, FrameShape shape,
+                                            PixelType type) {
+  // Every HDF5 reader has the deflate filter, unlike bitshuffle-LZ4.
+  const Hdf5Handle properties(H5Pcreate(H5P_DATASET_CREATE));
+  const hsize_t chunk_shape[] = {1, shape.height, shape.width};
+  check_result(H5Pset_chunk(properties.get(), std::size(chunk_shape), chunk_shape));
+  check_result(H5Pset_deflate(properties.get(), /*level=*/1));
+  return Hdf5Handle(check_result(H5Dcreate2(file_.get(), path.c_str(), make_hdf5_pixel_type(type).get(),
+                                            make_dataspace({frame_count, shape.height, shape.width}).get(),
+                                            link_properties_.get(), properties.get(), H5P_DEFAULT)));
+}
+
+void Hdf5Writer::write_frame(const Hdf5Handle& dataset, uint64_t frame_index, const FrameView& raw_frame) {
+  const hsize_t start[] = {frame_index, 0, 0};
+  const std::vector<hsize_t> shape = {1, raw_frame.shape.height, raw_frame.shape.width};
+  const Hdf5Handle file_space(check_result(H5Dget_space(dataset.get())));
+  check_result(H5Sselect_hyperslab(file_space.get(), H5S_SELECT_SET, start, nullptr, shape.data(), nullptr));
+  check_result(H5Dwrite(dataset.get(), make_hdf5_pixel_type(raw_frame.pixel_type).get(),
+                        make_dataspace(shape).get(), file_space.get(), H5P_DEFAULT, raw_frame.bytes.data()));
+}
+
+void Hdf5Writer::close_dataset(Hdf5Handle dataset) { check_result(H5Dclose(dataset.release())); }
+
+void Hdf5Writer::write_dataset(const std::string& path, const Hdf5Handle& type,
+                               const std::vector<hsize_t>& shape, const void* values) {
+  Hdf5Handle dataset(
+      check_result(H5Dcreate2(file_.get(), path.c_str(), type.get(), make_dataspace(shape).get(),
+                              link_properties_.get(), H5P_DEFAULT, H5P_DEFAULT)));
+  check_result(H5Dwrite(dataset.get(), type.get(), H5S_ALL, H5S_ALL, H5P_DEFAULT, values));
+  close_dataset(std::move(dataset));
+}
+
+void Hdf5Writer::write_attribute(const std::string& path, const char* name, const std::vector<hsize_t>& shape,
+                                 const char* const* texts) {
+  const Hdf5Handle type = make_hdf5_text_type();
+  const Hdf5Handle attribute(
+      check_result(H5Acreate_by_name(file_.get(), path.c_str(), name, type.get(), make_dataspace(shape).get(),
+                                     H5P_DEFAULT, H5P_DEFAULT, H5P_DEFAULT)));
+  check_result(H5Awrite(attribute.get(), type.get(), texts));
+}
+
+}  // namespace lockstep::ptycho

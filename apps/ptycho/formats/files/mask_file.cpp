@@ -1,0 +1,30 @@
+#include "ptycho/formats/files/mask_file.h"
+
+#include "ptycho/formats/files/file_io.h"
+#include "ptycho/formats/files/mask_array.h"
+#include "ptycho/formats/files/npy_array.h"
+#include "ptycho/formats/files/scan_layout.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+Status apply_hdf5_mask(const std::filesystem::path& path, ScanMetadata& metadata) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const Hdf5Reader file, Hdf5Reader::open(path));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto plain_mask, file.find_dataset({"/mask", "/pixel_mask", "/data"}));
+  if (plain_mask) return apply_mask_array(*plain_mask, UINT32_MAX, metadata);
+  LOCKSTEP_ASSIGN_OR_RETURN(const ScanLayout layout, detect_scan_layout(file));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto scan_mask, file.find_dataset(layout.mask));
+  if (scan_mask) return apply_mask_array(*scan_mask, layout.mask_defect_bits, metadata);
+  return make_input_error("the file has no mask at /mask, /pixel_mask, /data or {}", layout.mask.front());
+}
+
+}  // namespace
+
+Status apply_mask_file(const std::filesystem::path& path, ScanMetadata& metadata) {
+  LOCKSTEP_RETURN_IF_ERROR(check_input_path(path));
+  if (Hdf5Reader::is_hdf5_file(path)) return apply_hdf5_mask(path, metadata).with_context(path.string());
+  LOCKSTEP_ASSIGN_OR_RETURN(const NpyArray mask, NpyArray::read_file(path));
+  return apply_mask_array(mask, UINT32_MAX, metadata).with_context(path.string());
+}
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,82 @@
+#include "ptycho/formats/files/phase_png.h"
+
+#include <png.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "ptycho/formats/files/file_io.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+/// Returns the pixels [begin, end) of one axis that are within an eighth of a frame of the beam's centre.
+std::pair<uint32_t, uint32_t> get_scanned_range(std::span<const Position> positions, double Position::*axis,
+                                                uint32_t frame_side, uint32_t object_side) {
+  if (positions.empty()) return {0, object_side};
+  const auto [first, last] = std::ranges::minmax(positions, {}, axis);
+  const double begin = std::clamp(first.*axis + frame_side * 0.375, 0.0, object_side - 1.0);
+  const double end = std::clamp<double>(last.*axis + frame_side * 0.625, begin + 1, object_side);
+  return {static_cast<uint32_t>(begin), static_cast<uint32_t>(end)};
+}
+
+ComplexImage crop_scanned_area(const SolverResult& result) {
+  const ComplexImage& object = result.object;
+  const auto [top, bottom] =
+      get_scanned_range(result.positions, &Position::row, result.probe.shape.height, object.height);
+  const auto [left, right] =
+      get_scanned_range(result.positions, &Position::column, result.probe.shape.width, object.width);
+  ComplexImage area{bottom - top, right - left};
+  for (size_t row = top; row < bottom; ++row) {
+    const Complex* values = &object.values[row * object.width];
+    area.values.insert(area.values.end(), values + left, values + right);
+  }
+  return area;
+}
+
+float get_quantile(std::vector<float> values, double fraction) {
+  const auto quantile =
+      values.begin() + static_cast<ptrdiff_t>(fraction * static_cast<double>(values.size()));
+  std::ranges::nth_element(values, quantile);
+  return *quantile;
+}
+
+/// The phase is relative to the mean, whose own phase is arbitrary. Outliers do not reduce the contrast.
+std::vector<uint8_t> convert_phase_to_grey(std::span<const Complex> values) {
+  constexpr double kClippedFraction = 0.005;
+  const std::complex<double> sum = std::accumulate(values.begin(), values.end(), std::complex<double>(),
+                                                   std::plus<std::complex<double>>());
+  const Complex rotation = std::polar(1.0F, static_cast<float>(-std::arg(sum)));
+  std::vector<float> phases(values.size());
+  std::ranges::transform(values, phases.begin(), [&](Complex value) {
+    const float phase = std::arg(multiply_finite(value, rotation));
+    return std::isnan(phase) ? 0 : phase;
+  });
+  const float black_phase = get_quantile(phases, kClippedFraction);
+  const float scale = 256 / std::max(get_quantile(phases, 1 - kClippedFraction) - black_phase, 1e-6F);
+  std::vector<uint8_t> pixels(values.size());
+  std::ranges::transform(phases, pixels.begin(), [&](float phase) {
+    return static_cast<uint8_t>(std::clamp((phase - black_phase) * scale, 0.0F, 255.0F));
+  });
+  return pixels;
+}
+
+}  // namespace
+
+Status write_phase_png(const std::filesystem::path& path, const SolverResult& result) {
+  LOCKSTEP_CHECK(!result.object.values.empty());
+  const ComplexImage area = crop_scanned_area(result);
+  const std::vector<uint8_t> pixels = convert_phase_to_grey(area.values);
+  return replace_file(path, [&](const std::filesystem::path& temporary_path) {
+    png_image image{.version = PNG_IMAGE_VERSION,
+                    .width = area.width,
+                    .height = area.height,
+                    .format = PNG_FORMAT_GRAY,
+                    .flags = PNG_IMAGE_FLAG_FAST};
+    if (png_image_write_to_file(&image, temporary_path.c_str(), 0, pixels.data(), 0, nullptr) != 0)
+      return Status();
+    return Status(ErrorCode::kInternal, image.message);
+  });
+}
+
+}  // namespace lockstep::ptycho

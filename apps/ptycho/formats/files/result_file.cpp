@@ -1,0 +1,105 @@
+#include "ptycho/formats/files/result_file.h"
+
+#include "ptycho/formats/files/hdf5_writer.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+constexpr int32_t kResultFormatVersion = 1;
+
+void write_axis(const std::string& path, hsize_t size, double first_pixel, double pixel_size,
+                Hdf5Writer& writer) {
+  std::vector<double> coordinates(size);
+  for (size_t index = 0; index < size; ++index)
+    coordinates[index] = (first_pixel + static_cast<double>(index)) * pixel_size;
+  writer.write_vector(path, coordinates);
+  writer.set_attribute(path, "units", "m");
+}
+
+/// An NXdata group that is also a CXI result.
+struct ImageGroup {
+  std::string path;
+  std::string title;
+  std::vector<hsize_t> shape;
+  const Complex* values;
+  Position origin;
+};
+
+void write_image_group(const ImageGroup& image, const ScanGeometry& geometry, Hdf5Writer& writer) {
+  std::vector<const char*> axes(image.shape.size() - 2, ".");
+  axes.insert(axes.end(), {"row_coords", "col_coords"});
+  writer.create_group(image.path, "NXdata");
+  writer.create_soft_link("/entry_1/" + image.title, image.path);
+  writer.set_attribute(image.path, "signal", "data");
+  writer.set_list_attribute(image.path, "axes", axes);
+  writer.write_text(image.path + "/title", image.title);
+  writer.write_text(image.path + "/data_space", "real");
+  writer.write_array(image.path + "/data", image.shape, image.values);
+  writer.set_attribute(image.path + "/data", "interpretation", "image");
+  write_axis(image.path + "/row_coords", image.shape[image.shape.size() - 2], image.origin.row,
+             geometry.object_pixel_height, writer);
+  write_axis(image.path + "/col_coords", image.shape.back(), image.origin.column, geometry.object_pixel_width,
+             writer);
+  writer.write_quantity(image.path + "/y_pixel_size", geometry.object_pixel_height, "m");
+  writer.write_quantity(image.path + "/x_pixel_size", geometry.object_pixel_width, "m");
+}
+
+void write_frame_group(const SolverResult& result, Hdf5Writer& writer) {
+  const FrameAccounting& accounting = result.frame_accounting;
+  std::vector<double> coordinates;
+  for (const auto [row, column] : result.positions) coordinates.insert(coordinates.end(), {row, column});
+  writer.create_group("/entry_1/frames", "NXcollection");
+  writer.write_vector("/entry_1/frames/frame_index", result.frame_indices);
+  writer.write_array("/entry_1/frames/position", {result.positions.size(), 2}, coordinates.data());
+  writer.write_scalar("/entry_1/frames/expected_count", accounting.expected_count);
+  writer.write_scalar("/entry_1/frames/duplicate_count", accounting.duplicate_count);
+  writer.write_vector("/entry_1/frames/missing", accounting.missing_indices);
+  writer.create_group("/entry_1/frames/rejected", "NXcollection");
+  for (const auto& [reason, indices] : accounting.rejected_indices) {
+    writer.write_vector("/entry_1/frames/rejected/" + reason, indices);
+  }
+}
+
+void write_process_group(const SolverResult& result, const ResultProvenance& provenance, Hdf5Writer& writer) {
+  writer.create_group("/entry_1/process_1", "NXprocess");
+  writer.write_text("/entry_1/process_1/program", "lockstep");
+  writer.write_text("/entry_1/process_1/version", LOCKSTEP_VERSION);
+  writer.write_text("/entry_1/process_1/command", provenance.command);
+  writer.write_scalar("/entry_1/process_1/error", result.error);
+  writer.write_vector("/entry_1/process_1/error_history", result.error_history);
+  writer.create_group("/entry_1/process_1/configuration", "NXcollection");
+  for (const auto& [key, value] : provenance.configuration) {
+    writer.write_text("/entry_1/process_1/configuration/" + key, value);
+  }
+}
+
+}  // namespace
+
+Status write_result_file(const std::filesystem::path& path, const SolverResult& result,
+                         const ScanGeometry& geometry, const ResultProvenance& provenance) {
+  const ComplexImage& object = result.object;
+  const Probe& probe = result.probe;
+  const Position probe_origin{-std::floor(probe.shape.height / 2.0), -std::floor(probe.shape.width / 2.0)};
+  return Hdf5Writer::write_file(path, [&](Hdf5Writer& writer) {
+    writer.write_scalar("/cxi_version", kCxiVersion);
+    writer.set_attribute("/", "default", "entry_1");
+    writer.create_group("/entry_1", "NXentry");
+    writer.set_attribute("/entry_1", "default", "object");
+    writer.write_scalar("/entry_1/format_version", kResultFormatVersion);
+    writer.write_quantity("/entry_1/wavelength", geometry.wavelength, "m");
+    write_image_group(
+        {"/entry_1/result_1", "object", {object.height, object.width}, object.values.data(), result.origin},
+        geometry, writer);
+    write_image_group({"/entry_1/result_2",
+                       "probe",
+                       {probe.mode_count, probe.shape.height, probe.shape.width},
+                       probe.values.data(),
+                       probe_origin},
+                      geometry, writer);
+    write_frame_group(result, writer);
+    write_process_group(result, provenance, writer);
+    return Status();
+  });
+}
+
+}  // namespace lockstep::ptycho
