@@ -24,6 +24,7 @@ struct PositionEvent {
   PositionEventKind kind = PositionEventKind::kData;
   uint64_t first_frame_index = 0;         ///< Of kData. A lost message leaves a gap in the indices.
   std::vector<Translation> translations;  ///< Of kData: consecutive frames.
+  Status end_status;                      ///< Of kEnd: an error if the source has aborted the capture.
 };
 
 /// Performs no I/O. Not thread-safe.
