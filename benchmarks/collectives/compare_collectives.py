@@ -32,7 +32,7 @@ class Variant:
 
 
 def make_open_mpi_variant(operations: list[str], **parameters: int) -> Variant:
-    settings = {"pml": "ob1", **parameters}
+    settings: dict[str, object] = {"pml": "ob1", **parameters}
     return Variant("openmpi", operations, [f"OMPI_MCA_{name}={value}" for name, value in settings.items()])
 
 

@@ -11,7 +11,7 @@ import subprocess
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from functools import cache, partial
 from pathlib import Path
 from typing import Any
@@ -71,11 +71,11 @@ def measure_cpp_wire_up(_: lockstep.Client, rank_count: int) -> float:
 
 
 def run_cli_gang(_: lockstep.Client, rank_count: int) -> None:
-    subprocess.run(["lockstep", "run", f"--ranks={rank_count}", "--", "true"], check=True, capture_output=True)
+    subprocess.check_call(["lockstep", "run", f"--ranks={rank_count}", "--", "true"])
 
 
 def map_records(client: lockstep.Client, record_count: int) -> None:
-    assert sum(client.parallelize(range(record_count)).map(abs).collect()) == sum(range(record_count))
+    assert sum(client.parallelize(range(record_count)).map(float).collect()) == sum(range(record_count))
 
 
 @cache
