@@ -26,6 +26,7 @@ JobDataset& JobSources::add_manifest(std::string description, const proto::Manif
 
 Result<bool> JobSources::update_streams() {
   bool needs_plan = false;
+  const std::string previous_wait_reason = std::exchange(stream_wait_reason_, {});
   for (const proto::JobRecord::Stream& stream : record_.streams()) {
     JobDataset& dataset = get_stream(stream.name());
     if (dataset.is_fragment_count_final()) continue;
@@ -43,8 +44,9 @@ Result<bool> JobSources::update_streams() {
       needs_plan |= !dataset.is_fragment_readable(index);
     }
     needs_plan |= view->is_sealed;
+    if (stream_wait_reason_.empty()) stream_wait_reason_ = view->wait_reason;
   }
-  return needs_plan;
+  return needs_plan || stream_wait_reason_ != previous_wait_reason;
 }
 
 std::string JobSources::describe_lost_data() const {
@@ -52,7 +54,7 @@ std::string JobSources::describe_lost_data() const {
     if (std::string description = dataset.describe_unreadable_request(); !description.empty())
       return description;
   }
-  return {};
+  return stream_wait_reason_;
 }
 
 void JobSources::clear_requests() {

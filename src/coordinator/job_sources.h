@@ -29,6 +29,7 @@ class JobSources {
   std::list<JobDataset> datasets_;
   std::vector<JobDataset*> programs_;
   std::map<std::string, JobDataset*> streams_;
+  std::string stream_wait_reason_;
 };
 
 /// Returns a manifest with one part for each file of `program`.

@@ -167,8 +167,9 @@ void Membership::describe_workers(proto::ClusterInfo& info) const {
 }
 
 void Membership::set_state(WorkerId worker_id, Worker& worker, State state) {
-  if (std::exchange(worker.state, state) != state)
-    scheduler_.set_worker_live(worker_id, state == State::kLive);
+  if (std::exchange(worker.state, state) == state) return;
+  scheduler_.set_worker_live(worker_id, state == State::kLive);
+  catalog_.set_worker_suspect(worker_id, state != State::kLive);
 }
 
 void Membership::update_resources(WorkerId worker_id, Worker& worker) {

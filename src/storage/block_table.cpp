@@ -89,12 +89,24 @@ bool BlockTable::is_durable(RetentionId retention_id) const {
 
 std::string BlockTable::describe_unreadable_block(RetentionId retention_id) const {
   for (const BlockKey key : retentions_.at(retention_id).keys) {
-    const BlockEntry& block = blocks_.at(key);
-    if (block.is_readable) continue;
-    return fmt::format("block {} has no intact replica on a connected worker (last known workers: [{}])",
-                       format_block_key(key), fmt::join(block.last_holder_ids, ", "));
+    if (!blocks_.at(key).is_readable) return make_location_error(key).message();
   }
   return {};
+}
+
+Status BlockTable::make_location_error(BlockKey key) const {
+  const BlockEntry* block = find_block(key);
+  const std::vector<uint32_t> holder_ids = block ? block->last_holder_ids : std::vector<uint32_t>();
+  const auto has_returned = [&](uint32_t worker_id) {
+    const WorkerEntry* worker = context_.workers.find_worker({worker_id});
+    return worker != nullptr && worker->has_inventory;
+  };
+  // A new leader does not know all holders yet.
+  const bool is_lost = context_.uptime >= context_.options.repair_delay && !holder_ids.empty() &&
+                       std::ranges::all_of(holder_ids, has_returned);
+  return make_error(is_lost ? ErrorCode::kDataLoss : ErrorCode::kUnavailable,
+                    "block {} has no intact replica on a connected worker (last known workers: [{}])",
+                    format_block_key(key), fmt::join(holder_ids, ", "));
 }
 
 void BlockTable::fill_locations(proto::Manifest& manifest) const {
@@ -103,10 +115,16 @@ void BlockTable::fill_locations(proto::Manifest& manifest) const {
     part.mutable_block()->clear_worker_ids();
     const BlockEntry* block = find_block(to_block_key(part.block().id()));
     if (block == nullptr) continue;
-    for (const ReplicaEntry& replica : block->replicas) {
-      if (replica.is_deleting || replica.size_bytes < part.block().size_bytes()) continue;
-      part.mutable_block()->add_worker_ids(replica.worker_id.value);
-      holder_ids.insert(replica.worker_id);
+    for (const bool selects_suspects : {false, true}) {
+      if (!part.block().worker_ids().empty()) break;
+      for (const ReplicaEntry& replica : block->replicas) {
+        if (replica.is_deleting || replica.size_bytes < part.block().size_bytes() ||
+            context_.workers.find_worker(replica.worker_id)->is_suspect != selects_suspects) {
+          continue;
+        }
+        part.mutable_block()->add_worker_ids(replica.worker_id.value);
+        holder_ids.insert(replica.worker_id);
+      }
     }
   }
   manifest.clear_workers();
@@ -262,7 +280,8 @@ void BlockTable::add_metrics(std::map<std::string, double>& metrics) const {
   metrics["lockstep_storage_blocks"] = static_cast<double>(blocks_.size());
   for (const auto& [key, block] : blocks_) {
     replica_count += static_cast<double>(block.replicas.size());
-    for (const ReplicaEntry& replica : block.replicas) replica_bytes += static_cast<double>(replica.size_bytes);
+    for (const ReplicaEntry& replica : block.replicas)
+      replica_bytes += static_cast<double>(replica.size_bytes);
     unreadable_count += !block.retention_ids.empty() && !block.is_readable;
     underreplicated_count += block.durable_domain_count < get_requirement(block).policy.replication_factor;
   }

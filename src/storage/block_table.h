@@ -54,6 +54,8 @@ class BlockTable {
   bool is_durable(RetentionId retention_id) const;
   std::string describe_unreadable_block(RetentionId retention_id) const;
   void fill_locations(proto::Manifest& manifest) const;
+  /// Returns the element of LookupResult.location_errors for a block without a location.
+  Status make_location_error(BlockKey key) const;
 
   /// An open segment is protected from deletion, although it has no size yet.
   void set_open_segment(BlockKey key, bool is_open);

@@ -45,7 +45,8 @@ Status DatasetTable::check_new_name(std::string_view name) const {
   if (std::ranges::any_of(name, [](unsigned char byte) { return std::iscntrl(byte) != 0; })) {
     return make_error(ErrorCode::kInvalidArgument, "a dataset name must not contain control characters");
   }
-  if (entries_.contains(name)) return make_error(ErrorCode::kAlreadyExists, "dataset '{}' already exists", name);
+  if (entries_.contains(name))
+    return make_error(ErrorCode::kAlreadyExists, "dataset '{}' already exists", name);
   if (entries_.size() >= kMaximumDatasetCount) {
     return make_error(ErrorCode::kResourceExhausted, "the cluster has reached the limit of {} datasets",
                       kMaximumDatasetCount);
@@ -114,6 +115,12 @@ Status DatasetTable::set_attribute(DatasetEntry& dataset, const wire::Attribute&
   return {};
 }
 
+void DatasetTable::set_wait_reason(const DatasetEntry& dataset, const std::string& wait_reason) {
+  DatasetView* view = find_value(views_, dataset.record.name());
+  if (view == nullptr || std::exchange(view->wait_reason, wait_reason) == wait_reason) return;
+  context_.effects.changed_datasets.push_back(dataset.record.name());
+}
+
 void DatasetTable::store_record(const DatasetEntry& dataset) {
   context_.log.submit_mutation(
       {.puts = {make_dataset_put(dataset.id, dataset.record)}},
@@ -124,9 +131,9 @@ void DatasetTable::append_parts(DatasetEntry& dataset, wire::PartsRecord parts, 
   if (parts.parts().empty()) return context_.log.submit_mutation(std::move(mutation));
   mutation.puts.push_back(make_parts_put(dataset.id, dataset.part_count, parts));
   retain_parts(dataset, parts);
-  context_.log.submit_mutation(std::move(mutation), [this, name = dataset.record.name(), parts = std::move(parts)] {
-    publish_parts(name, parts.parts());
-  });
+  context_.log.submit_mutation(
+      std::move(mutation),
+      [this, name = dataset.record.name(), parts = std::move(parts)] { publish_parts(name, parts.parts()); });
 }
 
 void DatasetTable::retain_parts(DatasetEntry& dataset, const wire::PartsRecord& parts) {

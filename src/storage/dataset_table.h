@@ -34,6 +34,7 @@ class DatasetTable {
   DatasetEntry& create_dataset(wire::DatasetRecord record, const proto::Manifest& manifest = {});
   void delete_dataset(DatasetEntry& dataset);
   Status set_attribute(DatasetEntry& dataset, const wire::Attribute& attribute);
+  void set_wait_reason(const DatasetEntry& dataset, const std::string& wait_reason);
   /// Persists `dataset.record`.
   void store_record(const DatasetEntry& dataset);
   /// Retains `parts` and appends them to the manifest, atomically with `mutation`.

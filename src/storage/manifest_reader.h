@@ -5,7 +5,8 @@
 
 namespace lockstep::storage {
 
-/// Implements StorageClient::open_manifest. The reader fetches one page ahead of the caller.
-std::unique_ptr<RecordReader> open_manifest_reader(ClientSession& session, proto::Manifest manifest);
+/// Implements StorageClient::open_manifest. `source_name` precedes the reader's error messages.
+std::unique_ptr<RecordReader> open_manifest_reader(ClientSession& session, proto::Manifest manifest,
+                                                   std::string source_name);
 
 }  // namespace lockstep::storage

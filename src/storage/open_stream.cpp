@@ -93,6 +93,7 @@ Result<wire::CatalogResponse> OpenStream::admit_writer(Writer& writer, const wir
   }
   record.set_stream_writer_id(request.stream_writer_id());
   record.set_is_open(true);
+  writer.acknowledged_sequence_number = sequence_number;
   writer.last_update_time = context_.uptime;
   const Status placement_status = assign_segments(writer, kSpareSegmentCount, {});
   store_writer(writer, {}, {});
@@ -111,9 +112,10 @@ Status OpenStream::assign_segments(Writer& writer, size_t count,
                                                           .required_labels = policy.required_labels,
                                                           .avoided_worker_ids = avoided_worker_ids});
     if (targets.size() < policy.replication_factor) {
-      return make_error(ErrorCode::kUnavailable,
-                        "a segment needs {} failure domains, but {} have a live worker with the required labels",
-                        policy.replication_factor, targets.size());
+      return make_error(
+          ErrorCode::kUnavailable,
+          "a segment needs {} failure domains, but {} have a live worker with the required labels",
+          policy.replication_factor, targets.size());
     }
     const BlockKey key{dataset_.id, context_.generate_id()};
     wire::OpenSegment& segment = *writer.record.add_segments();
@@ -131,7 +133,8 @@ Status OpenStream::assign_segments(Writer& writer, size_t count,
   return {};
 }
 
-wire::CatalogResponse OpenStream::make_assignment(const Writer& writer, const Status& placement_status) const {
+wire::CatalogResponse OpenStream::make_assignment(const Writer& writer,
+                                                  const Status& placement_status) const {
   wire::CatalogResponse response;
   wire::WriterAssignment& assignment = *response.mutable_assignment();
   assignment.set_dataset_id(dataset_.id);
@@ -159,6 +162,7 @@ Result<wire::CatalogResponse> OpenStream::update_writer(const wire::UpdateWriter
     return make_error(ErrorCode::kAborted, "the writer of stream '{}' is fenced", dataset_.record.name());
   }
   writer->last_update_time = context_.uptime;
+  writer->acknowledged_sequence_number = request.acknowledged_sequence_number();
   if (request.is_active()) {
     last_activity_time_ = context_.uptime;
     has_records_ = true;
@@ -168,8 +172,9 @@ Result<wire::CatalogResponse> OpenStream::update_writer(const wire::UpdateWriter
   std::vector<BlockKey> closed_keys;
   auto& segments = *writer->record.mutable_segments();
   for (const wire::SegmentSeal& seal : request.seals()) {
-    const auto segment = std::find_if(segments.begin(), segments.end(),
-                                      [&](const auto& candidate) { return candidate.index() == seal.index(); });
+    const auto segment = std::find_if(segments.begin(), segments.end(), [&](const auto& candidate) {
+      return candidate.index() == seal.index();
+    });
     if (segment == segments.end()) continue;  // A repeated request.
     proto::BlockRef block = make_segment_reference(*segment, seal.prefix());
     for (const auto& replica : segment->replicas()) block.add_worker_ids(replica.address().worker_id());
@@ -210,7 +215,8 @@ void OpenStream::add_part(Writer& writer, proto::BlockRef block, const wire::Seg
   part.set_duplicate_record_count(next_sequence_number - prefix.first_sequence_number());
 }
 
-void OpenStream::store_writer(const Writer& writer, wire::PartsRecord parts, std::vector<BlockKey> closed_keys) {
+void OpenStream::store_writer(const Writer& writer, wire::PartsRecord parts,
+                              std::vector<BlockKey> closed_keys) {
   datasets_.append_parts(dataset_, std::move(parts), {.puts = {make_writer_put(dataset_.id, writer.record)}});
   release_segments(std::move(closed_keys));
 }
@@ -254,8 +260,14 @@ void OpenStream::advance_recovery(Writer& writer) {
   int segment_index = 0;
   for (const SegmentRecovery& recovery : *writer.recoveries) {
     const wire::OpenSegment& segment = writer.record.segments(segment_index++);
-    if (recovery.is_lost()) record_lost_segment(writer, segment);
+    if (recovery.is_lost()) {
+      record_data_loss(writer,
+                       "lost every replica of segment " + format_block_key(to_block_key(segment.id())));
+    }
     add_part(writer, make_segment_reference(segment, recovery.get_prefix()), recovery.get_prefix(), parts);
+  }
+  if (writer.record.next_sequence_number() < writer.acknowledged_sequence_number) {
+    record_data_loss(writer, "has no replica with all acknowledged records");
   }
   if (!parts.parts().empty()) last_activity_time_ = context_.uptime;
   close_writer(writer, std::move(parts), {});
@@ -266,14 +278,30 @@ void OpenStream::advance_recovery(Writer& writer) {
   }
 }
 
-void OpenStream::record_lost_segment(const Writer& writer, const wire::OpenSegment& segment) {
-  *dataset_.record.mutable_error() = to_proto(make_error(
-      ErrorCode::kDataLoss,
-      "stream '{}' lost every replica of segment {}; records of writer '{}' from sequence number {} on may be "
-      "missing",
-      dataset_.record.name(), format_block_key(to_block_key(segment.id())), writer.record.name(),
-      writer.record.next_sequence_number()));
+void OpenStream::record_data_loss(const Writer& writer, std::string_view cause) {
+  if (dataset_.record.has_error()) return;
+  *dataset_.record.mutable_error() = to_proto(
+      make_error(ErrorCode::kDataLoss,
+                 "stream '{}' {}; records of writer '{}' from sequence number {} on may be missing",
+                 dataset_.record.name(), cause, writer.record.name(), writer.record.next_sequence_number()));
   datasets_.store_record(dataset_);
+}
+
+void OpenStream::report_stalled_recoveries() {
+  Status stream_status;
+  for (auto& [name, writer] : writers_) {
+    if (!writer.recoveries) continue;
+    for (const SegmentRecovery& recovery : *writer.recoveries) {
+      const Status status = recovery.check_progress();
+      if (status.ok()) continue;
+      stream_status = status.with_context(fmt::format("stream '{}'", dataset_.record.name()));
+      if (const auto successor = std::exchange(writer.successor, std::nullopt))
+        successor->second(stream_status);
+    }
+  }
+  datasets_.set_wait_reason(dataset_, stream_status.message());
+  if (stream_status.ok()) return;
+  for (const Responder& respond : std::exchange(seal_responders_, {})) respond(stream_status);
 }
 
 void OpenStream::seal_stream(Responder respond) {
@@ -297,10 +325,12 @@ void OpenStream::advance_stream() {
   bool has_open_writer = false;
   for (auto& [name, writer] : writers_) {
     if (!writer.record.is_open()) continue;
-    if (is_sealing || context_.uptime >= writer.last_update_time + kWriterLeaseDuration) start_recovery(writer);
+    if (is_sealing || context_.uptime >= writer.last_update_time + kWriterLeaseDuration)
+      start_recovery(writer);
     if (writer.recoveries) advance_recovery(writer);
     has_open_writer |= writer.record.is_open();
   }
+  report_stalled_recoveries();
   if (!is_sealing || has_open_writer) return;
   set_state(wire::DATASET_STATE_SEALED);
   for (const Responder& respond : std::exchange(seal_responders_, {})) respond(wire::CatalogResponse());

@@ -36,6 +36,8 @@ class OpenStream {
   struct Writer {
     wire::WriterRecord record;
     Duration last_update_time{};
+    /// From its last update. A recovery that ends below it has read replicas on old disks.
+    uint64_t acknowledged_sequence_number = 0;
     /// While the writer is being recovered: one element for each of `record.segments`.
     std::optional<std::list<SegmentRecovery>> recoveries;
     /// The writer of the same name that waits for the recovery.
@@ -55,7 +57,9 @@ class OpenStream {
   void release_segments(std::vector<BlockKey> keys);
   void start_recovery(Writer& writer);
   void advance_recovery(Writer& writer);
-  void record_lost_segment(const Writer& writer, const wire::OpenSegment& segment);
+  void record_data_loss(const Writer& writer, std::string_view cause);
+  /// Tells jobs and waiting requests why a recovery cannot finish.
+  void report_stalled_recoveries();
   bool is_idle() const;
   void set_state(wire::DatasetState state);
 

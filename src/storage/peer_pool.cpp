@@ -18,7 +18,17 @@ Status add_worker_context(const Status& status, uint32_t worker_id) {
   return status.ok() ? status : status.with_context(fmt::format("worker {}", worker_id));
 }
 
+wire::TransferRequest make_ping() {
+  wire::TransferRequest request;
+  request.set_ping(true);
+  return request;
+}
+
 }  // namespace
+
+bool PeerPool::is_local(const proto::WorkerAddress& address) const {
+  return local_handler_ && address.worker_id() == local_worker_id_;
+}
 
 PeerPool::PeerKey PeerPool::make_key(const proto::WorkerAddress& address) {
   return {address.worker_id(), address.storage_port(), address.host()};
@@ -31,7 +41,7 @@ void PeerPool::set_local_worker(uint32_t worker_id, TransferHandler handler) {
 
 void PeerPool::send_request(const proto::WorkerAddress& address, wire::TransferRequest request,
                             Payload payload, TransferCallback on_result) {
-  if (local_handler_ && address.worker_id() == local_worker_id_) {
+  if (is_local(address)) {
     TransferCallback on_local_result = [this, on_result = std::move(on_result)](TransferResult result) {
       result.status = add_worker_context(result.status, local_worker_id_);
       on_result(std::move(result));
@@ -55,6 +65,12 @@ void PeerPool::request_verification(const proto::WorkerAddress& address, const p
   wire::TransferRequest request;
   *request.mutable_verify() = block_id;
   send_request(address, std::move(request), {}, [](const TransferResult&) {});
+}
+
+void PeerPool::prepare_connection(const proto::WorkerAddress& address) {
+  const Peer* peer = find_value(peers_, make_key(address));
+  if (peer != nullptr && peer->idle_duration <= kIdleCheckInterval) return;
+  send_request(address, make_ping(), {}, [](const TransferResult&) {});
 }
 
 void PeerPool::connect_peer(Peer& peer, const proto::WorkerAddress& address) {
@@ -114,9 +130,7 @@ void PeerPool::check_silence() {
     if (peer.silence >= kSilenceTimeout) {
       fail_peer(peer, make_error(ErrorCode::kUnavailable, "no answer for {:g} s", to_seconds(peer.silence)));
     } else if (peer.silence == kPingDelay) {
-      wire::TransferRequest request;
-      request.set_ping(true);
-      enqueue_request(peer, std::move(request), {}, [](const TransferResult&) {});
+      enqueue_request(peer, make_ping(), {}, [](const TransferResult&) {});
     }
   }
   if (!has_pending_requests) silence_timer_.cancel();
@@ -128,6 +142,11 @@ void PeerPool::close_idle_peers() {
     return entry.second.callbacks.empty() && entry.second.idle_duration > kIdleTimeout;
   });
   if (peers_.empty()) idle_timer_.cancel();
+}
+
+bool PeerPool::is_connected(const proto::WorkerAddress& address) const {
+  const Peer* peer = find_value(peers_, make_key(address));
+  return is_local(address) || (peer != nullptr && peer->channel);
 }
 
 Duration PeerPool::get_silence(const proto::WorkerAddress& address) const {

@@ -31,7 +31,10 @@ class PeerPool {
                     TransferCallback on_result);
   /// Asks a worker to verify a replica whose bytes have failed their checksum.
   void request_verification(const proto::WorkerAddress& address, const proto::BlockId& block_id);
+  /// Connects to a worker before its first request, or keeps an unused connection open.
+  void prepare_connection(const proto::WorkerAddress& address);
 
+  bool is_connected(const proto::WorkerAddress& address) const;
   /// Returns how long the worker has answered neither its pending requests nor a ping.
   Duration get_silence(const proto::WorkerAddress& address) const;
   /// Whether the worker is silent, or its latest connection failed recently.
@@ -52,6 +55,7 @@ class PeerPool {
   };
 
   static PeerKey make_key(const proto::WorkerAddress& address);
+  bool is_local(const proto::WorkerAddress& address) const;
   void connect_peer(Peer& peer, const proto::WorkerAddress& address);
   void enqueue_request(Peer& peer, wire::TransferRequest request, Payload payload,
                        TransferCallback on_result);

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "common/checksum.h"
+#include "common/error_message.h"
 #include "storage/block_key.h"
 #include "storage/containers.h"
 
@@ -49,7 +50,8 @@ class RangeFetch final : public Operation {
     std::vector<uint32_t> failed_holder_ids;
     Duration silence_threshold = kSilenceThreshold;
     Duration stall_duration{};
-    Status last_error;
+    Status location_error;  ///< From the latest lookup.
+    Status last_error{ErrorCode::kUnavailable, "the coordinator does not answer"};
     uint32_t last_failed_holder_id = 0;
   };
 
@@ -214,16 +216,22 @@ class RangeFetch final : public Operation {
       block.last_failed_holder_id = block.holder_id;
       block.last_error = make_error(ErrorCode::kUnavailable, "worker {} has not answered for {:g} s",
                                     block.holder_id, to_seconds(silence));
-      const uint32_t holder_id = select_holder(index);
-      if (holder_id != 0 && !context_.peers.is_suspect(plan_.workers.at(holder_id))) {
-        // The growing threshold lets the read finish when every holder is merely slow.
-        block.silence_threshold += kSilenceThreshold / 2;
-        assign_block(index, holder_id);
-      } else if (silence >= context_.read_timeout) {
-        return fail_fetch(index);
-      }
+      if (!replace_silent_holder(index) && silence >= context_.read_timeout) return fail_fetch(index);
     }
     advance_fetch();
+  }
+
+  /// Keeps the silent holder until another is connected, because every first connection may be slow.
+  bool replace_silent_holder(size_t block_index) {
+    const uint32_t holder_id = select_holder(block_index);
+    if (holder_id == 0) return false;
+    const proto::WorkerAddress& address = plan_.workers.at(holder_id);
+    context_.peers.prepare_connection(address);
+    if (context_.peers.is_suspect(address) || !context_.peers.is_connected(address)) return false;
+    // The growing threshold lets the read finish when every holder is merely slow.
+    blocks_[block_index].silence_threshold += kSilenceThreshold / 2;
+    assign_block(block_index, holder_id);
+    return true;
   }
 
   void send_lookup() {
@@ -241,22 +249,28 @@ class RangeFetch final : public Operation {
     auto on_result = [this, block_indexes](const Result<wire::LookupResult>& result) {
       is_lookup_in_flight_ = false;
       if (on_fetched_ && result.ok() &&
-          std::cmp_equal(result->locations().parts_size(), block_indexes.size())) {
-        apply_locations(block_indexes, result->locations());
+          std::cmp_equal(result->locations().parts_size(), block_indexes.size()) &&
+          std::cmp_equal(result->location_errors_size(), block_indexes.size())) {
+        apply_locations(block_indexes, *result);
       }
     };
     context_.send_lookup(std::move(lookup), guard_callback(lifetime_, std::move(on_result)));
   }
 
-  void apply_locations(const std::vector<size_t>& block_indexes, const proto::Manifest& locations) {
-    for (const proto::WorkerAddress& address : locations.workers())
+  void apply_locations(const std::vector<size_t>& block_indexes, const wire::LookupResult& result) {
+    for (const proto::WorkerAddress& address : result.locations().workers())
       plan_.workers[address.worker_id()] = address;
-    auto part = locations.parts().begin();
+    auto part = result.locations().parts().begin();
+    auto location_error = result.location_errors().begin();
     for (const size_t index : block_indexes) {
       const auto& holder_ids = (part++)->block().worker_ids();
       Block& block = blocks_[index];
+      block.location_error = to_status(*location_error++);
       if (!is_stalled(block)) continue;
-      if (holder_ids.empty() && context_.fails_without_holder) return fail_fetch(index);
+      if (block.location_error.code() == ErrorCode::kDataLoss ||
+          (holder_ids.empty() && context_.fails_without_holder)) {
+        return fail_fetch(index);
+      }
       *plan_.blocks[index].mutable_worker_ids() = holder_ids;
       block.failed_holder_ids.clear();
       if (block.holder_id == 0) assign_block(index, select_holder(index));
@@ -266,11 +280,9 @@ class RangeFetch final : public Operation {
 
   void fail_fetch(size_t block_index) {
     const Block& block = blocks_[block_index];
-    const Status cause = block.last_error.ok() ? make_error(ErrorCode::kUnavailable,
-                                                            "no connected worker has an intact replica")
-                                               : block.last_error;
-    finish_fetch(cause.with_context("cannot read block " +
-                                    format_block_key(to_block_key(plan_.blocks[block_index].id()))),
+    if (!block.location_error.ok()) return finish_fetch(block.location_error, block.last_failed_holder_id);
+    const std::string block_name = format_block_key(to_block_key(plan_.blocks[block_index].id()));
+    finish_fetch(block.last_error.with_context("cannot read block " + block_name),
                  block.last_failed_holder_id);
   }
 

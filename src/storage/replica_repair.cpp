@@ -141,7 +141,18 @@ void ReplicaRepair::cancel_copies(WorkerId worker_id) {
 void ReplicaRepair::delay_repairs(WorkerId worker_id) {
   for (const BlockKey key : blocks_.list_worker_blocks(worker_id)) {
     // A block that had already lost a replica keeps its earlier time.
-    if (!repairs_.contains(key)) schedule_repair(key, context_.uptime + context_.options.repair_delay);
+    if (repairs_.contains(key)) continue;
+    schedule_repair(key, context_.uptime + context_.options.repair_delay);
+    repairs_.at(key).awaited_worker_id = worker_id;
+    awaited_worker_ids_.insert(worker_id);
+  }
+}
+
+void ReplicaRepair::resume_repairs(WorkerId worker_id) {
+  if (awaited_worker_ids_.erase(worker_id) == 0) return;
+  const Duration due_time = std::max(context_.uptime, context_.options.repair_delay);
+  for (const auto& [key, repair] : repairs_) {
+    if (repair.awaited_worker_id == worker_id) schedule_repair(key, std::min(repair.due_time, due_time));
   }
 }
 

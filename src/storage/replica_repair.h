@@ -18,6 +18,8 @@ class ReplicaRepair {
   void cancel_copies(WorkerId worker_id);
   /// Delays the repair of the worker's blocks, because it may return.
   void delay_repairs(WorkerId worker_id);
+  /// Ends that delay, once the worker's new inventory has shown which replicas it has kept.
+  void resume_repairs(WorkerId worker_id);
 
   void add_metrics(std::map<std::string, double>& metrics) const;
 
@@ -26,6 +28,7 @@ class ReplicaRepair {
     Duration due_time{};
     bool is_backing_off = false;  ///< `due_time` also applies to an urgent copy.
     std::vector<uint32_t> failed_worker_ids;
+    WorkerId awaited_worker_id;  ///< The cause of delay_repairs.
   };
 
   /// Returns the workers, in distinct failure domains, whose replicas count toward `factor`.
@@ -41,6 +44,7 @@ class ReplicaRepair {
   std::map<BlockKey, Repair> repairs_;
   std::set<std::pair<Duration, BlockKey>> schedule_;
   std::set<std::pair<BlockKey, WorkerId>> copies_in_flight_;
+  std::set<WorkerId> awaited_worker_ids_;
   uint64_t completed_copy_count_ = 0;
   uint64_t failed_copy_count_ = 0;
 };

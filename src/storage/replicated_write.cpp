@@ -17,7 +17,8 @@ constexpr size_t kSyncIntervalChunkCount = kSyncIntervalBytes / kChunkSizeBytes;
 constexpr Duration kDiskStallThreshold = std::chrono::seconds(5);
 constexpr Duration kRetryInterval = std::chrono::seconds(1);
 constexpr Duration kLookupInterval = 3 * kStallCheckInterval;
-constexpr Duration kTargetRefreshInterval = std::chrono::seconds(10);
+/// Shorter than the replacement of a gang's silent worker, so that the next attempt does not write to it.
+constexpr Duration kTargetRefreshInterval = std::chrono::seconds(2);
 // A write fails after this time without progress.
 constexpr Duration kFullDiskTimeout = std::chrono::seconds(10);
 constexpr Duration kWriteTimeout = std::chrono::seconds(60);
@@ -83,7 +84,12 @@ class ReplicatedWrite final : public Operation {
         on_written_(std::move(on_written)),
         timer_(context.peers.get_loop()) {
     timer_.start_periodic(kStallCheckInterval, [this] { check_stalls(); });
-    start_targets();
+    // If the lookup is slow, the first check_stalls uses the expired targets.
+    if (is_durable_ && Clock::now() >= context_.cached_targets[required_labels_].refresh_time) {
+      send_lookup();
+    } else {
+      start_targets();
+    }
   }
 
  private:
@@ -137,8 +143,7 @@ class ReplicatedWrite final : public Operation {
       send_chunks(target);
     }
     if (is_durable_ && !is_lookup_in_flight_ && elapsed_ >= next_lookup_time_ &&
-        (domains.size() < required_domain_count_ || !avoided_worker_ids_.empty() ||
-         Clock::now() >= context_.cached_targets[required_labels_].refresh_time)) {
+        (domains.size() < required_domain_count_ || !avoided_worker_ids_.empty())) {
       send_lookup();
     }
   }

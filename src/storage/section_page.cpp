@@ -5,6 +5,7 @@
 
 #include "common/record_format.h"
 #include "storage/block_key.h"
+#include "storage/containers.h"
 
 namespace lockstep::storage {
 namespace {
@@ -14,16 +15,38 @@ Status make_part_error(const proto::Part& part) {
                     format_block_key(to_block_key(part.block().id())));
 }
 
-void order_holders(proto::BlockRef& block, uint32_t local_worker_id) {
-  auto& holder_ids = *block.mutable_worker_ids();
-  if (holder_ids.empty()) return;
-  auto first = std::find(holder_ids.begin(), holder_ids.end(), local_worker_id);
-  if (first == holder_ids.end()) {
-    first =
-        holder_ids.begin() + static_cast<int>((block.id().unique_id() + local_worker_id) % holder_ids.size());
+/// Spreads the blocks of one page over their holders, but reads small blocks from few of them.
+class HolderBalancer {
+ public:
+  explicit HolderBalancer(uint32_t local_worker_id) : local_worker_id_(local_worker_id) {}
+
+  /// Moves the best holder for a read of `size_bytes` to the front of `block.worker_ids`.
+  void order_holders(proto::BlockRef& block, uint64_t size_bytes) {
+    auto& holder_ids = *block.mutable_worker_ids();
+    if (holder_ids.empty()) return;
+    // Among equal holders, different readers prefer different ones.
+    const auto rotation = static_cast<int>((block.id().unique_id() + local_worker_id_) % holder_ids.size());
+    std::rotate(holder_ids.begin(), holder_ids.begin() + rotation, holder_ids.end());
+    const auto best = std::min_element(
+        holder_ids.begin(), holder_ids.end(),
+        [&](uint32_t left, uint32_t right) { return get_cost_bytes(left) < get_cost_bytes(right); });
+    std::rotate(holder_ids.begin(), best, holder_ids.end());
+    assigned_bytes_[holder_ids[0]] += size_bytes;
   }
-  std::rotate(holder_ids.begin(), first, holder_ids.end());
-}
+
+ private:
+  /// The three round trips of a new connection take about as long as the transfer of this many bytes.
+  static constexpr uint64_t kConnectionCostBytes = uint64_t{512} << 10;
+
+  uint64_t get_cost_bytes(uint32_t holder_id) const {
+    if (holder_id == local_worker_id_) return 0;
+    const uint64_t* assigned_bytes = find_value(assigned_bytes_, holder_id);
+    return assigned_bytes == nullptr ? kConnectionCostBytes : *assigned_bytes;
+  }
+
+  uint32_t local_worker_id_;
+  std::unordered_map<uint32_t, uint64_t> assigned_bytes_;
+};
 
 }  // namespace
 
@@ -70,19 +93,23 @@ Result<std::vector<SelectedSection>> select_sections(const proto::Manifest& mani
 PagePlan::PagePlan(const proto::Manifest& manifest, std::span<const SelectedSection> sections,
                    uint64_t maximum_size_bytes, uint32_t local_worker_id) {
   std::unordered_map<int, size_t> block_indexes;
-  std::unordered_set<uint32_t> holder_ids;
+  std::vector<uint64_t> read_sizes_bytes;  // By block.
   for (const SelectedSection& section : sections) {
     if (!sections_.empty() && size_bytes_ + section.size_bytes > maximum_size_bytes) break;
     sections_.push_back(section);
     size_bytes_ += section.size_bytes;
     const auto [entry, is_new] = block_indexes.try_emplace(section.part_index, fetch_plan_.blocks.size());
-    if (is_new) {
-      proto::BlockRef& block = fetch_plan_.blocks.emplace_back(manifest.parts(section.part_index).block());
-      order_holders(block, local_worker_id);
-      holder_ids.insert(block.worker_ids().begin(), block.worker_ids().end());
-    }
+    if (is_new) fetch_plan_.blocks.push_back(manifest.parts(section.part_index).block());
+    read_sizes_bytes.resize(fetch_plan_.blocks.size());
+    read_sizes_bytes[entry->second] += section.size_bytes;
     fetch_plan_.ranges.push_back(
         {.block_index = entry->second, .offset = section.block_offset, .crc32c = section.crc32c});
+  }
+  std::unordered_set<uint32_t> holder_ids;
+  HolderBalancer balancer(local_worker_id);
+  for (size_t index = 0; proto::BlockRef & block : fetch_plan_.blocks) {
+    balancer.order_holders(block, read_sizes_bytes[index++]);
+    holder_ids.insert(block.worker_ids().begin(), block.worker_ids().end());
   }
   for (const proto::WorkerAddress& address : manifest.workers()) {
     if (holder_ids.contains(address.worker_id())) fetch_plan_.workers[address.worker_id()] = address;

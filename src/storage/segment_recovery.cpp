@@ -1,11 +1,14 @@
 #include "storage/segment_recovery.h"
 
+#include <fmt/format.h>
+
 #include "storage/containers.h"
 
 namespace lockstep::storage {
 namespace {
 
 constexpr Duration kFenceRetryInterval = std::chrono::milliseconds(500);
+constexpr Duration kStallThreshold = std::chrono::seconds(30);
 
 }  // namespace
 
@@ -36,7 +39,26 @@ bool SegmentRecovery::advance_recovery() {
     send_fences();
     select_prefix();
   }
+  return is_complete();
+}
+
+bool SegmentRecovery::is_complete() const {
   return prefix_ && (!retention_id_ || blocks_.is_durable(*retention_id_));
+}
+
+Status SegmentRecovery::check_progress() const {
+  if (is_complete() || context_.uptime - start_time_ < kStallThreshold) return {};
+  std::vector<uint32_t> awaited_worker_ids;
+  for (const wire::SegmentReplica& replica : segment_.replicas()) {
+    const uint32_t worker_id = replica.address().worker_id();
+    if (!answers_.contains({worker_id})) awaited_worker_ids.push_back(worker_id);
+  }
+  return make_error(ErrorCode::kUnavailable, "the recovery of segment {} waits for {}",
+                    format_block_key(to_block_key(segment_.id())),
+                    prefix_ ? fmt::format("live workers with free disk space in {} failure domains",
+                                          policy_.replication_factor)
+                            : fmt::format("workers [{}], which may have its latest records",
+                                          fmt::join(awaited_worker_ids, ", ")));
 }
 
 void SegmentRecovery::send_fences() {

@@ -20,12 +20,15 @@ class SegmentRecovery {
   void handle_answer(WorkerId worker_id, const wire::FencedSegment& answer);
   /// Sends the fences that are due. Returns whether the prefix is selected and durably replicated.
   bool advance_recovery();
+  /// Returns kUnavailable, with what the recovery waits for, once that has lasted longer than a restart.
+  Status check_progress() const;
 
   const wire::SegmentPrefix& get_prefix() const { return prefix_.value(); }
   /// Whether no replica has kept its disk intact, so that acknowledged records may be missing.
   bool is_lost() const { return is_lost_; }
 
  private:
+  bool is_complete() const;
   void send_fences();
   void select_prefix();
 
@@ -35,6 +38,7 @@ class SegmentRecovery {
   uint64_t stream_writer_id_;
   ReplicationPolicy policy_;
   std::map<WorkerId, wire::FencedSegment> answers_;
+  const Duration start_time_ = context_.uptime;
   Duration next_fence_time_{};
   std::optional<wire::SegmentPrefix> prefix_;
   std::optional<RetentionId> retention_id_;

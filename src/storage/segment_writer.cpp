@@ -257,6 +257,7 @@ void SegmentWriter::fill_update(wire::UpdateWriter& update) {
   std::erase_if(avoidance_end_times_, [&](const auto& entry) { return entry.second <= time_; });
   for (const auto& [worker_id, end_time] : avoidance_end_times_) update.add_avoided_worker_ids(worker_id);
   update.set_is_active(std::exchange(was_active_, !batches_.empty()));
+  update.set_acknowledged_sequence_number(acknowledged_sequence_number_);
   update.set_is_closing(phase_ == Phase::kClosing);
 }
 

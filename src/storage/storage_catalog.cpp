@@ -73,10 +73,12 @@ class Catalog final : public StorageCatalog {
   void handle_request(const StorageCaller& caller, const proto::StorageRequest& envelope) override {
     wire::CatalogRequest request;
     if (!request.ParseFromString(envelope.body())) {
-      return send_response(caller, make_error(ErrorCode::kInvalidArgument, "the storage request is malformed"));
+      return send_response(caller,
+                           make_error(ErrorCode::kInvalidArgument, "the storage request is malformed"));
     }
     if (request.has_leases()) {
-      return send_response(caller, to_response(collector_.renew_session(caller.session_id, request.leases())));
+      return send_response(caller,
+                           to_response(collector_.renew_session(caller.session_id, request.leases())));
     }
     if (request.has_lookup()) {
       wire::CatalogResponse response;
@@ -99,6 +101,10 @@ class Catalog final : public StorageCatalog {
     stopped_drained_worker_ids_.erase(worker_id);
   }
 
+  void set_worker_suspect(WorkerId worker_id, bool is_suspect) override {
+    context_.workers.set_suspect(worker_id, is_suspect);
+  }
+
   void disconnect_worker(WorkerId worker_id) override {
     if (get_drain_state(worker_id) == DrainState::kDrained) stopped_drained_worker_ids_.insert(worker_id);
     repair_.cancel_copies(worker_id);
@@ -109,8 +115,10 @@ class Catalog final : public StorageCatalog {
 
   void handle_report(WorkerId worker_id, const proto::StorageReport& envelope) override {
     wire::WorkerStorageReport report;
-    if (context_.workers.find_worker(worker_id) == nullptr || !report.ParseFromString(envelope.body())) return;
+    if (context_.workers.find_worker(worker_id) == nullptr || !report.ParseFromString(envelope.body()))
+      return;
     if (report.has_inventory()) blocks_.apply_inventory_page(worker_id, report.inventory());
+    if (report.has_inventory() && !report.inventory().has_more()) repair_.resume_repairs(worker_id);
     for (const auto& replica : report.replicas()) blocks_.apply_replica(worker_id, replica, false);
     for (const auto& replica : report.probed_replicas()) blocks_.apply_replica(worker_id, replica, true);
     for (const auto& result : report.copy_results()) repair_.handle_copy_result(worker_id, result);
@@ -194,9 +202,9 @@ class Catalog final : public StorageCatalog {
     if (!result.ok()) {
       *failure.mutable_error() = to_proto(result.status());
     } else if (result->ByteSizeLong() > kMaximumResponseSizeBytes) {
-      *failure.mutable_error() =
-          to_proto(make_error(ErrorCode::kResourceExhausted, "the response has {} bytes; the limit is {} bytes",
-                              result->ByteSizeLong(), kMaximumResponseSizeBytes));
+      *failure.mutable_error() = to_proto(make_error(ErrorCode::kResourceExhausted,
+                                                     "the response has {} bytes; the limit is {} bytes",
+                                                     result->ByteSizeLong(), kMaximumResponseSizeBytes));
     }
     CatalogEffects::Response response{.connection_id = caller.connection_id, .request_id = caller.request_id};
     response.response.set_body((failure.has_error() ? failure : *result).SerializeAsString());
@@ -208,6 +216,11 @@ class Catalog final : public StorageCatalog {
     result.set_lookup_id(lookup.lookup_id());
     if (lookup.has_locations()) {
       blocks_.fill_locations(*result.mutable_locations() = lookup.locations());
+      for (const proto::Part& part : result.locations().parts()) {
+        proto::Error& error = *result.add_location_errors();
+        if (!part.block().worker_ids().empty()) continue;
+        error = to_proto(blocks_.make_location_error(to_block_key(part.block().id())));
+      }
       return result;
     }
     wire::TargetList& targets = *result.mutable_targets();
@@ -255,7 +268,8 @@ class Catalog final : public StorageCatalog {
 namespace lockstep {
 
 Result<std::unique_ptr<StorageCatalog>> StorageCatalog::load(const CatalogOptions& options,
-                                                             const MetadataSnapshot& snapshot, TimePoint now) {
+                                                             const MetadataSnapshot& snapshot,
+                                                             TimePoint now) {
   auto catalog = std::make_unique<storage::Catalog>(options, snapshot, now);
   LOCKSTEP_RETURN_IF_ERROR(catalog->restore_snapshot(snapshot));
   return catalog;

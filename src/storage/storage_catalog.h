@@ -51,6 +51,7 @@ struct DatasetView {
   /// Without locations. A stream's manifest only grows: part i is a sealed segment with section key i.
   proto::Manifest manifest;
   Status error;  ///< kDataLoss if every replica of a segment was lost before the segment was sealed.
+  std::string wait_reason;  ///< Set while the segments of a failed writer cannot be recovered. Not durable.
 };
 
 struct CatalogEffects {
@@ -97,6 +98,8 @@ class StorageCatalog {
 
   /// Call for each accepted RegisterWorker. The worker's inventory follows through handle_report.
   virtual void connect_worker(const proto::WorkerAddress& address, std::vector<std::string> labels) = 0;
+  /// Readers and writers avoid a worker that has missed heartbeats, which saves them a timeout of their own.
+  virtual void set_worker_suspect(WorkerId worker_id, bool is_suspect) = 0;
   /// The worker is lost: its replicas are unreadable until it has registered again.
   virtual void disconnect_worker(WorkerId worker_id) = 0;
   virtual void handle_report(WorkerId worker_id, const proto::StorageReport& report) = 0;

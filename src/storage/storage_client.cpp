@@ -76,14 +76,15 @@ class BlockingClient final : public StorageClient {
   }
 
   std::unique_ptr<RecordReader> open_manifest(proto::Manifest manifest) override {
-    return open_manifest_reader(*session_, std::move(manifest));
+    return open_manifest_reader(*session_, std::move(manifest), "the job's output");
   }
 
   Result<std::unique_ptr<RecordReader>> open_dataset(std::string_view name) override {
     wire::CatalogRequest request = make_dataset_request(name);
     request.set_open_dataset(true);
     LOCKSTEP_ASSIGN_OR_RETURN(wire::CatalogResponse response, session_->execute_request(request));
-    return open_manifest(std::move(*response.mutable_manifest()));
+    return open_manifest_reader(*session_, std::move(*response.mutable_manifest()),
+                                fmt::format("dataset '{}'", name));
   }
 
   Result<DatasetInfo> get_dataset(std::string_view name) override {

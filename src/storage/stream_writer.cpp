@@ -159,6 +159,7 @@ class BatchingWriter final : public StreamWriter {
     for (WriterEffects::Append& append : effects.appends) send_append(std::move(append));
     if (effects.request) {
       session_.send_request(*effects.request, guard_callback(driver_->lifetime, [this](const auto& response) {
+        if (response.ok()) prepare_connections(response->assignment());
         driver_->writer.handle_response(response);
         schedule_poll();
       }));
@@ -168,6 +169,15 @@ class BatchingWriter final : public StreamWriter {
     progress_ = {writer.get_acknowledged_sequence_number(), writer.get_acknowledged_size_bytes(),
                  writer.has_opened(), writer.is_closed(), writer.get_status()};
     progress_changed_.notify_one();
+  }
+
+  /// A spare segment then starts without the round trips of a new connection.
+  void prepare_connections(const wire::WriterAssignment& assignment) {
+    for (const wire::OpenSegment& segment : assignment.segments()) {
+      for (const wire::SegmentReplica& replica : segment.replicas()) {
+        session_.get_context().peers.prepare_connection(replica.address());
+      }
+    }
   }
 
   void send_append(WriterEffects::Append append) {

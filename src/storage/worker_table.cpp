@@ -29,6 +29,10 @@ void WorkerTable::complete_inventory(WorkerId worker_id, const wire::Inventory& 
   cached_rings_.clear();
 }
 
+void WorkerTable::set_suspect(WorkerId worker_id, bool is_suspect) {
+  if (WorkerEntry* worker = find_value(workers_, worker_id)) worker->is_suspect = is_suspect;
+}
+
 const WorkerEntry* WorkerTable::find_worker(WorkerId worker_id) const {
   return find_value(workers_, worker_id);
 }
@@ -62,14 +66,17 @@ std::vector<const WorkerEntry*> WorkerTable::select_targets(TargetCriteria crite
   Ring& ring = get_ring(criteria.required_labels);
   size_t start_index = ring.next_index;
   if (criteria.first_worker_id) {
-    start_index = std::ranges::lower_bound(ring.workers, *criteria.first_worker_id, {}, &WorkerEntry::get_id) -
-                  ring.workers.begin();
+    start_index =
+        std::ranges::lower_bound(ring.workers, *criteria.first_worker_id, {}, &WorkerEntry::get_id) -
+        ring.workers.begin();
   }
   std::vector<const WorkerEntry*> targets;
   for (const bool selects_avoided : {false, true}) {
     for (size_t step = 0; step < ring.workers.size() && targets.size() < criteria.count; ++step) {
       const WorkerEntry* worker = ring.workers[(start_index + step) % ring.workers.size()];
-      if (contains_value(criteria.avoided_worker_ids, worker->address.worker_id()) == selects_avoided &&
+      const bool is_avoided =
+          worker->is_suspect || contains_value(criteria.avoided_worker_ids, worker->address.worker_id());
+      if (is_avoided == selects_avoided &&
           criteria.excluded_domains.insert(worker->address.failure_domain()).second) {
         targets.push_back(worker);
       }

@@ -15,6 +15,7 @@ struct WorkerEntry {
   proto::WorkerAddress address;
   std::vector<std::string> labels;
   bool has_inventory = false;
+  bool is_suspect = false;
   uint64_t incarnation = 0;
   uint64_t disk_id = 0;
 
@@ -25,7 +26,7 @@ struct TargetCriteria {
   size_t count = 0;
   std::vector<std::string> required_labels;
   std::set<std::string> excluded_domains;
-  std::vector<uint32_t> avoided_worker_ids;  ///< Selected only if there are too few others.
+  std::vector<uint32_t> avoided_worker_ids;  ///< These and suspect workers are selected last.
   /// Selects this worker and its successors, so that it keeps using the same few connections. Without it,
   /// consecutive selections rotate through the workers.
   std::optional<WorkerId> first_worker_id;
@@ -36,6 +37,7 @@ class WorkerTable {
   void connect_worker(const proto::WorkerAddress& address, std::vector<std::string> labels);
   void disconnect_worker(WorkerId worker_id);
   void complete_inventory(WorkerId worker_id, const wire::Inventory& last_page);
+  void set_suspect(WorkerId worker_id, bool is_suspect);
   /// Returns nullptr unless the worker is connected.
   const WorkerEntry* find_worker(WorkerId worker_id) const;
 

@@ -58,7 +58,31 @@ class StorageCatalogTest : public testing::Test {
     wire::CatalogRequest request;
     request.mutable_leases()->set_sequence_number(sequence_number);
     request.mutable_leases()->mutable_writer_ids()->Add(writer_ids.begin(), writer_ids.end());
+    send_request(request);
+  }
+
+  void send_request(const wire::CatalogRequest& request) {
     catalog_->handle_request({.session_id = 1}, make_envelope<proto::StorageRequest>(request));
+  }
+
+  /// The writer sends one update and then fails.
+  void open_stream_writer(uint64_t acknowledged_sequence_number) {
+    wire::CatalogRequest request;
+    request.set_dataset_name("scan");
+    request.mutable_create_stream();
+    send_request(request);
+    request.mutable_open_writer()->set_writer_name("receiver");
+    send_request(request);
+    request.mutable_update_writer()->set_writer_name("receiver");
+    request.mutable_update_writer()->set_acknowledged_sequence_number(acknowledged_sequence_number);
+    send_request(request);
+  }
+
+  void report_empty_segments(WorkerId worker_id, const wire::WorkerStorageCommand& command) {
+    wire::WorkerStorageReport report;
+    for (const wire::FenceSegment& fence : command.fences())
+      *report.add_fenced_segments()->mutable_id() = fence.id();
+    catalog_->handle_report(worker_id, make_envelope<proto::StorageReport>(report));
   }
 
   void apply_effects() {
@@ -68,6 +92,7 @@ class StorageCatalogTest : public testing::Test {
         const auto command = parse_envelope<wire::WorkerStorageCommand>(envelope);
         if (command.deletions_size() > 0) deleting_worker_ids_.push_back(worker_id.value);
         if (command.copies_size() > 0) copying_worker_ids_.push_back(worker_id.value);
+        if (answers_fences_) report_empty_segments(worker_id, command);
       }
       std::ranges::copy(effects.changed_retentions, std::back_inserter(changed_retentions_));
       for (const CatalogEffects::SaveResult& result : effects.save_results)
@@ -85,6 +110,7 @@ class StorageCatalogTest : public testing::Test {
 
   MemoryDatabase database_;
   TimePoint now_;
+  bool answers_fences_ = false;
   std::unique_ptr<StorageCatalog> catalog_;
   std::vector<uint32_t> deleting_worker_ids_;
   std::vector<uint32_t> copying_worker_ids_;
@@ -175,6 +201,46 @@ TEST_F(StorageCatalogTest, RepairsAfterTheDelayInAnotherFailureDomain) {
   EXPECT_THAT(copying_worker_ids_, ElementsAre());
   advance_time(9s);
   EXPECT_THAT(copying_worker_ids_, ElementsAre(4));
+}
+
+TEST_F(StorageCatalogTest, RepairsAtOnceWhenTheWorkerReturnsWithoutItsReplica) {
+  for (const uint32_t worker_id : {1, 2}) report_replica(worker_id);
+  catalog_->retain_manifest(make_manifest(), {.replication_factor = 2});
+  catalog_->disconnect_worker({1});
+  advance_time(1s);
+  EXPECT_THAT(copying_worker_ids_, testing::IsEmpty());
+  connect_empty_worker(make_worker_address(1));
+  apply_effects();
+  EXPECT_THAT(copying_worker_ids_, testing::SizeIs(1));
+}
+
+TEST_F(StorageCatalogTest, SuspectHolderIsALocationOnlyIfNoOtherIs) {
+  proto::Manifest manifest = make_manifest({1, 2});
+  catalog_->retain_manifest(manifest, {});
+  catalog_->set_worker_suspect({1}, true);
+  catalog_->fill_locations(manifest);
+  EXPECT_THAT(manifest.parts(0).block().worker_ids(), ElementsAre(2));
+  catalog_->disconnect_worker({2});
+  catalog_->fill_locations(manifest);
+  EXPECT_THAT(manifest.parts(0).block().worker_ids(), ElementsAre(1));
+}
+
+TEST_F(StorageCatalogTest, StalledRecoveryNamesTheAwaitedWorkersUntilTheyAnswer) {
+  open_stream_writer(/*acknowledged_sequence_number=*/0);
+  advance_time(40s);
+  EXPECT_THAT(catalog_->find_dataset("scan")->wait_reason, HasSubstr("waits for workers [3, 4]"));
+  answers_fences_ = true;
+  advance_time(1s);
+  EXPECT_EQ(catalog_->find_dataset("scan")->wait_reason, "");
+  EXPECT_OK(catalog_->find_dataset("scan")->error);
+}
+
+TEST_F(StorageCatalogTest, RecoveryFromOldDisksReportsTheMissingAcknowledgedRecords) {
+  open_stream_writer(/*acknowledged_sequence_number=*/5);
+  answers_fences_ = true;
+  advance_time(6s);
+  EXPECT_THAT(catalog_->find_dataset("scan")->error,
+              HasError(ErrorCode::kDataLoss, "writer 'receiver' from sequence number 0"));
 }
 
 TEST_F(StorageCatalogTest, UnsyncedReplicasNeverJustifyDeletingADurableOne) {

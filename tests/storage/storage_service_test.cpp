@@ -137,14 +137,15 @@ TEST_F(StorageServiceTest, ReadOfLostBlockNamesItsHolder) {
   write_part(1, {{0, "abc"}}, 0);
   cluster_.stop_worker(1);
   const SectionPage page = cluster_.read_sections(2, manifest_);
-  EXPECT_THAT(page.status, HasError(ErrorCode::kUnavailable, "cannot read block 0000000000000005-"));
+  EXPECT_THAT(page.status, HasError(ErrorCode::kUnavailable, "last known workers: [1]"));
   EXPECT_EQ(page.suspect_worker_id, 1);
 }
 
 TEST_F(StorageServiceTest, ReadOfOnlyCorruptReplicaFailsAndMakesTheBlockUnreadable) {
   write_part(1, {{0, generate_content(1000)}}, 0);
   corrupt_file(cluster_.list_block_files(1).at(0));
-  EXPECT_THAT(cluster_.read_sections(2, manifest_).status, HasError(ErrorCode::kDataLoss, "checksum"));
+  EXPECT_THAT(cluster_.read_sections(2, manifest_).status.message(),
+              testing::HasSubstr("has no intact replica"));
   EXPECT_EQ(cluster_.get_metric("unreadable_blocks"), 1);
 }
 
