@@ -52,6 +52,8 @@ inline FrameView make_frame_view(FrameShape shape, std::span<const uint16_t> cou
 /// Returns kInvalidArgument unless each side is from 1 to kMaximumDetectorSide.
 Result<FrameShape> make_detector_shape(uint64_t height, uint64_t width);
 
+Status validate_pixel_type(PixelType type);
+
 /// Checks the shape, the size and the block structure of `frame` without decompressing it.
 Status validate_frame(const FrameView& frame);
 

@@ -77,9 +77,7 @@ Status visit_length_prefixed_blocks(const FrameView& frame, Visitor visit_block)
 template <typename Visitor>
 Status visit_blocks(const FrameView& frame, Visitor visit_block) {
   LOCKSTEP_RETURN_IF_ERROR(make_detector_shape(frame.shape.height, frame.shape.width).status());
-  if (frame.pixel_type < PixelType::kUint8 || frame.pixel_type > PixelType::kFloat32) {
-    return make_input_error("the frame has the unknown pixel type {}", static_cast<int>(frame.pixel_type));
-  }
+  LOCKSTEP_RETURN_IF_ERROR(validate_pixel_type(frame.pixel_type));
   const size_t raw_size = get_raw_size_bytes(frame);
   switch (frame.encoding) {
     case FrameEncoding::kRaw:
@@ -128,6 +126,11 @@ Result<FrameShape> make_detector_shape(uint64_t height, uint64_t width) {
                             kMaximumDetectorSide);
   }
   return FrameShape{static_cast<uint32_t>(height), static_cast<uint32_t>(width)};
+}
+
+Status validate_pixel_type(PixelType type) {
+  if (type >= PixelType::kUint8 && type <= PixelType::kFloat32) return {};
+  return make_input_error("pixel type {} is unknown", static_cast<int>(type));
 }
 
 Status validate_frame(const FrameView& frame) {

@@ -49,6 +49,7 @@ Status validate_scan_metadata(const ScanMetadata& metadata) {
     return make_input_error("the scan has {} frames; the maximum is {}", metadata.frame_count,
                             kMaximumScanFrameCount);
   }
+  LOCKSTEP_RETURN_IF_ERROR(validate_pixel_type(metadata.pixel_type));
   const FrameShape shape = metadata.detector_shape;
   if (shape != FrameShape{})
     LOCKSTEP_RETURN_IF_ERROR(make_detector_shape(shape.height, shape.width).status());

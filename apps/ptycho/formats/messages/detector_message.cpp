@@ -1,5 +1,7 @@
 #include "ptycho/formats/messages/detector_message.h"
 
+#include <algorithm>
+
 #include "ptycho/formats/input_error.h"
 #include "ptycho/formats/messages/stream_formats.h"
 
@@ -17,6 +19,17 @@ Status validate_message(const DetectorMessage& message) {
 }
 
 }  // namespace
+
+std::string get_stream_v1_encoding_name(FrameEncoding encoding, PixelType type) {
+  if (encoding == FrameEncoding::kRaw) return "<";
+  if (encoding == FrameEncoding::kLz4Block) return "lz4<";
+  LOCKSTEP_CHECK(encoding == FrameEncoding::kBitshuffleLz4);
+  return fmt::format("bs{}-lz4<", 8 * get_pixel_size_bytes(type));
+}
+
+const StreamPixelType& get_stream_pixel_type(PixelType type) {
+  return *std::ranges::find(kStreamPixelTypes, type, &StreamPixelType::type);
+}
 
 Result<PixelType> parse_pixel_type(std::string_view name) {
   for (const StreamPixelType& entry : kStreamPixelTypes) {

@@ -9,12 +9,13 @@ constexpr size_t kImagePartCount = 3;  ///< Up to the pixels; the timing and the
 constexpr size_t kMaskHeaderIndex = 4;
 
 Result<FrameEncoding> parse_encoding(std::string_view name, PixelType type) {
-  const std::string shuffled_name = fmt::format("bs{}-lz4<", 8 * get_pixel_size_bytes(type));
-  if (name == shuffled_name) return FrameEncoding::kBitshuffleLz4;
-  if (name == "lz4<") return FrameEncoding::kLz4Block;
-  if (name == "<" || name.empty()) return FrameEncoding::kRaw;
+  if (name.empty()) return FrameEncoding::kRaw;
+  for (const FrameEncoding encoding :
+       {FrameEncoding::kRaw, FrameEncoding::kLz4Block, FrameEncoding::kBitshuffleLz4}) {
+    if (name == get_stream_v1_encoding_name(encoding, type)) return encoding;
+  }
   return make_input_error(R"(the encoding is {}, expected "{}", "lz4<" or "<")", quote_input(name),
-                          shuffled_name);
+                          get_stream_v1_encoding_name(FrameEncoding::kBitshuffleLz4, type));
 }
 
 /// Parses a JSON part of type `expected_htype` and the binary part that it describes.
@@ -69,6 +70,9 @@ Result<ScanMetadata> parse_configuration(ByteSpan part) {
 }
 
 Result<ScanMetadata> parse_start(std::string_view header_detail, std::span<const ByteSpan> parts) {
+  if (to_string_view(parts.back()).starts_with(kReplayMetadataKey)) {
+    return decode_scan_metadata(parts.back().subspan(kReplayMetadataKey.size()));
+  }
   if (header_detail == "none") return ScanMetadata{};
   const bool has_mask = header_detail == "all";
   if (parts.size() < (has_mask ? kMaskHeaderIndex + 2 : 2)) {

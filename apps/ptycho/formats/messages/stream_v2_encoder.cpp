@@ -2,7 +2,6 @@
 
 #include <cbor.h>
 
-#include <algorithm>
 #include <array>
 
 #include "ptycho/formats/messages/stream_formats.h"
@@ -12,10 +11,6 @@ namespace lockstep::ptycho {
 namespace {
 
 constexpr std::string_view kChannelName = "threshold_1";
-
-const StreamPixelType& get_stream_pixel_type(PixelType type) {
-  return *std::ranges::find(kStreamPixelTypes, type, &StreamPixelType::type);
-}
 
 /// Writes the map of one message.
 class MessageWriter {

@@ -1,0 +1,2 @@
+pkg_check_modules(ZMQ REQUIRED IMPORTED_TARGET libzmq)
+lockstep_add_library(lockstep_ptycho_positions lockstep_ptycho_messages PkgConfig::ZMQ)

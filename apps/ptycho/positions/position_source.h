@@ -1,0 +1,29 @@
+// Receives scan positions while a scan runs (docs/input-formats.md).
+#pragma once
+
+#include "ptycho/formats/messages/position_parser.h"
+
+namespace lockstep::ptycho {
+
+/// Returns whether `text` is a URL instead of a file's path.
+bool is_position_url(std::string_view text);
+
+/// Connects and reconnects in the background. Not thread-safe.
+class PositionSource {
+ public:
+  /// `url` is pandabox://HOST[:PORT], or for JSON messages tcp://HOST:PORT of a ZeroMQ PUB socket or
+  /// pull+tcp://HOST:PORT of a PUSH socket. Does not wait for the connection.
+  static Result<std::unique_ptr<PositionSource>> connect(std::string_view url,
+                                                         const PositionStreamOptions& options);
+  virtual ~PositionSource() = default;
+
+  /// Waits at most `timeout` for input or a change of the connection, and returns the resulting events, which
+  /// may be none. An error affects only this call. A PandABox capture that is interrupted by malformed data
+  /// or a lost connection ends with a kEnd event that has the cause.
+  virtual Result<std::vector<PositionEvent>> read_events(Duration timeout) = 0;
+
+  /// Returns the state at the last call of read_events.
+  virtual bool is_connected() const = 0;
+};
+
+}  // namespace lockstep::ptycho
