@@ -66,7 +66,8 @@ pmix_status_t handle_finalized(const pmix_proc_t* process, void*, pmix_op_cbfunc
   proto::PmixEvent event;
   event.set_rank(process->rank);
   event.set_has_finalized(true);
-  return send_event(event, PMIX_OPERATION_SUCCEEDED);
+  // The request completes when the worker answers, so that the worker sees it before the rank's exit.
+  return send_event(event, PMIX_SUCCESS);
 }
 
 pmix_status_t handle_abort(const pmix_proc_t* process, void*, int exit_status, const char*, pmix_proc_t*,
