@@ -79,6 +79,10 @@ class CroppingFilter final : public FrameFilter {
   bool filter_pixels(const Output& output, std::vector<Pixel>& pixels) {
     if constexpr (std::is_same_v<Pixel, uint16_t>) {
       if (!has_dark_frame_) return encode_record(output, correct_counts(saturation_value_, pixels), pixels);
+    } else if constexpr (std::is_same_v<Pixel, uint32_t>) {
+      auto& counts = std::get<std::vector<uint16_t>>(window_buffers_);
+      counts.resize(pixels.size(), kMaskedPixel<uint16_t>);
+      if (!has_dark_frame_ && narrow_counts(pixels, counts)) return filter_pixels(output, counts);
     }
     dark_frame_.resize(pixels.size());
     intensities_.resize(pixels.size());

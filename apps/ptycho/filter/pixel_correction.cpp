@@ -12,33 +12,54 @@ namespace {
 template <typename Pixel>
 constexpr Pixel kSmallestFlag = kMaskedPixel<Pixel> - 1;
 
-}  // namespace
-
-FrameStatistics correct_counts(double saturation_value, std::span<uint16_t> counts) {
+/// Has no branches, so that the compiler vectorizes it.
+[[gnu::always_inline]] inline FrameStatistics correct_counts_up_to(uint16_t limit,
+                                                                   std::span<uint16_t> counts) {
   // Narrow accumulators fit more lanes into a vector, and cannot overflow within one chunk.
   constexpr size_t kChunkSize = 1 << 15;
-  const auto limit = static_cast<uint16_t>(std::min<double>(saturation_value, kInvalidCount - 1));
-  FrameStatistics statistics;
+  FrameStatistics statistics{.valid_pixel_count = counts.size()};
   for (size_t offset = 0; offset < counts.size(); offset += kChunkSize) {
-    uint16_t valid_pixel_count = 0;
-    uint16_t saturated_pixel_count = 0;
+    uint16_t invalid_pixel_count = 0;
+    uint16_t flagged_pixel_count = 0;
     uint32_t sum = 0;
     uint64_t square_sum = 0;
     for (uint16_t& count : counts.subspan(offset, std::min(kChunkSize, counts.size() - offset))) {
-      const bool is_valid = count <= limit;
-      const uint16_t value = is_valid ? count : 0;
-      valid_pixel_count += is_valid;
-      saturated_pixel_count += !is_valid && count < kSmallestFlag<uint16_t>;
+      const uint16_t invalid_bits = -static_cast<uint16_t>(count > limit);
+      const uint16_t value = count & ~invalid_bits;
+      invalid_pixel_count -= invalid_bits;
+      flagged_pixel_count += count >= kSmallestFlag<uint16_t>;
       sum += value;
       square_sum += uint32_t{value} * value;
-      count = is_valid ? count : kInvalidCount;
+      count |= invalid_bits;
     }
-    statistics.valid_pixel_count += valid_pixel_count;
-    statistics.saturated_pixel_count += saturated_pixel_count;
+    statistics.valid_pixel_count -= invalid_pixel_count;
+    statistics.saturated_pixel_count += invalid_pixel_count - flagged_pixel_count;
     statistics.sum += sum;
     statistics.square_sum += static_cast<double>(square_sum);
   }
   return statistics;
+}
+
+[[gnu::target("avx2")]] FrameStatistics correct_counts_with_avx2(uint16_t limit, std::span<uint16_t> counts) {
+  return correct_counts_up_to(limit, counts);
+}
+
+}  // namespace
+
+bool narrow_counts(std::span<const uint32_t> wide_counts, std::span<uint16_t> counts) {
+  // The addition wraps both flags around to 0 and 1, and carries every count that would become a flag.
+  uint32_t all_bits = 0;
+  for (size_t index = 0; index < counts.size(); ++index) {
+    all_bits |= wide_counts[index] + 2;
+    counts[index] = static_cast<uint16_t>(wide_counts[index]);
+  }
+  return all_bits <= UINT16_MAX;
+}
+
+FrameStatistics correct_counts(double saturation_value, std::span<uint16_t> counts) {
+  const auto limit = static_cast<uint16_t>(std::min<double>(saturation_value, kSmallestFlag<uint16_t> - 1));
+  return __builtin_cpu_supports("avx2") ? correct_counts_with_avx2(limit, counts)
+                                        : correct_counts_up_to(limit, counts);
 }
 
 template <typename Pixel>
@@ -48,7 +69,7 @@ FrameStatistics correct_intensities(double saturation_value, std::span<const Pix
   for (size_t index = 0; index < pixels.size(); ++index) {
     const Pixel pixel = pixels[index];
     const float difference = static_cast<float>(pixel) - dark_frame[index];
-    if (pixel > saturation_value || pixel == kMaskedPixel<Pixel> || !std::isfinite(difference)) {
+    if (pixel > saturation_value || pixel >= kSmallestFlag<Pixel> || !std::isfinite(difference)) {
       statistics.saturated_pixel_count += pixel > saturation_value && pixel < kSmallestFlag<Pixel>;
       intensities[index] = kInvalidIntensity;
       continue;

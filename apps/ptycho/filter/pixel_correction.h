@@ -20,7 +20,10 @@ struct FrameStatistics {
   bool has_fractions = false;
 };
 
-/// Replaces each count above `saturation_value` with kInvalidCount.
+/// Copies `wide_counts` to `counts` with their flags. Returns false if a count does not fit.
+bool narrow_counts(std::span<const uint32_t> wide_counts, std::span<uint16_t> counts);
+
+/// Replaces each flag and each count above `saturation_value` with kInvalidCount.
 FrameStatistics correct_counts(double saturation_value, std::span<uint16_t> counts);
 
 /// Writes max(pixel - dark, 0) to `intensities`, or kInvalidIntensity for a masked, saturated or non-finite

@@ -38,6 +38,13 @@ __m128i transpose_bits(__m128i bits) {
   return exchange_bits(bits, 28, 0x0000'0000'F0F0'F0F0);
 }
 
+/// The high bytes of most pixels are zero and need no transposition.
+bool are_all_zero(const __m128i (&vectors)[8]) {
+  __m128i all_bits = _mm_setzero_si128();
+  for (const __m128i vector : vectors) all_bits |= vector;
+  return (all_bits[0] | all_bits[1]) == 0;
+}
+
 /// Calls `visitor(offset, size)` for each vector of a plane. The size of a whole vector is a compile-time
 /// constant, so that its copies become single loads and stores.
 template <typename Visitor>
@@ -60,8 +67,11 @@ void shuffle_pixels(ByteSpan pixels, std::byte* planes) {
     }
     for (size_t byte = 0; byte < kPixelSize; ++byte) {
       __m128i vectors[8];
-      for (size_t index = 0; index < 8; ++index) vectors[index] = transpose_bits(groups[index][byte]);
-      transpose_bytes<8, kVectorSizeBytes>(vectors);
+      for (size_t index = 0; index < 8; ++index) vectors[index] = groups[index][byte];
+      if (!are_all_zero(vectors)) {
+        for (__m128i& vector : vectors) vector = transpose_bits(vector);
+        transpose_bytes<8, kVectorSizeBytes>(vectors);
+      }
       for (size_t bit = 0; bit < 8; ++bit) {
         std::memcpy(planes + (8 * byte + bit) * plane_size + offset, &vectors[bit], size);
       }
@@ -79,8 +89,11 @@ void unshuffle_pixels(ByteSpan planes, std::byte* pixels) {
       for (size_t bit = 0; bit < 8; ++bit) {
         std::memcpy(&vectors[bit], &planes[(8 * byte + bit) * plane_size + offset], size);
       }
-      transpose_bytes<8, 8>(vectors);
-      for (size_t index = 0; index < 8; ++index) groups[index][byte] = transpose_bits(vectors[index]);
+      if (!are_all_zero(vectors)) {
+        transpose_bytes<8, 8>(vectors);
+        for (__m128i& vector : vectors) vector = transpose_bits(vector);
+      }
+      for (size_t index = 0; index < 8; ++index) groups[index][byte] = vectors[index];
     }
     for (auto& group : groups) transpose_bytes<kPixelSize, kPixelSize>(group);
     std::memcpy(pixels + 8 * kPixelSize * offset, groups, 8 * kPixelSize * size);

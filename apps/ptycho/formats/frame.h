@@ -11,7 +11,7 @@ namespace lockstep::ptycho {
 
 inline constexpr uint32_t kMaximumDetectorSide = 8192;
 
-/// Little-endian. The largest value of an integer type marks a masked pixel.
+/// Little-endian. The two largest values of an integer type mark a masked pixel.
 enum class PixelType : uint8_t { kUint8 = 1, kUint16 = 2, kUint32 = 3, kFloat32 = 4 };
 
 enum class FrameEncoding : uint8_t {

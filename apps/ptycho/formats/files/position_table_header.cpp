@@ -10,13 +10,14 @@ namespace {
 /// Returns the lower-case words of a column name, without those that carry no information.
 std::vector<std::string> split_column_name(std::string_view name) {
   constexpr std::string_view kDelimiters = " _-./,()[]";
-  constexpr std::string_view kIgnoredWords[] = {"in", "pos", "position", "sample", "translation"};
+  constexpr std::string_view kIgnoredWords[] = {"pos", "position", "sample", "translation"};
   std::vector<std::string> words;
   while (!(name = trim_text(name, kDelimiters)).empty()) {
     const std::string word = to_lower_case(name.substr(0, name.find_first_of(kDelimiters)));
     if (std::ranges::count(kIgnoredWords, word) == 0) words.push_back(word);
     name.remove_prefix(word.size());
   }
+  if (words.size() == 3 && words[1] == "in") words.erase(words.begin() + 1);
   return words;
 }
 
