@@ -3,3 +3,6 @@ target_link_libraries(bench-backfill-policies PRIVATE lockstep_load lockstep_sch
 
 add_executable(bench-simulated-coordinator simulated_coordinator_load.cpp)
 target_link_libraries(bench-simulated-coordinator PRIVATE lockstep_simulation)
+
+add_executable(bench-cluster-scenarios cluster_scenarios.cpp)
+target_link_libraries(bench-cluster-scenarios PRIVATE lockstep_load lockstep_runtime)

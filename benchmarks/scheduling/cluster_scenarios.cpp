@@ -1,4 +1,4 @@
-// Checks the scheduler's requirements on a temporary cluster of real processes under the background load.
+// Checks the scheduler's requirements on a local cluster of real processes under the background load.
 #include <CLI/CLI.hpp>
 #include <csignal>
 #include <future>
@@ -7,7 +7,6 @@
 #include "load/coordinator_load.h"
 #include "load/schedule_trace.h"
 #include "load/sleep_jobs.h"
-#include "lockstep/local_cluster.h"
 
 namespace lockstep::load {
 namespace {
@@ -198,12 +197,11 @@ Outcome stop_background_load(BackgroundLoad& load) {
 
 using OutcomeTable = std::vector<std::pair<std::string_view, Outcome>>;
 
-Result<OutcomeTable> run_scenarios(const LocalClusterOptions& options) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto cluster, TemporaryCluster::start(options));
-  const BackgroundLoadOptions load_options{.cluster_file = cluster->get_client_file()};
+Result<OutcomeTable> run_scenarios(const BackgroundLoadOptions& load_options) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto load, BackgroundLoad::start(load_options));
   LOCKSTEP_ASSIGN_OR_RETURN(auto users, connect_users(load_options.cluster_file, load_options.user_count));
-  ScenarioRunner runner(std::move(users), options.worker_count * options.slot_count);
+  LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, users.front()->get_cluster());
+  ScenarioRunner runner(std::move(users), count_live_slots(cluster));
   return OutcomeTable{{"steady load", runner.measure_steady_load()},
                       {"competing gangs", runner.run_competing_gangs()},
                       {"no starvation", runner.run_large_gang_among_small_jobs()},
@@ -218,11 +216,14 @@ Result<OutcomeTable> run_scenarios(const LocalClusterOptions& options) {
 
 int main(int argument_count, char** arguments) {
   lockstep::serve_functions(lockstep::load::make_empty_task_registry());
-  lockstep::LocalClusterOptions options{.worker_count = 50, .coordinator_count = 3};
-  CLI::App application("Checks scheduling scenarios on a temporary local cluster that is 70% busy");
-  application.add_option("--workers", options.worker_count, "Workers of 8 slots")
-      ->check(CLI::Range(4, 5000))
-      ->capture_default_str();
+  lockstep::load::BackgroundLoadOptions options;
+  CLI::App application("Checks scheduling scenarios while other jobs hold 70% of the slots");
+  application
+      .add_option(
+          "--cluster", options.cluster_file,
+          "The client.toml of a disposable cluster on this host with 3 coordinators; its leader is killed")
+      ->required();
+  application.add_option("--seed", options.seed, "The seed of the background load");
   CLI11_PARSE(application, argument_count, arguments);
 
   const auto outcomes = lockstep::load::run_scenarios(options);

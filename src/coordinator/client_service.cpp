@@ -91,7 +91,7 @@ Status ClientService::dispatch_request(Caller caller, const proto::ClientRequest
       *response.mutable_jobs() = jobs_.list_jobs(std::numeric_limits<size_t>::max());
       break;
     case proto::ClientRequest::kGetCluster:
-      *response.mutable_cluster() = jobs_.describe_cluster();
+      *response.mutable_cluster() = describe_cluster(session.principal);
       break;
     case proto::ClientRequest::kPing:
       break;
