@@ -1,0 +1,57 @@
+// The scans, the cluster and the schedule of a benchmark (docs/performance/scan.md).
+#pragma once
+
+#include "ptycho/job/reconstruction_job.h"
+#include "ptycho/simulation/simulator.h"
+
+namespace lockstep::ptycho {
+
+enum class Preset : uint8_t { kSmall, kHost, kFacility };
+
+enum class BenchmarkKind : uint8_t {
+  kScan,      ///< One scan.
+  kIngest,    ///< One long scan that is only stored.
+  kPipeline,  ///< Ten scans of different sizes.
+};
+
+/// An empty value keeps that of the preset.
+struct WorkloadOptions {
+  BenchmarkKind kind = BenchmarkKind::kScan;
+  Preset preset = Preset::kSmall;
+  uint64_t seed = 1;
+  double scale = 1;  ///< Multiplies the frames, the image's area, the ranks, the workers and the data rate.
+  std::optional<uint64_t> frame_count;
+  std::optional<uint32_t> object_size;
+  std::optional<double> gigabytes_per_second;
+  double background_count = SimulationOptions().background_count;
+  Duration ingest_duration = std::chrono::seconds(60);
+  double pause_ratio = 0.5;  ///< The pause after each scan of kPipeline, as a fraction of its duration.
+  ReconstructionOptions reconstruction;
+};
+
+struct ScheduledScan {
+  SimulationOptions simulation;
+  double start_seconds = 0;  ///< After the start of the first scan.
+  double end_seconds = 0;
+};
+
+struct Workload {
+  std::vector<ScheduledScan> scans;  ///< Entry i is series i + 1.
+  double frames_per_second = 0;
+  uint64_t frame_size_bytes = 0;
+  uint32_t worker_count = 0;
+  uint32_t slots_per_worker = 0;
+  bool reconstructs = true;
+  ReconstructionOptions reconstruction;
+
+  double get_bytes_per_second() const { return frames_per_second * static_cast<double>(frame_size_bytes); }
+};
+
+Workload make_workload(const WorkloadOptions& options);
+
+using Simulators = std::vector<std::unique_ptr<ScanSimulator>>;
+
+/// Returns one for each scan.
+Result<Simulators> create_simulators(const Workload& workload);
+
+}  // namespace lockstep::ptycho

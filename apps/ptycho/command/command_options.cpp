@@ -1,0 +1,132 @@
+#include "ptycho/command/command_options.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+void add_simulation_options(CLI::App& command, SimulationOptions& options) {
+  command.option_defaults()->group("Simulated scan");
+  command.add_option("--seed", options.seed,
+                     "Determines the object, the positions, the noise and the defects");
+  command.add_option("--frames", options.frame_count, "The number of frames");
+  command.add_option("--detector-height", options.detector_shape.height, "In pixels");
+  command.add_option("--detector-width", options.detector_shape.width, "In pixels");
+  command.add_option("--probe-size", options.probe_size,
+                     "The side of the square with the signal; use it as --crop");
+  command.add_option("--object-size", options.object_size, "The side of the image");
+  command.add_option("--signal", options.signal_count, "The mean number of photons per frame");
+  command.add_option("--background", options.background_count, "The mean background count per pixel");
+  command.add_option("--defect-fraction", options.defect_fraction,
+                     "The fraction each of blank, saturated, missing and duplicated frames");
+}
+
+void add_sender_options(CLI::App& command, SimulateOptions& options) {
+  command.option_defaults()->group("Detector stream");
+  command.add_option("--bind", options.address, "Send from this address, such as tcp://127.0.0.1:31001");
+  add_socket_type_option(command, options.socket_type);
+  add_choice_option(command, "--format", options.send.version,
+                    {{"v1", StreamVersion::kV1}, {"v2", StreamVersion::kV2}},
+                    "The version of the DECTRIS stream");
+  add_choice_option(command, "--compression", options.send.compresses_frames,
+                    {{"none", false}, {"bslz4", true}}, "The encoding of the frames");
+  command
+      .add_option("--frame-rate", options.send.frames_per_second,
+                  "Frames per second, with late frames dropped; 0 waits for the receivers")
+      ->check(CLI::Range(0.0, 1e7));
+  command.add_option("--receivers", options.receiver_count,
+                     "The number of receivers to wait for before each series");
+  command.add_option("--series", options.series_count, "The number of times to send the scan");
+  command.add_option("--series-number", options.first_series_number, "The number of the first series");
+  add_seconds_option(command, "--pause", options.pause, "Seconds between two series");
+}
+
+void add_workload_options(CLI::App& command, WorkloadOptions& options) {
+  add_choice_option(command, "--preset", options.preset,
+                    {{"small", Preset::kSmall}, {"host", Preset::kHost}, {"facility", Preset::kFacility}},
+                    "The sizes of the scan, the gang and the cluster");
+  command.add_option("--seed", options.seed, "Determines the scan and the background load");
+  command
+      .add_option("--scale", options.scale, "Multiplies the frames, image area, ranks, workers and data rate")
+      ->check(CLI::Range(0.001, 10.0));
+  command.add_option("--frames", options.frame_count, "Replaces the preset's frame count");
+  command.add_option("--object-size", options.object_size, "Replaces the side of the preset's image");
+  command.add_option("--rate", options.gigabytes_per_second, "Replaces the preset's data rate, in GB/s")
+      ->check(CLI::Range(0.001, 40.0));
+  command.add_option("--background", options.background_count, "The mean background count per pixel");
+}
+
+void add_run_options(CLI::App& command, BenchmarkOptions& options) {
+  RunOptions& run = options.run;
+  command.option_defaults()->group("Senders and background load");
+  command.add_option("--receivers", run.receivers_per_socket, "The number of receivers for each sender")
+      ->check(CLI::Range(1, 64));
+  command
+      .add_option("--sender-hosts", run.sender_hosts, "Use senders on these hosts instead of starting any")
+      ->delimiter(',');
+  command.add_option("--sender-index", options.sender_index,
+                     "Run as the sender on this entry of --sender-hosts");
+  command.add_option("--sender-interface", options.sender_interface,
+                     "The address or interface that this sender binds");
+  command.add_option("--start-time", run.start_time, "Send no frame before this Unix time");
+  command
+      .add_option("--background-load", run.occupancy,
+                  "The fraction of the slots that other users' tasks hold")
+      ->check(CLI::Range(0.0, 0.95));
+  command.add_option("--background-labels", run.background_labels, "The labels of those tasks' workers")
+      ->delimiter(',');
+}
+
+void add_scan_benchmark_options(CLI::App& command, BenchmarkOptions& options) {
+  command.add_option("--kill-round", options.run.kill_round, "Destroy one worker of the gang at this round")
+      ->check(CLI::Range(1u, kMaximumRoundCount));
+  command.option_defaults()->group("One host, for the rooflines");
+  command.add_option("--host-cores", options.limits.core_count, "The number of cores")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--host-network", options.limits.network_megabytes_per_second, "MB/s in each direction")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--host-disk", options.limits.disk_megabytes_per_second, "MB/s of durable writes")
+      ->check(CLI::PositiveNumber);
+}
+
+}  // namespace
+
+void add_reconstruct_options(CLI::App& command, ReconstructOptions& options) {
+  command
+      .add_option("source", options.sources,
+                  "A file, a stored scan, or tcp://HOST:PORT of each detector socket")
+      ->required();
+  command.add_option("--output", options.output_path, "The result file; a PNG is written beside it")
+      ->required();
+  command.add_option("--name", options.pipeline.name, "The name under which the cluster keeps the scan");
+  add_pipeline_options(command, options.pipeline);
+}
+
+void add_simulate_options(CLI::App& command, SimulateOptions& options) {
+  CLI::Option* replay =
+      command.add_option("--replay", options.replay_path, "Use this scan file instead of a simulated scan");
+  command.add_option("--write-scan", options.scan_output, "Write the scan as a CXI file");
+  command.add_option("--write-positions", options.positions_output, "Write the positions as a CSV file");
+  command.add_option("--write-probe", options.probe_output, "Write the initial probe as a .npy file")
+      ->excludes(replay);
+  add_sender_options(command, options);
+  add_simulation_options(command, options.simulation);
+}
+
+void add_benchmark_options(CLI::App& command, BenchmarkKind kind, BenchmarkOptions& options) {
+  WorkloadOptions& workload = options.workload;
+  if (kind == BenchmarkKind::kIngest) {
+    workload = {.kind = kind, .preset = Preset::kHost};
+    add_seconds_option(command, "--seconds", workload.ingest_duration, "The duration of the stream");
+  } else if (kind == BenchmarkKind::kPipeline) {
+    workload = {.kind = kind, .preset = Preset::kHost, .scale = 0.25, .gigabytes_per_second = 2};
+    command
+        .add_option("--pause-ratio", workload.pause_ratio,
+                    "The pause after each scan, as a multiple of its duration")
+        ->check(CLI::Range(0.0, 100.0));
+  }
+  add_workload_options(command, workload);
+  if (kind == BenchmarkKind::kScan) add_scan_benchmark_options(command, options);
+  add_run_options(command, options);
+  add_solver_options(command, workload.reconstruction);
+}
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,14 @@
+// The command-line options of each command.
+#pragma once
+
+#include "ptycho/command/commands.h"
+#include "ptycho/command/shared_options.h"
+
+namespace lockstep::ptycho {
+
+void add_reconstruct_options(CLI::App& command, ReconstructOptions& options);
+void add_simulate_options(CLI::App& command, SimulateOptions& options);
+/// Also sets the defaults of `kind`.
+void add_benchmark_options(CLI::App& command, BenchmarkKind kind, BenchmarkOptions& options);
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,84 @@
+// The file's entries become command-line arguments, so that each option is defined and checked once.
+#include "ptycho/command/pipeline_file.h"
+
+#include <toml++/toml.h>
+
+#include "ptycho/command/shared_options.h"
+#include "ptycho/formats/files/file_io.h"
+#include "ptycho/formats/input_error.h"
+#include "ptycho/positions/position_source.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+constexpr uint64_t kMaximumFileSizeBytes = 1 << 20;
+
+Status append_arguments(const std::string& option, const toml::node& node,
+                        std::vector<std::string>& arguments) {
+  if (const toml::array* array = node.as_array()) {
+    for (const toml::node& element : *array)
+      LOCKSTEP_RETURN_IF_ERROR(append_arguments(option, element, arguments));
+    return {};
+  }
+  std::string text = node.value_or("");
+  if (node.is_boolean()) text = fmt::format("{}", node.ref<bool>());
+  if (node.is_integer()) text = fmt::format("{}", node.ref<int64_t>());
+  if (node.is_floating_point()) text = fmt::format("{}", node.ref<double>());
+  if (text.empty()) return make_input_error("expected a nonempty string, a number, a boolean or an array");
+  arguments.push_back(option + "=" + text);
+  return {};
+}
+
+Result<std::vector<std::string>> convert_to_arguments(const toml::table& table, const CLI::App& parser) {
+  std::vector<std::string> arguments;
+  for (const auto& [key, node] : table) {
+    std::string option = fmt::format("--{}", key.str());
+    std::ranges::replace(option, '_', '-');
+    const Status status = parser.get_option_no_throw(option) == nullptr
+                              ? make_input_error("unknown key")
+                              : append_arguments(option, node, arguments);
+    LOCKSTEP_RETURN_IF_ERROR(
+        status.with_context(fmt::format("line {}: {}", node.source().begin.line, key.str())));
+  }
+  return arguments;
+}
+
+Result<PipelineOptions> parse_pipeline(std::string_view text) {
+  PipelineOptions options;
+  CLI::App parser;
+  parser.set_help_flag();
+  parser.add_option("--name", options.name)->required();
+  parser.add_option("--detector", options.detector_addresses)->required();
+  parser.add_option("--output-directory", options.output_directory);
+  parser.add_flag("--reuse-probe", options.reuses_probe);
+  add_pipeline_options(parser, options);
+  try {
+    LOCKSTEP_ASSIGN_OR_RETURN(std::vector<std::string> arguments,
+                              convert_to_arguments(toml::parse(text), parser));
+    std::ranges::reverse(arguments);  // CLI11 consumes a vector from its end.
+    parser.parse(arguments);
+    return options;
+  } catch (const toml::parse_error& error) {
+    return make_input_error("line {}: {}", error.source().begin.line, error.description());
+  } catch (const CLI::ParseError& error) {
+    return make_input_error("{}", error.what());
+  }
+}
+
+}  // namespace
+
+Result<PipelineOptions> read_pipeline_file(const std::filesystem::path& path) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string text, read_input_file(path, kMaximumFileSizeBytes));
+  Result<PipelineOptions> options = parse_pipeline(text);
+  LOCKSTEP_RETURN_IF_ERROR(options.status().with_context(path.native()));
+  const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
+  for (auto* entry : {&options->reconstruction.probe_path, &options->reconstruction.mask_path,
+                      &options->output_directory}) {
+    if (!entry->empty()) *entry = directory / *entry;
+  }
+  if (!options->positions.empty() && !is_position_url(options->positions))
+    options->positions = directory / options->positions;
+  return options;
+}
+
+}  // namespace lockstep::ptycho

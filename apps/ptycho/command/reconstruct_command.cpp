@@ -1,0 +1,149 @@
+#include <thread>
+
+#include "ptycho/command/report.h"
+#include "ptycho/formats/files/file_io.h"
+#include "ptycho/formats/files/position_file.h"
+#include "ptycho/formats/input_error.h"
+#include "ptycho/job/cluster_session.h"
+#include "ptycho/job/scan_submission.h"
+#include "ptycho/pipeline/live_scan.h"
+#include "ptycho/positions/position_source.h"
+#include "ptycho/stages/filter_stage.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+constexpr uint32_t kMaximumTemporaryWorkerCount = 64;
+
+/// A temporary cluster has a spare worker, and by default runs one rank per core.
+Result<ClusterSession> open_cluster(const GlobalOptions& global, ReconstructionOptions& options) {
+  uint32_t& rank_count = options.parameters.rank_count;
+  if (global.cluster_file.empty() && rank_count == 0) rank_count = std::thread::hardware_concurrency();
+  LocalClusterOptions cluster;
+  cluster.worker_count =
+      std::clamp(rank_count / cluster.slot_count + 2, cluster.worker_count, kMaximumTemporaryWorkerCount);
+  return ClusterSession::open(global.cluster_file, cluster);
+}
+
+Result<std::vector<Translation>> read_given_translations(const PipelineOptions& options) {
+  if (options.positions.empty()) return std::vector<Translation>();
+  if (is_position_url(options.positions)) {
+    return make_input_error("--positions {} is a live source, which requires a tcp:// detector",
+                            options.positions);
+  }
+  return read_position_file(options.positions, options.position_stream.metres_per_unit);
+}
+
+Result<ScanResult> wait_for_result(Client& client, const SubmittedScan& scan, ProgressLine& progress) {
+  const Result<JobInfo> job = wait_for_success(client, scan.job_id, make_progress_observer(progress));
+  if (job.ok()) return read_scan_result(client, scan, *job);
+  if (!check_interruption().ok()) std::ignore = client.cancel_job(scan.job_id);
+  return job.status();
+}
+
+Result<ScanResult> reconstruct_file(const GlobalOptions& global, const std::string& path,
+                                    PipelineOptions& options) {
+  LOCKSTEP_ASSIGN_OR_RETURN(auto translations, read_given_translations(options));
+  LOCKSTEP_ASSIGN_OR_RETURN(const ScanFile file, open_scan_file(path, std::move(translations)));
+  LOCKSTEP_ASSIGN_OR_RETURN(const ClusterSession session, open_cluster(global, options.reconstruction));
+  Client& client = *session.client;
+  const StoredScan scan(client, options.name.empty() ? generate_unique_name("file") : options.name);
+  if (client.get_dataset(scan.get_name()).ok()) {
+    return make_error(ErrorCode::kAlreadyExists, "a dataset named {} already exists", scan.get_name());
+  }
+  ProgressLine progress;
+  const Result<SubmittedScan> submitted =
+      submit_scan_file(client, file, scan, options.reconstruction, progress);
+  Result<ScanResult> result =
+      submitted.ok() ? wait_for_result(client, *submitted, progress) : submitted.status();
+  if (result.ok()) result->scan.source = path;
+  // After a timeout the cluster is unreachable, and its job may still need the scan.
+  const bool is_reachable = result.status().code() != ErrorCode::kDeadlineExceeded;
+  if (is_reachable && (options.name.empty() || !submitted.ok())) {
+    const Status status = scan.delete_datasets().with_context("cannot delete " + scan.get_name());
+    if (!status.ok()) progress.print_message(status.message());
+  }
+  return result;
+}
+
+Result<ScanResult> reconstruct_stored_scan(const GlobalOptions& global, const std::string& name,
+                                           const PipelineOptions& options) {
+  const Status not_found = make_error(ErrorCode::kNotFound, "{}: no such file or stored scan", name);
+  if (global.cluster_file.empty()) return not_found;
+  LOCKSTEP_ASSIGN_OR_RETURN(auto translations, read_given_translations(options));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto client, Client::connect({.cluster_file = global.cluster_file}));
+  if (client->get_dataset(name).status().code() == ErrorCode::kNotFound) return not_found;
+  LOCKSTEP_ASSIGN_OR_RETURN(const SubmittedScan submitted,
+                            submit_stored_scan(*client, StoredScan(*client, name), std::move(translations),
+                                               options.reconstruction));
+  ProgressLine progress;
+  return wait_for_result(*client, submitted, progress);
+}
+
+Status write_outputs(const GlobalOptions& global, const std::filesystem::path& path,
+                     const ScanResult& result) {
+  LOCKSTEP_RETURN_IF_ERROR(write_result_files(path, result, global.command_line));
+  Report report{{"source", result.scan.source}};
+  report.update(make_scan_report(result));
+  report.update(make_output_report(path));
+  print_report(global, report);
+  return {};
+}
+
+Status reconstruct_live_scan(const GlobalOptions& global, ReconstructOptions& options) {
+  PipelineOptions& pipeline = options.pipeline;
+  pipeline.detector_addresses = options.sources;
+  if (pipeline.name.empty()) pipeline.name = generate_unique_name("live");
+  if (pipeline.positions.empty())
+    return make_input_error("--positions is required: a detector sends no positions");
+  if (!is_position_url(pipeline.positions))
+    pipeline.positions = std::filesystem::absolute(pipeline.positions);
+  LOCKSTEP_RETURN_IF_ERROR(validate_pipeline_options(pipeline));
+  LOCKSTEP_ASSIGN_OR_RETURN(const ClusterSession session, open_cluster(global, pipeline.reconstruction));
+  Client& client = *session.client;
+  std::optional<ProgressLine> progress(std::in_place);
+  if (session.temporary_cluster)
+    progress->print_message("the frames will be deleted with it; use --cluster to keep them");
+  LOCKSTEP_ASSIGN_OR_RETURN(const LiveScan scan, receive_live_scan(client, pipeline, *progress));
+  progress->print_message(fmt::format("stored {} frames as {}", scan.status.frame_count, scan.status.name));
+  const auto get_result = [&]() -> Result<ScanResult> {
+    if (!scan.status.error.empty()) return make_input_error("{}", scan.status.error);
+    LOCKSTEP_ASSIGN_OR_RETURN(const SubmittedScan submitted, read_submitted_scan(client, scan.status));
+    Result<ScanResult> result = wait_for_result(client, submitted, *progress);
+    if (result.status().code() != ErrorCode::kCancelled) return result;
+    // The controller records the cause before it cancels a job.
+    LOCKSTEP_ASSIGN_OR_RETURN(const ScanStatus status, read_scan_status(client, scan.status.name));
+    return status.error.empty() ? result.status() : make_input_error("{}", status.error);
+  };
+  const Result<ScanResult> result = get_result();
+  progress.reset();
+  if (!result.ok())
+    return scan.message_status.ok() ? result.status()
+                                    : scan.message_status.with_context(result.status().message());
+  LOCKSTEP_RETURN_IF_ERROR(write_outputs(global, options.output_path, *result));
+  return scan.message_status.with_context("the image was written, but the receivers discarded input");
+}
+
+}  // namespace
+
+Status run_reconstruct_command(const GlobalOptions& global, ReconstructOptions options) {
+  LOCKSTEP_RETURN_IF_ERROR(check_output_path(options.output_path));
+  LOCKSTEP_ASSIGN_OR_RETURN(options.pipeline.reconstruction.solver_program, find_program(kSolverProgramName));
+  const std::string& source = options.sources.front();
+  if (source.find("://") != std::string::npos) return reconstruct_live_scan(global, options);
+  if (options.sources.size() > 1) {
+    return make_input_error("there are {} sources, but only tcp:// addresses can be combined",
+                            options.sources.size());
+  }
+  std::error_code error;
+  if (std::filesystem::equivalent(source, options.output_path, error)) {
+    return make_input_error("--output {} would replace the scan file", options.output_path.native());
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const ScanResult result,
+                            std::filesystem::exists(source, error)
+                                ? reconstruct_file(global, source, options.pipeline)
+                                : reconstruct_stored_scan(global, source, options.pipeline));
+  return write_outputs(global, options.output_path, result);
+}
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,68 @@
+#include "ptycho/command/report.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+Report make_frame_report(const FrameAccounting& frames) {
+  Report counts_by_reason = Report::object();
+  uint64_t rejected_count = 0;
+  for (const auto& [reason, indices] : frames.rejected_indices) {
+    counts_by_reason[reason] = indices.size();
+    rejected_count += indices.size();
+  }
+  return {{"expected", frames.expected_count},   {"used", frames.used_count},
+          {"rejected", rejected_count},          {"missing", frames.missing_indices.size()},
+          {"duplicate", frames.duplicate_count}, {"rejected_by_reason", counts_by_reason}};
+}
+
+bool is_blank(const Report& value) {
+  return value.is_string() ? value.get_ref<const std::string&>().empty() : value.empty();
+}
+
+std::string format_value(const Report& value) {
+  if (value.is_string()) return value;
+  if (value.is_number_float()) return fmt::format("{:.4g}", value.get<double>());
+  if (!value.is_structured()) return value.dump();
+  std::string text;
+  for (const auto& [key, element] : value.items()) {
+    if (is_blank(element)) continue;
+    if (!text.empty()) text += ", ";
+    if (value.is_object()) text += key + " ";
+    text += element.is_structured() ? "(" + format_value(element) + ")" : format_value(element);
+  }
+  return text;
+}
+
+}  // namespace
+
+Report make_scan_report(const ScanResult& result) {
+  Report report{{"job_id", result.scan.job_id.value},
+                {"frame_counts", make_frame_report(result.solution.frame_accounting)},
+                {"error", result.solution.error},
+                {"attempt_count", result.attempt_count},
+                {"scan_to_result_seconds", result.scan_to_result_seconds}};
+  for (const auto& [name, seconds] : result.phase_seconds) report["phase_seconds"][name] = seconds;
+  return report;
+}
+
+Report make_output_report(const std::filesystem::path& result_path) {
+  return {{"result_file", result_path.native()}, {"picture_file", get_picture_path(result_path).native()}};
+}
+
+void print_report(const GlobalOptions& global, const Report& report) {
+  if (global.prints_json) {
+    fmt::print("{}\n", report.dump(2, ' ', false, Report::error_handler_t::replace));
+    return;
+  }
+  for (const auto& [key, value] : report.items()) {
+    if (is_blank(value)) continue;
+    if (!value.is_array()) {
+      fmt::print("{}: {}\n", key, format_value(value));
+      continue;
+    }
+    fmt::print("{}:\n", key);
+    for (const Report& element : value) fmt::print("  {}\n", format_value(element));
+  }
+}
+
+}  // namespace lockstep::ptycho

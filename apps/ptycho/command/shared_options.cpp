@@ -1,0 +1,138 @@
+#include "ptycho/command/shared_options.h"
+
+#include "ptycho/formats/units.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+constexpr double kMaximumTimeoutSeconds = 24 * 3600;
+
+template <typename Target, typename Value>
+void add_parsed_option(CLI::App& command, const std::string& name, Target& target,
+                       Result<Value> (*parse_text)(std::string_view), const std::string& description) {
+  const auto assign_value = [&target, name, parse_text](const std::string& text) {
+    const Result<Value> value = parse_text(text);
+    if (!value.ok()) throw CLI::ValidationError(name, value.status().message());
+    target = *value;
+  };
+  command.add_option_function<std::string>(name, assign_value, description);
+}
+
+void add_position_options(CLI::App& command, PipelineOptions& options) {
+  PositionStreamOptions& stream = options.position_stream;
+  command.option_defaults()->group("Positions");
+  command.add_option(
+      "--positions", options.positions,
+      "A CSV file with the columns x and y, pandabox://HOST[:PORT], or tcp://HOST:PORT of JSON messages");
+  add_parsed_option(command, "--position-unit", stream.metres_per_unit, parse_length_unit,
+                    "Such as um; the default is the source's own unit, or else m");
+  add_parsed_option(command, "--position-axes", options.reconstruction.parameters.geometry.position_axes,
+                    parse_axis_mapping, "The signs and order of the axes, such as x,-y or y,x");
+  command.add_option("--x-channel", stream.x_channel, "The channel of live x positions");
+  command.add_option("--y-channel", stream.y_channel, "The channel of live y positions");
+  command
+      .add_option("--samples-per-frame", stream.samples_per_frame, "The live samples to average for a frame")
+      ->check(CLI::Range(1, 1'000'000));
+}
+
+void add_geometry_options(CLI::App& command, GeometryOptions& options) {
+  command.option_defaults()->group("Geometry (each value overrides the scan's metadata)");
+  command
+      .add_option("--crop", options.crop_size, "The side of the square around the beam; 0 keeps the frame")
+      ->check(CLI::Range(0u, kMaximumFrameSide));
+  command.add_option("--energy", options.photon_energy_ev, "The photon energy in eV");
+  command.add_option("--distance", options.detector_distance, "From the sample to the detector, in m");
+  command.add_option("--pixel-size", options.pixel_size, "Of the detector, in m");
+  command
+      .add_option_function<std::pair<double, double>>(
+          "--beam-center",
+          [&options](const auto& center) {
+            options.beam_center = {center.first, center.second};
+          },
+          "ROW,COLUMN in detector pixels")
+      ->delimiter(',');
+  add_parsed_option(command, "--detector-orientation", options.detector_orientation, parse_axis_mapping,
+                    "Flips or rotates each frame, such as x,-y or y,x");
+}
+
+void add_filter_options(CLI::App& command, ReconstructionOptions& options) {
+  FilterOptions& filter = options.parameters.filter;
+  command.option_defaults()->group("Filter");
+  command.add_option("--mask", options.mask_path, "A .npy or HDF5 file whose nonzero pixels are invalid");
+  command.add_option("--minimum-count", filter.minimum_count, "A frame with a lower sum is blank");
+  command.add_option("--saturation-value", filter.saturation_value, "The largest valid pixel value");
+  command.add_option("--maximum-saturated-fraction", filter.maximum_saturated_fraction,
+                     "A frame with more saturated pixels is rejected");
+  command.add_option("--skip-frames", filter.skipped_frame_count, "The number of leading frames to reject");
+}
+
+void add_receiver_options(CLI::App& command, ReceiverOptions& options) {
+  command.option_defaults()->group("Detector stream");
+  add_socket_type_option(command, options.socket_type);
+  command.add_option("--receivers", options.receivers_per_socket, "The number of receivers for each socket")
+      ->check(CLI::Range(1, 64));
+  command
+      .add_option("--queue-frames", options.queue_frame_count, "The number of frames that a receiver buffers")
+      ->check(CLI::Range(1, 1'000'000));
+  add_choice_option(command, "--retain", options.retains_only_crop, {{"whole", false}, {"cropped", true}},
+                    "The part of each frame to store");
+  add_seconds_option(command, "--drain-timeout", options.drain_timeout,
+                     "Seconds to wait for late frames after the end message");
+  add_seconds_option(command, "--idle-timeout", options.idle_timeout,
+                     "Seconds without a frame that end a series with no end message");
+}
+
+}  // namespace
+
+CLI::Option* add_seconds_option(CLI::App& command, const std::string& name, Duration& duration,
+                                const std::string& description) {
+  const auto assign_duration = [&duration](double seconds) { duration = from_seconds(seconds); };
+  CLI::Option* option = command.add_option_function<double>(name, assign_duration, description);
+  return option->check(CLI::Range(0.01, kMaximumTimeoutSeconds))
+      ->default_str(fmt::format("{}", to_seconds(duration)));
+}
+
+void add_socket_type_option(CLI::App& command, DetectorSocketType& socket_type) {
+  add_choice_option(command, "--socket-type", socket_type,
+                    {{"push", DetectorSocketType::kPush}, {"pub", DetectorSocketType::kPublish}},
+                    "The type of the detector's ZeroMQ socket");
+}
+
+void add_solver_options(CLI::App& command, ReconstructionOptions& options) {
+  SolverParameters& solver = options.parameters.solver;
+  command.option_defaults()->group("Solver");
+  command.add_option("--ranks", options.parameters.rank_count, "The size of the gang")
+      ->check(CLI::Range(1, 1'000'000))
+      ->default_str("");
+  command.add_option("--rounds", solver.round_count, "The number of rounds")
+      ->check(CLI::Range(1u, kMaximumRoundCount));
+  command.add_option("--checkpoint-interval", solver.checkpoint_interval,
+                     "In rounds; 0 disables checkpoints");
+  add_choice_option(command, "--allreduce", solver.allreduce_mode,
+                    {{"region", AllreduceMode::kRegion}, {"dense", AllreduceMode::kDense}},
+                    "Whether a node exchanges only its own part of the image");
+  command
+      .add_option("--probe-modes", solver.probe_mode_count, "The default is that of the initial probe, or 1")
+      ->check(CLI::Range(1u, kMaximumProbeModeCount))
+      ->default_str("");
+  command.add_flag("--subpixel", solver.uses_subpixel_positions, "Use the fractional part of each position");
+  command.add_option("--momentum", solver.momentum,
+                     "The fraction of the previous step to add, from 0 to below 1");
+  command.add_option("--priority", options.parameters.priority, "A higher priority runs first");
+  command.add_option("--labels", options.labels, "Use only workers with all these labels")->delimiter(',');
+}
+
+void add_pipeline_options(CLI::App& command, PipelineOptions& options) {
+  ReconstructionOptions& reconstruction = options.reconstruction;
+  add_solver_options(command, reconstruction);
+  command.add_option("--probe", reconstruction.probe_path,
+                     "The initial probe: a .npy file or an earlier result");
+  command.add_option("--defocus", reconstruction.parameters.defocus,
+                     "Without --probe: the sample's distance from the focus, in m; the default is a search");
+  add_position_options(command, options);
+  add_geometry_options(command, reconstruction.parameters.geometry);
+  add_filter_options(command, reconstruction);
+  add_receiver_options(command, options.receiver);
+}
+
+}  // namespace lockstep::ptycho

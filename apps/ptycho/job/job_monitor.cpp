@@ -1,0 +1,103 @@
+#include "ptycho/job/job_monitor.h"
+
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+#include <thread>
+
+namespace lockstep::ptycho {
+namespace {
+
+constexpr Duration kConditionInterval = std::chrono::milliseconds(20);
+constexpr Duration kObservationInterval = std::chrono::milliseconds(100);
+constexpr Duration kFileUpdateInterval = std::chrono::seconds(1);
+
+std::atomic<bool> is_interrupted = false;
+
+bool is_terminal() { return ::isatty(STDERR_FILENO) != 0; }
+
+std::string describe_progress(const JobInfo& job) {
+  const StageInfo& filter = job.stages.front();
+  const StageInfo& solver = job.stages.back();
+  if (solver.attempts.empty() && filter.state != JobState::kSucceeded) {
+    return fmt::format("job {}: filtered {} of {} segments", job.job_id, filter.succeeded_task_count,
+                       filter.process_count);
+  }
+  if (!solver.wait_reason.empty()) return fmt::format("job {}: {}", job.job_id, solver.wait_reason);
+  const auto error = solver.progress.metrics.find("error");
+  if (error == solver.progress.metrics.end()) {
+    return fmt::format("job {}: starting {} ranks", job.job_id, solver.process_count);
+  }
+  return fmt::format("job {}: round {} of {} on {} ranks, error {:.5f}", job.job_id,
+                     solver.progress.completed_count, solver.progress.total_count, solver.process_count,
+                     error->second);
+}
+
+}  // namespace
+
+void install_interruption_handler() {
+  struct sigaction action {};
+  action.sa_handler = [](int) { is_interrupted = true; };
+  action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
+  for (const int signal_number : {SIGINT, SIGTERM}) ::sigaction(signal_number, &action, nullptr);
+}
+
+Status check_interruption() {
+  return is_interrupted ? Status(ErrorCode::kCancelled, "interrupted by a signal") : Status();
+}
+
+Status wait_until(const std::function<Result<bool>()>& condition) {
+  while (true) {
+    LOCKSTEP_RETURN_IF_ERROR(check_interruption());
+    LOCKSTEP_ASSIGN_OR_RETURN(const bool is_true, condition());
+    if (is_true) return {};
+    std::this_thread::sleep_for(kConditionInterval);
+  }
+}
+
+ProgressLine::~ProgressLine() { erase_text(); }
+
+void ProgressLine::show_text(const std::string& text) {
+  if (text == shown_text_ || Clock::now() < next_update_time_) return;
+  erase_text();
+  fmt::print(stderr, "{}{}", text, is_terminal() ? "" : "\n");
+  shown_text_ = text;
+  next_update_time_ = Clock::now() + (is_terminal() ? kObservationInterval : kFileUpdateInterval);
+}
+
+void ProgressLine::print_message(std::string_view message) {
+  erase_text();
+  fmt::print(stderr, "{}\n", message);
+}
+
+void ProgressLine::erase_text() {
+  if (!shown_text_.empty() && is_terminal()) std::fputs("\r\033[K", stderr);
+  shown_text_.clear();
+}
+
+JobObserver make_progress_observer(ProgressLine& line) {
+  return [&line, reported_attempt_number = uint32_t{0}](const JobInfo& job) mutable {
+    for (const AttemptInfo& attempt : job.stages.back().attempts) {
+      if (attempt.state != AttemptState::kFenced || attempt.attempt_number <= reported_attempt_number)
+        continue;
+      reported_attempt_number = attempt.attempt_number;
+      line.print_message(fmt::format("job {}: attempt {} was aborted: {}", job.job_id, attempt.attempt_number,
+                                     attempt.abort_reason));
+    }
+    line.show_text(describe_progress(job));
+    return Status();
+  };
+}
+
+Result<JobInfo> wait_for_success(Client& client, JobId job_id, const JobObserver& observer) {
+  while (true) {
+    LOCKSTEP_ASSIGN_OR_RETURN(JobInfo job, client.wait_for_job(job_id, kObservationInterval));
+    if (job.state == JobState::kSucceeded) return job;
+    if (job.has_ended()) return job.error.with_context(fmt::format("job {}", job_id));
+    LOCKSTEP_RETURN_IF_ERROR(check_interruption());
+    if (observer) LOCKSTEP_RETURN_IF_ERROR(observer(job));
+  }
+}
+
+}  // namespace lockstep::ptycho

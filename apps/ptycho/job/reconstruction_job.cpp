@@ -1,0 +1,122 @@
+#include "ptycho/job/reconstruction_job.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "load/sleep_jobs.h"
+#include "ptycho/formats/files/mask_file.h"
+#include "ptycho/formats/files/probe_file.h"
+#include "ptycho/formats/input_error.h"
+#include "ptycho/solver/records/input_records.h"
+#include "ptycho/stages/filter_stage.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+constexpr uint64_t kDefaultFramesPerRank = 32;
+
+/// By default a gang takes at most half of the slots, so that it still fits after the loss of a worker.
+Result<uint32_t> select_rank_count(Client& client, const ReconstructionOptions& options,
+                                   uint64_t frame_count) {
+  if (options.parameters.rank_count > 0) return options.parameters.rank_count;
+  LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, client.get_cluster());
+  const uint32_t limit = std::max(1u, load::count_live_slots(cluster, options.labels) / 2);
+  if (frame_count == 0) return limit;
+  return static_cast<uint32_t>(std::clamp<uint64_t>(frame_count / kDefaultFramesPerRank, 1, limit));
+}
+
+Result<FilterPlan> make_filter_plan(const ScanDescription& description, const ReconstructionOptions& options,
+                                    uint32_t rank_count) {
+  FilterPlan plan{.metadata = description.metadata, .options = options.parameters.filter};
+  if (!options.mask_path.empty()) LOCKSTEP_RETURN_IF_ERROR(apply_mask_file(options.mask_path, plan.metadata));
+  LOCKSTEP_ASSIGN_OR_RETURN(plan.geometry, make_scan_geometry(plan.metadata, options.parameters.geometry));
+  // Reports an invalid filter option before a task does.
+  LOCKSTEP_RETURN_IF_ERROR(FrameFilter::create(plan.metadata, plan.geometry, plan.options).status());
+  plan.positions = convert_to_positions(plan.geometry, description.translations);
+  std::vector<Position> known_positions = plan.positions;
+  std::erase_if(known_positions, [](Position position) { return std::isnan(position.row); });
+  plan.grid = make_tile_grid(known_positions, rank_count);
+  return plan;
+}
+
+Result<std::optional<Probe>> select_initial_probe(const std::filesystem::path& probe_path,
+                                                  const Probe* previous_probe, FrameShape frame_shape) {
+  if (previous_probe && previous_probe->shape == frame_shape) return *previous_probe;
+  if (probe_path.empty()) return std::nullopt;
+  LOCKSTEP_ASSIGN_OR_RETURN(Probe probe, read_probe_file(probe_path));
+  if (probe.shape == frame_shape) return probe;
+  return make_input_error("the probe in {} is {} x {}, but a cropped frame is {} x {}; see --crop",
+                          probe_path.native(), probe.shape.height, probe.shape.width, frame_shape.height,
+                          frame_shape.width);
+}
+
+/// Returns the stage whose output is partitioned by tile.
+StageIndex add_filter_stages(Job& job, const StoredScan& scan, const FilterPlan& plan, Program program) {
+  program.files[kFilterPlanFileName] = encode_filter_plan(plan);
+  const bool has_positions = !plan.positions.empty();
+  const StageIndex filter =
+      job.add_stage({.program = program,
+                     .function = kFilterFunctionName,
+                     .inputs = {{StreamSource{scan.get_name()}}},
+                     .output_partition_count = has_positions ? plan.grid.get_partition_count() : 0});
+  if (has_positions) return filter;
+  return job.add_stage(
+      {.program = program,
+       .function = kJoinFunctionName,
+       .inputs = {{filter}, {.source = StreamSource{scan.get_description_name()}, .is_broadcast = true}},
+       .output_partition_count = plan.grid.get_partition_count()});
+}
+
+}  // namespace
+
+Status check_rank_count(Client& client, const ReconstructionOptions& options) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, client.get_cluster());
+  const uint32_t slot_count = load::count_live_slots(cluster, options.labels);
+  if (options.parameters.rank_count <= slot_count) return {};
+  return make_input_error("a gang of {} ranks exceeds the {} slots of the usable workers",
+                          options.parameters.rank_count, slot_count);
+}
+
+Status check_position_count(const ScanDescription& description) {
+  const uint64_t frame_count = description.metadata.frame_count;
+  if (frame_count == 0 || frame_count == description.translations.size()) return {};
+  return make_input_error("the scan has {} frames, but there are {} positions", frame_count,
+                          description.translations.size());
+}
+
+Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredScan& scan,
+                                                  const ScanDescription& description,
+                                                  const ReconstructionOptions& options,
+                                                  const Probe* previous_probe) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const uint32_t rank_count,
+                            select_rank_count(client, options, description.get_frame_count()));
+  LOCKSTEP_ASSIGN_OR_RETURN(const FilterPlan plan, make_filter_plan(description, options, rank_count));
+  const ScanGeometry& geometry = plan.geometry;
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::optional<Probe> probe,
+                            select_initial_probe(options.probe_path, previous_probe, geometry.frame_shape));
+  SolverParameters parameters = options.parameters.solver;
+  if (const std::optional<double> defocus = options.parameters.defocus) {
+    parameters.normalized_defocus =
+        normalize_defocus(*defocus, geometry.wavelength, geometry.object_pixel_width);
+  }
+  LOCKSTEP_RETURN_IF_ERROR(validate_solver_parameters(parameters));
+
+  const Program program{.executable = options.solver_program};
+  Job job{.name = "reconstruct " + scan.get_name(),
+          .priority = options.parameters.priority,
+          .required_labels = options.labels};
+  std::vector<Input> inputs{{add_filter_stages(job, scan, plan, program)}};
+  if (probe)
+    inputs.push_back({.source = UploadedDataset{{{encode_probe_record(*probe)}}}, .is_broadcast = true});
+  job.add_stage({.kind = StageKind::kGang,
+                 .program = program,
+                 .function = kSolverFunctionName,
+                 .parameters = encode_solver_parameters(parameters),
+                 .inputs = std::move(inputs),
+                 .process_count = rank_count,
+                 .is_output = true,
+                 .reserves_slots = true});
+  return ReconstructionJob{std::move(job), geometry};
+}
+
+}  // namespace lockstep::ptycho

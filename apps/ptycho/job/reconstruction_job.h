@@ -1,0 +1,46 @@
+// The job that turns a stored scan into an image: filter, join positions, batch by tile, solve.
+#pragma once
+
+#include "ptycho/filter/frame_filter.h"
+#include "ptycho/job/stored_scan.h"
+#include "ptycho/solver/records/parameters.h"
+
+namespace lockstep::ptycho {
+
+/// Trivially copyable.
+struct ReconstructionParameters {
+  GeometryOptions geometry;
+  FilterOptions filter;
+  SolverParameters solver;
+  std::optional<double> defocus;  ///< In metres, for an estimated probe.
+  uint32_t rank_count = 0;        ///< 0 selects a count from the sizes of the scan and the cluster.
+  int32_t priority = 0;
+};
+
+struct ReconstructionOptions {
+  ReconstructionParameters parameters;
+  std::vector<std::string> labels;  ///< Of the workers that run the job and store the scan.
+  std::filesystem::path probe_path;
+  std::filesystem::path mask_path;
+  std::filesystem::path solver_program;
+};
+
+struct ReconstructionJob {
+  Job job;  ///< Its last stage is the solver.
+  ScanGeometry geometry;
+};
+
+/// Returns kInvalidArgument if the gang exceeds the cluster. Call it before a scan that cannot be repeated.
+Status check_rank_count(Client& client, const ReconstructionOptions& options);
+
+/// Returns kInvalidArgument if the scan states a frame count that differs from its number of translations.
+Status check_position_count(const ScanDescription& description);
+
+/// The job runs while the scan is written. If `description` has no translations, the job reads them from the
+/// scan's description once that is sealed. `previous_probe` replaces the initial probe if its shape fits.
+Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredScan& scan,
+                                                  const ScanDescription& description,
+                                                  const ReconstructionOptions& options,
+                                                  const Probe* previous_probe = nullptr);
+
+}  // namespace lockstep::ptycho

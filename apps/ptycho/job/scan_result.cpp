@@ -1,0 +1,71 @@
+#include "ptycho/job/scan_result.h"
+
+#include "ptycho/formats/files/phase_png.h"
+#include "ptycho/formats/files/result_file.h"
+#include "ptycho/job/stored_scan.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+PhaseSeconds compute_phase_seconds(const ScanResult& result, const StageInfo& solver, double read_time) {
+  PhaseSeconds phases;
+  double phase_start_time = result.scan.end_time;
+  // The times come from the clocks of several machines, so they can be slightly out of order.
+  const auto end_phase = [&](std::string name, double time) {
+    time = std::max(phase_start_time, std::min(time, read_time));
+    phases.emplace_back(std::move(name), time - std::exchange(phase_start_time, time));
+  };
+  const AttemptInfo& first = solver.attempts.front();
+  const AttemptInfo& last = solver.attempts.back();
+  end_phase("drain", result.scan.seal_time);
+  end_phase("filter", first.ready_time);
+  end_phase("queue", first.allocation_time);
+  end_phase("failed_attempts", last.allocation_time);
+  end_phase("wire_up", last.allocation_time + last.wire_up_seconds);
+  for (const char* name : {"input", "setup", "compute", "collectives", "checkpoint"}) {
+    const auto entry = result.solution.phase_seconds.find(name);
+    if (entry != result.solution.phase_seconds.end()) end_phase(name, phase_start_time + entry->second);
+  }
+  end_phase("commit", last.end_time);
+  end_phase("read", read_time);
+  return phases;
+}
+
+}  // namespace
+
+Result<ScanResult> read_scan_result(Client& client, const SubmittedScan& scan, const JobInfo& job) {
+  const StageIndex solver_index{static_cast<uint32_t>(job.stages.size() - 1)};
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto reader, client.open_output(job.job_id, solver_index));
+  ScanResult result{.scan = scan, .attempt_count = job.stages.back().attempts.back().attempt_number};
+  LOCKSTEP_ASSIGN_OR_RETURN(result.solution, read_solver_result(*reader, scan.expected_frame_count));
+  const double read_time = get_unix_time();
+  result.scan_to_result_seconds = read_time - scan.end_time;
+  result.phase_seconds = compute_phase_seconds(result, job.stages.back(), read_time);
+  return result;
+}
+
+Status write_result_files(const std::filesystem::path& path, const ScanResult& result,
+                          const std::string& command) {
+  ResultProvenance provenance{command,
+                              {{"source", result.scan.source},
+                               {"job_id", std::to_string(result.scan.job_id.value)},
+                               {"round_count", std::to_string(result.solution.error_history.size())}}};
+  if (result.attempt_count > 0)
+    provenance.configuration["attempt_count"] = std::to_string(result.attempt_count);
+  LOCKSTEP_RETURN_IF_ERROR(write_result_file(path, result.solution, result.scan.geometry, provenance));
+  return write_phase_png(get_picture_path(path), result.solution);
+}
+
+std::filesystem::path get_picture_path(std::filesystem::path result_path) {
+  return result_path.extension() == ".png" ? result_path += ".png" : result_path.replace_extension(".png");
+}
+
+std::string describe_frame_counts(const FrameAccounting& frames) {
+  std::string text = fmt::format("{} frames: {} used", frames.expected_count, frames.used_count);
+  for (const auto& [reason, indices] : frames.rejected_indices)
+    text += fmt::format(", {} {}", indices.size(), reason);
+  return text +
+         fmt::format(", {} missing; {} duplicate", frames.missing_indices.size(), frames.duplicate_count);
+}
+
+}  // namespace lockstep::ptycho

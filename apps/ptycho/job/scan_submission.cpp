@@ -1,0 +1,89 @@
+#include "ptycho/job/scan_submission.h"
+
+#include "ptycho/formats/input_error.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+/// One task filters one segment, so small segments spread a file over many cores.
+constexpr size_t kSegmentSizeBytes = size_t{4} << 20;
+
+Result<SubmittedScan> submit_job(Client& client, const StoredScan& scan, const ScanDescription& description,
+                                 const ReconstructionOptions& options) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const ReconstructionJob reconstruction,
+                            make_reconstruction_job(client, scan, description, options));
+  const double submit_time = get_unix_time();
+  LOCKSTEP_ASSIGN_OR_RETURN(const JobId job_id, client.submit_job(reconstruction.job));
+  return SubmittedScan{.source = scan.get_name(),
+                       .job_id = job_id,
+                       .geometry = reconstruction.geometry,
+                       .expected_frame_count = description.get_frame_count(),
+                       .end_time = submit_time};
+}
+
+Status upload_frames(Client& client, const ScanFile& file, const StoredScan& scan, SubmittedScan& submitted,
+                     ProgressLine& progress) {
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const auto writer,
+      client.open_stream_writer(scan.get_name(), {.segment_size_bytes = kSegmentSizeBytes}));
+  const uint64_t frame_count = file.description.get_frame_count();
+  std::string record;
+  for (uint64_t frame_index = 0; frame_index < frame_count; ++frame_index) {
+    LOCKSTEP_RETURN_IF_ERROR(check_interruption());
+    progress.show_text(
+        fmt::format("job {}: sent {} of {} frames", submitted.job_id, frame_index, frame_count));
+    LOCKSTEP_ASSIGN_OR_RETURN(const FrameView frame, file.reader->read_frame(frame_index));
+    encode_stored_frame({frame_index, frame}, record);
+    LOCKSTEP_RETURN_IF_ERROR(writer->append_record(to_bytes(record)).status());
+  }
+  submitted.end_time = get_unix_time();
+  LOCKSTEP_RETURN_IF_ERROR(writer->close());
+  LOCKSTEP_RETURN_IF_ERROR(scan.seal_streams());
+  submitted.seal_time = get_unix_time();
+  return {};
+}
+
+}  // namespace
+
+Result<ScanFile> open_scan_file(const std::filesystem::path& path, std::vector<Translation> translations) {
+  LOCKSTEP_ASSIGN_OR_RETURN(auto reader, ScanReader::open(path));
+  if (translations.empty()) {
+    Result<std::vector<Translation>> stored = reader->read_translations();
+    if (stored.status().code() == ErrorCode::kNotFound)
+      return stored.status().with_context("--positions is required");
+    LOCKSTEP_ASSIGN_OR_RETURN(translations, std::move(stored));
+  }
+  ScanDescription description{reader->get_metadata(), std::move(translations)};
+  LOCKSTEP_RETURN_IF_ERROR(check_position_count(description).with_context(path.native()));
+  return ScanFile{std::move(reader), std::move(description)};
+}
+
+Result<SubmittedScan> submit_scan_file(Client& client, const ScanFile& file, const StoredScan& scan,
+                                       const ReconstructionOptions& options, ProgressLine& progress) {
+  LOCKSTEP_RETURN_IF_ERROR(client.create_stream(scan.get_name(), {.required_labels = options.labels}));
+  for (const std::string& record : {encode_metadata_record(file.description.metadata),
+                                    encode_translations_record(0, file.description.translations)}) {
+    LOCKSTEP_RETURN_IF_ERROR(scan.append_description_record(record, options.labels));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(SubmittedScan submitted, submit_job(client, scan, file.description, options));
+  const Status status = upload_frames(client, file, scan, submitted, progress);
+  if (status.ok()) return submitted;
+  std::ignore = client.cancel_job(submitted.job_id);
+  return status;
+}
+
+Result<SubmittedScan> submit_stored_scan(Client& client, const StoredScan& scan,
+                                         std::vector<Translation> translations,
+                                         const ReconstructionOptions& options) {
+  LOCKSTEP_ASSIGN_OR_RETURN(ScanDescription description, scan.read_description());
+  if (!translations.empty()) {
+    description.translations = std::move(translations);
+    LOCKSTEP_RETURN_IF_ERROR(check_position_count(description).with_context(scan.get_name()));
+  }
+  if (description.translations.empty()) {
+    return make_input_error("--positions is required: the stored scan {} has no positions", scan.get_name());
+  }
+  return submit_job(client, scan, description, options);
+}
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,39 @@
+// A scan in the cluster: a stream of frames and a stream that describes them (docs/formats/stored-scan.md).
+#pragma once
+
+#include "lockstep/client.h"
+#include "ptycho/stages/scan_records.h"
+
+namespace lockstep::ptycho {
+
+/// A handle, which must not outlive its Client. Every method can be repeated, also by other processes.
+class StoredScan {
+ public:
+  StoredScan(Client& client, std::string name) : client_(&client), name_(std::move(name)) {}
+
+  /// Also the name of the stream of frames.
+  const std::string& get_name() const { return name_; }
+  std::string get_description_name() const { return name_ + "/description"; }
+  /// The dataset in which a pipeline saves the solver's output.
+  std::string get_result_name() const { return name_ + "/result"; }
+
+  /// Creates the description if necessary, and returns once read_description finds `record`.
+  Status append_description_record(std::string_view record, const std::vector<std::string>& labels) const;
+  /// If no record states the detector's shape, it is that of the first stored frame.
+  Result<ScanDescription> read_description() const;
+
+  Status seal_streams() const;
+  Status delete_datasets() const;
+
+ private:
+  Client* client_;
+  std::string name_;
+};
+
+/// Returns "`prefix`-DATE-TIME-RANDOM".
+std::string generate_unique_name(std::string_view prefix);
+
+/// Returns the seconds since the Unix epoch.
+double get_unix_time();
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,17 @@
+// Receives one series from a detector, through a pipeline that stops after it.
+#pragma once
+
+#include "ptycho/pipeline/pipeline_job.h"
+
+namespace lockstep::ptycho {
+
+struct LiveScan {
+  ScanStatus status;
+  Status message_status;  ///< An error if the receivers have discarded malformed messages.
+};
+
+/// Returns once the first series with a start message is sealed and has a job. If the client ends earlier
+/// without cancelling, the cluster still stores and reconstructs the series.
+Result<LiveScan> receive_live_scan(Client& client, PipelineOptions options, ProgressLine& progress);
+
+}  // namespace lockstep::ptycho

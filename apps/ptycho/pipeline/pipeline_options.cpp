@@ -1,0 +1,62 @@
+#include "ptycho/pipeline/pipeline_options.h"
+
+#include "ptycho/solver/records/serialization.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+template <typename Options, typename Visitor>
+void visit_fields(Options& options, const Visitor& visitor) {
+  auto& reconstruction = options.reconstruction;
+  auto& stream = options.position_stream;
+  visitor(options.name, options.detector_addresses, options.receiver, options.positions, stream.x_channel,
+          stream.y_channel, stream.metres_per_unit, stream.samples_per_frame, options.reuses_probe,
+          options.stops_after_first_scan, options.output_directory, reconstruction.parameters,
+          reconstruction.labels, reconstruction.probe_path, reconstruction.mask_path,
+          reconstruction.solver_program);
+}
+
+template <typename Value>
+void write_field(FieldWriter& writer, const Value& value) {
+  if constexpr (std::is_trivially_copyable_v<Value>) {
+    writer.write_values(value);
+  } else if constexpr (std::is_convertible_v<Value, std::string>) {
+    writer.write_array(std::string(value));
+  } else {
+    writer.write_values(value.size());
+    for (const auto& element : value) write_field(writer, element);
+  }
+}
+
+template <typename Value>
+void read_field(FieldReader& reader, Value& value) {
+  if constexpr (std::is_trivially_copyable_v<Value>) {
+    reader.read_values(value);
+  } else if constexpr (std::is_convertible_v<Value, std::string>) {
+    value = to_string_view(reader.read_array_bytes(1));
+  } else {
+    size_t element_count = 0;
+    reader.read_values(element_count);
+    value.resize(element_count);
+    for (auto& element : value) read_field(reader, element);
+  }
+}
+
+}  // namespace
+
+std::string encode_pipeline_options(const PipelineOptions& options) {
+  std::string encoded;
+  FieldWriter writer(encoded);
+  visit_fields(options, [&](const auto&... fields) { (write_field(writer, fields), ...); });
+  return encoded;
+}
+
+Result<PipelineOptions> decode_pipeline_options(std::string_view encoded) {
+  PipelineOptions options;
+  FieldReader reader(to_bytes(encoded));
+  visit_fields(options, [&](auto&... fields) { (read_field(reader, fields), ...); });
+  LOCKSTEP_RETURN_IF_ERROR(reader.get_status("pipeline definition"));
+  return options;
+}
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,86 @@
+// What the services of a pipeline tell each other through stream attributes (docs/formats/stored-scan.md).
+#pragma once
+
+#include <set>
+
+#include "ptycho/formats/messages/detector_message.h"
+#include "ptycho/job/scan_result.h"
+#include "ptycho/job/stored_scan.h"
+
+namespace lockstep::ptycho {
+
+/// One receiver's view of an unsealed scan. Times are in seconds since the Unix epoch, or 0.
+struct SeriesReport {
+  double start_time = 0;       ///< It received the start message, whose metadata is now stored.
+  double end_time = 0;         ///< It received the end message.
+  bool is_superseded = false;  ///< It received the start message of a later series.
+  bool is_drained = false;     ///< The series has ended on its socket, and all its frames are durable.
+
+  friend bool operator==(const SeriesReport&, const SeriesReport&) = default;
+};
+
+struct ReceiverReport {
+  bool has_stopped = false;
+  uint64_t malformed_message_count = 0;
+  std::string malformed_message_error;         ///< Of the latest one.
+  std::map<std::string, SeriesReport> series;  ///< By scan name.
+
+  friend bool operator==(const ReceiverReport&, const ReceiverReport&) = default;
+};
+
+struct PipelineState {
+  JobId job_id;  ///< Of the services.
+  bool is_controller_ready = false;
+  bool is_stopping = false;
+  std::map<uint32_t, ReceiverReport> receivers;  ///< By instance index.
+
+  /// Returns the names that any receiver reports.
+  std::set<std::string> list_open_scans() const;
+  /// Combines the reports of the receivers from `first_index` to before `end_index`: the latest times, and
+  /// whether all are drained.
+  SeriesReport combine_reports(const std::string& scan_name, uint32_t first_index, uint32_t end_index) const;
+  /// Returns kInvalidArgument if a receiver has discarded a message.
+  Status check_messages() const;
+};
+
+/// A handle to the state of one pipeline, which must not outlive its Client.
+class PipelineStore {
+ public:
+  PipelineStore(Client& client, std::string name) : client_(&client), name_(std::move(name)) {}
+
+  Result<PipelineState> read_state() const;
+  Status set_job_id(JobId job_id) const;
+  Status set_controller_ready() const;
+  Status set_receiver_report(uint32_t receiver_index, const ReceiverReport& report) const;
+  Status request_stop() const;
+
+ private:
+  Client* client_;
+  std::string name_;
+};
+
+/// The attributes of a scan that a pipeline has received.
+struct ScanStatus {
+  std::string name;
+  JobId job_id;  ///< 0 until the job is submitted.
+  double end_time = 0;
+  double seal_time = 0;
+  std::string error;
+  bool is_finished = false;  ///< The controller has nothing more to do.
+  uint64_t frame_count = 0;  ///< Including duplicates. Not stored.
+  uint64_t size_bytes = 0;   ///< Of one replica. Not stored.
+  bool is_sealed = false;    ///< Not stored.
+};
+
+Result<ScanStatus> read_scan_status(Client& client, const std::string& scan_name);
+Status write_scan_status(Client& client, const ScanStatus& status);
+/// Oldest first.
+Result<std::vector<ScanStatus>> list_scans(Client& client, const std::string& pipeline_name);
+/// Requires a scan that has a job.
+Result<SubmittedScan> read_submitted_scan(Client& client, const ScanStatus& status);
+
+/// `generation` counts from 1, and distinguishes the series of a detector that repeats an identifier.
+std::string make_scan_name(std::string_view pipeline_name, const SeriesId& series, uint32_t generation);
+std::string_view get_series_number(std::string_view scan_name);
+
+}  // namespace lockstep::ptycho

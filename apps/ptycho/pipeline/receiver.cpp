@@ -1,0 +1,148 @@
+#include <future>
+#include <zmq_addon.hpp>
+
+#include "ptycho/pipeline/frame_cropper.h"
+#include "ptycho/pipeline/message_socket.h"
+#include "ptycho/pipeline/series_table.h"
+#include "ptycho/pipeline/services.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+constexpr std::chrono::milliseconds kReceiveTimeout{20};
+/// The receiver reads the pipeline's state often only while that can shorten the end of a scan.
+constexpr Duration kUpdateInterval = std::chrono::milliseconds(200);
+constexpr Duration kDrainUpdateInterval = std::chrono::milliseconds(25);
+
+class SocketReader {
+ public:
+  SocketReader(const PipelineOptions& options, uint32_t receiver_index, SeriesTable& table)
+      : options_(options),
+        address_(options.detector_addresses[receiver_index / options.receiver.receivers_per_socket]),
+        table_(table) {
+    if (options.receiver.retains_only_crop) cropper_.emplace(options.reconstruction.parameters.geometry);
+  }
+
+  /// Returns after request_stop, or with an error.
+  Status read_messages() {
+    return call_zmq("cannot receive from " + address_, [&]() -> Status {
+      zmq::context_t context;
+      zmq::socket_t socket = connect_socket(context);
+      while (!is_stop_requested_) LOCKSTEP_RETURN_IF_ERROR(read_message(socket));
+      return {};
+    });
+  }
+
+  void request_stop() { is_stop_requested_ = true; }
+  uint64_t get_message_count() const { return message_count_; }
+
+ private:
+  zmq::socket_t connect_socket(zmq::context_t& context) const {
+    const bool subscribes = options_.receiver.socket_type == DetectorSocketType::kPublish;
+    zmq::socket_t socket(context, subscribes ? zmq::socket_type::sub : zmq::socket_type::pull);
+    if (subscribes) socket.set(zmq::sockopt::subscribe, "");
+    socket.set(zmq::sockopt::rcvhwm, static_cast<int>(options_.receiver.queue_frame_count));
+    socket.set(zmq::sockopt::rcvtimeo, static_cast<int>(kReceiveTimeout.count()));
+    socket.set(zmq::sockopt::maxmsgsize, kMaximumDetectorMessageSizeBytes);
+    socket.set(zmq::sockopt::linger, 0);
+    // The receiver never sends, so only keepalive probes reveal a detector that has lost power.
+    socket.set(zmq::sockopt::tcp_keepalive, 1);
+    socket.set(zmq::sockopt::tcp_keepalive_idle, 5);
+    socket.set(zmq::sockopt::tcp_keepalive_intvl, 5);
+    socket.connect(address_);
+    return socket;
+  }
+
+  Status read_message(zmq::socket_t& socket) {
+    const TimePoint start_time = Clock::now();
+    std::vector<zmq::message_t> parts;
+    try {
+      std::ignore = zmq::recv_multipart(socket, std::back_inserter(parts));
+    } catch (const zmq::error_t& error) {
+      if (error.num() != EINTR) throw;
+    }
+    if (!parts.empty()) {
+      ++message_count_;
+      const Status status = handle_message(parts);
+      if (status.code() != ErrorCode::kInvalidArgument) LOCKSTEP_RETURN_IF_ERROR(status);
+      if (!status.ok()) table_.handle_malformed_message(status.with_context(address_));
+    }
+    // Time during which this process was paused or blocked says nothing about the detector.
+    table_.handle_elapsed_time(std::min<Duration>(Clock::now() - start_time, kReceiveTimeout));
+    return {};
+  }
+
+  Status handle_message(const std::vector<zmq::message_t>& parts) {
+    std::vector<ByteSpan> spans;
+    spans.reserve(parts.size());
+    for (const zmq::message_t& part : parts) spans.emplace_back(part.data<std::byte>(), part.size());
+    LOCKSTEP_ASSIGN_OR_RETURN(DetectorMessage message, parse_detector_message(spans));
+    if (message.kind == DetectorMessageKind::kStart)
+      return table_.handle_start(message.series, message.metadata);
+    if (message.kind == DetectorMessageKind::kEnd) return table_.handle_end(message.series);
+    if (cropper_) {
+      LOCKSTEP_ASSIGN_OR_RETURN(message.frame, cropper_->mask_outside_crop(message.frame));
+    }
+    encode_stored_frame({message.frame_index, message.frame}, record_);
+    return table_.handle_frame(message.series, to_bytes(record_));
+  }
+
+  const PipelineOptions& options_;
+  const std::string address_;
+  SeriesTable& table_;
+  std::optional<FrameCropper> cropper_;
+  std::string record_;
+  std::atomic<bool> is_stop_requested_ = false;
+  std::atomic<uint64_t> message_count_ = 0;
+};
+
+/// Returns when `reading` has ended and the last report is published.
+Status publish_reports(Task& task, const PipelineStore& store, SeriesTable& table, SocketReader& reader,
+                       std::future<Status>& reading) {
+  uint64_t message_count = 0;
+  bool is_draining = false;
+  const auto publish_report = [&]() -> Result<bool> {
+    LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, store.read_state());
+    if (state.is_stopping) {
+      reader.request_stop();
+      reading.wait();
+    }
+    LOCKSTEP_ASSIGN_OR_RETURN(const ReceiverReport report, table.update_series(state));
+    const auto published = state.receivers.find(task.task_index());
+    if (published == state.receivers.end() || published->second != report) {
+      LOCKSTEP_RETURN_IF_ERROR(store.set_receiver_report(task.task_index(), report));
+    }
+    const uint64_t previous_count = std::exchange(message_count, reader.get_message_count());
+    is_draining = previous_count == message_count && !report.series.empty();
+    task.report_progress({.completed_count = message_count});
+    return report.has_stopped;
+  };
+  while (true) {
+    const Result<bool> has_stopped = publish_report();
+    // Frames are still stored while no coordinator answers.
+    if (has_stopped.ok() ? *has_stopped : has_stopped.status().code() != ErrorCode::kDeadlineExceeded) {
+      return has_stopped.status();
+    }
+    if (reading.wait_for(is_draining ? kDrainUpdateInterval : kUpdateInterval) == std::future_status::ready) {
+      return has_stopped.ok() ? reading.get() : has_stopped.status();
+    }
+  }
+}
+
+}  // namespace
+
+Status run_receiver(Task& task) {
+  retain_message_memory();
+  LOCKSTEP_ASSIGN_OR_RETURN(const PipelineOptions options, decode_pipeline_options(task.parameters()));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto client, Client::connect());
+  const PipelineStore store(*client, options.name);
+  LOCKSTEP_ASSIGN_OR_RETURN(PipelineState state, store.read_state());
+  SeriesTable table(*client, options, task.task_index(), state.receivers[task.task_index()]);
+  SocketReader reader(options, task.task_index(), table);
+  std::future<Status> reading = std::async(std::launch::async, [&] { return reader.read_messages(); });
+  Status status = publish_reports(task, store, table, reader, reading);
+  reader.request_stop();
+  return status;
+}
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,203 @@
+#include "ptycho/pipeline/scan_processor.h"
+
+#include "ptycho/formats/files/position_file.h"
+#include "ptycho/job/job_monitor.h"
+#include "ptycho/positions/position_source.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+class ScanProcessor {
+ public:
+  ScanProcessor(ControllerContext& context, ScanStatus status)
+      : context_(context),
+        client_(context.client),
+        options_(context.options),
+        scan_(client_, status.name),
+        status_(std::move(status)) {}
+
+  Status process_scan() {
+    LOCKSTEP_RETURN_IF_ERROR(wait_for_metadata());
+    const bool is_selected = has_start_message_ && !options_.positions.empty() &&
+                             !(options_.stops_after_first_scan && context_.has_started_scan.exchange(true));
+    if (is_selected && status_.job_id == JobId()) LOCKSTEP_RETURN_IF_ERROR(record_step(submit_job()));
+    LOCKSTEP_RETURN_IF_ERROR(seal_frames());
+    if (is_selected && options_.stops_after_first_scan) {
+      LOCKSTEP_RETURN_IF_ERROR(PipelineStore(client_, options_.name).request_stop());
+    }
+    if (is_job_active()) LOCKSTEP_RETURN_IF_ERROR(record_step(complete_description()));
+    LOCKSTEP_RETURN_IF_ERROR(scan_.seal_streams());
+    if (is_job_active()) LOCKSTEP_RETURN_IF_ERROR(record_step(deliver_result()));
+    if (!is_selected) {
+      fmt::print("{}: stored {} frames{}\n", status_.name, status_.frame_count,
+                 has_start_message_ ? "" : " without a start message");
+    }
+    status_.is_finished = true;
+    return write_scan_status(client_, status_);
+  }
+
+ private:
+  bool is_job_active() const { return status_.job_id != JobId() && status_.error.empty(); }
+
+  /// After an error the scan is still stored, but it is not reconstructed.
+  Status record_step(const Status& outcome) {
+    if (outcome.ok()) return {};
+    status_.error = outcome.message();
+    fmt::print(stderr, "{}: {}\n", status_.name, status_.error);
+    LOCKSTEP_RETURN_IF_ERROR(write_scan_status(client_, status_));
+    if (status_.job_id != JobId()) std::ignore = client_.cancel_job(status_.job_id);
+    return {};
+  }
+
+  /// Returns whether the scan has ended.
+  Result<bool> refresh_scan() {
+    const SeriesReport report =
+        context_.state.load()->combine_reports(status_.name, 0, options_.get_receiver_count());
+    start_time_ = std::max(start_time_, report.start_time);
+    status_.end_time = std::max(status_.end_time, report.end_time);
+    LOCKSTEP_ASSIGN_OR_RETURN(const DatasetInfo stream, client_.get_dataset(status_.name));
+    creation_time_ = stream.creation_time;
+    status_.frame_count = stream.record_count;
+    return report.is_drained || stream.is_sealed;
+  }
+
+  Status wait_for_metadata() {
+    LOCKSTEP_RETURN_IF_ERROR(wait_until([&]() -> Result<bool> {
+      LOCKSTEP_ASSIGN_OR_RETURN(const bool has_ended, refresh_scan());
+      if (!has_ended && start_time_ == 0) return false;
+      LOCKSTEP_ASSIGN_OR_RETURN(description_, scan_.read_description());
+      return has_ended || description_.metadata.detector_shape.pixel_count() > 0;
+    }));
+    has_start_message_ =
+        client_.get_dataset(scan_.get_description_name()).status().code() != ErrorCode::kNotFound;
+    return {};
+  }
+
+  std::filesystem::path get_position_path() const {
+    std::string path = options_.positions;
+    for (size_t offset = 0; (offset = path.find(kSeriesPlaceholder)) != std::string::npos;) {
+      path.replace(offset, kSeriesPlaceholder.size(), get_series_number(status_.name));
+    }
+    return path;
+  }
+
+  Status store_translations(std::vector<Translation> translations) {
+    description_.translations = std::move(translations);
+    return scan_.append_description_record(encode_translations_record(0, description_.translations),
+                                           options_.reconstruction.labels);
+  }
+
+  /// The file of an aborted scan may end early, if it has at least `minimum_count` rows.
+  Status load_position_file(uint64_t minimum_count) {
+    ScanDescription loaded{{.frame_count = description_.metadata.frame_count}};
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        loaded.translations,
+        read_position_file(get_position_path(), options_.position_stream.metres_per_unit));
+    const size_t count = loaded.translations.size();
+    if (count < minimum_count || count > loaded.get_frame_count())
+      LOCKSTEP_RETURN_IF_ERROR(check_position_count(loaded));
+    return store_translations(std::move(loaded.translations));
+  }
+
+  Status submit_job() {
+    if (description_.translations.empty() && !is_position_url(options_.positions)) {
+      // The control system may write the file of a series during or after the scan.
+      const uint64_t frame_count = description_.metadata.frame_count;
+      if (options_.positions.find(kSeriesPlaceholder) == std::string::npos) {
+        LOCKSTEP_RETURN_IF_ERROR(load_position_file(frame_count));
+      } else if (frame_count > 0) {
+        std::ignore = load_position_file(frame_count);
+      }
+    }
+    const std::shared_ptr<const Probe> probe = options_.reuses_probe ? context_.latest_probe.load() : nullptr;
+    std::unique_lock lock(context_.hdf5_mutex);
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        ReconstructionJob reconstruction,
+        make_reconstruction_job(client_, scan_, description_, options_.reconstruction, probe.get()));
+    lock.unlock();
+    if (!description_.geometry) {
+      LOCKSTEP_RETURN_IF_ERROR(scan_.append_description_record(
+          encode_geometry_record(reconstruction.geometry), options_.reconstruction.labels));
+    }
+    reconstruction.job.submission_key = fmt::format("{}@{}", status_.name, creation_time_);
+    reconstruction.job.stages.back().saved_name = scan_.get_result_name();
+    LOCKSTEP_ASSIGN_OR_RETURN(status_.job_id, client_.submit_job(reconstruction.job));
+    return write_scan_status(client_, status_);
+  }
+
+  Status seal_frames() {
+    if (status_.seal_time > 0) return {};
+    LOCKSTEP_RETURN_IF_ERROR(wait_until([&] { return refresh_scan(); }));
+    LOCKSTEP_RETURN_IF_ERROR(client_.seal_stream(status_.name));
+    status_.seal_time = get_unix_time();
+    LOCKSTEP_RETURN_IF_ERROR(refresh_scan().status());
+    if (status_.end_time == 0) status_.end_time = status_.seal_time;
+    return write_scan_status(client_, status_);
+  }
+
+  Status wait_for_live_positions() {
+    ScanDescription live{{.frame_count = description_.metadata.frame_count}};
+    LOCKSTEP_RETURN_IF_ERROR(wait_until([&]() -> Result<bool> {
+      LOCKSTEP_ASSIGN_OR_RETURN(auto translations,
+                                context_.acquisitions.claim_translations(
+                                    start_time_ > 0 ? start_time_ : creation_time_, status_.end_time,
+                                    live.metadata.frame_count, get_unix_time()));
+      if (translations) live.translations = std::move(*translations);
+      return translations.has_value();
+    }));
+    if (live.translations.size() > live.get_frame_count()) return check_position_count(live);
+    return store_translations(std::move(live.translations));
+  }
+
+  Status complete_description() {
+    if (status_.frame_count == 0) return {ErrorCode::kInvalidArgument, "the series ended without a frame"};
+    if (!description_.translations.empty()) return {};
+    if (is_position_url(options_.positions))
+      return wait_for_live_positions().with_context(options_.positions);
+    const TimePoint deadline = Clock::now() + options_.receiver.idle_timeout;
+    return wait_until([&]() -> Result<bool> {
+      const Status status = load_position_file(status_.frame_count);
+      if (!status.ok() && Clock::now() > deadline) return status;
+      return status.ok();
+    });
+  }
+
+  Status deliver_result() {
+    LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, wait_for_success(client_, status_.job_id));
+    if (options_.output_directory.empty() && !options_.reuses_probe) return {};
+    LOCKSTEP_ASSIGN_OR_RETURN(const SubmittedScan submitted, read_submitted_scan(client_, status_));
+    LOCKSTEP_ASSIGN_OR_RETURN(const ScanResult result, read_scan_result(client_, submitted, job));
+    context_.latest_probe = std::make_shared<const Probe>(result.solution.probe);
+    fmt::print("{}: {}; error {:.5f}; {:.1f} s after the scan\n", status_.name,
+               describe_frame_counts(result.solution.frame_accounting), result.solution.error,
+               result.scan_to_result_seconds);
+    if (options_.output_directory.empty()) return {};
+    std::error_code error;  // write_result_files reports a missing directory.
+    std::filesystem::create_directories(options_.output_directory, error);
+    const std::string file_name = status_.name.substr(options_.name.size() + 1) + ".h5";
+    const std::lock_guard lock(context_.hdf5_mutex);
+    return write_result_files(options_.output_directory / file_name, result,
+                              "lockstep pipeline " + options_.name);
+  }
+
+  ControllerContext& context_;
+  Client& client_;
+  const PipelineOptions& options_;
+  const StoredScan scan_;
+  ScanStatus status_;
+  ScanDescription description_;
+  bool has_start_message_ = false;
+  double start_time_ = 0;
+  double creation_time_ = 0;
+};
+
+}  // namespace
+
+Status process_scan(ControllerContext& context, const std::string& scan_name) {
+  Result<ScanStatus> status = read_scan_status(context.client, scan_name);
+  if (status.ok() && status->is_finished) return {};
+  Status outcome = status.ok() ? ScanProcessor(context, std::move(*status)).process_scan() : status.status();
+  return outcome.code() == ErrorCode::kNotFound ? Status() : outcome;  // A user has deleted the scan.
+}
+
+}  // namespace lockstep::ptycho

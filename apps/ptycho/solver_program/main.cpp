@@ -1,0 +1,14 @@
+// The program that runs the stages of a reconstruction job on the workers.
+#include "lockstep/program.h"
+#include "ptycho/solver/solver.h"
+#include "ptycho/stages/filter_stage.h"
+#include "ptycho/wire_up/wire_up_function.h"
+
+int main() {
+  using namespace lockstep::ptycho;
+  lockstep::serve_functions(
+      {.task_functions = {{kFilterFunctionName, run_filter_task}, {kJoinFunctionName, run_join_task}},
+       .gang_functions = {{kSolverFunctionName, run_solver}, {kWireUpFunctionName, run_wire_up_rank}}});
+  fmt::print(stderr, "{} is started by Lockstep's workers; use `lockstep reconstruct`\n", kSolverProgramName);
+  return EXIT_FAILURE;
+}

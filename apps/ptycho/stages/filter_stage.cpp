@@ -1,0 +1,83 @@
+#include "ptycho/stages/filter_stage.h"
+
+#include <cmath>
+#include <fstream>
+#include <sstream>
+
+#include "ptycho/solver/records/input_records.h"
+#include "ptycho/solver/records/serialization.h"
+#include "ptycho/stages/scan_records.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+Result<FilterPlan> read_filter_plan() {
+  const std::filesystem::path path = get_program_file_path(kFilterPlanFileName);
+  std::ostringstream content;
+  if (!(content << std::ifstream(path).rdbuf())) return make_errno_error("cannot read " + path.native());
+  FilterPlan plan;
+  FieldReader reader(to_bytes(content.view()));
+  reader.read_values(plan.geometry, plan.options, plan.grid);
+  reader.read_array(plan.positions);
+  LOCKSTEP_RETURN_IF_ERROR(reader.get_status("filter plan"));
+  LOCKSTEP_ASSIGN_OR_RETURN(plan.metadata, decode_scan_metadata(reader.get_remaining_bytes()));
+  return plan;
+}
+
+/// Gives the solver's input `record` its position, and writes it to the partition of that position.
+Status write_to_tile(Task& task, const FilterPlan& plan, std::string& record) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const InputRecord parsed, parse_input_record(to_bytes(record)));
+  if (parsed.frame_index >= plan.positions.size() || std::isnan(plan.positions[parsed.frame_index].row)) {
+    return task.write_record(parsed.frame_index % plan.grid.get_partition_count(),
+                             to_bytes(encode_rejection_record(parsed.frame_index, "no_position")));
+  }
+  const Position position = plan.positions[parsed.frame_index];
+  if (parsed.kind != InputRecordKind::kRejection) set_frame_record_position(position, record);
+  return task.write_record(plan.grid.get_partition_index(position), to_bytes(record));
+}
+
+}  // namespace
+
+std::string encode_filter_plan(const FilterPlan& plan) {
+  std::string content;
+  FieldWriter writer(content);
+  writer.write_values(plan.geometry, plan.options, plan.grid);
+  writer.write_array(plan.positions);
+  return content + encode_scan_metadata(plan.metadata);
+}
+
+std::filesystem::path get_program_file_path(const std::filesystem::path& name) {
+  const char* directory = std::getenv("LOCKSTEP_PROGRAM_DIRECTORY");
+  LOCKSTEP_CHECK(directory != nullptr);
+  return directory / name;
+}
+
+Status run_filter_task(Task& task) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const FilterPlan plan, read_filter_plan());
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto filter,
+                            FrameFilter::create(plan.metadata, plan.geometry, plan.options));
+  std::string record;
+  return task.open_input()->visit_records([&](ByteSpan input) -> Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(const StoredFrame stored, parse_stored_frame(input));
+    const Status status = filter->filter_frame(stored.frame_index, {}, stored.frame, record).status();
+    if (!status.ok()) {
+      // A stored frame cannot be replaced, so an error here would make the whole scan unusable.
+      fmt::print(stderr, "frame {} is rejected as corrupt: {}\n", stored.frame_index, status.message());
+      record = encode_rejection_record(stored.frame_index, "corrupt");
+    }
+    return plan.positions.empty() ? task.write_record(to_bytes(record)) : write_to_tile(task, plan, record);
+  });
+}
+
+Status run_join_task(Task& task) {
+  LOCKSTEP_ASSIGN_OR_RETURN(FilterPlan plan, read_filter_plan());
+  LOCKSTEP_ASSIGN_OR_RETURN(const ScanDescription description, read_scan_description(*task.open_input(1)));
+  plan.positions = convert_to_positions(plan.geometry, description.translations);
+  std::string record;
+  return task.open_input(0)->visit_records([&](ByteSpan input) {
+    record = to_string_view(input);
+    return write_to_tile(task, plan, record);
+  });
+}
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,38 @@
+// The task stages that filter frames, join them with their positions and batch them by image tile.
+#pragma once
+
+#include "lockstep/stage_context.h"
+#include "ptycho/filter/frame_filter.h"
+#include "ptycho/solver/records/tile_grid.h"
+
+namespace lockstep::ptycho {
+
+inline constexpr char kSolverProgramName[] = "lockstep-ptycho-solver";
+inline constexpr char kFilterFunctionName[] = "filter";
+inline constexpr char kJoinFunctionName[] = "join";
+inline constexpr char kSolverFunctionName[] = "solve";
+
+/// The key in Program::files of encode_filter_plan, which can exceed the limit of Stage::parameters.
+inline constexpr char kFilterPlanFileName[] = "filter-plan";
+
+struct FilterPlan {
+  ScanMetadata metadata;
+  ScanGeometry geometry;
+  FilterOptions options;
+  TileGrid grid;
+  std::vector<Position> positions;  ///< By frame index. Empty if a join stage follows.
+};
+
+std::string encode_filter_plan(const FilterPlan& plan);
+
+/// Returns the path of an entry of Program::files, in a process that a worker started.
+std::filesystem::path get_program_file_path(const std::filesystem::path& name);
+
+/// Input 0: stored frames. Output: the solver's input records; by tile if the plan has positions.
+Status run_filter_task(Task& task);
+
+/// Input 0: the output of run_filter_task without positions. Input 1 (broadcast): the scan's description.
+/// Output: the solver's input records by tile.
+Status run_join_task(Task& task);
+
+}  // namespace lockstep::ptycho

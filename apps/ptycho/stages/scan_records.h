@@ -1,0 +1,42 @@
+// The records of a stored scan (docs/formats/stored-scan.md).
+#pragma once
+
+#include "lockstep/records.h"
+#include "ptycho/formats/scan_geometry.h"
+
+namespace lockstep::ptycho {
+
+struct StoredFrame {
+  uint64_t frame_index = 0;
+  FrameView frame;
+};
+
+/// Replaces `record` with the frame, compressed without loss.
+void encode_stored_frame(const StoredFrame& stored, std::string& record);
+/// The result refers to `record`.
+Result<StoredFrame> parse_stored_frame(ByteSpan record);
+
+/// All that is known about a scan apart from its frames.
+struct ScanDescription {
+  ScanMetadata metadata;
+  std::vector<Translation> translations;  ///< By frame index. An unknown translation is NaN.
+  std::optional<ScanGeometry> geometry;   ///< Of the pipeline's own reconstruction.
+
+  /// The number of frames that the scan should have, or 0 if that is unknown.
+  uint64_t get_frame_count() const {
+    return metadata.frame_count > 0 ? metadata.frame_count : translations.size();
+  }
+};
+
+std::string encode_metadata_record(const ScanMetadata& metadata);
+std::string encode_translations_record(uint64_t first_frame_index, std::span<const Translation> translations);
+std::string encode_geometry_record(const ScanGeometry& geometry);
+
+/// Merges the results of the three functions above, in any order and with any repetitions.
+Result<ScanDescription> read_scan_description(RecordReader& reader);
+
+/// Returns the position of each translation. An unknown position is NaN.
+std::vector<Position> convert_to_positions(const ScanGeometry& geometry,
+                                           std::span<const Translation> translations);
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,32 @@
+"""Fixtures for tests of `lockstep reconstruct` and `lockstep pipeline`."""
+
+import contextlib
+
+import pytest
+
+from support.scans import ScriptedDetector, SmallScan, read_image
+
+
+@pytest.fixture(scope="session")
+def small_scan(tmp_path_factory):
+    return SmallScan.write_files(tmp_path_factory.mktemp("scan"))
+
+
+@pytest.fixture(scope="session")
+def expected_image(shared_cluster, small_scan):
+    """The image of the small scan's file."""
+    path = small_scan.scan_path.with_name("expected.h5")
+    shared_cluster.run("reconstruct", small_scan.scan_path, *small_scan.get_arguments(), "--output", path)
+    return read_image(path)
+
+
+@pytest.fixture
+def start_detector(small_scan):
+    """A function that returns a new ScriptedDetector with the frames of the small scan."""
+    with contextlib.ExitStack() as stack:
+        yield lambda: stack.enter_context(contextlib.closing(ScriptedDetector(small_scan.read_frames())))
+
+
+@pytest.fixture
+def result_path(tmp_path):
+    return tmp_path / "result.h5"

@@ -1,0 +1,109 @@
+"""`lockstep reconstruct` of a detector's stream."""
+
+import pytest
+
+from support.cluster import run_lockstep
+from support.scans import SMALL_SCAN_ARGUMENTS, read_image, start_simulator, wait_for_failure, wait_for_report
+
+
+@pytest.fixture
+def start_reconstruction(shared_cluster, small_scan, result_path):
+    def start_command(*addresses, **overrides):
+        arguments = small_scan.get_arguments(output=result_path, **overrides)
+        return shared_cluster.start_command("reconstruct", *addresses, *arguments, "--json")
+
+    return start_command
+
+
+@pytest.mark.parametrize(
+    "simulator_arguments, settings",
+    [
+        (["--compression=bslz4", "--receivers=3"], {"receivers": 3}),
+        (["--format=v1", "--socket-type=pub"], {"socket_type": "pub"}),
+        ([], {"retain": "cropped", "beam_center": "40,48"}),
+    ],
+)
+def test_stream_gives_the_image_of_the_file(
+    shared_cluster, start_reconstruction, expected_image, result_path, simulator_arguments, settings
+):
+    address = start_simulator(shared_cluster, *SMALL_SCAN_ARGUMENTS, *simulator_arguments)
+    wait_for_report(start_reconstruction(address, **settings))
+    assert read_image(result_path) == expected_image
+
+
+def test_joins_unordered_and_repeated_frames_of_two_sockets(
+    start_detector, start_reconstruction, expected_image, result_path
+):
+    first, second = start_detector(), start_detector()
+    process = start_reconstruction(first.address, second.address, receivers=2)
+    first.wait_for_connections(2)
+    second.wait_for_connections(2)
+    first.send_frames(1, range(10))
+    first.send_series(1, reversed(range(15, 60)))
+    first.send_frames(1, range(10, 15))
+    second.send_series(1, range(57, 100))
+    assert wait_for_report(process)["frame_counts"]["duplicate"] == 3
+    assert read_image(result_path) == expected_image
+
+
+def test_ignores_an_earlier_series_and_ends_without_an_end_message(start_detector, start_reconstruction):
+    detector = start_detector()
+    process = start_reconstruction(detector.address, idle_timeout=2)
+    detector.send_frames(6, range(3))
+    detector.send_start(7)
+    detector.send_frames(7, range(90))
+    counts = wait_for_report(process)["frame_counts"]
+    assert (counts["expected"], counts["used"], counts["missing"]) == (100, 90, 10)
+
+
+def test_malformed_message_fails_the_command_and_loses_no_frame(
+    start_detector, start_reconstruction, expected_image, result_path
+):
+    detector = start_detector()
+    process = start_reconstruction(detector.address)
+    detector.send_start(1)
+    detector.socket.send(b"\xa3\x64type")
+    detector.send_frames(1, range(100))
+    detector.send_end(1)
+    assert "1 malformed detector message" in wait_for_failure(process)
+    assert read_image(result_path) == expected_image
+
+
+def test_malformed_start_message_ends_the_wait(start_detector, start_reconstruction, result_path):
+    detector = start_detector()
+    process = start_reconstruction(detector.address)
+    detector.socket.send(b"not a detector message")
+    assert "1 malformed detector message" in wait_for_failure(process)
+    assert not result_path.exists()
+
+
+def test_position_count_mismatch_keeps_the_frames(
+    shared_cluster, small_scan, start_detector, start_reconstruction, expected_image, result_path
+):
+    positions_path = result_path.with_name("positions.csv")
+    positions_path.write_text(small_scan.positions_path.read_text() + "0,0\n")
+    detector = start_detector()
+    process = start_reconstruction(detector.address, positions=positions_path, name="mismatch")
+    detector.send_series(1)
+    assert "100 frames, but there are 101 positions" in wait_for_failure(process)
+    wait_for_report(start_reconstruction("mismatch/1-test"))
+    assert read_image(result_path) == expected_image
+
+
+@pytest.mark.parametrize(
+    "address, settings, expected_error",
+    [
+        ("tcp://127.0.0.1", {}, "is not tcp://HOST:PORT"),
+        (None, {"socket_type": "pub", "receivers": 2}, "--receivers must be 1"),
+        (None, {"retain": "cropped"}, "requires --crop and --beam-center"),
+        (None, {"ranks": 33}, "33 ranks exceeds the 32 slots"),
+    ],
+)
+def test_refuses_invalid_options(start_detector, start_reconstruction, address, settings, expected_error):
+    process = start_reconstruction(address or start_detector().address, **settings)
+    assert expected_error in wait_for_failure(process)
+
+
+def test_requires_positions(start_detector, result_path):
+    result = run_lockstep("reconstruct", start_detector().address, "--output", result_path, check=False)
+    assert "--positions is required" in result.stderr

@@ -1,0 +1,31 @@
+"""`lockstep bench scan`, `ingest` and `pipeline`, with so few frames that the socket buffers hold them all."""
+
+import json
+
+import pytest
+
+from support.cluster import run_lockstep
+
+WORKLOAD_ARGUMENTS = ["--preset", "small", "--scale", 0.05, "--rate", 0.04]
+
+
+def test_scan_survives_a_destroyed_worker():
+    arguments = [*WORKLOAD_ARGUMENTS, "--rounds", 1000, "--kill-round", 20, "--json"]
+    report = json.loads(run_lockstep("bench", "scan", *arguments).stdout)
+    assert report["attempt_count"] >= 2
+    assert report["image_error"] <= 0.06
+    assert report["occupancy"]["maximum"] > 0.6
+    assert sum(report["phase_seconds"].values()) == pytest.approx(report["scan_to_result_seconds"], abs=1e-3)
+    assert set(report["roofline_seconds"]) < set(report["phase_seconds"])
+
+
+def test_ingest_deletes_its_data(shared_cluster):
+    report = shared_cluster.run_json("bench", "ingest", *WORKLOAD_ARGUMENTS, "--seconds", 0.3)
+    assert report["ingest"]["compression_ratio"] > 1
+    assert shared_cluster.run_json("data", "list", "bench-")["datasets"] == []
+
+
+def test_pipeline_reconstructs_ten_different_scans(shared_cluster):
+    arguments = [*WORKLOAD_ARGUMENTS, "--frames", 30, "--rounds", 5, "--background-load", 0]
+    report = shared_cluster.run_json("bench", "pipeline", *arguments)
+    assert len({scan["image_hash"] for scan in report["scans"]}) == 10

@@ -1,0 +1,127 @@
+"""Simulated scans, a scripted detector and result files."""
+
+import dataclasses
+import json
+from pathlib import Path
+
+import cbor2
+import h5py
+import numpy as np
+import zmq
+from zmq.utils.monitor import recv_monitor_message
+
+from support.cluster import DEFAULT_TIMEOUT_SECONDS, run_lockstep
+
+SMALL_FRAME_COUNT = 100
+SMALL_SCAN_ARGUMENTS = ["--frames", SMALL_FRAME_COUNT, "--object-size", 160, "--probe-size", 64]
+SMALL_SCAN_ARGUMENTS += ["--detector-height", 80, "--detector-width", 96, "--defect-fraction", 0]
+SMALL_SOLVER_SETTINGS = {"crop": 64, "ranks": 3, "rounds": 20}
+
+
+@dataclasses.dataclass
+class SmallScan:
+    """The files of `lockstep simulate` with SMALL_SCAN_ARGUMENTS."""
+
+    scan_path: Path
+    positions_path: Path
+    probe_path: Path
+
+    @classmethod
+    def write_files(cls, directory):
+        scan = cls(directory / "scan.cxi", directory / "positions.csv", directory / "probe.npy")
+        outputs = ["--write-scan", scan.scan_path, "--write-positions", scan.positions_path]
+        run_lockstep("simulate", *SMALL_SCAN_ARGUMENTS, *outputs, "--write-probe", scan.probe_path)
+        return scan
+
+    def get_arguments(self, **overrides):
+        """Return the options of `reconstruct` for this scan."""
+        return [f"--{key.replace('_', '-')}={value}" for key, value in self.get_settings(**overrides).items()]
+
+    def get_settings(self, **overrides):
+        files = {"positions": str(self.positions_path), "probe": str(self.probe_path)}
+        return SMALL_SOLVER_SETTINGS | files | overrides
+
+    def read_frames(self):
+        with h5py.File(self.scan_path) as scan:
+            return scan["entry_1/instrument_1/detector_1/data"][()]
+
+    def read_translations(self):
+        return np.loadtxt(self.positions_path, delimiter=",", skiprows=1)
+
+
+def read_image(result_path):
+    """Return the bytes of the object and the probe."""
+    with h5py.File(result_path) as result:
+        return result["entry_1/object/data"][()].tobytes() + result["entry_1/probe/data"][()].tobytes()
+
+
+def wait_for_report(process):
+    """Return the JSON document of a background command, which must succeed."""
+    output, errors = process.communicate(timeout=DEFAULT_TIMEOUT_SECONDS)
+    assert process.returncode == 0, errors
+    return json.loads(output)
+
+
+def wait_for_failure(process):
+    """Return the last line of the standard error of a background command, which must fail."""
+    _, errors = process.communicate(timeout=DEFAULT_TIMEOUT_SECONDS)
+    assert process.returncode == 1, errors
+    return errors.splitlines()[-1]
+
+
+def start_simulator(cluster, *arguments):
+    """Start `lockstep simulate` on a free port and return its address."""
+    process = cluster.start_command("simulate", "--bind", "tcp://127.0.0.1:*", *arguments)
+    return process.stderr.readline().split()[-1]
+
+
+def bind_socket(socket_type):
+    """Return a ZeroMQ socket on a free loopback port, and its address."""
+    socket = zmq.Context.instance().socket(socket_type)
+    socket.linger = 0
+    socket.sndtimeo = socket.rcvtimeo = 1000 * DEFAULT_TIMEOUT_SECONDS
+    socket.bind("tcp://127.0.0.1:*")
+    return socket, socket.last_endpoint.decode()
+
+
+class ScriptedDetector:
+    """Sends single Stream V2 messages, encoded without any code of Lockstep."""
+
+    def __init__(self, frames):
+        self.frames = frames
+        self.socket, self.address = bind_socket(zmq.PUSH)
+        self._monitor = self.socket.get_monitor_socket(zmq.EVENT_HANDSHAKE_SUCCEEDED, f"inproc://{self.address}")
+        self._monitor.rcvtimeo = self.socket.rcvtimeo
+
+    def close(self):
+        self.socket.disable_monitor()
+        self._monitor.close()
+        self.socket.close()
+
+    def wait_for_connections(self, connection_count):
+        for _ in range(connection_count):
+            recv_monitor_message(self._monitor)
+
+    def send_start(self, series_number):
+        frame_count, height, width = self.frames.shape
+        sizes = dict(number_of_images=frame_count, image_size_x=width, image_size_y=height)
+        lengths = dict(pixel_size_x=75e-6, pixel_size_y=75e-6, detector_translation=[0.0, 0.0, -2.0])
+        self._send_message("start", series_number, incident_energy=10_000.0, **sizes, **lengths)
+
+    def send_frames(self, series_number, frame_indices):
+        for index in frame_indices:
+            frame = self.frames[index]
+            array = cbor2.CBORTag(40, [frame.shape, cbor2.CBORTag(69, frame.tobytes())])
+            self._send_message("image", series_number, image_id=index, data={"threshold_1": array})
+
+    def send_end(self, series_number):
+        self._send_message("end", series_number)
+
+    def send_series(self, series_number, frame_indices=range(SMALL_FRAME_COUNT)):
+        self.send_start(series_number)
+        self.send_frames(series_number, frame_indices)
+        self.send_end(series_number)
+
+    def _send_message(self, message_type, series_number, **fields):
+        header = {"type": message_type, "series_id": series_number, "series_unique_id": "test"}
+        self.socket.send(cbor2.dumps(header | fields))
