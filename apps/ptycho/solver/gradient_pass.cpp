@@ -13,6 +13,12 @@ void move_sums(int32_t* __restrict source, int32_t* __restrict destination, size
   for (size_t index = 0; index < count; ++index) destination[index] += std::exchange(source[index], 0);
 }
 
+/// Selects a quarter of the frames by a hash of their positions.
+bool is_validation_frame(const Rectangle& area) {
+  constexpr uint64_t kHashFactor = 0x9E37'79B9'7F4A'7C15;
+  return (area.row * kHashFactor + area.column) * kHashFactor >> 62 == 0;
+}
+
 }  // namespace
 
 GradientPass::GradientPass(const NodeState& state)
@@ -75,17 +81,20 @@ float GradientPass::process_frame(size_t frame_index, std::span<int32_t> object_
   const NodeFrames& frames = state_->frames;
   const Position position = frames.positions[frame_index];
   const Rectangle area = get_frame_area(position, frames.scan.frame_shape);
-  const FrameOperands operands{.pixels = frames.get_pixels(frame_index),
-                               .pixel_type = frames.scan.pixel_type,
-                               .object = state_->region.get_view<const float>(state_->object, area),
-                               .object_sums = state_->region.get_view(object_sums, area),
-                               .probe = state_->probe.data(),
-                               .probe_sums = probe_sums.data(),
-                               .object_quantization = state_->get_object_quantization(),
-                               .probe_quantization = state_->get_probe_quantization()};
+  FrameOperands operands{.pixels = frames.get_pixels(frame_index),
+                         .pixel_type = frames.scan.pixel_type,
+                         .object = state_->region.get_view<const float>(state_->object, area),
+                         .object_sums = state_->region.get_view(object_sums, area),
+                         .probe = state_->probe.data(),
+                         .probe_sums = probe_sums.data(),
+                         .object_quantization = state_->get_object_quantization(),
+                         .probe_quantization = state_->get_probe_quantization()};
   const Position shift{position.row - area.row, position.column - area.column};
-  return shift == Position{} ? kernel_->accumulate_gradients(operands)
-                             : process_shifted_frame(shift, operands);
+  const bool is_held_out = frame_usage_ == FrameUsage::kHoldOut && is_validation_frame(area);
+  if (is_held_out) operands.object_quantization.limit = operands.probe_quantization.limit = 0;
+  const float error =
+      shift == Position{} ? kernel_->accumulate_gradients(operands) : process_shifted_frame(shift, operands);
+  return is_held_out || frame_usage_ == FrameUsage::kAll ? error : 0;
 }
 
 // The frame sees the shifted probe, so its probe term is shifted back before it is added.

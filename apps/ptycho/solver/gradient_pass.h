@@ -6,6 +6,11 @@
 
 namespace lockstep::ptycho {
 
+enum class FrameUsage {
+  kAll,      ///< Every frame adds to the gradients and to the error.
+  kHoldOut,  ///< A fixed quarter of the frames adds only to the error, and the others only to the gradients.
+};
+
 /// A rank needs an accumulator to process frames, and the node has only as many as are worth merging: at most
 /// one per core. They go to the ranks that arrive first. See journal/solver-round.md.
 class GradientPass {
@@ -16,6 +21,8 @@ class GradientPass {
   /// Every rank of the node calls it. When all have returned, the terms of every frame have been added to
   /// the state's `object_sums` and to `probe_sums`. The ranks must synchronize between two calls.
   void accumulate_frames(const ProbeSums& probe_sums);
+
+  void set_frame_usage(FrameUsage usage) { frame_usage_ = usage; }
 
  private:
   /// The object columns that an accumulator has changed in one row of tiles.
@@ -56,6 +63,7 @@ class GradientPass {
   Counters* counters_ = nullptr;
   SharedBuffer buffer_;
   uint64_t pass_index_ = 0;
+  FrameUsage frame_usage_ = FrameUsage::kAll;
   std::vector<ComplexBlock>
       shifted_modes_;  ///< Scratch memory for sub-pixel positions, like `shifted_terms_`.
   std::vector<SumBlock> shifted_terms_;

@@ -18,8 +18,9 @@ struct StepRule {
   }
 };
 
-constexpr StepRule kObjectStepRule{0.5, 0.05};
-constexpr StepRule kProbeStepRule{0.5, 0.05f};
+// The probe's step is shorter because its gradient is one round old. See journal/solver-step-rule.md.
+constexpr StepRule kObjectStepRule{1, 0.05f};
+constexpr StepRule kProbeStepRule{0.35f, 0.05f};
 /// Greater object intensities are clamped in the probe's weights. The mean is about 1.
 constexpr float kMaximumObjectIntensity = 64;
 

@@ -26,8 +26,9 @@ Result<Reconstruction> Reconstruction::create(Gang& gang, const NodeState& state
   return reconstruction;
 }
 
-Status Reconstruction::start_from_probe(const Probe& probe) {
+Status Reconstruction::start_from_probe(const Probe& probe, FrameUsage frame_usage) {
   round_ = 0;
+  gradient_pass_.set_frame_usage(frame_usage);
   if (communicator_->local_rank() == 0) {
     std::ranges::fill(state_->replicated_buffer.as_span<int32_t>(), 0);
     std::ranges::fill(state_->object_sums, 0);
@@ -152,9 +153,7 @@ double Reconstruction::get_error(uint32_t round) const {
 }
 
 void Reconstruction::record_previous_error() const {
-  // The trials of a defocus search may have more rounds than the reconstruction.
-  if (round_ > 0 && round_ <= state_->error_history.size())
-    state_->error_history[round_ - 1] = get_error(round_ - 1);
+  if (round_ > 0) state_->error_history[round_ - 1] = get_error(round_ - 1);
 }
 
 void Reconstruction::apply_probe_gradient() const {

@@ -14,7 +14,7 @@ class Reconstruction {
   static Result<Reconstruction> create(Gang& gang, const NodeState& state);
 
   /// Starts at round 0 with a uniform object and rank 0's `probe`. Other ranks' `probe` is ignored.
-  Status start_from_probe(const Probe& probe);
+  Status start_from_probe(const Probe& probe, FrameUsage frame_usage);
   Status restore_checkpoint();
 
   /// Sums this round's object gradient. The sum of its probe gradient continues in the background.

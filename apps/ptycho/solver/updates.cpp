@@ -8,7 +8,10 @@ namespace {
 
 /// The preconditioners are replaced when this fraction of the probe's intensity has changed.
 constexpr float kMaximumIlluminationChange = 0.1;
-constexpr float kProbeMomentum = 0;
+constexpr float kProbeMomentum = 0.95f;
+/// The fraction of each step that also enters the velocity. With the whole step, as in the heavy-ball method,
+/// the object and the probe oscillate against each other (journal/solver-step-rule.md).
+constexpr float kVelocityGain = 0.25f;
 
 /// One partial result per lane, so that a reduction is vectorized with a fixed order.
 using LaneValues = std::array<float, kBlockSize>;
@@ -23,9 +26,11 @@ void add_steps(float* __restrict values, const int32_t* sums, const float* step_
 void add_steps_with_momentum(float* __restrict values, float* __restrict velocities, float momentum,
                              const int32_t* sums, const float* step_sizes, float inverse_scale,
                              size_t count) {
-  for (size_t index = 0; index < count; ++index) velocities[index] *= momentum;
-  add_steps(velocities, sums, step_sizes, inverse_scale, count);
-  for (size_t index = 0; index < count; ++index) values[index] += velocities[index];
+  for (size_t index = 0; index < count; ++index) {
+    const float step = static_cast<float>(sums[index]) * inverse_scale * step_sizes[index];
+    velocities[index] = momentum * velocities[index] + kVelocityGain * step;
+    values[index] += step + velocities[index];
+  }
 }
 
 /// Computes `probe_intensity` and returns its maximum.
@@ -116,12 +121,12 @@ void update_probe(const NodeState& state, std::span<const SumBlock> gradient, fl
     for (size_t block = 0; block < block_count; ++block) {
       const float* step_sizes = &state.probe_step_sizes[block * kBlockSize];
       ComplexBlock& values = state.probe[first_block + block];
-      ComplexBlock& v = state.probe_velocity[first_block + block];
+      ComplexBlock& velocities = state.probe_velocity[first_block + block];
       const SumBlock& sums = gradient[first_block + block];
-      add_steps_with_momentum(values.real, v.real, kProbeMomentum, sums.real, step_sizes, 1 / scale,
+      add_steps_with_momentum(values.real, velocities.real, kProbeMomentum, sums.real, step_sizes, 1 / scale,
                               kBlockSize);
-      add_steps_with_momentum(values.imaginary, v.imaginary, kProbeMomentum, sums.imaginary, step_sizes,
-                              1 / scale, kBlockSize);
+      add_steps_with_momentum(values.imaginary, velocities.imaginary, kProbeMomentum, sums.imaginary,
+                              step_sizes, 1 / scale, kBlockSize);
     }
   }
 }

@@ -23,7 +23,9 @@ struct SolverParameters {
   uint32_t probe_mode_count = 0;
   /// Models the fractional part of each position as a Fourier shift of the probe.
   bool uses_subpixel_positions = false;
-  /// The fraction of the previous object step that is added to the next one, in [0, 1).
+  /// The fraction of the object's velocity that remains after a round, in [0, 1). 0.9 lowers the simulated
+  /// scans' image_error from 0.036 to 0.024, but doubles the checkpoints. Turn it on for quantitative phase
+  /// at low spatial frequencies. See journal/solver-step-rule.md.
   double momentum = 0;
   /// For an estimated probe: the sample's distance from the focus, from normalize_defocus.
   /// Without a value, the solver searches for it.
