@@ -18,13 +18,25 @@ Status apply_hdf5_mask(const std::filesystem::path& path, ScanMetadata& metadata
   return make_input_error("the file has no mask at /mask, /pixel_mask, /data or {}", layout.mask.front());
 }
 
-}  // namespace
-
-Status apply_mask_file(const std::filesystem::path& path, ScanMetadata& metadata) {
+Status read_masked_pixels(const std::filesystem::path& path, ScanMetadata& metadata) {
   LOCKSTEP_RETURN_IF_ERROR(check_input_path(path));
   if (Hdf5Reader::is_hdf5_file(path)) return apply_hdf5_mask(path, metadata).with_context(path.string());
   LOCKSTEP_ASSIGN_OR_RETURN(const NpyArray mask, NpyArray::read_file(path));
   return apply_mask_array(mask, UINT32_MAX, metadata).with_context(path.string());
+}
+
+}  // namespace
+
+Status apply_mask_file(const std::filesystem::path& path, ScanMetadata& metadata) {
+  // Some programs mark the valid pixels instead.
+  constexpr size_t kMaximumMaskedPercentage = 75;
+  const size_t previous_count = metadata.masked_pixels.size();
+  LOCKSTEP_RETURN_IF_ERROR(read_masked_pixels(path, metadata));
+  const size_t percentage =
+      100 * (metadata.masked_pixels.size() - previous_count) / metadata.detector_shape.pixel_count();
+  if (percentage <= kMaximumMaskedPercentage) return {};
+  return make_input_error("{} masks {}% of the pixels; a valid pixel must be 0, so the mask may be inverted",
+                          path.string(), percentage);
 }
 
 }  // namespace lockstep::ptycho

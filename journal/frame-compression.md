@@ -1,0 +1,45 @@
+# Compressing and filtering frames at 2 GB/s
+
+## Problem
+
+Receivers must store 2 GB/s twice, and the disk of the test host syncs 320 to 430 MB/s. The compression ratio therefore
+sets the ingest limit, and every core spent on compression is taken from the solver. The reference bitshuffle-LZ4 library
+needs 1.1 cores to compress that stream and 1.4 to decompress it. The roofline is one pass over the frame: memcpy of
+frames that are not in cache runs at 20 GB/s on one core.
+
+All rates are uncompressed GB/s of one core's CPU time, the median of 7 passes of `frame_benchmark` on a shared 8-core
+EPYC. Other load changed all rates of a run, memcpy included, by up to 2x, so compare only within a table.
+
+## Encodings
+
+Simulated 1028 x 512 frames at a background of 0.01 counts per pixel, and at 0.1 in brackets:
+
+| Encoding | Ratio | Compress | Decompress |
+|---|---|---|---|
+| Bitshuffle-LZ4, reference library | 27.5 (11.7) | 1.8 (1.2) | 1.4 (1.3) |
+| Bitshuffle-LZ4, transposed in SSE2 registers in one pass | 27.5 (11.7) | 2.1 (1.5) | 2.7 (2.6) |
+| Sparse, SSE2 with a loop over set bits | 61.1 (17.4) | 7.9 (4.6) | not measured |
+| Sparse, AVX-512 VBMI2 (chosen; SSE2 on other CPUs) | 61.1 (17.4) | 17.9 (14.9) | 29.4 (23.2) |
+
+The plan was a faster bit transposition. It gained only 17% in compression, because LZ4's match search takes two thirds
+of that time, and a perfect transposition would reach about 3 GB/s. LZ4 also spends a token, a literal and an offset on
+every isolated photon. The sparse encoding applies one branch-free step five times (a bitmap of the uncommon elements,
+then those elements), which is two instructions per vector with VBMI2. It reaches 87% of memcpy.
+
+It gains nothing in size on dense frames: 10.1 against 9.9 for uncropped 256 x 256 patterns, and no gain at a background of
+20. Below 4:1 the receiver therefore also tries bitshuffle-LZ4 and keeps the smaller, at 1.4 GB/s. A frame that the
+detector has compressed is stored unchanged; transcoding would halve its size for about 0.8 cores at 2 GB/s.
+
+## Filter
+
+| Change | Before | After |
+|---|---|---|
+| Decompress only the blocks of the crop's rows (bitshuffle-LZ4, crop 128) | below 2.7 | 8.7 |
+| Sparse instead of bitshuffle-LZ4 | 8.7 | 30.5 |
+| Masking and sums without branches, with AVX2 (crop 128) | 30.5 | 43.3 |
+| The same, uncropped 256 x 256 | 1.4 | 1.9 |
+| Skip the transposition of all-zero byte planes (whole-frame decompression) | 2.7 | 3.6 |
+
+The first masking loop used conditional expressions and took as long as the record encoding in the profile. What remains
+is mostly the solver's record encoder, a scalar loop over nonzero pixels. Vectorizing it would save under one core across
+a whole cluster for uncropped frames, and 0.03 cores for a crop of 128, so it stays.

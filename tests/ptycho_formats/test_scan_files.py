@@ -1,0 +1,154 @@
+"""Every spelling of one scan gives the same image, and a malformed one gives an error with the cause."""
+
+import h5py
+import numpy as np
+import pytest
+
+from ptycho_formats import scan_files as scan
+from ptycho_formats.scan_files import DETECTOR, FRAMES, MASK, SOURCE, TRANSLATION, TRANSLATIONS
+
+DARK_FRAME = (np.arange(scan.HEIGHT * scan.WIDTH).reshape(MASK.shape) % 7 + 1).astype("u2")
+RASTER_SHAPE = (3, 4)
+
+CXI_DEVIATIONS = {
+    "transposed_translations": {TRANSLATION: None, DETECTOR + "translation": TRANSLATIONS.T},
+    "frames_under_data_1": {DETECTOR + "data": None, "entry_1/data_1/data": FRAMES.astype(">f8")},
+    "chunks_that_span_frames": {DETECTOR + "data": {"data": FRAMES, "chunks": (5, 7, 9), "compression": 1}},
+    "negative_gap_pixels": {DETECTOR + "data": np.where(MASK, -1, FRAMES), DETECTOR + "mask": None},
+    "signal_bit_in_mask": {DETECTOR + "mask": MASK * 0x80 | 0x1000},
+    "dark_frames": {DETECTOR + "data": FRAMES + DARK_FRAME, DETECTOR + "dark": [0 * MASK, 2 * DARK_FRAME]},
+    "energy_in_ev_per_frame": {SOURCE + "energy": np.full(scan.FRAME_COUNT, scan.ENERGY_EV)},
+    "rotated_basis_vectors": {
+        DETECTOR + "basis_vectors": scan.PIXEL_SIZE * np.array([[1, 0, 0], [0, -1, 0]]).T,
+        TRANSLATION: TRANSLATIONS[:, [1, 0]] * [-1, 1],
+    },
+    "nxcxi_ptycho_raster": {
+        "entry_1/definition": "NXcxi_ptycho",
+        SOURCE + "energy": (3.0, "GeV"),
+        "entry_1/instrument_1/beam_1/energy": (scan.ENERGY_EV / 1000, "keV"),
+        DETECTOR + "data": FRAMES.reshape(*RASTER_SHAPE, *MASK.shape),
+        DETECTOR + "distance": (scan.DISTANCE * 1000, np.bytes_("mm")),
+        DETECTOR + "beam_center_x": (scan.WIDTH // 2 * scan.PIXEL_SIZE, "m"),
+        DETECTOR + "beam_center_y": (scan.HEIGHT // 2, "pixel"),
+        TRANSLATION: (TRANSLATIONS.reshape(*RASTER_SHAPE, 3) * 1e6, "\N{MICRO SIGN}m"),
+    },
+}
+
+CORRECTING_OPTIONS = {
+    "geometry": (
+        {SOURCE + "energy": None, DETECTOR + "distance": 0.0, DETECTOR + "x_pixel_size": 1.0},
+        ["--energy", scan.ENERGY_EV, "--distance", scan.DISTANCE, "--pixel-size", scan.PIXEL_SIZE],
+    ),
+    "beam_center": (
+        {DETECTOR + "beam_center_x": 2000.0, DETECTOR + "beam_center_y": 3.0},
+        ["--beam-center", f"{scan.HEIGHT // 2},{scan.WIDTH // 2}"],
+    ),
+    "position_axes": ({TRANSLATION: TRANSLATIONS * [-1, 1, 1]}, ["--position-axes", "-x,y"]),
+    "detector_orientation": (
+        {DETECTOR + "data": np.rot90(FRAMES, axes=(1, 2)), DETECTOR + "mask": np.rot90(MASK)},
+        ["--detector-orientation", "-y,x"],
+    ),
+}
+
+MALFORMED_CXI = {
+    "has no frames": {DETECTOR + "data": None},
+    "has 12 frames, but": {TRANSLATION: TRANSLATIONS[1:]},
+    "position 0 in": {TRANSLATION: TRANSLATIONS * np.nan},
+    "has no positions": {TRANSLATION: None},
+    "no photon energy": {SOURCE + "energy": 8.0},
+    'unit "furlong"': {DETECTOR + "distance": (1.0, "furlong")},
+    "mask has the shape (30, 24)": {DETECTOR + "mask": MASK.T},
+    "each side must be": {DETECTOR + "data": {"shape": (12, 10**6, 10**6), "dtype": "u2", "chunks": True}},
+    "expected 1 to": {TRANSLATION: {"shape": (10**12, 3), "dtype": "f8", "chunks": True}},
+}
+
+
+@pytest.mark.parametrize("name", CXI_DEVIATIONS)
+def test_cxi_deviation(name, tmp_path, reconstruct, assert_reference_image):
+    assert_reference_image(reconstruct(scan.write_cxi(tmp_path, CXI_DEVIATIONS[name])))
+
+
+@pytest.mark.parametrize("name", CORRECTING_OPTIONS)
+def test_option_overrides_metadata(name, tmp_path, reconstruct, assert_reference_image):
+    changes, options = CORRECTING_OPTIONS[name]
+    assert_reference_image(reconstruct(scan.write_cxi(tmp_path, changes), *options))
+
+
+@pytest.mark.parametrize("cause", MALFORMED_CXI)
+def test_malformed_cxi_names_the_cause(cause, tmp_path, reconstruct):
+    assert cause in reconstruct(scan.write_cxi(tmp_path, MALFORMED_CXI[cause]), expects_failure=True)
+
+
+def write_eiger_files(directory, is_virtual):
+    """Return the master file, with external links or with the virtual dataset of firmware 2024.2."""
+    detector = "entry/instrument/detector/"
+    master = {
+        "entry/instrument/beam/incident_wavelength": (scan.WAVELENGTH_ANGSTROMS, "angstrom"),
+        detector + ("distance" if is_virtual else "detector_distance"): (scan.DISTANCE, "m"),
+        detector + "x_pixel_size": (scan.PIXEL_SIZE, "m"),
+        detector + "y_pixel_size": (scan.PIXEL_SIZE, "m"),
+        detector + ("threshold_1_channel" if is_virtual else "detectorSpecific") + "/pixel_mask": MASK,
+    }
+    layout = h5py.VirtualLayout((scan.FRAME_COUNT, 2, *MASK.shape), "u4")
+    links = {}
+    for number, indices in enumerate([slice(0, 7), slice(7, None)], 1):
+        name, frames = f"scan_data_{number:06}.h5", FRAMES[indices].astype("u4")
+        dataset = {"data": frames, "chunks": (1, *MASK.shape), **scan.BITSHUFFLE_LZ4}
+        scan.write_hdf5(directory / name, {"entry/data/data": dataset})
+        layout[indices, 0] = h5py.VirtualSource(name, "entry/data/data", frames.shape)
+        links[f"entry/data/data_{number:06}"] = h5py.ExternalLink(name, "entry/data/data")
+    master |= {"entry/data/data": layout} if is_virtual else links
+    return scan.write_hdf5(directory / "scan_master.h5", master)
+
+
+@pytest.mark.parametrize("is_virtual", [False, True])
+def test_eiger_master_needs_every_data_file(is_virtual, tmp_path, reconstruct, assert_reference_image):
+    arguments = [write_eiger_files(tmp_path, is_virtual), "--positions", scan.write_positions(tmp_path)]
+    assert_reference_image(reconstruct(*arguments))
+    (tmp_path / "scan_data_000002.h5").unlink()
+    assert "scan_data_000002.h5" in reconstruct(*arguments, expects_failure=True)
+
+
+def test_position_file_from_a_spreadsheet(tmp_path, reconstruct, assert_reference_image):
+    rows = [f"{y * 1e6};{x * 1e6}".replace(".", ",") for x, y, _ in TRANSLATIONS]
+    positions = tmp_path / "positions.csv"
+    positions.write_text("\r\n".join(["Scan 7;", "Y (um);X (um)", *rows, ";"]), encoding="utf-8-sig")
+    source = scan.write_cxi(tmp_path, {TRANSLATION: TRANSLATIONS[:2]})
+    assert_reference_image(reconstruct(source, "--positions", positions))
+
+
+def test_mask_file(tmp_path, reconstruct, assert_reference_image):
+    source = scan.write_cxi(tmp_path, {DETECTOR + "mask": None})
+    npy_mask = scan.write_npy(tmp_path / "mask.npy", np.asfortranarray(MASK > 0))
+    assert_reference_image(reconstruct(source, "--mask", npy_mask))
+    hdf5_mask = scan.write_hdf5(tmp_path / "mask.h5", {"mask": MASK > 0})
+    assert_reference_image(reconstruct(source, "--mask", hdf5_mask))
+    inverted_mask = scan.write_npy(tmp_path / "inverted.npy", 1.0 - MASK)
+    assert "may be inverted" in reconstruct(source, "--mask", inverted_mask, expects_failure=True)
+
+
+def test_probe_in_another_layout(tmp_path, reconstruct, assert_reference_image):
+    probe = scan.write_npy(tmp_path / "probe.npy", np.asfortranarray(scan.PROBE[None, None], ">c16"))
+    assert_reference_image(reconstruct(scan.write_cxi(tmp_path), probe=probe))
+
+
+def test_result_is_cxi_and_nexus(tmp_path, reconstruct, reference_result):
+    frames = FRAMES.copy()
+    frames[5] = 0
+    source = scan.write_cxi(tmp_path, {DETECTOR + "data": frames})
+    result_path = reconstruct(source, "--skip-frames", 2, probe=reference_result)
+    assert result_path.with_suffix(".png").read_bytes().startswith(b"\x89PNG")
+    with h5py.File(result_path) as result:
+        entry = result[result.attrs["default"]]
+        plot = entry[entry.attrs["default"]]
+        image = plot[plot.attrs["signal"]]
+        assert (plot.attrs["NX_class"], image.dtype) == ("NXdata", np.complex64)
+        assert image == result["entry_1/result_1/data"]
+        assert image.shape == tuple(len(plot[axis]) for axis in plot.attrs["axes"])
+        pixel_width = scan.WAVELENGTH_ANGSTROMS * 1e-10 * scan.DISTANCE / (scan.WIDTH * scan.PIXEL_SIZE)
+        np.testing.assert_allclose(np.diff(plot["col_coords"]), pixel_width)
+        assert entry["probe/data"].shape == (1, *MASK.shape)
+        assert list(entry["frames/frame_index"]) == [2, 3, 4, 6, 7, 8, 9, 10, 11]
+        rejected = {reason: list(indices) for reason, indices in entry["frames/rejected"].items()}
+        assert rejected == {"skipped": [0, 1], "blank": [5]}
+        assert len(entry["process_1/error_history"]) == 4
