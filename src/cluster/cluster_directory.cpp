@@ -86,7 +86,6 @@ Status generate_credentials(const fs::path& directory, const ClusterDefinition& 
   std::vector<std::string> hosts;
   for (const Endpoint& endpoint : definition.coordinators) hosts.push_back(endpoint.host);
   LOCKSTEP_RETURN_IF_ERROR(create_authority(etcd_authority, "Lockstep etcd " + cluster_id));
-  // etcd logs a warning for each gateway request whose certificate has a common name.
   LOCKSTEP_RETURN_IF_ERROR(
       issue_credentials(etcd_authority, {.role = PeerRole::kCoordinator}, hosts, credentials / "etcd"));
   return create_data_key(credentials / "data.key");

@@ -71,6 +71,8 @@ Result<CoordinatorConfiguration> load_coordinator_configuration(const std::files
   const std::filesystem::path data_key_file = reader.get_path("data_key_file");
   LOCKSTEP_RETURN_IF_ERROR(reader.finish());
   LOCKSTEP_ASSIGN_OR_RETURN(coordinator.data_key, read_data_key(data_key_file));
+  LOCKSTEP_RETURN_IF_ERROR(
+      check_certificate_role(coordinator.credentials.ca_file.parent_path(), PeerRole::kCoordinator));
   return coordinator;
 }
 
@@ -98,6 +100,8 @@ Result<WorkerConfiguration> load_worker_configuration(const std::filesystem::pat
   const std::filesystem::path data_key_file = reader.get_path("data_key_file");
   LOCKSTEP_RETURN_IF_ERROR(reader.finish());
   LOCKSTEP_ASSIGN_OR_RETURN(worker.data_key, read_data_key(data_key_file));
+  LOCKSTEP_RETURN_IF_ERROR(
+      check_certificate_role(worker.credentials.ca_file.parent_path(), PeerRole::kWorker));
   return worker;
 }
 

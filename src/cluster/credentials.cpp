@@ -167,6 +167,17 @@ Status issue_credentials(const std::filesystem::path& authority_directory, const
   return write_credentials(credentials_directory, pair, authority);
 }
 
+Status check_certificate_role(const std::filesystem::path& credentials_directory, PeerRole expected_role) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const KeyPair pair, read_key_pair(credentials_directory));
+  char role[64] = {};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(pair.certificate.get()), NID_organizationalUnitName, role,
+                            sizeof(role));
+  if (role == to_string(expected_role)) return {};
+  return make_error(ErrorCode::kPermissionDenied,
+                    "the certificate in {} has the role \"{}\", expected \"{}\"",
+                    credentials_directory.string(), role, to_string(expected_role));
+}
+
 Status create_data_key(const std::filesystem::path& path) {
   return write_file_atomically(path, generate_random_bytes(kDataKeySizeBytes));
 }

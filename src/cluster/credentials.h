@@ -20,6 +20,8 @@ Status issue_credentials(const std::filesystem::path& authority_directory, const
                          const std::vector<std::string>& hosts,
                          const std::filesystem::path& credentials_directory);
 
+Status check_certificate_role(const std::filesystem::path& credentials_directory, PeerRole expected_role);
+
 Status create_data_key(const std::filesystem::path& path);
 Result<std::string> read_data_key(const std::filesystem::path& path);
 

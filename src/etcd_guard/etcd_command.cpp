@@ -35,10 +35,12 @@ std::vector<std::string> make_etcd_command(const std::filesystem::path& executab
       // The guard checks the quorum itself; etcd's check would delay a replacement by 5 s after each start.
       "--strict-reconfig-check=false", "--auto-compaction-mode=periodic", "--auto-compaction-retention=1m",
       "--snapshot-count=10000", "--quota-backend-bytes=8589934592", "--logger=zap", "--log-level=warn",
+      "--peer-client-cert-auth",
       // A machine with several interfaces may connect from an address that its certificate does not name.
       "--experimental-peer-skip-client-san-verification"};
+  // A trusted-ca-file makes etcd require client certificates. --client-cert-auth would add only a warning in
+  // the log for every gateway request.
   for (const std::string prefix : {"--", "--peer-"}) {
-    arguments.push_back(prefix + "client-cert-auth");
     arguments.push_back(prefix + "trusted-ca-file=" + configuration.credentials.ca_file.string());
     arguments.push_back(prefix + "cert-file=" + configuration.credentials.certificate_file.string());
     arguments.push_back(prefix + "key-file=" + configuration.credentials.private_key_file.string());

@@ -1,13 +1,17 @@
 """Runs the `lockstep` program and controls local clusters. Uses only the standard library."""
 
+import contextlib
 import json
 import os
 import select
 import shutil
 import signal
+import socket
 import subprocess
+import sys
 import time
 from pathlib import Path
+from typing import NamedTuple
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("LOCKSTEP_BUILD_DIRECTORY", REPOSITORY_DIRECTORY / "build/release"))
@@ -69,17 +73,50 @@ def kill_process(pid):
     wait_until(lambda: not is_process_running(pid), interval_seconds=0.005)
 
 
+def read_parent_pids():
+    """Return the parent of every process, including those that have exited and are not reaped."""
+    parent_pids = {}
+    for name in filter(str.isdigit, os.listdir("/proc")):
+        with contextlib.suppress(OSError), open(f"/proc/{name}/stat", "rb") as file:
+            parent_pids[int(name)] = int(file.read().rpartition(b")")[2].split()[1])
+    return parent_pids
+
+
 def list_child_pids(parent_pid):
-    """Include the children that have exited and are not reaped."""
-    pids = []
-    for path in Path("/proc").glob("[0-9]*"):
-        try:
-            fields = (path / "stat").read_bytes().rpartition(b")")[2].split()
-        except OSError:
-            continue
-        if int(fields[1]) == parent_pid:
-            pids.append(int(path.name))
-    return pids
+    return [pid for pid, parent in read_parent_pids().items() if parent == parent_pid]
+
+
+def list_descendant_pids(ancestor_pid):
+    parent_pids = read_parent_pids()
+    pids = [ancestor_pid]
+    for parent_pid in pids:
+        pids += [pid for pid, parent in parent_pids.items() if parent == parent_pid]
+    return pids[1:]
+
+
+class TcpSocket(NamedTuple):
+    local_address: tuple[str, int]
+    remote_address: tuple[str, int]
+    is_listening: bool
+
+
+def list_tcp_sockets(pid):
+    """Return the IPv4 sockets of the process `pid`."""
+
+    def parse_address(text):
+        host, port = text.split(":")
+        return socket.inet_ntoa(int(host, 16).to_bytes(4, sys.byteorder)), int(port, 16)
+
+    targets = set()
+    for path in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(OSError):
+            targets.add(os.readlink(path))
+    rows = [line.split() for line in Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:]]
+    return [
+        TcpSocket(parse_address(row[1]), parse_address(row[2]), is_listening=row[3] == "0A")
+        for row in rows
+        if f"socket:[{row[9]}]" in targets
+    ]
 
 
 def get_gang_stage(job):

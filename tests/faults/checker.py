@@ -1,0 +1,235 @@
+"""Checks the history of one job against the promises P1 to P5 of docs/guarantees.md.
+
+Each check yields a message for each violation.
+"""
+
+from collections import Counter, defaultdict
+from itertools import pairwise
+
+from faults import oracle
+
+ABORT_LIMIT_SECONDS = 10
+# Ranks and coordinators on separate machines use separate clocks.
+CLOCK_TOLERANCE_SECONDS = 0.25
+
+
+def check_history(history):
+    """Return the violations, each prefixed with its promise."""
+    checks = {
+        "liveness": (check_completion,),
+        "P1": (check_complete_starts, check_single_active_attempt),
+        "P2": (check_collective_results,),
+        "P3": (check_attempt_sequence, check_killed_ranks, check_abort_times),
+        "P4": (check_restore_points, check_restored_states, check_gang_output, check_stream),
+        "P5": (check_task_results,),
+    }
+    return [
+        f"{promise}: {message}"
+        for promise, functions in checks.items()
+        for check in functions
+        for message in check(history)
+    ]
+
+
+def check_completion(history):
+    (end,) = history.select_events("ended")
+    job = end["job"]
+    if job and job["state"] == "cancelled" and history.select_events("fault", kind="cancel_job"):
+        return
+    if end["exit_status"] != 0 or job["state"] != "succeeded":
+        state = job and f"{job['state']} ({job['wait_reason'] or job['error_message']})"
+        yield f"the client exited with {end['exit_status']} ({end['error']}), and the job is {state}"
+    elif history.get_parameters()["keeps_output"] and not history.select_events("read", dataset="gang"):
+        yield "the output was never read"
+
+
+def check_complete_starts(history):
+    rank_count = history.get_parameters()["rank_count"]
+    starts = history.select_events("rank_started")
+    for (attempt_number, rank), count in Counter(
+        (start["attempt"], start["index"]) for start in starts
+    ).items():
+        if count > 1:
+            yield f"rank {rank} started {count} times in attempt {attempt_number}"
+    for start in starts:
+        if start["rank_count"] != rank_count:
+            yield f"attempt {start['attempt']} has {start['rank_count']} ranks, expected {rank_count}"
+    # An abort can kill a rank between the start fence and its first event, but then no rank gets a result.
+    for attempt_number in {event["attempt"] for event in history.select_events("result")}:
+        ranks = {start["index"] for start in starts if start["attempt"] == attempt_number}
+        if ranks != set(range(rank_count)):
+            yield f"attempt {attempt_number} ran with ranks {sorted(ranks)} of {rank_count}"
+
+
+def check_single_active_attempt(history):
+    for earlier, later in pairwise(history.get_attempts()):
+        if not 0 < earlier["end_time"] <= later["allocation_time"] + CLOCK_TOLERANCE_SECONDS:
+            yield f"attempt {later['attempt_number']} was allocated before its predecessor ended"
+
+
+def check_collective_results(history):
+    rank_count = history.get_parameters()["rank_count"]
+    nonces = defaultdict(dict)
+    for start in history.select_events("rank_started"):
+        nonces[start["attempt"]][start["index"]] = start["nonce"]
+    for event in history.select_events("result"):
+        try:
+            expected = oracle.compute_result(
+                event["collective"], event["round"], event["index"], rank_count, nonces[event["attempt"]]
+            )
+        except KeyError as error:
+            expected = f"no result, because rank {error} never started"
+        if event["values"] != expected:
+            yield (
+                f"{event['collective']} of round {event['round']} gave {describe_rank(event)} "
+                f"{event['values']}, expected {expected}"
+            )
+
+
+def check_attempt_sequence(history):
+    attempts = history.get_attempts()
+    numbers = [attempt["attempt_number"] for attempt in attempts]
+    if numbers != list(range(1, len(attempts) + 1)):
+        yield f"the attempt numbers are {numbers}"
+    for attempt in attempts[:-1]:
+        if attempt["state"] != "fenced" or not attempt["abort_reason"]:
+            yield f"attempt {attempt['attempt_number']} has a successor, but is not fenced with a reason"
+    for start in history.select_events("rank_started"):
+        if start["attempt"] not in numbers:
+            yield f"{describe_rank(start)} ran, but the job has no record of that attempt"
+
+
+def check_killed_ranks(history):
+    committed_number = find_committed_attempt_number(history)
+    for start in history.select_events("rank_started", attempt=committed_number):
+        if not history.select_events("rank_finished", attempt=committed_number, index=start["index"]):
+            yield f"{describe_rank(start)} did not finish, but the attempt committed"
+
+
+def check_abort_times(history):
+    for fault in history.select_events("fault"):
+        seconds = measure_abort_seconds(history, fault)
+        if seconds is not None and seconds > ABORT_LIMIT_SECONDS:
+            yield f"the abort after {fault['kind']} took {seconds:.1f} s"
+
+
+def measure_abort_seconds(history, fault):
+    """Return the time from `fault` until its attempt is fenced and has no rank on an unaffected worker.
+
+    Returns None if the fault aborted no attempt.
+    """
+    failed_workers = {
+        worker for event in history.select_events("fault") for worker in event["failed_workers"]
+    }
+    for attempt in history.get_attempts():
+        is_active = attempt["allocation_time"] <= fault["time"] <= attempt["end_time"]
+        worker_ids = {rank["worker_id"] for rank in attempt["ranks"]}
+        if is_active and attempt["state"] == "fenced" and fault["worker_id"] in worker_ids:
+            exits = history.select_events("rank_exited", attempt=attempt["attempt_number"])
+            exit_times = [event["time"] for event in exits if event["worker_id"] not in failed_workers]
+            return max([attempt["end_time"], *exit_times]) - fault["time"]
+    return None
+
+
+def check_restore_points(history):
+    restored_rounds = {
+        attempt["attempt_number"]: attempt["restored_round"] for attempt in history.get_attempts()
+    }
+    for start in history.select_events("rank_started"):
+        if start["restored_round"] != restored_rounds.get(start["attempt"]):
+            yield f"{describe_rank(start)} restored round {start['restored_round']}, unlike its attempt"
+    for event in history.select_events("result", collective="dense"):
+        if event["round"] <= restored_rounds.get(event["attempt"], 0):
+            yield f"{describe_rank(event)} repeated the acknowledged round {event['round']}"
+    for attempt in history.get_attempts():
+        rounds = [
+            event["round"] for event in history.select_events("acknowledgement") if precedes(event, attempt)
+        ]
+        if attempt["restored_round"] < max(rounds, default=0):
+            yield (
+                f"attempt {attempt['attempt_number']} restored round {attempt['restored_round']}, "
+                f"but round {max(rounds)} was acknowledged"
+            )
+    for earlier, later in pairwise(history.select_events("acknowledgement", stage="client")):
+        if later["round"] < earlier["round"]:
+            yield f"acknowledged_round decreased from {earlier['round']} to {later['round']}"
+
+
+def precedes(acknowledgement, attempt):
+    if acknowledgement["stage"] == "gang":
+        return acknowledgement["attempt"] < attempt["attempt_number"]
+    return acknowledgement["time"] + CLOCK_TOLERANCE_SECONDS < attempt["allocation_time"]
+
+
+def check_restored_states(history):
+    writers = {}
+    for event in history.select_events("restored"):
+        start = history.select_events("rank_started", attempt=event["attempt"])[0]
+        round_number = start["restored_round"]
+        writer = writers.setdefault(round_number, event["shared_state"][1])
+        state = oracle.compute_states(history.get_parameters(), round_number)[event["index"]]
+        expected = {
+            "shared_state": [round_number, writer, oracle.mix_bits(round_number)],
+            "rank_state": [round_number, writer, state],
+            "array": state + writer & oracle.MASK,
+        }
+        if not expected.items() <= event.items():
+            yield f"{describe_rank(event)} restored {event}, expected {expected}"
+
+
+def check_gang_output(history):
+    parameters = history.get_parameters()
+    attempt_number = find_committed_attempt_number(history)
+    states = oracle.compute_states(parameters, parameters["round_count"])
+    expected = [[rank, attempt_number, state] for rank, state in enumerate(states)]
+    for dataset in ("gang", "copy"):
+        for read in history.select_events("read", dataset=dataset):
+            if read["records"] != expected:
+                yield f"a read of stage {dataset} returned {read['records']}, expected {expected}"
+
+
+def check_stream(history):
+    values = oracle.compute_stream_values(history.get_parameters())
+    expected = [[index, 0, value] for index, value in enumerate(values)]
+    for read in history.select_events("read", dataset="stream"):
+        if sorted(read["records"]) != expected:
+            yield f"the stream's {len(read['records'])} records differ from the {len(values)} acknowledged"
+
+
+def check_task_results(history):
+    """The tag stage is nondeterministic. Everything that is committed must derive from one version of it."""
+    parameters = history.get_parameters()
+    expected_sum = oracle.compute_input_sum(parameters)
+    committed_attempts = {
+        event["attempt"] for event in history.select_events("acknowledgement", stage="gang")
+    }
+    committed_attempts.add(find_committed_attempt_number(history))
+    versions = defaultdict(set)
+    for event in history.select_events("input"):
+        if event["sum"] != expected_sum:
+            yield f"the input sum of {describe_rank(event)} is {event['sum']}, expected {expected_sum}"
+        reader = (
+            "the committed results"
+            if event["attempt"] in committed_attempts
+            else f"attempt {event['attempt']}"
+        )
+        versions[reader].update(event["origins"])
+    for read in history.select_events("read", dataset="sum"):
+        records = read["records"]
+        keys = [key for key, _, _ in records]
+        total = sum(value for _, _, value in records) & oracle.MASK
+        if keys != list(range(parameters["partition_count"])) or total != expected_sum:
+            yield f"a read of stage sum returned {records}, expected a sum of {expected_sum}"
+        versions["the committed results"].update(origin for _, origin, _ in records)
+    for reader, origins in versions.items():
+        if len(origins) > 1:
+            yield f"{len(origins)} versions of the tag stage's output are mixed in {reader}"
+
+
+def find_committed_attempt_number(history):
+    attempts = history.get_attempts()
+    return next((attempt["attempt_number"] for attempt in attempts if attempt["state"] == "committed"), None)
+
+
+def describe_rank(event):
+    return f"rank {event['index']} of attempt {event['attempt']}"

@@ -1,0 +1,95 @@
+"""One network namespace for each machine, connected through a router that can drop packets."""
+
+import contextlib
+import os
+
+from support.cluster import list_tcp_sockets, run_program
+
+CLIENT_MACHINE = "client"
+ROUTER = "router"
+
+
+def make_isolated_command(*command):
+    """Return a command line that runs `command` in new network, mount and PID namespaces.
+
+    Nothing in them can reach another host, and all their processes end with `command`.
+    """
+    user_options = [] if os.geteuid() == 0 else ["--map-root-user"]
+    # The shell stays as process 1, which reaps orphans.
+    script = 'mount -t tmpfs tmpfs /run && PATH="$PATH:/usr/sbin" "$@"; exit $?'
+    options = ["--net", "--pid", "--kill-child", "--mount-proc", *user_options]
+    return [
+        "setpriv",
+        "--pdeathsig=KILL",
+        "unshare",
+        *options,
+        "bash",
+        "-c",
+        script,
+        "bash",
+        *map(str, command),
+    ]
+
+
+class Network:
+    """Requires make_isolated_command. The calling process is on CLIENT_MACHINE."""
+
+    def __init__(self, machines):
+        assert os.getppid() == 1, "Network requires the namespaces of make_isolated_command"
+        self.machines = [*machines, CLIENT_MACHINE]
+        commands = [f"netns add {name}" for name in (ROUTER, *machines)]
+        self._run_ip(CLIENT_MACHINE, [*commands, f"netns attach {CLIENT_MACHINE} {os.getpid()}"])
+        commands = []
+        for machine in self.machines:
+            commands += [
+                f"link add {machine} up type veth peer name eth0 netns {machine}",
+                f"address add {self._get_gateway(machine)}/24 dev {machine}",
+            ]
+        self._run_ip(ROUTER, commands)
+        # A reverse path filter would turn a one-way partition into a two-way one.
+        script = "cd /proc/sys/net/ipv4 && echo 1 > ip_forward && echo 0 | tee conf/*/rp_filter"
+        run_program(*self.get_command_prefix(ROUTER), "sh", "-c", script)
+        for machine in self.machines:
+            commands = [
+                "link set lo up",
+                "link set eth0 up",
+                f"address add {self.get_address(machine)}/24 dev eth0",
+            ]
+            self._run_ip(machine, [*commands, f"route add default via {self._get_gateway(machine)}"])
+
+    def get_address(self, machine):
+        return f"10.213.{self.machines.index(machine)}.2"
+
+    def get_command_prefix(self, machine):
+        return [] if machine == CLIENT_MACHINE else ["nsenter", f"--net=/run/netns/{machine}"]
+
+    @contextlib.contextmanager
+    def drop_packets(self, links):
+        """Silently drop the packets of each (source machine, destination machine) in `links`."""
+        rules = [f"from {self.get_address(source)} to {self.get_address(target)}" for source, target in links]
+        self._run_ip(ROUTER, [f"rule add {rule} blackhole" for rule in rules])
+        yield
+        self._run_ip(ROUTER, [f"rule delete {rule} blackhole" for rule in rules])
+
+    def limit_bandwidth(self, machine, megabits_per_second):
+        """Limit both directions of the machine's link, with a queue of 50 ms."""
+        for namespace, device in ((ROUTER, machine), (machine, "eth0")):
+            arguments = (
+                f"qdisc add dev {device} root tbf rate {megabits_per_second}mbit burst 256k latency 50ms"
+            )
+            run_program(*self.get_command_prefix(namespace), "tc", *arguments.split())
+
+    def count_sent_bytes(self, machine):
+        lines = run_program(*self.get_command_prefix(machine), "cat", "/proc/net/dev").stdout.splitlines()
+        return next(int(line.split()[9]) for line in lines if "eth0:" in line)
+
+    def list_connected_machines(self, pid):
+        """Return the machines to which the process `pid` has a TCP connection."""
+        hosts = {entry.remote_address[0] for entry in list_tcp_sockets(pid)}
+        return [machine for machine in self.machines if self.get_address(machine) in hosts]
+
+    def _get_gateway(self, machine):
+        return self.get_address(machine).removesuffix("2") + "1"
+
+    def _run_ip(self, machine, commands):
+        run_program(*self.get_command_prefix(machine), "ip", "-batch", "-", input="\n".join(commands))

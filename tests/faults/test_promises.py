@@ -1,0 +1,55 @@
+"""A quick selection of faults on real processes. faults.campaign runs the long scenarios."""
+
+import shutil
+import sys
+
+import pytest
+
+from faults.history import read_history
+from faults.job_runner import RESULTS_FILE_NAME
+from faults.network import make_isolated_command
+from support.cluster import REPOSITORY_DIRECTORY, run_program
+
+# Each of these faults must abort the gang.
+ABORTING_PLANS = {
+    "processes": """
+        launch:kill_process wire_up:kill_process dense:kill_process region:kill_process
+        all_to_all:kill_process checkpoint:kill_process output_commit:kill_process region:pause_process
+        launch:kill_worker
+        input:kill_worker+kill_worker:0.5 dense:pause_worker all_to_all:pause_worker_machine
+        checkpoint:wipe_worker_disk output_commit:revert_worker_disk checkpoint:kill_worker+kill_leader
+        output_commit:kill_all_nodes dense:cancel_job""",
+    "partitions": """
+        wire_up:partition_worker dense:partition_worker_outgoing output_commit:partition_worker_incoming
+        all_to_all:partition_link all_to_all:partition_link_one_way region:partition_worker_from_workers
+        checkpoint:partition_worker_from_heads""",
+}
+# The gang's first attempt must commit despite each of these.
+TOLERATED_PLANS = """
+    task:kill_process task:pause_process read:kill_worker ingest:kill_leader_machine dense:kill_leader
+    checkpoint:pause_leader output_commit:kill_etcd submit:pause_etcd checkpoint:wipe_etcd_disk
+    ingest:revert_etcd_disk region:partition_leader_from_heads"""
+
+
+def run_plans(plans, directory):
+    """Return the abort reasons of each plan's job. Fails if a history violates a promise."""
+    probe = run_program(*make_isolated_command("ip", "link", "add", "type", "veth"), check=False)
+    if probe.returncode != 0:
+        pytest.skip(f"cannot create namespaces: {probe.stderr}")
+    command = [sys.executable, "-m", "faults.campaign", "listed", "--directory", directory]
+    command += ["--background-jobs", 1, "--plans", *plans.split()]
+    run_program(*command, cwd=REPOSITORY_DIRECTORY / "tests", timeout_seconds=900)
+    results = read_history(*directory.rglob(RESULTS_FILE_NAME)).select_events("job")
+    shutil.rmtree(directory)
+    return dict(zip(plans.split(), (job["abort_reasons"] for job in results if job["faults"]), strict=True))
+
+
+@pytest.mark.parametrize("group", ABORTING_PLANS)
+def test_gang_aborts_and_keeps_the_promises(group, tmp_path_factory):
+    for plan, abort_reasons in run_plans(ABORTING_PLANS[group], tmp_path_factory.mktemp("f")).items():
+        assert abort_reasons, plan
+
+
+def test_gang_survives_and_keeps_the_promises(tmp_path_factory):
+    for plan, abort_reasons in run_plans(TOLERATED_PLANS, tmp_path_factory.mktemp("f")).items():
+        assert not abort_reasons, plan
