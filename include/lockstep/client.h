@@ -34,6 +34,8 @@ class Client {
   /// Oldest first, without their stages.
   virtual Result<std::vector<JobInfo>> list_jobs() = 0;
   virtual Status cancel_job(JobId job_id) = 0;
+  /// Frees the output of an ended job, except for its saved datasets.
+  virtual Status delete_job_output(JobId job_id) = 0;
   /// Returns the processes' output from `cursor` (initially 0) on, waiting up to `timeout` for some.
   virtual Result<LogPage> read_logs(JobId job_id, uint64_t cursor, Duration timeout) = 0;
   virtual Result<ClusterInfo> get_cluster() = 0;

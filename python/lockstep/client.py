@@ -101,6 +101,10 @@ class Client:
     def cancel_job(self, job_id: int) -> None:
         self._connection.cancel_job(job_id)
 
+    def delete_job_output(self, job_id: int) -> None:
+        """Free the output of an ended job, except for its saved datasets."""
+        self._connection.delete_job_output(job_id)
+
     def get_cluster(self) -> _native.ClusterInfo:
         return self._connection.get_cluster()
 

@@ -14,16 +14,27 @@ std::unique_ptr<Client> connect_client(const std::filesystem::path& cluster_file
   return call_without_gil([&] { return Client::connect({.cluster_file = cluster_file}); });
 }
 
-void create_stream(Client& client, std::string_view name, const std::vector<std::string>& required_labels, Duration idle_timeout) {
-  call_without_gil([&] { return client.create_stream(name, {.required_labels = required_labels, .idle_timeout = idle_timeout}); });
+void create_stream(Client& client, std::string_view name, const std::vector<std::string>& required_labels,
+                   Duration idle_timeout) {
+  call_without_gil([&] {
+    return client.create_stream(name, {.required_labels = required_labels, .idle_timeout = idle_timeout});
+  });
 }
 
-std::unique_ptr<StreamWriter> open_stream_writer(Client& client, std::string_view name, const std::string& writer_name, uint64_t sequence_number) {
-  return call_without_gil([&] { return client.open_stream_writer(name, {.writer_name = writer_name, .first_sequence_number = sequence_number}); });
+std::unique_ptr<StreamWriter> open_stream_writer(Client& client, std::string_view name,
+                                                 const std::string& writer_name, uint64_t sequence_number) {
+  return call_without_gil([&] {
+    return client.open_stream_writer(name,
+                                     {.writer_name = writer_name, .first_sequence_number = sequence_number});
+  });
 }
 
-std::unique_ptr<TemporaryCluster> start_cluster(uint32_t worker_count, uint32_t slot_count, const std::filesystem::path& executable) {
-  return call_without_gil([&] { return TemporaryCluster::start({.worker_count = worker_count, .slot_count = slot_count, .executable = executable}); });
+std::unique_ptr<TemporaryCluster> start_cluster(uint32_t worker_count, uint32_t slot_count,
+                                                const std::filesystem::path& executable) {
+  return call_without_gil([&] {
+    return TemporaryCluster::start(
+        {.worker_count = worker_count, .slot_count = slot_count, .executable = executable});
+  });
 }
 
 }  // namespace
@@ -43,6 +54,7 @@ void bind_client(py::module_& module) {
       .def("wait_for_job", wrap_method(&Client::wait_for_job))
       .def("list_jobs", wrap_method(&Client::list_jobs))
       .def("cancel_job", wrap_method(&Client::cancel_job))
+      .def("delete_job_output", wrap_method(&Client::delete_job_output))
       .def("read_logs", wrap_method(&Client::read_logs))
       .def("get_cluster", wrap_method(&Client::get_cluster))
       .def("open_output", wrap_method(&Client::open_output), keeps_client)

@@ -239,6 +239,8 @@ class CommandLine {
         ->check(CLI::Range(0.001, kMaximumTimeoutSeconds, "SECONDS"));
     add_job_command("cancel", "Cancel a job",
                     [this](Client& client) { return cancel_job(client, global_, job_id_); });
+    add_job_command("delete-output", "Free the disk space of an ended job's output",
+                    [this](Client& client) { return client.delete_job_output(job_id_); });
     add_job_command("logs", "Print the output of a job's processes", [this](Client& client) {
       return show_logs(client, global_, job_id_, follows_logs_);
     }).add_flag("--follow", follows_logs_, "Continue until the job ends");

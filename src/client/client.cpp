@@ -95,6 +95,12 @@ class ClusterClient final : public Client {
     return call_coordinator(request).status();
   }
 
+  Status delete_job_output(JobId job_id) override {
+    proto::ClientRequest request;
+    request.mutable_delete_job_output()->set_job_id(job_id.value);
+    return call_coordinator(request).status();
+  }
+
   Result<LogPage> read_logs(JobId job_id, uint64_t cursor, Duration timeout) override {
     const TimePoint start_time = Clock::now();
     proto::ClientRequest request;

@@ -75,6 +75,8 @@ Status ClientService::dispatch_request(Caller caller, const proto::ClientRequest
       return submit_job(caller, session, request.submit_job());
     case proto::ClientRequest::kCancelJob:
       return cancel_job(caller, session, {request.cancel_job().job_id()});
+    case proto::ClientRequest::kDeleteJobOutput:
+      return delete_job_output(caller, session, {request.delete_job_output().job_id()});
     case proto::ClientRequest::kGetOutput:
       return get_output(caller, session, request.get_output());
     case proto::ClientRequest::kGetLogs:
@@ -115,6 +117,13 @@ Status ClientService::cancel_job(Caller caller, const Session& session, JobId jo
   LOCKSTEP_RETURN_IF_ERROR(jobs_.check_access(session.principal, job_id));
   if (JobController* job = jobs_.find_controller(job_id)) job->cancel_job(session.principal.user);
   jobs_.update_plans();
+  context_.writer.call_when_durable([this, caller] { send_response(caller, {}); });
+  return {};
+}
+
+Status ClientService::delete_job_output(Caller caller, const Session& session, JobId job_id) {
+  LOCKSTEP_RETURN_IF_ERROR(jobs_.check_access(session.principal, job_id));
+  LOCKSTEP_RETURN_IF_ERROR(jobs_.delete_outputs(job_id));
   context_.writer.call_when_durable([this, caller] { send_response(caller, {}); });
   return {};
 }

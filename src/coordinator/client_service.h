@@ -48,6 +48,7 @@ class ClientService {
   Status dispatch_request(Caller caller, const proto::ClientRequest& request);
   Status submit_job(Caller caller, const Session& session, const proto::SubmitJob& request);
   Status cancel_job(Caller caller, const Session& session, JobId job_id);
+  Status delete_job_output(Caller caller, const Session& session, JobId job_id);
   Status get_output(Caller caller, const Session& session, const proto::GetOutput& request);
   Status wait_for_job(Caller caller, Session& session, const proto::ClientRequest& request);
 

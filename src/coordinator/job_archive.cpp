@@ -11,13 +11,14 @@ void JobArchive::add_job(proto::EndedJobRecord record) {
   const ReplicationPolicy policy{context_.options.replication_factor,
                                  {record.required_labels().begin(), record.required_labels().end()}};
   for (proto::EndedJobRecord::Output& output : *record.mutable_outputs()) {
+    if (!output.has_manifest()) continue;
     job.outputs.try_emplace(output.stage_index(), context_, std::move(*output.mutable_manifest()), policy);
+    output.clear_manifest();
   }
-  record.clear_outputs();
   for (const auto& commits : record.commits())
     commit_counts_[{commits.attempt_id()}] = commits.commit_count();
 
-  RetentionQueue& queue = queues_[job.outputs.empty() ? 0 : 1];
+  RetentionQueue& queue = get_queue(job);
   queue.jobs_by_end_time.emplace(record.info().end_time(), job_id);
   queue.record_size_bytes += job.record_size_bytes;
   auto stages = std::move(*record.mutable_info()->mutable_stages());
@@ -44,15 +45,21 @@ bool JobArchive::has_expired_job(const RetentionQueue& queue) const {
 std::optional<proto::EndedJobRecord> JobArchive::remove_expired_job() {
   for (RetentionQueue& queue : queues_) {
     if (!has_expired_job(queue)) continue;
-    const JobId job_id = queue.jobs_by_end_time.extract(queue.jobs_by_end_time.begin()).value().second;
+    const JobId job_id = queue.jobs_by_end_time.begin()->second;
     context_.writer.delete_record(make_ended_job_key(job_id));
-    auto entry = jobs_.extract(job_id);
-    EndedJob& job = entry.mapped();
-    queue.record_size_bytes -= job.record_size_bytes;
-    for (const auto& commits : job.record.commits()) commit_counts_.erase({commits.attempt_id()});
-    return std::move(job.record);
+    return extract_job(job_id);
   }
   return std::nullopt;
+}
+
+proto::EndedJobRecord JobArchive::extract_job(JobId job_id) {
+  auto entry = jobs_.extract(job_id);
+  EndedJob& job = entry.mapped();
+  RetentionQueue& queue = get_queue(job);
+  queue.jobs_by_end_time.erase({job.summary.end_time(), job_id});
+  queue.record_size_bytes -= job.record_size_bytes;
+  for (const auto& commits : job.record.commits()) commit_counts_.erase({commits.attempt_id()});
+  return std::move(job.record);
 }
 
 const JobArchive::EndedJob* JobArchive::find_job(JobId job_id) const {

@@ -10,7 +10,7 @@ namespace lockstep::coordinator {
 class JobArchive {
  public:
   struct EndedJob {
-    proto::EndedJobRecord record;  ///< Without its outputs.
+    proto::EndedJobRecord record;  ///< Without the manifests of its outputs.
     proto::JobInfo summary;        ///< Without its stages.
     std::map<uint32_t, RetainedManifest> outputs;
     size_t record_size_bytes = 0;
@@ -24,6 +24,8 @@ class JobArchive {
   void update_info(proto::JobInfo info);
   /// Deletes the oldest job that exceeds the JobRetentionOptions, and returns its record.
   std::optional<proto::EndedJobRecord> remove_expired_job();
+  /// Call after queueing the job's record without manifests.
+  void release_outputs(JobId job_id) { add_job(extract_job(job_id)); }
 
   /// Returns nullptr for an unknown job.
   const EndedJob* find_job(JobId job_id) const;
@@ -37,6 +39,8 @@ class JobArchive {
     size_t record_size_bytes = 0;
   };
 
+  RetentionQueue& get_queue(const EndedJob& job) { return queues_[job.outputs.empty() ? 0 : 1]; }
+  proto::EndedJobRecord extract_job(JobId job_id);
   bool has_expired_job(const RetentionQueue& queue) const;
 
   CoreContext& context_;

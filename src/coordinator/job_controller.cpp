@@ -142,7 +142,7 @@ void JobController::cancel_job(const std::string& user) {
 }
 
 void JobController::handle_save_result(uint32_t stage_index, const Status& status) {
-  if (!status.ok()) fail_job(status);
+  if (!status.ok()) return fail_job(status);
   completed_saves_.insert(stage_index);
   context_.jobs_to_plan.insert(get_job_id());
 }
@@ -291,7 +291,11 @@ proto::EndedJobRecord JobController::make_ended_record() {
     if (!record_.spec().stages(index).is_output() || !stages_[index]->is_committed()) continue;
     proto::EndedJobRecord::Output& output = *record.add_outputs();
     output.set_stage_index(index);
-    *output.mutable_manifest() = stages_[index]->make_output_manifest();
+    if (completed_saves_.contains(index)) {
+      output.set_saved_name(record_.spec().stages(index).saved_name());
+    } else {
+      *output.mutable_manifest() = stages_[index]->make_output_manifest();
+    }
   }
   for (const auto& [index, stage] : gang_stages_) stage.add_commit_counts(record);
   return record;

@@ -192,6 +192,16 @@ void JobTable::remove_expired_jobs() {
   }
 }
 
+Status JobTable::delete_outputs(JobId job_id) {
+  const JobArchive::EndedJob* ended_job = archive_.find_job(job_id);
+  if (ended_job == nullptr) return make_error(ErrorCode::kFailedPrecondition, "job {} has not ended", job_id);
+  proto::EndedJobRecord record = ended_job->record;
+  clear_large_rank_tables(*record.mutable_info());
+  context_.writer.put_record(make_ended_job_key(job_id), record);
+  archive_.release_outputs(job_id);
+  return {};
+}
+
 JobController* JobTable::find_controller(JobId job_id) const {
   const auto entry = controllers_.find(job_id);
   return entry != controllers_.end() && entry->second->is_started() ? entry->second.get() : nullptr;
@@ -211,6 +221,13 @@ Result<proto::Manifest> JobTable::get_output(StageKey stage) const {
   if (const JobArchive::EndedJob* ended_job = archive_.find_job(stage.job_id)) {
     const auto output = ended_job->outputs.find(stage.stage_index);
     if (output != ended_job->outputs.end()) return output->second.get_manifest();
+    for (const proto::EndedJobRecord::Output& entry : ended_job->record.outputs()) {
+      if (entry.stage_index() != stage.stage_index) continue;
+      const DatasetView* dataset = context_.catalog->find_dataset(entry.saved_name());
+      if (dataset != nullptr && dataset->source_id == to_save_source_id(stage)) return dataset->manifest;
+      return make_error(ErrorCode::kNotFound, "the output of stage {} of job {} was deleted",
+                        stage.stage_index, stage.job_id);
+    }
   } else if (JobController* job = find_controller(stage.job_id)) {
     if (std::optional<proto::Manifest> output = job->find_output(stage.stage_index))
       return std::move(*output);

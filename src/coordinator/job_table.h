@@ -26,6 +26,8 @@ class JobTable final : public ClusterView {
   void apply_decisions(const SchedulingDecisions& decisions);
   void handle_dataset_changed(const std::string& name);
   void remove_expired_jobs();
+  /// Queues the record of an ended job without its outputs. Saved datasets are unaffected.
+  Status delete_outputs(JobId job_id);
 
   /// Returns nullptr if the job has no controller, or its record is not yet durable.
   JobController* find_controller(JobId job_id) const;

@@ -151,6 +151,7 @@ void DatasetTable::retain_parts(DatasetEntry& dataset, const wire::PartsRecord& 
 void DatasetTable::publish_record(uint64_t dataset_id, const wire::DatasetRecord& record) {
   DatasetView& view = views_[record.name()];
   view.dataset_id = dataset_id;
+  view.source_id = record.source_id();
   view.is_stream = record.is_stream();
   view.is_sealed = record.state() == wire::DATASET_STATE_SEALED;
   view.error = to_status(record.error());

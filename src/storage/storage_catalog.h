@@ -46,6 +46,7 @@ struct StorageCaller {
 /// A stream or saved dataset. It shows only durable state.
 struct DatasetView {
   uint64_t dataset_id = 0;  ///< Differs from that of a deleted dataset with the same name.
+  uint64_t source_id = 0;   ///< The argument of save_dataset.
   bool is_stream = false;
   bool is_sealed = false;
   /// Without locations. A stream's manifest only grows: part i is a sealed segment with section key i.

@@ -114,5 +114,25 @@ TEST(ClientServiceTest, RetentionDeletesOutputButKeepsSavedDataset) {
   EXPECT_EQ(cluster.list_tasks(0).at(0).launch.inputs(0).workers_size(), 3);
 }
 
+TEST(ClientServiceTest, OnlyTheOwnerDeletesTheOutputOfAnEndedJobAndItsSavedDatasetRemains) {
+  ScriptedCluster cluster;
+  proto::JobSpec spec = make_job({{.process_count = 1, .is_output = true}, {.process_count = 1}});
+  spec.mutable_stages(1)->set_saved_name("saved");
+  const uint64_t job_id = *cluster.submit_job(spec);
+  proto::ClientRequest request;
+  request.mutable_delete_job_output()->set_job_id(job_id);
+  cluster.finish_task(cluster.list_tasks(0).at(0), {{0, "output"}});
+  EXPECT_THAT(cluster.execute_request(request), HasErrorCode(ErrorCode::kFailedPrecondition));
+  cluster.finish_task(cluster.list_tasks(1).at(0), {{0, "dataset"}});
+  EXPECT_THAT(cluster.execute_request(request, {"bob"}), HasErrorCode(ErrorCode::kPermissionDenied));
+
+  ASSERT_OK(cluster.execute_request(request));
+  ASSERT_OK(cluster.fail_over());
+  cluster.advance_time(15s);
+  EXPECT_THAT(cluster.get_output(job_id, 0), HasErrorCode(ErrorCode::kNotFound));
+  EXPECT_OK(cluster.get_output(job_id, 1));
+  EXPECT_EQ(cluster.count_replicas(), 3);
+}
+
 }  // namespace
 }  // namespace lockstep

@@ -272,7 +272,7 @@ def test_cli_lists_exports_and_deletes_data(storage):
     wait_until(lambda: not storage.list_holders())
 
 
-def test_ended_job_keeps_only_its_output(storage):
+def test_ended_job_keeps_only_its_output_until_that_is_deleted(storage):
     def save_checkpoints(gang, records):
         for round_number in range(gang.restore_checkpoint().round_number + 1, 5):
             gang.save_checkpoint(round_number, rank_state=bytes(100_000))
@@ -280,9 +280,15 @@ def test_ended_job_keeps_only_its_output(storage):
         return [b"result"] if gang.rank == 0 else []
 
     numbers = storage.client.parallelize(range(100), 2).repartition(2)
-    assert numbers.map_gang(save_checkpoints, rank_count=4).collect() == [b"result"]
+    job = numbers.map_gang(save_checkpoints, rank_count=4).submit()
+    assert job.collect() == [b"result"]
     wait_until(lambda: [len(names) for names in storage.list_holders().values()] == [DATASET_REPLICA_COUNT])
     assert b"result" in storage.read_replicas(storage.get_only_block()[0])[0]
+
+    storage.cluster.run("job", "delete-output", job.job_id)
+    with pytest.raises(lockstep.NotFoundError, match="was deleted"):
+        job.collect()
+    wait_until(lambda: not storage.list_holders())
 
 
 def test_open_segment_is_recovered_after_every_node_crashes(start_cluster, tmp_path):
