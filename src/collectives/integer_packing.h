@@ -1,0 +1,23 @@
+// Lossless packing of 32-bit integers of small magnitude. See docs/formats/collectives.md.
+#pragma once
+
+#include "lockstep/types.h"
+
+namespace lockstep::collectives {
+
+/// Integers are packed in blocks of this size, each with its own bit width. A shorter remainder is copied.
+inline constexpr size_t kPackingBlockSizeBytes = 1024;
+
+constexpr size_t get_maximum_packed_size(size_t size_bytes) {
+  return size_bytes + size_bytes / kPackingBlockSizeBytes;
+}
+
+/// Writes at most get_maximum_packed_size bytes to `output`, and returns their end.
+std::byte* pack_integers(ByteSpan values, std::byte* output);
+
+enum class UnpackMode { kReplace, kAdd };
+
+/// Removes the packed form of `values` from the front of `packed`. Returns false if it is malformed.
+[[nodiscard]] bool unpack_integers(ByteSpan& packed, MutableByteSpan values, UnpackMode mode);
+
+}  // namespace lockstep::collectives

@@ -1,0 +1,214 @@
+#include "ptycho/solver/kernel/frame_kernel.h"
+
+#include <gtest/gtest.h>
+
+#include <numbers>
+
+#include "ptycho/simulation/random_generator.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+using Wave = std::vector<std::complex<double>>;
+
+constexpr Quantization kObjectQuantization{1000, 60000};
+constexpr Quantization kProbeQuantization{500, 60000};
+
+/// A random object patch, probe and frame.
+struct FrameProblem {
+  FrameProblem(FrameShape shape, uint32_t mode_count) : probe{mode_count, shape} {
+    RandomGenerator random(shape.height, shape.width);
+    const auto draw_value = [&] {
+      return Complex(std::polar(random.draw_uniform(), 7 * random.draw_uniform()));
+    };
+    std::generate_n(std::back_inserter(probe.values), mode_count * shape.pixel_count(), draw_value);
+    std::generate_n(std::back_inserter(object), shape.pixel_count(), draw_value);
+    for (size_t index = 0; index < shape.pixel_count(); ++index) {
+      counts.push_back(index % 11 == 5 ? kInvalidCount : random.draw_poisson(2));
+    }
+  }
+
+  Probe probe;
+  std::vector<Complex> object;
+  std::vector<uint16_t> counts;
+};
+
+/// Row-major terms, multiplied by their quantization scales.
+struct FrameTerms {
+  std::vector<Complex> object;
+  std::vector<Complex> probe;
+  double error = 0;
+
+  friend bool operator==(const FrameTerms&, const FrameTerms&) = default;
+};
+
+FrameTerms run_kernel(KernelKind kind, const FrameProblem& problem, PixelType pixel_type = PixelType::kCount,
+                      Quantization object_quantization = kObjectQuantization) {
+  const FrameShape shape = problem.probe.shape;
+  const std::unique_ptr<FrameKernel> kernel = make_frame_kernel(kind, shape, problem.probe.mode_count);
+  const std::vector<uint32_t> order = kernel->make_pixel_order();
+  const size_t stride = get_planar_stride(shape.width);
+  const auto get_real_index = [&](size_t index) {
+    return index / shape.width * 2 * stride + index % shape.width;
+  };
+  std::vector<uint16_t> counts(order.size());
+  std::vector<float> intensities(order.size());
+  std::vector<float> object(2 * stride * shape.height);
+  for (size_t index = 0; index < order.size(); ++index) {
+    counts[order[index]] = problem.counts[index];
+    intensities[order[index]] = get_pixel_intensity(problem.counts.data(), PixelType::kCount, index);
+    object[get_real_index(index)] = problem.object[index].real();
+    object[get_real_index(index) + stride] = problem.object[index].imag();
+  }
+  std::vector<ComplexBlock> probe = convert_to_blocks(problem.probe);
+  std::vector<SumBlock> probe_sums(probe.size());
+  std::vector<int32_t> object_sums(object.size());
+  FrameTerms terms;
+  terms.error = kernel->accumulate_gradients(
+      {.pixels = pixel_type == PixelType::kCount ? static_cast<void*>(counts.data()) : intensities.data(),
+       .pixel_type = pixel_type,
+       .object = {object.data(), stride},
+       .object_sums = {object_sums.data(), stride},
+       .probe = probe.data(),
+       .probe_sums = probe_sums.data(),
+       .object_quantization = object_quantization,
+       .probe_quantization = kProbeQuantization});
+  for (size_t index = 0; index < order.size(); ++index) {
+    terms.object.emplace_back(object_sums[get_real_index(index)],
+                              object_sums[get_real_index(index) + stride]);
+  }
+  std::ranges::copy(get_block_values(std::span(probe_sums)), get_block_values(std::span(probe)).begin());
+  terms.probe = convert_to_probe(probe, shape).values;
+  return terms;
+}
+
+/// The unitary transform by its definition.
+Wave transform_directly(const Wave& input, FrameShape shape, int sign) {
+  Wave output(input.size());
+  for (size_t target = 0; target < input.size(); ++target) {
+    for (size_t source = 0; source < input.size(); ++source) {
+      const size_t row_product = (target / shape.width) * (source / shape.width);
+      const size_t column_product = (target % shape.width) * (source % shape.width);
+      const double turns = 1.0 * row_product / shape.height + 1.0 * column_product / shape.width;
+      output[target] +=
+          input[source] * std::polar(1 / std::sqrt(input.size()), sign * 2 * std::numbers::pi * turns);
+    }
+  }
+  return output;
+}
+
+FrameTerms compute_expected_terms(const FrameProblem& problem) {
+  const FrameShape shape = problem.probe.shape;
+  const size_t pixel_count = shape.pixel_count();
+  std::vector<Wave> waves(problem.probe.mode_count);
+  for (size_t index = 0; index < problem.probe.values.size(); ++index) {
+    waves[index / pixel_count].emplace_back(problem.probe.values[index] *
+                                            problem.object[index % pixel_count]);
+  }
+  for (Wave& wave : waves) wave = transform_directly(wave, shape, -1);
+  FrameTerms terms{.object = std::vector<Complex>(pixel_count)};
+  for (size_t index = 0; index < pixel_count; ++index) {
+    const uint16_t count =
+        problem.counts[(index / shape.width + shape.height / 2) % shape.height * shape.width +
+                       (index + shape.width / 2) % shape.width];
+    double power = 0;
+    for (const Wave& wave : waves) power += std::norm(wave[index]);
+    const double difference = count == kInvalidCount ? 0 : std::sqrt(count) - std::sqrt(power);
+    terms.error += difference * difference;
+    for (Wave& wave : waves) wave[index] *= difference / std::sqrt(power);
+  }
+  for (Wave& wave : waves) wave = transform_directly(wave, shape, 1);
+  for (size_t index = 0; index < problem.probe.values.size(); ++index) {
+    const size_t pixel = index % pixel_count;
+    const Complex residual(waves[index / pixel_count][pixel]);
+    terms.object[pixel] += kObjectQuantization.scale * std::conj(problem.probe.values[index]) * residual;
+    terms.probe.push_back(kProbeQuantization.scale * std::conj(problem.object[pixel]) * residual);
+  }
+  return terms;
+}
+
+bool are_near(const std::vector<Complex>& actual, const std::vector<Complex>& expected, float tolerance) {
+  return std::ranges::equal(actual, expected,
+                            [&](Complex left, Complex right) { return std::abs(left - right) <= tolerance; });
+}
+
+void expect_near(const FrameTerms& actual, const FrameTerms& expected) {
+  EXPECT_TRUE(are_near(actual.object, expected.object, 4));
+  EXPECT_TRUE(are_near(actual.probe, expected.probe, 2));
+  EXPECT_NEAR(actual.error / expected.error, 1, 1e-4);
+}
+
+TEST(GeneralKernelTest, MatchesTheDefinitionForAnyShape) {
+  for (const FrameShape shape : {FrameShape{1, 1}, {1, 6}, {7, 19}, {18, 16}}) {
+    for (const uint32_t mode_count : {1, 3}) {
+      const FrameProblem problem(shape, mode_count);
+      expect_near(run_kernel(KernelKind::kGeneral, problem), compute_expected_terms(problem));
+    }
+  }
+}
+
+TEST(TiledKernelTest, MatchesTheGeneralKernelWithTheSameBitsOnEachInstructionSet) {
+  for (const FrameShape shape : {FrameShape{32, 512}, {512, 32}, {64, 256}, {256, 64}, {128, 128}}) {
+    if (!is_kernel_supported(KernelKind::kTiledAvx2, shape)) GTEST_SKIP() << "the CPU lacks AVX2";
+    for (const uint32_t mode_count : {1, 2}) {
+      const FrameProblem problem(shape, mode_count);
+      const FrameTerms terms = run_kernel(KernelKind::kTiledAvx2, problem);
+      expect_near(terms, run_kernel(KernelKind::kGeneral, problem));
+      EXPECT_TRUE(terms == run_kernel(select_fastest_kernel(shape), problem));
+    }
+  }
+}
+
+class FrameKernelTest : public testing::TestWithParam<KernelKind> {
+ protected:
+  static constexpr FrameShape kShape{32, 64};
+
+  void SetUp() override {
+    if (!is_kernel_supported(GetParam(), kShape)) GTEST_SKIP() << "the CPU lacks the instruction set";
+  }
+
+  FrameProblem problem_{kShape, 1};
+};
+
+INSTANTIATE_TEST_SUITE_P(AllKinds, FrameKernelTest,
+                         testing::Values(KernelKind::kGeneral, KernelKind::kTiledAvx2,
+                                         KernelKind::kTiledAvx512));
+
+TEST_P(FrameKernelTest, TreatsCountsAndIntensitiesAlike) {
+  EXPECT_TRUE(run_kernel(GetParam(), problem_) == run_kernel(GetParam(), problem_, PixelType::kIntensity));
+}
+
+TEST_P(FrameKernelTest, ClampsTermsAtTheLimit) {
+  for (const Complex term : run_kernel(GetParam(), problem_, PixelType::kCount, {1e15f, 7}).object) {
+    ASSERT_EQ(Complex(std::abs(term.real()), std::abs(term.imag())), Complex(7, 7));
+  }
+}
+
+TEST_P(FrameKernelTest, AddsNothingWhereTheModelIsZero) {
+  std::ranges::fill(problem_.object, 0);
+  const FrameTerms terms = run_kernel(GetParam(), problem_);
+  EXPECT_EQ(terms.object, problem_.object);
+  EXPECT_EQ(terms.probe, problem_.object);
+  EXPECT_TRUE(std::isfinite(terms.error));
+}
+
+TEST_P(FrameKernelTest, ShiftsAPlaneWaveByAFractionOfAPixel) {
+  const auto make_plane_wave = [](Position shift) {
+    Probe wave{1, kShape};
+    for (uint32_t row = 0; row < kShape.height; ++row) {
+      for (uint32_t column = 0; column < kShape.width; ++column) {
+        const double turns =
+            3 * (row - shift.row) / kShape.height - 21 * (column - shift.column) / kShape.width;
+        wave.values.emplace_back(std::polar(1.0, 2 * std::numbers::pi * turns));
+      }
+    }
+    return wave;
+  };
+  const Position shift{0.25, -0.6};
+  std::vector<ComplexBlock> mode = convert_to_blocks(make_plane_wave({}));
+  make_frame_kernel(GetParam(), kShape, 1)->shift_mode(shift, mode.data());
+  EXPECT_TRUE(are_near(convert_to_probe(mode, kShape).values, make_plane_wave(shift).values, 1e-5f));
+}
+
+}  // namespace
+}  // namespace lockstep::ptycho
