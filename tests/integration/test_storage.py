@@ -1,5 +1,6 @@
 """Replication, repair, deletion and stream recovery on a real cluster, observed through files and the CLI."""
 
+import contextlib
 import random
 import shutil
 import signal
@@ -36,10 +37,14 @@ class Storage:
 
     def __init__(self, cluster, output_directory):
         self.cluster = cluster
-        self.client = lockstep.connect(cluster.client_file, options=lockstep.JobOptions(shows_progress=False))
+        self.client = self.connect_client()
         self.export_file = output_directory / "export"
         self._earlier_blocks = set()
         self._earlier_blocks = set(self.list_holders())
+
+    def connect_client(self):
+        """A client keeps its uploaded programs in the cluster until it and its jobs are destroyed."""
+        return lockstep.connect(self.cluster.client_file, options=lockstep.JobOptions(shows_progress=False))
 
     def list_holders(self):
         """Return the names of the workers that have each block file."""
@@ -49,6 +54,9 @@ class Storage:
             if path.name not in self._earlier_blocks and not is_temporary:
                 holders[path.name].append(path.parents[1].name)
         return holders
+
+    def count_replicas(self):
+        return {block: len(holders) for block, holders in self.list_holders().items()}
 
     def get_only_block(self):
         ((block, holders),) = self.list_holders().items()
@@ -61,10 +69,9 @@ class Storage:
         """Return the content of each replica. A replica that is deleted meanwhile is omitted."""
         contents = []
         for worker_name in WORKER_NAMES:
-            try:
-                contents.append(self.get_replica_path(worker_name, block).read_bytes()[BLOCK_HEADER_SIZE_BYTES:])
-            except FileNotFoundError:
-                pass
+            path = self.get_replica_path(worker_name, block)
+            with contextlib.suppress(FileNotFoundError):
+                contents.append(path.read_bytes()[BLOCK_HEADER_SIZE_BYTES:])
         return contents
 
     def corrupt_replica(self, worker_name, block):
@@ -181,8 +188,9 @@ def test_worker_with_an_old_disk_neither_revives_deleted_data_nor_loses_newer_da
     storage.cluster.start()
 
     expected_counts = dict.fromkeys(new_blocks, STREAM_REPLICA_COUNT)
-    wait_until(lambda: {block: len(names) for block, names in storage.list_holders().items()} == expected_counts)
-    assert {dataset.name: storage.export_records(dataset.name) for dataset in storage.client.list_datasets()} == streams
+    wait_until(lambda: storage.count_replicas() == expected_counts)
+    names = [dataset.name for dataset in storage.client.list_datasets()]
+    assert {name: storage.export_records(name) for name in names} == streams
 
 
 def test_drained_workers_can_be_destroyed_while_a_stream_is_open(storage):
@@ -251,7 +259,8 @@ def test_lost_sealed_segment_is_named_by_export_and_by_jobs(storage):
 
 def test_cli_lists_exports_and_deletes_data(storage):
     records = storage.write_stream(generate_records(3), "scans/1")
-    storage.client.load_dataset("scans/1", is_raw=True).map(bytes.upper).save("results/1", is_raw=True)
+    with storage.connect_client() as client:
+        client.load_dataset("scans/1", is_raw=True).map(bytes.upper).save("results/1", is_raw=True)
 
     datasets = storage.cluster.run_json("data", "list")["datasets"]
     assert [(entry["name"], entry["is_stream"], entry["record_count"]) for entry in datasets] == [
@@ -279,15 +288,16 @@ def test_ended_job_keeps_only_its_output_until_that_is_deleted(storage):
             assert (gang.attempt_number, round_number) != (1, 3), "injected failure"
         return [b"result"] if gang.rank == 0 else []
 
-    numbers = storage.client.parallelize(range(100), 2).repartition(2)
-    job = numbers.map_gang(save_checkpoints, rank_count=4).submit()
-    assert job.collect() == [b"result"]
-    wait_until(lambda: [len(names) for names in storage.list_holders().values()] == [DATASET_REPLICA_COUNT])
+    with storage.connect_client() as client:
+        numbers = client.parallelize(range(100), 2).repartition(2)
+        assert numbers.map_gang(save_checkpoints, rank_count=4).collect() == [b"result"]
+    wait_until(lambda: list(storage.count_replicas().values()) == [DATASET_REPLICA_COUNT])
     assert b"result" in storage.read_replicas(storage.get_only_block()[0])[0]
 
-    storage.cluster.run("job", "delete-output", job.job_id)
-    with pytest.raises(lockstep.NotFoundError, match="was deleted"):
-        job.collect()
+    job_id = storage.cluster.list_jobs()[-1]["job_id"]
+    storage.cluster.run("job", "delete-output", job_id)
+    result = storage.cluster.run("job", "export", job_id, "--output", storage.export_file, check=False)
+    assert "was deleted" in result.stderr
     wait_until(lambda: not storage.list_holders())
 
 
