@@ -30,6 +30,11 @@ It gains nothing in size on dense frames: 10.1 against 9.9 for uncropped 256 x 2
 20. Below 4:1 the receiver therefore also tries bitshuffle-LZ4 and keeps the smaller, at 1.4 GB/s. A frame that the
 detector has compressed is stored unchanged; transcoding would halve its size for about 0.8 cores at 2 GB/s.
 
+The simulated frames hid a weakness. A captured EIGER2 16M frame has 7% gap pixels of 65535, and the sparse encoding
+stored it at 11:1, against 70:1 for LZ4, which finds the runs. Adding 1 to each stored value turns that flag into zero
+bytes: 50:1 for the capture, and 65.3 instead of 61.1 for the simulated frames. LZ4 remains better on such nearly empty
+frames with wide gaps.
+
 ## Filter
 
 | Change | Before | After |

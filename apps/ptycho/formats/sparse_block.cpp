@@ -17,6 +17,12 @@ bool has_whole_groups(size_t size_bytes) {
   return size_bytes % (kCompactionGroupSize * sizeof(Word)) == 0;
 }
 
+template <typename Word>
+void add_to_words(Word addend, MutableByteSpan words) {
+  for (Word& word : std::span(reinterpret_cast<Word*>(words.data()), words.size() / sizeof(Word)))
+    word += addend;
+}
+
 /// Uninitialized storage for the intermediate sequences of one block.
 class ScratchMemory {
  public:
@@ -49,6 +55,8 @@ class BlockEncoder {
     const Compacted bitmap = compact_sequence<uint8_t>(nonzero.bitmap, 0);
     const Compacted summary = compact_sequence<uint8_t>(bitmap.bitmap, 0);
     const Compacted above_one = compact_sequence<Word>(nonzero.values, 1);
+    // A masked pixel wraps around to 0, whose bytes are not stored.
+    add_to_words<Word>(1, above_one.values);
     const Compacted value_bytes = compact_sequence<uint8_t>(above_one.values, 0);
     for (const ByteSpan section : {summary.bitmap, summary.values, bitmap.values, above_one.bitmap,
                                    value_bytes.bitmap, value_bytes.values}) {
@@ -111,7 +119,9 @@ class BlockDecoder {
     const ByteSpan nonzero_bitmap = expand_sequence<uint8_t>(summary, input_, 0, nonzero_bitmap_size);
     const size_t nonzero_count = count_set_bits(nonzero_bitmap);
     const ByteSpan above_one_bitmap = read_bitmap(nonzero_count);
-    ByteSpan above_one = read_compacted_bytes(count_set_bits(above_one_bitmap) * sizeof(Word));
+    const MutableByteSpan values = read_compacted_bytes(count_set_bits(above_one_bitmap) * sizeof(Word));
+    add_to_words<Word>(-1, values);
+    ByteSpan above_one = values;
     ByteSpan nonzero = expand_sequence<Word>(above_one_bitmap, above_one, 1, nonzero_count * sizeof(Word));
     if (has_whole_groups<Word>(pixels.size())) {
       expand_groups<Word>(nonzero_bitmap, nonzero, 0, pixels);
@@ -128,7 +138,7 @@ class BlockDecoder {
     return is_valid_ ? std::exchange(input_, input_.subspan(size_bytes)).first(size_bytes) : ByteSpan();
   }
 
-  ByteSpan read_compacted_bytes(size_t size_bytes) {
+  MutableByteSpan read_compacted_bytes(size_t size_bytes) {
     const ByteSpan bitmap = read_bitmap(size_bytes);
     return expand_sequence<uint8_t>(bitmap, input_, 0, size_bytes);
   }
@@ -140,10 +150,10 @@ class BlockDecoder {
   }
 
   template <typename Word>
-  ByteSpan expand_sequence(ByteSpan bitmap, ByteSpan& values, Word common_value, size_t size_bytes) {
+  MutableByteSpan expand_sequence(ByteSpan bitmap, ByteSpan& values, Word common_value, size_t size_bytes) {
     const MutableByteSpan words = scratch_.allocate_bytes(size_bytes);
     expand_groups(bitmap, values, common_value, words);
-    return is_valid_ ? words : ByteSpan();
+    return is_valid_ ? words : MutableByteSpan();
   }
 
   InstructionSet instruction_set_;
