@@ -43,6 +43,8 @@ struct CommunicatorOptions {
   std::unique_ptr<LinkProvider> link_provider;
   /// Optional. Called once, on the caller's thread, when this rank's first blocking barrier has completed.
   std::function<void()> on_first_barrier;
+  /// The gang's ranks on this host, over all its nodes. 0 means that every node is a separate host.
+  uint32_t host_rank_count = 0;
 };
 
 /// A Communicator whose sequence also includes the collectives that the runtime implements.

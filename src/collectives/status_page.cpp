@@ -61,16 +61,6 @@ std::string_view get_name(std::span<const std::string_view> names, size_t index)
   return index < names.size() ? names[index] : "invalid";
 }
 
-uint64_t pack_arguments(const OperationArguments& arguments) {
-  return static_cast<uint64_t>(arguments.kind) | uint64_t{arguments.data_type} << 8 |
-         uint64_t{arguments.reduction} << 16 | uint64_t{arguments.root} << 32;
-}
-
-OperationArguments unpack_arguments(uint64_t packed, uint64_t count) {
-  return {static_cast<OperationKind>(packed & 0xff), static_cast<uint8_t>(packed >> 8),
-          static_cast<uint8_t>(packed >> 16), static_cast<uint32_t>(packed >> 32), count};
-}
-
 RankEntry& get_entry(const MemoryMapping& mapping, uint32_t local_rank) {
   LOCKSTEP_CHECK(local_rank * sizeof(RankEntry) < mapping.bytes().size());
   return reinterpret_cast<RankEntry*>(mapping.bytes().data())[local_rank];
@@ -80,10 +70,20 @@ RankEntry& get_entry(const MemoryMapping& mapping, uint32_t local_rank) {
 
 Result<NodeFiles> create_node_files(uint32_t local_rank_count) {
   NodeFiles files;
-  LOCKSTEP_ASSIGN_OR_RETURN(files.memory, create_memory_file("lockstep-collectives"));
+  LOCKSTEP_ASSIGN_OR_RETURN(files.memory, create_memory_file("lockstep-collectives", kNodeMemorySizeBytes));
   LOCKSTEP_ASSIGN_OR_RETURN(files.status_page,
                             create_memory_file("lockstep-status-page", local_rank_count * sizeof(RankEntry)));
   return files;
+}
+
+uint64_t pack_arguments(const OperationArguments& arguments) {
+  return static_cast<uint64_t>(arguments.kind) | uint64_t{arguments.data_type} << 8 |
+         uint64_t{arguments.reduction} << 16 | uint64_t{arguments.root} << 32;
+}
+
+OperationArguments unpack_arguments(uint64_t packed, uint64_t count) {
+  return {static_cast<OperationKind>(packed & 0xff), static_cast<uint8_t>(packed >> 8),
+          static_cast<uint8_t>(packed >> 16), static_cast<uint32_t>(packed >> 32), count};
 }
 
 std::string describe_arguments(const OperationArguments& arguments) {

@@ -9,6 +9,8 @@
 
 namespace lockstep {
 
+inline constexpr size_t kNodeMemorySizeBytes = size_t{1} << 39;
+
 /// The memory files that all ranks of one attempt on one node share.
 struct NodeFiles {
   FileDescriptor memory;  ///< Sparse and very large; only ranks map it.
@@ -37,6 +39,10 @@ struct OperationArguments {
 
   friend bool operator==(const OperationArguments&, const OperationArguments&) = default;
 };
+
+/// Converts all fields except `count` to and from one integer.
+uint64_t pack_arguments(const OperationArguments& arguments);
+OperationArguments unpack_arguments(uint64_t packed, uint64_t count);
 
 /// Returns text such as "allreduce(count=4, type=int64, reduction=sum)". Accepts any field values.
 std::string describe_arguments(const OperationArguments& arguments);

@@ -1,0 +1,165 @@
+#include "collectives/all_to_all.h"
+
+#include "collectives/local_exchange.h"
+
+namespace lockstep::collectives {
+namespace {
+
+/// The most that any rank sends, and receives, in one pass, apart from the rounding of pieces to cache lines.
+constexpr size_t kPassSizeBytes = 16 * kMebibyte;
+
+enum Direction : uint8_t { kOutgoing, kIncoming };
+
+/// The part of a block that moves in the current pass.
+struct Piece {
+  uint64_t offset;  ///< In the node's memory.
+  uint64_t size_bytes;
+};
+
+/// A rank's all_to_all_buffer holds a Piece for each direction and rank, then a staging area for each direction.
+class AllToAll {
+ public:
+  AllToAll(Context& context, const Operation& operation)
+      : context_(context),
+        topology_(context.topology),
+        memory_(*context.memory),
+        operation_(operation),
+        table_size_bytes_(round_up(2 * sizeof(Piece) * topology_.rank_count, kCacheLineSizeBytes)),
+        staging_size_bytes_(kPassSizeBytes + 2 * kCacheLineSizeBytes * topology_.rank_count) {}
+
+  Status allocate_buffer() {
+    if (!context_.all_to_all_buffer.bytes().empty()) return {};
+    LOCKSTEP_ASSIGN_OR_RETURN(context_.all_to_all_buffer,
+                              memory_.allocate_buffer(table_size_bytes_ + 2 * staging_size_bytes_));
+    return {};
+  }
+
+  Task agree_on_pass_count() {
+    uint64_t size_bytes = std::max(operation_.input.size(), operation_.output.size());
+    if (operation_.kind == CollectiveKind::kAllToAllV) {
+      LocalGroup& local = context_.local;
+      local.begin_round();
+      co_await local.announce_operation(operation_, size_bytes);
+      const MutableByteSpan maximum(local.get_slot(0), sizeof(size_bytes));
+      if (topology_.local_rank == 0) {
+        size_bytes = std::ranges::max(local.announcements(), {}, &Announcement::parameter).parameter;
+        std::memcpy(maximum.data(), &size_bytes, sizeof(size_bytes));
+        co_await allreduce_between_nodes(context_.make_group(operation_.record), maximum,
+                                         find_reduction_kernel(DataType::kUint64, Reduction::kMaximum),
+                                         AllreduceSchedule::kAutomatic);
+      }
+      co_await local.synchronize();
+      std::memcpy(&size_bytes, maximum.data(), sizeof(size_bytes));
+    }
+    pass_count_ = std::max<size_t>(1, divide_rounding_up(size_bytes, kPassSizeBytes));
+  }
+
+  Task run_passes() {
+    LocalGroup& local = context_.local;
+    for (pass_index_ = 0; pass_index_ < pass_count_; ++pass_index_) {
+      publish_pieces(kOutgoing);
+      publish_pieces(kIncoming);
+      local.begin_round();
+      co_await local.announce_operation(operation_, memory_.get_offset(get_own_buffer()));
+      const std::vector<Task> transfers = start_transfers();
+      for (const Task& transfer : transfers) co_await transfer;
+      co_await local.synchronize();
+      collect_pieces();
+    }
+  }
+
+ private:
+  std::byte* get_own_buffer() const { return context_.all_to_all_buffer.bytes().data(); }
+
+  Piece* get_table(std::byte* buffer, Direction direction) const {
+    return reinterpret_cast<Piece*>(buffer) + size_t{direction} * topology_.rank_count;
+  }
+
+  void publish_pieces(Direction direction) const {
+    std::byte* staging = get_own_buffer() + table_size_bytes_ + direction * staging_size_bytes_;
+    for (uint32_t rank = 0; rank < topology_.rank_count; ++rank) {
+      if (topology_.is_local(rank)) continue;
+      const ByteSpan block = direction == kOutgoing ? operation_.get_input_block(rank) : operation_.get_output_block(rank);
+      ByteSpan piece = get_slice(block, pass_index_, pass_count_);
+      if (topology_.local_rank_count > 1 && !memory_.contains(piece.data())) {
+        if (direction == kOutgoing) copy_bytes(piece, staging);
+        piece = {staging, piece.size()};
+        staging += piece.size();
+      }
+      get_table(get_own_buffer(), direction)[rank] = {memory_.get_offset(piece.data()), piece.size()};
+    }
+  }
+
+  void collect_pieces() const {
+    for (uint32_t rank = 0; rank < topology_.rank_count; ++rank) {
+      if (topology_.is_local(rank)) continue;
+      copy_bytes(get_piece(topology_.local_rank, kIncoming, rank),
+                 get_slice(operation_.get_output_block(rank), pass_index_, pass_count_).data());
+    }
+  }
+
+  ByteSpan get_piece(uint32_t local_rank, Direction direction, uint32_t remote_rank) const {
+    std::byte* buffer = memory_.get_address(context_.local.announcements()[local_rank].parameter);
+    const Piece& piece = get_table(buffer, direction)[remote_rank];
+    return {memory_.get_address(piece.offset), piece.size_bytes};
+  }
+
+  /// Returns the rank of `node` that has the connection to `other_node`.
+  uint32_t get_driver(uint32_t node, uint32_t other_node) const {
+    return topology_.first_ranks[node] + (node + other_node) % topology_.node_rank_counts[node];
+  }
+
+  std::vector<Task> start_transfers() const {
+    std::vector<Task> transfers;
+    for (uint32_t distance = 1; distance < topology_.node_count; ++distance) {
+      const uint32_t node = (topology_.node_index + distance) % topology_.node_count;
+      if (get_driver(topology_.node_index, node) != topology_.rank) continue;
+      transfers.push_back(transfer_pieces(node, kIncoming));
+      transfers.push_back(transfer_pieces(node, kOutgoing));
+    }
+    return transfers;
+  }
+
+  /// A message has the pieces in order of sender, then receiver. Its hash also covers their sizes.
+  Task transfer_pieces(uint32_t node, Direction direction) const {
+    const bool is_outgoing = direction == kOutgoing;
+    const uint32_t sender_count = topology_.node_rank_counts[is_outgoing ? topology_.node_index : node];
+    const uint32_t receiver_count = topology_.node_rank_counts[is_outgoing ? node : topology_.node_index];
+    OperationRecord record = operation_.record;
+    BufferList payload;
+    for (uint32_t sender = 0; sender < sender_count; ++sender) {
+      for (uint32_t receiver = 0; receiver < receiver_count; ++receiver) {
+        const ByteSpan piece = get_piece(is_outgoing ? sender : receiver, direction,
+                                         topology_.first_ranks[node] + (is_outgoing ? receiver : sender));
+        payload.append_bytes(piece);
+        record.hash = extend_hash(record.hash, piece.size());
+      }
+    }
+    const Envelope envelope{&record, get_driver(node, topology_.node_index), 1 + pass_index_};
+    Messenger& messenger = context_.messenger;
+    const Task transfer = is_outgoing ? messenger.send_message(envelope, std::move(payload))
+                                      : messenger.receive_message(envelope, std::move(payload));
+    co_await transfer;
+  }
+
+  Context& context_;
+  const Topology& topology_;
+  NodeMemory& memory_;
+  const Operation& operation_;
+  size_t table_size_bytes_;
+  size_t staging_size_bytes_;
+  size_t pass_count_ = 0;
+  size_t pass_index_ = 0;
+};
+
+}  // namespace
+
+Task exchange_all_to_all(Context& context, const Operation& operation) {
+  AllToAll all_to_all(context, operation);
+  if (const Status status = all_to_all.allocate_buffer(); !status.ok()) co_await context.executor.report_error(status);
+  co_await all_to_all.agree_on_pass_count();
+  co_await all_to_all.run_passes();
+  co_await exchange_within_node(context, operation);
+}
+
+}  // namespace lockstep::collectives

@@ -1,0 +1,274 @@
+#include <deque>
+
+#include "collectives/node_calls.h"
+#include "collectives/operation_log.h"
+#include "collectives/progress_engine.h"
+#include "collectives/region_allreduce.h"
+#include "collectives/two_level.h"
+
+namespace lockstep::collectives {
+namespace {
+
+constexpr size_t kMinimumSegmentSizeBytes = 4 * kKibibyte;
+constexpr size_t kMaximumSegmentSizeBytes = 16 * kMebibyte;
+
+using CallerScope = ProgressEngine::CallerScope;
+
+bool is_point_to_point(const Operation& operation) {
+  return operation.kind == CollectiveKind::kSend || operation.kind == CollectiveKind::kReceive;
+}
+
+class GangCommunicator final : public RuntimeCommunicator {
+ public:
+  GangCommunicator(Topology topology, std::shared_ptr<NodeMemory> memory, StatusPage page, CommunicatorOptions& options)
+      : context_(std::move(topology), std::move(memory), options),
+        timeout_(options.timeout),
+        on_first_barrier_(std::move(options.on_first_barrier)),
+        log_(context_.topology, std::move(page)),
+        node_barrier_(context_.topology, *context_.memory, context_.poller, context_.executor,
+                      &RankControl::node_barrier_step),
+        node_calls_(context_),
+        engine_(context_.topology, *context_.memory, context_.poller, context_.executor, context_.messenger,
+                options.host_rank_count) {}
+
+  Status open_descriptors() { return context_.poller.open_descriptors(); }
+
+  uint32_t rank() const override { return context_.topology.rank; }
+  uint32_t rank_count() const override { return context_.topology.rank_count; }
+  uint32_t node_index() const override { return context_.topology.node_index; }
+  uint32_t local_rank() const override { return context_.topology.local_rank; }
+  std::span<const uint32_t> node_rank_counts() const override { return context_.topology.node_rank_counts; }
+  uint64_t collective_hash() const override { return log_.hash(); }
+
+  uint64_t enter_runtime_collective(OperationKind kind, uint64_t argument) override {
+    const OperationRecord record = log_.enter_operation({.kind = kind, .count = argument});
+    log_.begin_wait();
+    return record.sequence_number;
+  }
+
+  void complete_runtime_collective(uint64_t sequence_number) override { log_.end_wait(sequence_number); }
+
+  Result<SharedBuffer> allocate_buffer(size_t size_bytes) override {
+    return context_.memory->allocate_buffer(size_bytes);
+  }
+
+  Result<SharedBuffer> allocate_node_buffer(size_t size_bytes) override {
+    const CallerScope scope(engine_);
+    LOCKSTEP_RETURN_IF_ERROR(context_.executor.status());
+    Result<SharedBuffer> buffer = SharedBuffer();
+    LOCKSTEP_RETURN_IF_ERROR(wait_for_task(allocate_for_node(context_, node_barrier_, size_bytes, buffer), nullptr));
+    return buffer;
+  }
+
+  Status node_barrier() override {
+    const CallerScope scope(engine_);
+    LOCKSTEP_RETURN_IF_ERROR(context_.executor.status());
+    return wait_for_task(pass_node_barrier(), nullptr);
+  }
+
+  Status set_tuning(const CollectiveTuning& tuning) override {
+    const size_t segment_size = tuning.segment_size_bytes;
+    if (segment_size != 0 && (segment_size < kMinimumSegmentSizeBytes || segment_size > kMaximumSegmentSizeBytes)) {
+      return make_error(ErrorCode::kInvalidArgument, "segment_size_bytes is {}, expected 0 or {} to {}", segment_size,
+                        kMinimumSegmentSizeBytes, kMaximumSegmentSizeBytes);
+    }
+    const auto schedule = static_cast<uint64_t>(tuning.schedule);
+    if (tuning.schedule > AllreduceSchedule::kTwoDimensional) {
+      return make_error(ErrorCode::kInvalidArgument, "schedule {} is not defined", schedule);
+    }
+    // A barrier with the previous tuning finds ranks that disagree before they use different schedules.
+    Operation barrier;
+    barrier.record.arguments = {
+        .kind = OperationKind::kTuning,
+        .count = extend_hash(extend_hash(extend_hash(0, schedule), tuning.connection_count), segment_size)};
+    LOCKSTEP_RETURN_IF_ERROR(run_operation(barrier));
+    tuning_ = tuning;
+    return {};
+  }
+
+  Status run(const Collective& collective) override {
+    Operation operation;
+    LOCKSTEP_RETURN_IF_ERROR(prepare_operation(collective, context_.topology, operation));
+    LOCKSTEP_RETURN_IF_ERROR(run_operation(operation));
+    if (collective.kind == CollectiveKind::kBarrier && on_first_barrier_) std::exchange(on_first_barrier_, nullptr)();
+    return {};
+  }
+
+  Request start(const Collective& collective) override {
+    auto pending = std::make_unique<PendingOperation>(*this);
+    LOCKSTEP_RETURN_IF_ERROR(prepare_operation(collective, context_.topology, pending->operation));
+    const CallerScope scope(engine_);
+    LOCKSTEP_RETURN_IF_ERROR(enter_operation(pending->operation));
+    pending->task = start_task(pending->operation, /*is_deferred=*/true);
+    return Request(std::move(pending));
+  }
+
+  Request start_node_allreduce(MutableByteSpan values, DataType type, Reduction reduction) override {
+    auto pending = std::make_unique<PendingOperation>(*this);
+    LOCKSTEP_RETURN_IF_ERROR(prepare_operation({CollectiveKind::kAllreduce, values, values, type, reduction},
+                                               context_.topology, pending->operation));
+    if (!values.empty() && !context_.memory->contains(values.data())) {
+      return make_error(ErrorCode::kInvalidArgument, "the values of a node allreduce are not in a node buffer");
+    }
+    pending->operation.record.arguments.kind = OperationKind::kNodeAllreduce;
+    return start_node_call(std::move(pending), nullptr);
+  }
+
+  Result<RegionPlanId> plan_region_allreduce(std::span<const RegionDeclaration> arrays) override {
+    LOCKSTEP_ASSIGN_OR_RETURN(RankRegions regions, divide_into_tiles(arrays, *context_.memory));
+    Operation operation;
+    operation.record.arguments = {.kind = OperationKind::kRegionPlan, .count = regions.grid.get_digest()};
+    const CallerScope scope(engine_);
+    LOCKSTEP_RETURN_IF_ERROR(enter_operation(operation));
+    RegionPlan& plan = region_allreduces_.emplace_back(std::move(regions)).plan();
+    LOCKSTEP_RETURN_IF_ERROR(wait_for_task(execute_in_order(operation, /*is_deferred=*/false, &plan), &operation));
+    return RegionPlanId{static_cast<uint32_t>(region_allreduces_.size())};
+  }
+
+  Request start_region_allreduce(RegionPlanId plan) override {
+    if (plan.value == 0 || plan.value > region_allreduces_.size()) {
+      return make_error(ErrorCode::kInvalidArgument, "plan {} is not a result of plan_region_allreduce", plan);
+    }
+    auto pending = std::make_unique<PendingOperation>(*this);
+    pending->operation.record.arguments = {.kind = OperationKind::kRegionAllreduce, .count = plan.value};
+    return start_node_call(std::move(pending), &region_allreduces_[plan.value - 1]);
+  }
+
+ private:
+  struct PendingOperation final : Request::Completion {
+    explicit PendingOperation(GangCommunicator& owner) : communicator(owner) {}
+    Status wait() override { return communicator.wait_for_operation(*this); }
+
+    GangCommunicator& communicator;
+    Operation operation;
+    std::optional<uint64_t> node_call_index;
+    Task task;
+  };
+
+  Status enter_operation(Operation& operation) {
+    if (!context_.executor.status().ok()) return context_.executor.status();
+    operation.tuning = tuning_;
+    if (!is_point_to_point(operation)) operation.record = log_.enter_operation(operation.record.arguments);
+    return {};
+  }
+
+  Status run_operation(Operation& operation) {
+    const CallerScope scope(engine_);
+    LOCKSTEP_RETURN_IF_ERROR(enter_operation(operation));
+    return wait_for_task(start_task(operation, /*is_deferred=*/false), &operation);
+  }
+
+  Task start_task(const Operation& operation, bool is_deferred) {
+    if (!is_point_to_point(operation)) return execute_in_order(operation, is_deferred, nullptr);
+    const Envelope envelope{&operation.record, operation.root, operation.tag};
+    return operation.kind == CollectiveKind::kSend
+               ? context_.messenger.send_message(envelope, BufferList(operation.input))
+               : context_.messenger.receive_message(envelope, BufferList(operation.output));
+  }
+
+  /// Runs `operation`, or builds `plan` if it is given, after all earlier collectives.
+  Task execute_in_order(const Operation& operation, bool is_deferred, RegionPlan* plan) {
+    const uint64_t index = started_collective_count_++;
+    if (is_deferred) co_await engine_.defer_task();
+    co_await context_.executor.wait_until([this, index] { return completed_collective_count_ == index; });
+    const Task task = plan ? build_region_plan(context_, operation, *plan) : execute_collective(context_, operation);
+    co_await task;
+    ++completed_collective_count_;
+  }
+
+  Task pass_node_barrier() { co_await node_barrier_.synchronize(); }
+
+  /// Starts `region`, or a node allreduce if it is null.
+  Request start_node_call(std::unique_ptr<PendingOperation> pending, RegionAllreduce* region) {
+    const CallerScope scope(engine_);
+    LOCKSTEP_RETURN_IF_ERROR(node_calls_.check_capacity());
+    LOCKSTEP_RETURN_IF_ERROR(enter_operation(pending->operation));
+    const uint32_t driver_local_rank = region ? local_rank_count() - 1 : 0;
+    const uint64_t index = node_calls_.start_call(pending->operation, driver_local_rank);
+    pending->node_call_index = index;
+    if (local_rank() == driver_local_rank) pending->task = drive_node_call(pending->operation, index, region);
+    return Request(std::move(pending));
+  }
+
+  Task drive_node_call(const Operation& operation, uint64_t index, RegionAllreduce* region) {
+    co_await engine_.defer_task();
+    co_await node_calls_.wait_for_ranks(index);
+    const Task task = region ? region->execute_plan(context_, operation.record) : allreduce_node_values(context_, operation);
+    co_await task;
+    node_calls_.complete_call(index);
+  }
+
+  Status wait_for_operation(PendingOperation& pending) {
+    const CallerScope scope(engine_);
+    const Task task = std::move(pending.task);
+    if (!pending.node_call_index) return wait_for_task(task, &pending.operation);
+    const uint64_t index = *pending.node_call_index;
+    node_calls_.begin_wait(index);
+    return wait_until([this, index] { return node_calls_.is_complete(index); }, &pending.operation);
+  }
+
+  Status wait_for_task(const Task& task, const Operation* operation) {
+    return wait_until([&task] { return task.is_done(); }, operation);
+  }
+
+  /// `operation` is null for a barrier or an allocation of the node.
+  Status wait_until(const std::function<bool()>& is_done, const Operation* operation) {
+    log_.begin_wait(operation && is_point_to_point(*operation) ? std::optional(operation->root) : std::nullopt);
+    if (!engine_.run_until(is_done, timeout_)) {
+      context_.executor.report_error(make_error(ErrorCode::kDeadlineExceeded,
+                                                "collective timeout: rank {} made no progress for {:g} s in {}", rank(),
+                                                to_seconds(timeout_), describe_wait(operation)));
+    }
+    log_.end_wait(operation ? operation->record.sequence_number : 0);
+    return context_.executor.status();
+  }
+
+  std::string describe_wait(const Operation* operation) const {
+    if (!operation) return "node_barrier or allocate_node_buffer";
+    const std::string call = describe_arguments(operation->record.arguments);
+    if (is_point_to_point(*operation)) return fmt::format("{} with peer {} and tag {}", call, operation->root, operation->tag);
+    const std::string ranks = log_.list_missing_ranks(operation->record.sequence_number);
+    return fmt::format("{}; missing ranks of its node: {}", call, ranks.empty() ? "none" : ranks);
+  }
+
+  Context context_;
+  Duration timeout_;
+  std::function<void()> on_first_barrier_;
+  CollectiveTuning tuning_;
+  OperationLog log_;
+  StepBarrier node_barrier_;
+  NodeCalls node_calls_;
+  std::deque<RegionAllreduce> region_allreduces_;
+  uint64_t started_collective_count_ = 0;
+  uint64_t completed_collective_count_ = 0;
+  ProgressEngine engine_;  ///< Last, so that its thread stops first.
+};
+
+}  // namespace
+}  // namespace lockstep::collectives
+
+namespace lockstep {
+
+Result<std::unique_ptr<RuntimeCommunicator>> create_communicator(CommunicatorOptions options) {
+  uint64_t rank_count = 0;
+  for (const uint32_t count : options.node_rank_counts) {
+    rank_count += count;
+    if (count > 0 && count <= collectives::kMaximumLocalRankCount) continue;
+    return make_error(ErrorCode::kInvalidArgument, "a node has {} ranks, expected 1 to {}", count,
+                      collectives::kMaximumLocalRankCount);
+  }
+  if (options.rank >= rank_count) {
+    return make_error(ErrorCode::kInvalidArgument, "rank {} is not below rank_count {}", options.rank, rank_count);
+  }
+  collectives::Topology topology(options.rank, std::move(options.node_rank_counts), options.host_rank_count);
+  LOCKSTEP_ASSIGN_OR_RETURN(auto memory,
+                            collectives::NodeMemory::map_file(options.files.memory.get(), topology.local_rank_count));
+  LOCKSTEP_ASSIGN_OR_RETURN(StatusPage page,
+                            StatusPage::map_file(options.files.status_page.get(), topology.local_rank_count));
+  auto communicator =
+      std::make_unique<collectives::GangCommunicator>(std::move(topology), std::move(memory), std::move(page), options);
+  LOCKSTEP_RETURN_IF_ERROR(communicator->open_descriptors());
+  return communicator;
+}
+
+}  // namespace lockstep

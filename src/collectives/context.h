@@ -1,0 +1,30 @@
+#pragma once
+
+#include "collectives/local_group.h"
+#include "collectives/schedules.h"
+
+namespace lockstep::collectives {
+
+/// The parts of a rank's communicator that algorithms use.
+struct Context {
+  Context(Topology gang_topology, std::shared_ptr<NodeMemory> node_memory, CommunicatorOptions& options)
+      : topology(std::move(gang_topology)),
+        memory(std::move(node_memory)),
+        poller(*memory, topology),
+        messenger(topology, *memory, poller, executor, options.attempt_id, std::move(options.link_provider)),
+        local(topology, *memory, poller, executor) {}
+
+  Group make_group(const OperationRecord& record, uint64_t tag = 0) {
+    return Group::span_nodes(messenger, topology, record, tag);
+  }
+
+  Topology topology;
+  std::shared_ptr<NodeMemory> memory;
+  Executor executor;
+  Poller poller;
+  Messenger messenger;
+  LocalGroup local;
+  SharedBuffer all_to_all_buffer;  ///< Kept between calls, so that its pages stay committed.
+};
+
+}  // namespace lockstep::collectives

@@ -1,0 +1,144 @@
+#include "collectives/progress_engine.h"
+
+#include <sched.h>
+
+#include <csignal>
+
+namespace lockstep::collectives {
+namespace {
+
+using namespace std::chrono_literals;
+using SleepState = Poller::SleepState;
+
+/// A rank with its own core polls for kSpinDuration, and yields between polls after kBusySpinDuration.
+constexpr Duration kBusySpinDuration = 5us;
+constexpr Duration kSpinDuration = 2ms;
+constexpr int kPollsPerClockReading = 16;
+constexpr Duration kMaximumSleepDuration = 1s;
+/// A closed connection usually means a failed rank, which the workers report with its cause in this time.
+constexpr Duration kDisconnectionTimeout = 3s;
+
+uint32_t get_core_count() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+}  // namespace
+
+ProgressEngine::ProgressEngine(const Topology& topology, NodeMemory& memory, Poller& poller, Executor& executor,
+                               Messenger& messenger, uint32_t host_rank_count)
+    : topology_(topology),
+      memory_(memory),
+      poller_(poller),
+      executor_(executor),
+      messenger_(messenger),
+      has_dedicated_core_(std::max(host_rank_count, topology.local_rank_count) <= get_core_count()) {}
+
+ProgressEngine::~ProgressEngine() {
+  if (!background_thread_.joinable()) return;
+  enter_caller();
+  is_stopping_ = true;
+  poller_.announce_sleep(SleepState::kEpoll);
+  poller_.wake_rank(topology_.local_rank);
+  mutex_.unlock();
+  background_condition_.notify_one();
+  background_thread_.join();
+}
+
+void ProgressEngine::enter_caller() {
+  if (mutex_.try_lock()) return;
+  is_caller_entering_ = true;
+  mutex_.lock();
+  is_caller_entering_ = false;
+}
+
+void ProgressEngine::leave_caller() {
+  if (!executor_.has_waiting_task()) return mutex_.unlock();
+  // The background thread may still sleep from before this call, so announce the sleep on its behalf.
+  poller_.announce_sleep(SleepState::kEpoll);
+  messenger_.advance_transfers();
+  if (executor_.has_ready_task()) poller_.wake_rank(topology_.local_rank);
+  if (!background_thread_.joinable()) background_thread_ = std::thread([this] { run_background_thread(); });
+  mutex_.unlock();
+  background_condition_.notify_one();
+}
+
+bool ProgressEngine::make_progress() {
+  ++pass_count_;
+  const bool has_transferred = messenger_.advance_transfers();
+  return executor_.resume_ready_tasks() || has_transferred || !executor_.status().ok();
+}
+
+bool ProgressEngine::run_until(const std::function<bool()>& is_done, Duration timeout) {
+  while (executor_.status().ok() && !is_done()) {
+    if (make_progress() || (has_dedicated_core_ && spin_until_progress(is_done))) continue;
+    if (!sleep_until_progress(is_done, timeout)) return false;
+  }
+  return true;
+}
+
+bool ProgressEngine::spin_until_progress(const std::function<bool()>& is_done) {
+  const bool uses_sockets = messenger_.has_socket_transfers();
+  std::optional<TimePoint> start_time;
+  while (true) {
+    for (int poll_index = 0; poll_index < kPollsPerClockReading; ++poll_index) {
+      if (uses_sockets) poller_.collect_events(0s);
+      if (make_progress() || is_done()) return true;
+#ifdef __x86_64__
+      __builtin_ia32_pause();
+#endif
+    }
+    const TimePoint now = Clock::now();
+    if (!start_time) start_time = now;
+    if (now - *start_time > kSpinDuration) return false;
+    if (now - *start_time > kBusySpinDuration) sched_yield();
+  }
+}
+
+bool ProgressEngine::sleep_until_progress(const std::function<bool()>& is_done, Duration timeout) {
+  const SleepState state = messenger_.has_socket_transfers() ? SleepState::kEpoll : SleepState::kFutex;
+  const SharedCounter& node_progress_count = memory_.get_node_control().progress_count;
+  uint64_t progress_count = node_progress_count;
+  TimePoint progress_time = Clock::now();
+  bool has_progress = false;
+  for (Duration idle_time{}; idle_time < timeout; idle_time = Clock::now() - progress_time) {
+    if (const auto rank = idle_time >= kDisconnectionTimeout ? messenger_.find_disconnected_rank() : std::nullopt) {
+      executor_.report_error(
+          make_error(ErrorCode::kAborted, "rank {} lost its connection to rank {}", topology_.rank, *rank));
+    }
+    poller_.announce_sleep(state);
+    has_progress = make_progress() || is_done();
+    if (has_progress) break;
+    const Duration duration = std::min(kMaximumSleepDuration, timeout - idle_time);
+    state == SleepState::kEpoll ? poller_.collect_events(duration) : poller_.sleep_on_futex(duration);
+    poller_.announce_sleep(SleepState::kAwake);
+    if (make_progress() || is_done()) return true;
+    if (const uint64_t count = node_progress_count; std::exchange(progress_count, count) != count) {
+      progress_time = Clock::now();
+    }
+  }
+  poller_.announce_sleep(SleepState::kAwake);
+  return has_progress;
+}
+
+void ProgressEngine::run_background_thread() {
+  sigset_t signals;
+  sigfillset(&signals);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  std::unique_lock lock(mutex_);
+  while (true) {
+    background_condition_.wait(
+        lock, [this] { return is_stopping_ || (!is_caller_entering_ && executor_.has_waiting_task()); });
+    if (is_stopping_) return;
+    poller_.announce_sleep(SleepState::kAwake);
+    if (make_progress()) continue;
+    poller_.announce_sleep(SleepState::kEpoll);
+    if (make_progress()) continue;
+    lock.unlock();
+    poller_.wait_for_events();
+    lock.lock();
+    poller_.collect_events(0s);
+  }
+}
+
+}  // namespace lockstep::collectives

@@ -1,0 +1,64 @@
+// The threads that execute a rank's collectives.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "collectives/messenger.h"
+
+namespace lockstep::collectives {
+
+/// The caller's thread executes all tasks while it waits for one. A background thread, which starts when it is
+/// first needed, executes those that are incomplete while the caller computes.
+class ProgressEngine {
+ public:
+  /// Gives the caller's thread exclusive use of the executor, the messenger and the poller.
+  class CallerScope {
+   public:
+    explicit CallerScope(ProgressEngine& engine) : engine_(engine) { engine_.enter_caller(); }
+    CallerScope(const CallerScope&) = delete;
+    CallerScope& operator=(const CallerScope&) = delete;
+    ~CallerScope() { engine_.leave_caller(); }
+
+   private:
+    ProgressEngine& engine_;
+  };
+
+  ProgressEngine(const Topology& topology, NodeMemory& memory, Poller& poller, Executor& executor,
+                 Messenger& messenger, uint32_t host_rank_count);
+  ~ProgressEngine();
+
+  /// Needs a CallerScope. Executes tasks until `is_done()` or an error of the executor. Returns false if the
+  /// node made no progress for `timeout`.
+  bool run_until(const std::function<bool()>& is_done, Duration timeout);
+
+  /// Returns an awaitable that completes once a thread executes tasks, so that `start` returns at once.
+  auto defer_task() {
+    return executor_.wait_until([this, pass_count = pass_count_] { return pass_count_ != pass_count; });
+  }
+
+ private:
+  void enter_caller();
+  void leave_caller();
+  bool make_progress();
+  bool spin_until_progress(const std::function<bool()>& is_done);
+  bool sleep_until_progress(const std::function<bool()>& is_done, Duration timeout);
+  void run_background_thread();
+
+  const Topology& topology_;
+  NodeMemory& memory_;
+  Poller& poller_;
+  Executor& executor_;
+  Messenger& messenger_;
+  bool has_dedicated_core_;
+  uint64_t pass_count_ = 0;
+
+  std::mutex mutex_;
+  std::condition_variable background_condition_;
+  std::atomic<bool> is_caller_entering_ = false;
+  bool is_stopping_ = false;
+  std::thread background_thread_;
+};
+
+}  // namespace lockstep::collectives

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "collectives/region_plan.h"
+
+namespace lockstep::collectives {
+
+/// Executes a plan on the node's driver, in two hops: terms go to each tile's owner, and sums come back.
+class RegionAllreduce {
+ public:
+  explicit RegionAllreduce(RankRegions regions) : plan_{std::move(regions)} {}
+
+  RegionPlan& plan() { return plan_; }
+
+  /// Executions of one plan run one at a time, in call order.
+  Task execute_plan(Context& context, const OperationRecord& record);
+
+ private:
+  struct Message {
+    uint32_t peer_rank;
+    std::span<const NodeTile* const> tiles;
+    std::vector<std::byte> payload;
+    Task transfer;
+  };
+
+  static std::vector<Message> make_messages(const Topology& topology, const TileRoutes& routes);
+  void allocate_buffers(const Topology& topology);
+  void send_terms(Context& context, const OperationRecord& record);
+  std::vector<Task> send_sums(Context& context, const OperationRecord& record);
+  MutableByteSpan get_sum(const NodeTile& tile);
+
+  RegionPlan plan_;
+  std::vector<std::byte> sums_;
+  std::vector<Message> outgoing_terms_;
+  std::vector<Message> incoming_terms_;
+  std::vector<Message> incoming_sums_;
+  uint64_t started_count_ = 0;
+  uint64_t completed_count_ = 0;
+};
+
+}  // namespace lockstep::collectives

@@ -1,0 +1,50 @@
+// The validation of region declarations, and their division into tiles.
+#pragma once
+
+#include "collectives/node_memory.h"
+#include "collectives/reduction_kernels.h"
+
+namespace lockstep::collectives {
+
+struct TileShape {
+  size_t get_size_bytes() const { return row_count * row_size_bytes; }
+
+  size_t row_count;
+  size_t row_size_bytes;
+  DataType type;
+};
+
+/// Numbers the tiles of a plan's arrays: array by array, and row by row.
+class TileGrid {
+ public:
+  static Result<TileGrid> create(std::span<const RegionDeclaration> arrays);
+
+  uint64_t get_digest() const;
+  uint32_t get_tile_index(size_t array_index, int64_t row, int64_t column) const;
+  TileShape get_shape(uint32_t tile_index) const;
+
+ private:
+  std::vector<RegionDeclaration> arrays_;  ///< Without patches.
+  std::vector<uint32_t> first_tile_indices_;
+};
+
+/// The memory that a patch has for one tile.
+struct TileUse {
+  uint32_t tile_index;
+  uint32_t is_needed;  ///< 0 if it is contributed.
+  uint64_t offset;     ///< In the node's memory.
+  uint64_t row_stride_bytes;
+
+  friend auto operator<=>(const TileUse&, const TileUse&) = default;
+};
+
+/// What one rank declared.
+struct RankRegions {
+  TileGrid grid;
+  std::vector<TileUse> uses;
+  std::vector<SharedBuffer> buffers;  ///< Contain the patches.
+};
+
+Result<RankRegions> divide_into_tiles(std::span<const RegionDeclaration> arrays, NodeMemory& memory);
+
+}  // namespace lockstep::collectives

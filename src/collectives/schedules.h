@@ -1,0 +1,73 @@
+// Communication patterns between nodes. journal/collective-schedules.md compares them.
+#pragma once
+
+#include "collectives/messenger.h"
+#include "collectives/reduction_kernels.h"
+
+namespace lockstep::collectives {
+
+/// The ranks that run one schedule: those with this rank's local rank, on the nodes `first_node` + i
+/// `node_stride` for each member i. Concurrent schedules of one operation have different tags.
+struct Group {
+  /// Returns the group that has one member on every node.
+  static Group span_nodes(Messenger& messenger, const Topology& topology, const OperationRecord& record,
+                          uint64_t tag = 0) {
+    return {&messenger, &topology, &record, tag, topology.node_index, topology.node_count};
+  }
+
+  /// Member indices are taken modulo `size`.
+  Task send_to(uint32_t member, BufferList payload) const {
+    return messenger->send_message(make_envelope(member), std::move(payload));
+  }
+  Task receive_from(uint32_t member, BufferList payload) const {
+    return messenger->receive_message(make_envelope(member), std::move(payload));
+  }
+  Envelope make_envelope(uint32_t member) const {
+    const uint32_t node = first_node + member % size * node_stride;
+    const uint32_t local_rank = uses_last_ranks ? topology->node_rank_counts[node] - 1 : topology->local_rank;
+    return {record, topology->first_ranks[node] + local_rank, tag};
+  }
+
+  Messenger* messenger;
+  const Topology* topology;
+  const OperationRecord* record;
+  uint64_t tag;
+  uint32_t index;  ///< Of this rank.
+  uint32_t size;
+  uint32_t first_node = 0;
+  uint32_t node_stride = 1;
+  bool uses_last_ranks = false;  ///< Whether the members are instead the last ranks of their nodes.
+};
+
+/// A buffer with one block for each member of a group.
+struct Blocks {
+  /// Returns `block_count` blocks from block `first` modulo `count`: those up to the end, and the rest.
+  std::array<MutableByteSpan, 2> get_ranges(uint32_t first, uint32_t block_count) const;
+  BufferList get_payload(uint32_t first, uint32_t block_count) const;
+
+  MutableByteSpan bytes;
+  uint32_t count;
+  std::span<const size_t> offsets;  ///< Of each block and of the end. Empty for nearly equal blocks.
+};
+
+// The trees are binomial, so that they use only connections of the circulant schedules.
+
+Task reduce_over_tree(Group group, MutableByteSpan values, ReductionKernel kernel, uint32_t root);
+Task broadcast_over_tree(Group group, MutableByteSpan values, uint32_t root);
+Task gather_over_tree(Group group, Blocks blocks, uint32_t root);
+Task scatter_over_tree(Group group, Blocks blocks, uint32_t root);
+
+/// Leaves the reduction of block i at member i, and overwrites the other blocks.
+Task reduce_scatter_blocks(Group group, Blocks blocks, ReductionKernel kernel,
+                           AllreduceSchedule schedule = AllreduceSchedule::kCirculant);
+/// Copies block i from member i to all members.
+Task allgather_blocks(Group group, Blocks blocks, AllreduceSchedule schedule = AllreduceSchedule::kCirculant);
+
+// These select a schedule by size and node count.
+
+Task allreduce_between_nodes(Group group, MutableByteSpan values, ReductionKernel kernel,
+                             AllreduceSchedule schedule);
+Task reduce_between_nodes(Group group, MutableByteSpan values, ReductionKernel kernel, uint32_t root);
+Task broadcast_between_nodes(Group group, MutableByteSpan values, uint32_t root);
+
+}  // namespace lockstep::collectives
