@@ -28,8 +28,9 @@ class DownloadOperation final : public Operation {
 
   void fetch_window() {
     FetchPlan plan{.blocks = {download_.block},
-                   .ranges = {{.offset = offset_, .destination = get_window()}},
-                   .program_sha256 = download_.program_sha256};
+                   .ranges = {{.offset = offset_, .size_bytes = get_window().size()}},
+                   .program_sha256 = download_.program_sha256,
+                   .store_bytes = make_buffer_sink(buffer_.get())};
     plan.blocks[0].clear_worker_ids();
     for (const proto::WorkerAddress& holder : download_.holders) {
       if (plan.workers.emplace(holder.worker_id(), holder).second)

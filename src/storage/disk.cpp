@@ -17,14 +17,7 @@ class LocalFile final : public DiskFile {
       : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
 
   Status write_range(uint64_t offset, ByteSpan bytes) override {
-    while (!bytes.empty()) {
-      const ssize_t size_bytes =
-          pwrite(descriptor_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
-      if (size_bytes < 0) return make_errno_error("write " + path_);
-      bytes = bytes.subspan(size_bytes);
-      offset += size_bytes;
-    }
-    return {};
+    return write_file_range(descriptor_.get(), offset, bytes, path_);
   }
 
   Status read_range(uint64_t offset, MutableByteSpan destination) override {
@@ -100,6 +93,16 @@ class LocalDisk final : public Disk {
 };
 
 }  // namespace
+
+Status write_file_range(int descriptor, uint64_t offset, ByteSpan bytes, std::string_view file_name) {
+  while (!bytes.empty()) {
+    const ssize_t size_bytes = pwrite(descriptor, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (size_bytes < 0) return make_errno_error(fmt::format("write {}", file_name));
+    bytes = bytes.subspan(size_bytes);
+    offset += size_bytes;
+  }
+  return {};
+}
 
 Result<std::unique_ptr<DiskFile>> open_local_file(const std::filesystem::path& path, OpenMode mode) {
   int flags = O_CLOEXEC | (mode == OpenMode::kRead ? O_RDONLY : O_RDWR);

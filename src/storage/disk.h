@@ -41,6 +41,9 @@ class Disk {
   virtual Result<uint64_t> get_available_bytes() = 0;
 };
 
+/// `file_name` is used in the error message.
+Status write_file_range(int descriptor, uint64_t offset, ByteSpan bytes, std::string_view file_name);
+
 Result<std::unique_ptr<DiskFile>> open_local_file(const std::filesystem::path& path, OpenMode mode);
 
 /// `directory` exists.

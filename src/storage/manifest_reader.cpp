@@ -71,7 +71,8 @@ class ManifestReader final : public RecordReader {
 
   void start_fetch(Page& page) {
     page.status = start_on_loop<Status>(session_.get_loop(), [this, &page](const auto& on_fetched) {
-      page.fetch = fetch_ranges(session_.get_context(), page.plan.take_fetch_plan(page.get_bytes()),
+      page.fetch = fetch_ranges(session_.get_context(),
+                                page.plan.take_fetch_plan(make_buffer_sink(page.buffer.bytes.get())),
                                 [&page, on_fetched](const FetchResult& result) {
                                   page.fetch.reset();
                                   on_fetched(result.status);

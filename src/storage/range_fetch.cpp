@@ -25,13 +25,13 @@ class RangeFetch final : public Operation {
         plan_(std::move(plan)),
         on_fetched_(std::move(on_fetched)),
         blocks_(plan_.blocks.size()),
-        missing_bytes_(plan_.ranges.size()),
         timer_(context.peers.get_loop()) {
     const uint32_t local_worker_id = context.peers.get_local_worker_id();
     plan_.workers[local_worker_id].set_worker_id(local_worker_id);
-    for (size_t index = 0; index < plan_.ranges.size(); ++index) {
-      missing_bytes_[index] = plan_.ranges[index].destination.size();
-      if (missing_bytes_[index] == 0) continue;
+    uint64_t sink_offset = 0;
+    for (size_t index = 0; index < plan_.ranges.size(); sink_offset += plan_.ranges[index++].size_bytes) {
+      range_progress_.push_back({sink_offset});
+      if (plan_.ranges[index].size_bytes == 0) continue;
       blocks_[plan_.ranges[index].block_index].range_indexes.insert(index);
       ++missing_range_count_;
     }
@@ -53,6 +53,12 @@ class RangeFetch final : public Operation {
     Status location_error;  ///< From the latest lookup.
     Status last_error{ErrorCode::kUnavailable, "the coordinator does not answer"};
     uint32_t last_failed_holder_id = 0;
+  };
+
+  struct RangeProgress {
+    uint64_t sink_offset = 0;
+    uint64_t received_bytes = 0;
+    uint32_t crc32c = 0;  ///< Of the received bytes. A holder answers the reads of a block in order.
   };
 
   struct Piece {
@@ -95,7 +101,8 @@ class RangeFetch final : public Operation {
       return;
     }
     for (const size_t range_index : block.range_indexes) {
-      const size_t size_bytes = missing_bytes_[range_index] = plan_.ranges[range_index].destination.size();
+      const size_t size_bytes = plan_.ranges[range_index].size_bytes;
+      range_progress_[range_index] = {range_progress_[range_index].sink_offset};
       for (size_t offset = 0; offset < size_bytes; offset += kChunkSizeBytes) {
         holders_[holder_id].pieces.push_back(
             {range_index, offset, std::min(kChunkSizeBytes, size_bytes - offset), block.generation});
@@ -114,6 +121,7 @@ class RangeFetch final : public Operation {
 
   /// Ends every event handler, because it may destroy this object.
   void advance_fetch() {
+    if (!sink_status_.ok()) return finish_fetch(sink_status_, 0);
     if (missing_range_count_ == 0) return finish_fetch({}, last_holder_id_);
     for (const uint32_t holder_id : std::exchange(ready_holder_ids_, {})) {
       Holder& holder = holders_[holder_id];
@@ -182,9 +190,11 @@ class RangeFetch final : public Operation {
 
   void store_piece(uint32_t holder_id, const Piece& piece, ByteSpan bytes) {
     const FetchRange& range = plan_.ranges[piece.range_index];
-    std::memcpy(range.destination.data() + piece.offset, bytes.data(), bytes.size());
-    if ((missing_bytes_[piece.range_index] -= bytes.size()) > 0) return;
-    if (range.crc32c && compute_crc32c(range.destination) != *range.crc32c) {
+    RangeProgress& progress = range_progress_[piece.range_index];
+    if (range.crc32c) progress.crc32c = compute_crc32c(bytes, progress.crc32c);
+    if (sink_status_.ok()) sink_status_ = plan_.store_bytes(progress.sink_offset + piece.offset, bytes);
+    if ((progress.received_bytes += bytes.size()) < range.size_bytes) return;
+    if (range.crc32c && progress.crc32c != *range.crc32c) {
       context_.peers.request_verification(plan_.workers.at(holder_id), plan_.blocks[range.block_index].id());
       return fail_holder(
           range.block_index,
@@ -295,7 +305,8 @@ class RangeFetch final : public Operation {
   FetchPlan plan_;
   std::function<void(const FetchResult&)> on_fetched_;  ///< Empty once the fetch has finished.
   std::vector<Block> blocks_;
-  std::vector<size_t> missing_bytes_;  ///< For each range.
+  std::vector<RangeProgress> range_progress_;
+  Status sink_status_;
   size_t missing_range_count_ = 0;
   std::map<uint32_t, Holder> holders_;
   std::set<uint32_t> ready_holder_ids_;  ///< They have new pieces or a free request.
@@ -308,6 +319,13 @@ class RangeFetch final : public Operation {
 };
 
 }  // namespace
+
+RangeSink make_buffer_sink(std::byte* buffer) {
+  return [buffer](uint64_t offset, ByteSpan bytes) {
+    std::memcpy(buffer + offset, bytes.data(), bytes.size());
+    return Status();
+  };
+}
 
 PendingOperation fetch_ranges(TransferContext& context, FetchPlan plan,
                               std::function<void(const FetchResult&)> on_fetched) {

@@ -5,10 +5,15 @@
 
 namespace lockstep::storage {
 
+using RangeSink = std::function<Status(uint64_t offset, ByteSpan bytes)>;
+
+/// `buffer` is valid while the operation exists.
+RangeSink make_buffer_sink(std::byte* buffer);
+
 struct FetchRange {
   size_t block_index = 0;  ///< In FetchPlan::blocks.
   uint64_t offset = 0;
-  MutableByteSpan destination;     ///< Valid while the operation exists.
+  uint64_t size_bytes = 0;
   std::optional<uint32_t> crc32c;  ///< Without it, the caller verifies the bytes.
 };
 
@@ -17,6 +22,8 @@ struct FetchPlan {
   std::map<uint32_t, proto::WorkerAddress> workers;  ///< The local worker needs no entry.
   std::vector<FetchRange> ranges;
   std::string program_sha256;  ///< See wire::ReadRanges.
+  /// Stores bytes at `offset` in the concatenation of the ranges. Later calls can replace them.
+  RangeSink store_bytes;
 };
 
 struct FetchResult {

@@ -102,8 +102,7 @@ PagePlan::PagePlan(const proto::Manifest& manifest, std::span<const SelectedSect
     if (is_new) fetch_plan_.blocks.push_back(manifest.parts(section.part_index).block());
     read_sizes_bytes.resize(fetch_plan_.blocks.size());
     read_sizes_bytes[entry->second] += section.size_bytes;
-    fetch_plan_.ranges.push_back(
-        {.block_index = entry->second, .offset = section.block_offset, .crc32c = section.crc32c});
+    fetch_plan_.ranges.push_back({entry->second, section.block_offset, section.size_bytes, section.crc32c});
   }
   std::unordered_set<uint32_t> holder_ids;
   HolderBalancer balancer(local_worker_id);
@@ -116,12 +115,14 @@ PagePlan::PagePlan(const proto::Manifest& manifest, std::span<const SelectedSect
   }
 }
 
-FetchPlan PagePlan::take_fetch_plan(MutableByteSpan buffer) {
-  for (size_t index = 0; index < sections_.size(); ++index) {
-    fetch_plan_.ranges[index].destination = buffer.first(sections_[index].size_bytes);
-    buffer = buffer.subspan(sections_[index].size_bytes);
-  }
+FetchPlan PagePlan::take_fetch_plan(RangeSink sink) {
+  fetch_plan_.store_bytes = std::move(sink);
   return std::move(fetch_plan_);
+}
+
+bool PagePlan::has_duplicates() const {
+  return std::ranges::any_of(
+      sections_, [](const SelectedSection& section) { return section.duplicate_record_count > 0; });
 }
 
 Status PagePlan::remove_duplicates(MutableByteSpan buffer) {

@@ -31,8 +31,9 @@ class PagePlan {
   const std::vector<SelectedSection>& get_sections() const { return sections_; }
   uint64_t get_size_bytes() const { return size_bytes_; }
 
-  /// Returns the plan that fills `buffer`, which has get_size_bytes() bytes. Call it once.
-  FetchPlan take_fetch_plan(MutableByteSpan buffer);
+  /// Returns the plan that passes get_size_bytes() bytes to `sink`. Call it once.
+  FetchPlan take_fetch_plan(RangeSink sink);
+  bool has_duplicates() const;
   /// Removes the duplicate records from the filled `buffer`, and updates the sections and the size.
   Status remove_duplicates(MutableByteSpan buffer);
 

@@ -1,7 +1,7 @@
 #include "storage/storage_service.h"
 
 #include <pthread.h>
-#include <sys/mman.h>
+#include <unistd.h>
 
 #include "common/memory_mapping.h"
 #include "common/random.h"
@@ -25,34 +25,33 @@ class PageRead final : public Operation {
   }
 
   Status start_fetch(TransferContext& context) {
-    if (plan_.get_size_bytes() > 0) {
-      LOCKSTEP_ASSIGN_OR_RETURN(page_.memory_file,
-                                create_memory_file("lockstep-input", plan_.get_size_bytes()));
-      LOCKSTEP_ASSIGN_OR_RETURN(
-          mapping_, MemoryMapping::map_file(page_.memory_file.get(), MemoryMapping::Access::kReadWrite));
-      // One call is cheaper than a fault for each page.
-      madvise(mapping_.bytes().data(), mapping_.bytes().size(), MADV_POPULATE_WRITE);
-    }
-    fetch_ =
-        fetch_ranges(context, plan_.take_fetch_plan(mapping_.bytes()), [this](const FetchResult& result) {
-          if (!result.status.ok()) return on_read_({result.status, result.last_holder.worker_id()});
-          page_.status = complete_page();
-          on_read_(std::move(page_));
-        });
+    LOCKSTEP_ASSIGN_OR_RETURN(page_.memory_file,
+                              create_memory_file("lockstep-input", plan_.get_size_bytes()));
+    // Unlike stores to a mapping, writes neither clear the new pages nor build page tables.
+    const RangeSink sink = [this](uint64_t offset, ByteSpan bytes) {
+      return write_file_range(page_.memory_file.get(), offset, bytes, "the input's memory file");
+    };
+    fetch_ = fetch_ranges(context, plan_.take_fetch_plan(sink), [this](const FetchResult& result) {
+      if (!result.status.ok()) return on_read_({result.status, result.last_holder.worker_id()});
+      page_.status = complete_page();
+      on_read_(std::move(page_));
+    });
     return {};
   }
 
  private:
+  Status remove_duplicates() {
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const MemoryMapping mapping,
+        MemoryMapping::map_file(page_.memory_file.get(), MemoryMapping::Access::kReadWrite));
+    LOCKSTEP_RETURN_IF_ERROR(plan_.remove_duplicates(mapping.bytes()));
+    if (ftruncate(page_.memory_file.get(), static_cast<off_t>(plan_.get_size_bytes())) == 0) return {};
+    return make_errno_error("resize the input's memory file");
+  }
+
   Status complete_page() {
-    LOCKSTEP_RETURN_IF_ERROR(plan_.remove_duplicates(mapping_.bytes()));
-    const bool has_shrunk = plan_.get_size_bytes() < mapping_.bytes().size();
-    mapping_ = {};
-    if (plan_.get_size_bytes() == 0) {
-      page_.memory_file.reset();
-    } else if (has_shrunk &&
-               ftruncate(page_.memory_file.get(), static_cast<off_t>(plan_.get_size_bytes())) != 0) {
-      return make_errno_error("resize memory file");
-    }
+    if (plan_.has_duplicates()) LOCKSTEP_RETURN_IF_ERROR(remove_duplicates());
+    if (plan_.get_size_bytes() == 0) page_.memory_file.reset();
     for (const SelectedSection& selected : plan_.get_sections()) {
       proto::Section& section = *page_.reply.add_sections();
       section.set_key(selected.key);
@@ -65,7 +64,6 @@ class PageRead final : public Operation {
   PagePlan plan_;
   std::function<void(SectionPage)> on_read_;
   SectionPage page_;
-  MemoryMapping mapping_;
   PendingOperation fetch_;
 };
 
