@@ -8,6 +8,21 @@ namespace {
 
 using ProgramFiles = google::protobuf::RepeatedPtrField<proto::ProgramFile>;
 
+/// Keeps the coordinator's order, which spreads the load. Omits a worker that stores only other files of the
+/// program, because it may be waiting for this worker's copy of `file`.
+std::vector<proto::WorkerAddress> select_holders(const proto::DefineStage& definition,
+                                                 const proto::ProgramFile& file) {
+  std::vector<proto::WorkerAddress> holders;
+  for (const proto::WorkerAddress& holder : definition.program_holders()) {
+    const auto stores_file = [&](const proto::ProgramFile& other) {
+      return std::ranges::count(other.block().worker_ids(), holder.worker_id()) > 0;
+    };
+    if (stores_file(file) || std::ranges::none_of(definition.program().files(), stores_file))
+      holders.push_back(holder);
+  }
+  return holders;
+}
+
 bool are_files_equal(const proto::ProgramFile& left, const proto::ProgramFile& right) {
   return left.sha256() == right.sha256() && left.name() == right.name() &&
          left.is_executable() == right.is_executable();
@@ -85,18 +100,12 @@ PendingOperation ProgramCache::acquire_program(const proto::DefineStage& definit
 
 void ProgramCache::start_fetches(Entry& entry, const proto::DefineStage& definition,
                                  const proto::WorkerAddress* preferred_holder) {
-  // Workers start at different holders, which spreads the load.
-  std::vector<proto::WorkerAddress> holders(definition.program_holders().begin(),
-                                            definition.program_holders().end());
-  if (!holders.empty())
-    std::ranges::rotate(holders, holders.begin() + options_.own_address.worker_id() % holders.size());
-  if (preferred_holder != nullptr) holders.insert(holders.begin(), *preferred_holder);
-
   for (const proto::ProgramFile& file : entry.files) {
     if (const Status status = check_file_name(file.name()); !status.ok())
       return handle_file_fetched(entry, status);
     entry.size_bytes += file.block().size_bytes();
-    std::vector<proto::WorkerAddress> file_holders = holders;
+    std::vector<proto::WorkerAddress> file_holders = select_holders(definition, file);
+    if (preferred_holder != nullptr) file_holders.insert(file_holders.begin(), *preferred_holder);
     if (has_cached_file(file.sha256())) file_holders.insert(file_holders.begin(), options_.own_address);
     entry.fetches.push_back(storage_.fetch_program_file(
         file, std::move(file_holders), entry.directory / file.name(),
