@@ -59,13 +59,21 @@ def build_program(stages: list[StageCode], interpreter: str, environment: dict[s
     return program
 
 
+def format_user_traceback(error: BaseException) -> str:
+    """Format `error` without the frames of this package."""
+    report = traceback.TracebackException.from_exception(error)
+    frames = [frame for frame in report.stack if Path(frame.filename).parent != Path(__file__).parent]
+    report.stack = traceback.StackSummary.from_list(frames)
+    return "".join(report.format())
+
+
 def capture_failure(function: Callable[[], object]) -> bytes | None:
     """Call `function`, and return the end of its traceback if it raises."""
     try:
         function()
         return None
-    except BaseException:
-        return traceback.format_exc().encode(errors="replace")[-MAXIMUM_TRACEBACK_SIZE_BYTES:]
+    except BaseException as error:
+        return format_user_traceback(error).encode(errors="replace")[-MAXIMUM_TRACEBACK_SIZE_BYTES:]
     finally:
         sys.stdout.flush()
         sys.stderr.flush()

@@ -1,4 +1,5 @@
 """Python records are stored in batches: each byte record of the engine is one pickled sequence."""
+import io
 import pickle
 from collections.abc import Iterable, Iterator
 from itertools import chain, islice
@@ -12,8 +13,20 @@ BATCH_SIZE_BYTES = 1 << 20
 MAXIMUM_BATCH_LENGTH = 8192
 
 
+class ValuePickler(cloudpickle.CloudPickler):  # type: ignore[misc]
+    def reducer_override(self, value: object) -> Any:
+        reduction = super().reducer_override(value)
+        if isinstance(value, type) and issubclass(value, tuple) and reduction is not NotImplemented:
+            # cloudpickle 2.2.0, in Debian 12, omits this entry, which typing.NamedTuple requires.
+            class_namespace = reduction[1][3]
+            class_namespace["__module__"] = value.__module__
+        return reduction
+
+
 def serialize_value(value: object) -> bytes:
-    return bytes(cloudpickle.dumps(value, pickle.HIGHEST_PROTOCOL))
+    content = io.BytesIO()
+    ValuePickler(content, pickle.HIGHEST_PROTOCOL).dump(value)
+    return content.getvalue()
 
 
 def serialize_records(records: Iterable[object]) -> Iterator[bytes]:
