@@ -85,13 +85,15 @@ def serve_stages() -> None:
     sys.path.insert(0, str(program_directory / MODULES_FILE_NAME))
     assert isinstance(sys.stdout, io.TextIOWrapper)
     sys.stdout.reconfigure(line_buffering=True)
-    stages: list[StageCode] = pickle.loads((program_directory / CODE_FILE_NAME).read_bytes())
+    stages: list[StageCode] = []
+    code_file = program_directory / CODE_FILE_NAME
+    load_failure = capture_failure(lambda: stages.extend(pickle.loads(code_file.read_bytes())))
     os.register_at_fork(after_in_child=np.random.seed)  # Ranks must not share one random sequence.
     gc.freeze()  # A collection would otherwise copy the template's pages into every rank.
     gc.set_threshold(50_000)  # Records are allocated in large batches and seldom form cycles.
 
     def run_stage(context: _native.StageContext) -> bytes | None:
-        return capture_failure(lambda: stages[int(context.parameters)].run(context))
+        return load_failure or capture_failure(lambda: stages[int(context.parameters)].run(context))
 
     _native.serve_functions(run_stage, os.fork)
 

@@ -17,9 +17,9 @@ class ValuePickler(cloudpickle.CloudPickler):  # type: ignore[misc]
     def reducer_override(self, value: object) -> Any:
         reduction = super().reducer_override(value)
         if isinstance(value, type) and issubclass(value, tuple) and reduction is not NotImplemented:
-            # cloudpickle 2.2.0, in Debian 12, omits this entry, which typing.NamedTuple requires.
-            class_namespace = reduction[1][3]
-            class_namespace["__module__"] = value.__module__
+            # cloudpickle 2.2.0, in Debian 12, cannot rebuild a class from the base typing.NamedTuple.
+            factory, (metaclass, name, _, *arguments), *state = reduction
+            return (factory, (metaclass, name, value.__bases__, *arguments), *state)
         return reduction
 
 

@@ -29,8 +29,8 @@ def run_with_package(pattern, directory, script):
 @pytest.mark.parametrize("pattern", INSTALL_COMMANDS)
 def test_package_runs_reconstruction_and_python_job(pattern, tmp_path):
     script = f"""
-        lockstep simulate --frames 100 --output scan.cxi
-        lockstep reconstruct scan.cxi --rounds 20 --ranks 2 --output image.h5 --json >result.json
+        lockstep simulate --frames 100 --object-size 300 --write-scan scan.cxi
+        lockstep reconstruct scan.cxi --crop 128 --rounds 20 --ranks 2 --output image.h5 --json >result.json
         python3 {EXAMPLE_DIRECTORY}/kmeans.py
     """
     assert "centers:" in run_with_package(pattern, tmp_path, script).stdout
