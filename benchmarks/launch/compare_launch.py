@@ -15,31 +15,47 @@ import tempfile
 import time
 from collections import defaultdict
 from pathlib import Path
+from typing import NamedTuple
 
 NATIVE_VARIANT = "Lockstep, whole command"
 WIRE_UP_COLUMN = "Lockstep wire-up"
+# These skip the probes for InfiniBand and Omni-Path, under both launchers.
+OPEN_MPI_ENVIRONMENT = ["OMPI_MCA_pml=ob1", "OMPI_MCA_btl=self,vader,tcp", "OMPI_MCA_btl_tcp_if_include=lo"]
 
 
-def build_programs(output_directory: Path) -> None:
+class MpiLibrary(NamedTuple):
+    name: str
+    compiler: str
+    launcher: list[str]
+
+
+def list_libraries(open_mpi_5_prefix: Path | None) -> list[MpiLibrary]:
+    options = ["--allow-run-as-root", "--oversubscribe", "--mca", "btl", "self,vader"]
+    libraries = [
+        MpiLibrary("MPICH", "mpicc.mpich", ["mpirun.mpich"]),
+        MpiLibrary("Open MPI 4", "mpicc.openmpi", ["mpirun.openmpi", *options]),
+    ]
+    if open_mpi_5_prefix:
+        directory = open_mpi_5_prefix / "bin"
+        libraries.append(MpiLibrary("Open MPI 5", f"{directory}/mpicc", [f"{directory}/mpirun", *options]))
+    return libraries
+
+
+def build_program(library: MpiLibrary, program_directory: Path) -> None:
     source_file = Path(__file__).with_name("mpi_barrier.c")
-    for library in ("openmpi", "mpich"):
-        subprocess.run([f"mpicc.{library}", "-O2", source_file, "-o", output_directory / library], check=True)
+    output_file = program_directory / library.name
+    subprocess.run(["env", "OMPI_CC=cc", library.compiler, "-O2", source_file, "-o", output_file], check=True)
 
 
-def make_commands(program_directory: Path, rank_count: int) -> dict[str, list[str]]:
-    ranks = str(rank_count)
-    open_mpi_program = [str(program_directory / "openmpi"), ranks]
-    mpich_program = [str(program_directory / "mpich"), ranks]
+def make_commands(libraries: list[MpiLibrary], program_directory: Path, ranks: str) -> dict[str, list[str]]:
+    commands = {NATIVE_VARIANT: ["lockstep", "bench", "wire-up", "--ranks", ranks, "--repeats=1", "--json"]}
     lockstep_run = ["lockstep", "run", "--ranks", ranks, "--max-attempts", "1"]
-    # Selecting ob1 skips the probes for InfiniBand and Omni-Path, under both launchers.
-    mpirun = ["mpirun.openmpi", "--allow-run-as-root", "--oversubscribe", "--mca", "pml", "ob1"]
-    return {
-        NATIVE_VARIANT: ["lockstep", "bench", "wire-up", "--ranks", ranks, "--repeats", "1", "--json"],
-        "Open MPI, lockstep run": [*lockstep_run, "--env", "OMPI_MCA_pml=ob1", "--", *open_mpi_program],
-        "Open MPI, mpirun": [*mpirun, "-n", ranks, *open_mpi_program],
-        "MPICH, lockstep run": [*lockstep_run, "--", *mpich_program],
-        "MPICH, mpirun": ["mpirun.mpich", "-n", ranks, *mpich_program],
-    }
+    lockstep_run += [f"--env={entry}" for entry in OPEN_MPI_ENVIRONMENT]
+    for name, _, launcher in libraries:
+        program = [str(program_directory / name), ranks]
+        commands[f"{name}, lockstep run"] = [*lockstep_run, "--", *program]
+        commands[f"{name}, mpirun"] = ["env", *OPEN_MPI_ENVIRONMENT, *launcher, "-n", ranks, *program]
+    return commands
 
 
 def measure_commands(
@@ -73,15 +89,18 @@ def main() -> None:
     parser.add_argument("--ranks", type=int, nargs="+", default=[8, 16, 32])
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--timeout", type=float, default=60, help="seconds for one command")
+    parser.add_argument("--open-mpi-5", type=Path, help="the installation prefix of Open MPI 5")
     arguments = parser.parse_args()
-    columns = [WIRE_UP_COLUMN, *make_commands(Path(), 0)]
+    libraries = list_libraries(arguments.open_mpi_5)
+    columns = [WIRE_UP_COLUMN, *make_commands(libraries, Path(), "0")]
     print("| Ranks |", " | ".join(columns), "|")
     print("|---" * (len(columns) + 1) + "|")
     failed_variants: set[str] = set()
     with tempfile.TemporaryDirectory() as directory:
-        build_programs(Path(directory))
+        for library in libraries:
+            build_program(library, Path(directory))
         for rank_count in arguments.ranks:
-            commands = make_commands(Path(directory), rank_count)
+            commands = make_commands(libraries, Path(directory), str(rank_count))
             samples = measure_commands(commands, arguments.repeats, arguments.timeout, failed_variants)
             cells = [format_cell(samples[column]) for column in columns]
             print(f"| {rank_count} |", " | ".join(cells), "|", flush=True)

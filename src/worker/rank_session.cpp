@@ -123,7 +123,9 @@ void RankSession::handle_get(uint64_t request_id, const proto::Get& get) {
 }
 
 void RankSession::handle_finish(const proto::Finish& finish) {
-  if (const Status status = to_status(finish.error()); !status.ok()) return fail_rank(status);
+  if (const Status status = to_status(finish.error()); !status.ok()) {
+    return fail_rank(status.with_context(process_.name()));
+  }
   finish_hash_ = finish.collective_hash();
   // A program that has only attached the library continues, and its exit status decides.
   if (!machine_.definition().program().uses_runtime()) return;

@@ -11,6 +11,7 @@ import pytest
 
 from conftest import run_cluster
 from support.cluster import get_gang_stage, run_program, wait_until
+from support.python_client import connect_test_module
 
 RANK_COUNT = 3
 
@@ -39,16 +40,10 @@ def make_expected_rows(attempt_number):
     return [(attempt_number, rank, RANK_COUNT, node_size, 3) for rank, node_size in enumerate([2, 2, 1])]
 
 
-def run_python_gang(cluster, module_name, source):
-    if not importlib.util.find_spec(module_name):
-        pytest.skip(f"{module_name} is not installed")
-    options = ["--ranks", RANK_COUNT, "--max-attempts", 1, "--no-upload"]
-    return parse_rows(cluster.run("run", *options, "--", sys.executable, "-c", source).stdout)
-
-
 def test_ranks_see_the_world_size_their_node_and_a_sum_across_workers(mpi_cluster, mpi_program):
     result = mpi_cluster.run("run", "--ranks", RANK_COUNT, "--", mpi_program)
     assert parse_rows(result.stdout) == make_expected_rows(1)
+    assert "PMIX ERROR" not in result.stderr
 
 
 @pytest.mark.parametrize("signal_number, reason", [(signal.SIGKILL, "SIGKILL"), (signal.SIGSTOP, "stopped")])
@@ -78,17 +73,12 @@ def test_faulty_rank_fails_the_job(mpi_cluster, mpi_program, mode, message):
     assert result.returncode != 0 and message in result.stderr
 
 
-def test_mpi4py_sums_across_workers(mpi_cluster):
-    source = "from mpi4py.MPI import COMM_WORLD as world; print(world.size, world.allreduce(world.rank + 1))"
-    assert run_python_gang(mpi_cluster, "mpi4py", source) == [(RANK_COUNT, 6)] * RANK_COUNT
-
-
-def test_torch_distributed_sums_across_workers(mpi_cluster):
-    source = """
-import torch
-torch.distributed.init_process_group("gloo")
-total = torch.tensor([torch.distributed.get_rank() + 1])
-torch.distributed.all_reduce(total)
-print(torch.distributed.get_world_size(), int(total))
-"""
-    assert run_python_gang(mpi_cluster, "torch", source) == [(RANK_COUNT, 6)] * RANK_COUNT
+@pytest.mark.parametrize("library", ["mpi4py", "torch"])
+def test_python_program_commits_output_after_a_killed_and_a_paused_rank(mpi_cluster, library):
+    if not importlib.util.find_spec(library):
+        pytest.skip(f"{library} is not installed")
+    command = [sys.executable, str(Path(__file__).parent / "programs/resumable_sum.py"), library]
+    with connect_test_module(mpi_cluster, __name__) as client:
+        rows = client.parallelize(range(100), 7).map_program(command, RANK_COUNT).collect()
+    attempt_number, restored_round, total = 3, 2, 3 * sum(range(100))
+    assert rows == [(rank, RANK_COUNT, attempt_number, restored_round, total) for rank in range(RANK_COUNT)]

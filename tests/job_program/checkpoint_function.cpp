@@ -1,0 +1,75 @@
+#include <csignal>
+
+#include "functions.h"
+#include "lockstep/collectives.h"
+
+namespace lockstep::testing {
+namespace {
+
+constexpr int64_t kRoundCount = 9;
+constexpr int64_t kFaultRound = 5;
+constexpr int64_t kTileSize = 4;
+constexpr int64_t kColumnCount = 6;
+constexpr int64_t kFillValue = -1;
+
+struct IterationState {
+  /// A rank holds two rows of tiles, the second of which is the next rank's first.
+  explicit IterationState(const Gang& gang) : first_row(gang.rank() * kTileSize) {}
+
+  ArrayPatch get_patch() {
+    return {{first_row, 0, 2 * kTileSize, kColumnCount}, elements.data(), kColumnCount * sizeof(int64_t)};
+  }
+
+  int64_t first_row;
+  int64_t shared_value = 0;
+  int64_t rank_value = 0;
+  std::vector<int64_t> elements = std::vector<int64_t>(2 * kTileSize * kColumnCount);
+};
+
+/// No rank holds the last row.
+int64_t get_row_count(const Gang& gang) { return (gang.rank_count() + 1) * kTileSize + 1; }
+
+Status save_state(Gang& gang, int64_t round, IterationState& state) {
+  const RegionArray array{
+      get_row_count(gang), kColumnCount, kTileSize, encode_value(kFillValue), {state.get_patch()}};
+  return gang.save_checkpoint(round,
+                              {encode_value(state.shared_value), encode_value(state.rank_value), {array}});
+}
+
+Status restore_state(Gang& gang, IterationState& state) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string shared_state, gang.restore_shared_state());
+  LOCKSTEP_ASSIGN_OR_RETURN(state.shared_value, decode_value<int64_t>(to_bytes(shared_state)));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string rank_state, gang.restore_rank_state());
+  LOCKSTEP_ASSIGN_OR_RETURN(state.rank_value, decode_value<int64_t>(to_bytes(rank_state)));
+  int64_t unsaved_element = 0;
+  const ArrayPatch patches[] = {state.get_patch(),
+                                {{get_row_count(gang) - 1, 0, 1, 1}, &unsaved_element, sizeof(int64_t)}};
+  LOCKSTEP_RETURN_IF_ERROR(gang.restore_array(0, patches));
+  LOCKSTEP_CHECK(unsaved_element == kFillValue);
+  return {};
+}
+
+}  // namespace
+
+Status iterate_with_checkpoints(Gang& gang) {
+  IterationState state(gang);
+  if (gang.restored_round() > 0) LOCKSTEP_RETURN_IF_ERROR(restore_state(gang, state));
+  LOCKSTEP_ASSIGN_OR_RETURN(const int64_t input_sum, sum_records(*gang.open_input()));
+  for (auto round = static_cast<int64_t>(gang.restored_round()) + 1; round <= kRoundCount; ++round) {
+    int64_t total = input_sum;
+    LOCKSTEP_RETURN_IF_ERROR(gang.communicator().allreduce(std::span(&total, 1)));
+    state.shared_value += total;
+    state.rank_value += gang.rank();
+    for (int64_t index = state.first_row * kColumnCount; int64_t & element : state.elements)
+      element += index++;
+    LOCKSTEP_RETURN_IF_ERROR(save_state(gang, round, state));
+    if (round == kFaultRound && gang.attempt_number() == 1 && gang.rank() + 1 == gang.rank_count()) {
+      LOCKSTEP_RETURN_IF_ERROR(gang.wait_for_checkpoint());
+      std::raise(static_cast<int>(parse_number(gang.parameters())));
+    }
+  }
+  return write_numbers(gang, gang.restored_round(), state.shared_value, state.rank_value,
+                       state.elements.front(), state.elements.back());
+}
+
+}  // namespace lockstep::testing

@@ -1,0 +1,34 @@
+// The stage functions of job_program. Every record is a line of text, most of them a decimal number.
+#pragma once
+
+#include "lockstep/program.h"
+
+namespace lockstep::testing {
+
+void register_task_functions(FunctionRegistry& registry);
+void register_gang_functions(FunctionRegistry& registry);
+
+/// Iterates with every kind of checkpoint state. In attempt 1, the last rank raises the signal whose number
+/// the parameters hold.
+Status iterate_with_checkpoints(Gang& gang);
+
+inline int64_t parse_number(std::string_view text) { return std::stoll(std::string(text)); }
+
+inline Result<int64_t> sum_records(RecordReader& reader) {
+  int64_t sum = 0;
+  LOCKSTEP_RETURN_IF_ERROR(reader.visit_records([&](ByteSpan record) {
+    sum += parse_number(to_string_view(record));
+    return Status();
+  }));
+  return sum;
+}
+
+template <typename... Numbers>
+Status write_numbers(StageContext& context, Numbers... numbers) {
+  const std::vector<int64_t> values{static_cast<int64_t>(numbers)...};
+  std::string line;
+  for (const int64_t value : values) line += fmt::format("{} ", value);
+  return context.write_record(to_bytes(line));
+}
+
+}  // namespace lockstep::testing
