@@ -85,7 +85,7 @@ TEST(SolverParametersTest, PreservesEveryField) {
                                     .checkpoint_interval = 3,
                                     .allreduce_mode = AllreduceMode::kDense,
                                     .probe_mode_count = 2,
-                                    .uses_subpixel_positions = true,
+                                    .position_mode = PositionMode::kSubpixel,
                                     .momentum = 0.5,
                                     .normalized_defocus = -40};
   EXPECT_EQ(decode_solver_parameters(encode_solver_parameters(parameters)).value(), parameters);

@@ -115,7 +115,12 @@ void add_solver_options(CLI::App& command, ReconstructionOptions& options) {
       .add_option("--probe-modes", solver.probe_mode_count, "The default is that of the initial probe, or 1")
       ->check(CLI::Range(1u, kMaximumProbeModeCount))
       ->default_str("");
-  command.add_flag("--subpixel", solver.uses_subpixel_positions, "Use the fractional part of each position");
+  add_choice_option(command, "--position-mode", solver.position_mode,
+                    {{"automatic", PositionMode::kAutomatic},
+                     {"whole", PositionMode::kWhole},
+                     {"subpixel", PositionMode::kSubpixel},
+                     {"refined", PositionMode::kRefined}},
+                    "automatic rounds positions, but refines them if --probe-modes exceeds 1");
   command.add_option("--momentum", solver.momentum,
                      "The fraction of the previous step to add, from 0 to below 1");
   command.add_option("--priority", options.parameters.priority, "A higher priority runs first");

@@ -44,9 +44,11 @@ Result<GradientPass> GradientPass::create(Communicator& communicator, const Node
   return pass;
 }
 
-void GradientPass::accumulate_frames(const ProbeSums& probe_sums) {
+void GradientPass::accumulate_frames(const ProbeSums& probe_sums, bool refines_positions) {
   if (const auto accumulator_index = counters_->accumulators.claim_item(pass_index_, accumulators_.size())) {
+    if (refines_positions) position_refiner_.emplace(*state_, *kernel_);
     const size_t processed_count = process_frames(*accumulator_index, probe_sums);
+    position_refiner_.reset();
     if (processed_count > 0) {
       counters_->frames.finish_and_wait(pass_index_, state_->frames.positions.size(), processed_count);
       merge_accumulators(probe_sums);
@@ -79,7 +81,7 @@ size_t GradientPass::process_frames(size_t accumulator_index, const ProbeSums& p
 float GradientPass::process_frame(size_t frame_index, std::span<int32_t> object_sums,
                                   std::span<SumBlock> probe_sums) {
   const NodeFrames& frames = state_->frames;
-  const Position position = frames.positions[frame_index];
+  const Position position = state_->get_position(frame_index);
   const Rectangle area = get_frame_area(position, frames.scan.frame_shape);
   FrameOperands operands{.pixels = frames.get_pixels(frame_index),
                          .pixel_type = frames.scan.pixel_type,
@@ -92,8 +94,9 @@ float GradientPass::process_frame(size_t frame_index, std::span<int32_t> object_
   const Position shift{position.row - area.row, position.column - area.column};
   const bool is_held_out = frame_usage_ == FrameUsage::kHoldOut && is_validation_frame(area);
   if (is_held_out) operands.object_quantization.limit = operands.probe_quantization.limit = 0;
-  const float error =
-      shift == Position{} ? kernel_->accumulate_gradients(operands) : process_shifted_frame(shift, operands);
+  const float error = shift == Position{} && !position_refiner_ ? kernel_->accumulate_gradients(operands)
+                                                                : process_shifted_frame(shift, operands);
+  if (position_refiner_) position_refiner_->refine_position(frame_index, shifted_modes_);
   return is_held_out || frame_usage_ == FrameUsage::kAll ? error : 0;
 }
 
@@ -128,8 +131,7 @@ void GradientPass::mark_changed(const Accumulator& accumulator, size_t frame_ind
   if (std::exchange(*accumulator.used_pass_count, pass_index_ + 1) != pass_index_ + 1) {
     std::ranges::fill(accumulator.changed_columns, ColumnRange{state_->region.bounds.end_column(), 0});
   }
-  const Rectangle area =
-      get_frame_area(state_->frames.positions[frame_index], state_->frames.scan.frame_shape);
+  const Rectangle area = get_frame_area(state_->get_position(frame_index), state_->frames.scan.frame_shape);
   const int64_t first_row = area.row - state_->region.bounds.row;
   for (int64_t row = first_row / kTileHeight; row * kTileHeight < first_row + area.row_count; ++row) {
     ColumnRange& range = accumulator.changed_columns[row];

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "ptycho/solver/node_memory.h"
-#include "ptycho/solver/node_state.h"
+#include "ptycho/solver/position_refinement.h"
 
 namespace lockstep::ptycho {
 
@@ -20,7 +20,8 @@ class GradientPass {
 
   /// Every rank of the node calls it. When all have returned, the terms of every frame have been added to
   /// the state's `object_sums` and to `probe_sums`. The ranks must synchronize between two calls.
-  void accumulate_frames(const ProbeSums& probe_sums);
+  /// With `refines_positions`, it also computes `next_corrections`.
+  void accumulate_frames(const ProbeSums& probe_sums, bool refines_positions);
 
   void set_frame_usage(FrameUsage usage) { frame_usage_ = usage; }
 
@@ -52,6 +53,7 @@ class GradientPass {
   size_t process_frames(size_t accumulator_index, const ProbeSums& probe_sums);
   /// Returns the frame's error.
   float process_frame(size_t frame_index, std::span<int32_t> object_sums, std::span<SumBlock> probe_sums);
+  /// Leaves the frame's term of the probe's gradient in `shifted_modes_`.
   float process_shifted_frame(Position shift, FrameOperands operands);
   void mark_changed(const Accumulator& accumulator, size_t frame_index) const;
   void merge_accumulators(const ProbeSums& probe_sums) const;
@@ -63,6 +65,7 @@ class GradientPass {
   Counters* counters_ = nullptr;
   SharedBuffer buffer_;
   uint64_t pass_index_ = 0;
+  std::optional<PositionRefiner> position_refiner_;
   FrameUsage frame_usage_ = FrameUsage::kAll;
   std::vector<ComplexBlock>
       shifted_modes_;  ///< Scratch memory for sub-pixel positions, like `shifted_terms_`.

@@ -90,13 +90,20 @@ Status describe_empty_input(Communicator& communicator, const RankInput& input) 
   return {ErrorCode::kInvalidArgument, message};
 }
 
-Position convert_to_object_position(Position position, Position origin, bool uses_subpixel_positions) {
-  const Position offset{position.row - origin.row, position.column - origin.column};
-  return uses_subpixel_positions ? offset : Position{std::round(offset.row), std::round(offset.column)};
+double get_margin(PositionMode position_mode) {
+  return position_mode == PositionMode::kRefined ? kMaximumCorrectionPixels : 0;
+}
+
+Position convert_to_object_position(Position position, const FrameExtents& extents,
+                                    PositionMode position_mode) {
+  const Position offset{position.row - extents.row.get_minimum() + get_margin(position_mode),
+                        position.column - extents.column.get_minimum() + get_margin(position_mode)};
+  return position_mode != PositionMode::kWhole ? offset
+                                               : Position{std::round(offset.row), std::round(offset.column)};
 }
 
 /// Returns everything but the frame count and the intensity.
-Result<ScanSummary> summarize_extents(const FrameExtents& extents, bool uses_subpixel_positions) {
+Result<ScanSummary> summarize_extents(const FrameExtents& extents, PositionMode position_mode) {
   if (extents.height.get_minimum() != extents.height.maximum ||
       extents.width.get_minimum() != extents.width.maximum) {
     return make_error(ErrorCode::kInvalidArgument, "the frames' shapes vary from {} x {} to {} x {}",
@@ -104,10 +111,11 @@ Result<ScanSummary> summarize_extents(const FrameExtents& extents, bool uses_sub
                       extents.width.maximum);
   }
   const Position origin{extents.row.get_minimum(), extents.column.get_minimum()};
-  const Position last = convert_to_object_position({extents.row.maximum, extents.column.maximum}, origin,
-                                                   uses_subpixel_positions);
-  const double height = std::floor(last.row) + extents.height.maximum;
-  const double width = std::floor(last.column) + extents.width.maximum;
+  const Position last =
+      convert_to_object_position({extents.row.maximum, extents.column.maximum}, extents, position_mode);
+  const double margin = get_margin(position_mode);
+  const double height = std::floor(last.row + margin) + extents.height.maximum;
+  const double width = std::floor(last.column + margin) + extents.width.maximum;
   if (height * width > kMaximumObjectPixelCount) {
     return make_error(
         ErrorCode::kInvalidArgument,
@@ -120,7 +128,8 @@ Result<ScanSummary> summarize_extents(const FrameExtents& extents, bool uses_sub
   return ScanSummary{.frame_shape = {static_cast<uint32_t>(extents.height.maximum),
                                      static_cast<uint32_t>(extents.width.maximum)},
                      .object_shape = {static_cast<uint32_t>(height), static_cast<uint32_t>(width)},
-                     .origin = origin,
+                     .origin = {origin.row - margin, origin.column - margin},
+                     .margin = margin,
                      .pixel_type = has_intensities ? PixelType::kIntensity : PixelType::kCount};
 }
 
@@ -131,6 +140,7 @@ Result<size_t> allocate_frames(Communicator& communicator, size_t rank_frame_cou
   const size_t node_frame_count = offsets.back();
   NodeArrayAllocator allocator;
   allocator.add_array(frames.positions, node_frame_count);
+  allocator.add_array(frames.record_indices, node_frame_count);
   allocator.add_array(frames.pixels, node_frame_count * frames.get_frame_size_bytes());
   LOCKSTEP_ASSIGN_OR_RETURN(frames.buffer, allocator.allocate_arrays(communicator));
   return offsets[communicator.local_rank()];
@@ -158,7 +168,7 @@ Status validate_totals(const ScanSummary& scan) {
 
 }  // namespace
 
-Result<NodeFrames> load_node_frames(Gang& gang, bool uses_subpixel_positions) {
+Result<NodeFrames> load_node_frames(Gang& gang, PositionMode position_mode) {
   Communicator& communicator = gang.communicator();
   LOCKSTEP_ASSIGN_OR_RETURN(RankInput input, read_rank_input(gang));
   LOCKSTEP_ASSIGN_OR_RETURN(const FrameExtents extents, reduce_extents(communicator, input));
@@ -166,17 +176,18 @@ Result<NodeFrames> load_node_frames(Gang& gang, bool uses_subpixel_positions) {
 
   NodeFrames frames;
   ScanSummary& scan = frames.scan;
-  LOCKSTEP_ASSIGN_OR_RETURN(scan, summarize_extents(extents, uses_subpixel_positions));
+  LOCKSTEP_ASSIGN_OR_RETURN(scan, summarize_extents(extents, position_mode));
   frames.kernel_kind = select_fastest_kernel(scan.frame_shape);
   frames.rank_frames = {.rejected_frames = std::move(input.rejected_frames),
                         .duplicate_count = input.duplicate_count};
   LOCKSTEP_ASSIGN_OR_RETURN(size_t index, allocate_frames(communicator, input.frames.size(), frames));
+  frames.first_rank_frame = index;
 
   const std::vector<uint32_t> order =
       make_frame_kernel(frames.kernel_kind, scan.frame_shape, 1)->make_pixel_order();
   FrameTotals totals{std::ssize(frames.rank_frames.rejected_frames),
                      static_cast<int64_t>(input.duplicate_count)};
-  for (const auto& [bytes, frame] : input.frames) {
+  for (const auto& [bytes, frame, record_index] : input.frames) {
     LOCKSTEP_ASSIGN_OR_RETURN(const double intensity,
                               decode_frame(frame, order, scan.pixel_type, frames.get_pixels(index)));
     if (intensity > kMaximumFrameIntensity) {
@@ -185,8 +196,8 @@ Result<NodeFrames> load_node_frames(Gang& gang, bool uses_subpixel_positions) {
                         frame.frame_index, kMaximumFrameIntensity);
     }
     totals.add_frame(intensity);
-    frames.positions[index] =
-        convert_to_object_position(frame.position, scan.origin, uses_subpixel_positions);
+    frames.positions[index] = convert_to_object_position(frame.position, extents, position_mode);
+    frames.record_indices[index] = record_index;
     frames.rank_frames.used_frames.push_back({frame.frame_index, frames.positions[index++]});
   }
 

@@ -5,11 +5,15 @@
 #include "lockstep/gang.h"
 #include "ptycho/solver/kernel/frame_kernel.h"
 #include "ptycho/solver/records/output_records.h"
+#include "ptycho/solver/records/parameters.h"
 
 namespace lockstep::ptycho {
 
 /// With more frames, a 32-bit sum would leave too few bits for each frame's term.
 inline constexpr uint64_t kMaximumUsedFrameCount = uint64_t{1} << 22;
+
+/// The limit of PositionMode::kRefined in each dimension. The object has a margin of this width.
+inline constexpr double kMaximumCorrectionPixels = 4;
 
 /// Equal on all ranks.
 struct ScanSummary {
@@ -17,6 +21,7 @@ struct ScanSummary {
   FrameShape object_shape;
   Position origin;           ///< The input position of the object's first pixel.
   uint64_t frame_count = 0;  ///< The used frames.
+  double margin = 0;         ///< The pixels by which a frame may move.
   uint64_t rejection_count = 0;
   uint64_t duplicate_count = 0;
   double mean_frame_intensity = 0;
@@ -27,9 +32,11 @@ struct NodeFrames {
   ScanSummary scan;
   KernelKind kernel_kind = KernelKind::kGeneral;  ///< Determines the pixel order.
   std::span<Position> positions;                  ///< In the object, of each of this node's frames.
+  std::span<uint64_t> record_indices;             ///< OwnedInputRecord::record_index of each frame.
   std::span<std::byte> pixels;
   SharedBuffer buffer;
-  FrameList rank_frames;  ///< The records that this rank read.
+  FrameList rank_frames;        ///< The records that this rank read.
+  size_t first_rank_frame = 0;  ///< The index in `positions` of the first used frame of `rank_frames`.
 
   size_t get_frame_size_bytes() const {
     return scan.frame_shape.pixel_count() *
@@ -39,8 +46,7 @@ struct NodeFrames {
 };
 
 /// Collective. Gives each node a share of input 0, in partition order, that is proportional to its ranks.
-/// Positions are rounded unless `uses_subpixel_positions`. Returns kInvalidArgument if there is no frame, if
-/// frames differ in shape, or if the scan exceeds a limit.
-Result<NodeFrames> load_node_frames(Gang& gang, bool uses_subpixel_positions);
+/// Returns kInvalidArgument if there is no frame, if frames differ in shape, or if the scan exceeds a limit.
+Result<NodeFrames> load_node_frames(Gang& gang, PositionMode position_mode);
 
 }  // namespace lockstep::ptycho

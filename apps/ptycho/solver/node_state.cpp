@@ -41,6 +41,7 @@ Result<NodeState> allocate_node_state(Communicator& communicator, const SolverPa
   const ScanSummary& scan = state.frames.scan;
   const size_t padded_pixel_count = state.get_probe_layout().get_block_count() * kBlockSize;
   const size_t block_count = mode_count * state.get_probe_layout().get_block_count();
+  const bool refines_positions = parameters.resolve_position_mode() == PositionMode::kRefined;
 
   NodeArrayAllocator replicated;
   replicated.add_value(state.scalars);
@@ -49,6 +50,9 @@ Result<NodeState> allocate_node_state(Communicator& communicator, const SolverPa
   replicated.add_array(state.probe_step_sizes, padded_pixel_count);
   replicated.add_array(state.illumination, scan.frame_shape.pixel_count());
   replicated.add_array(state.saved_probe_sums, ProbeSums::get_value_count(block_count, 0));
+  replicated.add_array(
+      state.saved_corrections,
+      refines_positions ? scan.frame_count + scan.rejection_count + scan.duplicate_count : 0);
   replicated.add_array(state.error_history, parameters.round_count);
   LOCKSTEP_ASSIGN_OR_RETURN(state.replicated_buffer, replicated.allocate_arrays(communicator));
 
@@ -59,6 +63,9 @@ Result<NodeState> allocate_node_state(Communicator& communicator, const SolverPa
   local.add_array(state.object_velocity, parameters.momentum > 0 ? element_count : 0);
   local.add_array(state.object_sums, element_count);
   local.add_array(state.object_step_sizes, element_count / 2);
+  for (std::span<Position>* corrections : {&state.corrections, &state.next_corrections}) {
+    local.add_array(*corrections, refines_positions ? state.frames.positions.size() : 0);
+  }
   local.add_array(state.probe_intensity, padded_pixel_count);
   for (std::span<int32_t>& values : probe_sums) {
     local.add_array(values, ProbeSums::get_value_count(block_count, communicator.node_count()));

@@ -29,7 +29,8 @@ struct NodeState {
   std::span<float> probe_step_sizes;  ///< In ProbeLayout, for all modes.
   /// The quantized, row-major probe intensity from which `object_step_sizes` were computed.
   std::span<int32_t> illumination;
-  std::span<int32_t> saved_probe_sums;  ///< In a checkpoint: the previous round's ProbeSums.
+  std::span<int32_t> saved_probe_sums;    ///< In a checkpoint: the previous round's ProbeSums.
+  std::span<Position> saved_corrections;  ///< In a checkpoint: the `corrections` of each input record.
   std::span<double> error_history;
   SharedBuffer replicated_buffer;
 
@@ -39,6 +40,10 @@ struct NodeState {
   std::span<int32_t> object_sums;
   std::span<float> object_step_sizes;  ///< Real, with rows of region.stride.
 
+  // For each of the node's frames. Empty unless positions are refined.
+  std::span<Position> corrections;
+  std::span<Position> next_corrections;
+
   std::span<float> probe_intensity;  ///< In ProbeLayout, summed over the modes.
   /// Rounds alternate between them, so that one is reduced while the other is accumulated.
   std::array<ProbeSums, 2> probe_sums;
@@ -47,6 +52,11 @@ struct NodeState {
 
   ProbeLayout get_probe_layout() const {
     return {frames.scan.frame_shape.height, frames.scan.frame_shape.width};
+  }
+  Position get_position(size_t frame_index) const {
+    const Position position = frames.positions[frame_index];
+    const Position correction = corrections.empty() ? Position{} : corrections[frame_index];
+    return {position.row + correction.row, position.column + correction.column};
   }
   const ProbeSums& get_probe_sums(uint32_t round) const { return probe_sums[round % 2]; }
   /// The step sizes of `area`'s row `row`.

@@ -18,13 +18,19 @@ Rectangle get_tile_pixels(const Rectangle& tiles, const Rectangle& object) {
                            tiles.column_count * kTileWidth});
 }
 
+/// Returns the pixels that a frame with an uncorrected position from `first` to `last` can cover.
+Rectangle get_reachable_area(Position first, Position last, const ScanSummary& scan) {
+  const Rectangle begin =
+      get_frame_area({first.row - scan.margin, first.column - scan.margin}, scan.frame_shape);
+  const Rectangle end = get_frame_area({last.row + scan.margin, last.column + scan.margin}, scan.frame_shape);
+  return {begin.row, begin.column, end.end_row() - begin.row, end.end_column() - begin.column};
+}
+
 Rectangle get_bounding_area(const NodeFrames& frames) {
   if (frames.positions.empty()) return {};
   const auto [top, bottom] = std::ranges::minmax(frames.positions, {}, &Position::row);
   const auto [left, right] = std::ranges::minmax(frames.positions, {}, &Position::column);
-  const Rectangle first = get_frame_area({top.row, left.column}, frames.scan.frame_shape);
-  const Rectangle last = get_frame_area({bottom.row, right.column}, frames.scan.frame_shape);
-  return {first.row, first.column, last.end_row() - first.row, last.end_column() - first.column};
+  return get_reachable_area({top.row, left.column}, {bottom.row, right.column}, frames.scan);
 }
 
 /// Row-major maps of all tiles of the object.
@@ -44,7 +50,7 @@ int32_t make_claim(int32_t frame_count, const Communicator& communicator) {
 
 void add_node_frames(const NodeFrames& frames, const Communicator& communicator, const TileMaps& maps) {
   for (const Position& position : frames.positions) {
-    const Rectangle tiles = get_touched_tiles(get_frame_area(position, frames.scan.frame_shape));
+    const Rectangle tiles = get_touched_tiles(get_reachable_area(position, position, frames.scan));
     for (int64_t row = tiles.row; row < tiles.end_row(); ++row) {
       for (int64_t column = tiles.column; column < tiles.end_column(); ++column) {
         const size_t index = row * maps.column_count + column;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "ptycho/solver/node_frames.h"
-#include "ptycho/solver/records/parameters.h"
 
 namespace lockstep::ptycho {
 

@@ -7,6 +7,7 @@ namespace {
 
 struct PartitionSelection {
   uint32_t partition_index = 0;
+  uint64_t first_record_index = 0;
   uint64_t record_count = 0;
   IndexRange selected_records;
 };
@@ -27,7 +28,7 @@ std::vector<PartitionSelection> select_partitions(std::span<const PartitionSize>
     if (begin >= end) continue;
     const uint64_t middle = (begin + end) / 2 - node_range.begin;
     if (middle * communicator.local_rank_count() / node_range.size() != communicator.local_rank()) continue;
-    selections.push_back({index, sizes[index].record_count, {begin - start, end - start}});
+    selections.push_back({index, start, sizes[index].record_count, {begin - start, end - start}});
   }
   return selections;
 }
@@ -71,6 +72,7 @@ Result<RankInput> read_rank_input(Gang& gang) {
       } else if (index > 0 && records[index - 1].view.frame_index == record.frame_index) {
         ++input.duplicate_count;
       } else {
+        records[index].record_index = selection.first_record_index + index;
         input.frames.push_back(std::move(records[index]));
       }
     }

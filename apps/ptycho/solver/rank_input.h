@@ -9,7 +9,8 @@ namespace lockstep::ptycho {
 
 struct OwnedInputRecord {
   std::vector<std::byte> bytes;
-  InputRecord view;  ///< Into `bytes`. It stays valid when the record is moved.
+  InputRecord view;           ///< Into `bytes`. It stays valid when the record is moved.
+  uint64_t record_index = 0;  ///< In the order of all records of the input.
 };
 
 struct RankInput {

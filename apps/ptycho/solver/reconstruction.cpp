@@ -8,6 +8,8 @@ namespace {
 
 /// The probe gradients of earlier rounds are discarded, because the object is still nearly uniform.
 constexpr uint32_t kFirstProbeGradientRound = 2;
+/// Earlier objects are too blurred to locate a frame in.
+constexpr uint32_t kFirstPositionRefinementRound = 20;
 
 }  // namespace
 
@@ -54,6 +56,7 @@ Status Reconstruction::restore_checkpoint() {
     }
     std::ranges::copy(to_bytes(shared_state), destination.begin());
     std::ranges::copy(state_->saved_probe_sums, state_->get_probe_sums(round_ - 1).get_values().begin());
+    restore_position_corrections(*state_);
   }
   if (communicator_->local_rank() == communicator_->local_rank_count() - 1) {
     size_t array_index = 0;
@@ -67,6 +70,7 @@ Status Reconstruction::restore_checkpoint() {
 }
 
 Status Reconstruction::save_checkpoint() {
+  LOCKSTEP_RETURN_IF_ERROR(save_position_corrections(*communicator_, *state_));
   if (communicator_->rank() == 0) {
     std::ranges::copy(state_->get_probe_sums(round_ - 1).get_values().first(state_->saved_probe_sums.size()),
                       state_->saved_probe_sums.begin());
@@ -95,7 +99,8 @@ Status Reconstruction::compute_gradients() {
   }
   const TimePoint start = Clock::now();
   object_scale_ = state_->get_object_quantization().scale;
-  gradient_pass_.accumulate_frames(probe_sums);
+  gradient_pass_.accumulate_frames(probe_sums,
+                                   !state_->corrections.empty() && round_ >= kFirstPositionRefinementRound);
   const TimePoint arrival = Clock::now();
   probe_sums.record_compute_time(*communicator_, arrival - start);
   std::atomic<TimePoint>& last_arrival = counters_->last_arrival_times[round_ % 2];
@@ -117,6 +122,7 @@ Status Reconstruction::apply_gradients() {
   for (; const auto item = counters_->update_items.claim_item(update_index_, item_count); ++finished_count) {
     if (*item == 0) {
       apply_probe_gradient();
+      std::ranges::copy(state_->next_corrections, state_->corrections.begin());
     } else {
       update_object_patch(*state_, patches[*item - 1], object_scale_);
     }
@@ -138,7 +144,7 @@ Status Reconstruction::apply_gradients() {
 
 Result<double> Reconstruction::compute_final_error() {
   const ProbeSums& probe_sums = state_->get_probe_sums(round_);
-  gradient_pass_.accumulate_frames(probe_sums);
+  gradient_pass_.accumulate_frames(probe_sums, /*refines_positions=*/false);
   Request probe_request = communicator_->start_node_allreduce(probe_sums.get_values());
   LOCKSTEP_RETURN_IF_ERROR(previous_probe_request_.wait());
   LOCKSTEP_RETURN_IF_ERROR(probe_request.wait());

@@ -76,6 +76,13 @@ Status write_owned_patches(Gang& gang, const NodeState& state) {
   return {};
 }
 
+std::string encode_rank_frames(const NodeState& state) {
+  FrameList frames = state.frames.rank_frames;
+  size_t index = state.frames.first_rank_frame;
+  for (UsedFrame& frame : frames.used_frames) frame.position = state.get_position(index++);
+  return encode_frame_list_record(frames);
+}
+
 /// Collective over the node. Its first rank writes the `record` of every rank, so that the output has one
 /// nonempty partition, and one replicated block, per node.
 Status write_through_first_rank(Gang& gang, std::string_view record) {
@@ -98,7 +105,7 @@ Status write_through_first_rank(Gang& gang, std::string_view record) {
 Status run_solver(Gang& gang) {
   PhaseTimer timer;
   LOCKSTEP_ASSIGN_OR_RETURN(const SolverParameters parameters, decode_solver_parameters(gang.parameters()));
-  LOCKSTEP_ASSIGN_OR_RETURN(NodeFrames frames, load_node_frames(gang, parameters.uses_subpixel_positions));
+  LOCKSTEP_ASSIGN_OR_RETURN(NodeFrames frames, load_node_frames(gang, parameters.resolve_position_mode()));
   LOCKSTEP_ASSIGN_OR_RETURN(const GivenProbe given, read_given_probe(gang, frames.scan.frame_shape));
   timer.end_phase("input");
 
@@ -113,8 +120,7 @@ Status run_solver(Gang& gang) {
 
   LOCKSTEP_ASSIGN_OR_RETURN(const double error, run_rounds(gang, state, reconstruction, timer));
 
-  LOCKSTEP_RETURN_IF_ERROR(
-      write_through_first_rank(gang, encode_frame_list_record(state.frames.rank_frames)));
+  LOCKSTEP_RETURN_IF_ERROR(write_through_first_rank(gang, encode_rank_frames(state)));
   if (gang.communicator().local_rank() == 0) LOCKSTEP_RETURN_IF_ERROR(write_owned_patches(gang, state));
   if (gang.rank() != 0) return {};
   SolverResult summary{.probe = convert_to_probe(state.probe, state.frames.scan.frame_shape),

@@ -20,6 +20,10 @@ Status validate_solver_parameters(const SolverParameters& parameters) {
     return make_error(ErrorCode::kInvalidArgument, "allreduce_mode {} is unknown",
                       static_cast<uint32_t>(parameters.allreduce_mode));
   }
+  if (parameters.position_mode > PositionMode::kRefined) {
+    return make_error(ErrorCode::kInvalidArgument, "position_mode {} is unknown",
+                      static_cast<uint32_t>(parameters.position_mode));
+  }
   if (parameters.probe_mode_count > kMaximumProbeModeCount) {
     return make_error(ErrorCode::kInvalidArgument, "probe_mode_count {} exceeds the maximum of {}",
                       parameters.probe_mode_count, kMaximumProbeModeCount);
@@ -39,22 +43,20 @@ std::string encode_solver_parameters(const SolverParameters& parameters) {
   std::string encoded;
   FieldWriter(encoded).write_values(
       parameters.round_count, parameters.checkpoint_interval, parameters.allreduce_mode,
-      parameters.probe_mode_count, uint8_t{parameters.uses_subpixel_positions}, parameters.momentum,
+      parameters.probe_mode_count, parameters.position_mode, parameters.momentum,
       uint8_t{parameters.normalized_defocus.has_value()}, parameters.normalized_defocus.value_or(0));
   return encoded;
 }
 
 Result<SolverParameters> decode_solver_parameters(std::string_view encoded) {
   SolverParameters parameters;
-  uint8_t uses_subpixel_positions = 0;
   uint8_t has_defocus = 0;
   double defocus = 0;
   FieldReader reader(to_bytes(encoded));
   reader.read_values(parameters.round_count, parameters.checkpoint_interval, parameters.allreduce_mode,
-                     parameters.probe_mode_count, uses_subpixel_positions, parameters.momentum, has_defocus,
+                     parameters.probe_mode_count, parameters.position_mode, parameters.momentum, has_defocus,
                      defocus);
   LOCKSTEP_RETURN_IF_ERROR(reader.get_status("solver's parameter record"));
-  parameters.uses_subpixel_positions = uses_subpixel_positions != 0;
   if (has_defocus != 0) parameters.normalized_defocus = defocus;
   LOCKSTEP_RETURN_IF_ERROR(validate_solver_parameters(parameters));
   return parameters;

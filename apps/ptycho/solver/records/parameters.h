@@ -15,14 +15,21 @@ enum class AllreduceMode : uint32_t {
   kDense,   ///< Every node exchanges the whole object. The image is the same.
 };
 
+/// journal/solver-positions.md compares the modes' errors and costs.
+enum class PositionMode : uint8_t {
+  kAutomatic,  ///< kWhole with one probe mode, for speed. kRefined if `probe_mode_count` asks for more.
+  kWhole,      ///< Rounds each position to a pixel.
+  kSubpixel,   ///< Models the fractional part as a Fourier shift of the probe, at three times the FFTs.
+  kRefined,    ///< Like kSubpixel, and also corrects each position. Use it for an imprecise stage.
+};
+
 struct SolverParameters {
   uint32_t round_count = 300;
   uint32_t checkpoint_interval = 10;  ///< In rounds; 0 disables checkpoints.
   AllreduceMode allreduce_mode = AllreduceMode::kRegion;
   /// 0 keeps the mode count of the initial probe, or 1 without one.
   uint32_t probe_mode_count = 0;
-  /// Models the fractional part of each position as a Fourier shift of the probe.
-  bool uses_subpixel_positions = false;
+  PositionMode position_mode = PositionMode::kAutomatic;
   /// The fraction of the object's velocity that remains after a round, in [0, 1). 0.9 lowers the simulated
   /// scans' image_error from 0.036 to 0.024, but doubles the checkpoints. Turn it on for quantitative phase
   /// at low spatial frequencies. See journal/solver-step-rule.md.
@@ -30,6 +37,12 @@ struct SolverParameters {
   /// For an estimated probe: the sample's distance from the focus, from normalize_defocus.
   /// Without a value, the solver searches for it.
   std::optional<double> normalized_defocus;
+
+  /// Never returns kAutomatic.
+  PositionMode resolve_position_mode() const {
+    if (position_mode != PositionMode::kAutomatic) return position_mode;
+    return probe_mode_count > 1 ? PositionMode::kRefined : PositionMode::kWhole;
+  }
 
   friend bool operator==(const SolverParameters&, const SolverParameters&) = default;
 };

@@ -1,0 +1,107 @@
+#include "ptycho/solver/position_refinement.h"
+
+#include <numeric>
+
+namespace lockstep::ptycho {
+namespace {
+
+/// The distance of the central difference that differentiates the probe.
+constexpr float kDifferencePixels = 0.125f;
+/// Amplitudes constrain half of a wave's change, so the error's curvature is at most half of the estimate.
+constexpr double kStepSize = 2;
+constexpr double kMaximumStepPixels = 0.1;
+/// The curvature only scales the step, so a sample of the rows and columns suffices.
+constexpr size_t kCurvatureSampleInterval = 3;
+
+std::vector<ComplexBlock> differentiate_probe(const NodeState& state, FrameKernel& kernel,
+                                              Position direction) {
+  const auto shift_probe = [&](double distance) {
+    std::vector<ComplexBlock> modes(state.probe.begin(), state.probe.end());
+    for (size_t block = 0; block < modes.size(); block += state.get_probe_layout().get_block_count()) {
+      kernel.shift_mode({distance * direction.row, distance * direction.column}, &modes[block]);
+    }
+    return modes;
+  };
+  std::vector<ComplexBlock> derivative = shift_probe(kDifferencePixels / 2);
+  std::vector<ComplexBlock> subtrahend = shift_probe(-kDifferencePixels / 2);
+  const std::span<float> values = get_block_values(std::span(derivative));
+  std::ranges::transform(values, get_block_values(std::span(subtrahend)), values.begin(),
+                         [](float left, float right) { return (left - right) / kDifferencePixels; });
+  return derivative;
+}
+
+/// Returns the real part of the inner product.
+double compute_inner_product(std::span<const ComplexBlock> left, std::span<const ComplexBlock> right) {
+  std::array<float, kBlockSize> sums{};
+  for (size_t block = 0; block < left.size(); ++block) {
+#pragma omp simd
+    for (size_t lane = 0; lane < kBlockSize; ++lane) {
+      sums[lane] += left[block].real[lane] * right[block].real[lane] +
+                    left[block].imaginary[lane] * right[block].imaginary[lane];
+    }
+  }
+  return std::accumulate(sums.begin(), sums.end(), 0.0);
+}
+
+/// Estimates the sum of |probe|^2 |gradient of the object|^2 over `area`.
+double estimate_curvature(const NodeState& state, const Rectangle& area) {
+  const PlanarView<float> object = state.region.get_view(state.object, area);
+  const auto get_pixel = [&](int64_t row, int64_t column) {
+    return Complex(object.get_real_row(row)[column], object.get_imaginary_row(row)[column]);
+  };
+  double sum = 0;
+  for (int64_t row = 0; row + 1 < area.row_count; row += kCurvatureSampleInterval) {
+    for (int64_t column = 0; column + 1 < area.column_count; column += kCurvatureSampleInterval) {
+      const Complex pixel = get_pixel(row, column);
+      sum += static_cast<double>(state.illumination[row * area.column_count + column]) *
+             (std::norm(get_pixel(row + 1, column) - pixel) + std::norm(get_pixel(row, column + 1) - pixel));
+    }
+  }
+  return sum * kCurvatureSampleInterval * kCurvatureSampleInterval / state.scalars->illumination_scale;
+}
+
+}  // namespace
+
+PositionRefiner::PositionRefiner(const NodeState& state, FrameKernel& kernel)
+    : state_(&state),
+      derivatives_{differentiate_probe(state, kernel, {1, 0}), differentiate_probe(state, kernel, {0, 1})} {}
+
+void PositionRefiner::refine_position(size_t frame_index, std::span<const ComplexBlock> probe_term) const {
+  const double denominator = state_->get_probe_quantization().scale *
+                             estimate_curvature(*state_, get_frame_area(state_->get_position(frame_index),
+                                                                        state_->frames.scan.frame_shape));
+  if (!std::isnormal(denominator)) return;
+  const auto add_step = [&](double correction, std::span<const ComplexBlock> derivative) {
+    const double step = kStepSize * compute_inner_product(derivative, probe_term) / denominator;
+    // Unlike std::clamp, fmin and fmax discard a NaN, with which the frame would leave the node's region.
+    return std::clamp(correction + std::fmin(std::fmax(step, -kMaximumStepPixels), kMaximumStepPixels),
+                      -kMaximumCorrectionPixels, kMaximumCorrectionPixels);
+  };
+  const Position correction = state_->corrections[frame_index];
+  state_->next_corrections[frame_index] = {add_step(correction.row, derivatives_[0]),
+                                           add_step(correction.column, derivatives_[1])};
+}
+
+Status save_position_corrections(Communicator& communicator, const NodeState& state) {
+  if (state.saved_corrections.empty()) return {};
+  if (communicator.local_rank() == 0) {
+    std::ranges::fill(state.saved_corrections, Position{});
+    for (size_t index = 0; index < state.corrections.size(); ++index) {
+      state.saved_corrections[state.frames.record_indices[index]] = state.corrections[index];
+    }
+  }
+  // One node writes each value, so an integer sum copies its bits.
+  return communicator
+      .start_node_allreduce(std::as_writable_bytes(state.saved_corrections), DataType::kUint64,
+                            Reduction::kSum)
+      .wait();
+}
+
+void restore_position_corrections(const NodeState& state) {
+  for (size_t index = 0; index < state.corrections.size(); ++index) {
+    state.next_corrections[index] = state.corrections[index] =
+        state.saved_corrections[state.frames.record_indices[index]];
+  }
+}
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,194 @@
+#include <numeric>
+
+#include "ptycho/simulation/image_error.h"
+#include "ptycho/solver/node_state.h"
+#include "ptycho_solver/support/simulated_input.h"
+#include "ptycho_solver/support/standalone_gang.h"
+#include "support/status_matchers.h"
+#include "support/temporary_directory.h"
+#include "thread_gang/thread_gang.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+using Placement = std::vector<uint32_t>;
+
+bool are_identical(const SolverResult& left, const SolverResult& right) {
+  const auto get_fields = [](const SolverResult& result) {
+    return std::tie(result.object, result.probe, result.positions, result.frame_indices, result.error,
+                    result.error_history, result.frame_accounting.duplicate_count,
+                    result.frame_accounting.rejected_indices);
+  };
+  return get_fields(left) == get_fields(right);
+}
+
+class SolverTest : public testing::Test {
+ protected:
+  void simulate_scan(uint64_t frame_count, uint32_t frame_size, uint32_t object_size) {
+    simulator_ = ScanSimulator::create({.frame_count = frame_count,
+                                        .detector_shape = {frame_size, frame_size},
+                                        .probe_size = frame_size,
+                                        .object_size = object_size,
+                                        .defect_fraction = 0.02})
+                     .value();
+    stage_.inputs = make_simulated_inputs(*simulator_, 8);
+  }
+
+  Result<SolverResult> run_gang(const Placement& placement, const SolverParameters& parameters) {
+    stage_.parameters = encode_solver_parameters(parameters);
+    LOCKSTEP_RETURN_IF_ERROR(run_thread_gang(
+        placement, [&](Communicator& communicator) { return run_standalone_solver(stage_, communicator); }));
+    return read_standalone_result(stage_, std::reduce(placement.begin(), placement.end()), 0);
+  }
+
+  double get_image_error(const SolverResult& result) const {
+    return compute_image_error(simulator_->get_object(), result).value();
+  }
+
+  void add_uniform_frame(Position position, FrameShape shape, float intensity) {
+    std::vector<std::string>& partition = stage_.inputs[0].partitions[0];
+    const uint64_t frame_index = partition.size();
+    encode_frame_record(frame_index, position, shape, std::vector(shape.pixel_count(), intensity),
+                        partition.emplace_back());
+  }
+
+  TemporaryDirectory directory_;
+  StandaloneStage stage_{.inputs = {{std::vector<std::vector<std::string>>(1)}},
+                         .directory = directory_.path()};
+  std::unique_ptr<ScanSimulator> simulator_;
+};
+
+TEST_F(SolverTest, RecoversTheObjectWithAGivenAndWithAnEstimatedProbe) {
+  simulate_scan(100, 128, 290);
+  EXPECT_LT(get_image_error(run_gang({2}, {}).value()), 0.06);
+  stage_.inputs.pop_back();
+  EXPECT_LT(get_image_error(run_gang({2}, {}).value()), 0.06);
+}
+
+TEST_F(SolverTest, ConvergesFasterWithMomentum) {
+  simulate_scan(100, 128, 290);
+  EXPECT_LT(get_image_error(run_gang({2}, {.round_count = 80, .momentum = 0.9}).value()),
+            0.8 * get_image_error(run_gang({2}, {.round_count = 80}).value()));
+}
+
+TEST_F(SolverTest, CorrectsAWrongPosition) {
+  simulate_scan(64, 128, 230);
+  constexpr uint64_t kFrameIndex = 27;
+  const Position expected = simulator_->get_positions()[kFrameIndex];
+  for (std::vector<std::string>& partition : stage_.inputs[0].partitions) {
+    for (std::string& record : partition) {
+      if (parse_input_record(to_bytes(record))->frame_index != kFrameIndex) continue;
+      set_frame_record_position({expected.row + 1.6, expected.column - 2.3}, record);
+    }
+  }
+  const SolverResult result =
+      run_gang({2}, {.round_count = 100, .position_mode = PositionMode::kRefined}).value();
+  const Position actual = result.positions.at(std::ranges::find(result.frame_indices, kFrameIndex) -
+                                              result.frame_indices.begin());
+  EXPECT_NEAR(actual.row + result.origin.row, expected.row, 0.3);
+  EXPECT_NEAR(actual.column + result.origin.column, expected.column, 0.3);
+}
+
+TEST_F(SolverTest, AcceptsNodesAndRanksWithoutFrames) {
+  add_uniform_frame({0, 0}, {5, 40}, 2.5f);
+  add_uniform_frame({70, -3}, {5, 40}, 3);
+  for (const AllreduceMode mode : {AllreduceMode::kRegion, AllreduceMode::kDense}) {
+    const SolverParameters parameters{.round_count = 30, .allreduce_mode = mode, .normalized_defocus = 0};
+    const SolverResult expected = run_gang({1}, parameters).value();
+    EXPECT_LT(expected.error, 1e-6);
+    EXPECT_TRUE(are_identical(run_gang({2, 1, 3, 1, 2}, parameters).value(), expected));
+  }
+}
+
+TEST_F(SolverTest, ConvergesWith150000CoincidentFrames) {
+  for (int index = 0; index < 150'000; ++index) add_uniform_frame({}, {1, 2}, 60'000);
+  // This probe's far field is far from uniform, so all frames add large, equal terms.
+  stage_.inputs.push_back({{{encode_probe_record({1, {1, 2}, {1, 0.9f}})}}});
+  const SolverResult result = run_gang({2, 1}, {.round_count = 8}).value();
+  EXPECT_GT(result.error_history[0], 0.4);
+  EXPECT_LT(result.error, 1e-4);
+}
+
+TEST(QuantizationTest, KeepsTheLargestSumWithin32Bits) {
+  for (const uint64_t count :
+       {uint64_t{1}, uint64_t{32'768}, uint64_t{150'000}, kMaximumUsedFrameCount * kMaximumProbeModeCount}) {
+    const int32_t term = quantize_term(INFINITY, make_quantization(1, count));
+    EXPECT_GT(term, 30);
+    EXPECT_LE(term * count, INT32_MAX);
+  }
+}
+
+TEST_F(SolverTest, NamesTheCauseOfUnusableInput) {
+  const auto expect_error = [&](const char* cause) {
+    EXPECT_THAT(run_gang({1}, {}), HasError(ErrorCode::kInvalidArgument, cause));
+  };
+  stage_.inputs[0].partitions[0].push_back(encode_rejection_record(0, "blank"));
+  expect_error("no usable frame; 1 rejected as blank");
+  add_uniform_frame({}, {4, 4}, 0);
+  expect_error("mean total count");
+  add_uniform_frame({}, {4, 4}, 1);
+  stage_.inputs.push_back({{{encode_probe_record({1, {1, 1}, {1}})}}});
+  expect_error("the probe is 1 x 1");
+  stage_.inputs[1].partitions[0][0] = encode_probe_record({1, {4, 4}, std::vector<Complex>(16)});
+  expect_error("total intensity is 0");
+  add_uniform_frame({1e6, 1e6}, {4, 4}, 1);
+  expect_error("check their units");
+  add_uniform_frame({}, {4, 5}, 1);
+  expect_error("shapes vary");
+}
+
+struct Variant {
+  std::string name;
+  uint32_t frame_size = 32;
+  SolverParameters parameters;
+  bool has_probe = true;
+
+  friend std::ostream& operator<<(std::ostream& stream, const Variant& variant) {
+    return stream << variant.name;
+  }
+};
+
+class ReproducibilityTest : public SolverTest, public testing::WithParamInterface<Variant> {
+ protected:
+  ReproducibilityTest() {
+    simulate_scan(120, GetParam().frame_size, 110);
+    if (!GetParam().has_probe) stage_.inputs.pop_back();
+    parameters_.round_count = 27;
+    parameters_.checkpoint_interval = 0;
+  }
+
+  SolverParameters parameters_ = GetParam().parameters;
+};
+
+INSTANTIATE_TEST_SUITE_P(
+    Options, ReproducibilityTest,
+    testing::Values(Variant{"Default"}, Variant{"OddFrameSize", 21},
+                    Variant{.name = "EstimatedProbe", .has_probe = false},
+                    Variant{"ModesMomentumAndRefinement", 32, {.probe_mode_count = 2, .momentum = 0.9}}),
+    testing::PrintToStringParamName());
+
+TEST_P(ReproducibilityTest, GivesTheSameBitsForEveryPlacementModeAndRecordOrder) {
+  const SolverResult expected = run_gang({1}, parameters_).value();
+  EXPECT_LT(expected.error, expected.error_history[0] / 2);
+  for (std::vector<std::string>& partition : stage_.inputs[0].partitions) std::ranges::reverse(partition);
+  for (const AllreduceMode mode : {AllreduceMode::kRegion, AllreduceMode::kDense}) {
+    parameters_.allreduce_mode = mode;
+    for (const Placement& placement : {Placement{5}, {4, 4}, {1, 3, 2}, {1, 1, 1, 1, 1, 1, 1}}) {
+      EXPECT_TRUE(are_identical(run_gang(placement, parameters_).value(), expected))
+          << placement.size() << " nodes";
+    }
+  }
+}
+
+TEST_P(ReproducibilityTest, GivesTheSameBitsAfterARestoreAtEveryRoundOnOtherNodes) {
+  parameters_.checkpoint_interval = 1;
+  const SolverResult expected = run_gang({1, 2, 1}, parameters_).value();
+  parameters_.checkpoint_interval = 0;
+  for (; stage_.restored_round < parameters_.round_count; ++stage_.restored_round) {
+    ASSERT_TRUE(are_identical(run_gang({3, 1}, parameters_).value(), expected))
+        << "round " << stage_.restored_round;
+  }
+}
+
+}  // namespace
+}  // namespace lockstep::ptycho

@@ -1,0 +1,1 @@
+lockstep_add_library(lockstep_thread_gang lockstep_collectives)
