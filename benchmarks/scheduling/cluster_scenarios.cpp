@@ -123,6 +123,18 @@ class ScenarioRunner {
     return format_coordinator_load(load);
   }
 
+  /// No node has been failed since `initial_cluster`, so any election or worker loss is a false detection.
+  Outcome check_stability(const ClusterInfo& initial_cluster) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, client_.get_cluster());
+    const auto compute_increase = [&](const std::string& name) {
+      return cluster.metrics.at(name) - initial_cluster.metrics.at(name);
+    };
+    if (compute_increase("lockstep_leader_epoch") != 0) return check_requirement(false, "the leader changed");
+    const double loss_count = compute_increase("lockstep_worker_losses_total");
+    return check_requirement(loss_count == 0,
+                             fmt::format("no election, {} workers declared lost", loss_count));
+  }
+
  private:
   Result<JobInfo> wait_until(JobId job_id, const std::function<bool(const JobInfo&)>& is_reached) {
     for (const TimePoint deadline = Clock::now() + kScenarioTimeout;;
@@ -195,20 +207,28 @@ Outcome stop_background_load(BackgroundLoad& load) {
                      report.task_starts_per_second);
 }
 
-using OutcomeTable = std::vector<std::pair<std::string_view, Outcome>>;
-
-Result<OutcomeTable> run_scenarios(const BackgroundLoadOptions& load_options) {
+/// Prints each outcome, and returns whether all requirements are met.
+Result<bool> run_scenarios(const BackgroundLoadOptions& load_options) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto load, BackgroundLoad::start(load_options));
   LOCKSTEP_ASSIGN_OR_RETURN(auto users, connect_users(load_options.cluster_file, load_options.user_count));
   LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, users.front()->get_cluster());
   ScenarioRunner runner(std::move(users), count_live_slots(cluster));
-  return OutcomeTable{{"steady load", runner.measure_steady_load()},
-                      {"competing gangs", runner.run_competing_gangs()},
-                      {"no starvation", runner.run_large_gang_among_small_jobs()},
-                      {"paused rank", runner.pause_one_rank()},
-                      {"failover", runner.kill_leader()},
-                      {"empty tasks", runner.measure_task_starts()},
-                      {"background", stop_background_load(*load)}};
+  bool are_all_met = true;
+  const auto print_outcome = [&](std::string_view name, const Outcome& outcome) {
+    are_all_met &= outcome.ok();
+    fmt::print("{:<16} {:<4} {}\n", name, outcome.ok() ? "ok" : "FAIL",
+               outcome.ok() ? *outcome : outcome.status().message());
+    std::fflush(stdout);
+  };
+  print_outcome("steady load", runner.measure_steady_load());
+  print_outcome("competing gangs", runner.run_competing_gangs());
+  print_outcome("no starvation", runner.run_large_gang_among_small_jobs());
+  print_outcome("paused rank", runner.pause_one_rank());
+  print_outcome("empty tasks", runner.measure_task_starts());
+  print_outcome("stability", runner.check_stability(cluster));
+  print_outcome("failover", runner.kill_leader());
+  print_outcome("background", stop_background_load(*load));
+  return are_all_met;
 }
 
 }  // namespace
@@ -226,16 +246,7 @@ int main(int argument_count, char** arguments) {
   application.add_option("--seed", options.seed, "The seed of the background load");
   CLI11_PARSE(application, argument_count, arguments);
 
-  const auto outcomes = lockstep::load::run_scenarios(options);
-  if (!outcomes.ok()) {
-    fmt::print(stderr, "{}\n", outcomes.status().message());
-    return EXIT_FAILURE;
-  }
-  bool has_failure = false;
-  for (const auto& [name, outcome] : *outcomes) {
-    has_failure |= !outcome.ok();
-    fmt::print("{:<16} {:<4} {}\n", name, outcome.ok() ? "ok" : "FAIL",
-               outcome.ok() ? *outcome : outcome.status().message());
-  }
-  return has_failure ? EXIT_FAILURE : EXIT_SUCCESS;
+  const lockstep::Result<bool> are_all_met = lockstep::load::run_scenarios(options);
+  if (!are_all_met.ok()) fmt::print(stderr, "{}\n", are_all_met.status().message());
+  return are_all_met.ok() && *are_all_met ? EXIT_SUCCESS : EXIT_FAILURE;
 }

@@ -22,6 +22,7 @@ constexpr int kExecFailureExitCode = 127;
 [[noreturn]] void execute_child(const SubprocessOptions& options, char* const* arguments, int log_descriptor,
                                 pid_t parent_pid) {
   if (options.starts_session) ::setsid();
+  std::ignore = ::nice(options.nice_increment);
   if (options.ends_with_parent && (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent_pid)) {
     ::_exit(kExecFailureExitCode);
   }

@@ -51,6 +51,7 @@ class LeaderCore final : public CoordinatorCore {
 
   void advance_time(TimePoint now) override {
     context_.clock.set_time(now);
+    context_.clock.record_tick();
     context_.catalog->advance_time(now);
     workers_.check_workers();
     jobs_.remove_expired_jobs();

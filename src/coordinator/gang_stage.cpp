@@ -58,8 +58,8 @@ void GangStage::plan_work() {
 
 void GangStage::request_slots() {
   const bool is_retry = !history_.attempts().empty();
-  const bool is_readable =
-      inputs_.are_readable(kAllPartitions) && (!last_commit_ || last_commit_->is_readable());
+  const bool is_readable = inputs_.are_readable(kAllPartitions) && can_commit_producers() &&
+                           (!last_commit_ || last_commit_->is_readable());
   if (!is_readable || ready_time_ == 0) ready_time_ = is_readable ? context_.clock.get_unix_time() : 0;
   GangRequest request{.rank_count = spec_.process_count(),
                       .is_ready = is_readable && !retry_delay_.is_pending(),

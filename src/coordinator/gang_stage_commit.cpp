@@ -42,6 +42,9 @@ Status GangStage::validate_commit(const proto::CommitGang& commit) {
   if (inputs_.compute_fingerprint(kAllPartitions) != attempt.input_fingerprint()) {
     return make_error(ErrorCode::kAborted, "the attempt's input has changed");
   }
+  if (!can_commit_producers()) {
+    return make_error(ErrorCode::kUnavailable, "the output of an earlier stage has to be computed again");
+  }
   if (commit.is_output())
     return validate_dataset_manifest(commit.manifest(), 0, output_.get_partition_count());
   if (last_commit_ && commit.round() <= history_.acknowledged_round()) {

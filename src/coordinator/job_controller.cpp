@@ -162,6 +162,7 @@ void JobController::plan_stages() {
   sources_.clear_requests();
   for (StageController* stage : stages_) {
     stage->discard_stale_work();
+    stage->update_missing_output();
     stage->get_output().clear_requests();
   }
   for (auto stage = stages_.rbegin(); stage != stages_.rend(); ++stage) (*stage)->plan_work();
@@ -190,7 +191,7 @@ bool JobController::commit_results() {
     StageController& stage = *stages_[index];
     const proto::Stage& spec = record_.spec().stages(static_cast<int>(index));
     if (!stage.is_required()) continue;
-    if (!spec.is_output() || stage.get_output().is_readable(kAllPartitions)) stage.commit_output();
+    if (!stage.has_missing_output()) stage.commit_output();
     is_complete &= stage.is_committed();
     if (spec.saved_name().empty()) continue;
     is_complete &= completed_saves_.contains(index);

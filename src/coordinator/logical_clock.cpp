@@ -7,7 +7,7 @@
 namespace lockstep::coordinator {
 namespace {
 
-// The excess of a longer interval between two events counts as a pause.
+// The excess of a longer interval between two ticks counts as a pause.
 constexpr Duration kMaximumActiveInterval = std::chrono::milliseconds(400);
 constexpr Duration kInitialRetryDelay = std::chrono::milliseconds(100);
 constexpr uint32_t kMaximumRetryDoublingCount = 4;
@@ -16,10 +16,10 @@ constexpr uint32_t kMaximumRetryDoublingCount = 4;
 
 void LogicalClock::set_time(TimePoint now) {
   LOCKSTEP_CHECK(now >= now_);
-  const Duration interval = now - now_;
+  active_time_ += now - now_;
   now_ = now;
-  active_time_ += std::min(interval, kMaximumActiveInterval);
-  if (interval > kMaximumActiveInterval) pause_end_time_ = active_time_;
+  const Duration limit = tick_active_time_ + kMaximumActiveInterval;
+  if (active_time_ > limit) pause_end_time_ = active_time_ = limit;
 }
 
 void LogicalClock::run_due_calls() {

@@ -16,6 +16,9 @@ class LogicalClock {
       : start_time_(now), now_(now), start_unix_time_seconds_(unix_time_seconds) {}
 
   void set_time(TimePoint now);
+  /// Records a periodic call of the driver. A late one means that this process was paused, or that it has a
+  /// backlog of events which may include heartbeats. Both count as a pause.
+  void record_tick() { tick_active_time_ = active_time_; }
   /// Runs the ScheduledCalls whose delay has elapsed.
   void run_due_calls();
 
@@ -34,6 +37,7 @@ class LogicalClock {
   TimePoint now_;
   double start_unix_time_seconds_;
   Duration active_time_{};
+  Duration tick_active_time_{};
   std::optional<Duration> pause_end_time_;
   uint64_t scheduled_call_count_ = 0;
   std::map<CallKey, std::function<void()>> calls_;

@@ -101,15 +101,24 @@ void Membership::mark_worker_lost(WorkerId worker_id) {
 }
 
 std::vector<WorkerId> Membership::check_workers() {
-  std::vector<WorkerId> timed_out_workers;
+  std::vector<WorkerId> suspects;
   for (auto& [worker_id, worker] : workers_) {
     if (worker.state == State::kLost) continue;
     update_draining(worker_id, worker);
     const Duration silence = clock_.get_active_time() - worker.last_activity_time;
     if (silence >= options_.worker_suspicion_timeout) set_state(worker_id, worker, State::kSuspect);
-    if (silence >= options_.worker_timeout) timed_out_workers.push_back(worker_id);
+    if (worker.state == State::kSuspect) suspects.push_back(worker_id);
   }
-  return timed_out_workers;
+  if (suspects.size() >= options_.correlated_suspect_count)
+    correlated_silence_time_ = clock_.get_active_time();
+  std::erase_if(suspects, [this](WorkerId worker_id) { return !has_timed_out(workers_.at(worker_id)); });
+  return suspects;
+}
+
+bool Membership::has_timed_out(const Worker& worker) const {
+  const bool is_correlated = worker.last_activity_time < correlated_silence_time_;
+  return clock_.get_active_time() - worker.last_activity_time >=
+         (is_correlated ? options_.correlated_worker_timeout : options_.worker_timeout);
 }
 
 std::optional<WorkerId> Membership::find_worker(ConnectionId connection_id) const {

@@ -64,6 +64,7 @@ class Membership {
     bool is_draining = false;
   };
 
+  bool has_timed_out(const Worker& worker) const;
   void set_state(WorkerId worker_id, Worker& worker, State state);
   void update_resources(WorkerId worker_id, Worker& worker);
   void update_draining(WorkerId worker_id, Worker& worker);
@@ -78,6 +79,7 @@ class Membership {
   StorageCatalog& catalog_;
   std::map<WorkerId, Worker> workers_;
   std::unordered_map<ConnectionId, WorkerId> worker_ids_by_connection_;
+  Duration correlated_silence_time_{};  ///< When correlated_suspect_count was last reached.
 };
 
 }  // namespace lockstep::coordinator

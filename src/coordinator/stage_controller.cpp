@@ -53,6 +53,17 @@ bool StageController::is_retry_allowed(uint32_t user_failure_count,
           user_failure_count + infrastructure_failure_count < spec_.max_attempts());
 }
 
+void StageController::update_missing_output() {
+  const bool lacks_data = spec_.is_output() && !output_.is_readable(kAllPartitions);
+  has_missing_output_ = !is_committed_ && (lacks_data || !can_commit_producers());
+}
+
+bool StageController::can_commit_producers() const {
+  return std::ranges::none_of(inputs_.edges, [](const StageInput& input) {
+    return input.producer != nullptr && input.producer->has_missing_output();
+  });
+}
+
 void StageController::commit_producers() {
   for (const StageInput& input : inputs_.edges) {
     if (input.producer != nullptr) input.producer->commit_output();

@@ -68,6 +68,12 @@ class StageController {
   /// Empty if the stage waits for nothing.
   std::string get_wait_reason() const;
 
+  /// Call in each plan, producers first, after discard_stale_work.
+  void update_missing_output();
+  /// Whether this stage or an ancestor has is_output, is uncommitted, and lacks some of its data. A commit
+  /// also publishes the ancestors, so none is possible until that data is computed again.
+  bool has_missing_output() const { return has_missing_output_; }
+
   void add_consumer(StageController& consumer) { consumers_.push_back(&consumer); }
   JobDataset& get_output() { return output_; }
   /// Whether the job's success requires a commit of this stage. Other stages run on demand.
@@ -85,6 +91,7 @@ class StageController {
   void request_plan() { context_.jobs_to_plan.insert(key_.job_id); }
   void record_start();
   bool is_retry_allowed(uint32_t user_failure_count, uint32_t infrastructure_failure_count) const;
+  bool can_commit_producers() const;
   void commit_producers();
   /// Call after queuing the record that commits the stage.
   void mark_committed();
@@ -97,6 +104,7 @@ class StageController {
   const StageInputs inputs_;
   JobDataset output_;
   std::vector<StageController*> consumers_;
+  bool has_missing_output_ = false;
   bool is_committed_ = false;
   bool is_commit_durable_ = false;
   double start_time_ = 0;

@@ -253,8 +253,10 @@ void WorkerService::check_recovery() {
   const CoordinatorOptions& options = context_.options;
   Duration deadline = options.maximum_recovery_duration;
   if (last_report_time_) {
-    deadline =
-        std::clamp(*last_report_time_ + kRecoveryIdleTimeout, options.minimum_recovery_duration, deadline);
+    const Duration minimum = awaited_workers_.size() >= options.correlated_suspect_count
+                                 ? options.correlated_worker_timeout
+                                 : options.minimum_recovery_duration;
+    deadline = std::clamp(*last_report_time_ + kRecoveryIdleTimeout, minimum, deadline);
   }
   if (awaited_workers_.empty() || context_.clock.get_active_time() >= deadline) finish_recovery();
 }

@@ -16,6 +16,9 @@ namespace fs = std::filesystem;
 constexpr size_t kMaximumProcFileSizeBytes = 4096;
 constexpr Duration kTerminationTimeout = std::chrono::seconds(10);
 constexpr Duration kKillTimeout = std::chrono::seconds(60);
+// One coordinator serves all workers, so it needs more than a worker's share of the CPUs. Its own session
+// gives it that where the kernel has autogroups, and this priority where the user may set it.
+constexpr int kControlNodeNiceIncrement = -15;
 
 fs::path get_pid_file(const fs::path& directory, std::string_view node_name) {
   return directory / "run" / fmt::format("{}.pid", node_name);
@@ -87,7 +90,11 @@ Status launch_missing_nodes(const fs::path& directory) {
   const fs::path executable = fs::read_symlink("/proc/self/exe");
   for (const LocalNode& node : nodes) {
     if (find_node_process(directory, node.name)) continue;
-    SubprocessOptions options{.arguments = node.arguments, .log_file = get_log_file(directory, node.name)};
+    const bool is_control_node = node.kind != LocalNodeKind::kWorker;
+    SubprocessOptions options{.arguments = node.arguments,
+                              .log_file = get_log_file(directory, node.name),
+                              .starts_session = is_control_node,
+                              .nice_increment = is_control_node ? kControlNodeNiceIncrement : 0};
     options.arguments.insert(options.arguments.begin(), executable);
     LOCKSTEP_ASSIGN_OR_RETURN(const ProcessHandle process, ProcessHandle::spawn(options));
     if (const Status status = write_pid_file(get_pid_file(directory, node.name), process.get_pid());

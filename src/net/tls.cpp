@@ -150,6 +150,9 @@ Result<TlsContext> TlsContext::load(const TlsCredentials& credentials) {
   SSL_CTX* handle = context.get_handle();
   if (handle == nullptr) return make_error(ErrorCode::kInternal, "SSL_CTX_new: {}", take_openssl_error());
   SSL_CTX_set_min_proto_version(handle, TLS1_3_VERSION);
+  // Some systems list P-384 first, whose key exchange takes milliseconds in OpenSSL 3.0. A new leader
+  // performs one for every worker (journal/overload-collapse.md).
+  SSL_CTX_set1_groups_list(handle, "X25519:P-256:P-384");
   SSL_CTX_set_verify(handle, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_num_tickets(handle, 0);
   // Frames carry their own length, so a truncation is detected without close_notify.

@@ -17,7 +17,7 @@ void SimulatedClient::send_request(proto::ClientRequest request, ResponseHandler
   request.set_request_id(++request_count_);
   const PendingRequest& pending =
       pending_requests_[request_count_] = {request.SerializeAsString(), std::move(handle_response)};
-  if (socket_) socket_->send_frame(pending.frame);
+  if (is_session_open_) socket_->send_frame(pending.frame);
 }
 
 void SimulatedClient::send_catalog_request(const storage::wire::CatalogRequest& request,
@@ -34,6 +34,7 @@ void SimulatedClient::send_catalog_request(const storage::wire::CatalogRequest& 
 
 void SimulatedClient::schedule_reconnection() {
   socket_.reset();
+  is_session_open_ = false;
   connection_lifetime_ = {};
   coordinator_index_ = (coordinator_index_ + 1) % world_.shape.coordinator_count;
   world_.kernel.schedule_action(connection_lifetime_, world_.kernel.draw_duration(20ms, 300ms),
@@ -48,7 +49,6 @@ void SimulatedClient::open_session() {
   proto::ClientRequest request;
   request.mutable_open_session()->set_session_id(session_id_);
   socket_->send_frame(request.SerializeAsString());
-  for (const auto& [request_id, pending] : pending_requests_) socket_->send_frame(pending.frame);
   last_response_time_ = world_.kernel.get_time();
   check_connection();
 }
@@ -66,6 +66,9 @@ void SimulatedClient::handle_frame(const std::string& frame) {
   const auto response = parse_message<proto::ClientResponse>(frame);
   if (static_cast<ErrorCode>(response.error().code()) == ErrorCode::kUnavailable)
     return schedule_reconnection();
+  if (response.has_session() && !std::exchange(is_session_open_, true)) {
+    for (const auto& [request_id, pending] : pending_requests_) socket_->send_frame(pending.frame);
+  }
   if (const auto pending = pending_requests_.extract(response.request_id()))
     pending.mapped().handle_response(response);
 }

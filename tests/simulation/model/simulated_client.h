@@ -34,6 +34,7 @@ class SimulatedClient {
   uint64_t session_id_;
   Lifetime connection_lifetime_;
   std::unique_ptr<Socket> socket_;
+  bool is_session_open_ = false;
   size_t coordinator_index_ = 0;
   TimePoint last_response_time_;
   uint64_t request_count_ = 0;
