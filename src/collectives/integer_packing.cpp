@@ -87,4 +87,8 @@ bool unpack_integers(ByteSpan& packed, MutableByteSpan values, UnpackMode mode) 
   return true;
 }
 
+Status make_malformed_payload_error(uint32_t sender_rank) {
+  return make_error(ErrorCode::kInternal, "rank {} sent a malformed allreduce payload", sender_rank);
+}
+
 }  // namespace lockstep::collectives

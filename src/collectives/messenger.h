@@ -40,6 +40,8 @@ class Messenger {
   /// The message must fill `payload`, unless `received_size_bytes` is given.
   Task receive_message(Envelope envelope, BufferList payload, size_t* received_size_bytes = nullptr);
 
+  Executor& executor() const { return executor_; }
+
   /// Uses the events that the poller has collected. Returns whether anything progressed.
   bool advance_transfers();
   bool has_socket_transfers() const;

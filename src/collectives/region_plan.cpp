@@ -41,18 +41,22 @@ Task gather_node_uses(Context& context, const Operation& operation, std::vector<
 std::vector<TileRun> group_uses(RegionPlan& plan, uint32_t node) {
   std::vector<TileUse>& uses = plan.regions.uses;
   std::ranges::sort(uses);
-  const auto get_identity = [](const TileUse& use) { return std::tuple(use.tile_index, use.is_needed, use.offset); };
+  const auto get_identity = [](const TileUse& use) {
+    return std::tuple(use.tile_index, use.is_needed, use.offset);
+  };
   uses.erase(std::ranges::unique(uses, {}, get_identity).begin(), uses.end());
   std::vector<TileRun> runs;
   for (auto begin = uses.begin(); begin != uses.end();) {
     const uint32_t index = begin->tile_index;
-    const auto end = std::find_if(begin, uses.end(), [&](const TileUse& use) { return use.tile_index != index; });
+    const auto end =
+        std::find_if(begin, uses.end(), [&](const TileUse& use) { return use.tile_index != index; });
     const auto middle = std::ranges::find(begin, end, 1U, &TileUse::is_needed);
     const TileShape shape = plan.regions.grid.get_shape(index);
-    plan.tiles.push_back({shape, find_reduction_kernel(shape.type, Reduction::kSum), {begin, middle}, {middle, end}});
+    plan.tiles.push_back(
+        {shape, find_reduction_kernel(shape.type, Reduction::kSum), {begin, middle}, {middle, end}});
     const TileRun run{index, index + 1, node, middle != begin, middle != end};
-    if (!runs.empty() && runs.back().end_tile_index == index && runs.back().is_contributed == run.is_contributed &&
-        runs.back().is_needed == run.is_needed) {
+    if (!runs.empty() && runs.back().end_tile_index == index &&
+        runs.back().is_contributed == run.is_contributed && runs.back().is_needed == run.is_needed) {
       ++runs.back().end_tile_index;
     } else {
       runs.push_back(run);
@@ -67,7 +71,8 @@ Task allgather_runs(Group group, std::vector<TileRun>& runs) {
   std::vector<size_t> offsets(group.size + 1);
   offsets[group.index + 1] = runs.size() * sizeof(TileRun);
   co_await allreduce_between_nodes(group, std::as_writable_bytes(std::span(offsets)),
-                                   find_reduction_kernel(DataType::kUint64, Reduction::kSum), AllreduceSchedule::kTree);
+                                   find_reduction_kernel(DataType::kUint64, Reduction::kSum),
+                                   AllreduceSchedule::kTree);
   std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
   std::vector<TileRun> all_runs(offsets.back() / sizeof(TileRun));
   const Blocks blocks{std::as_writable_bytes(std::span(all_runs)), group.size, offsets};
@@ -88,7 +93,8 @@ class TileRouter {
     auto next_run = runs.begin();
     for (uint32_t index = 0; next_run != runs.end() || !users_.empty();) {
       if (users_.empty()) index = next_run->first_tile_index;
-      for (; next_run != runs.end() && next_run->first_tile_index == index; ++next_run) users_.push_back(*next_run);
+      for (; next_run != runs.end() && next_run->first_tile_index == index; ++next_run)
+        users_.push_back(*next_run);
       route_tile();
       ++index;
       std::erase_if(users_, [&](const TileRun& run) { return run.end_tile_index == index; });
@@ -123,8 +129,7 @@ class TileRouter {
       return;
     }
     // Without a contributor, each node that needs the tile computes the empty sum.
-    tile->sum_offset = plan_.sums_size_bytes;
-    plan_.sums_size_bytes += tile->shape.get_size_bytes();
+    tile->is_shared = owner && users_.size() > 1;
     plan_.owned_tiles.push_back(tile);
     for (const TileRun& user : users_) {
       if (!owner || user.node == own_node) continue;

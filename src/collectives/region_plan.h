@@ -1,4 +1,5 @@
-// The planning of a region allreduce: which node sums each tile, and which tiles each pair of nodes exchanges.
+// The planning of a region allreduce: which node sums each tile, and which tiles each pair of nodes
+// exchanges.
 #pragma once
 
 #include <map>
@@ -19,7 +20,7 @@ struct NodeTile {
   ReductionKernel kernel;
   std::span<const TileUse> contributed;
   std::span<const TileUse> needed;
-  size_t sum_offset = 0;  ///< For a tile that this node owns, in the buffer of the sums.
+  bool is_shared = false;  ///< For a tile that this node owns: whether it exchanges it with other nodes.
 };
 
 /// For each peer node, the tiles of one message in order.
@@ -30,7 +31,6 @@ struct RegionPlan {
   RankRegions regions;  ///< On the driver, `uses` are those of the whole node.
   std::vector<NodeTile> tiles;
   std::vector<const NodeTile*> owned_tiles;
-  size_t sums_size_bytes = 0;
   TileRoutes outgoing_terms;
   TileRoutes incoming_terms;
   TileRoutes outgoing_sums;

@@ -59,6 +59,15 @@ std::vector<std::vector<Exchange>> plan_steps(AllreduceSchedule schedule, uint32
 /// Receives an operand and reduces it into `accumulators` after `previous`, which fixes the order.
 Task receive_and_reduce(Group group, uint32_t member, Ranges accumulators, ReductionKernel kernel,
                         Task previous) {
+  if (group.packs_integers) {  // The order of integer additions has no effect.
+    BufferList values(accumulators[0]);
+    values.append_bytes(accumulators[1]);
+    const Task receive =
+        receive_packed(*group.messenger, group.make_envelope(member), std::move(values), UnpackMode::kAdd);
+    co_await receive;
+    co_await previous;
+    co_return;
+  }
   const size_t size_bytes = accumulators[0].size() + accumulators[1].size();
   const auto operand = std::make_unique_for_overwrite<std::byte[]>(size_bytes);
   const Task receive = group.receive_from(member, BufferList(ByteSpan(operand.get(), size_bytes)));
@@ -108,7 +117,8 @@ Task allreduce_over_grid(Group group, MutableByteSpan values, ReductionKernel ke
   co_await allgather_blocks(row, row_blocks, kSchedule);
 }
 
-/// A tree sends the same total of bytes as the other schedules in the fewest messages, but loads links unevenly.
+/// A tree sends the same total of bytes as the other schedules in the fewest messages, but loads links
+/// unevenly.
 bool is_tree_faster(const Group& group, size_t size_bytes) {
   return size_bytes <= kHopSizeBytes * (group.topology->is_single_host ? group.size : 1);
 }
@@ -147,7 +157,8 @@ Task broadcast_over_tree(Group group, MutableByteSpan values, uint32_t root) {
   const Task receive = tree.parent ? group.receive_from(*tree.parent, BufferList(values)) : Task();
   co_await receive;
   std::vector<Task> sends;
-  for (const Tree::Subtree& child : tree.children) sends.push_back(group.send_to(child.root, BufferList(values)));
+  for (const Tree::Subtree& child : tree.children)
+    sends.push_back(group.send_to(child.root, BufferList(values)));
   for (const Task& send : sends) co_await send;
 }
 
@@ -158,7 +169,8 @@ Task gather_over_tree(Group group, Blocks blocks, uint32_t root) {
     receives.push_back(group.receive_from(child.root, blocks.get_payload(child.root, child.size)));
   }
   for (const Task& receive : receives) co_await receive;
-  const Task send = tree.parent ? group.send_to(*tree.parent, blocks.get_payload(group.index, tree.size)) : Task();
+  const Task send =
+      tree.parent ? group.send_to(*tree.parent, blocks.get_payload(group.index, tree.size)) : Task();
   co_await send;
 }
 
@@ -181,11 +193,12 @@ Task reduce_scatter_blocks(Group group, Blocks blocks, ReductionKernel kernel, A
     Task reduction;
     for (const Exchange& exchange : *step) {
       const uint32_t source = group.index + group.size - exchange.distance;
-      sends.push_back(group.send_to(group.index + exchange.distance,
-                                    blocks.get_payload(group.index + exchange.block_offset, exchange.block_count)));
+      sends.push_back(
+          group.send_to(group.index + exchange.distance,
+                        blocks.get_payload(group.index + exchange.block_offset, exchange.block_count)));
       reduction = receive_and_reduce(group, source,
-                                     blocks.get_ranges(source + exchange.block_offset, exchange.block_count), kernel,
-                                     std::move(reduction));
+                                     blocks.get_ranges(source + exchange.block_offset, exchange.block_count),
+                                     kernel, std::move(reduction));
     }
     co_await reduction;
     for (const Task& send : sends) co_await send;
@@ -198,8 +211,8 @@ Task allgather_blocks(Group group, Blocks blocks, AllreduceSchedule schedule) {
     std::vector<Task> transfers;
     for (const Exchange& exchange : step) {
       const uint32_t destination = group.index + group.size - exchange.distance;
-      transfers.push_back(
-          group.send_to(destination, blocks.get_payload(destination + exchange.block_offset, exchange.block_count)));
+      transfers.push_back(group.send_to(
+          destination, blocks.get_payload(destination + exchange.block_offset, exchange.block_count)));
       transfers.push_back(
           group.receive_from(group.index + exchange.distance,
                              blocks.get_payload(group.index + exchange.block_offset, exchange.block_count)));
@@ -217,7 +230,8 @@ Task allreduce_between_nodes(Group group, MutableByteSpan values, ReductionKerne
       co_await allreduce_by_allgather(group, values, kernel);
       co_return;
     }
-    schedule = is_tree_faster(group, values.size()) ? AllreduceSchedule::kTree : AllreduceSchedule::kCirculant;
+    schedule =
+        is_tree_faster(group, values.size()) ? AllreduceSchedule::kTree : AllreduceSchedule::kCirculant;
   }
   if (schedule == AllreduceSchedule::kTree) {
     // The segments of one operation have consecutive tags, and so different roots.

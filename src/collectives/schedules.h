@@ -1,7 +1,7 @@
 // Communication patterns between nodes. journal/collective-schedules.md compares them.
 #pragma once
 
-#include "collectives/messenger.h"
+#include "collectives/packed_transfer.h"
 #include "collectives/reduction_kernels.h"
 
 namespace lockstep::collectives {
@@ -17,9 +17,13 @@ struct Group {
 
   /// Member indices are taken modulo `size`.
   Task send_to(uint32_t member, BufferList payload) const {
+    if (packs_integers) return send_packed(*messenger, make_envelope(member), std::move(payload));
     return messenger->send_message(make_envelope(member), std::move(payload));
   }
   Task receive_from(uint32_t member, BufferList payload) const {
+    if (packs_integers) {
+      return receive_packed(*messenger, make_envelope(member), std::move(payload), UnpackMode::kReplace);
+    }
     return messenger->receive_message(make_envelope(member), std::move(payload));
   }
   Envelope make_envelope(uint32_t member) const {
@@ -37,6 +41,7 @@ struct Group {
   uint32_t first_node = 0;
   uint32_t node_stride = 1;
   bool uses_last_ranks = false;  ///< Whether the members are instead the last ranks of their nodes.
+  bool packs_integers = false;   ///< Only for an allreduce that sums a type for which is_packed_type holds.
 };
 
 /// A buffer with one block for each member of a group.

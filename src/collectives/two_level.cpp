@@ -19,8 +19,9 @@ constexpr uint32_t kDefaultConnectionCount = 4;
 struct Pipeline {
   Pipeline(const Topology& topology, const CollectiveTuning& tuning, MutableByteSpan buffer)
       : bytes(buffer),
-        segment_size_bytes(tuning.segment_size_bytes > 0 ? round_up(tuning.segment_size_bytes, kCacheLineSizeBytes)
-                                                         : kDefaultSegmentSizeBytes),
+        segment_size_bytes(tuning.segment_size_bytes > 0
+                               ? round_up(tuning.segment_size_bytes, kCacheLineSizeBytes)
+                               : kDefaultSegmentSizeBytes),
         segment_count(std::max<size_t>(1, divide_rounding_up(bytes.size(), segment_size_bytes))),
         driver_count(std::min(tuning.connection_count > 0 ? tuning.connection_count : kDefaultConnectionCount,
                               std::ranges::min(topology.node_rank_counts))) {}
@@ -58,8 +59,8 @@ class TwoLevelCollective {
     copy_to_output(buffer_);
   }
 
-  /// Runs an allreduce, reduce or broadcast. The node fills later segments of the node buffer and empties earlier
-  /// ones while others are in the network.
+  /// Runs an allreduce, reduce or broadcast. The node fills later segments of the node buffer and empties
+  /// earlier ones while others are in the network.
   Task run_pipeline() {
     local_.begin_round();
     co_await select_node_buffer(operation_.block_size_bytes);
@@ -82,7 +83,8 @@ class TwoLevelCollective {
   /// Runs a reduce-scatter, allgather, gather or scatter.
   Task exchange_blocks() {
     std::vector<size_t> node_offsets;
-    for (const uint32_t rank : topology_.first_ranks) node_offsets.push_back(operation_.get_output_offset(rank));
+    for (const uint32_t rank : topology_.first_ranks)
+      node_offsets.push_back(operation_.get_output_offset(rank));
     local_.begin_round();
     co_await select_node_buffer(node_offsets.back());
     const size_t own_offset = operation_.get_output_offset(topology_.rank);
@@ -96,7 +98,8 @@ class TwoLevelCollective {
       co_await transfer_blocks(node_offsets);
     }
     co_await local_.synchronize(is_leader_ ? 1 : 2);
-    copy_bytes(buffer_.subspan(is_scattered() ? own_offset : 0, operation_.output.size()), operation_.output.data());
+    copy_bytes(buffer_.subspan(is_scattered() ? own_offset : 0, operation_.output.size()),
+               operation_.output.data());
   }
 
  private:
@@ -105,7 +108,8 @@ class TwoLevelCollective {
   /// Announces the operation. The node buffer is the output if the node has only one, and otherwise scratch.
   Task select_node_buffer(size_t size_bytes) {
     co_await local_.announce_operation(operation_);
-    std::byte* data = topology_.local_rank_count == 1 ? operation_.output.data() : local_.find_common_output();
+    std::byte* data =
+        topology_.local_rank_count == 1 ? operation_.output.data() : local_.find_common_output();
     if (!data || is_scattered()) {
       co_await local_.reserve_scratch(size_bytes);
       data = local_.get_scratch();
@@ -121,14 +125,16 @@ class TwoLevelCollective {
   }
 
   void copy_to_output(ByteSpan segment) const {
-    if (operation_.output.empty() || (operation_.kind == kBroadcast && operation_.root == topology_.rank)) return;
+    if (operation_.output.empty() || (operation_.kind == kBroadcast && operation_.root == topology_.rank))
+      return;
     copy_bytes(segment, operation_.output.data() + (segment.data() - buffer_.data()));
   }
 
   Task transfer_segment(MutableByteSpan segment, size_t index) {
     const Group group = context_.make_group(operation_.record, index);
     if (operation_.kind == kBroadcast) return broadcast_between_nodes(group, segment, root_node_);
-    if (operation_.kind == kReduce) return reduce_between_nodes(group, segment, operation_.kernel, root_node_);
+    if (operation_.kind == kReduce)
+      return reduce_between_nodes(group, segment, operation_.kernel, root_node_);
     return allreduce_between_nodes(group, segment, operation_.kernel, operation_.tuning.schedule);
   }
 
@@ -152,7 +158,8 @@ class TwoLevelCollective {
 
 Task execute_between_nodes(Context& context, const Operation& operation) {
   TwoLevelCollective collective(context, operation);
-  const bool is_reduction = operation.kind == kBarrier || operation.kind == kAllreduce || operation.kind == kReduce;
+  const bool is_reduction =
+      operation.kind == kBarrier || operation.kind == kAllreduce || operation.kind == kReduce;
   if (is_reduction && operation.input.size() <= LocalGroup::kMaximumEagerSizeBytes) {
     co_await collective.reduce_eagerly();
   } else if (is_reduction || operation.kind == kBroadcast) {
@@ -168,7 +175,8 @@ Task execute_between_nodes(Context& context, const Operation& operation) {
 Task execute_collective(Context& context, const Operation& operation) {
   if (context.topology.node_count > 1) {
     const bool is_all_to_all = operation.kind == kAllToAll || operation.kind == kAllToAllV;
-    return is_all_to_all ? exchange_all_to_all(context, operation) : execute_between_nodes(context, operation);
+    return is_all_to_all ? exchange_all_to_all(context, operation)
+                         : execute_between_nodes(context, operation);
   }
   const bool is_reduction = operation.kernel != nullptr || operation.kind == kBarrier;
   return is_reduction ? reduce_within_node(context, operation) : exchange_within_node(context, operation);
@@ -180,8 +188,11 @@ Task allreduce_node_values(Context& context, const Operation& operation) {
   for (size_t index = 0; index < pipeline.segment_count; ++index) {
     Task& transfer = transfers[index % transfers.size()];
     co_await transfer;
-    transfer = allreduce_between_nodes(context.make_group(operation.record, index), pipeline.get_segment(index),
-                                       operation.kernel, operation.tuning.schedule);
+    Group group = context.make_group(operation.record, index);
+    group.packs_integers = is_packed_type(DataType{operation.record.arguments.data_type}) &&
+                           Reduction{operation.record.arguments.reduction} == Reduction::kSum;
+    transfer = allreduce_between_nodes(group, pipeline.get_segment(index), operation.kernel,
+                                       operation.tuning.schedule);
   }
   for (const Task& transfer : transfers) co_await transfer;
 }
