@@ -1,16 +1,11 @@
 #include "coordinator/core_driver.h"
 
-#include "common/error_message.h"
 #include "common/log.h"
 
 namespace lockstep::coordinator {
 namespace {
 
 constexpr Duration kTickInterval = std::chrono::milliseconds(50);
-
-proto::Error make_standby_error() {
-  return to_proto({ErrorCode::kUnavailable, "this coordinator is not the leader"});
-}
 
 // Services use a worker's credentials for client connections. Field 1 of a ClientRequest has another wire
 // type than the incarnation, and is therefore skipped.
@@ -30,6 +25,7 @@ CoreDriver::CoreDriver(EventLoop& loop, TlsContext tls_context, MetadataStore& s
       tick_timer_(loop) {}
 
 void CoreDriver::accept_connection(FileDescriptor socket) {
+  if (!core_) return;
   const ConnectionId connection_id{++last_connection_id_.value};
   peers_[connection_id].connection = Connection::create_tls_server(
       loop_, std::move(socket), tls_context_,
@@ -60,55 +56,40 @@ void CoreDriver::stop_core() {
 
 void CoreDriver::handle_frame(ConnectionId connection_id, const std::string& bytes) {
   Peer& peer = peers_.at(connection_id);
+  const PeerIdentity& identity = peer.connection->get_peer_identity();
   if (peer.protocol == Protocol::kUndetermined) {
-    peer.protocol = is_worker_message(peer.connection->get_peer_identity(), bytes) ? Protocol::kWorker
-                                                                                   : Protocol::kClient;
+    peer.protocol = is_worker_message(identity, bytes) ? Protocol::kWorker : Protocol::kClient;
   }
   const bool is_accepted = peer.protocol == Protocol::kWorker
-                               ? handle_worker_frame(connection_id, *peer.connection, bytes)
-                               : handle_client_frame(connection_id, *peer.connection, bytes);
+                               ? handle_worker_frame(connection_id, bytes)
+                               : handle_client_frame(connection_id, identity, bytes);
   if (!is_accepted) close_connection(connection_id);
   schedule_effects();
 }
 
-bool CoreDriver::handle_worker_frame(ConnectionId connection_id, Connection& connection,
-                                     const std::string& bytes) {
+bool CoreDriver::handle_worker_frame(ConnectionId connection_id, const std::string& bytes) {
   proto::WorkerMessage message;
   if (!message.ParseFromString(bytes)) return false;
-  if (core_) {
-    core_->handle_worker_message(connection_id, message, Clock::now());
-    return true;
-  }
-  proto::CoordinatorMessage rejection;
-  rejection.set_incarnation(message.incarnation());
-  *rejection.add_commands()->mutable_worker_rejected()->mutable_error() = make_standby_error();
-  connection.send(rejection.SerializeAsString());
-  return false;
+  core_->handle_worker_message(connection_id, message, Clock::now());
+  return true;
 }
 
-bool CoreDriver::handle_client_frame(ConnectionId connection_id, Connection& connection,
+bool CoreDriver::handle_client_frame(ConnectionId connection_id, const PeerIdentity& identity,
                                      const std::string& bytes) {
   proto::ClientRequest request;
   if (!request.ParseFromString(bytes)) return false;
-  if (core_) {
-    core_->handle_client_request(connection_id, connection.get_peer_identity(), request, Clock::now());
-    return true;
-  }
-  proto::ClientResponse rejection;
-  rejection.set_request_id(request.request_id());
-  *rejection.mutable_error() = make_standby_error();
-  connection.send(rejection.SerializeAsString());
-  return false;
+  core_->handle_client_request(connection_id, identity, request, Clock::now());
+  return true;
 }
 
 void CoreDriver::close_connection(ConnectionId connection_id) {
   peers_.erase(connection_id);
-  if (core_) core_->handle_connection_closed(connection_id, Clock::now());
+  core_->handle_connection_closed(connection_id, Clock::now());
   schedule_effects();
 }
 
 void CoreDriver::schedule_effects() {
-  if (!core_ || std::exchange(are_effects_scheduled_, true)) return;
+  if (std::exchange(are_effects_scheduled_, true)) return;
   loop_.post([this] {
     are_effects_scheduled_ = false;
     if (core_) apply_effects();

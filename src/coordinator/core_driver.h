@@ -9,7 +9,8 @@
 
 namespace lockstep::coordinator {
 
-/// Without a core, it answers workers and clients with kUnavailable.
+/// Without a core, it closes each connection before the TLS handshake. During an election all workers
+/// try the standbys repeatedly, and their handshakes would delay it.
 class CoreDriver {
  public:
   /// `on_stopped` gets the core's CoordinatorEffects::stop_reason, and has to call stop_core.
@@ -33,8 +34,9 @@ class CoreDriver {
 
   void handle_frame(ConnectionId connection_id, const std::string& bytes);
   /// These return false if the connection has to be closed.
-  bool handle_worker_frame(ConnectionId connection_id, Connection& connection, const std::string& bytes);
-  bool handle_client_frame(ConnectionId connection_id, Connection& connection, const std::string& bytes);
+  bool handle_worker_frame(ConnectionId connection_id, const std::string& bytes);
+  bool handle_client_frame(ConnectionId connection_id, const PeerIdentity& identity,
+                           const std::string& bytes);
   void close_connection(ConnectionId connection_id);
   /// Applies the core's effects after the events that are already pending.
   void schedule_effects();

@@ -5,6 +5,7 @@
 namespace lockstep::coordinator {
 namespace {
 
+constexpr Duration kMinimumAnswerInterval = std::chrono::milliseconds(700);
 constexpr uint32_t kMaximumSlotCount = 65'536;
 constexpr size_t kMaximumWorkerRecordSizeBytes = 16'384;
 
@@ -82,6 +83,15 @@ void Membership::record_activity(WorkerId worker_id) {
   Worker& worker = workers_.at(worker_id);
   worker.last_activity_time = clock_.get_active_time();
   set_state(worker_id, worker, State::kLive);
+}
+
+void Membership::answer_heartbeat(WorkerId worker_id) {
+  Duration& last_answer_time = workers_.at(worker_id).last_answer_time;
+  if (clock_.get_active_time() - last_answer_time < kMinimumAnswerInterval) return;
+  last_answer_time = clock_.get_active_time();
+  proto::Command command;
+  command.mutable_heartbeat();
+  send_command(worker_id, command);
 }
 
 void Membership::disconnect_worker(WorkerId worker_id) {

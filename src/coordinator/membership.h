@@ -32,6 +32,8 @@ class Membership {
   void accept_worker(WorkerConnection connection, const proto::RegisterWorker& registration);
   /// Records that the registered worker has sent a message.
   void record_activity(WorkerId worker_id);
+  /// Answers about one Heartbeat a second, because each answer costs a wake-up of the worker.
+  void answer_heartbeat(WorkerId worker_id);
   /// Closes the worker's connection. The worker is suspect until it registers again or times out.
   void disconnect_worker(WorkerId worker_id);
   void mark_worker_lost(WorkerId worker_id);
@@ -61,6 +63,7 @@ class Membership {
     State state = State::kLost;
     std::optional<WorkerConnection> connection;
     Duration last_activity_time{};
+    Duration last_answer_time{};
     bool is_draining = false;
   };
 

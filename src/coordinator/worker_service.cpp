@@ -139,12 +139,9 @@ TaskStage* WorkerService::find_recovering_stage(const proto::TaskAttempt& attemp
 
 void WorkerService::handle_event(WorkerId worker_id, const proto::WorkerEvent& event) {
   switch (event.event_case()) {
-    case proto::WorkerEvent::kHeartbeat: {
-      proto::Command command;
-      command.mutable_heartbeat();
-      context_.membership.send_command(worker_id, command);
+    case proto::WorkerEvent::kHeartbeat:
+      context_.membership.answer_heartbeat(worker_id);
       break;
-    }
     case proto::WorkerEvent::kGangLaunched:
       if (GangStage* stage = find_gang_stage(event.gang_launched().attempt_id())) {
         stage->handle_launched(worker_id, event.gang_launched());
@@ -233,8 +230,8 @@ void WorkerService::check_workers() {
   const std::vector<WorkerId> timed_out_workers = context_.membership.check_workers();
   if (context_.is_recovering) return;
   for (const WorkerId worker_id : timed_out_workers) {
-    handle_worker_lost(
-        worker_id, fmt::format("it sent no heartbeat for {} s", to_seconds(context_.options.worker_timeout)));
+    handle_worker_lost(worker_id, fmt::format("it sent no heartbeat for at least {} s",
+                                              to_seconds(context_.options.worker_timeout)));
   }
 }
 

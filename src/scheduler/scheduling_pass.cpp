@@ -9,6 +9,9 @@
 namespace lockstep::scheduling {
 namespace {
 
+/// Each worker that runs a job's tasks has to fetch and start its program.
+constexpr size_t kOwnerTaskWorkerCount = 32;
+
 /// A waiting gang, or the oldest stage of a task queue. The smallest value is served first.
 struct QueuePosition {
   int64_t negated_priority = 0;
@@ -243,10 +246,11 @@ class SchedulingPass {
     place_task(stage, worker_id, lender);
   }
 
-  /// Spreads the tasks, because packing them would free no worker.
+  /// Rotates over the idlest workers. Packing the tasks would free no worker, and the gang would read all
+  /// their output through a few links.
   void place_owner_task(StageKey stage, Reservation& reservation) {
-    const WorkerSlots idlest = reservation.idle_slots.find_best_fit(std::numeric_limits<uint32_t>::max());
-    place_task(stage, idlest.worker_id, &reservation);
+    const size_t index = reservation.owner_task_count++ % kOwnerTaskWorkerCount;
+    place_task(stage, reservation.idle_slots.find_largest(index), &reservation);
   }
 
   /// Runs the job's remaining tasks on its reservation, evicting other jobs' tasks from it.

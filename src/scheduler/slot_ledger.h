@@ -25,6 +25,7 @@ struct Reservation {
   WorkerRanking idle_slots;
   std::set<std::pair<WorkerId, AllocationId>> borrowers;
   std::set<AllocationId> foreign_borrowers;  ///< The borrowers that belong to other jobs.
+  size_t owner_task_count = 0;               ///< The tasks of its own job that have started on it.
 };
 
 class SlotLedger {

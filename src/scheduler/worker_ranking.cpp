@@ -43,6 +43,16 @@ WorkerSlots WorkerRanking::find_best_fit(uint32_t count) const {
   return {entry->second, entry->first};
 }
 
+WorkerId WorkerRanking::find_largest(size_t index) const {
+  LOCKSTEP_CHECK(!empty());
+  const auto first = entries_.lower_bound({entries_.rbegin()->first, WorkerId{}});
+  auto entry = first;
+  for (; index > 0; --index) {
+    if (++entry == entries_.end()) entry = first;
+  }
+  return entry->second;
+}
+
 WorkerSlots WorkerRanking::find_last_smallest() const {
   LOCKSTEP_CHECK(!empty());
   const auto entry = std::prev(entries_.lower_bound({entries_.begin()->first + 1, WorkerId{}}));

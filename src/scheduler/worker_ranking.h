@@ -26,6 +26,8 @@ class WorkerRanking {
 
   /// Returns the smallest count of at least `count`, or else the largest. Ties go to the lowest worker_id.
   WorkerSlots find_best_fit(uint32_t count) const;
+  /// Returns one of the workers with the largest count. Consecutive values of `index` cycle through them.
+  WorkerId find_largest(size_t index) const;
   /// Returns the smallest count. Ties go to the highest worker_id.
   WorkerSlots find_last_smallest() const;
 
