@@ -163,6 +163,7 @@ CommunicatorOptions make_communicator_options(WorkerChannel& channel, const prot
       .timeout = from_seconds(command.stage().collective_timeout_seconds()) + kTimeoutMargin,
       .files = {.memory = std::move(descriptors[0]), .status_page = std::move(descriptors[1])},
       .link_provider = std::make_unique<WorkerLinkProvider>(std::move(descriptors[2])),
+      .host_rank_count = command.host_rank_count(),
   };
   if (command.rank() == 0) {
     options.on_first_barrier = [&channel] {

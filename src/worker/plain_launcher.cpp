@@ -6,6 +6,7 @@
 #include "worker/pmi1_front_end.h"
 #include "worker/pmix_front_end.h"
 #include "worker/process_setup.h"
+#include "worker/start_rank_message.h"
 
 namespace lockstep {
 namespace {
@@ -48,10 +49,7 @@ Environment make_library_defaults(const proto::LaunchGang& launch, const std::st
     environment["OMPI_MCA_btl_tcp_if_include"] = "lo";
     environment["GLOO_SOCKET_IFNAME"] = "lo";
   }
-  uint32_t host_rank_count = 0;
-  for (const proto::GangNode& node : launch.nodes())
-    host_rank_count += node.address().host() == host ? node.rank_count() : 0;
-  if (host_rank_count > std::thread::hardware_concurrency())
+  if (count_host_ranks(launch) > std::thread::hardware_concurrency())
     environment["OMPI_MCA_mpi_yield_when_idle"] = "1";
   return environment;
 }

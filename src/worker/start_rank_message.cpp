@@ -24,6 +24,14 @@ proto::InputSummary summarize_input(const proto::Manifest& manifest) {
 
 }  // namespace
 
+uint32_t count_host_ranks(const proto::LaunchGang& launch) {
+  const std::string& host = launch.nodes(static_cast<int>(launch.node_index())).address().host();
+  uint32_t rank_count = 0;
+  for (const proto::GangNode& node : launch.nodes())
+    rank_count += node.address().host() == host ? node.rank_count() : 0;
+  return rank_count;
+}
+
 proto::StartRank make_start_rank(const proto::LaunchGang& launch, const proto::Stage& stage,
                                  const proto::GangData& data) {
   proto::StartRank start;
@@ -31,6 +39,7 @@ proto::StartRank make_start_rank(const proto::LaunchGang& launch, const proto::S
   start.set_attempt_id(launch.attempt_id());
   start.set_attempt_number(launch.attempt_number());
   for (const proto::GangNode& node : launch.nodes()) start.add_node_rank_counts(node.rank_count());
+  start.set_host_rank_count(count_host_ranks(launch));
   *start.mutable_stage() = stage;
   for (int index = 0; index < std::min(data.inputs_size(), stage.inputs_size()); ++index) {
     *start.add_inputs() = summarize_input(data.inputs(index));
