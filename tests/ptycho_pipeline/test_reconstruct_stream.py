@@ -88,6 +88,7 @@ def test_position_count_mismatch_keeps_the_frames(
     assert "100 frames, but there are 101 positions" in wait_for_failure(process)
     wait_for_report(start_reconstruction("mismatch/1-test"))
     assert read_image(result_path) == expected_image
+    assert "already exists" in wait_for_failure(start_reconstruction(detector.address, name="mismatch"))
 
 
 @pytest.mark.parametrize(

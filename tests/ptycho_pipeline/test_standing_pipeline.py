@@ -30,9 +30,49 @@ class Pipeline:
 
         return wait_until(list_finished_scans)
 
+    def wait_for_frames(self, frame_count):
+        """Return once the latest scan has a job and `frame_count` durable frames."""
+
+        def has_frames():
+            scans = self.cluster.run_json("pipeline", "status", self.name)["scans"]
+            return scans and scans[-1]["frame_count"] == frame_count and scans[-1]["job_id"] > 0
+
+        wait_until(has_frames)
+
+    def read_used_frames(self, series_number):
+        with h5py.File(self.output_directory / f"{series_number}-test.h5") as result:
+            return list(result["entry_1/frames/frame_index"])
+
+    def list_position_streams(self):
+        return self.cluster.run_json("data", "list", f"{self.name}/positions/")["datasets"]
+
     def kill_services(self):
         for stage in self.cluster.get_job(self.job_id)["stages"]:
             kill_process(stage["running_tasks"][0]["pid"])
+
+
+class PositionPublisher:
+    def __init__(self, translations):
+        self.socket, self.address = bind_socket(zmq.XPUB)
+        self.socket.xpub_verbose = True
+        self._x, self._y = translations.T.tolist()
+
+    def wait_for_subscription(self):
+        while self.socket.recv() != b"\x01":
+            continue
+
+    def send_batches(self, first_indices):
+        for index in first_indices:
+            batch = slice(index, index + 10)
+            channels = {"x": self._x[batch], "y": self._y[batch]}
+            self.socket.send_json({"message_type": "data", "frame_number": index} | channels)
+
+
+@pytest.fixture
+def publisher(small_scan):
+    publisher = PositionPublisher(small_scan.read_translations())
+    with publisher.socket:
+        yield publisher
 
 
 @pytest.fixture
@@ -52,8 +92,7 @@ def test_handles_complete_short_and_empty_series(start_detector, start_pipeline,
     detector.send_series(4)
     scans = sorted(pipeline.wait_for_scans(4), key=lambda scan: scan["name"])
     assert [scan["error"] for scan in scans] == ["", "", "the series ended without a frame", ""]
-    with h5py.File(pipeline.output_directory / "2-test.h5") as result:
-        assert list(result["entry_1/frames/frame_index"]) == list(range(40))
+    assert pipeline.read_used_frames(2) == list(range(40))
     assert read_image(pipeline.output_directory / "4-test.h5") == expected_image
     pipeline.cluster.run("pipeline", "export", scans[0]["name"], "--output", result_path)
     assert read_image(result_path) == expected_image
@@ -76,12 +115,7 @@ def test_replaces_a_receiver_and_the_controller_during_a_scan(start_detector, st
     detector.wait_for_connections(2)
     detector.send_start(1)
     detector.send_frames(1, range(50))
-
-    def is_first_half_stored():
-        scans = pipeline.cluster.run_json("pipeline", "status", pipeline.name)["scans"]
-        return scans and scans[0]["frame_count"] == 50 and scans[0]["job_id"] > 0
-
-    wait_until(is_first_half_stored)
+    pipeline.wait_for_frames(50)
     pipeline.kill_services()
     detector.wait_for_connections(1)
     detector.send_frames(1, range(50, 100))
@@ -100,30 +134,96 @@ def test_waits_for_the_position_file_of_a_series(start_detector, start_pipeline,
     assert read_image(pipeline.output_directory / "12-test.h5") == expected_image
 
 
-def test_joins_live_positions_by_index(start_detector, start_pipeline, small_scan, expected_image):
+def test_joins_live_positions_by_index(start_detector, publisher, start_pipeline, expected_image):
     detector = start_detector()
-    position_socket, position_address = bind_socket(zmq.XPUB)
-    pipeline = start_pipeline(detector=detector.address, positions=position_address)
-    position_socket.recv()
-    x, y = small_scan.read_translations().T.tolist()
-
-    def send_scan(series_number, batch_starts):
-        position_socket.send_json({"message_type": "series-start"})
+    pipeline = start_pipeline(detector=detector.address, positions=publisher.address)
+    publisher.wait_for_subscription()
+    # The end of the first acquisition and the start of the second are lost, as is one batch.
+    for series_number, first_indices in enumerate([range(0, 100, 10), [*range(0, 80, 10), 90]], 1):
         detector.send_start(series_number)
-        for start in batch_starts:
-            batch = {"frame_number": start, "x": x[start : start + 20], "y": y[start : start + 20]}
-            position_socket.send_json({"message_type": "data"} | batch)
-        position_socket.send_json({"message_type": "series-end"})
+        publisher.send_batches(first_indices)
         detector.send_frames(series_number, range(100))
         detector.send_end(series_number)
         assert pipeline.wait_for_scans(series_number)[-1]["error"] == ""
-
-    with position_socket:
-        send_scan(1, range(0, 100, 20))
-        send_scan(2, [0, 20, 60, 80])
     assert read_image(pipeline.output_directory / "1-test.h5") == expected_image
-    with h5py.File(pipeline.output_directory / "2-test.h5") as result:
-        assert list(result["entry_1/frames/frame_index"]) == [*range(40), *range(60, 100)]
+    assert pipeline.read_used_frames(2) == [*range(80), *range(90, 100)]
+
+
+def test_live_positions_survive_the_controller(start_detector, publisher, start_pipeline, expected_image):
+    detector = start_detector()
+    pipeline = start_pipeline(detector=detector.address, positions=publisher.address)
+
+    def send_half(first_index):
+        publisher.wait_for_subscription()
+        detector.wait_for_connections(1)
+        detector.send_frames(1, range(first_index, first_index + 50))
+        pipeline.wait_for_frames(first_index + 50)
+        publisher.send_batches(range(first_index, first_index + 50, 10))
+        counts = [5] * (1 + first_index // 50)
+        wait_until(lambda: [stream["record_count"] for stream in pipeline.list_position_streams()] == counts)
+
+    detector.send_start(1)
+    send_half(0)
+    pipeline.kill_services()
+    send_half(50)
+    detector.send_end(1)
+    pipeline.wait_for_scans(1)
+    assert read_image(pipeline.output_directory / "1-test.h5") == expected_image
+    assert pipeline.list_position_streams() == []
+
+
+def test_failed_scan_keeps_its_live_positions(
+    start_detector, publisher, start_pipeline, small_scan, expected_image, result_path
+):
+    detector = start_detector()
+    pipeline = start_pipeline(detector=detector.address, positions=publisher.address, crop=32)
+    publisher.wait_for_subscription()
+    detector.send_series(1)
+    publisher.send_batches(range(0, 100, 10))
+    (scan,) = pipeline.wait_for_scans(1)
+    assert "a cropped frame is 32 x 32" in scan["error"]
+    arguments = ["--crop", 64, "--rounds", 20, "--probe", small_scan.probe_path, "--output", result_path]
+    pipeline.cluster.run("reconstruct", scan["name"], *arguments)
+    assert read_image(result_path) == expected_image
+
+
+def test_wrong_channel_is_the_error_of_the_scan(start_detector, publisher, start_pipeline):
+    detector = start_detector()
+    pipeline = start_pipeline(detector=detector.address, positions=publisher.address, x_channel="z")
+    publisher.wait_for_subscription()
+    publisher.send_batches([0])
+    detector.send_series(1)
+    assert 'no channel "z"; the channels are ["x", "y"]' in pipeline.wait_for_scans(1)[0]["error"]
+
+
+def test_stop_during_a_scan_reconstructs_its_frames(start_detector, start_pipeline):
+    detector = start_detector()
+    pipeline = start_pipeline(detector=detector.address)
+    detector.send_start(1)
+    detector.send_frames(1, range(50))
+    pipeline.wait_for_frames(50)
+    pipeline.cluster.run("pipeline", "stop", pipeline.name)
+    assert pipeline.read_used_frames(1) == list(range(50))
+
+
+def test_scan_survives_the_leader_and_the_worker_of_its_receiver(
+    start_cluster, start_detector, small_scan, expected_image, tmp_path
+):
+    cluster, detector = start_cluster(coordinator_count=3), start_detector()
+    pipeline = Pipeline(cluster, tmp_path, small_scan.get_settings(detector=detector.address))
+    detector.wait_for_connections(1)
+    detector.send_start(1)
+    detector.send_frames(1, range(30))
+    cluster.kill_node(cluster.get_leader_name())
+    detector.send_frames(1, range(30, 60))
+    pipeline.wait_for_frames(60)
+    (receiver,) = wait_until(lambda: cluster.get_job(pipeline.job_id)["stages"][0]["running_tasks"])
+    cluster.kill_node(f"worker-{receiver['worker_id']}")
+    detector.wait_for_connections(1)
+    detector.send_frames(1, range(60, 100))
+    detector.send_end(1)
+    assert pipeline.wait_for_scans(1)[0]["error"] == ""
+    assert read_image(pipeline.output_directory / "1-test.h5") == expected_image
 
 
 @pytest.mark.parametrize(

@@ -16,10 +16,11 @@ Result<PipelineState> read_pipeline_state(Client& client, const std::string& nam
 }
 
 std::string_view get_state_name(const ScanStatus& scan) {
+  if (!scan.is_finished) {
+    return scan.is_sealed && scan.job_id != JobId() && scan.error.empty() ? "reconstructing" : "receiving";
+  }
   if (!scan.error.empty()) return "failed";
-  if (!scan.is_sealed) return "receiving";
-  if (scan.job_id == JobId()) return "stored";
-  return scan.is_finished ? "succeeded" : "reconstructing";
+  return scan.job_id == JobId() ? "stored" : "succeeded";
 }
 
 }  // namespace

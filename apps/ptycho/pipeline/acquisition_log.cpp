@@ -9,49 +9,92 @@ namespace {
 constexpr size_t kMaximumAcquisitionCount = 64;
 /// The largest gap between a series and its acquisition. It covers buffering and the difference of clocks.
 constexpr double kToleranceSeconds = 5;
+/// A longer loss of messages may hide the end of one scan and the start of the next.
+constexpr double kMaximumLossSeconds = 0.5;
 
 }  // namespace
 
-void AcquisitionLog::add_event(const PositionEvent& event, double time) {
-  const std::lock_guard lock(mutex_);
-  if (event.kind != PositionEventKind::kData) {
-    if (!acquisitions_.empty()) acquisitions_.back().has_ended = true;
-    return;
-  }
-  if (acquisitions_.empty() || acquisitions_.back().has_ended)
-    acquisitions_.push_back({.first_data_time = time});
-  if (acquisitions_.size() > kMaximumAcquisitionCount) acquisitions_.pop_front();
-  Acquisition& acquisition = acquisitions_.back();
-  const uint64_t end_index = event.first_frame_index + event.translations.size();
-  if (acquisition.is_claimed || std::max(event.first_frame_index, end_index) > kMaximumScanFrameCount) return;
-  acquisition.last_data_time = time;
-  acquisition.translations.resize(std::max(acquisition.translations.size(), end_index), {NAN, NAN});
-  std::ranges::copy(event.translations, acquisition.translations.data() + event.first_frame_index);
+bool AcquisitionLog::continues_last_acquisition(const PositionEvent& event, double time) const {
+  if (acquisitions_.empty() || acquisitions_.back().has_ended) return false;
+  const Acquisition& last = acquisitions_.back();
+  return event.first_frame_index == last.translations.size() ||
+         (event.first_frame_index > last.translations.size() &&
+          time - last.last_data_time < kMaximumLossSeconds);
 }
 
-Result<std::optional<std::vector<Translation>>> AcquisitionLog::claim_translations(double start_time,
-                                                                                   double end_time,
-                                                                                   uint64_t frame_count,
-                                                                                   double now) {
+std::optional<AcquisitionId> AcquisitionLog::add_event(const PositionEvent& event, double time,
+                                                       AcquisitionId new_id) {
   const std::lock_guard lock(mutex_);
-  Acquisition* best = nullptr;
+  const bool has_data = event.kind == PositionEventKind::kData;
+  if (!has_data || !continues_last_acquisition(event, time)) {
+    if (!acquisitions_.empty()) acquisitions_.back().has_ended = true;
+    if (!has_data) return std::nullopt;
+    acquisitions_.push_back(
+        {.id = new_id, .first_frame_index = event.first_frame_index, .first_data_time = time});
+  }
+  Acquisition& acquisition = acquisitions_.back();
+  acquisition.last_data_time = time;
+  acquisition.translations.resize(event.first_frame_index, {NAN, NAN});
+  std::ranges::copy(event.translations, std::back_inserter(acquisition.translations));
+  return acquisition.is_claimed ? std::nullopt : std::optional(acquisition.id);
+}
+
+std::optional<AcquisitionId> AcquisitionLog::evict_acquisition() {
+  const std::lock_guard lock(mutex_);
+  if (acquisitions_.size() <= kMaximumAcquisitionCount) return std::nullopt;
+  const AcquisitionId id = acquisitions_.front().id;
+  acquisitions_.pop_front();
+  return id;
+}
+
+// Returns the range of acquisitions around `part` that only interruptions during `series` have separated.
+std::pair<AcquisitionLog::Iterator, AcquisitionLog::Iterator> AcquisitionLog::find_parts(
+    Iterator part, const SeriesExtent& series) {
+  const auto continues_previous = [&](Iterator later) {
+    if (later == acquisitions_.begin() || later == acquisitions_.end()) return false;
+    const Acquisition& earlier = *std::prev(later);
+    return !earlier.is_claimed && !later->is_claimed &&
+           later->first_frame_index >= earlier.translations.size() &&
+           earlier.last_data_time >= series.start_time && later->first_data_time <= series.end_time;
+  };
+  Iterator end = std::next(part);
+  while (continues_previous(part)) --part;
+  while (continues_previous(end)) ++end;
+  return {part, end};
+}
+
+Result<std::optional<PositionClaim>> AcquisitionLog::claim_translations(const SeriesExtent& series,
+                                                                        double now) {
+  const std::lock_guard lock(mutex_);
+  Iterator best = acquisitions_.end();
   double best_overlap = -kToleranceSeconds;
-  for (Acquisition& acquisition : acquisitions_) {
-    const double overlap =
-        std::min(end_time, acquisition.last_data_time) - std::max(start_time, acquisition.first_data_time);
-    if (acquisition.is_claimed || overlap <= best_overlap) continue;
-    best = &acquisition;
+  for (Iterator candidate = acquisitions_.begin(); candidate != acquisitions_.end(); ++candidate) {
+    const double overlap = std::min(series.end_time, candidate->last_data_time) -
+                           std::max(series.start_time, candidate->first_data_time);
+    if (candidate->is_claimed || overlap <= best_overlap) continue;
+    best = candidate;
     best_overlap = overlap;
   }
   // An acquisition that precedes the series is accepted only once no later one can be closer.
-  if (now - end_time < -best_overlap) return std::nullopt;
-  if (best == nullptr)
+  if (now - series.end_time < -best_overlap) return std::nullopt;
+  if (best == acquisitions_.end())
     return Status(ErrorCode::kNotFound, "the position source sent no positions during the scan");
+
+  const auto [begin, end] = find_parts(best, series);
+  const Acquisition& last = *std::prev(end);
   const bool is_complete =
-      best->has_ended || now - std::max(end_time, best->last_data_time) > kToleranceSeconds;
-  if (!is_complete && best->translations.size() != frame_count) return std::nullopt;
-  best->is_claimed = true;
-  return std::move(best->translations);
+      last.has_ended || now - std::max(series.end_time, last.last_data_time) > kToleranceSeconds;
+  const bool has_all_frames = series.frame_count > 0 && last.translations.size() >= series.frame_count;
+  if (!is_complete && !has_all_frames) return std::nullopt;
+  PositionClaim claim;
+  for (Acquisition& part : std::ranges::subrange(begin, end)) {
+    part.is_claimed = true;
+    claim.acquisition_ids.push_back(part.id);
+    claim.translations.insert(claim.translations.end(),
+                              part.translations.begin() + std::ssize(claim.translations),
+                              part.translations.end());
+  }
+  return claim;
 }
 
 }  // namespace lockstep::ptycho

@@ -1,4 +1,4 @@
-// Pairs the acquisitions of a live position source with the series of a detector.
+// Pairs the acquisitions of a live position source with the series of a detector (journal/live-positions.md).
 #pragma once
 
 #include <deque>
@@ -8,25 +8,48 @@
 
 namespace lockstep::ptycho {
 
+/// Times are in seconds since the Unix epoch.
+struct SeriesExtent {
+  double start_time = 0;
+  double end_time = 0;
+  uint64_t frame_count = 0;  ///< 0 if unknown.
+};
+
+using AcquisitionId = Identifier<struct AcquisitionTag>;
+
+struct PositionClaim {
+  std::vector<Translation> translations;  ///< By frame index. A lost translation is NaN.
+  std::vector<AcquisitionId> acquisition_ids;
+};
+
 /// The two streams share no identifier, so an acquisition belongs to the series that it overlaps in time.
-/// Times are in seconds since the Unix epoch. Performs no I/O. Thread-safe.
+/// Performs no I/O. Thread-safe.
 class AcquisitionLog {
  public:
-  void add_event(const PositionEvent& event, double time);
+  /// Returns the acquisition to which the data of `event` was added, if any. A new one gets `new_id`.
+  std::optional<AcquisitionId> add_event(const PositionEvent& event, double time, AcquisitionId new_id);
 
-  /// Returns the translations of a series with `frame_count` frames, or nothing if they may still arrive. A
-  /// lost translation is NaN. Returns kNotFound if no acquisition is left that overlaps the series.
-  Result<std::optional<std::vector<Translation>>> claim_translations(double start_time, double end_time,
-                                                                     uint64_t frame_count, double now);
+  /// Removes the oldest acquisition if there are too many.
+  std::optional<AcquisitionId> evict_acquisition();
+
+  /// Returns nothing if translations of `series` may still arrive, and kNotFound if no acquisition is left
+  /// that overlaps it.
+  Result<std::optional<PositionClaim>> claim_translations(const SeriesExtent& series, double now);
 
  private:
   struct Acquisition {
+    AcquisitionId id;
+    uint64_t first_frame_index = 0;
     double first_data_time = 0;
     double last_data_time = 0;
-    std::vector<Translation> translations;
+    std::vector<Translation> translations;  ///< From frame 0.
     bool has_ended = false;
     bool is_claimed = false;
   };
+  using Iterator = std::deque<Acquisition>::iterator;
+
+  bool continues_last_acquisition(const PositionEvent& event, double time) const;
+  std::pair<Iterator, Iterator> find_parts(Iterator part, const SeriesExtent& series);
 
   std::mutex mutex_;
   std::deque<Acquisition> acquisitions_;

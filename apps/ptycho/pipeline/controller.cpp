@@ -1,6 +1,5 @@
 #include <algorithm>
 #include <future>
-#include <thread>
 
 #include "ptycho/job/job_monitor.h"
 #include "ptycho/pipeline/scan_processor.h"
@@ -10,8 +9,6 @@
 
 namespace lockstep::ptycho {
 namespace {
-
-constexpr Duration kPositionReadTimeout = std::chrono::milliseconds(50);
 
 /// A relative path names a file that was uploaded with the job.
 PipelineOptions resolve_paths(PipelineOptions options) {
@@ -32,38 +29,22 @@ class Controller {
       : context_{client, resolve_paths(options)}, store_(client, options.name) {}
 
   Status run_until_stopped() {
-    if (is_position_url(context_.options.positions)) LOCKSTEP_RETURN_IF_ERROR(start_position_thread());
+    if (is_position_url(context_.options.positions)) {
+      LOCKSTEP_RETURN_IF_ERROR(
+          context_.live_positions.emplace(context_.client, context_.options).start_recording());
+    }
     context_.state = std::make_shared<const PipelineState>();
     LOCKSTEP_ASSIGN_OR_RETURN(const auto scans, list_scans(context_.client, context_.options.name));
     if (context_.options.reuses_probe) LOCKSTEP_RETURN_IF_ERROR(restore_latest_probe(scans));
+    context_.has_started_scan = std::ranges::any_of(scans, &ScanStatus::is_selected);
     for (const ScanStatus& scan : scans) {
       if (!scan.is_finished) start_scan(scan.name);
     }
-    return wait_until([this] { return update_scans(); });
+    LOCKSTEP_RETURN_IF_ERROR(wait_until([this] { return update_scans(); }));
+    return context_.live_positions ? context_.live_positions->stop_recording() : Status();
   }
 
  private:
-  Status start_position_thread() {
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        auto source, PositionSource::connect(context_.options.positions, context_.options.position_stream));
-    is_ready_ = false;
-    position_thread_ = std::jthread([this, source = std::move(source)](const std::stop_token& stop_token) {
-      while (!stop_token.stop_requested()) {
-        const Result<std::vector<PositionEvent>> events = source->read_events(kPositionReadTimeout);
-        is_ready_ = source->is_connected();
-        if (!events.ok()) {
-          fmt::print(stderr, "{}\n", events.status().message());
-          continue;
-        }
-        for (const PositionEvent& event : *events) {
-          if (!event.end_status.ok()) fmt::print(stderr, "{}\n", event.end_status.message());
-          context_.acquisitions.add_event(event, get_unix_time());
-        }
-      }
-    });
-    return {};
-  }
-
   Status restore_latest_probe(const std::vector<ScanStatus>& scans) {
     for (auto scan = scans.rbegin(); scan != scans.rend(); ++scan) {
       const auto reader =
@@ -85,22 +66,24 @@ class Controller {
   Result<bool> update_scans() {
     LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, store_.read_state());
     context_.state = std::make_shared<const PipelineState>(state);
-    if (is_ready_ && !state.is_controller_ready) LOCKSTEP_RETURN_IF_ERROR(store_.set_controller_ready());
+    const bool is_ready = !context_.live_positions || context_.live_positions->is_connected();
+    if (is_ready && !state.is_controller_ready) LOCKSTEP_RETURN_IF_ERROR(store_.set_controller_ready());
     const std::set<std::string> open_names = state.list_open_scans();
     for (const std::string& name : open_names) start_scan(name);
+    // The last report of a stopped receiver can name a scan forever, so `scans_` need not become empty.
+    bool have_all_ended = true;
     for (auto entry = scans_.begin(); entry != scans_.end();) {
       const bool has_ended = entry->second.wait_for(Duration()) == std::future_status::ready;
       if (has_ended) LOCKSTEP_RETURN_IF_ERROR(entry->second.get().with_context(entry->first));
+      have_all_ended &= has_ended;
       entry = has_ended && !open_names.contains(entry->first) ? scans_.erase(entry) : std::next(entry);
     }
     const auto has_stopped = [](const auto& entry) { return entry.second.has_stopped; };
-    return state.is_stopping && scans_.empty() && std::ranges::all_of(state.receivers, has_stopped);
+    return state.is_stopping && have_all_ended && std::ranges::all_of(state.receivers, has_stopped);
   }
 
   ControllerContext context_;
   const PipelineStore store_;
-  std::atomic<bool> is_ready_ = true;
-  std::jthread position_thread_;
   std::map<std::string, std::shared_future<Status>> scans_;
 };
 

@@ -22,11 +22,17 @@ class LiveScanMonitor {
     LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, get_pipeline_job(client_, job_id_));
     LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<ScanStatus> scans, list_scans(client_, options_.name));
     for (const ScanStatus& status : scans) {
-      if (status.job_id != JobId() || !status.error.empty()) scan.status = status;
+      if (status.is_selected()) {
+        scan.status = status;
+      } else if (status.is_finished && skipped_scan_names_.insert(status.name).second) {
+        progress_.print_message(
+            fmt::format("stored {} frames without a start message as {}", status.frame_count, status.name));
+      }
     }
     LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, store_.read_state());
     scan.message_status = state.check_messages();
-    if (scan.status.seal_time > 0) return true;
+    // A failed scan is reported only once its positions are stored, so that it can be reconstructed again.
+    if (scan.status.error.empty() ? scan.status.seal_time > 0 : scan.status.is_finished) return true;
     if (job.has_ended()) {
       return scan.message_status.ok() ? Status(ErrorCode::kCancelled, "the pipeline was stopped")
                                       : scan.message_status;
@@ -58,12 +64,18 @@ class LiveScanMonitor {
   uint64_t message_count_ = 0;
   TimePoint stop_time_ = Clock::now() + kMalformedStreamTimeout;
   bool has_printed_error_ = false;
+  std::set<std::string> skipped_scan_names_;
 };
 
 }  // namespace
 
 Result<LiveScan> receive_live_scan(Client& client, PipelineOptions options, ProgressLine& progress) {
   options.stops_after_first_scan = true;
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<ScanStatus> earlier_scans, list_scans(client, options.name));
+  if (!earlier_scans.empty()) {
+    return make_error(ErrorCode::kAlreadyExists, "the scan {} already exists; choose another --name",
+                      earlier_scans.front().name);
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(const JobId job_id, submit_pipeline(client, options));
   LiveScan scan;
   LiveScanMonitor monitor(client, options, job_id, progress);

@@ -70,6 +70,9 @@ struct ScanStatus {
   uint64_t frame_count = 0;  ///< Including duplicates. Not stored.
   uint64_t size_bytes = 0;   ///< Of one replica. Not stored.
   bool is_sealed = false;    ///< Not stored.
+
+  /// Returns whether the controller has tried to reconstruct the scan.
+  bool is_selected() const { return job_id != JobId() || !error.empty(); }
 };
 
 Result<ScanStatus> read_scan_status(Client& client, const std::string& scan_name);

@@ -29,7 +29,7 @@ class SocketReader {
       zmq::context_t context;
       zmq::socket_t socket = connect_socket(context);
       while (!is_stop_requested_) LOCKSTEP_RETURN_IF_ERROR(read_message(socket));
-      return {};
+      return read_queued_messages(socket);
     });
   }
 
@@ -51,6 +51,15 @@ class SocketReader {
     socket.set(zmq::sockopt::tcp_keepalive_intvl, 5);
     socket.connect(address_);
     return socket;
+  }
+
+  /// The detector does not repeat the messages that the socket has already accepted.
+  Status read_queued_messages(zmq::socket_t& socket) {
+    for (uint32_t count = 0; count < options_.receiver.queue_frame_count; ++count) {
+      if ((socket.get(zmq::sockopt::events) & ZMQ_POLLIN) == 0) break;
+      LOCKSTEP_RETURN_IF_ERROR(read_message(socket));
+    }
+    return {};
   }
 
   Status read_message(zmq::socket_t& socket) {

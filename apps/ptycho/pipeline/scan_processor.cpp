@@ -18,14 +18,16 @@ class ScanProcessor {
 
   Status process_scan() {
     LOCKSTEP_RETURN_IF_ERROR(wait_for_metadata());
-    const bool is_selected = has_start_message_ && !options_.positions.empty() &&
-                             !(options_.stops_after_first_scan && context_.has_started_scan.exchange(true));
-    if (is_selected && status_.job_id == JobId()) LOCKSTEP_RETURN_IF_ERROR(record_step(submit_job()));
+    const bool is_selected = status_.is_selected() || select_scan();
+    if (is_selected && !status_.is_selected()) LOCKSTEP_RETURN_IF_ERROR(record_step(submit_job()));
     LOCKSTEP_RETURN_IF_ERROR(seal_frames());
     if (is_selected && options_.stops_after_first_scan) {
       LOCKSTEP_RETURN_IF_ERROR(PipelineStore(client_, options_.name).request_stop());
     }
-    if (is_job_active()) LOCKSTEP_RETURN_IF_ERROR(record_step(complete_description()));
+    // Live positions cannot be read again, so they are stored even if the job has failed.
+    if (is_job_active() || (is_selected && context_.live_positions)) {
+      LOCKSTEP_RETURN_IF_ERROR(record_step(complete_description()));
+    }
     LOCKSTEP_RETURN_IF_ERROR(scan_.seal_streams());
     if (is_job_active()) LOCKSTEP_RETURN_IF_ERROR(record_step(deliver_result()));
     if (!is_selected) {
@@ -37,11 +39,16 @@ class ScanProcessor {
   }
 
  private:
+  bool select_scan() {
+    return has_start_message_ && !options_.positions.empty() &&
+           !(options_.stops_after_first_scan && context_.has_started_scan.exchange(true));
+  }
+
   bool is_job_active() const { return status_.job_id != JobId() && status_.error.empty(); }
 
   /// After an error the scan is still stored, but it is not reconstructed.
   Status record_step(const Status& outcome) {
-    if (outcome.ok()) return {};
+    if (outcome.ok() || !status_.error.empty()) return {};
     status_.error = outcome.message();
     fmt::print(stderr, "{}: {}\n", status_.name, status_.error);
     LOCKSTEP_RETURN_IF_ERROR(write_scan_status(client_, status_));
@@ -136,17 +143,14 @@ class ScanProcessor {
   }
 
   Status wait_for_live_positions() {
-    ScanDescription live{{.frame_count = description_.metadata.frame_count}};
-    LOCKSTEP_RETURN_IF_ERROR(wait_until([&]() -> Result<bool> {
-      LOCKSTEP_ASSIGN_OR_RETURN(auto translations,
-                                context_.acquisitions.claim_translations(
-                                    start_time_ > 0 ? start_time_ : creation_time_, status_.end_time,
-                                    live.metadata.frame_count, get_unix_time()));
-      if (translations) live.translations = std::move(*translations);
-      return translations.has_value();
-    }));
-    if (live.translations.size() > live.get_frame_count()) return check_position_count(live);
-    return store_translations(std::move(live.translations));
+    const SeriesExtent series{start_time_ > 0 ? start_time_ : creation_time_, status_.end_time,
+                              description_.metadata.frame_count};
+    LOCKSTEP_RETURN_IF_ERROR(
+        context_.live_positions->transfer_translations(series, [this](std::vector<Translation> translations) {
+          return store_translations(std::move(translations));
+        }));
+    const bool has_surplus = description_.translations.size() > description_.get_frame_count();
+    return has_surplus ? check_position_count(description_) : Status();
   }
 
   Status complete_description() {

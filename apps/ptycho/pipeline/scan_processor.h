@@ -3,9 +3,9 @@
 
 #include <atomic>
 
-#include "ptycho/pipeline/acquisition_log.h"
 #include "ptycho/pipeline/pipeline_options.h"
 #include "ptycho/pipeline/pipeline_state.h"
+#include "ptycho/pipeline/position_recorder.h"
 
 namespace lockstep::ptycho {
 
@@ -16,7 +16,7 @@ struct ControllerContext {
   std::atomic<std::shared_ptr<const PipelineState>> state;
   std::atomic<std::shared_ptr<const Probe>> latest_probe;
   std::atomic<bool> has_started_scan;
-  AcquisitionLog acquisitions;
+  std::optional<PositionRecorder> live_positions;
   std::mutex hdf5_mutex;  ///< HDF5 is not thread-safe.
 };
 

@@ -1,0 +1,66 @@
+#include "ptycho/pipeline/acquisition_log.h"
+
+#include <cmath>
+
+#include "support/status_matchers.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+class AcquisitionLogTest : public testing::Test {
+ protected:
+  /// Adds two translations whose x is `marker`.
+  void add_batch(double time, uint64_t first_frame_index, char marker) {
+    log_.add_event(
+        {.first_frame_index = first_frame_index, .translations = std::vector(2, Translation{1.0 * marker})},
+        time, {});
+  }
+
+  /// Returns the marker of each translation, or '-' for a lost one.
+  std::string claim_markers(const SeriesExtent& series, double now = 1000) {
+    const auto claim = log_.claim_translations(series, now);
+    if (!claim.ok()) return "none";
+    if (!*claim) return "pending";
+    std::string markers;
+    for (const Translation& translation : (*claim)->translations) {
+      markers += std::isnan(translation.x) ? '-' : static_cast<char>(translation.x);
+    }
+    return markers;
+  }
+
+  AcquisitionLog log_;
+};
+
+TEST_F(AcquisitionLogTest, LowerIndexStartsTheNextAcquisition) {
+  add_batch(10.1, 0, 'a');
+  add_batch(10.3, 0, 'b');
+  EXPECT_EQ(claim_markers({10.2, 10.4, 2}), "bb");
+  EXPECT_EQ(claim_markers({10, 10.2, 2}), "aa");
+  EXPECT_EQ(claim_markers({10.4, 11, 2}), "none");
+}
+
+TEST_F(AcquisitionLogTest, JoinsThePartsAroundAnInterruptionDuringTheSeries) {
+  add_batch(11, 0, 'a');
+  add_batch(15, 4, 'b');
+  add_batch(16, 6, 'b');
+  add_batch(19, 9, 'c');
+  EXPECT_EQ(claim_markers({10, 20, 11}), "aa--bbbb-cc");
+}
+
+TEST_F(AcquisitionLogTest, SeparatesThePartsAroundAnInterruptionBetweenTwoSeries) {
+  add_batch(11, 0, 'a');
+  add_batch(14, 4, 'b');
+  EXPECT_EQ(claim_markers({10, 12, 6}), "aa");
+  EXPECT_EQ(claim_markers({13, 15, 6}), "----bb");
+}
+
+TEST_F(AcquisitionLogTest, WaitsForPositionsThatArriveAfterTheSeries) {
+  EXPECT_EQ(claim_markers({10, 12, 4}, 12.5), "pending");
+  add_batch(13, 0, 'a');
+  EXPECT_EQ(claim_markers({10, 12, 4}, 13.5), "pending");
+  add_batch(14, 2, 'a');
+  EXPECT_EQ(claim_markers({10, 12, 4}, 14), "aaaa");
+}
+
+}  // namespace
+}  // namespace lockstep::ptycho
