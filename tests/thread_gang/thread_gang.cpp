@@ -8,8 +8,6 @@
 #include <numeric>
 #include <thread>
 
-#include "collectives/communicator_factory.h"
-
 namespace lockstep {
 namespace {
 
@@ -56,11 +54,13 @@ class SocketPairProvider final : public LinkProvider {
 }  // namespace
 
 Status run_thread_gang(const std::vector<uint32_t>& node_rank_counts,
-                       const std::function<Status(Communicator&)>& function, Duration timeout) {
+                       const std::function<Status(Communicator&)>& function, Duration timeout,
+                       const std::function<void(CommunicatorOptions&)>& adjust_options) {
   std::vector<LinkQueue> queues(std::reduce(node_rank_counts.begin(), node_rank_counts.end()));
   std::mutex mutex;
   Status first_error;
   const auto run_rank = [&](CommunicatorOptions options) {
+    if (adjust_options) adjust_options(options);
     const auto communicator = create_communicator(std::move(options));
     const Status status = communicator.ok() ? function(**communicator) : communicator.status();
     const std::lock_guard lock(mutex);

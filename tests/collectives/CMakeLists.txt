@@ -1,0 +1,1 @@
+lockstep_add_test(collectives_test lockstep_thread_gang)

@@ -1,0 +1,251 @@
+#include <sys/socket.h>
+
+#include <future>
+
+#include "collectives/test_gang.h"
+
+namespace lockstep::collectives {
+namespace {
+
+using enum CollectiveKind;
+using enum ErrorCode;
+using testing::AllOf;
+using testing::Contains;
+using testing::Each;
+using testing::Not;
+
+Status run_region_allreduce(Communicator& communicator, int64_t side) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer, communicator.allocate_buffer(side * side * 4));
+  const ArrayPatch patch{{0, 0, side, side}, buffer.bytes().data(), static_cast<size_t>(side) * 4};
+  const RegionDeclaration array{
+      .row_count = side, .column_count = side, .contributed = {patch}, .needed = {patch}};
+  LOCKSTEP_ASSIGN_OR_RETURN(const RegionPlanId plan, communicator.plan_region_allreduce({&array, 1}));
+  return communicator.start_region_allreduce(plan).wait();
+}
+
+/// Returns a call for each path through the library. They follow one run_region_allreduce.
+std::vector<RankFunction> list_paths() {
+  std::vector<RankFunction> paths;
+  for (const CollectiveKind kind : list_collective_kinds()) {
+    for (const size_t count : {1, 50'000}) {
+      paths.emplace_back([=](Communicator& communicator) -> Status {
+        const CheckedCollective call(communicator, kind, count, BufferKind::kMixed, 1);
+        LOCKSTEP_RETURN_IF_ERROR(communicator.start(call.describe_collective()).wait());
+        return call.check_output();
+      });
+    }
+  }
+  paths.emplace_back(
+      [](Communicator& communicator) { return communicator.start_region_allreduce({1}).wait(); });
+  paths.emplace_back([](Communicator& communicator) -> Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer, communicator.allocate_node_buffer(400'000));
+    return communicator.start_node_allreduce(buffer.as_span<int32_t>()).wait();
+  });
+  return paths;
+}
+
+/// Keeps a duplicate of each link's socket.
+class RecordingLinkProvider final : public LinkProvider {
+ public:
+  RecordingLinkProvider(std::unique_ptr<LinkProvider> provider, std::vector<FileDescriptor>& sockets)
+      : provider_(std::move(provider)), sockets_(sockets) {}
+
+  Status request_link(uint32_t peer_rank, uint32_t channel) override {
+    return provider_->request_link(peer_rank, channel);
+  }
+  int poll_descriptor() const override { return provider_->poll_descriptor(); }
+  Result<std::optional<OpenedLink>> receive_link() override {
+    LOCKSTEP_ASSIGN_OR_RETURN(std::optional<OpenedLink> link, provider_->receive_link());
+    if (link) sockets_.push_back(link->socket.duplicate().value());
+    return link;
+  }
+
+ private:
+  std::unique_ptr<LinkProvider> provider_;
+  std::vector<FileDescriptor>& sockets_;
+};
+
+auto record_links(std::vector<std::vector<FileDescriptor>>& sockets) {
+  return [&sockets](CommunicatorOptions& options) {
+    options.link_provider =
+        std::make_unique<RecordingLinkProvider>(std::move(options.link_provider), sockets[options.rank]);
+  };
+}
+
+enum class Fault : uint8_t { kAbsentRank, kClosedLinks };
+
+/// Repeats `path` until it fails. The fault strikes the second node while the first is in the second call.
+void expect_failure_on_every_rank(const RankFunction& path, Fault fault) {
+  std::vector<std::vector<FileDescriptor>> sockets(4);
+  const auto run_rank = [&](Communicator& communicator) -> Status {
+    LOCKSTEP_RETURN_IF_ERROR(run_region_allreduce(communicator, 100));
+    LOCKSTEP_RETURN_IF_ERROR(path(communicator));
+    if (fault == Fault::kAbsentRank && communicator.rank() == 3) return {kAborted, "exited"};
+    if (fault == Fault::kClosedLinks && communicator.node_index() == 1) {
+      for (const FileDescriptor& socket : sockets[communicator.rank()]) shutdown(socket.get(), SHUT_RDWR);
+    }
+    Status status;
+    while (status.ok()) status = path(communicator);
+    EXPECT_EQ(communicator.barrier().message(), status.message());
+    return status;
+  };
+  EXPECT_THAT(run_failing_gang({{2, 2}, true}, run_rank, record_links(sockets)),
+              Each(testing::AnyOf(HasErrorCode(kDeadlineExceeded), HasErrorCode(kAborted))));
+}
+
+TEST(FaultTest, GivesAnErrorAndNoWrongResultInEveryPath) {
+  for (const Fault fault : {Fault::kAbsentRank, Fault::kClosedLinks}) {
+    std::vector<std::future<void>> gangs;
+    for (const RankFunction& path : list_paths()) {
+      gangs.push_back(std::async(std::launch::async, expect_failure_on_every_rank, path, fault));
+    }
+  }
+}
+
+TEST(FaultTest, TimeoutNamesTheMissingRanks) {
+  const auto outcomes = run_failing_gang({{3}}, [](Communicator& communicator) {
+    return communicator.rank() == 1 ? communicator.barrier() : Status();
+  });
+  EXPECT_THAT(outcomes[1], HasError(kDeadlineExceeded, "barrier(); missing ranks of its node: 0, 2"));
+}
+
+TEST(FaultTest, ReportsAClosedConnectionBeforeTheTimeout) {
+  const Status status = run_gang({{1, 1}}, [](Communicator& communicator) -> Status {
+    LOCKSTEP_RETURN_IF_ERROR(communicator.barrier());
+    return communicator.rank() == 0 ? communicator.barrier() : Status();
+  });
+  EXPECT_THAT(status, HasError(kAborted, "rank 0 lost its connection to rank 1"));
+}
+
+TEST(FaultTest, RejectsAMessageOfAnotherAttempt) {
+  const auto outcomes = run_failing_gang(
+      {{1, 1}},
+      [](Communicator& communicator) {
+        int32_t value = 1;
+        Status status = communicator.allreduce<int32_t>({&value, 1});
+        EXPECT_EQ(value, 1);
+        return status;
+      },
+      [](CommunicatorOptions& options) { options.attempt_id = {10 + options.rank}; });
+  EXPECT_THAT(outcomes[0], HasError(kAborted, "from rank 1 with attempt_id b, expected a"));
+  EXPECT_THAT(outcomes[1], Not(IsOk()));
+}
+
+TEST(AllToAllTest, OpensOneLinkPerNodePair) {
+  std::vector<std::vector<FileDescriptor>> sockets(20);
+  EXPECT_OK(run_gang(
+      {{4, 4, 4, 4, 4}},
+      [](Communicator& communicator) {
+        return CheckedCollective(communicator, kAllToAll, 1000, BufferKind::kHeap, 1).run_and_check();
+      },
+      record_links(sockets)));
+  size_t socket_count = 0;
+  for (const std::vector<FileDescriptor>& rank_sockets : sockets) socket_count += rank_sockets.size();
+  EXPECT_EQ(socket_count, 5U * 4);
+}
+
+class MismatchTest : public testing::TestWithParam<Placement> {};
+INSTANTIATE_TEST_SUITE_P(Placements, MismatchTest, testing::Values(Placement{{2}}, Placement{{1, 1}}));
+
+TEST_P(MismatchTest, NamesBothCalls) {
+  const auto outcomes = run_failing_gang(GetParam(), [](Communicator& communicator) {
+    std::vector<float> values(4 + communicator.rank());
+    return communicator.allreduce<float>(values);
+  });
+  EXPECT_THAT(outcomes, Each(Not(IsOk())));
+  EXPECT_THAT(outcomes,
+              Contains(AllOf(HasError(kInvalidArgument, "rank 0 called allreduce(count=4, type=float32"),
+                             HasError(kInvalidArgument, "rank 1 called allreduce(count=5, type=float32"))));
+}
+
+TEST_P(MismatchTest, DetectsDifferentTypesOfEqualSize) {
+  const auto outcomes = run_failing_gang(GetParam(), [](Communicator& communicator) {
+    alignas(4) std::array<std::byte, 4> value{};
+    return communicator.run(
+        {kAllreduce, value, value, communicator.rank() == 0 ? DataType::kInt32 : DataType::kFloat32});
+  });
+  EXPECT_THAT(outcomes, Contains(HasError(kInvalidArgument, "type=int32")));
+}
+
+TEST_P(MismatchTest, DetectsDifferentAllToAllCounts) {
+  const auto outcomes = run_failing_gang(GetParam(), [](Communicator& communicator) {
+    const std::vector<uint64_t> counts{1, 2};
+    const std::vector<float> input(3);
+    std::vector<float> output(3);
+    return communicator.all_to_all_v<float>(input, counts, output, counts);
+  });
+  EXPECT_THAT(outcomes, Contains(HasError(kInvalidArgument, "output_counts")));
+}
+
+TEST_P(MismatchTest, DetectsDifferentRegionShapes) {
+  const auto outcomes = run_failing_gang(GetParam(), [](Communicator& communicator) {
+    return run_region_allreduce(communicator, 10 + communicator.rank());
+  });
+  EXPECT_THAT(outcomes, Contains(HasError(kInvalidArgument, "plan_region_allreduce")));
+}
+
+TEST_P(MismatchTest, DetectsAReceiveOfAnotherSize) {
+  const auto outcomes = run_failing_gang(GetParam(), [](Communicator& communicator) {
+    std::vector<char> bytes(communicator.rank() == 0 ? 9 : 8);
+    return communicator.rank() == 0 ? communicator.send<char>(bytes, 1, 7)
+                                    : communicator.receive<char>(bytes, 0, 7);
+  });
+  EXPECT_THAT(outcomes[1],
+              HasError(kInvalidArgument, "rank 0 sent 9 bytes with tag 7, but rank 1 expected 8"));
+}
+
+TEST(ArgumentTest, RejectsAnInvalidCollectiveWithoutEffect) {
+  EXPECT_OK(run_gang({{2}}, [](Communicator& communicator) {
+    alignas(16) std::array<std::byte, 64> memory{};
+    const auto get_bytes = [&](size_t offset, size_t size) {
+      return MutableByteSpan(memory).subspan(offset, size);
+    };
+    const MutableByteSpan values = get_bytes(0, 16);
+    const std::vector<uint64_t> counts{UINT64_MAX, 17};
+    const std::pair<Collective, std::string> cases[] = {
+        {{kAllreduce, values, get_bytes(16, 8)}, "output has 8 bytes, expected 16"},
+        {{kAllreduce, values, get_bytes(8, 16)}, "input and output overlap"},
+        {{kAllreduce, values, get_bytes(17, 16), DataType::kInt32}, "output is not aligned to 4 bytes"},
+        {{kAllreduce, get_bytes(0, 3), get_bytes(0, 3), DataType::kInt32},
+         "not a multiple of the element size 4"},
+        {{kAllreduce, values, values, DataType::kComplex64, Reduction::kMaximum}, "not defined for the type"},
+        {{kAllgather, values, get_bytes(16, 16)}, "output has 16 bytes, expected 32"},
+        {{kAllToAll, get_bytes(0, 3), get_bytes(8, 3)}, "not a multiple of rank_count 2"},
+        {{kAllToAllV}, "output_counts has 0 entries"},
+        {{.kind = kAllgatherV, .output = values, .output_counts = counts}, "output_counts[0] is"},
+        {{.kind = kBroadcast, .root = 2}, "root 2 is not below rank_count 2"},
+        {{.kind = kSend, .peer = 2}, "peer 2 is not below rank_count 2"}};
+    for (const auto& [collective, message] : cases) {
+      if (communicator.rank() != 0) break;
+      EXPECT_THAT(communicator.run(collective), HasError(kInvalidArgument, message));
+    }
+    EXPECT_THAT(communicator.start_node_allreduce(values, DataType::kByte, Reduction::kSum).wait(),
+                HasError(kInvalidArgument, "not in a node buffer"));
+    EXPECT_THAT(communicator.start_region_allreduce({1}).wait(), HasError(kInvalidArgument, "plan 1"));
+    EXPECT_THAT(communicator.set_tuning({.segment_size_bytes = 1}),
+                HasError(kInvalidArgument, "segment_size_bytes is 1"));
+    return communicator.barrier();
+  }));
+}
+
+TEST(ArgumentTest, RejectsAnInvalidRegionWithoutEffect) {
+  EXPECT_OK(run_gang({{1}}, [](Communicator& communicator) -> Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer, communicator.allocate_buffer(4096));
+    std::byte* shared = buffer.bytes().data();
+    std::vector<std::byte> heap(4096);
+    const std::pair<ArrayPatch, std::string> cases[] = {
+        {{{0, 1, 32, 31}, shared, 128}, "not on the grid of tile_size 32"},
+        {{{0, 0, -1, 32}, shared, 128}, "row_count is -1"},
+        {{{0, 0, 32, 32}, shared, 64}, "row_stride_bytes is 64"},
+        {{{0, 0, 64, 32}, shared, 128}, "not inside one SharedBuffer"},
+        {{{0, 0, 32, 32}, heap.data(), 128}, "not inside one SharedBuffer"}};
+    for (const auto& [patch, message] : cases) {
+      const RegionDeclaration array{.row_count = 64, .column_count = 64, .needed = {patch}};
+      EXPECT_THAT(communicator.plan_region_allreduce({&array, 1}), HasError(kInvalidArgument, message));
+    }
+    return run_region_allreduce(communicator, 64);
+  }));
+}
+
+}  // namespace
+}  // namespace lockstep::collectives
