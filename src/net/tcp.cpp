@@ -20,15 +20,26 @@ constexpr int kListenBacklog = 16384;  // The kernel lowers it to net.core.somax
 constexpr int kMaximumAcceptsPerTurn = 64;
 constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 
-void enable_option(const FileDescriptor& socket, int level, int option) {
-  const int value = 1;
+constexpr int kKeepaliveIntervalSeconds = 15;
+constexpr int kKeepaliveProbeCount = 8;
+
+void set_option(const FileDescriptor& socket, int level, int option, int value = 1) {
   ::setsockopt(socket.get(), level, option, &value, sizeof(value));
+}
+
+// Releases an idle connection whose peer has lost power or closed it during a partition. The peer's kernel
+// answers the probes, so a paused or slow process is not affected.
+void enable_keepalive(const FileDescriptor& socket) {
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIntervalSeconds);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE);
 }
 
 Result<FileDescriptor> create_socket(const SocketAddress& address) {
   FileDescriptor socket(::socket(address.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket.is_valid()) return make_errno_error("socket");
-  enable_option(socket, IPPROTO_TCP, TCP_NODELAY);
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY);
   return socket;
 }
 
@@ -78,7 +89,7 @@ class SocketListener final : public TcpListener {
         if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) delay_accepting();
         return;
       }
-      enable_option(socket, IPPROTO_TCP, TCP_NODELAY);
+      set_option(socket, IPPROTO_TCP, TCP_NODELAY);
       (*on_accepted)(std::move(socket));
     }
   }
@@ -179,7 +190,8 @@ Result<std::unique_ptr<TcpListener>> TcpListener::listen(EventLoop& loop, const 
                                                          AcceptCallback on_accepted) {
   LOCKSTEP_ASSIGN_OR_RETURN(SocketAddress address, resolve_listen_address(loop, endpoint));
   LOCKSTEP_ASSIGN_OR_RETURN(FileDescriptor socket, create_socket(address));
-  enable_option(socket, SOL_SOCKET, SO_REUSEADDR);
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR);
+  enable_keepalive(socket);  // Accepted sockets inherit it.
   socklen_t size_bytes = address.size();
   if (::bind(socket.get(), address.data(), size_bytes) != 0 || ::listen(socket.get(), kListenBacklog) != 0 ||
       ::getsockname(socket.get(), address.data(), &size_bytes) != 0) {

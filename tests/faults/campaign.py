@@ -20,6 +20,7 @@ from faults.report import print_report
 SCENARIOS = {
     "listed": scenarios.run_listed_faults,
     "random": scenarios.run_random_faults,
+    "images": scenarios.run_image_faults,
     "timing": scenarios.run_timed_faults,
     "leaks": scenarios.run_leak_test,
     "saturation": scenarios.run_saturation_test,

@@ -14,6 +14,7 @@ from collections import defaultdict
 from pathlib import Path
 
 from faults.history import append_event, read_history
+from faults.image_trial import ImageTrials
 from faults.job_runner import RESULTS_FILE_NAME, JobRunner, summarize_history
 from faults.report import print_report
 from faults.workload_job import draw_parameters
@@ -31,8 +32,11 @@ def run_jobs(options):
         job.run_client()
         jobs.append(job)
 
+    images = ImageTrials(runner)
+    deadline = time.monotonic() + options.seconds
     with runner.repeat_in_background(run_job, options.jobs):
-        time.sleep(options.seconds)
+        while time.monotonic() < deadline:
+            images.run_reconstruction(runner.generator.choice(["file", "stored_scan"]))
     for job in jobs:
         if job.client.returncode == 0:
             job.repeat_reads()

@@ -14,7 +14,7 @@ from support.cluster import run_lockstep
 class Target:
     cluster: NamespaceCluster
     job_id: int
-    pid: int  # A rank, a task, or the template from which a node's ranks fork.
+    pid: int | None  # A rank, a task, a service, or the template from which a node's ranks fork.
     worker: str
     peer_worker: str
     leader_number: int

@@ -7,7 +7,8 @@ from faults.fault_kinds import FAULT_KINDS
 CLIENT_PHASES = ("submit", "ingest", "read")
 COLLECTIVE_PHASES = ("dense", "region", "all_to_all")
 GANG_PHASES = ("launch", "wire_up", "input", *COLLECTIVE_PHASES, "checkpoint", "output_commit")
-PHASES = (*CLIENT_PHASES, "task", *GANG_PHASES)
+# For "restore", the workload kills its first attempt after a checkpoint.
+PHASES = (*CLIENT_PHASES, "task", *GANG_PHASES, "restore")
 CONTROL_SCOPES = {"coordinator", "etcd", "head"}
 DOUBLE_FAULT_PROBABILITY = 0.25
 
@@ -66,7 +67,7 @@ def draw_trigger(generator, phase, parameters):
     process_index = round_number = 0
     if phase == "task":
         process_index = generator.randrange(parameters["partition_count"])
-    elif phase in GANG_PHASES and phase != "launch":
+    elif phase not in (*CLIENT_PHASES, "launch"):
         process_index = generator.randrange(parameters["rank_count"])
     if phase == "ingest":
         round_number = generator.randrange(20, parameters["record_count"])

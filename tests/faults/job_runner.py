@@ -10,7 +10,7 @@ from collections import Counter
 from faults.checker import check_history, measure_abort_seconds
 from faults.fault_plan import draw_trigger
 from faults.history import append_event
-from faults.trial import Trial, find_observed_phase
+from faults.trial import find_observed_phase, run_job_with_faults
 from faults.workload_job import WorkloadJob
 
 RESULTS_FILE_NAME = "results.jsonl"
@@ -46,9 +46,13 @@ class JobRunner:
         self.generator = random.Random(seed)
         self._job_numbers = itertools.count(1)
 
+    def generate_name(self, prefix):
+        return f"{prefix}-{next(self._job_numbers)}"
+
     def create_job(self, name_prefix, parameters):
-        name = f"{name_prefix}-{next(self._job_numbers)}"
-        return WorkloadJob(self.cluster, self.directory / "history", name, parameters)
+        return WorkloadJob(
+            self.cluster, self.directory / "history", self.generate_name(name_prefix), parameters
+        )
 
     def run_job(self, name_prefix, parameters):
         job = self.create_job(name_prefix, parameters)
@@ -59,7 +63,7 @@ class JobRunner:
         job = self.create_job(
             "trial", dict(parameters, trigger=draw_trigger(self.generator, plan.phase, parameters))
         )
-        Trial(job, plan, self.generator).run()
+        run_job_with_faults(job, plan, self.generator)
         self.record_result("job", plan=vars(plan), **summarize_history(job.read_history()))
         self.cluster.wait_until_healthy()
         return job

@@ -5,12 +5,13 @@ import os
 from collections import Counter
 from pathlib import Path
 
-from support.cluster import read_parent_pids, wait_until
+from support.cluster import list_tcp_sockets, read_parent_pids, wait_until
 
 # It exceeds the idle timeouts of task executors and peer connections, and the lease of a killed client.
-RELEASE_TIMEOUT_SECONDS = 100
-# A coordinator's connections depend on its role: workers, clients, etcd members and the dashboard.
-MAXIMUM_COORDINATOR_DESCRIPTOR_COUNT = 48
+RELEASE_TIMEOUT_SECONDS = 80
+ETCD_CLIENT_PORT = 7402
+# A coordinator opens its pool on demand: 8 connections and one for the status, to each of 3 members.
+ETCD_CONNECTION_POOL_SIZE = 27
 
 
 def count_resources(cluster):
@@ -21,8 +22,15 @@ def count_resources(cluster):
             counts[f"processes named {Path(f'/proc/{pid}/comm').read_text().strip()}"] += 1
     for node in cluster.workers + cluster.coordinators:
         process_directory = Path(f"/proc/{cluster.get_node_pid(node)}")
-        allowance = MAXIMUM_COORDINATOR_DESCRIPTOR_COUNT if node in cluster.coordinators else 0
-        counts[f"descriptors of {node}"] = max(len(os.listdir(process_directory / "fd")), allowance)
+        sockets = list_tcp_sockets(cluster.get_node_pid(node))
+        etcd_count = sum(entry.remote_address[1] == ETCD_CLIENT_PORT for entry in sockets)
+        descriptor_count = len(os.listdir(process_directory / "fd")) - min(
+            etcd_count, ETCD_CONNECTION_POOL_SIZE
+        )
+        # The workers' connections move between the coordinators.
+        counts[
+            f"descriptors of {node if node in cluster.workers else 'the coordinators'}"
+        ] += descriptor_count
         counts[f"shared mappings of {node}"] = (process_directory / "maps").read_text().count("/memfd:")
     for worker in cluster.workers:
         counts["attempt directories"] += len(os.listdir(cluster.get_data_directory(worker) / "attempts"))

@@ -21,7 +21,7 @@ HEAD_NUMBERS = (1, 2, 3)
 
 
 def send_signal(pids, signal_number):
-    for pid in pids:
+    for pid in filter(None, pids):
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, signal_number)
 
@@ -39,7 +39,6 @@ class NamespaceCluster(ClusterClient):
     def __init__(self, directory, worker_count=8, slot_count=4):
         super().__init__(directory / "client.toml")
         self.directory = directory
-        self.history_directory = directory / "history"
         self.slot_count = slot_count
         self.workers = [f"worker-{number}" for number in range(1, worker_count + 1)]
         self.heads = [f"head-{number}" for number in HEAD_NUMBERS]

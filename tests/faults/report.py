@@ -46,9 +46,16 @@ def print_report(directories):
         for result in read_history(path).events
     ]
     jobs = [result for result in results if result["event"] == "job"]
-    faults = [fault for job in jobs for fault in job["faults"]]
+    faults = [fault for result in results for fault in result.get("faults", [])]
+    images = [result for result in results if "frame_counts" in result]
     fenced_count = sum(len(job["abort_reasons"]) for job in jobs)
     print(f"{len(jobs)} jobs, {len(faults)} faults, {fenced_count} fenced attempts")
+    incomplete_count = sum(image["frame_counts"]["missing"] > 0 for image in images)
+    print(f"{len(images)} images compared, {incomplete_count} of them with missing frames")
+    print(
+        "final checks:",
+        format_counts(Counter(result["name"] for result in results if result["event"] == "check")),
+    )
     print("events:", format_counts(sum((Counter(job["event_counts"]) for job in jobs), Counter())))
     print("faults by observed phase:", format_counts(Counter(fault["phase"] for fault in faults)))
     print("faults by kind:", format_counts(Counter(fault["kind"] for fault in faults)))

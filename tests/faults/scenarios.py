@@ -1,15 +1,20 @@
 """The scenarios of faults.campaign. Each takes a JobRunner and the command's options."""
 
+import itertools
 import os
 import subprocess
+import sys
 import time
 from collections import Counter
 
+from faults import link_load
 from faults.checker import check_history
 from faults.fault_plan import GANG_PHASES, FaultPlan, draw_plan
+from faults.image_trial import SOURCES, ImageTrials
 from faults.leaks import check_for_leaks, count_resources, count_resources_and_blocks
 from faults.namespace_cluster import pause_processes
 from faults.workload_job import DEFAULT_PARAMETERS, draw_parameters
+from support.cluster import wait_until
 
 SHORT_PAUSE_SECONDS = 0.5
 SATURATED_LINK_MEGABITS_PER_SECOND = 200
@@ -20,9 +25,9 @@ def run_background_job(runner, generator, **overrides):
     runner.run_job("background", parameters | overrides).delete_stream()
 
 
-def run_background_load(runner, options):
+def run_background_load(runner, options, **overrides):
     return runner.repeat_in_background(
-        lambda generator: run_background_job(runner, generator), options.background_jobs
+        lambda generator: run_background_job(runner, generator, **overrides), options.background_jobs
     )
 
 
@@ -75,46 +80,72 @@ def run_timed_faults(runner, options):
         runner.run_trial(FaultPlan(plan.phase, plan.kinds[:1]), DEFAULT_PARAMETERS).delete_stream()
 
 
+def run_image_faults(runner, options):
+    """Reconstructions from each source in turn, with the faults of --plans or else with random faults."""
+    trials = ImageTrials(runner)
+    random_plans = (
+        draw_plan(runner.generator, is_repair_complete(runner.cluster))
+        for _ in iterate_within_limits(options)
+    )
+    with run_background_load(runner, options):
+        for plan, source in zip(options.plans or random_plans, itertools.cycle(SOURCES)):
+            trials.run_trial(plan, source)
+
+
 def run_leak_test(runner, options):
-    """Completed, cancelled and killed gangs in turn. No node restarts, so nothing else frees a resource."""
-    with check_for_leaks(runner, count_resources_and_blocks):
+    """Cancelled and killed gangs beside completed ones. No node restarts, which would free its resources."""
+    overrides = dict(keeps_output=False, keeps_task_output=False, round_delay_milliseconds=0)
+    with check_for_leaks(runner, count_resources_and_blocks), run_background_load(
+        runner, options, **overrides
+    ):
         for index in iterate_within_limits(options):
-            parameters = draw_parameters(runner.generator, keeps_output=False, keeps_task_output=False)
-            kind = (None, "cancel_job", "kill_process")[index % 3]
-            plan = FaultPlan(runner.generator.choice(GANG_PHASES), [kind])
-            job = runner.run_trial(plan, parameters) if kind else runner.run_job("completed", parameters)
-            job.delete_stream()
+            plan = FaultPlan(
+                runner.generator.choice(GANG_PHASES), [("cancel_job", "kill_process")[index % 2]]
+            )
+            runner.run_trial(plan, draw_parameters(runner.generator, **overrides)).delete_stream()
+
+
+def saturate_machines(network, machines):
+    """The processes end with the campaign's PID namespace."""
+    for machine, peer in zip(machines, machines[1:] + machines[:1]):
+        network.limit_bandwidth(machine, SATURATED_LINK_MEGABITS_PER_SECOND)
+        command = [
+            sys.executable,
+            link_load.__file__,
+            network.get_address(machine),
+            network.get_address(peer),
+        ]
+        subprocess.Popen([*network.get_command_prefix(machine), *command])
+    for _ in os.sched_getaffinity(0):
+        subprocess.Popen(["sh", "-c", "while :; do :; done"])
 
 
 def run_saturation_test(runner, options):
     """Saturated CPUs and links, and short pauses of a node and its processes. Nothing may abort."""
-    cluster, network = runner.cluster, runner.cluster.network
-    for machine in cluster.workers:
-        network.limit_bandwidth(machine, SATURATED_LINK_MEGABITS_PER_SECOND)
-    busy_loops = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in os.sched_getaffinity(0)]
-    violations, leaders, pause_count = [], set(), 0
+    cluster = runner.cluster
+    machines = cluster.heads + cluster.workers
+    saturate_machines(cluster.network, machines)
+    violations, leaders = [], []
     start_time = time.monotonic()
 
-    def run_bulk_job(generator):
-        job = runner.run_job("bulk", draw_parameters(generator, rank_count=14, element_count=500_000))
-        history = job.read_history()
-        if len(history.get_attempts()) != 1 or any(
-            s.get("retried_task_count") for s in history.get_job()["stages"]
-        ):
-            violations.append(f"{job.name} was retried")
+    def run_job(generator):
+        job = runner.run_job("saturated", draw_parameters(generator, rank_count=14, element_count=100_000))
+        if len(job.read_history().get_attempts()) != 1:
+            violations.append(f"the gang of {job.name} was aborted")
         job.delete_stream()
 
-    with runner.repeat_in_background(run_bulk_job, thread_count=2):
-        for pause_count, _ in enumerate(iterate_within_limits(options), start=1):
+    with runner.repeat_in_background(run_job, thread_count=2):
+        for _ in iterate_within_limits(options):
             with pause_processes(cluster.list_node_pids(runner.generator.choice(cluster.nodes))):
                 time.sleep(SHORT_PAUSE_SECONDS)
             time.sleep(SHORT_PAUSE_SECONDS)
-            leaders.add((cluster.find_leader_number(), cluster.etcd.find_leader_number()))
-        sent_megabits = sum(map(network.count_sent_bytes, cluster.workers)) * 8e-6
-        capacity = SATURATED_LINK_MEGABITS_PER_SECOND * len(cluster.workers) * (time.monotonic() - start_time)
-    for process in busy_loops:
-        process.kill()
-        process.wait()
-    if len(leaders) > 1:
-        violations.append(f"the (coordinator, etcd) leaders changed: {sorted(leaders, key=str)}")
-    runner.record_check("saturation", violations, pause_count=pause_count, link_use=sent_megabits / capacity)
+            leaders.append((cluster.find_leader_number(), wait_until(cluster.etcd.find_leader_number)))
+    sent_megabits = sum(map(cluster.network.count_sent_bytes, machines)) * 8e-6
+    capacity = SATURATED_LINK_MEGABITS_PER_SECOND * len(machines) * (time.monotonic() - start_time)
+    if len(set(leaders)) > 1:
+        violations.append(f"the (coordinator, etcd) leaders changed: {sorted(set(leaders))}")
+    if failure_count := cluster.get_status()["metrics"]["lockstep_task_failures_total"]:
+        violations.append(f"{failure_count} tasks failed")
+    runner.record_check(
+        "saturation", violations, pause_count=len(leaders), link_utilization=sent_megabits / capacity
+    )

@@ -36,6 +36,7 @@ def draw_parameters(generator, **overrides):
         round_count=generator.randint(6, 12),
         checkpoint_interval=generator.randint(1, 3),
         element_count=generator.choice([1, 500, 20_000, 300_000]),
+        round_delay_milliseconds=generator.choice([0, 0, 200]),
         uses_shared_buffers=generator.random() < 0.5,
         uploads_program=generator.random() < 0.1,
         keeps_task_output=generator.random() < 0.5,

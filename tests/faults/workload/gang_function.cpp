@@ -1,3 +1,4 @@
+#include <csignal>
 #include <thread>
 
 #include "faults/workload/history.h"
@@ -152,6 +153,8 @@ class Rank {
     if (pending_round_ == 0) return {};
     LOCKSTEP_RETURN_IF_ERROR(gang_.wait_for_checkpoint());
     history_.record_event("acknowledgement", {{"round", std::exchange(pending_round_, 0)}});
+    const bool needs_restore = parameters_.trigger.starts_with("restore") && gang_.restored_round() == 0;
+    if (needs_restore && gang_.rank() == 0) std::raise(SIGKILL);
     return {};
   }
 

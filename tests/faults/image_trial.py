@@ -1,0 +1,146 @@
+"""Injects faults into `lockstep reconstruct`, and compares its image bit for bit with a fault-free one."""
+
+import json
+import subprocess
+import time
+
+from faults.fault_injector import FaultInjector
+from faults.network import CLIENT_MACHINE
+from support.cluster import DEFAULT_TIMEOUT_SECONDS, LOCKSTEP, run_lockstep, run_program
+
+SOURCES = ("file", "stored_scan", "zeromq")
+FRAME_COUNT = 300
+SCAN_ARGUMENTS = ["--frames", FRAME_COUNT, "--object-size", 256, "--probe-size", 64, "--defect-fraction", 0]
+SCAN_ARGUMENTS += ["--detector-height", 80, "--detector-width", 96]
+COMPARED_DATASETS = ("object/data", "probe/data", "frames/frame_index")
+STORED_SCAN_NAME = "reference"
+
+
+class ImageTrials:
+    """The stored scan is written once through the stream API, and must survive all trials."""
+
+    def __init__(self, runner):
+        self._runner = runner
+        self._cluster = runner.cluster
+        self._scan_file, self._positions_file, self._probe_file, self._result_file = (
+            runner.directory / name for name in ("scan.cxi", "positions.csv", "probe.npy", "result.h5")
+        )
+        run_lockstep(
+            *("simulate", *SCAN_ARGUMENTS, "--write-scan", self._scan_file),
+            *("--write-positions", self._positions_file, "--write-probe", self._probe_file),
+        )
+        self._expected_image = self._reconstruct(self._scan_file, "--name", STORED_SCAN_NAME)
+        job = self._cluster.list_jobs()[-1]
+        self._solver_seconds = job["end_time"] - job["submit_time"]
+
+    def run_reconstruction(self, source):
+        """For a cluster whose faults are injected from outside."""
+        name = self._runner.generate_name(source)
+        command = self._start_reconstruction(*self._open_source(source, name))
+        self._record_result(source, name, command, *command.communicate(timeout=DEFAULT_TIMEOUT_SECONDS))
+
+    def run_trial(self, plan, source):
+        """The faults occur at a random time, and the phase of `plan` is ignored."""
+        name, generator = self._runner.generate_name(source), self._runner.generator
+        injector = FaultInjector(self._cluster, plan, generator)
+        command = self._start_reconstruction(*self._open_source(source, name))
+        time.sleep(generator.uniform(0, self._solver_seconds + (source == "zeromq")))
+        stage_kind, processes = self._list_running_processes()
+        process = generator.choice(processes or [{"pid": None, "worker_id": None}])
+        targets = injector.select_targets(
+            None, process, {f"worker-{entry['worker_id']}" for entry in processes}
+        )
+        faults = []
+
+        def record_fault(kind, _target, start_time):
+            phase = f"image_{stage_kind}" if command.poll() is None else "ended"
+            faults.append(dict(kind=kind.name, phase=phase, time=start_time, abort_seconds=None))
+
+        with injector.inject_faults(targets, record_fault):
+            output, errors = command.communicate(timeout=DEFAULT_TIMEOUT_SECONDS)
+        if source == "zeromq":
+            self._simulator.kill()
+            self._simulator.communicate()
+        self._cluster.wait_until_healthy()
+        self._record_result(source, name, command, output, errors, plan=vars(plan), faults=faults)
+
+    def _record_result(self, source, name, command, output, errors, **fields):
+        violations = [f"reconstruct exited with {command.returncode}: {errors.splitlines()[-1:]}"]
+        if command.returncode == 0:
+            report = json.loads(output)
+            fields.update(frame_counts=report["frame_counts"], job_id=report["job_id"])
+            fields.update(duration_seconds=report["scan_to_result_seconds"])
+            violations = list(self._check_result(source, name, report["frame_counts"]))
+        self._runner.record_result("image", name=name, violations=violations, **fields)
+
+    def _check_result(self, source, name, frame_counts):
+        image = self._read_image()
+        missing_count = frame_counts["missing"]
+        if frame_counts["used"] + missing_count != FRAME_COUNT or (missing_count > 0 and source != "zeromq"):
+            yield f"the frame counts of {FRAME_COUNT} sent frames are {frame_counts}"
+        # A fault-free run on the stored scan uses every durable frame.
+        if image != (self._reconstruct(name) if missing_count > 0 else self._expected_image):
+            yield "the image differs from the fault-free image"
+
+    def _open_source(self, source, name):
+        """Return the source's arguments for `reconstruct`."""
+        if source != "zeromq":
+            return [self._scan_file if source == "file" else STORED_SCAN_NAME]
+        address = f"tcp://{self._cluster.network.get_address(CLIENT_MACHINE)}:*"
+        self._simulator = self._start_command(
+            "simulate", *SCAN_ARGUMENTS, "--bind", address, "--frame-rate", FRAME_COUNT
+        )
+        address = self._simulator.stderr.readline().split()[-1]
+        return [
+            address,
+            "--name",
+            name,
+            "--positions",
+            self._positions_file,
+            "--receivers",
+            2,
+            "--idle-timeout",
+            10,
+        ]
+
+    def _list_running_processes(self):
+        """Return the kind of the last stage that has processes, and those processes."""
+        for job in reversed(self._cluster.list_jobs()):
+            stages = self._cluster.get_job(job["job_id"])["stages"] if job["state"] == "running" else []
+            for stage in reversed(stages):
+                attempts = [entry for entry in stage.get("attempts", []) if entry["state"] == "running"]
+                processes = attempts[0]["ranks"] if attempts else stage.get("running_tasks", [])
+                if processes := [process for process in processes if process["pid"]]:
+                    return stage["kind"], processes
+        return "client", []
+
+    def _start_command(self, *arguments):
+        pipes = dict(stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+        return subprocess.Popen([LOCKSTEP, *map(str, arguments)], env=self._cluster.environment, **pipes)
+
+    def _start_reconstruction(self, *arguments):
+        self._result_file.unlink(missing_ok=True)
+        return self._start_command(
+            *("reconstruct", *arguments, "--json", "--crop", 64, "--rounds", 150),
+            *("--ranks", self._runner.generator.randint(5, 14)),
+            *("--probe", self._probe_file, "--output", self._result_file),
+            *("--checkpoint-interval", self._runner.generator.randint(1, 10)),
+            *("--allreduce", self._runner.generator.choice(["region", "dense"])),
+        )
+
+    def _reconstruct(self, *arguments):
+        command = self._start_reconstruction(*arguments)
+        errors = command.communicate(timeout=DEFAULT_TIMEOUT_SECONDS)[1]
+        assert command.returncode == 0, errors
+        return self._read_image()
+
+    def _read_image(self):
+        dump_file = self._result_file.with_suffix(".bin")
+        contents = []
+        for dataset in COMPARED_DATASETS:
+            run_program(
+                "h5dump", "-d", f"/entry_1/{dataset}", "-b", "NATIVE", "-o", dump_file, self._result_file
+            )
+            contents.append(dump_file.read_bytes())
+        assert all(contents)
+        return contents
