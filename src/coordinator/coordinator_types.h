@@ -37,8 +37,8 @@ struct CoordinatorOptions {
   Duration worker_suspicion_timeout = std::chrono::milliseconds(1300);
   /// A worker that is silent for this long is lost, and its attempts fail.
   Duration worker_timeout = std::chrono::milliseconds(2500);
-  /// When this many workers are suspect at once, the likely cause is an overload of a shared host, network or
-  /// coordinator, which restarting their work would increase. Their gangs abort through their own detectors.
+  /// When this many workers or all of them are silent at once, the likely cause is an overload, which
+  /// restarting their work would increase, or a partition of the leader. Gangs have their own detectors.
   size_t correlated_suspect_count = 8;
   /// Replaces worker_timeout and minimum_recovery_duration in that case.
   Duration correlated_worker_timeout = std::chrono::seconds(8);

@@ -84,7 +84,8 @@ class GangStage final : public StageController {
   ScheduledCall retry_delay_;
   uint32_t failure_count_since_commit_ = 0;
   ErrorCode last_failure_code_ = ErrorCode::kAborted;
-  std::set<WorkerId> last_failure_workers_;
+  WorkerId last_suspect_;  ///< Of the last infrastructure failure.
+  WorkerId last_reporter_;
   double ready_time_ = 0;
   proto::Progress progress_;
   /// A first commit that arrived during recovery, before its input could be verified.

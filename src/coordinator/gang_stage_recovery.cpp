@@ -39,6 +39,10 @@ void GangStage::handle_failed(const proto::GangFailed& failed) {
 }
 
 void GangStage::handle_attempt_lost(AttemptId attempt_id, WorkerId worker_id, const Status& cause) {
+  // A peer can notice a crash before the leader does.
+  if (worker_id == last_suspect_ && worker_id != last_reporter_ &&
+      context_.membership.is_known(last_reporter_))
+    context_.scheduler.clear_worker_suspicion(last_reporter_);
   if (is_active_attempt(attempt_id)) fail_attempt(make_worker_failure(worker_id, cause));
   handle_released(attempt_id, worker_id);
 }
@@ -105,13 +109,16 @@ void GangStage::fence_attempt(const proto::Failure& failure) {
 void GangStage::mark_suspects(const proto::Failure& failure) {
   const WorkerId suspect{failure.suspect_worker_id()};
   const WorkerId reporter{failure.reporting_worker_id()};
-  if (context_.membership.is_known(suspect))
-    context_.scheduler.mark_worker_suspect(suspect, context_.clock.get_time());
-  // A worker that is cut off from its peers, or is defective, reports a failure in every attempt.
-  if (context_.membership.is_known(reporter) && last_failure_workers_.contains(reporter)) {
-    context_.scheduler.mark_worker_suspect(reporter, context_.clock.get_time());
-  }
-  last_failure_workers_ = {suspect, reporter};
+  const TimePoint now = context_.clock.get_time();
+  const bool has_suspect = context_.membership.is_known(suspect);
+  if (has_suspect) context_.scheduler.mark_worker_suspect(suspect, now);
+  // If the leader still hears both workers, either may be the one that is cut off from its peers.
+  const bool is_link_failure = has_suspect && context_.membership.is_live(suspect);
+  const bool is_repetition = reporter == last_reporter_ || reporter == last_suspect_;
+  if (context_.membership.is_known(reporter) && (is_link_failure || is_repetition))
+    context_.scheduler.mark_worker_suspect(reporter, now, Suspicion::kReportedPeer);
+  last_suspect_ = suspect;
+  last_reporter_ = reporter;
 }
 
 Status GangStage::check_failure_limits() const {

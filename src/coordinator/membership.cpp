@@ -112,17 +112,26 @@ void Membership::mark_worker_lost(WorkerId worker_id) {
 
 std::vector<WorkerId> Membership::check_workers() {
   std::vector<WorkerId> suspects;
+  bool has_live_worker = false;
   for (auto& [worker_id, worker] : workers_) {
     if (worker.state == State::kLost) continue;
     update_draining(worker_id, worker);
     const Duration silence = clock_.get_active_time() - worker.last_activity_time;
-    if (silence >= options_.worker_suspicion_timeout) set_state(worker_id, worker, State::kSuspect);
-    if (worker.state == State::kSuspect) suspects.push_back(worker_id);
+    if (silence >= options_.worker_suspicion_timeout) {
+      set_state(worker_id, worker, State::kSuspect);
+      suspects.push_back(worker_id);
+    }
+    has_live_worker |= worker.state == State::kLive;
   }
-  if (suspects.size() >= options_.correlated_suspect_count)
+  if (suspects.size() >= (has_live_worker ? options_.correlated_suspect_count : 2))
     correlated_silence_time_ = clock_.get_active_time();
   std::erase_if(suspects, [this](WorkerId worker_id) { return !has_timed_out(workers_.at(worker_id)); });
   return suspects;
+}
+
+bool Membership::has_recent_correlated_silence() const {
+  return correlated_silence_time_ &&
+         clock_.get_active_time() - *correlated_silence_time_ <= options_.worker_timeout;
 }
 
 bool Membership::has_timed_out(const Worker& worker) const {

@@ -39,6 +39,8 @@ class Membership {
   void mark_worker_lost(WorkerId worker_id);
   /// Updates suspicion and draining. Returns the workers that have timed out and are not yet marked lost.
   std::vector<WorkerId> check_workers();
+  /// Whether all workers, or correlated_suspect_count of them, were silent within the last worker_timeout.
+  bool has_recent_correlated_silence() const;
 
   std::optional<WorkerId> find_worker(ConnectionId connection_id) const;
   /// Returns a zero identifier if the worker has no connection.
@@ -82,7 +84,7 @@ class Membership {
   StorageCatalog& catalog_;
   std::map<WorkerId, Worker> workers_;
   std::unordered_map<ConnectionId, WorkerId> worker_ids_by_connection_;
-  Duration correlated_silence_time_{};  ///< When correlated_suspect_count was last reached.
+  std::optional<Duration> correlated_silence_time_;
 };
 
 }  // namespace lockstep::coordinator

@@ -8,6 +8,7 @@ namespace lockstep::coordinator {
 namespace {
 
 // After this many failed reads of one task, its unreplicated input counts as lost although its holders live.
+// One failure suffices if it names the holder.
 constexpr uint32_t kReadFailureLimit = 3;
 // A service instance that has run for this long starts again with no failures counted.
 constexpr Duration kServiceFailureResetDuration = std::chrono::seconds(60);
@@ -64,14 +65,20 @@ void TaskStage::handle_read_failure(const Attempt& attempt, const proto::Failure
   if (is_read_failure || code == ErrorCode::kResourceExhausted || task.infrastructure_failure_count > 0) {
     context_.scheduler.mark_worker_suspect(attempt.worker_id, context_.clock.get_time());
   }
-  if (!is_read_failure || ++task.read_failure_count < kReadFailureLimit) return;
+  if (!is_read_failure) return;
+  const bool has_reached_limit = ++task.read_failure_count >= kReadFailureLimit;
+  if (!has_reached_limit && !failure.has_suspect_worker_id()) return;
 
-  for (Task& other_task : tasks_) other_task.read_failure_count = 0;
+  if (has_reached_limit) {
+    for (Task& other_task : tasks_) other_task.read_failure_count = 0;
+  }
   const WorkerId suspect{failure.suspect_worker_id()};
   if (context_.membership.is_known(suspect))
     context_.scheduler.mark_worker_suspect(suspect, context_.clock.get_time());
   for (const StageInput& input : inputs_.edges) {
     if (input.producer == nullptr || input.dataset->get_policy().replication_factor > 0) continue;
+    // Discarding committed output fails the job if its stage is nondeterministic.
+    if (input.producer->is_committed() && !has_reached_limit) continue;
     const auto [first, end] = input.dataset->get_fragment_range(input.select_partitions(attempt.task_index));
     for (uint32_t index = first; index < end; ++index) {
       const RetainedManifest* data = input.dataset->get_fragment_data(index);

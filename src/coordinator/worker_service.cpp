@@ -217,8 +217,9 @@ void WorkerService::handle_process_output(const proto::ProcessOutput& output) {
 void WorkerService::handle_connection_closed(ConnectionId connection_id) {
   const std::optional<WorkerId> worker_id = context_.membership.find_worker(connection_id);
   if (!worker_id) return;
-  // Healthy workers close their connections to a coordinator that is paused or overloaded.
-  if (context_.is_recovering || context_.clock.has_paused_within(context_.options.worker_timeout)) {
+  // Healthy workers close their connections to a coordinator that is paused, overloaded or cut off.
+  if (context_.is_recovering || context_.clock.has_paused_within(context_.options.worker_timeout) ||
+      context_.membership.has_recent_correlated_silence()) {
     context_.membership.disconnect_worker(*worker_id);
     if (context_.is_recovering) awaited_workers_.insert(*worker_id);
   } else {

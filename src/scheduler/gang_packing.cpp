@@ -24,10 +24,12 @@ void reserve_from_ranking(const WaitingGang& gang, const WorkerRanking& ranking,
 
 void reserve_free_slots(SlotLedger& ledger, WaitingGang& gang, const WorkerTier& tier) {
   if (tier.free_slots.empty()) return;
-  for (const WorkerId worker_id : gang.request.previous_workers) {
+  const auto reserve_on_worker = [&](WorkerId worker_id) {
     const WorkerSlots slots = limit_to_missing(gang, {worker_id, tier.free_slots.get_count(worker_id)});
     if (slots.slot_count > 0) ledger.reserve_free_slots(gang.reservation, slots);
-  }
+  };
+  for (const auto& [weight, worker_id] : tier.suspicion_weights.get_entries()) reserve_on_worker(worker_id);
+  for (const WorkerId worker_id : gang.request.previous_workers) reserve_on_worker(worker_id);
   reserve_from_ranking(gang, tier.free_slots,
                        [&](WorkerSlots slots) { ledger.reserve_free_slots(gang.reservation, slots); });
 }

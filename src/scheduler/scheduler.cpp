@@ -75,6 +75,7 @@ struct Scheduler::State {
     if (worker.suspicion_deadline) suspicion_deadlines.erase({*worker.suspicion_deadline, worker_id});
     if (deadline) suspicion_deadlines.emplace(*deadline, worker_id);
     worker.suspicion_deadline = deadline;
+    if (!deadline) worker.suspicion_weight = 0;
     apply_worker_change(worker, !deadline);
   }
 
@@ -126,7 +127,8 @@ void Scheduler::set_worker_draining(WorkerId worker_id, bool is_draining) {
   state_->apply_worker_change(worker, worker.accepts_work());
 }
 
-void Scheduler::mark_worker_suspect(WorkerId worker_id, TimePoint now) {
+void Scheduler::mark_worker_suspect(WorkerId worker_id, TimePoint now, Suspicion suspicion) {
+  state_->workers.get_or_add_worker(worker_id).suspicion_weight += static_cast<uint32_t>(suspicion);
   state_->set_suspicion_deadline(worker_id, now + state_->options.suspicion_duration);
 }
 

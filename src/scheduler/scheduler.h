@@ -20,8 +20,8 @@ class Scheduler {
   void set_worker_live(WorkerId worker_id, bool is_live);
   void set_worker_draining(WorkerId worker_id, bool is_draining);
   /// A stage uses a suspect worker only if the other live workers have too few slots in total, or after it
-  /// has waited for suspect_avoidance_timeout.
-  void mark_worker_suspect(WorkerId worker_id, TimePoint now);
+  /// has waited for suspect_avoidance_timeout. A gang then takes the least suspect workers first.
+  void mark_worker_suspect(WorkerId worker_id, TimePoint now, Suspicion suspicion = Suspicion::kFailed);
   void clear_worker_suspicion(WorkerId worker_id);
   bool is_worker_suspect(WorkerId worker_id) const;
   /// Returns the slots that run nothing, reserved ones included.

@@ -20,6 +20,10 @@ struct SchedulerOptions {
   double backfill_fraction = 0.25;
 };
 
+/// How strongly one failure implicates a worker. The values are weights, which add up while the worker stays
+/// suspect, so that a worker that reports two different peers ranks after each of them.
+enum class Suspicion : uint32_t { kReportedPeer = 2, kFailed = 3 };
+
 struct StageKey {
   JobId job_id;
   uint32_t stage_index = 0;

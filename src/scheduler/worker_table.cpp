@@ -35,6 +35,7 @@ void index_in_tier(WorkerTier& tier, const WorkerEntry& worker, bool is_member) 
   set_count(tier.total_slots, worker.slot_count);
   set_count(tier.free_slots, std::max<int64_t>(unclaimed_slot_count, 0));
   set_count(tier.idle_reserved_slots, worker.reserved_slot_count - worker.borrowed_slot_count);
+  set_count(tier.suspicion_weights, worker.suspicion_weight);
   set_count(tier.service_loads, worker.service_count + 1);
   // Evicting a task from an overcommitted worker would not free a slot.
   index_tasks(tier, worker, is_member && unclaimed_slot_count >= 0);

@@ -15,6 +15,7 @@ struct WorkerTier {
   WorkerRanking total_slots;
   WorkerRanking free_slots;
   WorkerRanking idle_reserved_slots;
+  WorkerRanking suspicion_weights;
   WorkerRanking service_loads;  ///< The instance count plus one, so that every worker has an entry.
   std::map<int32_t, WorkerRanking> task_slots_by_priority;  ///< Without the tasks on reserved slots.
 
@@ -42,6 +43,7 @@ struct WorkerEntry {
   bool is_live = false;
   bool is_draining = false;
   std::optional<TimePoint> suspicion_deadline;
+  uint32_t suspicion_weight = 0;
 
   uint32_t gang_slot_count = 0;
   uint32_t reserved_slot_count = 0;

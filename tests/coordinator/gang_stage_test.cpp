@@ -129,6 +129,20 @@ TEST_F(GangStageTest, FencesAttemptOfSilentWorkerAndNamesIt) {
   for (const proto::GangNode& node : retry.nodes()) EXPECT_NE(node.address().worker_id(), worker_id);
 }
 
+TEST_F(GangStageTest, RetryAvoidsBothEndsOfFailedLink) {
+  const proto::LaunchGang gang = start_gang();
+  const uint32_t reporter_id = gang.nodes(0).address().worker_id();
+  const uint32_t suspect_id = gang.nodes(1).address().worker_id();
+  proto::WorkerEvent event;
+  event.mutable_gang_failed()->set_attempt_id(gang.attempt_id());
+  event.mutable_gang_failed()->mutable_failure()->set_reporting_worker_id(reporter_id);
+  event.mutable_gang_failed()->mutable_failure()->set_suspect_worker_id(suspect_id);
+  cluster_.send_event(reporter_id, event);
+  const proto::LaunchGang retry = cluster_.find_gang().value();
+  for (const proto::GangNode& node : retry.nodes())
+    EXPECT_THAT(node.address().worker_id(), testing::Not(testing::AnyOf(reporter_id, suspect_id)));
+}
+
 TEST_F(GangStageTest, FencesAttemptAtLaunchDeadline) {
   cluster_.fail_gang(start_gang(), false);
   cluster_.advance_time(CoordinatorOptions().launch_timeout + 1s);

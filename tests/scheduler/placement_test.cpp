@@ -79,6 +79,15 @@ TEST_F(PlacementTest, AcceptsSuspectWorkerAfterAvoidanceTimeout) {
   EXPECT_EQ(make_decisions(3s).gangs.size(), 1U);
 }
 
+TEST_F(PlacementTest, LeavesOutWorkerThatReportedSeveralPeers) {
+  add_workers({4, 4, 4});
+  for (const uint32_t peer_id : {2, 3}) {
+    scheduler_.mark_worker_suspect({peer_id}, now_);
+    scheduler_.mark_worker_suspect({1}, now_, Suspicion::kReportedPeer);
+  }
+  EXPECT_THAT(list_worker_ids(expect_gang_start(submit_gang({8})).workers), ElementsAre(2, 3));
+}
+
 TEST_F(PlacementTest, SuspicionExpires) {
   add_workers({1});
   scheduler_.mark_worker_suspect({1}, now_);

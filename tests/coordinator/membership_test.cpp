@@ -1,0 +1,44 @@
+#include "coordinator/scripted_cluster.h"
+#include "support/status_matchers.h"
+
+namespace lockstep {
+namespace {
+
+using namespace std::chrono_literals;
+
+double count_worker_losses(ScriptedCluster& cluster) {
+  proto::ClientRequest request;
+  request.mutable_get_cluster();
+  return cluster.execute_request(request)->cluster().metrics().at("lockstep_worker_losses_total");
+}
+
+void set_silent(ScriptedCluster& cluster, uint32_t worker_count, bool is_silent) {
+  for (uint32_t worker_id = 1; worker_id <= worker_count; ++worker_id)
+    cluster.get_worker(worker_id).is_silent = is_silent;
+}
+
+TEST(MembershipTest, ExtendsTimeoutWhenManyWorkersAreSilent) {
+  ScriptedCluster cluster(20);
+  set_silent(cluster, 10, true);
+  cluster.advance_time(5s);
+  set_silent(cluster, 9, false);
+  cluster.advance_time(2s);
+  EXPECT_EQ(count_worker_losses(cluster), 0);
+  cluster.advance_time(2s);
+  EXPECT_EQ(count_worker_losses(cluster), 1);
+}
+
+TEST(MembershipTest, LeaderThatWasCutOffLetsWorkersReconnect) {
+  ScriptedCluster cluster(3);
+  set_silent(cluster, 3, true);
+  cluster.advance_time(3500ms);
+  set_silent(cluster, 3, false);
+  cluster.disconnect_worker(1);
+  cluster.advance_time(1s);
+  cluster.connect_worker(1);
+  cluster.advance_time(10s);
+  EXPECT_EQ(count_worker_losses(cluster), 0);
+}
+
+}  // namespace
+}  // namespace lockstep
