@@ -18,6 +18,10 @@ constexpr int kMaximumEventCount = 64;
 
 uint32_t get_futex_mask(uint32_t local_rank) { return 1U << (local_rank % 32); }
 
+int to_milliseconds(Duration duration) {
+  return static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(duration).count());
+}
+
 }  // namespace
 
 Status Poller::open_descriptors() {
@@ -46,7 +50,18 @@ Status Poller::watch_descriptor(int descriptor, Readiness& readiness) {
 
 void Poller::announce_sleep(SleepState state) {
   if (state == SleepState::kFutex) futex_value_ = memory_.get_node_control().wakeup_futex;
-  memory_.get_rank_control(topology_.local_rank).sleep_state.store(static_cast<uint64_t>(state));
+  SharedCounter& shared_state = memory_.get_rank_control(topology_.local_rank).sleep_state;
+  const bool was_woken = shared_state.exchange(static_cast<uint64_t>(state)) == 0;
+  if (std::exchange(announced_state_, state) == SleepState::kEpoll && was_woken) ++unread_wakeup_count_;
+  // An unread datagram occupies its sender's buffer, and a full buffer would lose wakeups for other ranks.
+  while (unread_wakeup_count_ > 0 && read_wakeup()) {
+  }
+}
+
+bool Poller::read_wakeup() {
+  if (recv(wakeup_socket_.get(), nullptr, 0, 0) != 0) return false;
+  unread_wakeup_count_ = std::max(unread_wakeup_count_ - 1, -1);
+  return true;
 }
 
 void Poller::sleep_on_futex(Duration timeout) const {
@@ -58,20 +73,20 @@ void Poller::sleep_on_futex(Duration timeout) const {
 
 void Poller::collect_events(Duration timeout) {
   std::array<epoll_event, kMaximumEventCount> events;
-  const auto timeout_ms = static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
-  const int event_count = epoll_wait(epoll_.get(), events.data(), kMaximumEventCount, timeout_ms);
+  const int event_count =
+      epoll_wait(epoll_.get(), events.data(), kMaximumEventCount, to_milliseconds(timeout));
   for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
     Readiness& readiness = *static_cast<Readiness*>(event.data.ptr);
     if (event.events & (EPOLLERR | EPOLLHUP | EPOLLRDHUP)) readiness = {.is_closed = true};
     if (event.events & EPOLLIN) readiness.is_readable = true;
     if (event.events & EPOLLOUT) readiness.is_writable = true;
   }
-  if (std::exchange(wakeup_readiness_.is_readable, false)) recv(wakeup_socket_.get(), nullptr, 0, 0);
+  if (std::exchange(wakeup_readiness_.is_readable, false)) read_wakeup();
 }
 
-void Poller::wait_for_events() const {
+void Poller::wait_for_events(Duration timeout) const {
   pollfd descriptor{.fd = epoll_.get(), .events = POLLIN};
-  poll(&descriptor, 1, -1);
+  poll(&descriptor, 1, to_milliseconds(timeout));
 }
 
 uint32_t Poller::claim_wakeup(uint32_t local_rank) {
@@ -80,7 +95,8 @@ uint32_t Poller::claim_wakeup(uint32_t local_rank) {
   if (state == SleepState::kEpoll) {
     sockaddr_un address{.sun_family = AF_UNIX};
     std::copy_n(control.wakeup_address.begin(), kWakeupAddressLength, address.sun_path);
-    // This fails if the rank has exited or has unread wakeups, and then it needs none.
+    // This fails if the rank has exited, or if hundreds are woken at once. Their sleep's timeout wakes the
+    // rest.
     sendto(wakeup_socket_.get(), nullptr, 0, MSG_NOSIGNAL, reinterpret_cast<sockaddr*>(&address),
            sizeof(sa_family_t) + kWakeupAddressLength);
   }

@@ -7,8 +7,9 @@
 
 namespace lockstep::collectives {
 
-/// A rank that waits only for its node sleeps on a futex. One that also waits for sockets sleeps in epoll, and
-/// is woken by a datagram. To lose no wakeup, call announce_sleep, test the awaited condition, then sleep.
+/// A rank that waits only for its node sleeps on a futex. One that also waits for sockets sleeps in epoll,
+/// and is woken by a datagram. To lose no wakeup, call announce_sleep, test the awaited condition, then
+/// sleep.
 class Poller {
  public:
   enum class SleepState : uint8_t { kAwake, kFutex, kEpoll };
@@ -30,7 +31,7 @@ class Poller {
   /// Updates the Readiness of the watched descriptors, after sleeping for at most `timeout` if none changed.
   void collect_events(Duration timeout);
   /// Sleeps until collect_events has something to collect. Unlike the other methods, it is thread-safe.
-  void wait_for_events() const;
+  void wait_for_events(Duration timeout) const;
 
   /// Wakes each sleeping local rank for which `is_selected(local_rank)` is true. The caller has published
   /// the awaited state with a sequentially consistent store.
@@ -47,10 +48,13 @@ class Poller {
   }
 
  private:
-  bool is_sleeping(uint32_t local_rank) const { return memory_.get_rank_control(local_rank).sleep_state != 0; }
+  bool is_sleeping(uint32_t local_rank) const {
+    return memory_.get_rank_control(local_rank).sleep_state != 0;
+  }
   /// Wakes a rank that sleeps in epoll. Returns the futex mask of a rank that sleeps on the futex.
   uint32_t claim_wakeup(uint32_t local_rank);
   void wake_futex(uint32_t mask);
+  bool read_wakeup();
 
   NodeMemory& memory_;
   const Topology& topology_;
@@ -58,6 +62,8 @@ class Poller {
   FileDescriptor wakeup_socket_;
   Readiness wakeup_readiness_;
   uint32_t futex_value_ = 0;
+  SleepState announced_state_ = SleepState::kAwake;
+  int unread_wakeup_count_ = 0;  ///< -1 if a datagram was read before announce_sleep counted it.
 };
 
 }  // namespace lockstep::collectives

@@ -25,8 +25,8 @@ uint32_t get_core_count() {
 
 }  // namespace
 
-ProgressEngine::ProgressEngine(const Topology& topology, NodeMemory& memory, Poller& poller, Executor& executor,
-                               Messenger& messenger, uint32_t host_rank_count)
+ProgressEngine::ProgressEngine(const Topology& topology, NodeMemory& memory, Poller& poller,
+                               Executor& executor, Messenger& messenger, uint32_t host_rank_count)
     : topology_(topology),
       memory_(memory),
       poller_(poller),
@@ -102,7 +102,8 @@ bool ProgressEngine::sleep_until_progress(const std::function<bool()>& is_done, 
   TimePoint progress_time = Clock::now();
   bool has_progress = false;
   for (Duration idle_time{}; idle_time < timeout; idle_time = Clock::now() - progress_time) {
-    if (const auto rank = idle_time >= kDisconnectionTimeout ? messenger_.find_disconnected_rank() : std::nullopt) {
+    if (const auto rank =
+            idle_time >= kDisconnectionTimeout ? messenger_.find_disconnected_rank() : std::nullopt) {
       executor_.report_error(
           make_error(ErrorCode::kAborted, "rank {} lost its connection to rank {}", topology_.rank, *rank));
     }
@@ -135,7 +136,7 @@ void ProgressEngine::run_background_thread() {
     poller_.announce_sleep(SleepState::kEpoll);
     if (make_progress()) continue;
     lock.unlock();
-    poller_.wait_for_events();
+    poller_.wait_for_events(kMaximumSleepDuration);
     lock.lock();
     poller_.collect_events(0s);
   }
