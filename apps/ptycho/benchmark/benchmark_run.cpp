@@ -5,6 +5,7 @@
 #include <future>
 
 #include "ptycho/benchmark/memory_monitor.h"
+#include "ptycho/formats/files/probe_file.h"
 #include "ptycho/job/cluster_session.h"
 #include "ptycho/pipeline/pipeline_job.h"
 
@@ -65,7 +66,14 @@ class WorkloadRun {
       position_files[fmt::format("{}.csv", index + 1)] =
           format_position_table(make_simulated_translations(*simulators[index]));
     }
-    LOCKSTEP_ASSIGN_OR_RETURN(job_id_, submit_pipeline(client_, pipeline_, std::move(position_files)));
+    std::error_code error;  // write_probe_file reports an unusable directory.
+    const std::filesystem::path probe_path =
+        std::filesystem::temp_directory_path(error) / (pipeline_.name + ".npy");
+    LOCKSTEP_RETURN_IF_ERROR(write_probe_file(probe_path, simulators.front()->get_initial_probe()));
+    pipeline_.reconstruction.probe_path = probe_path;
+    const Result<JobId> job_id = submit_pipeline(client_, pipeline_, std::move(position_files));
+    std::filesystem::remove(probe_path, error);
+    LOCKSTEP_ASSIGN_OR_RETURN(job_id_, job_id);
     ProgressLine progress;
     LOCKSTEP_RETURN_IF_ERROR(wait_for_pipeline_start(client_, pipeline_, job_id_, progress));
     progress.print_message("waiting for the senders to generate their frames");

@@ -9,9 +9,9 @@ namespace {
 
 /// The CPU time of one fork of a small process.
 constexpr double kForkSeconds = 0.4e-3;
-/// A complex gradient and a real weight: 32-bit sums for the object and 64-bit sums for the probe.
-constexpr double kObjectSumBytesPerPixel = 12;
-constexpr double kProbeSumBytesPerPixel = 24;
+/// A complex gradient is two integers, which pack to about 10 bits for the object and 13 for the probe.
+constexpr double kObjectSumBytesPerPixel = 2 * 10 / 8.0;
+constexpr double kProbeSumBytesPerPixel = 2 * 13 / 8.0;
 constexpr double kReplicationFactor = 3;
 
 double measure_transform_seconds(FrameShape shape) {
