@@ -54,8 +54,8 @@ class BlockTable {
   bool is_durable(RetentionId retention_id) const;
   std::string describe_unreadable_block(RetentionId retention_id) const;
   void fill_locations(proto::Manifest& manifest) const;
-  /// Returns the element of LookupResult.location_errors for a block without a location.
-  Status make_location_error(BlockKey key) const;
+  /// `located_block` comes from fill_locations.
+  wire::BlockCondition describe_condition(const proto::BlockRef& located_block) const;
 
   /// An open segment is protected from deletion, although it has no size yet.
   void set_open_segment(BlockKey key, bool is_open);
@@ -94,6 +94,7 @@ class BlockTable {
     std::set<BlockKey> unconfirmed_keys;  ///< Not yet listed by the inventory in progress.
   };
 
+  Status make_location_error(BlockKey key) const;
   void add_block(RetentionId retention_id, Retention& retention, const proto::BlockRef& reference);
   void assume_replica(BlockKey key, BlockEntry& block, WorkerId worker_id);
   ReplicaEntry& get_or_add_replica(BlockKey key, BlockEntry& block, WorkerId worker_id);

@@ -17,6 +17,8 @@ constexpr size_t kMaximumHolderRequestCount = 8;
 /// Above it, each holder gets only one request at a time.
 constexpr size_t kMaximumRequestCount = 32;
 constexpr Duration kLookupInterval = 3 * kStallCheckInterval;
+/// Replaces TransferContext::read_timeout, because the failure of the read starts the recomputation.
+constexpr Duration kRecomputableReadTimeout = std::chrono::seconds(3);
 
 class RangeFetch final : public Operation {
  public:
@@ -50,7 +52,8 @@ class RangeFetch final : public Operation {
     std::vector<uint32_t> failed_holder_ids;
     Duration silence_threshold = kSilenceThreshold;
     Duration stall_duration{};
-    Status location_error;  ///< From the latest lookup.
+    Status location_error;  ///< This and `is_recomputable` come from the latest lookup.
+    bool is_recomputable = false;
     Status last_error{ErrorCode::kUnavailable, "the coordinator does not answer"};
     uint32_t last_failed_holder_id = 0;
   };
@@ -218,15 +221,16 @@ class RangeFetch final : public Operation {
       if (!is_stalled(block)) continue;
       block.stall_duration += kStallCheckInterval;
       is_lookup_due_ |= block.stall_duration % kLookupInterval == Duration();
+      const Duration timeout = block.is_recomputable ? kRecomputableReadTimeout : context_.read_timeout;
       if (block.holder_id == 0) {
-        if (block.stall_duration >= context_.read_timeout) return fail_fetch(index);
+        if (block.stall_duration >= timeout) return fail_fetch(index);
         continue;
       }
       const Duration silence = context_.peers.get_silence(plan_.workers.at(block.holder_id));
       block.last_failed_holder_id = block.holder_id;
       block.last_error = make_error(ErrorCode::kUnavailable, "worker {} has not answered for {:g} s",
                                     block.holder_id, to_seconds(silence));
-      if (!replace_silent_holder(index) && silence >= context_.read_timeout) return fail_fetch(index);
+      if (!replace_silent_holder(index) && silence >= timeout) return fail_fetch(index);
     }
     advance_fetch();
   }
@@ -260,7 +264,7 @@ class RangeFetch final : public Operation {
       is_lookup_in_flight_ = false;
       if (on_fetched_ && result.ok() &&
           std::cmp_equal(result->locations().parts_size(), block_indexes.size()) &&
-          std::cmp_equal(result->location_errors_size(), block_indexes.size())) {
+          std::cmp_equal(result->conditions_size(), block_indexes.size())) {
         apply_locations(block_indexes, *result);
       }
     };
@@ -271,11 +275,12 @@ class RangeFetch final : public Operation {
     for (const proto::WorkerAddress& address : result.locations().workers())
       plan_.workers[address.worker_id()] = address;
     auto part = result.locations().parts().begin();
-    auto location_error = result.location_errors().begin();
+    auto condition = result.conditions().begin();
     for (const size_t index : block_indexes) {
       const auto& holder_ids = (part++)->block().worker_ids();
       Block& block = blocks_[index];
-      block.location_error = to_status(*location_error++);
+      block.location_error = to_status(condition->location_error());
+      block.is_recomputable = (condition++)->is_recomputable();
       if (!is_stalled(block)) continue;
       if (block.location_error.code() == ErrorCode::kDataLoss ||
           (holder_ids.empty() && context_.fails_without_holder)) {

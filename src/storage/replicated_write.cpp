@@ -42,8 +42,7 @@ class ChunkSource {
 
   /// Each chunk is first read after its predecessor.
   Payload read_chunk(size_t chunk_index) {
-    const uint64_t offset = chunk_index * kChunkSizeBytes;
-    Payload chunk = gather_bytes(offset, std::min(kChunkSizeBytes, size_bytes_ - offset));
+    Payload chunk = gather_chunk(chunk_index);
     if (chunk_index == crc32cs_.size()) {
       crc32cs_.push_back(compute_crc32c(chunk.bytes, crc32cs_.empty() ? 0 : crc32cs_.back()));
     }
@@ -51,18 +50,23 @@ class ChunkSource {
   }
 
  private:
-  /// Copies only if the bytes span several ranges.
-  Payload gather_bytes(uint64_t offset, size_t size_bytes) const {
+  /// Copies only if the bytes span several ranges and no other target still uses such a copy.
+  Payload gather_chunk(size_t chunk_index) {
+    const uint64_t offset = chunk_index * kChunkSizeBytes;
+    const size_t size_bytes = std::min(kChunkSizeBytes, size_bytes_ - offset);
     if (size_bytes == 0) return {};
     size_t index = std::ranges::upper_bound(range_end_offsets_, offset) - range_end_offsets_.begin();
     const ByteSpan first_bytes = ranges_[index].last(range_end_offsets_[index] - offset);
     if (first_bytes.size() >= size_bytes) return {first_bytes.first(size_bytes), owner_};
-    std::string bytes;
-    bytes.reserve(size_bytes);
-    bytes.append(to_string_view(first_bytes));
-    while (bytes.size() < size_bytes)
-      bytes.append(to_string_view(ranges_[++index]), 0, size_bytes - bytes.size());
-    return make_payload(std::move(bytes));
+    std::shared_ptr<std::string> bytes = gathered_chunks_[chunk_index].lock();
+    if (!bytes) {
+      gathered_chunks_[chunk_index] = bytes = std::make_shared<std::string>();
+      bytes->reserve(size_bytes);
+      bytes->append(to_string_view(first_bytes));
+      while (bytes->size() < size_bytes)
+        bytes->append(to_string_view(ranges_[++index]), 0, size_bytes - bytes->size());
+    }
+    return {to_bytes(*bytes), bytes};
   }
 
   std::vector<ByteSpan> ranges_;
@@ -70,6 +74,7 @@ class ChunkSource {
   std::vector<uint64_t> range_end_offsets_;
   uint64_t size_bytes_ = 0;
   std::vector<uint32_t> crc32cs_;
+  std::map<size_t, std::weak_ptr<std::string>> gathered_chunks_;
 };
 
 class ReplicatedWrite final : public Operation {

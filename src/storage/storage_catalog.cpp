@@ -217,9 +217,7 @@ class Catalog final : public StorageCatalog {
     if (lookup.has_locations()) {
       blocks_.fill_locations(*result.mutable_locations() = lookup.locations());
       for (const proto::Part& part : result.locations().parts()) {
-        proto::Error& error = *result.add_location_errors();
-        if (!part.block().worker_ids().empty()) continue;
-        error = to_proto(blocks_.make_location_error(to_block_key(part.block().id())));
+        *result.add_conditions() = blocks_.describe_condition(part.block());
       }
       return result;
     }

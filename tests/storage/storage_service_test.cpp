@@ -141,6 +141,13 @@ TEST_F(StorageServiceTest, ReadOfLostBlockNamesItsHolder) {
   EXPECT_EQ(page.suspect_worker_id, 1);
 }
 
+TEST_F(StorageServiceTest, ReadOfRecomputableBlockHasAShorterTimeout) {
+  write_part(1, {{0, "abc"}}, 0);
+  cluster_.silence_worker(1);
+  EXPECT_THAT(cluster_.read_sections(2, manifest_).status,
+              HasError(ErrorCode::kUnavailable, "worker 1 has not answered for 3 s"));
+}
+
 TEST_F(StorageServiceTest, ReadOfOnlyCorruptReplicaFailsAndMakesTheBlockUnreadable) {
   write_part(1, {{0, generate_content(1000)}}, 0);
   corrupt_file(cluster_.list_block_files(1).at(0));
