@@ -16,6 +16,8 @@ namespace {
 
 /// Keeps the projection finite where the model is 0.
 constexpr float kMinimumPower = 1e-12f;
+/// A frame comes from main memory in bursts of one tile, which the hardware prefetcher does not anticipate.
+constexpr size_t kPrefetchDistancePixels = 2 * kBlockSize * kBlockSize;
 
 /// Calls `function` with `radix` as a std::integral_constant.
 template <size_t kRadix = kMinimumRadix, typename Function>
@@ -157,6 +159,7 @@ class ModulusProjection {
           const ComplexVector value = load_lanes(spectra[mode].rows[row], lane);
           power = multiply_add(value.real, value.real, multiply_add(value.imaginary, value.imaginary, power));
         }
+        __builtin_prefetch(pixels + kPrefetchDistancePixels + row * kBlockSize);
         const FloatVector intensity = load_intensities(pixels + row * kBlockSize + lane);
         const FloatVector ratio =
             intensity * compute_reciprocal_square_root(intensity < 0 ? power : intensity * power);
