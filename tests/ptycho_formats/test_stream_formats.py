@@ -115,6 +115,15 @@ def test_detector_stream(make_stream, start_sender, tmp_path, reconstruct, asser
     assert_reference_image(reconstruct(detector, "--positions", scan.write_positions(tmp_path)))
 
 
+def test_stream_v1_without_header_detail(start_sender, tmp_path, reconstruct, assert_reference_image):
+    messages = list(make_stream_v1())
+    messages[0] = [encode_json(header_detail="none", htype="dheader-1.0", series=1)]
+    options = ["--energy", scan.ENERGY_EV, "--distance", scan.DISTANCE, "--pixel-size", scan.PIXEL_SIZE]
+    options += ["--positions", scan.write_positions(tmp_path)]
+    options += ["--mask", scan.write_npy(tmp_path / "mask.npy", scan.MASK)]
+    assert_reference_image(reconstruct(start_detector(start_sender, messages), *options))
+
+
 def test_pandabox_positions(start_sender, reconstruct, assert_reference_image):
     detector = start_detector(start_sender, list(make_stream_v2()))
     positions = "pandabox://" + start_sender(zmq.STREAM, send_pandabox_positions)

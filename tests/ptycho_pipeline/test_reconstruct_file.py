@@ -68,7 +68,8 @@ def test_image_is_identical_after_a_kill(cluster, small_scan, result_path, targe
     kill_process(rank["pid"] if target == "rank" else cluster.get_node_pid(f"worker-{rank['worker_id']}"))
     assert wait_for_report(process)["attempt_count"] >= 2
     image = read_image(result_path)
-    cluster.run("reconstruct", small_scan.scan_path, *small_scan.get_arguments(rounds=1500, output=result_path))
+    arguments = small_scan.get_arguments(ranks=1, rounds=1500, checkpoint_interval=0, output=result_path)
+    cluster.run("reconstruct", small_scan.scan_path, *arguments)
     assert read_image(result_path) == image
 
 

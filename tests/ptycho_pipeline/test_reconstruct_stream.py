@@ -35,7 +35,7 @@ def test_joins_unordered_and_repeated_frames_of_two_sockets(
     start_detector, start_reconstruction, expected_image, result_path
 ):
     first, second = start_detector(), start_detector()
-    process = start_reconstruction(first.address, second.address, receivers=2)
+    process = start_reconstruction(first.address, second.address, receivers=2, drain_timeout=2)
     first.wait_for_connections(2)
     second.wait_for_connections(2)
     first.send_frames(1, range(10))
@@ -46,14 +46,16 @@ def test_joins_unordered_and_repeated_frames_of_two_sockets(
     assert read_image(result_path) == expected_image
 
 
-def test_ignores_an_earlier_series_and_ends_without_an_end_message(start_detector, start_reconstruction):
+def test_skips_an_earlier_series_and_ends_without_an_end_message(start_detector, start_reconstruction):
     detector = start_detector()
-    process = start_reconstruction(detector.address, idle_timeout=2)
+    process = start_reconstruction(detector.address, idle_timeout=2, name="partial")
     detector.send_frames(6, range(3))
     detector.send_start(7)
     detector.send_frames(7, range(90))
     counts = wait_for_report(process)["frame_counts"]
     assert (counts["expected"], counts["used"], counts["missing"]) == (100, 90, 10)
+    earlier_series = start_reconstruction("partial/6-test", energy=10_000, distance=2, pixel_size=75e-6)
+    assert wait_for_report(earlier_series)["frame_counts"]["used"] == 3
 
 
 def test_malformed_message_fails_the_command_and_loses_no_frame(
@@ -97,6 +99,7 @@ def test_position_count_mismatch_keeps_the_frames(
         ("tcp://127.0.0.1", {}, "is not tcp://HOST:PORT"),
         (None, {"socket_type": "pub", "receivers": 2}, "--receivers must be 1"),
         (None, {"retain": "cropped"}, "requires --crop and --beam-center"),
+        (None, {"positions": "udp://"}, "expected pandabox://HOST"),
         (None, {"ranks": 33}, "33 ranks exceeds the 32 slots"),
     ],
 )

@@ -44,6 +44,8 @@ class Controller {
     return context_.live_positions ? context_.live_positions->stop_recording() : Status();
   }
 
+  bool has_scans() const { return !scans_.empty(); }
+
  private:
   Status restore_latest_probe(const std::vector<ScanStatus>& scans) {
     for (auto scan = scans.rbegin(); scan != scans.rend(); ++scan) {
@@ -94,7 +96,7 @@ Status run_controller(Task& task) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto client, Client::connect());
   Controller controller(*client, options);
   const Status status = controller.run_until_stopped();
-  if (status.ok()) return {};
+  if (status.ok() || !controller.has_scans()) return status;
   // The threads of other scans may wait indefinitely. The instance that replaces this one resumes their work.
   fmt::print(stderr, "{}\n", status.message());
   std::_Exit(EXIT_FAILURE);
