@@ -1,0 +1,96 @@
+"""Exactly one attempt of each task reaches a result, also when the attempts differ."""
+
+import os
+import signal
+import time
+
+import pytest
+
+from support.cluster import is_process_running, wait_until
+from support.python_client import connect_test_module
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(slot_count=1)
+
+
+@pytest.fixture
+def client(cluster):
+    with connect_test_module(cluster, __name__) as client:
+        yield client
+
+
+def wait_for_file(path):
+    while not path.exists():
+        time.sleep(0.02)
+
+
+def submit_pid_task(client, directory):
+    """Each attempt creates PID.started, waits for PID.release, deletes it and returns its pid."""
+
+    def report_pid(_):
+        (directory / f"{os.getpid()}.started").touch()
+        wait_for_file(directory / f"{os.getpid()}.release")
+        (directory / f"{os.getpid()}.release").unlink()
+        return os.getpid()
+
+    return client.parallelize([0], 1).map(report_pid).submit()
+
+
+def wait_for_started_attempt(job, directory, excluded_pid=None):
+    def find_attempt():
+        for task in job.get_info().stages[-1].running_tasks:
+            if task.pid != excluded_pid and (directory / f"{task.pid}.started").exists():
+                return task
+
+    return wait_until(find_attempt)
+
+
+def test_paused_task_is_killed_and_retried(client, tmp_path):
+    job = submit_pid_task(client, tmp_path)
+    paused_pid = wait_for_started_attempt(job, tmp_path).pid
+    os.kill(paused_pid, signal.SIGSTOP)
+    retry_pid = wait_for_started_attempt(job, tmp_path, paused_pid).pid
+    (tmp_path / f"{retry_pid}.release").touch()
+    assert job.collect() == [retry_pid]
+    wait_until(lambda: not is_process_running(paused_pid))
+
+
+def test_attempt_of_a_returning_worker_is_discarded(cluster, client, tmp_path):
+    job = submit_pid_task(client, tmp_path)
+    original = wait_for_started_attempt(job, tmp_path)
+    cluster.pause_node(f"worker-{original.worker_id}")
+    retry_pid = wait_for_started_attempt(job, tmp_path, original.pid).pid
+    (tmp_path / f"{original.pid}.release").touch()
+    wait_until(lambda: not (tmp_path / f"{original.pid}.release").exists())
+    cluster.resume_node(f"worker-{original.worker_id}")
+    wait_until(lambda: all(worker["state"] == "live" for worker in cluster.get_status()["workers"]))
+    (tmp_path / f"{retry_pid}.release").touch()
+    assert job.collect() == [retry_pid]
+
+
+def test_recomputed_output_that_differs_replaces_the_old_in_all_consumers(cluster, client, tmp_path):
+    def produce_random_value(_):
+        value = os.urandom(8).hex()
+        (tmp_path / f"{value}.{os.getppid()}.produced").touch()
+        return [(0, value), (1, value)]
+
+    def consume_value(record):
+        if record[0] == 1:
+            wait_for_file(tmp_path / "release")
+            if (tmp_path / f"{record[1]}.lost").exists():
+                raise RuntimeError("the retry has to read the lost input")
+        return record[1]
+
+    records = client.parallelize([0], 1).flat_map(produce_random_value)
+    job = records.repartition(2, lambda record: record[0]).map(consume_value).submit()
+    wait_until(lambda: job.get_info().stages[-1].succeeded_task_count == 1)
+    (marker_file,) = tmp_path.glob("*.produced")
+    lost_value, worker_pid, _ = marker_file.name.split(".")
+    (producer,) = (name for name in cluster.list_node_names() if cluster.get_node_pid(name) == int(worker_pid))
+    cluster.kill_node(producer)
+    (tmp_path / f"{lost_value}.lost").touch()
+    (tmp_path / "release").touch()
+    first_value, second_value = job.collect()
+    assert first_value == second_value != lost_value
