@@ -87,12 +87,12 @@ Result<std::optional<PositionClaim>> AcquisitionLog::claim_translations(const Se
   const bool has_all_frames = series.frame_count > 0 && last.translations.size() >= series.frame_count;
   if (!is_complete && !has_all_frames) return std::nullopt;
   PositionClaim claim;
-  for (Acquisition& part : std::ranges::subrange(begin, end)) {
-    part.is_claimed = true;
-    claim.acquisition_ids.push_back(part.id);
+  for (Iterator part = begin; part != end; ++part) {
+    part->is_claimed = true;
+    claim.acquisition_ids.push_back(part->id);
     claim.translations.insert(claim.translations.end(),
-                              part.translations.begin() + std::ssize(claim.translations),
-                              part.translations.end());
+                              part->translations.begin() + std::ssize(claim.translations),
+                              part->translations.end());
   }
   return claim;
 }
