@@ -61,6 +61,8 @@ void TaskStage::plan_work() {
     if (tasks_[index].is_needed) inputs_.request_partitions(index);
     queue_task_if_ready(index);
   }
+  // The seal of a stream or the end of a recovery can also complete the stage.
+  if (end_time_ == 0 && output_.get_fingerprint(kAllPartitions)) end_time_ = context_.clock.get_unix_time();
   // The tasks that a stream will add need the broadcast inputs.
   if (!output_.is_fragment_count_final()) inputs_.request_partitions(output_.get_fragment_count());
   update_demand();
@@ -173,8 +175,9 @@ void TaskStage::handle_task_finished(const proto::TaskFinished& finished) {
   const AttemptId attempt_id{finished.attempt().attempt_id()};
   const Attempt attempt = remove_attempt(attempt_id);
   if (finished.has_failure()) {
-    handle_read_failure(attempt, finished.failure());
-    handle_failure(attempt, truncate_failure(finished.failure()));
+    const proto::Failure failure = truncate_failure(finished.failure());
+    handle_read_failure(attempt, failure);
+    handle_failure(attempt, failure);
   } else if (context_.is_recovering) {
     add_reported_result(finished);
     return;

@@ -59,6 +59,9 @@ void TaskStage::retry_task_after(uint32_t task_index, Duration delay) {
 
 void TaskStage::handle_read_failure(const Attempt& attempt, const proto::Failure& failure) {
   if (failure.is_user_failure()) return;
+  context_.outbox.add_log_line(
+      fmt::format("task failed: job_id={} stage_index={} task_index={} worker_id={} reason={:?}", key_.job_id,
+                  key_.stage_index, attempt.task_index, attempt.worker_id, failure.error().message()));
   Task& task = tasks_[attempt.task_index];
   const ErrorCode code = to_status(failure.error()).code();
   const bool is_read_failure = code == ErrorCode::kDataLoss || code == ErrorCode::kUnavailable;
@@ -164,7 +167,6 @@ void TaskStage::finish_recovery() {
   });
   for (const proto::TaskFinished& finished : reported_results_) accept_reported_result(finished);
   clear_reported_results();
-  if (output_.get_fingerprint(kAllPartitions)) end_time_ = context_.clock.get_unix_time();
 }
 
 void TaskStage::accept_reported_result(const proto::TaskFinished& finished) {

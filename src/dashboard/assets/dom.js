@@ -59,6 +59,10 @@ export function createStateLabel(state) {
   return createElement("span", {"class": "state", "data-state": state}, state);
 }
 
+export function createLegend(states) {
+  return createElement("div", {class: "legend"}, states.map(createStateLabel));
+}
+
 export function formatPercentage(part, total) {
   return `${total > 0 ? (100 * part) / total : 0}%`;
 }

@@ -2,8 +2,8 @@
 
 import {fetchJson} from "./api.js";
 import {
-  createDefinitionList, createElement, createSection, createStateLabel, createTable, formatDuration,
-  formatNumber, formatPercentage,
+  createDefinitionList, createElement, createLegend, createSection, createStateLabel, createTable,
+  formatDuration, formatNumber, formatPercentage,
 } from "./dom.js";
 import {createMetricPlot, loadPreview} from "./figures.js";
 
@@ -67,7 +67,8 @@ function createTimeline(job) {
     [createElement("div", {}, label), createElement("div", {class: "track"}, intervals.map(createBar))]);
   const ticks = [0, 0.25, 0.5, 0.75, 1].map((part) => createElement("span", {}, formatDuration(part * duration)));
   const axis = [createElement("div"), createElement("div", {class: "axis"}, ticks)];
-  return createSection("Timeline", createElement("div", {class: "timeline"}, rows, axis));
+  return createSection("Timeline", createElement("div", {class: "timeline"}, rows, axis),
+    createLegend(["waiting for slots", "launching", "running", "fenced", "committed"]));
 }
 
 function createAttemptList(stage) {

@@ -2,12 +2,19 @@
 
 import {fetchJson} from "./api.js";
 import {
-  createDefinitionList, createElement, createSection, createStateLabel, createTable, formatDuration,
-  formatNumber, formatPercentage,
+  createDefinitionList, createElement, createLegend, createSection, createStateLabel, createTable,
+  formatDuration, formatNumber, formatPercentage,
 } from "./dom.js";
 
 // Consecutive multiples of the golden angle are distant hues.
 const HUE_STEP_DEGREES = 137.5;
+const MINIMUM_SEGMENT_FRACTION = 0.03;
+const MAXIMUM_ROW_COUNT = 200;
+
+function matchesFilter(job) {
+  const text = document.getElementById("filter")?.value.toLowerCase() ?? "";
+  return `${job.job_id} ${job.name} ${job.user} ${job.state}`.toLowerCase().includes(text);
+}
 
 function createJobLink(job) {
   return createElement("a", {href: `#job=${job.job_id}`}, `${job.job_id} ${job.name}`);
@@ -27,14 +34,23 @@ function createSummary({metrics, coordinator_count, replication_factor}) {
 }
 
 function createSlotBar({jobs, metrics}) {
-  const segments = jobs.filter((job) => job.used_slot_count > 0).map((job) => createElement("a", {
+  const getWidth = (slotCount) => formatPercentage(slotCount, metrics.lockstep_slots);
+  const isLarge = (job) => job.used_slot_count >= MINIMUM_SEGMENT_FRACTION * metrics.lockstep_slots;
+  const runningJobs = jobs.filter((job) => job.used_slot_count > 0);
+  const segments = runningJobs.filter(isLarge).map((job) => createElement("a", {
     href: `#job=${job.job_id}`,
     title: `${job.job_id} ${job.name} (${job.user}): ${job.used_slot_count} slots`,
     style: {
-      width: formatPercentage(job.used_slot_count, metrics.lockstep_slots),
+      width: getWidth(job.used_slot_count),
       background: `hsl(${(job.job_id * HUE_STEP_DEGREES) % 360} 50% 40%)`,
     },
   }, `${job.job_id} ${job.name}`));
+  const smallJobs = runningJobs.filter((job) => !isLarge(job));
+  if (smallJobs.length > 0) {
+    const slotCount = smallJobs.reduce((sum, job) => sum + job.used_slot_count, 0);
+    const title = `${formatNumber(smallJobs.length)} smaller jobs: ${formatNumber(slotCount)} slots`;
+    segments.push(createElement("a", {title, style: {width: getWidth(slotCount)}}, title));
+  }
   return createSection("Slots by job", createElement("div", {class: "slots"}, segments));
 }
 
@@ -47,24 +63,30 @@ function createWorkerGrid({workers}) {
   }, createElement("span", {
     style: {height: formatPercentage(worker.slot_count - worker.free_slot_count, worker.slot_count)},
   })));
-  return createSection("Workers", createElement("div", {class: "workers"}, cells));
+  const states = new Set(workers.map((worker) => worker.state));
+  return createSection("Workers", createElement("div", {class: "workers"}, cells), createLegend([...states]));
 }
 
 function createQueue({jobs, time}) {
   const rows = jobs.filter((job) => job.wait_reason)
     .sort((first, second) => second.priority - first.priority)
+    .slice(0, MAXIMUM_ROW_COUNT)
     .map((job) => [createJobLink(job), job.user, job.priority, formatDuration(time - job.submit_time),
                    job.wait_reason]);
   return createSection("Queue", createTable(["Job", "User", "Priority", "Age", "Reason"], rows, "No job waits."));
 }
 
 function createJobList({jobs, time}) {
-  const rows = jobs.map((job) => [
+  const rows = jobs.filter(matchesFilter).slice(-MAXIMUM_ROW_COUNT).map((job) => [
     createJobLink(job), job.user, createStateLabel(job.state), job.used_slot_count,
-    new Date(job.submit_time * 1000).toLocaleString(), formatDuration((job.end_time || time) - job.submit_time),
+    new Date(job.submit_time * 1000).toLocaleString(),
+    formatDuration((job.end_time || time) - job.submit_time),
   ]).reverse();
   const headings = ["Job", "User", "State", "Slots", "Submitted", "Duration"];
-  return createSection("Jobs", createTable(headings, rows, "No job has been submitted."));
+  const title = rows.length < jobs.length ? `Jobs (${rows.length} of ${jobs.length})` : "Jobs";
+  return createSection(title,
+    createElement("input", {id: "filter", type: "search", placeholder: "Filter by name, user or state"}),
+    createTable(headings, rows, "No jobs."));
 }
 
 export async function loadOverview() {

@@ -1,0 +1,111 @@
+"""The dashboard in headless Chromium, and its HTTP interface."""
+
+import os
+import re
+import signal
+import urllib.error
+import urllib.request
+
+import pytest
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+
+from support.cluster import ClusterClient, run_lockstep, wait_until
+from support.scans import SMALL_FRAME_COUNT, SmallScan
+
+MARKUP = "<b id=markup>text</b>"
+COUNT_PREVIEW_LEVELS = """
+    return [...document.querySelectorAll("canvas")].map((canvas) =>
+        new Set(canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height).data).size);
+"""
+
+
+@pytest.fixture
+def browser():
+    options = webdriver.ChromeOptions()
+    for argument in ("--headless", "--no-sandbox", "--disable-dev-shm-usage", "--no-proxy-server"):
+        options.add_argument(argument)
+    options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*")
+    with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as browser:
+        yield browser
+
+
+def get_page_text(browser):
+    return " ".join(browser.execute_script("return document.body.innerText").split())
+
+
+def wait_for_texts(browser, *texts):
+    wait_until(lambda: all(text in get_page_text(browser) for text in texts), description=str(texts))
+
+
+def fetch_resource(dashboard_url, path):
+    """Return the HTTP status and the body."""
+    address, _, token = dashboard_url.partition("#token=")
+    request = urllib.request.Request(address + path, headers={"Authorization": f"Bearer {token}"})
+    try:
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
+            return response.status, response.read().decode()
+    except urllib.error.HTTPError as error:
+        return error.code, error.read().decode()
+
+
+def test_page_shows_a_live_reconstruction_and_its_attempts(cluster, browser, tmp_path):
+    scan = SmallScan.write_files(tmp_path)
+    arguments = [scan.scan_path, "--output", tmp_path / "result.cxi", *scan.get_arguments(rounds=100_000)]
+    cluster.start_command("reconstruct", *arguments)
+    job_id = wait_until(cluster.list_jobs)[0]["job_id"]
+    browser.get(f"{cluster.get_status()['dashboard_url']}&job={job_id}")
+    wait_for_texts(browser, "amplitude", "phase", "probe", "error by round", "slowest rank")
+    wait_for_texts(browser, f"used frame count {SMALL_FRAME_COUNT}")
+    wait_until(lambda: min(browser.execute_script(COUNT_PREVIEW_LEVELS)) > 10)
+
+    os.kill(cluster.wait_for_running_attempt(job_id)["ranks"][1]["pid"], signal.SIGKILL)
+    wait_for_texts(browser, "rank 1 was killed by signal 9", "attempt 2")
+    assert [entry for entry in browser.get_log("browser") if entry["source"] != "network"] == []
+
+
+def test_page_requires_a_token_and_shows_markup_as_text(cluster, browser):
+    command = ["sh", "-c", f"echo 'printed {MARKUP}'; sleep 600"]
+    job_id = cluster.submit_program("--ranks", 1, "--name", MARKUP, "--", *command)
+    cluster.submit_program("--ranks", 32, "--name", "blocked", "--", "true")
+    dashboard_url = cluster.get_status()["dashboard_url"]
+    browser.get(dashboard_url.partition("#")[0])
+    wait_for_texts(browser, "a valid access token is required")
+    assert "blocked" not in get_page_text(browser)
+
+    browser.get(dashboard_url)
+    wait_for_texts(browser, MARKUP, "Used slots 1 / 32", "has accumulated 31 of 32 slots")
+    assert "token" not in browser.current_url
+    assert browser.find_elements("id", "markup") == []
+    browser.find_element("id", "filter").send_keys("BLOCKED")
+    wait_for_texts(browser, "Jobs (1 of 2)")
+
+    browser.find_element("css selector", ".slots a").click()
+    wait_for_texts(browser, f"Job {job_id}: {MARKUP}", f"printed {MARKUP}")
+    assert browser.find_elements("id", "markup") == []
+
+
+def test_token_gives_access_only_to_its_users_logs(cluster):
+    job_id = cluster.run_json("run", "--ranks", 1, "--", "true")["job_id"]
+    run_lockstep("cluster", "add-user", "--directory", cluster.directory, "other")
+    owner_url = cluster.get_status()["dashboard_url"]
+    other_url = ClusterClient(cluster.directory / "users/other/client.toml").get_status()["dashboard_url"]
+    assert fetch_resource(owner_url, f"api/jobs/{job_id}/logs")[0] == 200
+    assert fetch_resource(other_url, f"api/jobs/{job_id}")[0] == 200
+    for path in ("logs", "stages/0/preview?name=phase"):
+        assert fetch_resource(other_url, f"api/jobs/{job_id}/{path}")[0] == 403
+    for path in ("api/overview", f"api/jobs/{job_id}", "metrics"):
+        assert fetch_resource(owner_url[:-2], path)[0] == 401
+
+
+def test_metrics_have_prometheus_format_and_the_token_survives_a_failover(start_cluster):
+    cluster = start_cluster(coordinator_count=3)
+    first_url = cluster.get_status()["dashboard_url"]
+    cluster.kill_node(cluster.get_leader_name())
+    cluster.run("run", "--ranks", 1, "--", "true")
+    second_url = cluster.get_status()["dashboard_url"]
+    assert second_url != first_url and second_url.partition("#")[2] == first_url.partition("#")[2]
+    lines = fetch_resource(second_url, "metrics")[1].splitlines()
+    assert {"lockstep_leader 1", "lockstep_workers 4", "lockstep_gang_commits_total 1"} <= set(lines)
+    for line in lines:
+        assert re.fullmatch(r"# TYPE [a-z_]+ (counter|gauge)|[a-z_]+ [0-9.e+-]+", line)
