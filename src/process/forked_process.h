@@ -3,14 +3,13 @@
 #include <sys/types.h>
 
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "common/file_descriptor.h"
+#include "process/child_startup.h"
 
 namespace lockstep {
-
-/// The exit status of a process whose exec failed. It has written the reason to its standard error.
-inline constexpr int kExecFailureExitStatus = 127;
 
 /// Variables by name.
 using Environment = std::map<std::string, std::string, std::less<>>;
@@ -22,7 +21,8 @@ struct ProcessImage {
 };
 
 /// A child that leads a new process group, and that calls exec only when it is told to. No call waits for the
-/// child, so a slow disk does not block the caller.
+/// child, so a slow disk does not block the caller. Until exec, the child shares this process's memory
+/// instead of copying it (journal/process-launch.md). Only the main thread may create children.
 ///
 /// The child stays in this process's session. A new session would be a new scheduler autogroup, which gets an
 /// equal share of the CPUs whatever its nice value is.
@@ -36,8 +36,10 @@ class ForkedProcess {
   Status execute_program(const Environment& environment) &&;
 
  private:
+  struct ChildMemory;
+
   pid_t pid_ = 0;
-  FileDescriptor environment_file_;
+  std::shared_ptr<ChildMemory> memory_;
   FileDescriptor start_event_;
 };
 

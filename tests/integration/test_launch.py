@@ -45,6 +45,13 @@ def test_large_output_arrives_complete_and_in_order(shared_cluster):
     assert output.split() == [str(number) for number in range(1, 300001)]
 
 
+def test_script_without_interpreter_line_is_found_in_the_path_of_the_job(shared_cluster, tmp_path):
+    (tmp_path / "print-argument").write_text('echo "$1"')
+    (tmp_path / "print-argument").chmod(0o700)
+    options = ["--ranks", 1, "--no-upload", "--env", f"PATH=/nonexistent:{tmp_path}"]
+    assert shared_cluster.run("run", *options, "--", "print-argument", "value").stdout == "value\n"
+
+
 def test_missing_program_is_named(shared_cluster):
     result = shared_cluster.run("run", "--ranks", 2, "--no-upload", "--", "no-such-program", check=False)
     assert result.returncode != 0

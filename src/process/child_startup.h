@@ -1,0 +1,30 @@
+// The code that a child runs before exec, while it shares the memory of its parent.
+#pragma once
+
+#include <sys/types.h>
+
+namespace lockstep {
+
+/// The exit status of a process whose exec failed. It has written the reason to its standard error.
+inline constexpr int kExecFailureExitStatus = 127;
+
+/// Each array of strings ends with nullptr.
+struct ChildStartup {
+  pid_t parent_pid = 0;
+  int nice_value = 0;
+  /// They become the descriptors from 1 on. The last is an eventfd, for which the child waits before exec.
+  int* descriptors = nullptr;
+  int descriptor_count = 0;
+  const char** working_directories = nullptr;
+  /// A shell, and then the program's arguments. The shell runs a script that has no #! line.
+  const char** shell_arguments = nullptr;
+
+  // The child reads these after the eventfd.
+  const char** executable_paths = nullptr;  ///< The first that exists is executed.
+  const char** environment = nullptr;
+};
+
+/// The entry point for clone(2). `startup` points to a ChildStartup.
+[[noreturn]] int run_child_startup(void* startup);
+
+}  // namespace lockstep
