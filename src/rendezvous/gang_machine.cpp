@@ -13,7 +13,7 @@ GangMachine::GangMachine(proto::LaunchGang launch, std::shared_ptr<const proto::
       clock_(now, 2 * kGangTickInterval),
       exchange_(topology_),
       votes_(topology_),
-      peer_monitor_(topology_),
+      peer_monitor_(topology_, get_first_contact_timeout(launch_)),
       rank_activities_(topology_.local_rank_count()),
       child_stall_reports_(topology_.children().size()) {
   launch_report_.set_attempt_id(launch_.attempt_id());

@@ -5,16 +5,27 @@ namespace {
 
 /// For the first ping on a link that no rank is known to have used. With one rotation it stays below 10 s.
 constexpr Duration kUnusedLinkTimeout = std::chrono::milliseconds(4500);
+constexpr Duration kMinimumFirstContactTimeout = std::chrono::seconds(4);
+constexpr Duration kFirstContactTimeoutPerNode = std::chrono::milliseconds(20);
+constexpr Duration kMaximumFirstContactTimeout = std::chrono::seconds(8);
+/// Later attempts use the maximum, so that a small gang also starts on a network with a slow first packet.
+constexpr uint32_t kShortFirstContactAttemptCount = 2;
 
 }  // namespace
 
-PeerMonitor::PeerMonitor(const GangTopology& topology)
+Duration get_first_contact_timeout(const proto::LaunchGang& launch) {
+  if (launch.attempt_number() > kShortFirstContactAttemptCount) return kMaximumFirstContactTimeout;
+  return std::min(kMinimumFirstContactTimeout + launch.nodes_size() * kFirstContactTimeoutPerNode,
+                  kMaximumFirstContactTimeout);
+}
+
+PeerMonitor::PeerMonitor(const GangTopology& topology, Duration first_contact_timeout)
     : topology_(topology),
       connected_peers_(topology.children().begin(), topology.children().end()),
       // Nodes start their rotations at different peers, so that no node gets all first connections at once.
       last_pinged_link_(topology.node_index() / 2) {
   if (!topology.is_root()) connected_peers_.insert(topology.parent());
-  for (const uint32_t node_index : connected_peers_) deadlines_[node_index] = kFirstContactTimeout;
+  for (const uint32_t node_index : connected_peers_) deadlines_[node_index] = first_contact_timeout;
 }
 
 void PeerMonitor::add_link(uint32_t node_index) {

@@ -10,17 +10,18 @@ namespace lockstep {
 
 /// A peer that is silent for this long, while this worker runs, has failed.
 inline constexpr Duration kPeerTimeout = std::chrono::milliseconds(2200);
-/// Applies until a tree neighbour's first message, and to opening a connection. The neighbour's LaunchGang
-/// may arrive late, and some networks take seconds to set up the path to a new peer.
-inline constexpr Duration kFirstContactTimeout = std::chrono::seconds(8);
 /// Every link is probed at least once in this many ticks.
 inline constexpr size_t kRotationTickCount = 20;
+
+/// Applies until a tree neighbour's first message, and to opening a connection. The neighbour's LaunchGang
+/// may arrive late, and some networks take seconds to set up the paths to many new peers.
+Duration get_first_contact_timeout(const proto::LaunchGang& launch);
 
 /// Decides which nodes to ping, and detects silent ones. Of two nodes, the one with the higher index connects
 /// and pings. All times are those of an ActiveClock.
 class PeerMonitor {
  public:
-  explicit PeerMonitor(const GangTopology& topology);
+  PeerMonitor(const GangTopology& topology, Duration first_contact_timeout);
 
   /// Records that a rank of this node is connected to a rank of `node_index`.
   void add_link(uint32_t node_index);

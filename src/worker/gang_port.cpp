@@ -41,11 +41,13 @@ void GangPort::close_expired_connections(TimePoint now) {
   });
 }
 
-PendingOperation GangPort::connect_to_peer(const proto::WorkerAddress& address, proto::GangHello hello,
+PendingOperation GangPort::connect_to_peer(const proto::LaunchGang& launch, proto::GangHello hello,
                                            SocketCallback on_connected) {
+  const proto::WorkerAddress& address = launch.nodes(static_cast<int>(hello.target_node_index())).address();
   hello.set_protocol_version(kGangProtocolVersion);
   return connect_authenticated(loop_, {address.host(), static_cast<uint16_t>(address.gang_port())}, key_,
-                               hello.SerializeAsString(), kFirstContactTimeout, std::move(on_connected));
+                               hello.SerializeAsString(), get_first_contact_timeout(launch),
+                               std::move(on_connected));
 }
 
 Status GangPort::check_hello(const std::string& bytes) const {

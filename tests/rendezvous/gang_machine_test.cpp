@@ -44,6 +44,17 @@ void enter_collective(RecordingGangHost& host, uint64_t hash, const std::string&
   call.set_description(description);
 }
 
+TEST(FirstContactTest, TimeoutGrowsWithTheNodeCount) {
+  for (const auto& [node_count, tolerated_delay] : {std::pair(2, 4000ms), std::pair(400, 7750ms)}) {
+    InMemoryGang gang(node_count, 1);
+    gang.cut_links = {{0, 1}, {1, 0}};
+    gang.advance_time(tolerated_delay);
+    EXPECT_FALSE(gang.find_first_failure());
+    gang.advance_time(kGangTickInterval);
+    EXPECT_EQ(gang.find_first_failure().value().suspect_worker_id(), 2);
+  }
+}
+
 class GangSizeTest : public testing::TestWithParam<uint32_t> {};
 INSTANTIATE_TEST_SUITE_P(NodeCounts, GangSizeTest, testing::Values(1, 2, 10, 83));
 
