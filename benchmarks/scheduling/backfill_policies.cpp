@@ -135,7 +135,7 @@ int main(int argument_count, char** arguments) {
   using namespace std::chrono_literals;
   uint32_t worker_count = 1400;
   uint32_t trace_count = 5;
-  std::vector<double> backfill_fractions{0, 0.25};
+  std::vector<double> backfill_fractions{0, 0.25, 1};
   lockstep::load::TraceOptions trace{.duration = 20min, .mean_process_duration = 20s, .offered_load = 0.9};
   CLI::App application("Compares gang backfill policies on the same traces");
   application.option_defaults()->always_capture_default();

@@ -17,7 +17,7 @@ struct SchedulerOptions {
   Duration usage_half_life = std::chrono::seconds(60);
   /// Later gangs may run on slots that the first blocked gang has accumulated, up to this fraction of its
   /// rank_count. journal/gang-backfill.md compares values.
-  double backfill_fraction = 0.25;
+  double backfill_fraction = 1;
 };
 
 /// How strongly one failure implicates a worker. The values are weights, which add up while the worker stays

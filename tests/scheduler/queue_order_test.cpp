@@ -102,9 +102,9 @@ TEST_F(QueueOrderTest, IneligibleGangsBlockNothing) {
 
 TEST_F(QueueOrderTest, BackfillsSmallGangsUpToLimit) {
   add_workers({100});
-  expect_gang_start(submit_gang({60}));
-  submit_gang({60});
-  expect_gang_start(submit_gang({15}));
+  expect_gang_start(submit_gang({50}));
+  submit_gang({70});
+  expect_gang_start(submit_gang({30}));
   submit_gang({1});
   EXPECT_THAT(make_decisions().gangs, IsEmpty());
 }
@@ -116,8 +116,8 @@ TEST_F(QueueOrderTest, ContinuousSmallGangsDoNotStarveLargeGang) {
   for (int index = 0; index < 30; ++index)
     small_gangs.push_back(expect_gang_start(submit_gang({2})).allocation_id);
   const StageKey large = submit_gang({60});
-  // The 30 running gangs must end, and then at most 7 backfilled ones.
-  for (int index = 0; index < 37; ++index) {
+  // The 30 running gangs must end, and then at most 20 backfilled ones.
+  for (int index = 0; index < 50; ++index) {
     submit_gang({2});
     scheduler_.release_allocation(small_gangs.at(0));
     small_gangs.pop_front();

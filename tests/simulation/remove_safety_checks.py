@@ -93,7 +93,7 @@ def find_first_violation(executable, seed_count):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--build-directory", type=Path, default=REPOSITORY_DIRECTORY / "build/release")
-    parser.add_argument("--seed-count", type=int, default=5000)
+    parser.add_argument("--seed-count", type=int, default=20_000)
     parser.add_argument("--match", default="", help="remove only the checks whose name contains this text")
     options = parser.parse_args()
     undetected_count = 0
