@@ -1,12 +1,16 @@
 #include "collectives/all_to_all.h"
 
 #include "collectives/local_exchange.h"
+#include "collectives/node_exchange.h"
 
 namespace lockstep::collectives {
 namespace {
 
 /// The most that any rank sends, and receives, in one pass, apart from the rounding of pieces to cache lines.
 constexpr size_t kPassSizeBytes = 16 * kMebibyte;
+
+/// Up to this size, a gang may have a connection between every pair of nodes.
+constexpr uint32_t kMaximumFullMeshNodeCount = 32;
 
 enum Direction : uint8_t { kOutgoing, kIncoming };
 
@@ -16,7 +20,8 @@ struct Piece {
   uint64_t size_bytes;
 };
 
-/// A rank's all_to_all_buffer holds a Piece for each direction and rank, then a staging area for each direction.
+/// A rank's all_to_all_buffer holds a Piece for each direction and rank, then a staging area for each
+/// direction.
 class AllToAll {
  public:
   AllToAll(Context& context, const Operation& operation)
@@ -79,7 +84,8 @@ class AllToAll {
     std::byte* staging = get_own_buffer() + table_size_bytes_ + direction * staging_size_bytes_;
     for (uint32_t rank = 0; rank < topology_.rank_count; ++rank) {
       if (topology_.is_local(rank)) continue;
-      const ByteSpan block = direction == kOutgoing ? operation_.get_input_block(rank) : operation_.get_output_block(rank);
+      const ByteSpan block =
+          direction == kOutgoing ? operation_.get_input_block(rank) : operation_.get_output_block(rank);
       ByteSpan piece = get_slice(block, pass_index_, pass_count_);
       if (topology_.local_rank_count > 1 && !memory_.contains(piece.data())) {
         if (direction == kOutgoing) copy_bytes(piece, staging);
@@ -109,37 +115,54 @@ class AllToAll {
     return topology_.first_ranks[node] + (node + other_node) % topology_.node_rank_counts[node];
   }
 
+  /// The grid sends most bytes twice, which separate hosts do not recover from its fewer messages if there is
+  /// much data.
+  bool uses_grid() const {
+    return topology_.node_count > kMaximumFullMeshNodeCount && (topology_.is_single_host || pass_count_ == 1);
+  }
+
   std::vector<Task> start_transfers() const {
+    Messenger& messenger = context_.messenger;
+    const uint64_t tag = 1 + pass_index_;
     std::vector<Task> transfers;
+    if (uses_grid()) {
+      if (topology_.local_rank != 0) return transfers;
+      transfers.push_back(exchange_over_grid(messenger, topology_, operation_.record, tag,
+                                             make_blocks(kOutgoing), make_blocks(kIncoming)));
+      return transfers;
+    }
     for (uint32_t distance = 1; distance < topology_.node_count; ++distance) {
       const uint32_t node = (topology_.node_index + distance) % topology_.node_count;
       if (get_driver(topology_.node_index, node) != topology_.rank) continue;
-      transfers.push_back(transfer_pieces(node, kIncoming));
-      transfers.push_back(transfer_pieces(node, kOutgoing));
+      const Envelope envelope{&operation_.record, get_driver(node, topology_.node_index), tag};
+      transfers.push_back(receive_block(messenger, envelope, make_block(node, kIncoming)));
+      transfers.push_back(send_block(messenger, envelope, make_block(node, kOutgoing)));
     }
     return transfers;
   }
 
-  /// A message has the pieces in order of sender, then receiver. Its hash also covers their sizes.
-  Task transfer_pieces(uint32_t node, Direction direction) const {
+  /// A block has the pieces in order of sender, then receiver.
+  NodeBlock make_block(uint32_t node, Direction direction) const {
     const bool is_outgoing = direction == kOutgoing;
     const uint32_t sender_count = topology_.node_rank_counts[is_outgoing ? topology_.node_index : node];
     const uint32_t receiver_count = topology_.node_rank_counts[is_outgoing ? node : topology_.node_index];
-    OperationRecord record = operation_.record;
-    BufferList payload;
+    NodeBlock block;
+    block.pieces.reserve(size_t{sender_count} * receiver_count);
     for (uint32_t sender = 0; sender < sender_count; ++sender) {
       for (uint32_t receiver = 0; receiver < receiver_count; ++receiver) {
-        const ByteSpan piece = get_piece(is_outgoing ? sender : receiver, direction,
-                                         topology_.first_ranks[node] + (is_outgoing ? receiver : sender));
-        payload.append_bytes(piece);
-        record.hash = extend_hash(record.hash, piece.size());
+        block.append_piece(get_piece(is_outgoing ? sender : receiver, direction,
+                                     topology_.first_ranks[node] + (is_outgoing ? receiver : sender)));
       }
     }
-    const Envelope envelope{&record, get_driver(node, topology_.node_index), 1 + pass_index_};
-    Messenger& messenger = context_.messenger;
-    const Task transfer = is_outgoing ? messenger.send_message(envelope, std::move(payload))
-                                      : messenger.receive_message(envelope, std::move(payload));
-    co_await transfer;
+    return block;
+  }
+
+  std::vector<NodeBlock> make_blocks(Direction direction) const {
+    std::vector<NodeBlock> blocks(topology_.node_count);
+    for (uint32_t node = 0; node < topology_.node_count; ++node) {
+      if (node != topology_.node_index) blocks[node] = make_block(node, direction);
+    }
+    return blocks;
   }
 
   Context& context_;
@@ -156,7 +179,8 @@ class AllToAll {
 
 Task exchange_all_to_all(Context& context, const Operation& operation) {
   AllToAll all_to_all(context, operation);
-  if (const Status status = all_to_all.allocate_buffer(); !status.ok()) co_await context.executor.report_error(status);
+  if (const Status status = all_to_all.allocate_buffer(); !status.ok())
+    co_await context.executor.report_error(status);
   co_await all_to_all.agree_on_pass_count();
   co_await all_to_all.run_passes();
   co_await exchange_within_node(context, operation);

@@ -29,10 +29,13 @@ Status make_mismatch_error(uint32_t rank, const OperationRecord& record, uint32_
                            const OperationRecord& other_record) {
   if (record.arguments == other_record.arguments) {
     const bool has_counts = record.arguments.kind == static_cast<OperationKind>(CollectiveKind::kAllToAllV);
-    return make_error(ErrorCode::kInvalidArgument,
-                      "collective mismatch: rank {} and rank {} both called {}, but {}after different collectives",
-                      rank, other_rank, describe_arguments(record.arguments),
-                      has_counts ? "with input_counts and output_counts that differ between their nodes, or " : "");
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "collective mismatch: rank {} and rank {} both called {}, but {}after different collectives", rank,
+        other_rank, describe_arguments(record.arguments),
+        has_counts
+            ? "with input_counts and output_counts that disagree for a block that passes between them, or "
+            : "");
   }
   return make_error(ErrorCode::kInvalidArgument,
                     "collective mismatch at sequence number {}: rank {} called {}, but rank {} called {}",
@@ -137,7 +140,8 @@ bool Peer::read_bytes(Connection& connection) {
   payload_size_bytes = std::min(payload_size_bytes, size_bytes);
   if (connection.receive) connection.receive->consume_bytes(payload_size_bytes);
   connection.remaining_size_bytes -= payload_size_bytes;
-  connection.unparsed = {connection.read_buffer.data(), unparsed_size_bytes + size_bytes - payload_size_bytes};
+  connection.unparsed = {connection.read_buffer.data(),
+                         unparsed_size_bytes + size_bytes - payload_size_bytes};
   return size_bytes > 0;
 }
 
@@ -189,12 +193,13 @@ void Peer::end_message(Connection& connection) {
 bool Peer::accept_header(Transfer& receive, const MessageHeader& header) {
   const MessageHeader& expected = receive.header;
   if (header.hash != expected.hash) {
-    executor_.report_error(make_mismatch_error(own_rank_, get_record(expected), peer_rank_, get_record(header)));
+    executor_.report_error(
+        make_mismatch_error(own_rank_, get_record(expected), peer_rank_, get_record(header)));
   } else if (header.size_bytes > expected.size_bytes ||
              (header.size_bytes < expected.size_bytes && !receive.accepts_shorter_message)) {
-    executor_.report_error(make_error(ErrorCode::kInvalidArgument,
-                                      "rank {} sent {} bytes with tag {}, but rank {} expected {} bytes", peer_rank_,
-                                      header.size_bytes, header.tag, own_rank_, expected.size_bytes));
+    executor_.report_error(make_error(
+        ErrorCode::kInvalidArgument, "rank {} sent {} bytes with tag {}, but rank {} expected {} bytes",
+        peer_rank_, header.size_bytes, header.tag, own_rank_, expected.size_bytes));
   }
   receive.header = header;
   return executor_.status().ok();

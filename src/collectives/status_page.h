@@ -9,7 +9,12 @@
 
 namespace lockstep {
 
+#ifdef __SANITIZE_THREAD__
+// ThreadSanitizer leaves a process about 1 TiB of address space, for all the ranks of a test.
+inline constexpr size_t kNodeMemorySizeBytes = size_t{1} << 31;
+#else
 inline constexpr size_t kNodeMemorySizeBytes = size_t{1} << 39;
+#endif
 
 /// The memory files that all ranks of one attempt on one node share.
 struct NodeFiles {

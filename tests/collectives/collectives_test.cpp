@@ -152,8 +152,27 @@ TEST_P(CollectivesTest, CompletesARequestWhileOtherRanksMakeNoCall) {
 
 TEST(AllToAllTest, MovesSkewedBlocksInSeveralPasses) {
   EXPECT_OK(run_gang({{2, 1, 2}}, [](Communicator& communicator) {
-    return CheckedCollective(communicator, kAllToAllV, 300'007, kMixed, 1).run_and_check();
+    return CheckedCollective(communicator, kAllToAllV, 200'003, kMixed, 1).run_and_check();
   }));
+}
+
+TEST(AllToAllTest, RelaysBlocksOverAnIncompleteGrid) {
+  for (const uint32_t node_count : {33, 37}) {
+    Placement placement{std::vector(node_count, 1U), true};
+    placement.node_rank_counts[3] = 3;
+    placement.node_rank_counts.back() = 2;
+    EXPECT_OK(run_gang(placement, [node_count](Communicator& communicator) -> Status {
+      for (const CollectiveKind kind : {kAllToAll, kAllToAllV}) {
+        for (const uint32_t count : {0, 1, 300}) {
+          LOCKSTEP_RETURN_IF_ERROR(
+              CheckedCollective(communicator, kind, count, kMixed, count).run_and_check());
+        }
+      }
+      // This needs two passes.
+      return node_count == 33 ? CheckedCollective(communicator, kAllToAllV, 2500, kMixed, 5).run_and_check()
+                              : Status();
+    }));
+  }
 }
 
 TEST(SharedBufferTest, IsZeroWhenItsMemoryIsReused) {

@@ -72,6 +72,8 @@ auto record_links(std::vector<std::vector<FileDescriptor>>& sockets) {
   };
 }
 
+void shorten_timeout(CommunicatorOptions& options) { options.timeout = std::chrono::seconds(1); }
+
 enum class Fault : uint8_t { kAbsentRank, kClosedLinks };
 
 /// Repeats `path` until it fails. The fault strikes the second node while the first is in the second call.
@@ -89,7 +91,11 @@ void expect_failure_on_every_rank(const RankFunction& path, Fault fault) {
     EXPECT_EQ(communicator.barrier().message(), status.message());
     return status;
   };
-  EXPECT_THAT(run_failing_gang({{2, 2}, true}, run_rank, record_links(sockets)),
+  const auto adjust_options = [&](CommunicatorOptions& options) {
+    record_links(sockets)(options);
+    shorten_timeout(options);
+  };
+  EXPECT_THAT(run_failing_gang({{2, 2}, true}, run_rank, adjust_options),
               Each(testing::AnyOf(HasErrorCode(kDeadlineExceeded), HasErrorCode(kAborted))));
 }
 
@@ -103,9 +109,10 @@ TEST(FaultTest, GivesAnErrorAndNoWrongResultInEveryPath) {
 }
 
 TEST(FaultTest, TimeoutNamesTheMissingRanks) {
-  const auto outcomes = run_failing_gang({{3}}, [](Communicator& communicator) {
-    return communicator.rank() == 1 ? communicator.barrier() : Status();
-  });
+  const auto outcomes = run_failing_gang(
+      {{3}},
+      [](Communicator& communicator) { return communicator.rank() == 1 ? communicator.barrier() : Status(); },
+      shorten_timeout);
   EXPECT_THAT(outcomes[1], HasError(kDeadlineExceeded, "barrier(); missing ranks of its node: 0, 2"));
 }
 
@@ -131,17 +138,38 @@ TEST(FaultTest, RejectsAMessageOfAnotherAttempt) {
   EXPECT_THAT(outcomes[1], Not(IsOk()));
 }
 
-TEST(AllToAllTest, OpensOneLinkPerNodePair) {
-  std::vector<std::vector<FileDescriptor>> sockets(20);
+/// Runs and checks an all-to-all.
+size_t count_all_to_all_links(uint32_t node_count, uint32_t local_rank_count) {
+  std::vector<std::vector<FileDescriptor>> sockets(size_t{node_count} * local_rank_count);
   EXPECT_OK(run_gang(
-      {{4, 4, 4, 4, 4}},
+      {std::vector(node_count, local_rank_count), true},
       [](Communicator& communicator) {
-        return CheckedCollective(communicator, kAllToAll, 1000, BufferKind::kHeap, 1).run_and_check();
+        return CheckedCollective(communicator, kAllToAll, 100, BufferKind::kHeap, 1).run_and_check();
       },
       record_links(sockets)));
   size_t socket_count = 0;
   for (const std::vector<FileDescriptor>& rank_sockets : sockets) socket_count += rank_sockets.size();
-  EXPECT_EQ(socket_count, 5U * 4);
+  return socket_count / 2;
+}
+
+TEST(AllToAllTest, OpensOneLinkPerPairOfFewNodes) { EXPECT_EQ(count_all_to_all_links(5, 4), 5U * 4 / 2); }
+
+TEST(AllToAllTest, LinksManyNodesOnlyAlongRowsAndColumns) {
+  EXPECT_EQ(count_all_to_all_links(36, 2), 36U * 10 / 2);
+}
+
+TEST(AllToAllTest, DetectsDifferentCountsThroughARelay) {
+  const auto outcomes = run_failing_gang({std::vector(36, 1U), true}, [](Communicator& communicator) {
+    const std::vector<uint64_t> output_counts(36, 1);
+    std::vector<uint64_t> input_counts = output_counts;
+    // Ranks 7 and 13 have one relay, whose message from rank 0 keeps its size.
+    if (communicator.rank() == 0) input_counts[7] += std::exchange(input_counts[13], 0);
+    std::vector<float> output(36);
+    return communicator.all_to_all_v<float>(std::vector<float>(36), input_counts, output, output_counts);
+  });
+  EXPECT_THAT(outcomes[7], HasError(kInvalidArgument, "output_counts"));
+  EXPECT_THAT(outcomes[13], HasError(kInvalidArgument, "output_counts"));
+  EXPECT_EQ(std::ranges::count(outcomes, kInvalidArgument, &Status::code), 2);
 }
 
 class MismatchTest : public testing::TestWithParam<Placement> {};

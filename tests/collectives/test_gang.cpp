@@ -1,5 +1,7 @@
 #include "collectives/test_gang.h"
 
+#include <sys/resource.h>
+
 #include <barrier>
 #include <numeric>
 
@@ -43,6 +45,11 @@ std::vector<Placement> list_placements() {
 
 Status run_gang(const Placement& placement, const RankFunction& function,
                 const std::function<void(CommunicatorOptions&)>& adjust_options) {
+  // The ranks of a test share one process's descriptors.
+  rlimit limit{};
+  LOCKSTEP_CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
+  limit.rlim_cur = limit.rlim_max;
+  LOCKSTEP_CHECK(setrlimit(RLIMIT_NOFILE, &limit) == 0);
   return run_thread_gang(placement.node_rank_counts, function, std::chrono::seconds(60),
                          [&](CommunicatorOptions& options) {
                            options.host_rank_count = placement.is_single_host ? count_ranks(placement) : 0;
@@ -62,7 +69,7 @@ std::vector<Status> run_failing_gang(const Placement& placement, const RankFunct
         return Status();
       },
       [&](CommunicatorOptions& options) {
-        options.timeout = std::chrono::seconds(1);
+        options.timeout = std::chrono::seconds(10);
         if (adjust_options) adjust_options(options);
       }));
   return outcomes;
@@ -100,7 +107,9 @@ size_t CheckedCollective::get_block_size(uint32_t sender, uint32_t receiver) con
   if (kind_ == kBroadcast || kind_ == kScatter) return sender == root_ ? count_ : 0;
   if (kind_ == kReduce || kind_ == kGather) return receiver == root_ ? count_ : 0;
   if (kind_ == kAllgatherV) return count_ * ((sender + seed_) % 3);
-  if (kind_ == kAllToAllV) return receiver == root_ ? 3 * count_ : count_ * ((sender + 2 * receiver) % 3) / 2;
+  if (kind_ == kAllToAllV)
+    return receiver == root_ ? communicator_->rank_count() * count_
+                             : count_ * ((sender + 2 * receiver) % 3) / 2;
   return count_;
 }
 
