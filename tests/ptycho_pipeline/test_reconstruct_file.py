@@ -84,7 +84,7 @@ def test_interruption_cancels_the_job_and_deletes_the_upload(cluster, small_scan
     assert not result_path.exists()
 
 
-def test_reconstructs_a_stored_scan_until_it_is_deleted(shared_cluster, small_scan, expected_image, result_path):
+def test_stored_scan_lasts_until_it_is_deleted(shared_cluster, small_scan, expected_image, result_path):
     first_arguments = ["--crop", 32, "--rounds", 2, "--name", "sample", "--output", result_path]
     shared_cluster.run("reconstruct", small_scan.scan_path, *first_arguments)
     with h5py.File(result_path) as result:

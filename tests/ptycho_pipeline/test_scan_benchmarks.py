@@ -1,4 +1,4 @@
-"""`lockstep bench scan`, `ingest` and `pipeline`, with so few frames that the socket buffers hold them all."""
+"""`lockstep bench scan`, `ingest` and `pipeline`, with frames that all fit in the socket buffers."""
 
 import json
 

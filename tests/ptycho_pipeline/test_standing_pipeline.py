@@ -98,7 +98,7 @@ def test_handles_complete_short_and_empty_series(start_detector, start_pipeline,
     assert read_image(result_path) == expected_image
 
 
-def test_repeated_series_starts_from_the_previous_probe(start_detector, start_pipeline, small_scan, result_path):
+def test_repeated_series_uses_the_previous_probe(start_detector, start_pipeline, small_scan, result_path):
     detector = start_detector()
     pipeline = start_pipeline(detector=detector.address, reuse_probe=True)
     for scan_count in (1, 2):

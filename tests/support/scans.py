@@ -90,7 +90,8 @@ class ScriptedDetector:
     def __init__(self, frames):
         self.frames = frames
         self.socket, self.address = bind_socket(zmq.PUSH)
-        self._monitor = self.socket.get_monitor_socket(zmq.EVENT_HANDSHAKE_SUCCEEDED, f"inproc://{self.address}")
+        monitor_address = f"inproc://{self.address}"
+        self._monitor = self.socket.get_monitor_socket(zmq.EVENT_HANDSHAKE_SUCCEEDED, monitor_address)
         self._monitor.rcvtimeo = self.socket.rcvtimeo
 
     def close(self):
