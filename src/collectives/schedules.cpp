@@ -10,7 +10,7 @@ constexpr size_t kHopSizeBytes = 64 * kKibibyte;
 
 using Ranges = std::array<MutableByteSpan, 2>;
 
-/// A member's view of the binomial tree. The subtree of a member is a run of members that begins with it.
+/// A member's view of the tree. The subtree of a member is a run of members that begins with it.
 struct Tree {
   struct Subtree {
     uint32_t root;
@@ -19,11 +19,14 @@ struct Tree {
 
   Tree(const Group& group, uint32_t root) {
     const uint32_t position = (group.index + group.size - root) % group.size;
-    const uint32_t extent = position == 0 ? group.size : 1U << std::countr_zero(position);
-    if (position != 0) parent = group.index + group.size - extent;
+    uint32_t extent = 1;
+    while (extent < group.size && position % (extent * group.radix) == 0) extent *= group.radix;
+    if (position != 0) parent = group.index + group.size - position % (extent * group.radix);
     size = std::min(extent, group.size - position);
-    for (uint32_t distance = std::bit_floor(size - 1); distance > 0; distance /= 2) {
-      children.push_back({group.index + distance, std::min(distance, size - distance)});
+    for (uint32_t stride = extent / group.radix; stride > 0; stride /= group.radix) {
+      for (uint32_t distance = stride * (group.radix - 1); distance > 0; distance -= stride) {
+        if (distance < size) children.push_back({group.index + distance, std::min(stride, size - distance)});
+      }
     }
   }
 
@@ -41,16 +44,17 @@ struct Exchange {
 };
 
 /// Returns the steps of an allgather. The exchanges of one step are concurrent.
-std::vector<std::vector<Exchange>> plan_steps(AllreduceSchedule schedule, uint32_t member_count) {
+std::vector<std::vector<Exchange>> plan_steps(AllreduceSchedule schedule, const Group& group) {
   std::vector<std::vector<Exchange>> steps;
-  for (uint32_t offset = 1; offset < member_count; ++offset) {
-    if (schedule == AllreduceSchedule::kRing) {
-      steps.push_back({{1, offset, 1}});
-    } else if (schedule == AllreduceSchedule::kTwoDimensional) {
-      steps.resize(1);
-      steps[0].push_back({offset, offset, 1});
-    } else if (std::has_single_bit(offset)) {
-      steps.push_back({{offset, offset, std::min(offset, member_count - offset)}});
+  if (schedule == AllreduceSchedule::kRing) {
+    for (uint32_t offset = 1; offset < group.size; ++offset) steps.push_back({{1, offset, 1}});
+    return steps;
+  }
+  const uint32_t radix = schedule == AllreduceSchedule::kTwoDimensional ? group.size : group.radix;
+  for (uint32_t stride = 1; stride < group.size; stride *= radix) {
+    std::vector<Exchange>& step = steps.emplace_back();
+    for (uint32_t offset = stride; offset < std::min(stride * radix, group.size); offset += stride) {
+      step.push_back({offset, offset, std::min(stride, group.size - offset)});
     }
   }
   return steps;
@@ -120,10 +124,17 @@ Task allreduce_over_grid(Group group, MutableByteSpan values, ReductionKernel ke
 /// A tree sends the same total of bytes as the other schedules in the fewest messages, but loads links
 /// unevenly.
 bool is_tree_faster(const Group& group, size_t size_bytes) {
-  return size_bytes <= kHopSizeBytes * (group.topology->is_single_host ? group.size : 1);
+  return size_bytes * (group.radix - 1) <= kHopSizeBytes * (group.topology->is_single_host ? group.size : 1);
 }
 
 }  // namespace
+
+uint32_t select_radix(const Topology& topology) {
+  constexpr uint32_t kMaximumDirectNodeCount = 32;
+  constexpr uint32_t kLargeGangRadix = 8;
+  if (topology.is_single_host) return 2;
+  return topology.node_count <= kMaximumDirectNodeCount ? std::max(topology.node_count, 2U) : kLargeGangRadix;
+}
 
 Ranges Blocks::get_ranges(uint32_t first, uint32_t block_count) const {
   const auto get_offset = [this](uint32_t index) {
@@ -187,7 +198,7 @@ Task scatter_over_tree(Group group, Blocks blocks, uint32_t root) {
 }
 
 Task reduce_scatter_blocks(Group group, Blocks blocks, ReductionKernel kernel, AllreduceSchedule schedule) {
-  const auto steps = plan_steps(schedule, group.size);
+  const auto steps = plan_steps(schedule, group);
   for (auto step = steps.rbegin(); step != steps.rend(); ++step) {
     std::vector<Task> sends;
     Task reduction;
@@ -206,7 +217,7 @@ Task reduce_scatter_blocks(Group group, Blocks blocks, ReductionKernel kernel, A
 }
 
 Task allgather_blocks(Group group, Blocks blocks, AllreduceSchedule schedule) {
-  const auto steps = plan_steps(schedule, group.size);
+  const auto steps = plan_steps(schedule, group);
   for (const std::vector<Exchange>& step : steps) {
     std::vector<Task> transfers;
     for (const Exchange& exchange : step) {
@@ -223,7 +234,9 @@ Task allgather_blocks(Group group, Blocks blocks, AllreduceSchedule schedule) {
 
 Task allreduce_between_nodes(Group group, MutableByteSpan values, ReductionKernel kernel,
                              AllreduceSchedule schedule) {
-  if (schedule == AllreduceSchedule::kAutomatic) {
+  if (schedule != AllreduceSchedule::kAutomatic) {
+    group.radix = 2;
+  } else {
     constexpr uint32_t kMaximumSingleHostAllgatherSize = 8;
     if (values.size() * group.size <= kHopSizeBytes &&
         (!group.topology->is_single_host || group.size <= kMaximumSingleHostAllgatherSize)) {

@@ -6,13 +6,22 @@
 
 namespace lockstep::collectives {
 
+/// On one host, messages cost CPU time, so the radix is 2. Between machines, a hop costs more than a message.
+uint32_t select_radix(const Topology& topology);
+
 /// The ranks that run one schedule: those with this rank's local rank, on the nodes `first_node` + i
 /// `node_stride` for each member i. Concurrent schedules of one operation have different tags.
 struct Group {
   /// Returns the group that has one member on every node.
   static Group span_nodes(Messenger& messenger, const Topology& topology, const OperationRecord& record,
                           uint64_t tag = 0) {
-    return {&messenger, &topology, &record, tag, topology.node_index, topology.node_count};
+    return {&messenger,
+            &topology,
+            &record,
+            tag,
+            topology.node_index,
+            topology.node_count,
+            select_radix(topology)};
   }
 
   /// Member indices are taken modulo `size`.
@@ -38,6 +47,7 @@ struct Group {
   uint64_t tag;
   uint32_t index;  ///< Of this rank.
   uint32_t size;
+  uint32_t radix;  ///< A step of a tree or circulant schedule involves up to `radix` - 1 peers.
   uint32_t first_node = 0;
   uint32_t node_stride = 1;
   bool uses_last_ranks = false;  ///< Whether the members are instead the last ranks of their nodes.
@@ -55,7 +65,7 @@ struct Blocks {
   std::span<const size_t> offsets;  ///< Of each block and of the end. Empty for nearly equal blocks.
 };
 
-// The trees are binomial, so that they use only connections of the circulant schedules.
+// The trees are k-nomial with k = Group::radix, so that they use only connections of the circulant schedules.
 
 Task reduce_over_tree(Group group, MutableByteSpan values, ReductionKernel kernel, uint32_t root);
 Task broadcast_over_tree(Group group, MutableByteSpan values, uint32_t root);
