@@ -152,6 +152,8 @@ Task build_region_plan(Context& context, const Operation& operation, RegionPlan&
   co_await gather_node_uses(context, operation, plan.regions.uses);
   if (topology.rank == get_region_driver(topology, topology.node_index)) {
     std::vector<TileRun> runs = group_uses(plan, topology.node_index);
+    if (const Status status = check_aliasing(plan.regions); !status.ok())
+      co_await context.executor.report_error(status);
     Group drivers = context.make_group(operation.record);
     drivers.uses_last_ranks = true;
     co_await allgather_runs(drivers, runs);

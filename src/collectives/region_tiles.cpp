@@ -13,7 +13,8 @@ size_t get_tile_column_count(const RegionDeclaration& array) {
 
 Status check_range(std::string_view name, int64_t value, int64_t minimum, int64_t maximum) {
   if (value >= minimum && value <= maximum) return {};
-  return make_error(ErrorCode::kInvalidArgument, "{} is {}, expected {} to {}", name, value, minimum, maximum);
+  return make_error(ErrorCode::kInvalidArgument, "{} is {}, expected {} to {}", name, value, minimum,
+                    maximum);
 }
 
 Status check_shape(const RegionDeclaration& array) {
@@ -63,7 +64,8 @@ Status add_patch(const RegionDeclaration& array, size_t array_index, const Array
            (column - patch.rectangle.column) * element_size;
   };
   const uint64_t offset = get_offset(area.row, area.column);
-  const ByteSpan bytes(memory.get_address(offset), get_offset(area.end_row() - 1, area.end_column()) - offset);
+  const ByteSpan bytes(memory.get_address(offset),
+                       get_offset(area.end_row() - 1, area.end_column()) - offset);
   LOCKSTEP_RETURN_IF_ERROR(retain_memory(bytes, memory, regions.buffers));
   for (int64_t row = area.row; row < area.end_row(); row += array.tile_size) {
     for (int64_t column = area.column; column < area.end_column(); column += array.tile_size) {
@@ -81,7 +83,8 @@ Result<TileGrid> TileGrid::create(std::span<const RegionDeclaration> arrays) {
   uint64_t tile_count = 0;
   for (const RegionDeclaration& array : arrays) {
     LOCKSTEP_RETURN_IF_ERROR(check_shape(array).with_context(fmt::format("array {}", grid.arrays_.size())));
-    grid.arrays_.push_back({array.row_count, array.column_count, array.tile_size, array.type, array.channel_count});
+    grid.arrays_.push_back(
+        {array.row_count, array.column_count, array.tile_size, array.type, array.channel_count});
     grid.first_tile_indices_.push_back(static_cast<uint32_t>(tile_count));
     tile_count += divide_rounding_up(array.row_count, array.tile_size) * get_tile_column_count(array);
     if (tile_count > kMaximumTileCount) {
@@ -106,7 +109,8 @@ uint64_t TileGrid::get_digest() const {
 uint32_t TileGrid::get_tile_index(size_t array_index, int64_t row, int64_t column) const {
   const RegionDeclaration& array = arrays_[array_index];
   return static_cast<uint32_t>(first_tile_indices_[array_index] +
-                               row / array.tile_size * get_tile_column_count(array) + column / array.tile_size);
+                               row / array.tile_size * get_tile_column_count(array) +
+                               column / array.tile_size);
 }
 
 TileShape TileGrid::get_shape(uint32_t tile_index) const {
@@ -115,9 +119,10 @@ TileShape TileGrid::get_shape(uint32_t tile_index) const {
   const size_t tile_size = array.tile_size;
   const size_t row = (tile_index - *first_index) / get_tile_column_count(array) * tile_size;
   const size_t column = (tile_index - *first_index) % get_tile_column_count(array) * tile_size;
-  return {std::min(tile_size, array.row_count - row),
-          std::min(tile_size, array.column_count - column) * get_element_size(array.type) * array.channel_count,
-          array.type};
+  return {
+      std::min(tile_size, array.row_count - row),
+      std::min(tile_size, array.column_count - column) * get_element_size(array.type) * array.channel_count,
+      array.type};
 }
 
 Result<RankRegions> divide_into_tiles(std::span<const RegionDeclaration> arrays, NodeMemory& memory) {
@@ -130,11 +135,48 @@ Result<RankRegions> divide_into_tiles(std::span<const RegionDeclaration> arrays,
         if (status.ok()) continue;
         const Rectangle& area = patch.rectangle;
         return status.with_context(fmt::format("the patch of {} x {} elements at ({}, {}) of array {}",
-                                               area.row_count, area.column_count, area.row, area.column, index));
+                                               area.row_count, area.column_count, area.row, area.column,
+                                               index));
       }
     }
   }
   return regions;
+}
+
+Status check_aliasing(const RankRegions& regions) {
+  struct TileRow {
+    uint64_t offset;
+    uint64_t end_offset;
+    uint64_t identity;  ///< The tile index and the row.
+    bool is_needed;
+  };
+  std::vector<TileRow> rows;
+  for (const TileUse& use : regions.uses) {
+    const TileShape shape = regions.grid.get_shape(use.tile_index);
+    for (uint64_t row = 0, offset = use.offset; row < shape.row_count;
+         ++row, offset += use.row_stride_bytes) {
+      rows.push_back(
+          {offset, offset + shape.row_size_bytes, uint64_t{use.tile_index} << 32 | row, use.is_needed != 0});
+    }
+  }
+  std::ranges::stable_sort(rows, {}, &TileRow::offset);
+  uint64_t used_end_offset = 0;
+  uint64_t needed_end_offset = 0;
+  for (size_t index = 0; index < rows.size();) {
+    TileRow row = rows[index];
+    for (; index < rows.size() && rows[index].offset == row.offset && rows[index].identity == row.identity;
+         ++index) {
+      row.is_needed |= rows[index].is_needed;
+    }
+    if (row.offset < (row.is_needed ? used_end_offset : needed_end_offset)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the memory of a needed patch is also declared for other elements, at tile {}",
+                        row.identity >> 32);
+    }
+    used_end_offset = std::max(used_end_offset, row.end_offset);
+    if (row.is_needed) needed_end_offset = row.end_offset;
+  }
+  return {};
 }
 
 }  // namespace lockstep::collectives

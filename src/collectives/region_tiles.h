@@ -47,4 +47,7 @@ struct RankRegions {
 
 Result<RankRegions> divide_into_tiles(std::span<const RegionDeclaration> arrays, NodeMemory& memory);
 
+/// Fails if the memory of a needed tile overlaps that of another use, unless both are the same tile in place.
+Status check_aliasing(const RankRegions& regions);
+
 }  // namespace lockstep::collectives

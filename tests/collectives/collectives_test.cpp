@@ -191,7 +191,7 @@ TEST(SharedBufferTest, IsZeroWhenItsMemoryIsReused) {
   }));
 }
 
-// Needs 9 GB of memory. Run it with --gtest_also_run_disabled_tests.
+// Needs 11 GB of memory. Run it with --gtest_also_run_disabled_tests.
 TEST(LargeBufferTest, DISABLED_TransfersMoreThanTwoGibibytes) {
   for (const Placement& placement : {Placement{{2}}, Placement{{2, 1}}}) {
     EXPECT_OK(run_gang(placement, [](Communicator& communicator) -> Status {

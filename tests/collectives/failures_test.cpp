@@ -275,5 +275,20 @@ TEST(ArgumentTest, RejectsAnInvalidRegionWithoutEffect) {
   }));
 }
 
+TEST(ArgumentTest, RejectsMemoryThatIsNeededForOtherElements) {
+  for (const int64_t needed_row : {0, 32}) {
+    const Status status = run_gang({{1}}, [&](Communicator& communicator) -> Status {
+      LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer, communicator.allocate_buffer(8192));
+      std::byte* data = buffer.bytes().data();
+      const RegionDeclaration array{.row_count = 64,
+                                    .column_count = 32,
+                                    .contributed = {{{0, 0, 32, 32}, data, 128}},
+                                    .needed = {{{needed_row, 0, 32, 32}, data + 32 - needed_row, 128}}};
+      return communicator.plan_region_allreduce({&array, 1}).status();
+    });
+    EXPECT_THAT(status, HasError(kInvalidArgument, "also declared for other elements"));
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::collectives
