@@ -22,7 +22,7 @@ ABORTING_PLANS = {
     "partitions": """
         wire_up:partition_worker dense:partition_worker_outgoing output_commit:partition_worker_incoming
         all_to_all:partition_link all_to_all:partition_link_one_way region:partition_worker_from_workers
-        checkpoint:partition_worker_from_heads""",
+        checkpoint:pause_process+partition_worker_from_heads""",
 }
 # The gang's first attempt must commit despite each of these.
 TOLERATED_PLANS = """
@@ -31,25 +31,36 @@ TOLERATED_PLANS = """
     ingest:revert_etcd_disk region:partition_leader_from_heads"""
 
 
-def run_plans(plans, directory):
-    """Return the abort reasons of each plan's job. Fails if a history violates a promise."""
+@pytest.fixture
+def run_plans(tmp_path_factory):
+    """A function that returns the result of each plan's trial, and fails if a promise is violated."""
     probe = run_program(*make_isolated_command("ip", "link", "add", "type", "veth"), check=False)
     if probe.returncode != 0:
         pytest.skip(f"cannot create namespaces: {probe.stderr}")
-    command = [sys.executable, "-m", "faults.campaign", "listed", "--directory", directory]
-    command += ["--background-jobs", 1, "--plans", *plans.split()]
-    run_program(*command, cwd=REPOSITORY_DIRECTORY / "tests", timeout_seconds=900)
-    results = read_history(*directory.rglob(RESULTS_FILE_NAME)).select_events("job")
-    shutil.rmtree(directory)
-    return dict(zip(plans.split(), (job["abort_reasons"] for job in results if job["faults"]), strict=True))
+
+    def run_campaign(scenario, plans):
+        directory = tmp_path_factory.mktemp("faults")
+        command = [sys.executable, "-m", "faults.campaign", scenario, "--directory", directory]
+        command += ["--background-jobs", 1, "--plans", *plans.split()]
+        run_program(*command, cwd=REPOSITORY_DIRECTORY / "tests", timeout_seconds=900)
+        results = read_history(*directory.rglob(RESULTS_FILE_NAME)).events
+        shutil.rmtree(directory)
+        return dict(zip(plans.split(), (result for result in results if result.get("faults")), strict=True))
+
+    return run_campaign
 
 
 @pytest.mark.parametrize("group", ABORTING_PLANS)
-def test_gang_aborts_and_keeps_the_promises(group, tmp_path_factory):
-    for plan, abort_reasons in run_plans(ABORTING_PLANS[group], tmp_path_factory.mktemp("f")).items():
-        assert abort_reasons, plan
+def test_gang_aborts_and_keeps_the_promises(run_plans, group):
+    for plan, result in run_plans("listed", ABORTING_PLANS[group]).items():
+        assert result["abort_reasons"], plan
 
 
-def test_gang_survives_and_keeps_the_promises(tmp_path_factory):
-    for plan, abort_reasons in run_plans(TOLERATED_PLANS, tmp_path_factory.mktemp("f")).items():
-        assert not abort_reasons, plan
+def test_gang_survives_and_keeps_the_promises(run_plans):
+    for plan, result in run_plans("listed", TOLERATED_PLANS).items():
+        assert not result["abort_reasons"], plan
+
+
+def test_image_of_each_source_equals_the_fault_free_image(run_plans):
+    results = run_plans("images", "dense:kill_all_nodes dense:wipe_worker_disk ingest:kill_worker")
+    assert all(result["frame_counts"]["used"] > 0 for result in results.values())
