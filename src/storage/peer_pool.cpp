@@ -144,9 +144,9 @@ void PeerPool::close_idle_peers() {
   if (peers_.empty()) idle_timer_.cancel();
 }
 
-bool PeerPool::is_connected(const proto::WorkerAddress& address) const {
+bool PeerPool::is_responsive(const proto::WorkerAddress& address) const {
   const Peer* peer = find_value(peers_, make_key(address));
-  return is_local(address) || (peer != nullptr && peer->channel);
+  return is_local(address) || (peer != nullptr && peer->channel && peer->silence < kSilenceThreshold);
 }
 
 Duration PeerPool::get_silence(const proto::WorkerAddress& address) const {

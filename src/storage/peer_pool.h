@@ -34,7 +34,8 @@ class PeerPool {
   /// Connects to a worker before its first request, or keeps an unused connection open.
   void prepare_connection(const proto::WorkerAddress& address);
 
-  bool is_connected(const proto::WorkerAddress& address) const;
+  /// Whether the worker is connected and not suspect.
+  bool is_responsive(const proto::WorkerAddress& address) const;
   /// Returns how long the worker has answered neither its pending requests nor a ping.
   Duration get_silence(const proto::WorkerAddress& address) const;
   /// Whether the worker is silent, or its latest connection failed recently.

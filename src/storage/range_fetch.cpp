@@ -241,7 +241,7 @@ class RangeFetch final : public Operation {
     if (holder_id == 0) return false;
     const proto::WorkerAddress& address = plan_.workers.at(holder_id);
     context_.peers.prepare_connection(address);
-    if (context_.peers.is_suspect(address) || !context_.peers.is_connected(address)) return false;
+    if (!context_.peers.is_responsive(address)) return false;
     // The growing threshold lets the read finish when every holder is merely slow.
     blocks_[block_index].silence_threshold += kSilenceThreshold / 2;
     assign_block(block_index, holder_id);

@@ -22,6 +22,9 @@ constexpr Duration kTargetRefreshInterval = std::chrono::seconds(2);
 // A write fails after this time without progress.
 constexpr Duration kFullDiskTimeout = std::chrono::seconds(10);
 constexpr Duration kWriteTimeout = std::chrono::seconds(60);
+/// A worker's write fails when none of its remote targets answers, so that another worker repeats the
+/// attempt.
+constexpr Duration kIsolationTimeout = std::chrono::seconds(4);
 
 /// Divides the concatenation of byte ranges into chunks, and computes their cumulative checksums.
 class ChunkSource {
@@ -231,8 +234,25 @@ class ReplicatedWrite final : public Operation {
     finish_write(std::move(block));
   }
 
+  bool is_isolated() const {
+    const PeerPool& peers = context_.peers;
+    bool has_remote_target = false;
+    for (const Target& target : targets_) {
+      if (target.address.worker_id() == peers.get_local_worker_id()) continue;
+      if (target.state == TargetState::kWritten || peers.is_responsive(target.address)) return false;
+      has_remote_target = true;
+    }
+    return has_remote_target && peers.get_local_worker_id() != 0;
+  }
+
   void check_stalls() {
     elapsed_ += kStallCheckInterval;
+    isolation_duration_ = is_isolated() ? isolation_duration_ + kStallCheckInterval : Duration();
+    if (isolation_duration_ >= kIsolationTimeout) {
+      return finish_write(make_error(
+          ErrorCode::kUnavailable, "cannot store a block: no other worker has answered worker {} for {:g} s",
+          context_.peers.get_local_worker_id(), to_seconds(isolation_duration_)));
+    }
     const bool is_disk_full = last_error_.code() == ErrorCode::kResourceExhausted;
     const bool is_writing = std::ranges::count(targets_, TargetState::kWriting, &Target::state) > 0;
     if (elapsed_ - last_progress_time_ >= (is_disk_full && !is_writing ? kFullDiskTimeout : kWriteTimeout)) {
@@ -267,6 +287,7 @@ class ReplicatedWrite final : public Operation {
   std::set<uint32_t> avoided_worker_ids_;
   Status last_error_{ErrorCode::kUnavailable, "too few workers with the required labels answer"};
   Duration elapsed_{};
+  Duration isolation_duration_{};
   Duration last_progress_time_{};
   Duration next_lookup_time_{};
   bool is_lookup_in_flight_ = false;

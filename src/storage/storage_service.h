@@ -58,7 +58,8 @@ class StorageService {
   virtual void handle_command(const proto::StorageCommand& command) = 0;
 
   /// Stores a new block. Fails with kResourceExhausted after 10 s of full disks, and with kUnavailable
-  /// after 60 s without enough replica targets. The catalog deletes the blocks of cancelled writes.
+  /// after 60 s without enough replica targets or 4 s in which no other worker answers. The catalog deletes
+  /// the blocks of cancelled writes.
   [[nodiscard]] virtual PendingOperation write_block(BlockWrite write, BlockCallback on_written) = 0;
 
   /// Reads one page of the sections of `manifest` that have one of `keys`, as proto::Read specifies.

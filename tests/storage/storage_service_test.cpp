@@ -119,6 +119,12 @@ TEST_F(StorageServiceTest, WriteReplacesDeadAndSilentTargets) {
   EXPECT_THAT(write_part(1, {{0, generate_content(1 << 20)}}, 3).worker_ids(), UnorderedElementsAre(1, 4, 5));
 }
 
+TEST_F(StorageServiceTest, WriteOfAnIsolatedWorkerFails) {
+  for (const uint32_t worker_id : {3, 5}) cluster_.silence_worker(worker_id);
+  EXPECT_THAT(cluster_.write_block(1, {.writer_id = 5, .replication_factor = 2, .required_labels = {"odd"}}),
+              HasError(ErrorCode::kUnavailable, "no other worker has answered worker 1"));
+}
+
 TEST_F(StorageServiceTest, ReadSkipsDeadAndSilentHolders) {
   const std::string content = generate_content(1 << 20);
   for (int index = 0; index < 8; ++index) write_part(1, {{index, content}}, 3);
