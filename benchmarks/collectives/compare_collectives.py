@@ -49,7 +49,7 @@ VARIANTS = [
         )
         for algorithm in (4, 5, 6)
     ),
-    make_open_mpi_variant(["allreduce"], coll_han_priority=100),
+    Variant("openmpi5", environment=["OMPI_MCA_pml=ob1", "OMPI_MCA_btl=self,sm,tcp"]),
     Variant("mpich"),
     Variant("gloo", ["barrier", "allreduce"]),
 ]
@@ -64,8 +64,10 @@ def make_command(variant: Variant, operations: list[str], arguments: argparse.Na
     plan = [str(arguments.repeats)]
     for operation in operations:
         plan += [f"{operation} {size}" for size in ([0] if operation == "barrier" else arguments.bytes)]
-    name = f"{variant.library}_collectives"
+    name = variant.library.removesuffix("5") + "_collectives"
     options = [ranks, "--max-attempts=1", *(f"--env={setting}" for setting in variant.environment)]
+    if variant.library == "openmpi5":
+        options.append(f"--env=LD_LIBRARY_PATH={arguments.openmpi5_prefix}/lib")
     return ["lockstep", "run", *options, "--", shutil.which(name) or name, " ".join(plan)]
 
 
@@ -120,8 +122,11 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=5, help="samples of each case in one pass")
     parser.add_argument("--passes", type=int, default=3)
     parser.add_argument("--timeout", default="120", help="seconds for one variant in one pass")
+    parser.add_argument("--openmpi5-prefix", help="an installation of Open MPI 5; otherwise it is omitted")
     parser.add_argument("--output", type=Path, help="a JSON file for all results")
     arguments = parser.parse_args()
+    if not arguments.openmpi5_prefix:
+        arguments.libraries = [library for library in arguments.libraries if library != "openmpi5"]
     results = []
     for variant in VARIANTS * arguments.passes:
         results += measure_variant(variant, arguments)
