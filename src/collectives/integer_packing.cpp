@@ -4,6 +4,13 @@
 #include <bit>
 #include <cstring>
 
+// The resolver of cloned functions runs before ThreadSanitizer has started, and crashes.
+#ifdef __SANITIZE_THREAD__
+#define LOCKSTEP_VECTOR_CLONES
+#else
+#define LOCKSTEP_VECTOR_CLONES [[gnu::target_clones("avx2", "default")]]
+#endif
+
 namespace lockstep::collectives {
 namespace {
 
@@ -15,7 +22,7 @@ using Row [[gnu::vector_size(4 * kLaneCount), gnu::may_alias, gnu::aligned(1)]] 
 static_assert(kWordBits * sizeof(Row) == kPackingBlockSizeBytes);
 
 /// Returns the width.
-[[gnu::target_clones("avx2", "default")]] uint32_t pack_block(const Row* values, Row* output) {
+LOCKSTEP_VECTOR_CLONES uint32_t pack_block(const Row* values, Row* output) {
   Row codes[kWordBits];
   Row used_bits{};
   for (size_t row = 0; row < kWordBits; ++row) {
@@ -39,8 +46,7 @@ static_assert(kWordBits * sizeof(Row) == kPackingBlockSizeBytes);
   return width;
 }
 
-[[gnu::target_clones("avx2", "default")]] void unpack_block(const Row* input, uint32_t width, Row* values,
-                                                            uint32_t keep_mask) {
+LOCKSTEP_VECTOR_CLONES void unpack_block(const Row* input, uint32_t width, Row* values, uint32_t keep_mask) {
   const uint32_t code_mask = UINT32_MAX >> (kWordBits - width);
   for (uint32_t row = 0; row < kWordBits; ++row) {
     const uint32_t first_bit = row * width;
