@@ -5,26 +5,33 @@
 namespace lockstep::ptycho {
 namespace {
 
-/// More bits do not lower the error, and shorter sums need fewer bytes on the network.
+/// More bits do not lower the error.
 constexpr uint64_t kMaximumQuantizedTerm = uint64_t{1} << 16;
 /// A gradient term is clamped at the value that would change the object, or the probe's peak, by this factor.
 constexpr float kMaximumRelativeTerm = 2;
+/// The quantization step, relative to a term's RMS. Coarser terms are shorter on the network, and the
+/// rounding errors of a sum stay at a tenth of its noise. See journal/integer-packing.md.
+constexpr float kRelativeStep = 0.25f;
 
 }  // namespace
 
-Quantization make_quantization(float maximum_term, uint64_t term_count) {
+Quantization make_quantization(float maximum_term, uint64_t term_count, float minimum_step) {
   const auto limit = static_cast<float>(std::min(kMaximumQuantizedTerm, INT32_MAX / term_count));
-  return {limit / maximum_term, limit};
+  if (minimum_step * limit <= maximum_term) return {limit / maximum_term, limit};
+  return {1 / minimum_step, std::min(limit, std::ceil(maximum_term / minimum_step))};
 }
 
 Quantization NodeState::get_object_quantization() const {
+  const auto probe_amplitude =
+      static_cast<float>(std::sqrt(frames.scan.mean_frame_intensity / frames.scan.frame_shape.pixel_count()));
   return make_quantization(kMaximumRelativeTerm * scalars->peak_intensity,
-                           uint64_t{region.maximum_overlap} * mode_count);
+                           uint64_t{region.maximum_overlap} * mode_count,
+                           kRelativeStep * scalars->residual_amplitude * probe_amplitude);
 }
 
 Quantization NodeState::get_probe_quantization() const {
-  return make_quantization(kMaximumRelativeTerm * std::sqrt(scalars->peak_intensity),
-                           frames.scan.frame_count);
+  return make_quantization(kMaximumRelativeTerm * std::sqrt(scalars->peak_intensity), frames.scan.frame_count,
+                           kRelativeStep * scalars->residual_amplitude);
 }
 
 Request NodeState::start_object_allreduce(Communicator& communicator) const {

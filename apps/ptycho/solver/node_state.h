@@ -12,7 +12,9 @@ struct ReplicatedScalars {
   float peak_intensity = 0;       ///< The probe's greatest intensity, summed over its modes.
   float pending_probe_scale = 0;  ///< Quantization::scale of the previous round's probe gradient.
   float illumination_scale = 0;   ///< Quantization::scale of NodeState::illumination.
-  uint32_t weight_round = 0;      ///< The latest round that starts with new preconditioners.
+  float residual_amplitude =
+      0;                      ///< The RMS over all pixels, from the latest known error; 0 before the first.
+  uint32_t weight_round = 0;  ///< The latest round that starts with new preconditioners.
   uint32_t slowest_rank = 0;
 };
 
@@ -80,8 +82,8 @@ struct NodeState {
 };
 
 /// Returns the quantization of terms up to `maximum_term` with which a sum of `term_count` terms fits 32
-/// bits.
-Quantization make_quantization(float maximum_term, uint64_t term_count);
+/// bits. Consecutive integers stand for terms that are at least `minimum_step` apart.
+Quantization make_quantization(float maximum_term, uint64_t term_count, float minimum_step = 0);
 
 /// Collective. All arrays start as zeros.
 Result<NodeState> allocate_node_state(Communicator& communicator, const SolverParameters& parameters,

@@ -167,6 +167,9 @@ void Reconstruction::apply_probe_gradient() const {
   const ProbeSums& sums = state_->get_probe_sums(round_ - 1);
   const float scale = std::exchange(scalars.pending_probe_scale, state_->get_probe_quantization().scale);
   record_previous_error();
+  const ScanSummary& scan = state_->frames.scan;
+  scalars.residual_amplitude = static_cast<float>(
+      std::sqrt(get_error(round_ - 1) * scan.mean_frame_intensity / scan.frame_shape.pixel_count()));
   scalars.slowest_rank = sums.find_slowest_rank(*communicator_);
   if (round_ > kFirstProbeGradientRound) update_probe(*state_, sums.get_gradient(), scale);
   std::ranges::fill(sums.get_values(), 0);
