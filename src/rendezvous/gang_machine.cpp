@@ -13,7 +13,7 @@ GangMachine::GangMachine(proto::LaunchGang launch, std::shared_ptr<const proto::
       clock_(now, 2 * kGangTickInterval),
       exchange_(topology_),
       votes_(topology_),
-      peer_monitor_(topology_, get_first_contact_timeout(launch_)),
+      peer_monitor_(topology_, launch_.attempt_number()),
       rank_activities_(topology_.local_rank_count()),
       child_stall_reports_(topology_.children().size()) {
   launch_report_.set_attempt_id(launch_.attempt_id());
@@ -62,7 +62,7 @@ void GangMachine::handle_fence(uint32_t local_rank, const KeyValues& entries) {
 
 void GangMachine::handle_peer_message(uint32_t node_index, proto::PeerMessage message) {
   if (!is_active() || message.attempt_id() != launch_.attempt_id()) return;
-  peer_monitor_.record_message(node_index, clock_.get_active_time());
+  peer_monitor_.record_message(node_index, message.has_seen_delay(), clock_.get_active_time());
   if (message.has_abort()) return handle_failure(message.abort());
   if (message.has_commit_acknowledged()) return handle_acknowledgement(message.commit_acknowledged());
   if (message.has_ping()) {
@@ -214,6 +214,7 @@ void GangMachine::repeat_reports() {
 
 void GangMachine::send_to_peer(uint32_t node_index, proto::PeerMessage& message) {
   message.set_attempt_id(launch_.attempt_id());
+  message.set_has_seen_delay(peer_monitor_.has_seen_delay());
   host_->send_to_peer(node_index, message);
 }
 

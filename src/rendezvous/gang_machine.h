@@ -73,6 +73,7 @@ class GangMachine {
   void set_master_port(uint32_t port) { master_port_ = port; }
   uint32_t master_port() const { return master_port_; }
 
+  Duration get_connect_timeout() const { return peer_monitor_.get_first_contact_timeout(); }
   State state() const { return state_; }
   bool is_active() const { return state_ == State::kLaunching || state_ == State::kRunning; }
   AttemptId attempt_id() const { return {launch_.attempt_id()}; }

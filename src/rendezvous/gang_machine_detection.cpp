@@ -48,7 +48,7 @@ std::optional<proto::Failure> GangMachine::detect_failure(const StallReport& rep
   // A node whose own ranks exist waits longer, so that the failure names the node that is late.
   const bool has_launched = launched_subtrees_.contains(topology_.node_index());
   if (state_ == State::kLaunching &&
-      active_time >= kNodeLaunchTimeout + (has_launched ? get_first_contact_timeout(launch_) : Duration{})) {
+      active_time >= kNodeLaunchTimeout + (has_launched ? get_connect_timeout() : Duration{})) {
     const uint32_t worker_id = launch_.nodes(topology_.node_index()).address().worker_id();
     proto::Failure failure = make_infrastructure_failure(
         make_error(ErrorCode::kDeadlineExceeded, "worker {} did not pass the start fence within {} s",

@@ -3,29 +3,32 @@
 namespace lockstep {
 namespace {
 
-/// For the first ping on a link that no rank is known to have used. With one rotation it stays below 10 s.
-constexpr Duration kUnusedLinkTimeout = std::chrono::milliseconds(4500);
-constexpr Duration kMinimumFirstContactTimeout = std::chrono::seconds(4);
-constexpr Duration kFirstContactTimeoutPerNode = std::chrono::milliseconds(20);
-constexpr Duration kMaximumFirstContactTimeout = std::chrono::seconds(8);
+using namespace std::chrono_literals;
+
+/// A larger gang has more links that can be late, and loses more work to a false abort.
+constexpr Duration kTimeoutPerNode = 50ms;
+constexpr Duration kMinimumPeerTimeout = 2s;
+/// Exceeds five TCP retransmissions, which take 6.2 s. With one rotation it stays below 10 s.
+constexpr Duration kMaximumPeerTimeout = 6500ms;
+constexpr Duration kMinimumFirstContactTimeout = 4s;
+constexpr Duration kMaximumFirstContactTimeout = 8s;
 /// Later attempts use the maximum, so that a small gang also starts on a network with a slow first packet.
 constexpr uint32_t kShortFirstContactAttemptCount = 2;
+/// Three ticks. Two can pass between punctual heartbeats, because the nodes' ticks drift.
+constexpr Duration kLateHeartbeatInterval = 700ms;
+/// Every link is probed at least once in this many ticks.
+constexpr size_t kRotationTickCount = 12;
 
 }  // namespace
 
-Duration get_first_contact_timeout(const proto::LaunchGang& launch) {
-  if (launch.attempt_number() > kShortFirstContactAttemptCount) return kMaximumFirstContactTimeout;
-  return std::min(kMinimumFirstContactTimeout + launch.nodes_size() * kFirstContactTimeoutPerNode,
-                  kMaximumFirstContactTimeout);
-}
-
-PeerMonitor::PeerMonitor(const GangTopology& topology, Duration first_contact_timeout)
+PeerMonitor::PeerMonitor(const GangTopology& topology, uint32_t attempt_number)
     : topology_(topology),
+      attempt_number_(attempt_number),
       connected_peers_(topology.children().begin(), topology.children().end()),
       // Nodes start their rotations at different peers, so that no node gets all first connections at once.
       last_pinged_link_(topology.node_index() / 2) {
   if (!topology.is_root()) connected_peers_.insert(topology.parent());
-  for (const uint32_t node_index : connected_peers_) deadlines_[node_index] = first_contact_timeout;
+  for (const uint32_t node_index : connected_peers_) wait_start_times_[node_index] = {};
 }
 
 void PeerMonitor::add_link(uint32_t node_index) {
@@ -37,12 +40,17 @@ void PeerMonitor::add_all_links() {
   for (uint32_t node_index = 0; node_index < topology_.node_count(); ++node_index) add_link(node_index);
 }
 
-void PeerMonitor::record_message(uint32_t node_index, Duration active_time) {
+void PeerMonitor::record_message(uint32_t node_index, bool has_peer_seen_delay, Duration active_time) {
+  const bool is_first_message = responsive_peers_.insert(node_index).second;
+  const auto wait = wait_start_times_.find(node_index);
+  const bool is_late =
+      wait != wait_start_times_.end() && active_time - wait->second >= kLateHeartbeatInterval;
+  if (has_peer_seen_delay || (is_late && !is_first_message)) has_seen_delay_ = true;
   connected_peers_.insert(node_index);
   if (is_tree_neighbour(node_index)) {
-    deadlines_[node_index] = active_time + kPeerTimeout;
+    wait_start_times_[node_index] = active_time;
   } else {
-    deadlines_.erase(node_index);
+    wait_start_times_.erase(node_index);
   }
 }
 
@@ -53,9 +61,7 @@ std::vector<uint32_t> PeerMonitor::select_links_to_ping(bool is_node_blocked, Du
   for (size_t step = 0; step < link_count; ++step) {
     const auto next_link = links_.upper_bound(last_pinged_link_);
     last_pinged_link_ = next_link == links_.end() ? *links_.begin() : *next_link;
-    const bool is_unused = has_all_links_ && !connected_peers_.contains(last_pinged_link_);
-    const Duration deadline = active_time + (is_unused ? kUnusedLinkTimeout : kPeerTimeout);
-    const bool has_no_pending_ping = deadlines_.emplace(last_pinged_link_, deadline).second;
+    const bool has_no_pending_ping = wait_start_times_.emplace(last_pinged_link_, active_time).second;
     if (has_no_pending_ping) node_indices.push_back(last_pinged_link_);
   }
   connected_peers_.insert(node_indices.begin(), node_indices.end());
@@ -63,10 +69,24 @@ std::vector<uint32_t> PeerMonitor::select_links_to_ping(bool is_node_blocked, Du
 }
 
 std::optional<uint32_t> PeerMonitor::find_silent_peer(Duration active_time) const {
-  for (const auto& [node_index, deadline] : deadlines_) {
-    if (active_time >= deadline) return node_index;
+  for (const auto& [node_index, start_time] : wait_start_times_) {
+    if (active_time - start_time >= get_timeout(node_index)) return node_index;
   }
   return std::nullopt;
+}
+
+Duration PeerMonitor::get_first_contact_timeout() const {
+  if (has_seen_delay_ || attempt_number_ > kShortFirstContactAttemptCount) return kMaximumFirstContactTimeout;
+  return std::min(kMinimumFirstContactTimeout + topology_.node_count() * kTimeoutPerNode,
+                  kMaximumFirstContactTimeout);
+}
+
+Duration PeerMonitor::get_timeout(uint32_t node_index) const {
+  const bool is_first_contact = !responsive_peers_.contains(node_index);
+  if (is_first_contact && is_tree_neighbour(node_index)) return get_first_contact_timeout();
+  // With has_all_links_, a ping may be the first packet between the two machines.
+  if (has_seen_delay_ || (is_first_contact && has_all_links_)) return kMaximumPeerTimeout;
+  return std::min(kMinimumPeerTimeout + topology_.node_count() * kTimeoutPerNode, kMaximumPeerTimeout);
 }
 
 bool PeerMonitor::is_tree_neighbour(uint32_t node_index) const {

@@ -8,26 +8,23 @@
 
 namespace lockstep {
 
-/// A peer that is silent for this long, while this worker runs, has failed.
-inline constexpr Duration kPeerTimeout = std::chrono::milliseconds(2200);
-/// Every link is probed at least once in this many ticks.
-inline constexpr size_t kRotationTickCount = 20;
-
-/// Applies until a tree neighbour's first message, and to opening a connection. The neighbour's LaunchGang
-/// may arrive late, and some networks take seconds to set up the paths to many new peers.
-Duration get_first_contact_timeout(const proto::LaunchGang& launch);
-
 /// Decides which nodes to ping, and detects silent ones. Of two nodes, the one with the higher index connects
-/// and pings. All times are those of an ActiveClock.
+/// and pings. All times are those of an ActiveClock. journal/heartbeat-timeouts.md explains the timeouts.
 class PeerMonitor {
  public:
-  PeerMonitor(const GangTopology& topology, Duration first_contact_timeout);
+  PeerMonitor(const GangTopology& topology, uint32_t attempt_number);
 
   /// Records that a rank of this node is connected to a rank of `node_index`.
   void add_link(uint32_t node_index);
   /// Adds a link to every node, for a program whose own transport may connect any pair.
   void add_all_links();
-  void record_message(uint32_t node_index, Duration active_time);
+  /// `has_peer_seen_delay` is the sender's has_seen_delay().
+  void record_message(uint32_t node_index, bool has_peer_seen_delay, Duration active_time);
+  /// Whether a heartbeat of this attempt has been late on any node. All timeouts are then at their maximum.
+  bool has_seen_delay() const { return has_seen_delay_; }
+  /// Applies until a tree neighbour's first message, and to opening a connection. The neighbour's LaunchGang
+  /// may arrive late, and some networks take seconds to set up the paths to many new peers.
+  Duration get_first_contact_timeout() const;
 
   /// Returns the linked nodes to ping in this tick: a few in rotation, or all if `is_node_blocked`. A cut
   /// link that is in use blocks the ranks, so a gang that makes progress needs few heartbeats.
@@ -38,14 +35,18 @@ class PeerMonitor {
   const std::set<uint32_t>& get_connected_peers() const { return connected_peers_; }
 
  private:
+  Duration get_timeout(uint32_t node_index) const;
   bool is_tree_neighbour(uint32_t node_index) const;
 
   const GangTopology& topology_;
+  uint32_t attempt_number_;
   std::set<uint32_t> connected_peers_;
+  std::set<uint32_t> responsive_peers_;  ///< They have sent at least one message.
   std::set<uint32_t> links_;
+  bool has_seen_delay_ = false;
   bool has_all_links_ = false;
   uint32_t last_pinged_link_ = 0;
-  std::map<uint32_t, Duration> deadlines_;  ///< Of the nodes from which a message is due.
+  std::map<uint32_t, Duration> wait_start_times_;  ///< Of the nodes from which a message is due.
 };
 
 }  // namespace lockstep

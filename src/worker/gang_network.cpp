@@ -7,7 +7,7 @@
 namespace lockstep {
 namespace {
 
-/// A fragment crosses a link of 1 Mbit/s that eight children share within kPeerTimeout.
+/// A fragment crosses a link of 1 Mbit/s that eight children share within the shortest heartbeat timeout.
 constexpr size_t kFragmentSizeBytes = size_t{16} << 10;
 constexpr size_t kMaximumPeerMessageSizeBytes = size_t{256} << 20;
 constexpr size_t kMaximumLinkRequestSizeBytes = 64;
@@ -72,7 +72,8 @@ void GangNetwork::send_frame(uint32_t node_index, std::string frame) {
   peer.unsent_frames.push_back(std::move(frame));
   if (peer.connect_operation || node_index > machine_.topology().node_index()) return;
   peer.connect_operation = port_.connect_to_peer(
-      machine_.launch(), make_hello(node_index), [this, node_index](Result<FileDescriptor> socket) {
+      machine_.launch().nodes(node_index).address(), make_hello(node_index), machine_.get_connect_timeout(),
+      [this, node_index](Result<FileDescriptor> socket) {
         if (!socket.ok()) return machine_.handle_peer_disconnected(node_index, socket.status());
         attach_peer(node_index, std::move(*socket));
       });
@@ -134,8 +135,9 @@ void GangNetwork::open_rank_link(uint32_t local_rank, const Frame& frame) {
   hello.mutable_rank_link()->set_target_rank(request.peer_rank());
   hello.mutable_rank_link()->set_channel(request.channel());
   const auto operation = link_operations_.emplace(link_operations_.end());
-  *operation =
-      port_.connect_to_peer(machine_.launch(), std::move(hello), [=, this](Result<FileDescriptor> socket) {
+  *operation = port_.connect_to_peer(
+      machine_.launch().nodes(node_index).address(), std::move(hello), machine_.get_connect_timeout(),
+      [=, this](Result<FileDescriptor> socket) {
         if (!socket.ok()) return machine_.handle_peer_disconnected(node_index, socket.status());
         machine_.handle_link_opened(node_index);
         deliver_rank_link(

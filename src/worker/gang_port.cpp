@@ -1,7 +1,6 @@
 #include "worker/gang_port.h"
 
 #include "net/authentication.h"
-#include "rendezvous/peer_monitor.h"
 
 namespace lockstep {
 namespace {
@@ -41,13 +40,11 @@ void GangPort::close_expired_connections(TimePoint now) {
   });
 }
 
-PendingOperation GangPort::connect_to_peer(const proto::LaunchGang& launch, proto::GangHello hello,
-                                           SocketCallback on_connected) {
-  const proto::WorkerAddress& address = launch.nodes(static_cast<int>(hello.target_node_index())).address();
+PendingOperation GangPort::connect_to_peer(const proto::WorkerAddress& address, proto::GangHello hello,
+                                           Duration timeout, SocketCallback on_connected) {
   hello.set_protocol_version(kGangProtocolVersion);
   return connect_authenticated(loop_, {address.host(), static_cast<uint16_t>(address.gang_port())}, key_,
-                               hello.SerializeAsString(), get_first_contact_timeout(launch),
-                               std::move(on_connected));
+                               hello.SerializeAsString(), timeout, std::move(on_connected));
 }
 
 Status GangPort::check_hello(const std::string& bytes) const {

@@ -27,9 +27,9 @@ class GangPort {
   /// Closes held connections whose attempt has ended or has not been launched in time.
   void close_expired_connections(TimePoint now);
 
-  /// Connects to the target node of `hello`. Fails with kAborted if the attempt has ended there.
-  [[nodiscard]] PendingOperation connect_to_peer(const proto::LaunchGang& launch, proto::GangHello hello,
-                                                 SocketCallback on_connected);
+  /// Connects to another worker's gang port. Fails with kAborted if the attempt has ended there.
+  [[nodiscard]] PendingOperation connect_to_peer(const proto::WorkerAddress& address, proto::GangHello hello,
+                                                 Duration timeout, SocketCallback on_connected);
 
  private:
   struct HeldConnection {

@@ -122,6 +122,7 @@ TEST_P(GangSizeTest, SpreadsTheOriginalFailureWithoutTheCoordinator) {
 class RunningGangTest : public testing::Test {
  protected:
   static constexpr uint32_t kNodeCount = 20;
+  static constexpr Duration kPeerTimeout = 3s;
 
   RunningGangTest() { gang_.launch_all_ranks(); }
 
@@ -174,7 +175,7 @@ TEST_F(RunningGangTest, IgnoresMessagesOfAnotherAttempt) {
 
 TEST_F(RunningGangTest, DetectsAOneWayCutOfATreeLink) {
   gang_.cut_links.emplace(0, 1);
-  gang_.advance_time(2500ms);
+  gang_.advance_time(kPeerTimeout + kGangTickInterval);
   EXPECT_EQ(gang_.count_stopped_nodes(), kNodeCount);
   EXPECT_EQ(gang_.find_first_failure().value().suspect_worker_id(), 1);
 }
@@ -184,7 +185,7 @@ TEST_F(RunningGangTest, DetectsACutOnlyBetweenNodesWhoseRanksAreConnected) {
   gang_.advance_time(10s);
   EXPECT_FALSE(gang_.find_first_failure());
   gang_.nodes[19].handle_link_opened(4);
-  gang_.advance_time(2500ms);
+  gang_.advance_time(kPeerTimeout + kGangTickInterval);
   EXPECT_EQ(gang_.get_failure_message(), "worker 5 is unreachable from worker 20: heartbeat timeout");
 }
 
@@ -192,8 +193,20 @@ TEST_F(RunningGangTest, ProbesAllLinksAtOnceWhileARankIsBlocked) {
   for (uint32_t index = 0; index < 19; ++index) gang_.nodes[19].handle_link_opened(index);
   enter_collective(*gang_.hosts[19], 1, "barrier()");
   gang_.cut_links.emplace(9, 19);
-  gang_.advance_time(2500ms);
+  gang_.advance_time(kPeerTimeout + kGangTickInterval);
   EXPECT_EQ(gang_.find_first_failure().value().suspect_worker_id(), 10);
+}
+
+TEST_F(RunningGangTest, OneLateHeartbeatExtendsTheTimeoutOfEveryLink) {
+  gang_.cut_links.emplace(1, 0);
+  gang_.advance_time(500ms);
+  gang_.cut_links.clear();
+  gang_.advance_time(1s);
+  gang_.cut_links.emplace(19, gang_.nodes[19].topology().parent());
+  gang_.advance_time(6250ms);
+  EXPECT_FALSE(gang_.find_first_failure());
+  gang_.advance_time(kGangTickInterval);
+  EXPECT_THAT(gang_.get_failure_message(), HasSubstr("heartbeat timeout"));
 }
 
 TEST_F(RunningGangTest, DiscountsItsOwnPause) {
