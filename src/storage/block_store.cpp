@@ -17,7 +17,6 @@ Result<BlockStore> BlockStore::open(Disk& disk, const BlockStoreOptions& options
   BlockStore store(disk, options);
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.list_files());
   for (const std::string& name : names) {
-    if (SpareFiles::is_spare_name(name)) LOCKSTEP_RETURN_IF_ERROR(disk.remove_file(name));
     const std::optional<BlockKey> key = parse_block_file_name(name);
     if (!key) continue;
     LOCKSTEP_RETURN_IF_ERROR(key->writer_id == kTemporaryWriterId ? disk.remove_file(name)
@@ -93,10 +92,9 @@ Status BlockStore::write_append(const wire::Append& request, ByteSpan payload, D
   const bool is_new = existing == nullptr || !existing->is_verified || existing->is_corrupt;
   LOCKSTEP_RETURN_IF_ERROR(check_append(request, payload, is_new ? BlockPrefix() : existing->header.written));
   if (!files.contains(key)) {
-    const std::string name = get_block_file_name(key);
-    LOCKSTEP_ASSIGN_OR_RETURN(files[key].file,
-                              is_new ? spare_files_.create_file(name, kBlockHeaderSizeBytes + payload.size())
-                                     : disk_->open_file(name, OpenMode::kWrite));
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        files[key].file,
+        disk_->open_file(get_block_file_name(key), is_new ? OpenMode::kCreate : OpenMode::kWrite));
   }
   DirtyFile& dirty = files.at(key);
   dirty.needs_sync |= request.needs_sync();
@@ -104,9 +102,7 @@ Status BlockStore::write_append(const wire::Append& request, ByteSpan payload, D
   Entry& entry = entries_[key];
   if (is_new) {
     set_charge(entry, 0);
-    entry = {.header = {.first_sequence_number = request.first_sequence_number()},
-             .is_verified = true,
-             .is_reusable = true};
+    entry = {.header = {.first_sequence_number = request.first_sequence_number()}, .is_verified = true};
   }
   if (request.offset() < entry.header.written.size_bytes) return {};
 
@@ -209,19 +205,12 @@ Status BlockStore::install_copy(BlockKey temporary_key, BlockKey key, uint64_t f
 void BlockStore::delete_replica(BlockKey key) {
   if (Entry* entry = find_value(entries_, key)) {
     // If the file remains, the inventory after the next restart reports it again.
-    const std::string name = get_block_file_name(key);
-    const Status status =
-        entry->is_reusable && !entry->is_corrupt ? spare_files_.release_file(name) : disk_->remove_file(name);
+    const Status status = disk_->remove_file(get_block_file_name(key));
     if (!status.ok()) log_warning("cannot delete a replica: {}", status.message());
     set_charge(*entry, 0);
     entries_.erase(key);
   }
   report_replica(key);
-}
-
-void BlockStore::remove_spare_files() {
-  const Status status = spare_files_.remove_all_files();
-  if (!status.ok()) log_warning("cannot delete a spare file: {}", status.message());
 }
 
 void BlockStore::probe_replica(BlockKey key) { *report_.add_probed_replicas() = describe_replica(key); }

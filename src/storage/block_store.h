@@ -7,7 +7,6 @@
 #include "proto/storage_control.pb.h"
 #include "proto/storage_transfer.pb.h"
 #include "storage/block_file.h"
-#include "storage/spare_files.h"
 
 namespace lockstep::storage {
 
@@ -44,8 +43,6 @@ class BlockStore {
   /// Atomically and durably replaces the replica of `key` by a synced temporary block.
   Status install_copy(BlockKey temporary_key, BlockKey key, uint64_t first_sequence_number);
   void delete_replica(BlockKey key);
-  /// Removes the files that delete_replica has kept for reuse.
-  void remove_spare_files();
   void probe_replica(BlockKey key);
   void fence_segment(const wire::FenceSegment& fence);
   /// Verifies the next replicas in rotation, until about `budget_bytes` have been read.
@@ -61,8 +58,7 @@ class BlockStore {
     uint64_t charged_bytes = 0;  ///< Counted against the quota.
     bool is_verified = false;    ///< This process has written or read all of `header.written`.
     bool has_durable_name = false;
-    bool is_reusable = false;  ///< This process created the file, so no crash has left it a second name.
-    bool is_corrupt = false;   ///< Synced bytes were lost.
+    bool is_corrupt = false;  ///< Synced bytes were lost.
   };
 
   struct DirtyFile {
@@ -73,8 +69,7 @@ class BlockStore {
   };
   using DirtyFiles = std::map<BlockKey, DirtyFile>;
 
-  BlockStore(Disk& disk, const BlockStoreOptions& options)
-      : disk_(&disk), options_(options), spare_files_(disk) {}
+  BlockStore(Disk& disk, const BlockStoreOptions& options) : disk_(&disk), options_(options) {}
 
   Status load_replica(BlockKey key);
   Status check_append(const wire::Append& request, ByteSpan payload, const BlockPrefix& written) const;
@@ -89,7 +84,6 @@ class BlockStore {
 
   Disk* disk_;
   BlockStoreOptions options_;
-  SpareFiles spare_files_;
   std::map<BlockKey, Entry> entries_;
   uint64_t used_bytes_ = 0;
   /// Volatile, because a restart changes the incarnation and so fences every segment.

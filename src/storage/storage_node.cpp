@@ -9,7 +9,6 @@ namespace {
 constexpr Duration kReadTimeout = std::chrono::seconds(10);
 constexpr Duration kScrubInterval = std::chrono::minutes(2);
 constexpr uint64_t kScrubBudgetBytes = uint64_t{32} << 20;
-constexpr Duration kSpareFileTimeout = std::chrono::seconds(10);
 /// Beyond it, the oldest unanswered lookup fails.
 constexpr size_t kMaximumLookupCount = 4096;
 
@@ -53,10 +52,6 @@ void StorageNode::handle_command(const proto::StorageCommand& envelope) {
   // Each command is a task of its own, so that appends interleave with a long list.
   for (const proto::BlockId& id : command.deletions()) {
     disk_thread_.submit_work([key = to_block_key(id)](BlockStore& store) { store.delete_replica(key); });
-  }
-  if (!command.deletions().empty()) {
-    spare_file_timer_.start(kSpareFileTimeout,
-                            [this] { disk_thread_.submit_work(&BlockStore::remove_spare_files); });
   }
   for (const proto::BlockId& id : command.probes()) {
     disk_thread_.submit_work([key = to_block_key(id)](BlockStore& store) { store.probe_replica(key); });

@@ -46,7 +46,6 @@ class StorageNode {
   ReplicaCopier copier_;
   TransferServer transfer_server_;
   Timer scrub_timer_;
-  Timer spare_file_timer_{loop_};
 };
 
 }  // namespace lockstep::storage

@@ -196,41 +196,6 @@ TEST_F(BlockStoreTest, InstalledCopySurvivesPowerLossAndUnfinishedCopyIsRemoved)
   EXPECT_EQ(prefix.first_sequence_number(), 12);
 }
 
-TEST_F(BlockStoreTest, ReusedFileNeverShowsTheRecordsOfItsPreviousBlock) {
-  constexpr BlockKey kPreviousKey{8, 1};
-  for (uint64_t seed = 0; seed < 50; ++seed) {
-    disk_ = {};
-    sent_contents_.clear();
-    restart_store();
-    ASSERT_OK(append_bytes(encode_records({"one", "two", "three"}), kPreviousKey));
-    const size_t previous_size_bytes = disk_.get_content(get_block_file_name(kPreviousKey)).size();
-    store_->delete_replica(kPreviousKey);
-
-    const std::string payload = encode_records({"new"});
-    wire::Append request = make_append(payload);
-    request.set_needs_sync(seed % 2 == 0);
-    ASSERT_OK(execute_append(request, payload));
-    ASSERT_EQ(get_file_content().size(), previous_size_bytes);
-    std::mt19937_64 random_engine(seed);
-    disk_.tear_unsynced_writes(random_engine);
-    restart_store();
-
-    const wire::SegmentPrefix prefix = fence_segment().prefix();
-    if (!request.needs_sync() && prefix.record_count() == 0) continue;
-    EXPECT_EQ(prefix.crc32c(), request.crc32c()) << "seed " << seed;
-  }
-}
-
-TEST_F(BlockStoreTest, RemovesSpareFilesOnRequestAndAtRestart) {
-  for (const bool restarts : {false, true}) {
-    sent_contents_.clear();
-    ASSERT_OK(append_bytes("abc"));
-    store_->delete_replica(kKey);
-    restarts ? restart_store() : store_->remove_spare_files();
-    EXPECT_THAT(*disk_.list_files(), testing::IsEmpty());
-  }
-}
-
 TEST_F(BlockStoreTest, RefusesAnotherFormatVersion) {
   ASSERT_OK(append_bytes("abc"));
   std::string& content = get_file_content();

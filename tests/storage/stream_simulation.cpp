@@ -331,7 +331,7 @@ Status StreamSimulation::check_stream() {
     LOCKSTEP_RETURN_IF_ERROR(writer_->get_status());
   size_t file_count = 0;
   for (auto& [worker_id, worker] : workers_) {
-    file_count += std::ranges::count_if(*worker.disk.list_files(), std::not_fn(SpareFiles::is_spare_name));
+    file_count += worker.disk.list_files()->size();
     worker.disk.drop_unsynced_writes();
   }
   if (std::cmp_not_equal(file_count, 2 * stream->manifest.parts_size())) {
