@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration kIdleExecutorTimeout = std::chrono::seconds(10);
 /// Thousands of tasks may share a host, and no peer waits for a frozen one.
-constexpr Duration kTaskInspectionInterval = std::chrono::seconds(6);
+constexpr Duration kTaskInspectionInterval = std::chrono::seconds(30);
 
 }  // namespace
 
