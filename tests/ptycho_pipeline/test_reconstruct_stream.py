@@ -88,6 +88,8 @@ def test_position_count_mismatch_keeps_the_frames(
     process = start_reconstruction(detector.address, positions=positions_path, name="mismatch")
     detector.send_series(1)
     assert "100 frames, but there are 101 positions" in wait_for_failure(process)
+    datasets = shared_cluster.run_json("data", "list", "mismatch")["datasets"]
+    assert [dataset["name"] for dataset in datasets] == ["mismatch/1-test", "mismatch/1-test/description"]
     wait_for_report(start_reconstruction("mismatch/1-test"))
     assert read_image(result_path) == expected_image
     assert "already exists" in wait_for_failure(start_reconstruction(detector.address, name="mismatch"))

@@ -1,8 +1,8 @@
 #include "ptycho/benchmark/roofline.h"
 
-#include <cmath>
+#include <fftw3.h>
 
-#include "ptycho/solver/fft/fourier_transform.h"
+#include <cmath>
 
 namespace lockstep::ptycho {
 namespace {
@@ -16,14 +16,22 @@ constexpr double kReplicationFactor = 3;
 
 double measure_transform_seconds(FrameShape shape) {
   constexpr int kRepeatCount = 200;
-  FourierTransform transform(shape);
-  for (uint32_t row = 0; row < shape.height; ++row) std::ranges::fill(transform.get_row(row), Complex());
+  constexpr int kRowPadding = 8;  // Keeps a column's elements in different cache sets.
+  const int sizes[] = {static_cast<int>(shape.height), static_cast<int>(shape.width)};
+  const int padded_sizes[] = {sizes[0], sizes[1] + kRowPadding};
+  const size_t element_count = size_t{shape.height} * padded_sizes[1];
+  fftwf_complex* data = fftwf_alloc_complex(element_count);
+  fftwf_plan plan = fftwf_plan_many_dft(2, sizes, 1, data, padded_sizes, 1, 0, data, padded_sizes, 1, 0,
+                                        FFTW_FORWARD, FFTW_MEASURE);
+  std::memset(data, 0, element_count * sizeof(fftwf_complex));
   Duration shortest = Duration::max();
   for (int index = 0; index < kRepeatCount; ++index) {
     const TimePoint start_time = Clock::now();
-    transform.transform_forward();
+    fftwf_execute(plan);
     shortest = std::min(shortest, Clock::now() - start_time);
   }
+  fftwf_destroy_plan(plan);
+  fftwf_free(data);
   return to_seconds(shortest);
 }
 
@@ -32,9 +40,12 @@ double compute_round_bytes(const SolverResult& solution, AllreduceMode mode, dou
   const auto object_pixels = static_cast<double>(solution.object.values.size());
   const double probe_side = solution.probe.shape.width;
   const double region_side = (std::sqrt(object_pixels) - probe_side) / std::sqrt(node_count) + probe_side;
-  const double region_pixels = mode == AllreduceMode::kDense ? object_pixels : region_side * region_side;
-  return 2 * (kObjectSumBytesPerPixel * (node_count * region_pixels - object_pixels) +
-              kProbeSumBytesPerPixel * (node_count - 1) * probe_side * probe_side);
+  // The zeros outside a node's region pack to almost nothing, so the modes differ only in what a node
+  // receives.
+  const double sent_pixels = region_side * region_side;
+  const double received_pixels = mode == AllreduceMode::kDense ? object_pixels : sent_pixels;
+  return kObjectSumBytesPerPixel * (node_count * (sent_pixels + received_pixels) - 2 * object_pixels) +
+         2 * kProbeSumBytesPerPixel * (node_count - 1) * probe_side * probe_side;
 }
 
 }  // namespace

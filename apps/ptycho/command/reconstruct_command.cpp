@@ -117,6 +117,7 @@ Status reconstruct_live_scan(const GlobalOptions& global, ReconstructOptions& op
   };
   const Result<ScanResult> result = get_result();
   progress.reset();
+  if (result.status().code() != ErrorCode::kDeadlineExceeded) delete_live_pipeline(client, pipeline.name);
   if (!result.ok())
     return scan.message_status.ok() ? result.status()
                                     : scan.message_status.with_context(result.status().message());

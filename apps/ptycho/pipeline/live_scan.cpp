@@ -8,6 +8,8 @@ namespace {
 /// The malformed message may have been the start or the end, so the wait ends when no more messages arrive.
 constexpr Duration kMalformedStreamTimeout = std::chrono::seconds(3);
 
+constexpr Duration kStopTimeout = std::chrono::seconds(5);
+
 class LiveScanMonitor {
  public:
   LiveScanMonitor(Client& client, const PipelineOptions& options, JobId job_id, ProgressLine& progress)
@@ -85,8 +87,16 @@ Result<LiveScan> receive_live_scan(Client& client, PipelineOptions options, Prog
   if (status.code() != ErrorCode::kDeadlineExceeded) {
     std::ignore = PipelineStore(client, options.name).request_stop();
     if (scan.status.job_id != JobId()) std::ignore = client.cancel_job(scan.status.job_id);
+    delete_live_pipeline(client, options.name);
   }
   return status;
+}
+
+void delete_live_pipeline(Client& client, const std::string& name) {
+  const Result<PipelineState> state = PipelineStore(client, name).read_state();
+  if (!state.ok()) return;
+  const Result<JobInfo> job = client.wait_for_job(state->job_id, kStopTimeout);
+  if (job.ok() && job->has_ended()) std::ignore = client.delete_dataset(name);
 }
 
 }  // namespace lockstep::ptycho

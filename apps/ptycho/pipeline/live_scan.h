@@ -14,4 +14,8 @@ struct LiveScan {
 /// without cancelling, the cluster still stores and reconstructs the series.
 Result<LiveScan> receive_live_scan(Client& client, PipelineOptions options, ProgressLine& progress);
 
+/// Deletes the state of that pipeline, but not its scan, if its services end within a few seconds. Call it
+/// after the scan's job has ended.
+void delete_live_pipeline(Client& client, const std::string& name);
+
 }  // namespace lockstep::ptycho
