@@ -15,12 +15,14 @@ class SocketChannel final : public ByteChannel {
 
   size_t write_some(std::span<iovec> buffers) override {
     const msghdr message{.msg_iov = buffers.data(), .msg_iovlen = buffers.size()};
-    return handle_result(sendmsg(socket_.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL), readiness_.is_writable);
+    return handle_result(sendmsg(socket_.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL),
+                         readiness_.is_writable);
   }
 
   size_t read_some(std::span<iovec> buffers) override {
     msghdr message{.msg_iov = buffers.data(), .msg_iovlen = buffers.size()};
-    const size_t size_bytes = handle_result(recvmsg(socket_.get(), &message, MSG_DONTWAIT), readiness_.is_readable);
+    const size_t size_bytes =
+        handle_result(recvmsg(socket_.get(), &message, MSG_DONTWAIT), readiness_.is_readable);
     size_t capacity_bytes = 0;
     for (const iovec& buffer : buffers) capacity_bytes += buffer.iov_len;
     // epoll(7): a short read has drained a stream socket, which saves the call that returns EAGAIN.

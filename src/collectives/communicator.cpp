@@ -20,7 +20,8 @@ bool is_point_to_point(const Operation& operation) {
 
 class GangCommunicator final : public RuntimeCommunicator {
  public:
-  GangCommunicator(Topology topology, std::shared_ptr<NodeMemory> memory, StatusPage page, CommunicatorOptions& options)
+  GangCommunicator(Topology topology, std::shared_ptr<NodeMemory> memory, StatusPage page,
+                   CommunicatorOptions& options)
       : context_(std::move(topology), std::move(memory), options),
         timeout_(options.timeout),
         on_first_barrier_(std::move(options.on_first_barrier)),
@@ -56,7 +57,8 @@ class GangCommunicator final : public RuntimeCommunicator {
     const CallerScope scope(engine_);
     LOCKSTEP_RETURN_IF_ERROR(context_.executor.status());
     Result<SharedBuffer> buffer = SharedBuffer();
-    LOCKSTEP_RETURN_IF_ERROR(wait_for_task(allocate_for_node(context_, node_barrier_, size_bytes, buffer), nullptr));
+    LOCKSTEP_RETURN_IF_ERROR(
+        wait_for_task(allocate_for_node(context_, node_barrier_, size_bytes, buffer), nullptr));
     return buffer;
   }
 
@@ -68,9 +70,10 @@ class GangCommunicator final : public RuntimeCommunicator {
 
   Status set_tuning(const CollectiveTuning& tuning) override {
     const size_t segment_size = tuning.segment_size_bytes;
-    if (segment_size != 0 && (segment_size < kMinimumSegmentSizeBytes || segment_size > kMaximumSegmentSizeBytes)) {
-      return make_error(ErrorCode::kInvalidArgument, "segment_size_bytes is {}, expected 0 or {} to {}", segment_size,
-                        kMinimumSegmentSizeBytes, kMaximumSegmentSizeBytes);
+    if (segment_size != 0 &&
+        (segment_size < kMinimumSegmentSizeBytes || segment_size > kMaximumSegmentSizeBytes)) {
+      return make_error(ErrorCode::kInvalidArgument, "segment_size_bytes is {}, expected 0 or {} to {}",
+                        segment_size, kMinimumSegmentSizeBytes, kMaximumSegmentSizeBytes);
     }
     const auto schedule = static_cast<uint64_t>(tuning.schedule);
     if (tuning.schedule > AllreduceSchedule::kTwoDimensional) {
@@ -90,7 +93,8 @@ class GangCommunicator final : public RuntimeCommunicator {
     Operation operation;
     LOCKSTEP_RETURN_IF_ERROR(prepare_operation(collective, context_.topology, operation));
     LOCKSTEP_RETURN_IF_ERROR(run_operation(operation));
-    if (collective.kind == CollectiveKind::kBarrier && on_first_barrier_) std::exchange(on_first_barrier_, nullptr)();
+    if (collective.kind == CollectiveKind::kBarrier && on_first_barrier_)
+      std::exchange(on_first_barrier_, nullptr)();
     return {};
   }
 
@@ -108,7 +112,8 @@ class GangCommunicator final : public RuntimeCommunicator {
     LOCKSTEP_RETURN_IF_ERROR(prepare_operation({CollectiveKind::kAllreduce, values, values, type, reduction},
                                                context_.topology, pending->operation));
     if (!values.empty() && !context_.memory->contains(values.data())) {
-      return make_error(ErrorCode::kInvalidArgument, "the values of a node allreduce are not in a node buffer");
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the values of a node allreduce are not in a node buffer");
     }
     pending->operation.record.arguments.kind = OperationKind::kNodeAllreduce;
     return start_node_call(std::move(pending), nullptr);
@@ -121,13 +126,15 @@ class GangCommunicator final : public RuntimeCommunicator {
     const CallerScope scope(engine_);
     LOCKSTEP_RETURN_IF_ERROR(enter_operation(operation));
     RegionPlan& plan = region_allreduces_.emplace_back(std::move(regions)).plan();
-    LOCKSTEP_RETURN_IF_ERROR(wait_for_task(execute_in_order(operation, /*is_deferred=*/false, &plan), &operation));
+    LOCKSTEP_RETURN_IF_ERROR(
+        wait_for_task(execute_in_order(operation, /*is_deferred=*/false, &plan), &operation));
     return RegionPlanId{static_cast<uint32_t>(region_allreduces_.size())};
   }
 
   Request start_region_allreduce(RegionPlanId plan) override {
     if (plan.value == 0 || plan.value > region_allreduces_.size()) {
-      return make_error(ErrorCode::kInvalidArgument, "plan {} is not a result of plan_region_allreduce", plan);
+      return make_error(ErrorCode::kInvalidArgument, "plan {} is not a result of plan_region_allreduce",
+                        plan);
     }
     auto pending = std::make_unique<PendingOperation>(*this);
     pending->operation.record.arguments = {.kind = OperationKind::kRegionAllreduce, .count = plan.value};
@@ -171,7 +178,8 @@ class GangCommunicator final : public RuntimeCommunicator {
     const uint64_t index = started_collective_count_++;
     if (is_deferred) co_await engine_.defer_task();
     co_await context_.executor.wait_until([this, index] { return completed_collective_count_ == index; });
-    const Task task = plan ? build_region_plan(context_, operation, *plan) : execute_collective(context_, operation);
+    const Task task =
+        plan ? build_region_plan(context_, operation, *plan) : execute_collective(context_, operation);
     co_await task;
     ++completed_collective_count_;
   }
@@ -193,7 +201,8 @@ class GangCommunicator final : public RuntimeCommunicator {
   Task drive_node_call(const Operation& operation, uint64_t index, RegionAllreduce* region) {
     co_await engine_.defer_task();
     co_await node_calls_.wait_for_ranks(index);
-    const Task task = region ? region->execute_plan(context_, operation.record) : allreduce_node_values(context_, operation);
+    const Task task = region ? region->execute_plan(context_, operation.record)
+                             : allreduce_node_values(context_, operation);
     co_await task;
     node_calls_.complete_call(index);
   }
@@ -213,11 +222,12 @@ class GangCommunicator final : public RuntimeCommunicator {
 
   /// `operation` is null for a barrier or an allocation of the node.
   Status wait_until(const std::function<bool()>& is_done, const Operation* operation) {
-    log_.begin_wait(operation && is_point_to_point(*operation) ? std::optional(operation->root) : std::nullopt);
+    log_.begin_wait(operation && is_point_to_point(*operation) ? std::optional(operation->root)
+                                                               : std::nullopt);
     if (!engine_.run_until(is_done, timeout_)) {
-      context_.executor.report_error(make_error(ErrorCode::kDeadlineExceeded,
-                                                "collective timeout: rank {} made no progress for {:g} s in {}", rank(),
-                                                to_seconds(timeout_), describe_wait(operation)));
+      context_.executor.report_error(make_error(
+          ErrorCode::kDeadlineExceeded, "collective timeout: rank {} made no progress for {:g} s in {}",
+          rank(), to_seconds(timeout_), describe_wait(operation)));
     }
     log_.end_wait(operation ? operation->record.sequence_number : 0);
     return context_.executor.status();
@@ -226,7 +236,8 @@ class GangCommunicator final : public RuntimeCommunicator {
   std::string describe_wait(const Operation* operation) const {
     if (!operation) return "node_barrier or allocate_node_buffer";
     const std::string call = describe_arguments(operation->record.arguments);
-    if (is_point_to_point(*operation)) return fmt::format("{} with peer {} and tag {}", call, operation->root, operation->tag);
+    if (is_point_to_point(*operation))
+      return fmt::format("{} with peer {} and tag {}", call, operation->root, operation->tag);
     const std::string ranks = log_.list_missing_ranks(operation->record.sequence_number);
     return fmt::format("{}; missing ranks of its node: {}", call, ranks.empty() ? "none" : ranks);
   }
@@ -258,15 +269,16 @@ Result<std::unique_ptr<RuntimeCommunicator>> create_communicator(CommunicatorOpt
                       collectives::kMaximumLocalRankCount);
   }
   if (options.rank >= rank_count) {
-    return make_error(ErrorCode::kInvalidArgument, "rank {} is not below rank_count {}", options.rank, rank_count);
+    return make_error(ErrorCode::kInvalidArgument, "rank {} is not below rank_count {}", options.rank,
+                      rank_count);
   }
   collectives::Topology topology(options.rank, std::move(options.node_rank_counts), options.host_rank_count);
-  LOCKSTEP_ASSIGN_OR_RETURN(auto memory,
-                            collectives::NodeMemory::map_file(options.files.memory.get(), topology.local_rank_count));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      auto memory, collectives::NodeMemory::map_file(options.files.memory.get(), topology.local_rank_count));
   LOCKSTEP_ASSIGN_OR_RETURN(StatusPage page,
                             StatusPage::map_file(options.files.status_page.get(), topology.local_rank_count));
-  auto communicator =
-      std::make_unique<collectives::GangCommunicator>(std::move(topology), std::move(memory), std::move(page), options);
+  auto communicator = std::make_unique<collectives::GangCommunicator>(std::move(topology), std::move(memory),
+                                                                      std::move(page), options);
   LOCKSTEP_RETURN_IF_ERROR(communicator->open_descriptors());
   return communicator;
 }

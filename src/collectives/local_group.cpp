@@ -24,7 +24,8 @@ void StepBarrier::arrive(uint64_t step_count) {
   const uint64_t minimum_step = get_minimum_step();
   if (minimum_step <= previous_step) return;
   poller_.wake_ranks([&](uint32_t local_rank) {
-    return local_rank != topology_.local_rank && memory_.get_rank_control(local_rank).*counter_ <= minimum_step;
+    return local_rank != topology_.local_rank &&
+           memory_.get_rank_control(local_rank).*counter_ <= minimum_step;
   });
 }
 
@@ -45,8 +46,8 @@ Task LocalGroup::announce_operation(const Operation& operation, uint64_t paramet
     Announcement& other = announcements_[local_rank];
     std::memcpy(&other, memory_.get_staging_slot(local_rank, round_), sizeof(other));
     if (other.record.hash == own.record.hash) continue;
-    co_await executor_.report_error(
-        make_mismatch_error(topology_.rank, own.record, topology_.get_first_local_rank() + local_rank, other.record));
+    co_await executor_.report_error(make_mismatch_error(
+        topology_.rank, own.record, topology_.get_first_local_rank() + local_rank, other.record));
   }
 }
 
@@ -71,7 +72,8 @@ Task LocalGroup::reserve_scratch(size_t size_bytes) {
     offset = memory_.get_offset(get_scratch());
   }
   co_await synchronize();
-  std::optional<SharedBuffer> buffer = memory_.retain_buffer(ByteSpan(memory_.get_address(offset), size_bytes));
+  std::optional<SharedBuffer> buffer =
+      memory_.retain_buffer(ByteSpan(memory_.get_address(offset), size_bytes));
   LOCKSTEP_CHECK(buffer.has_value());
   scratch_ = *std::move(buffer);
 }

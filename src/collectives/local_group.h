@@ -46,9 +46,9 @@ struct Announcement {
 
 /// The state of the collectives that execute one at a time.
 ///
-/// Data that other ranks cannot address passes through staging slots, in rounds. In a round, each rank writes its
-/// own slot, synchronizes, and reads the others' slots until it synchronizes in the next round. Consecutive rounds
-/// use different slots, so a round needs only one barrier.
+/// Data that other ranks cannot address passes through staging slots, in rounds. In a round, each rank writes
+/// its own slot, synchronizes, and reads the others' slots until it synchronizes in the next round.
+/// Consecutive rounds use different slots, so a round needs only one barrier.
 class LocalGroup {
  public:
   static constexpr size_t kSlotCapacityBytes = kStagingSlotSizeBytes - kCacheLineSizeBytes;

@@ -9,9 +9,10 @@ size_t get_slot_index(uint64_t call_index) { return call_index % kMaximumConcurr
 
 Status NodeCalls::check_capacity() const {
   if (!is_slot_used_[get_slot_index(started_count_)]) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "{} node and region allreduces have been started since the oldest one that has not been waited for",
-                    kMaximumConcurrentOperationCount);
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "{} node and region allreduces have been started since the oldest one that has not been waited for",
+      kMaximumConcurrentOperationCount);
 }
 
 uint64_t NodeCalls::start_call(const Operation& operation, uint32_t driver_local_rank) {
@@ -43,12 +44,14 @@ Task NodeCalls::wait_for_ranks(uint64_t index) {
     const NodeCall& other = get_control(local_rank).calls[get_slot_index(index)];
     const uint32_t other_rank = topology.get_first_local_rank() + local_rank;
     if (other.record.hash != own.record.hash) {
-      co_await executor.report_error(make_mismatch_error(topology.rank, own.record, other_rank, other.record));
+      co_await executor.report_error(
+          make_mismatch_error(topology.rank, own.record, other_rank, other.record));
     }
     if (other.buffer_offset == own.buffer_offset) continue;
-    const Status error = make_error(ErrorCode::kInvalidArgument,
-                                    "rank {} and rank {} passed different memory to {}, expected one node buffer",
-                                    topology.rank, other_rank, describe_arguments(own.record.arguments));
+    const Status error =
+        make_error(ErrorCode::kInvalidArgument,
+                   "rank {} and rank {} passed different memory to {}, expected one node buffer",
+                   topology.rank, other_rank, describe_arguments(own.record.arguments));
     co_await executor.report_error(error);
   }
 }
@@ -56,7 +59,8 @@ Task NodeCalls::wait_for_ranks(uint64_t index) {
 void NodeCalls::complete_call(uint64_t index) {
   context_.memory->get_node_control().completed_calls[get_slot_index(index)] = index + 1;
   context_.poller.wake_ranks([&](uint32_t local_rank) {
-    return local_rank != context_.topology.local_rank && get_control(local_rank).awaited_call_count == index + 1;
+    return local_rank != context_.topology.local_rank &&
+           get_control(local_rank).awaited_call_count == index + 1;
   });
 }
 
@@ -69,7 +73,8 @@ bool NodeCalls::is_complete(uint64_t index) const {
   return context_.memory->get_node_control().completed_calls[get_slot_index(index)] > index;
 }
 
-Task allocate_for_node(Context& context, StepBarrier& barrier, size_t size_bytes, Result<SharedBuffer>& result) {
+Task allocate_for_node(Context& context, StepBarrier& barrier, size_t size_bytes,
+                       Result<SharedBuffer>& result) {
   const Topology& topology = context.topology;
   NodeMemory& memory = *context.memory;
   uint64_t& offset = memory.get_node_control().node_buffer_offset;
@@ -82,16 +87,18 @@ Task allocate_for_node(Context& context, StepBarrier& barrier, size_t size_bytes
   for (uint32_t local_rank = 0; local_rank < topology.local_rank_count; ++local_rank) {
     const uint64_t other_size_bytes = memory.get_rank_control(local_rank).requested_size_bytes;
     if (other_size_bytes == size_bytes) continue;
-    const Status error = make_error(
-        ErrorCode::kInvalidArgument, "allocate_node_buffer: rank {} passed size_bytes {}, but rank {} passed {}",
-        topology.rank, size_bytes, topology.get_first_local_rank() + local_rank, other_size_bytes);
+    const Status error =
+        make_error(ErrorCode::kInvalidArgument,
+                   "allocate_node_buffer: rank {} passed size_bytes {}, but rank {} passed {}", topology.rank,
+                   size_bytes, topology.get_first_local_rank() + local_rank, other_size_bytes);
     co_await context.executor.report_error(error);
   }
   if (topology.local_rank != 0 && size_bytes > 0) {
     if (std::optional<SharedBuffer> buffer = memory.retain_buffer(ByteSpan(memory.get_address(offset), 1))) {
       result = *std::move(buffer);
     } else {
-      result = make_error(ErrorCode::kResourceExhausted, "cannot allocate a node buffer with size_bytes {}", size_bytes);
+      result = make_error(ErrorCode::kResourceExhausted, "cannot allocate a node buffer with size_bytes {}",
+                          size_bytes);
     }
   }
   // The first rank's reference must last until the others have theirs.

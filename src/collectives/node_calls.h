@@ -7,8 +7,8 @@
 
 namespace lockstep::collectives {
 
-/// Tracks node and region allreduces, which all ranks number alike from 0. One rank, the driver, does all the work
-/// of a call. The others only publish their arrival and read the completion, so they need no thread.
+/// Tracks node and region allreduces, which all ranks number alike from 0. One rank, the driver, does all the
+/// work of a call. The others only publish their arrival and read the completion, so they need no thread.
 class NodeCalls {
  public:
   explicit NodeCalls(Context& context) : context_(context) {}
@@ -27,7 +27,9 @@ class NodeCalls {
   bool is_complete(uint64_t index) const;
 
  private:
-  RankControl& get_control(uint32_t local_rank) const { return context_.memory->get_rank_control(local_rank); }
+  RankControl& get_control(uint32_t local_rank) const {
+    return context_.memory->get_rank_control(local_rank);
+  }
   bool have_all_started(uint64_t index) const;
 
   Context& context_;
@@ -36,6 +38,7 @@ class NodeCalls {
 };
 
 /// Collective over the node. Sets `result` to the same memory on all its ranks, or to an error on all.
-Task allocate_for_node(Context& context, StepBarrier& barrier, size_t size_bytes, Result<SharedBuffer>& result);
+Task allocate_for_node(Context& context, StepBarrier& barrier, size_t size_bytes,
+                       Result<SharedBuffer>& result);
 
 }  // namespace lockstep::collectives

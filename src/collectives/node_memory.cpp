@@ -19,7 +19,8 @@ class SharedMutex {
  public:
   void lock() {
     if (uint32_t expected = kUnlocked; state_.compare_exchange_strong(expected, kLocked)) return;
-    while (state_.exchange(kContended) != kUnlocked) syscall(SYS_futex, &state_, FUTEX_WAIT, kContended, nullptr);
+    while (state_.exchange(kContended) != kUnlocked)
+      syscall(SYS_futex, &state_, FUTEX_WAIT, kContended, nullptr);
   }
   void unlock() {
     if (state_.exchange(kUnlocked) == kContended) syscall(SYS_futex, &state_, FUTEX_WAKE, 1);
@@ -115,7 +116,8 @@ SharedBuffer NodeMemory::make_buffer(const Allocation& allocation) {
     // A process that the rank forked has copies of its buffers, but holds no references.
     if (getpid() == owner_pid) self->release_buffer(self->get_offset(data));
   };
-  return {std::shared_ptr<std::byte>(get_address(allocation.offset), std::move(release)), allocation.size_bytes};
+  return {std::shared_ptr<std::byte>(get_address(allocation.offset), std::move(release)),
+          allocation.size_bytes};
 }
 
 void NodeMemory::release_buffer(uint64_t offset) {

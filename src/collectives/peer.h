@@ -34,8 +34,9 @@ struct Transfer {
   bool is_complete = false;
 };
 
-/// Reads only while a receive is posted, so the transport's flow control holds back a sender that is ahead, and
-/// payloads go directly to their destination. It buffers a message only to reach an awaited one behind it.
+/// Reads only while a receive is posted, so the transport's flow control holds back a sender that is ahead,
+/// and payloads go directly to their destination. It buffers a message only to reach an awaited one behind
+/// it.
 class Peer {
  public:
   Peer(Executor& executor, uint32_t own_rank, uint32_t peer_rank)

@@ -9,8 +9,8 @@
 
 namespace lockstep::collectives {
 
-/// The caller's thread executes all tasks while it waits for one. A background thread, which starts when it is
-/// first needed, executes those that are incomplete while the caller computes.
+/// The caller's thread executes all tasks while it waits for one. A background thread, which starts when it
+/// is first needed, executes those that are incomplete while the caller computes.
 class ProgressEngine {
  public:
   /// Gives the caller's thread exclusive use of the executor, the messenger and the poller.

@@ -69,7 +69,8 @@ template <typename T, Reduction kReduction>
 }
 
 template <typename T, Reduction kReduction>
-[[gnu::target("avx512bw,avx512dq")]] void reduce_with_avx512(Inputs inputs, std::byte* output, size_t size_bytes) {
+[[gnu::target("avx512bw,avx512dq")]] void reduce_with_avx512(Inputs inputs, std::byte* output,
+                                                             size_t size_bytes) {
   reduce_vectors<T, kReduction, 64>(inputs, output, size_bytes);
 }
 #endif
@@ -103,14 +104,22 @@ ReductionKernel select_reduction(Reduction reduction) {
 
 ReductionKernel find_reduction_kernel(DataType type, Reduction reduction) {
   switch (type) {
-    case DataType::kByte: return select_reduction<uint8_t>(reduction);
-    case DataType::kInt32: return select_reduction<int32_t, uint32_t>(reduction);
-    case DataType::kUint32: return select_reduction<uint32_t>(reduction);
-    case DataType::kInt64: return select_reduction<int64_t, uint64_t>(reduction);
-    case DataType::kUint64: return select_reduction<uint64_t>(reduction);
-    case DataType::kFloat32: return select_reduction<float>(reduction);
-    case DataType::kFloat64: return select_reduction<double>(reduction);
-    case DataType::kComplex64: return select_reduction<std::complex<float>, float, std::complex<float>>(reduction);
+    case DataType::kByte:
+      return select_reduction<uint8_t>(reduction);
+    case DataType::kInt32:
+      return select_reduction<int32_t, uint32_t>(reduction);
+    case DataType::kUint32:
+      return select_reduction<uint32_t>(reduction);
+    case DataType::kInt64:
+      return select_reduction<int64_t, uint64_t>(reduction);
+    case DataType::kUint64:
+      return select_reduction<uint64_t>(reduction);
+    case DataType::kFloat32:
+      return select_reduction<float>(reduction);
+    case DataType::kFloat64:
+      return select_reduction<double>(reduction);
+    case DataType::kComplex64:
+      return select_reduction<std::complex<float>, float, std::complex<float>>(reduction);
     case DataType::kComplex128:
       return select_reduction<std::complex<double>, double, std::complex<double>>(reduction);
   }

@@ -41,10 +41,11 @@ Task gather_node_uses(Context& context, const Operation& operation, std::vector<
 std::vector<TileRun> group_uses(RegionPlan& plan, uint32_t node) {
   std::vector<TileUse>& uses = plan.regions.uses;
   std::ranges::sort(uses);
-  const auto get_identity = [](const TileUse& use) {
-    return std::tuple(use.tile_index, use.is_needed, use.offset);
+  const auto is_duplicate = [](const TileUse& left, const TileUse& right) {
+    return left.tile_index == right.tile_index && left.is_needed == right.is_needed &&
+           left.offset == right.offset;
   };
-  uses.erase(std::ranges::unique(uses, {}, get_identity).begin(), uses.end());
+  uses.erase(std::unique(uses.begin(), uses.end(), is_duplicate), uses.end());
   std::vector<TileRun> runs;
   for (auto begin = uses.begin(); begin != uses.end();) {
     const uint32_t index = begin->tile_index;

@@ -8,7 +8,8 @@
 namespace lockstep::collectives {
 
 /// A coroutine that starts when it is called, so tasks that are created before any is awaited run
-/// concurrently. It has no result: after an error the Executor resumes no task, and their owners destroy them.
+/// concurrently. It has no result: after an error the Executor resumes no task, and their owners destroy
+/// them.
 class [[nodiscard]] Task {
  public:
   struct promise_type {  // NOLINT(readability-identifier-naming): the language requires this name.
