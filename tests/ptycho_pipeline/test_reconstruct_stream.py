@@ -31,6 +31,17 @@ def test_stream_gives_the_image_of_the_file(
     assert read_image(result_path) == expected_image
 
 
+def test_cropped_scan_is_smaller_than_the_whole_scan(shared_cluster, start_detector, start_reconstruction):
+    sizes = {}
+    for retain in ("whole", "cropped"):
+        detector = start_detector()
+        process = start_reconstruction(detector.address, retain=retain, beam_center="40,48", name=retain)
+        detector.send_series(1)
+        wait_for_report(process)
+        sizes[retain] = shared_cluster.run_json("data", "list", f"{retain}/")["datasets"][0]["size_bytes"]
+    assert sizes["cropped"] < sizes["whole"]
+
+
 def test_joins_unordered_and_repeated_frames_of_two_sockets(
     start_detector, start_reconstruction, expected_image, result_path
 ):

@@ -9,9 +9,9 @@ namespace {
 
 /// The CPU time of one fork of a small process.
 constexpr double kForkSeconds = 0.4e-3;
-/// A complex gradient is two integers, which pack to about 10 bits for the object and 13 for the probe.
-constexpr double kObjectSumBytesPerPixel = 2 * 10 / 8.0;
-constexpr double kProbeSumBytesPerPixel = 2 * 13 / 8.0;
+/// A complex gradient is two integers, which pack to about 4 bits for the object and 6.5 for the probe.
+constexpr double kObjectSumBytesPerPixel = 2 * 4 / 8.0;
+constexpr double kProbeSumBytesPerPixel = 2 * 6.5 / 8.0;
 constexpr double kReplicationFactor = 3;
 
 double measure_transform_seconds(FrameShape shape) {

@@ -33,7 +33,7 @@ Result<ScanDescription> StoredScan::read_description() const {
   LOCKSTEP_ASSIGN_OR_RETURN(const std::optional<ByteSpan> record, frames->read_next());
   if (!record) return description;
   LOCKSTEP_ASSIGN_OR_RETURN(const StoredFrame first, parse_stored_frame(*record));
-  description.metadata.detector_shape = first.frame.shape;
+  description.metadata.detector_shape = first.window ? first.window->detector_shape : first.frame.shape;
   description.metadata.pixel_type = first.frame.pixel_type;
   return description;
 }

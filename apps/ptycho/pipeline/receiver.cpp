@@ -1,10 +1,10 @@
 #include <future>
 #include <zmq_addon.hpp>
 
-#include "ptycho/pipeline/frame_cropper.h"
 #include "ptycho/pipeline/message_socket.h"
 #include "ptycho/pipeline/series_table.h"
 #include "ptycho/pipeline/services.h"
+#include "ptycho/stages/frame_cropper.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -19,9 +19,7 @@ class SocketReader {
   SocketReader(const PipelineOptions& options, uint32_t receiver_index, SeriesTable& table)
       : options_(options),
         address_(options.detector_addresses[receiver_index / options.receiver.receivers_per_socket]),
-        table_(table) {
-    if (options.receiver.retains_only_crop) cropper_.emplace(options.reconstruction.parameters.geometry);
-  }
+        table_(table) {}
 
   /// Returns after request_stop, or with an error.
   Status read_messages() {
@@ -89,17 +87,19 @@ class SocketReader {
     if (message.kind == DetectorMessageKind::kStart)
       return table_.handle_start(message.series, message.metadata);
     if (message.kind == DetectorMessageKind::kEnd) return table_.handle_end(message.series);
-    if (cropper_) {
-      LOCKSTEP_ASSIGN_OR_RETURN(message.frame, cropper_->mask_outside_crop(message.frame));
+    StoredFrame stored{message.frame_index, message.frame};
+    if (options_.receiver.retains_only_crop) {
+      LOCKSTEP_ASSIGN_OR_RETURN(stored,
+                                cropper_.crop_frame(stored, options_.reconstruction.parameters.geometry));
     }
-    encode_stored_frame({message.frame_index, message.frame}, record_);
+    encode_stored_frame(stored, record_);
     return table_.handle_frame(message.series, to_bytes(record_));
   }
 
   const PipelineOptions& options_;
   const std::string address_;
   SeriesTable& table_;
-  std::optional<FrameCropper> cropper_;
+  FrameCropper cropper_;
   std::string record_;
   std::atomic<bool> is_stop_requested_ = false;
   std::atomic<uint64_t> message_count_ = 0;

@@ -6,7 +6,7 @@
 
 #include "ptycho/solver/records/input_records.h"
 #include "ptycho/solver/records/serialization.h"
-#include "ptycho/stages/scan_records.h"
+#include "ptycho/stages/frame_cropper.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -56,10 +56,13 @@ Status run_filter_task(Task& task) {
   LOCKSTEP_ASSIGN_OR_RETURN(const FilterPlan plan, read_filter_plan());
   LOCKSTEP_ASSIGN_OR_RETURN(const auto filter,
                             FrameFilter::create(plan.metadata, plan.geometry, plan.options));
+  FrameCropper cropper;
   std::string record;
   return task.open_input()->visit_records([&](ByteSpan input) -> Status {
     LOCKSTEP_ASSIGN_OR_RETURN(const StoredFrame stored, parse_stored_frame(input));
-    const Status status = filter->filter_frame(stored.frame_index, {}, stored.frame, record).status();
+    const Result<FrameView> frame = cropper.expand_frame(stored);
+    const Status status =
+        frame.ok() ? filter->filter_frame(stored.frame_index, {}, *frame, record).status() : frame.status();
     if (!status.ok()) {
       // A stored frame cannot be replaced, so an error here would make the whole scan unusable.
       fmt::print(stderr, "frame {} is rejected as corrupt: {}\n", stored.frame_index, status.message());

@@ -9,7 +9,13 @@
 namespace lockstep::ptycho {
 namespace {
 
-enum class RecordKind : char { kFrame = 'F', kMetadata = 'M', kTranslations = 'T', kGeometry = 'G' };
+enum class RecordKind : char {
+  kFrame = 'F',
+  kCroppedFrame = 'C',
+  kMetadata = 'M',
+  kTranslations = 'T',
+  kGeometry = 'G'
+};
 
 Status merge_translations(FieldReader& reader, std::vector<Translation>& translations) {
   uint64_t first_index = 0;
@@ -44,7 +50,9 @@ Status merge_description_record(ByteSpan record, ScanDescription& description) {
 }  // namespace
 
 void encode_stored_frame(const StoredFrame& stored, std::string& record) {
-  FieldWriter(record).write_values(RecordKind::kFrame, stored.frame_index);
+  FieldWriter writer(record);
+  writer.write_values(stored.window ? RecordKind::kCroppedFrame : RecordKind::kFrame, stored.frame_index);
+  if (stored.window) writer.write_values(*stored.window);
   append_compressed_frame(stored.frame, record);
 }
 
@@ -53,8 +61,9 @@ Result<StoredFrame> parse_stored_frame(ByteSpan record) {
   RecordKind kind{};
   StoredFrame stored;
   reader.read_values(kind, stored.frame_index);
+  if (kind == RecordKind::kCroppedFrame) reader.read_values(stored.window.emplace());
   LOCKSTEP_RETURN_IF_ERROR(reader.get_status("stored frame"));
-  if (kind != RecordKind::kFrame) {
+  if (kind != RecordKind::kFrame && !stored.window) {
     return make_input_error("a stored frame has the unknown kind {}", static_cast<int>(kind));
   }
   LOCKSTEP_ASSIGN_OR_RETURN(stored.frame, parse_compressed_frame(reader.get_remaining_bytes()));

@@ -6,9 +6,17 @@
 
 namespace lockstep::ptycho {
 
+/// The location of a stored crop on the detector.
+struct StoredWindow {
+  FrameShape detector_shape;
+  uint32_t first_row = 0;
+  uint32_t first_column = 0;
+};
+
 struct StoredFrame {
   uint64_t frame_index = 0;
   FrameView frame;
+  std::optional<StoredWindow> window;  ///< Empty for a whole frame.
 };
 
 /// Replaces `record` with the frame, compressed without loss.
