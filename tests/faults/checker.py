@@ -19,7 +19,7 @@ def check_history(history):
         "liveness": (check_completion,),
         "P1": (check_complete_starts, check_single_active_attempt),
         "P2": (check_collective_results,),
-        "P3": (check_attempt_sequence, check_killed_ranks, check_abort_times),
+        "P3": (check_attempt_sequence, check_committed_ranks, check_abort_times),
         "P4": (check_restore_points, check_restored_states, check_gang_output, check_stream),
         "P5": (check_task_results,),
     }
@@ -99,11 +99,11 @@ def check_attempt_sequence(history):
             yield f"{describe_rank(start)} ran, but the job has no record of that attempt"
 
 
-def check_killed_ranks(history):
-    committed_number = find_committed_attempt_number(history)
-    for start in history.select_events("rank_started", attempt=committed_number):
-        if not history.select_events("rank_finished", attempt=committed_number, index=start["index"]):
-            yield f"{describe_rank(start)} did not finish, but the attempt committed"
+def check_committed_ranks(history):
+    number = find_committed_attempt_number(history)
+    for rank in range(history.get_parameters()["rank_count"]):
+        if number and not history.select_events("rank_finished", attempt=number, index=rank):
+            yield f"rank {rank} of attempt {number} did not finish, but the attempt committed"
 
 
 def check_abort_times(history):
@@ -116,19 +116,20 @@ def check_abort_times(history):
 def measure_abort_seconds(history, fault):
     """Return the time from `fault` until its attempt is fenced and has no rank on an unaffected worker.
 
-    Returns None if the fault aborted no attempt.
+    An attempt that is allocated during the fault counts from its allocation. Returns None without an abort.
     """
     failed_workers = {
         worker for event in history.select_events("fault") for worker in event["failed_workers"]
     }
+    durations = []
     for attempt in history.get_attempts():
-        is_active = attempt["allocation_time"] <= fault["time"] <= attempt["end_time"]
-        worker_ids = {rank["worker_id"] for rank in attempt["ranks"]}
-        if is_active and attempt["state"] == "fenced" and fault["worker_id"] in worker_ids:
+        is_affected = fault["worker_id"] in {rank["worker_id"] for rank in attempt["ranks"]}
+        if is_affected and attempt["state"] == "fenced" and attempt["end_time"] >= fault["time"]:
             exits = history.select_events("rank_exited", attempt=attempt["attempt_number"])
             exit_times = [event["time"] for event in exits if event["worker_id"] not in failed_workers]
-            return max([attempt["end_time"], *exit_times]) - fault["time"]
-    return None
+            start_time = max(fault["time"], attempt["allocation_time"])
+            durations.append(max([attempt["end_time"], *exit_times]) - start_time)
+    return max(durations, default=None)
 
 
 def check_restore_points(history):
@@ -162,6 +163,13 @@ def precedes(acknowledgement, attempt):
 
 
 def check_restored_states(history):
+    for start in history.select_events("rank_started"):
+        rank = dict(attempt=start["attempt"], index=start["index"])
+        has_resumed = start["restored_round"] > 0 and history.select_events(
+            "result", collective="dense", **rank
+        )
+        if has_resumed and not history.select_events("restored", **rank):
+            yield f"{describe_rank(start)} resumed without restoring its state"
     writers = {}
     for event in history.select_events("restored"):
         start = history.select_events("rank_started", attempt=event["attempt"])[0]
@@ -173,6 +181,9 @@ def check_restored_states(history):
             "rank_state": [round_number, writer, state],
             "array": state + writer & oracle.MASK,
         }
+        is_saved = history.select_events("phase", phase="checkpoint", round=round_number, attempt=writer)
+        if writer >= event["attempt"] or not is_saved:
+            yield f"{describe_rank(event)} restored round {round_number}, which attempt {writer} had not saved"
         if not expected.items() <= event.items():
             yield f"{describe_rank(event)} restored {event}, expected {expected}"
 
@@ -192,7 +203,7 @@ def check_stream(history):
     values = oracle.compute_stream_values(history.get_parameters())
     expected = [[index, 0, value] for index, value in enumerate(values)]
     for read in history.select_events("read", dataset="stream"):
-        if sorted(read["records"]) != expected:
+        if read["records"] != expected:
             yield f"the stream's {len(read['records'])} records differ from the {len(values)} acknowledged"
 
 

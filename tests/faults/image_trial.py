@@ -6,10 +6,11 @@ import time
 
 from faults.fault_injector import FaultInjector
 from faults.network import CLIENT_MACHINE
-from support.cluster import DEFAULT_TIMEOUT_SECONDS, LOCKSTEP, run_lockstep, run_program
+from support.cluster import DEFAULT_TIMEOUT_SECONDS, LOCKSTEP, get_gang_stage, run_lockstep, run_program
 
 SOURCES = ("file", "stored_scan", "zeromq")
 FRAME_COUNT = 300
+SCAN_SECONDS = 1.5
 SCAN_ARGUMENTS = ["--frames", FRAME_COUNT, "--object-size", 256, "--probe-size", 64, "--defect-fraction", 0]
 SCAN_ARGUMENTS += ["--detector-height", 80, "--detector-width", 96]
 COMPARED_DATASETS = ("object/data", "probe/data", "frames/frame_index")
@@ -30,8 +31,8 @@ class ImageTrials:
             *("--write-positions", self._positions_file, "--write-probe", self._probe_file),
         )
         self._expected_image = self._reconstruct(self._scan_file, "--name", STORED_SCAN_NAME)
-        job = self._cluster.list_jobs()[-1]
-        self._solver_seconds = job["end_time"] - job["submit_time"]
+        gang = get_gang_stage(self._cluster.get_job(self._cluster.list_jobs()[-1]["job_id"]))
+        self._solver_seconds = gang["end_time"] - gang["start_time"]
 
     def run_reconstruction(self, source):
         """For a cluster whose faults are injected from outside."""
@@ -44,7 +45,7 @@ class ImageTrials:
         name, generator = self._runner.generate_name(source), self._runner.generator
         injector = FaultInjector(self._cluster, plan, generator)
         command = self._start_reconstruction(*self._open_source(source, name))
-        time.sleep(generator.uniform(0, self._solver_seconds + (source == "zeromq")))
+        time.sleep(generator.uniform(0, SCAN_SECONDS if source == "zeromq" else self._solver_seconds / 2))
         stage_kind, processes = self._list_running_processes()
         process = generator.choice(processes or [{"pid": None, "worker_id": None}])
         targets = injector.select_targets(
@@ -78,8 +79,10 @@ class ImageTrials:
         missing_count = frame_counts["missing"]
         if frame_counts["used"] + missing_count != FRAME_COUNT or (missing_count > 0 and source != "zeromq"):
             yield f"the frame counts of {FRAME_COUNT} sent frames are {frame_counts}"
-        # A fault-free run on the stored scan uses every durable frame.
-        if image != (self._reconstruct(name) if missing_count > 0 else self._expected_image):
+        expected_image = self._expected_image
+        if missing_count > 0:  # A fault-free run on the stored scan uses every durable frame.
+            expected_image = self._reconstruct(name, "--positions", self._positions_file)
+        if image != expected_image:
             yield "the image differs from the fault-free image"
 
     def _open_source(self, source, name):
@@ -88,7 +91,7 @@ class ImageTrials:
             return [self._scan_file if source == "file" else STORED_SCAN_NAME]
         address = f"tcp://{self._cluster.network.get_address(CLIENT_MACHINE)}:*"
         self._simulator = self._start_command(
-            "simulate", *SCAN_ARGUMENTS, "--bind", address, "--frame-rate", FRAME_COUNT
+            "simulate", *SCAN_ARGUMENTS, "--bind", address, "--frame-rate", FRAME_COUNT / SCAN_SECONDS
         )
         address = self._simulator.stderr.readline().split()[-1]
         return [
@@ -106,7 +109,8 @@ class ImageTrials:
     def _list_running_processes(self):
         """Return the kind of the last stage that has processes, and those processes."""
         for job in reversed(self._cluster.list_jobs()):
-            stages = self._cluster.get_job(job["job_id"])["stages"] if job["state"] == "running" else []
+            is_reconstructing = job["state"] == "running" and not job["name"].startswith("background")
+            stages = self._cluster.get_job(job["job_id"])["stages"] if is_reconstructing else []
             for stage in reversed(stages):
                 attempts = [entry for entry in stage.get("attempts", []) if entry["state"] == "running"]
                 processes = attempts[0]["ranks"] if attempts else stage.get("running_tasks", [])
@@ -121,7 +125,7 @@ class ImageTrials:
     def _start_reconstruction(self, *arguments):
         self._result_file.unlink(missing_ok=True)
         return self._start_command(
-            *("reconstruct", *arguments, "--json", "--crop", 64, "--rounds", 150),
+            *("reconstruct", *arguments, "--json", "--crop", 64, "--rounds", 300),
             *("--ranks", self._runner.generator.randint(5, 14)),
             *("--probe", self._probe_file, "--output", self._result_file),
             *("--checkpoint-interval", self._runner.generator.randint(1, 10)),

@@ -5,13 +5,20 @@ import os
 from collections import Counter
 from pathlib import Path
 
-from support.cluster import list_tcp_sockets, read_parent_pids, wait_until
+from support.cluster import list_descriptor_targets, list_tcp_sockets, read_parent_pids, wait_until
 
 # It exceeds the idle timeouts of task executors and peer connections, and the lease of a killed client.
 RELEASE_TIMEOUT_SECONDS = 80
 ETCD_CLIENT_PORT = 7402
-# A coordinator opens its pool on demand: 8 connections and one for the status, to each of 3 members.
-ETCD_CONNECTION_POOL_SIZE = 27
+# A coordinator opens its pool on demand: 9 connections to each of 3 members, with 2 descriptors each.
+ETCD_POOL_DESCRIPTOR_COUNT = 9 * 3 * 2
+
+
+def count_descriptors_outside_pool(pid):
+    targets = list_descriptor_targets(pid)
+    other_socket_count = sum(entry.remote_address[1] != ETCD_CLIENT_PORT for entry in list_tcp_sockets(pid))
+    pool_count = sum(target.startswith("socket:") for target in targets) - other_socket_count
+    return len(targets) - min(pool_count, ETCD_POOL_DESCRIPTOR_COUNT)
 
 
 def count_resources(cluster):
@@ -22,17 +29,13 @@ def count_resources(cluster):
             counts[f"processes named {Path(f'/proc/{pid}/comm').read_text().strip()}"] += 1
     for node in cluster.workers + cluster.coordinators:
         process_directory = Path(f"/proc/{cluster.get_node_pid(node)}")
-        sockets = list_tcp_sockets(cluster.get_node_pid(node))
-        etcd_count = sum(entry.remote_address[1] == ETCD_CLIENT_PORT for entry in sockets)
-        descriptor_count = len(os.listdir(process_directory / "fd")) - min(
-            etcd_count, ETCD_CONNECTION_POOL_SIZE
-        )
-        # The workers' connections move between the coordinators.
-        counts[
-            f"descriptors of {node if node in cluster.workers else 'the coordinators'}"
-        ] += descriptor_count
         counts[f"shared mappings of {node}"] = (process_directory / "maps").read_text().count("/memfd:")
+    for coordinator in cluster.coordinators:
+        counts["descriptors of the coordinators"] += count_descriptors_outside_pool(
+            cluster.get_node_pid(coordinator)
+        )
     for worker in cluster.workers:
+        counts[f"descriptors of {worker}"] = len(list_descriptor_targets(cluster.get_node_pid(worker)))
         counts["attempt directories"] += len(os.listdir(cluster.get_data_directory(worker) / "attempts"))
     for worker in cluster.get_status()["workers"]:
         counts["occupied slots"] += worker["slot_count"] - worker["free_slot_count"]

@@ -23,6 +23,7 @@ def make_rank_events(attempt_number, rank):
     for collective in ("wire_up", "dense", "region", "all_to_all"):
         values = oracle.compute_result(collective, attempt_number, rank, RANK_COUNT, nonces)
         yield dict(event="result", collective=collective, round=attempt_number, values=values)
+    yield dict(event="phase", phase="checkpoint", round=attempt_number)
     yield dict(event="acknowledgement", round=attempt_number)
     if attempt_number == 1:
         yield dict(event="rank_exited", time=103)
@@ -106,6 +107,8 @@ def test_accepts_a_correct_history(history):
         ("P4", "rank_started", dict(attempt=2, index=1), dict(restored_round=0)),
         ("P4", "result", dict(collective="dense", attempt=2), dict(round=1)),
         ("P4", "restored", {}, dict(array=0)),
+        ("P4", "restored", {}, dict(event="deleted")),
+        ("P4", "restored", {}, dict(shared_state=[1, 2, oracle.mix_bits(1)])),
         ("P4", "restored", {}, dict(rank_state=[1, 2, oracle.compute_states(PARAMETERS, 1)[0]])),
         ("P5", "input", {}, dict(sum=INPUT_SUM + 1)),
         ("P5", "input", dict(attempt=2), dict(origins=[INPUT_VERSION + 1])),
@@ -125,6 +128,10 @@ def duplicate_record(records):
     records.append(records[-1])
 
 
+def reverse_records(records):
+    records.reverse()
+
+
 def change_attempt(records):
     records[0][1] += 1
 
@@ -133,7 +140,9 @@ def change_value(records):
     records[0][2] ^= 1
 
 
-@pytest.mark.parametrize("change", [drop_record, duplicate_record, change_attempt, change_value])
+@pytest.mark.parametrize(
+    "change", [drop_record, duplicate_record, reverse_records, change_attempt, change_value]
+)
 @pytest.mark.parametrize(
     "promise, dataset", [("P4", "gang"), ("P4", "copy"), ("P4", "stream"), ("P5", "sum")]
 )

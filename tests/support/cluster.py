@@ -94,6 +94,14 @@ def list_descendant_pids(ancestor_pid):
     return pids[1:]
 
 
+def list_descriptor_targets(pid):
+    targets = []
+    for path in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(OSError):
+            targets.append(os.readlink(path))
+    return targets
+
+
 class TcpSocket(NamedTuple):
     local_address: tuple[str, int]
     remote_address: tuple[str, int]
@@ -107,10 +115,7 @@ def list_tcp_sockets(pid):
         host, port = text.split(":")
         return socket.inet_ntoa(int(host, 16).to_bytes(4, sys.byteorder)), int(port, 16)
 
-    targets = set()
-    for path in Path(f"/proc/{pid}/fd").iterdir():
-        with contextlib.suppress(OSError):
-            targets.add(os.readlink(path))
+    targets = list_descriptor_targets(pid)
     rows = [line.split() for line in Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:]]
     return [
         TcpSocket(parse_address(row[1]), parse_address(row[2]), is_listening=row[3] == "0A")
