@@ -76,7 +76,10 @@ Status run_gang_function(const std::function<Status(Gang&)>& function) {
   if (!socket) return misuse;
   WorkerChannel channel(std::move(*socket));
   LOCKSTEP_ASSIGN_OR_RETURN(WorkerChannel::Message command, channel.receive_message());
-  return command.content.has_start_rank() ? run_rank(channel, std::move(command), function) : misuse;
+  if (!command.content.has_start_rank()) return misuse;
+  // After any message, the worker treats an exit without a Finish as a failure.
+  LOCKSTEP_RETURN_IF_ERROR(channel.send_message(proto::ProcessMessage()));
+  return run_rank(channel, std::move(command), function);
 }
 
 }  // namespace lockstep

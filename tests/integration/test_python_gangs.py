@@ -1,5 +1,6 @@
 import os
 import signal
+import sys
 
 import numpy as np
 import pytest
@@ -140,3 +141,11 @@ def test_mismatched_counts_are_reported(run_gang):
 def test_oversized_gang_is_refused(run_gang):
     with pytest.raises(lockstep.InvalidArgumentError, match="33"):
         run_gang(lambda *_: None, 33)
+
+
+def test_exit_inside_run_gang_function_commits_no_truncated_output(shared_cluster):
+    code = "import lockstep, os; lockstep.run_gang_function(lambda gang: os._exit(0))"
+    with connect_test_module(shared_cluster, __name__, max_user_failures=1) as client:
+        dataset = client.parallelize([0], 1).map_program([sys.executable, "-c", code], rank_count=1)
+        with pytest.raises(lockstep.JobFailedError, match="status 0 before its stage function returned"):
+            dataset.collect()
