@@ -109,6 +109,39 @@ def test_repeated_series_uses_the_previous_probe(start_detector, start_pipeline,
     assert read_image(pipeline.output_directory / "1-test_2.h5") == read_image(result_path)
 
 
+def test_second_start_message_begins_another_scan(start_detector, start_pipeline, expected_image):
+    detector = start_detector()
+    pipeline = start_pipeline(detector=detector.address)
+    detector.send_start(1)
+    detector.send_frames(1, range(50))
+    detector.send_series(1)
+    assert [scan["frame_count"] for scan in pipeline.wait_for_scans(2)] == [50, 100]
+    assert read_image(pipeline.output_directory / "1-test_2.h5") == expected_image
+
+
+def test_different_frames_with_one_index_fail_the_scan(start_detector, start_pipeline):
+    detector = start_detector()
+    pipeline = start_pipeline(detector=detector.address)
+    detector.send_start(1)
+    detector.send_frames(1, range(50))
+    detector.frames = detector.frames[::-1]
+    detector.send_frames(1, [7])
+    detector.send_end(1)
+    assert "two different frames with index 7" in pipeline.wait_for_scans(1)[0]["error"]
+
+
+def test_result_file_of_a_deleted_scan_is_kept(start_detector, start_pipeline, expected_image):
+    detector = start_detector()
+    pipeline = start_pipeline(detector=detector.address)
+    detector.send_series(1, range(40))
+    pipeline.cluster.run("pipeline", "delete", pipeline.wait_for_scans(1)[0]["name"])
+    detector.send_series(1)
+    pipeline.wait_for_scans(1)
+    assert pipeline.read_used_frames(1) == list(range(40))
+    (new_path,) = set(pipeline.output_directory.glob("*.h5")) - {pipeline.output_directory / "1-test.h5"}
+    assert read_image(new_path) == expected_image
+
+
 def test_replaces_a_receiver_and_the_controller_during_a_scan(start_detector, start_pipeline, expected_image):
     detector = start_detector()
     pipeline = start_pipeline(detector=detector.address, receivers=2)

@@ -14,6 +14,7 @@ struct SeriesReport {
   double start_time = 0;       ///< It received the start message, whose metadata is now stored.
   double end_time = 0;         ///< It received the end message.
   bool is_superseded = false;  ///< It received the start message of a later series.
+  bool is_repeated = false;    ///< A later series on its socket has the same identifier.
   bool is_drained = false;     ///< The series has ended on its socket, and all its frames are durable.
 
   friend bool operator==(const SeriesReport&, const SeriesReport&) = default;

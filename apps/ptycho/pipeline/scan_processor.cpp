@@ -178,10 +178,19 @@ class ScanProcessor {
     if (options_.output_directory.empty()) return {};
     std::error_code error;  // write_result_files reports a missing directory.
     std::filesystem::create_directories(options_.output_directory, error);
-    const std::string file_name = status_.name.substr(options_.name.size() + 1) + ".h5";
     const std::lock_guard lock(context_.hdf5_mutex);
-    return write_result_files(options_.output_directory / file_name, result,
-                              "lockstep pipeline " + options_.name);
+    return write_result_files(select_result_path(), result, "lockstep pipeline " + options_.name);
+  }
+
+  /// An existing file may be the only copy of the result of a deleted scan that had the same name.
+  std::filesystem::path select_result_path() const {
+    const std::string stem = status_.name.substr(options_.name.size() + 1);
+    std::filesystem::path path = options_.output_directory / (stem + ".h5");
+    std::error_code error;
+    for (uint32_t number = 2; std::filesystem::exists(path, error); ++number) {
+      path.replace_filename(fmt::format("{}.{}.h5", stem, number));
+    }
+    return path;
   }
 
   ControllerContext& context_;

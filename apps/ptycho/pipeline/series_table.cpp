@@ -17,12 +17,14 @@ SeriesTable::SeriesTable(Client& client, const PipelineOptions& options, uint32_
       options_(options),
       first_socket_receiver_index_(receiver_index - receiver_index % options.receiver.receivers_per_socket),
       report_(previous_report) {
-  for (const auto& [name, report] : std::exchange(report_.series, {})) series_[name].report = report;
+  for (const auto& [name, report] : std::exchange(report_.series, {})) {
+    series_[name] = {.report = report, .has_started = report.start_time > 0};
+  }
 }
 
 Result<SeriesTable::Series*> SeriesTable::open_series(const SeriesId& id) {
   for (auto& [name, series] : series_) {
-    if (series.writer && series.id == id) return &series;
+    if (series.writer && series.id == id && !series.report.is_repeated) return &series;
   }
   if (series_.size() >= kMaximumOpenSeriesCount) {
     return make_error(ErrorCode::kInvalidArgument, "series {} exceeds the limit of {} open series", id.number,
@@ -32,6 +34,7 @@ Result<SeriesTable::Series*> SeriesTable::open_series(const SeriesId& id) {
   // repeats its series numbers loses data.
   for (uint32_t generation = 1;; ++generation) {
     const std::string name = make_scan_name(options_.name, id, generation);
+    if (series_.contains(name) && series_[name].report.is_repeated) continue;
     LOCKSTEP_RETURN_IF_ERROR(client_.create_stream(name, {.required_labels = options_.reconstruction.labels,
                                                           .idle_timeout = options_.receiver.idle_timeout}));
     auto writer = client_.open_stream_writer(name);
@@ -51,7 +54,11 @@ Status SeriesTable::handle_start(const SeriesId& id, const ScanMetadata& metadat
   for (auto& [name, earlier] : series_) {
     if (earlier.id && earlier.id != id && earlier.report.end_time == 0) earlier.report.is_superseded = true;
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(Series* const series, open_series(id));
+  LOCKSTEP_ASSIGN_OR_RETURN(auto* series, open_series(id));
+  while (std::exchange(series->has_started, true)) {
+    series->report.is_repeated = true;
+    LOCKSTEP_ASSIGN_OR_RETURN(series, open_series(id));
+  }
   series->pending_metadata_record = encode_metadata_record(metadata);
   series->pending_start_time = now;
   return {};
@@ -107,9 +114,12 @@ Status SeriesTable::close_if_drained(const std::string& scan_name, const Pipelin
   const SeriesReport socket_report =
       state.combine_reports(scan_name, first_socket_receiver_index_,
                             first_socket_receiver_index_ + options_.receiver.receivers_per_socket);
-  const bool has_ended = socket_report.end_time > 0 || socket_report.is_superseded;
+  const bool has_ended =
+      socket_report.end_time > 0 || socket_report.is_superseded || socket_report.is_repeated;
   std::unique_lock lock(mutex_);
   Series& series = series_[scan_name];
+  series.has_started |= socket_report.start_time > 0;
+  series.report.is_repeated |= socket_report.is_repeated;
   if (!state.is_stopping && !(has_ended && series.idle_duration >= options_.receiver.drain_timeout))
     return {};
   if (std::unique_ptr<StreamWriter> writer = std::move(series.writer)) {

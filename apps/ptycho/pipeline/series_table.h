@@ -31,6 +31,7 @@ class SeriesTable {
   struct Series {
     std::optional<SeriesId> id;  ///< Empty while only other receivers have had its messages.
     SeriesReport report;
+    bool has_started = false;  ///< A receiver of this socket has had its start message.
     std::unique_ptr<StreamWriter> writer;
     Duration idle_duration{};
     std::string pending_metadata_record;

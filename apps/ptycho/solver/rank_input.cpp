@@ -33,6 +33,11 @@ std::vector<PartitionSelection> select_partitions(std::span<const PartitionSize>
   return selections;
 }
 
+bool are_conflicting_frames(const OwnedInputRecord& first, const OwnedInputRecord& second) {
+  return first.view.frame_index == second.view.frame_index &&
+         second.view.kind != InputRecordKind::kRejection && first.bytes != second.bytes;
+}
+
 /// Returns the next `record_count` records in an order that is independent of their arrival.
 Result<std::vector<OwnedInputRecord>> read_sorted_records(RecordReader& reader, uint64_t record_count) {
   std::vector<OwnedInputRecord> records(record_count);
@@ -48,7 +53,11 @@ Result<std::vector<OwnedInputRecord>> read_sorted_records(RecordReader& reader, 
   std::ranges::sort(records, {}, [](const OwnedInputRecord& record) {
     return std::pair(record.view.frame_index, to_string_view(record.bytes));
   });
-  return records;
+  const auto conflict = std::ranges::adjacent_find(records, are_conflicting_frames);
+  if (conflict == records.end()) return records;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the scan has two different frames with index {}, so it mixes two series",
+                    conflict->view.frame_index);
 }
 
 }  // namespace
