@@ -35,6 +35,8 @@ void TaskStage::handle_failure(const Attempt& attempt, const proto::Failure& fai
   if (is_service() && context_.clock.get_active_time() - attempt.start_time > kServiceFailureResetDuration) {
     task.user_failure_count = task.infrastructure_failure_count = 0;
   }
+  // A service uses the network itself, so its own error may mean that its worker is cut off.
+  if (is_service()) context_.scheduler.mark_worker_suspect(attempt.worker_id, context_.clock.get_time());
   const bool is_user_failure = failure.is_user_failure();
   const uint32_t failure_count =
       is_user_failure ? ++task.user_failure_count : ++task.infrastructure_failure_count;

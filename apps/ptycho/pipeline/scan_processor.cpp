@@ -29,7 +29,10 @@ class ScanProcessor {
       LOCKSTEP_RETURN_IF_ERROR(record_step(complete_description()));
     }
     LOCKSTEP_RETURN_IF_ERROR(scan_.seal_streams());
-    if (is_job_active()) LOCKSTEP_RETURN_IF_ERROR(record_step(deliver_result()));
+    if (is_job_active()) {
+      const Result<JobInfo> job = wait_for_success(client_, status_.job_id);
+      LOCKSTEP_RETURN_IF_ERROR(job.ok() ? record_step(deliver_result(*job)) : record_error(job.status()));
+    }
     if (!is_selected) {
       fmt::print("{}: stored {} frames{}\n", status_.name, status_.frame_count,
                  has_start_message_ ? "" : " without a start message");
@@ -46,8 +49,15 @@ class ScanProcessor {
 
   bool is_job_active() const { return status_.job_id != JobId() && status_.error.empty(); }
 
-  /// After an error the scan is still stored, but it is not reconstructed.
+  /// A step that could not reach the cluster is left to the next controller, on another worker.
   Status record_step(const Status& outcome) {
+    const bool is_transient =
+        outcome.code() == ErrorCode::kUnavailable || outcome.code() == ErrorCode::kDeadlineExceeded;
+    return is_transient ? outcome : record_error(outcome);
+  }
+
+  /// After an error the scan is still stored, but it is not reconstructed.
+  Status record_error(const Status& outcome) {
     if (outcome.ok() || !status_.error.empty()) return {};
     status_.error = outcome.message();
     fmt::print(stderr, "{}: {}\n", status_.name, status_.error);
@@ -89,9 +99,10 @@ class ScanProcessor {
   }
 
   Status store_translations(std::vector<Translation> translations) {
+    LOCKSTEP_RETURN_IF_ERROR(scan_.append_description_record(encode_translations_record(0, translations),
+                                                             options_.reconstruction.labels));
     description_.translations = std::move(translations);
-    return scan_.append_description_record(encode_translations_record(0, description_.translations),
-                                           options_.reconstruction.labels);
+    return {};
   }
 
   /// The file of an aborted scan may end early, if it has at least `minimum_count` rows.
@@ -166,8 +177,7 @@ class ScanProcessor {
     });
   }
 
-  Status deliver_result() {
-    LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, wait_for_success(client_, status_.job_id));
+  Status deliver_result(const JobInfo& job) {
     if (options_.output_directory.empty() && !options_.reuses_probe) return {};
     LOCKSTEP_ASSIGN_OR_RETURN(const SubmittedScan submitted, read_submitted_scan(client_, status_));
     LOCKSTEP_ASSIGN_OR_RETURN(const ScanResult result, read_scan_result(client_, submitted, job));
