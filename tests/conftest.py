@@ -6,23 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from support.cluster import LocalCluster
-
-LOG_TAIL_LINE_COUNT = 40
-
-
-@contextlib.contextmanager
-def run_cluster(tmp_path_factory, **options):
-    cluster = LocalCluster(tmp_path_factory.mktemp("cluster"), **options)
-    try:
-        cluster.start()
-        yield cluster
-    finally:
-        cluster.close()
-        # pytest shows this output only for a failed test.
-        for node_name in cluster.list_node_names():
-            lines = cluster.read_log(node_name).splitlines()[-LOG_TAIL_LINE_COUNT:]
-            print(f"--- {cluster.directory}/logs/{node_name}.log", *lines, sep="\n")
+from support.cluster import run_cluster
 
 
 @pytest.fixture

@@ -183,7 +183,7 @@ def check_restored_states(history):
         }
         is_saved = history.select_events("phase", phase="checkpoint", round=round_number, attempt=writer)
         if writer >= event["attempt"] or not is_saved:
-            yield f"{describe_rank(event)} restored round {round_number}, which attempt {writer} had not saved"
+            yield f"{describe_rank(event)} restored round {round_number}, not saved by attempt {writer}"
         if not expected.items() <= event.items():
             yield f"{describe_rank(event)} restored {event}, expected {expected}"
 

@@ -5,8 +5,7 @@ import signal
 import time
 
 import pytest
-from conftest import run_cluster
-from support.cluster import is_process_running, wait_until
+from support.cluster import is_process_running, run_cluster, wait_until
 from support.job_program import SubmittedJob
 
 RANK_COUNT = 5

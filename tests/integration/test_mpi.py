@@ -9,8 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from conftest import run_cluster
-from support.cluster import get_gang_stage, run_program, wait_until
+from support.cluster import get_gang_stage, run_cluster, run_program, wait_until
 from support.python_client import connect_test_module
 
 RANK_COUNT = 3

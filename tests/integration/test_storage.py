@@ -10,8 +10,7 @@ from collections import defaultdict
 import lockstep
 import pytest
 
-from conftest import run_cluster
-from support.cluster import get_gang_stage, run_program, wait_until
+from support.cluster import get_gang_stage, run_cluster, run_program, wait_until
 
 WORKER_NAMES = [f"worker-{number}" for number in range(1, 6)]
 DATASET_REPLICA_COUNT = 3

@@ -17,6 +17,7 @@ REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 BUILD_DIRECTORY = Path(os.environ.get("LOCKSTEP_BUILD_DIRECTORY", REPOSITORY_DIRECTORY / "build/release"))
 LOCKSTEP = BUILD_DIRECTORY / "bin/lockstep"
 DEFAULT_TIMEOUT_SECONDS = 120
+LOG_TAIL_LINE_COUNT = 40
 
 
 def wait_until(condition, timeout_seconds=DEFAULT_TIMEOUT_SECONDS, description=None, interval_seconds=0.05):
@@ -244,3 +245,17 @@ class LocalCluster(ClusterClient):
     def _list_node_pids(self, node_name):
         pid = self.get_node_pid(node_name)
         return [pid, *list_child_pids(pid)] if node_name.startswith("etcd") else [pid]
+
+
+@contextlib.contextmanager
+def run_cluster(tmp_path_factory, **options):
+    cluster = LocalCluster(tmp_path_factory.mktemp("cluster"), **options)
+    try:
+        cluster.start()
+        yield cluster
+    finally:
+        cluster.close()
+        # pytest shows this output only for a failed test.
+        for node_name in cluster.list_node_names():
+            lines = cluster.read_log(node_name).splitlines()[-LOG_TAIL_LINE_COUNT:]
+            print(f"--- {cluster.directory}/logs/{node_name}.log", *lines, sep="\n")
