@@ -47,6 +47,7 @@ class LeaderCore final : public CoordinatorCore {
     } else {
       leadership_error_ = context_.writer.handle_result(result);
     }
+    context_.membership.distribute_revision(context_.get_last_write_revision());
   }
 
   void advance_time(TimePoint now) override {

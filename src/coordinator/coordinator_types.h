@@ -48,7 +48,7 @@ struct CoordinatorOptions {
   Duration maximum_recovery_duration = std::chrono::seconds(15);
   /// From the allocation of a gang to its start fence.
   Duration launch_timeout = std::chrono::seconds(60);
-  /// How long committed task output may stay unreadable after its recomputation gave different content.
+  /// How long committed, unreplicated task output may stay unreadable after its recomputation has differed.
   Duration divergence_timeout = std::chrono::seconds(30);
   JobRetentionOptions job_retention;
 };

@@ -26,6 +26,10 @@ struct CoreContext {
 
   /// Returns a nonzero pseudorandom identifier that depends on options.seed.
   AttemptId generate_attempt_id();
+  /// Returns the revision of the last durable write of `writer` or `catalog`.
+  Revision get_last_write_revision() const {
+    return std::max(writer.get_last_write_revision(), catalog->get_last_write_revision());
+  }
 
   const CoordinatorOptions options;
   LogicalClock clock;

@@ -94,7 +94,17 @@ JobController& JobTable::add_controller(proto::JobRecord record) {
   job_ids_by_submission_key_[{record.user(), record.submission_key()}] = job_id;
   for (const proto::JobRecord::Stream& stream : record.streams())
     stream_readers_.emplace(stream.name(), job_id);
+  set_datasets_pinned(record, true);
   return *(controllers_[job_id] = std::make_unique<JobController>(context_, std::move(record)));
+}
+
+void JobTable::set_datasets_pinned(const proto::JobRecord& record, bool is_pinned) {
+  for (const proto::JobRecord::Stream& stream : record.streams())
+    context_.catalog->set_dataset_pinned(stream.name(), {record.job_id()}, is_pinned);
+  for (const proto::Stage& stage : record.spec().stages()) {
+    if (!stage.saved_name().empty())
+      context_.catalog->set_dataset_pinned(stage.saved_name(), {record.job_id()}, is_pinned);
+  }
 }
 
 void JobTable::update_plans() {
@@ -127,6 +137,7 @@ void JobTable::write_ended_record(JobController& job) {
     archive_.add_job(std::move(record));
     archive_.update_info(job.describe_ended_job());
     ending_jobs_.erase(job_id);
+    set_datasets_pinned(job.get_record(), false);
     context_.jobs_to_plan.insert(job_id);
     context_.updated_jobs.insert(job_id);
   });

@@ -55,6 +55,7 @@ class JobTable final : public ClusterView {
   using SubmissionKey = std::pair<std::string, std::string>;  ///< The user and the submission_key.
 
   JobController& add_controller(proto::JobRecord record);
+  void set_datasets_pinned(const proto::JobRecord& record, bool is_pinned);
   void write_ended_record(JobController& job);
   void delete_active_records(const proto::JobRecord& record);
   void remove_controller(JobController& job);

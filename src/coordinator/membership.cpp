@@ -6,6 +6,8 @@ namespace lockstep::coordinator {
 namespace {
 
 constexpr Duration kMinimumAnswerInterval = std::chrono::milliseconds(700);
+constexpr Duration kCongestionDuration = std::chrono::seconds(60);
+constexpr size_t kRevisionHolderCount = 3;
 constexpr uint32_t kMaximumSlotCount = 65'536;
 constexpr size_t kMaximumWorkerRecordSizeBytes = 16'384;
 
@@ -71,6 +73,7 @@ void Membership::accept_worker(WorkerConnection connection, const proto::Registe
     writer_.put_record(make_worker_key(worker_id), worker.record);
     update_resources(worker_id, worker);
   }
+  set_state(worker_id, worker, State::kLive);
   record_activity(worker_id);
   catalog_.connect_worker(worker.record.address(), get_labels(worker.record));
 
@@ -82,6 +85,8 @@ void Membership::accept_worker(WorkerConnection connection, const proto::Registe
 void Membership::record_activity(WorkerId worker_id) {
   Worker& worker = workers_.at(worker_id);
   worker.last_activity_time = clock_.get_active_time();
+  if (worker.state == State::kSuspect)
+    worker.congestion_end_time = worker.last_activity_time + kCongestionDuration;
   set_state(worker_id, worker, State::kLive);
 }
 
@@ -136,8 +141,9 @@ bool Membership::has_recent_correlated_silence() const {
 
 bool Membership::has_timed_out(const Worker& worker) const {
   const bool is_correlated = worker.last_activity_time < correlated_silence_time_;
+  const int factor = worker.last_activity_time < worker.congestion_end_time ? 2 : 1;
   return clock_.get_active_time() - worker.last_activity_time >=
-         (is_correlated ? options_.correlated_worker_timeout : options_.worker_timeout);
+         (is_correlated ? options_.correlated_worker_timeout : factor * options_.worker_timeout);
 }
 
 std::optional<WorkerId> Membership::find_worker(ConnectionId connection_id) const {
@@ -167,6 +173,18 @@ void Membership::send_command(WorkerId worker_id, const proto::Command& command,
   const auto entry = workers_.find(worker_id);
   if (entry == workers_.end() || !entry->second.connection) return;
   outbox_.send_command(*entry->second.connection, command, shared_fields);
+}
+
+void Membership::distribute_revision(Revision revision) {
+  if (std::exchange(distributed_revision_, revision) == revision) return;
+  proto::Command command;
+  command.mutable_record_revision()->set_revision(revision);
+  size_t holder_count = 0;
+  for (const auto& [worker_id, worker] : workers_) {
+    if (worker.state != State::kLive) continue;
+    send_command(worker_id, command);
+    if (++holder_count == kRevisionHolderCount) break;
+  }
 }
 
 void Membership::describe_workers(proto::ClusterInfo& info) const {

@@ -54,6 +54,9 @@ class Membership {
   /// Drops the command if the worker has no connection; its next registration reconciles the difference.
   void send_command(WorkerId worker_id, const proto::Command& command, std::string_view shared_fields = {});
 
+  /// Has a few live workers store a new `revision`, so that a later leader can detect a rollback of etcd.
+  void distribute_revision(Revision revision);
+
   /// Adds the workers and their metrics to `info`.
   void describe_workers(proto::ClusterInfo& info) const;
 
@@ -66,6 +69,7 @@ class Membership {
     std::optional<WorkerConnection> connection;
     Duration last_activity_time{};
     Duration last_answer_time{};
+    Duration congestion_end_time{};  ///< Until then, a late heartbeat doubles the worker's timeout.
     bool is_draining = false;
   };
 
@@ -85,6 +89,7 @@ class Membership {
   std::map<WorkerId, Worker> workers_;
   std::unordered_map<ConnectionId, WorkerId> worker_ids_by_connection_;
   std::optional<Duration> correlated_silence_time_;
+  Revision distributed_revision_ = 0;
 };
 
 }  // namespace lockstep::coordinator

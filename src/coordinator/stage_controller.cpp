@@ -38,7 +38,7 @@ std::string StageController::get_wait_reason() const {
   if (std::string reason = describe_lost_data(); !reason.empty()) return reason;
   if (std::string reason = context_.scheduler.get_wait_reason(key_); !reason.empty()) return reason;
   const JobDataset* dataset = has_started() ? nullptr : inputs_.find_unreadable_dataset(kAllPartitions);
-  return dataset == nullptr ? "" : "waiting for " + dataset->get_description();
+  return dataset == nullptr ? describe_retry() : "waiting for " + dataset->get_description();
 }
 
 void StageController::record_start() {

@@ -85,6 +85,8 @@ class StageController {
  protected:
   StageController(StageDefinition definition, std::optional<uint32_t> output_partition_count);
 
+  /// Names an infrastructure failure whose retry has not yet succeeded. Empty if there is none.
+  virtual std::string describe_retry() const { return {}; }
   /// Adds the fields that depend on the kind of the stage.
   virtual void add_details(DescriptionOptions options, proto::StageInfo& info) const = 0;
 

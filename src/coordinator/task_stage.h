@@ -68,6 +68,7 @@ class TaskStage final : public StageController {
 
   void add_details(DescriptionOptions options, proto::StageInfo& info) const override;
 
+  std::string describe_retry() const override;
   bool is_service() const { return spec_.kind() == proto::STAGE_KIND_SERVICE; }
   bool is_task_needed(uint32_t task_index) const;
   void queue_task_if_ready(uint32_t task_index);
@@ -100,6 +101,7 @@ class TaskStage final : public StageController {
   std::vector<proto::TaskFinished> reported_results_;
   std::vector<uint32_t> diverged_tasks_;
   ScheduledCall divergence_timeout_;
+  std::optional<std::pair<uint32_t, std::string>> last_retried_failure_;  ///< The task index and the cause.
   uint32_t retried_task_count_ = 0;
 };
 

@@ -40,14 +40,21 @@ void TaskStage::handle_failure(const Attempt& attempt, const proto::Failure& fai
   const bool is_user_failure = failure.is_user_failure();
   const uint32_t failure_count =
       is_user_failure ? ++task.user_failure_count : ++task.infrastructure_failure_count;
+  Status error = to_status(failure.error())
+                     .with_context(fmt::format("{} {} of stage \"{}\" failed in attempt {} on worker {}",
+                                               is_service() ? "instance" : "task", attempt.task_index,
+                                               spec_.name(), task.attempt_count, attempt.worker_id));
   if (is_retry_allowed(task.user_failure_count, task.infrastructure_failure_count)) {
+    if (!is_user_failure && !is_service()) last_retried_failure_ = {attempt.task_index, error.message()};
     retry_task_after(attempt.task_index, compute_retry_delay(failure_count));
     return;
   }
-  owner_.fail_job(to_status(failure.error())
-                      .with_context(fmt::format("{} {} of stage \"{}\" failed in attempt {} on worker {}",
-                                                is_service() ? "instance" : "task", attempt.task_index,
-                                                spec_.name(), task.attempt_count, attempt.worker_id)));
+  owner_.fail_job(std::move(error));
+}
+
+std::string TaskStage::describe_retry() const {
+  if (!last_retried_failure_ || !tasks_[last_retried_failure_->first].is_needed) return {};
+  return "retrying: " + last_retried_failure_->second;
 }
 
 void TaskStage::retry_task_after(uint32_t task_index, Duration delay) {
@@ -99,7 +106,11 @@ void TaskStage::handle_read_failure(const Attempt& attempt, const proto::Failure
 void TaskStage::handle_divergence(uint32_t task_index) {
   tasks_[task_index].state = TaskState::kDiverged;
   diverged_tasks_.push_back(task_index);
-  if (divergence_timeout_.is_pending()) return;
+  request_plan();
+  // Like all durable data, replicated output has the job's queue_timeout to become readable again.
+  const bool is_durable =
+      output_.get_policy().replication_factor > 0 && output_.get_fragment_data(task_index) != nullptr;
+  if (is_durable || divergence_timeout_.is_pending()) return;
   // The holder of the committed output may only be restarting.
   divergence_timeout_.start(context_.options.divergence_timeout, [this] {
     if (std::string reason = describe_lost_data(); !reason.empty()) {
@@ -183,7 +194,9 @@ void TaskStage::accept_reported_result(const proto::TaskFinished& finished) {
   clear_locations(*manifest);
   output_.set_fragment(index, std::move(*manifest));
   tasks_[index].input_fingerprint = finished.input_fingerprint();
-  if (!output_.get_fragment_data(index)->is_durable()) {
+  // Repair restores the replicas of a gang's input. A job's output is published only with all of them.
+  const RetainedManifest& data = *output_.get_fragment_data(index);
+  if (!(spec_.is_output() ? data.is_durable() : data.is_readable())) {
     output_.reset_fragment(index, fingerprint);
   } else if (tasks_[index].state == TaskState::kRunning) {
     kill_attempt(tasks_[index].attempt_id);

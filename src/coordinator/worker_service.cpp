@@ -14,7 +14,7 @@ constexpr Duration kRecoveryIdleTimeout = std::chrono::milliseconds(1500);
 }  // namespace
 
 WorkerService::WorkerService(CoreContext& context, JobTable& jobs)
-    : context_(context), jobs_(jobs), loaded_revision_(context.writer.get_last_write_revision()) {}
+    : context_(context), jobs_(jobs), loaded_revision_(context.get_last_write_revision()) {}
 
 void WorkerService::start_recovery() {
   for (const WorkerId worker_id : context_.membership.list_suspect_workers())
@@ -61,7 +61,7 @@ bool WorkerService::register_worker(WorkerConnection connection, const proto::Re
 Status WorkerService::check_commit_revision(const proto::RegisterWorker& registration) {
   const Revision revision = registration.latest_commit_revision();
   const bool is_own_write =
-      revision > context_.options.epoch && revision <= context_.writer.get_last_write_revision();
+      revision > context_.options.epoch && revision <= context_.get_last_write_revision();
   if (revision <= loaded_revision_ || is_own_write) return {};
   // Either this leader has a successor, and the write is rejected, or the store has lost the commit.
   proto::RollbackRecord record;

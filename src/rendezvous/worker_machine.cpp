@@ -79,6 +79,8 @@ void WorkerMachine::execute_command(proto::Command& command, TimePoint now) {
         gang->handle_commit_result(command.commit_result());
       }
       return;
+    case proto::Command::kRecordRevision:
+      return record_commit(command.record_revision().revision(), /*is_persisted=*/true);
     case proto::Command::kLaunchTask:
       return launch_task(std::move(*command.mutable_launch_task()));
     case proto::Command::kKillTask:
@@ -122,7 +124,10 @@ void WorkerMachine::launch_gang(proto::LaunchGang launch, TimePoint now) {
   GangMachine::Callbacks callbacks{
       .create_host = [this](GangMachine& gang) { return host_.create_gang_host(gang); },
       .send_to_coordinator = [this](proto::WorkerEvent event) { send_event(std::move(event)); },
-      .record_commit = [this, node_index](uint64_t revision) { record_commit(node_index, revision); }};
+      .record_commit =
+          [this, node_index](uint64_t revision) {
+            record_commit(revision, node_index < kRevisionPersistingNodeCount);
+          }};
   gangs_.try_emplace(attempt_id, std::move(launch), std::move(*definition), std::move(callbacks), now)
       .first->second.start_launch();
 }
@@ -152,10 +157,10 @@ void WorkerMachine::report_gang_released(AttemptId attempt_id) {
   send_event(std::move(event));
 }
 
-void WorkerMachine::record_commit(uint32_t node_index, uint64_t revision) {
-  if (revision <= description_.latest_commit_revision()) return;
+void WorkerMachine::record_commit(uint64_t revision, bool is_persisted) {
+  if (revision < description_.latest_commit_revision()) return;
   description_.set_latest_commit_revision(revision);
-  if (node_index < kRevisionPersistingNodeCount) host_.persist_commit_revision(revision);
+  if (is_persisted) host_.persist_commit_revision(revision);
 }
 
 void WorkerMachine::launch_task(proto::LaunchTask launch) {

@@ -52,7 +52,8 @@ void DatasetService::restore_records(const std::vector<wire::CatalogRecord>& rec
   }
   // The previous leader failed while it was saving these.
   for (const uint64_t dataset_id : incomplete_dataset_ids) {
-    context_.log.submit_mutation({.deletes = {{.key = get_dataset_key_prefix(dataset_id), .is_prefix = true}}});
+    context_.log.submit_mutation(
+        {.deletes = {{.key = get_dataset_key_prefix(dataset_id), .is_prefix = true}}});
   }
 }
 
@@ -82,8 +83,7 @@ void DatasetService::handle_request(const StorageCaller& caller, const Request& 
                               name, dataset->record.user(), caller.user));
   }
   if (!request.has_delete_dataset()) return handle_stream_request(*dataset, request, std::move(respond));
-  delete_dataset(*dataset);
-  respond(std::move(response));
+  respond(to_response(delete_dataset(*dataset)));
 }
 
 void DatasetService::handle_stream_request(DatasetEntry& dataset, const Request& request, Responder respond) {
@@ -114,7 +114,8 @@ void DatasetService::handle_stream_request(DatasetEntry& dataset, const Request&
 
 Status DatasetService::create_stream(const StorageCaller& caller, const Request& request) {
   const wire::CreateStream& options = request.create_stream();
-  if (!(options.idle_timeout_seconds() >= 0 && options.idle_timeout_seconds() <= kMaximumIdleTimeoutSeconds)) {
+  if (!(options.idle_timeout_seconds() >= 0 &&
+        options.idle_timeout_seconds() <= kMaximumIdleTimeoutSeconds)) {
     return make_error(ErrorCode::kInvalidArgument, "idle_timeout is {} s, but must be between 0 and {} s",
                       options.idle_timeout_seconds(), kMaximumIdleTimeoutSeconds);
   }
@@ -123,7 +124,8 @@ Status DatasetService::create_stream(const StorageCaller& caller, const Request&
                       kMaximumStreamOptionsSizeBytes);
   }
   const DatasetEntry* existing = datasets_.find_entry(request.dataset_name());
-  if (existing != nullptr && existing->record.is_stream() && existing->record.user() == caller.user) return {};
+  if (existing != nullptr && existing->record.is_stream() && existing->record.user() == caller.user)
+    return {};
   LOCKSTEP_RETURN_IF_ERROR(datasets_.check_new_name(request.dataset_name()));
 
   wire::DatasetRecord record;
@@ -140,7 +142,8 @@ Status DatasetService::create_stream(const StorageCaller& caller, const Request&
 void DatasetService::save_dataset(wire::DatasetRecord record, const proto::Manifest& manifest) {
   CatalogEffects::SaveResult result{.source_id = record.source_id()};
   const DatasetEntry* existing = datasets_.find_entry(record.name());
-  if (existing == nullptr || existing->record.is_stream() || existing->record.source_id() != result.source_id) {
+  if (existing == nullptr || existing->record.is_stream() ||
+      existing->record.source_id() != result.source_id) {
     result.status = datasets_.check_new_name(record.name());
     if (result.status.ok()) result.status = check_part_sizes(manifest);
     record.set_state(wire::DATASET_STATE_SEALED);
@@ -162,12 +165,27 @@ void DatasetService::open_dataset(const std::string& name, Responder respond) {
   });
 }
 
-void DatasetService::delete_dataset(DatasetEntry& dataset) {
+void DatasetService::set_dataset_pinned(const std::string& name, JobId job_id, bool is_pinned) {
+  if (is_pinned) {
+    pins_.emplace(name, job_id);
+  } else {
+    pins_.erase({name, job_id});
+  }
+}
+
+Status DatasetService::delete_dataset(DatasetEntry& dataset) {
+  const auto pin = pins_.lower_bound({dataset.record.name(), {}});
+  if (pin != pins_.end() && pin->first == dataset.record.name() &&
+      dataset.record.state() == wire::DATASET_STATE_SEALED) {
+    return make_error(ErrorCode::kFailedPrecondition, "dataset '{}' cannot be deleted until job {} has ended",
+                      pin->first, pin->second);
+  }
   const Status error = make_missing_dataset_error(dataset.record.name());
   const auto stream = open_streams_.extract(dataset.id);
   recovering_stream_ids_.erase(dataset.id);
   datasets_.delete_dataset(dataset);
   if (stream) stream.mapped().abandon_stream(error);
+  return {};
 }
 
 void DatasetService::handle_fenced_segment(WorkerId worker_id, const wire::FencedSegment& answer) {

@@ -17,6 +17,7 @@ class DatasetService {
 
   void handle_request(const StorageCaller& caller, const wire::CatalogRequest& request, Responder respond);
   void save_dataset(wire::DatasetRecord record, const proto::Manifest& manifest);
+  void set_dataset_pinned(const std::string& name, JobId job_id, bool is_pinned);
   void handle_fenced_segment(WorkerId worker_id, const wire::FencedSegment& answer);
   void advance_all_streams();
   /// Advances only the streams that wait for workers' reports.
@@ -26,7 +27,7 @@ class DatasetService {
   void handle_stream_request(DatasetEntry& dataset, const wire::CatalogRequest& request, Responder respond);
   Status create_stream(const StorageCaller& caller, const wire::CatalogRequest& request);
   void open_dataset(const std::string& name, Responder respond);
-  void delete_dataset(DatasetEntry& dataset);
+  Status delete_dataset(DatasetEntry& dataset);
   void advance_stream(uint64_t dataset_id);
 
   CatalogContext& context_;
@@ -35,6 +36,7 @@ class DatasetService {
   DatasetTable datasets_;
   std::map<uint64_t, OpenStream> open_streams_;
   std::set<uint64_t> recovering_stream_ids_;
+  std::set<std::pair<std::string, JobId>> pins_;
 };
 
 /// Returns an empty response, or the error.

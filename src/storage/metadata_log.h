@@ -33,6 +33,7 @@ class MetadataLog {
   void handle_result(const TransactionResult& result);
   /// Permits the repetition of a transaction with an unknown outcome. The caller's interval is the backoff.
   void allow_retry();
+  Revision get_last_write_revision() const { return sequence_revision_; }
 
  private:
   enum class State { kIdle, kInFlight, kBackingOff, kRetryDue, kDeposed };

@@ -70,6 +70,8 @@ class Catalog final : public StorageCatalog {
     context_.log.handle_result(result);
   }
 
+  Revision get_last_write_revision() const override { return context_.log.get_last_write_revision(); }
+
   void handle_request(const StorageCaller& caller, const proto::StorageRequest& envelope) override {
     wire::CatalogRequest request;
     if (!request.ParseFromString(envelope.body())) {
@@ -166,6 +168,10 @@ class Catalog final : public StorageCatalog {
 
   const DatasetView* find_dataset(std::string_view name) const override {
     return datasets_.get_table().find_view(name);
+  }
+
+  void set_dataset_pinned(const std::string& name, JobId job_id, bool is_pinned) override {
+    datasets_.set_dataset_pinned(name, job_id, is_pinned);
   }
 
   Status check_new_dataset_name(std::string_view name) const override {

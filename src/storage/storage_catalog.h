@@ -95,6 +95,7 @@ class StorageCatalog {
   /// Cheap when there are no effects.
   virtual CatalogEffects take_effects() = 0;
   virtual void handle_transaction_result(const TransactionResult& result) = 0;
+  virtual Revision get_last_write_revision() const = 0;
   virtual void handle_request(const StorageCaller& caller, const proto::StorageRequest& request) = 0;
 
   /// Call for each accepted RegisterWorker. The worker's inventory follows through handle_report.
@@ -132,9 +133,11 @@ class StorageCatalog {
   /// Keeps the blocks of a manifest that is sent to a client, until its StorageClient takes over the lease.
   virtual void lease_manifest(const proto::Manifest& manifest) = 0;
 
-  /// Returns nullptr for an unknown name. Valid until the next non-const call. A user may delete a dataset
-  /// at any time, so a job retains the parts that it reads.
+  /// Returns nullptr for an unknown name. Valid until the next non-const call. A user may delete an
+  /// unpinned dataset at any time, so a job retains the parts that it reads.
   virtual const DatasetView* find_dataset(std::string_view name) const = 0;
+  /// A sealed dataset cannot be deleted while a job, which a new leader would resume from it, pins its name.
+  virtual void set_dataset_pinned(const std::string& name, JobId job_id, bool is_pinned) = 0;
   /// Returns kInvalidArgument for a malformed name and kAlreadyExists for a used one.
   virtual Status check_new_dataset_name(std::string_view name) const = 0;
   /// Durably keeps `manifest` under `name`, and then emits a SaveResult. `source_id` identifies the job's

@@ -143,6 +143,26 @@ TEST_F(GangStageTest, RetryAvoidsBothEndsOfFailedLink) {
     EXPECT_THAT(node.address().worker_id(), testing::Not(testing::AnyOf(reporter_id, suspect_id)));
 }
 
+TEST_F(GangStageTest, WaitsForHoldersOfCommittedInputThatCannotBeReproduced) {
+  const proto::LaunchGang gang = start_gang_with_input();
+  ASSERT_OK(commit_state(gang, 1, 10));
+  crash_holders(gang.data().inputs(0));
+  cluster_.finish_task(cluster_.list_tasks(0).at(0), {{0, "different"}});
+  cluster_.advance_time(120s);
+  EXPECT_THAT(cluster_.get_job(job_id_).wait_reason(), HasSubstr("nondeterministic"));
+  for (const uint32_t worker_id : gang.data().inputs(0).parts(0).block().worker_ids())
+    cluster_.connect_worker(worker_id);
+  EXPECT_EQ(cluster_.find_gang().value().data().restored_round(), 10);
+}
+
+TEST_F(GangStageTest, NewLeaderKeepsInputWithOneRemainingReplica) {
+  const proto::LaunchGang gang = start_gang_with_input();
+  cluster_.crash_worker(gang.data().inputs(0).parts(0).block().worker_ids(1));
+  ASSERT_OK(cluster_.fail_over());
+  EXPECT_TRUE(cluster_.list_tasks(0).empty());
+  EXPECT_TRUE(cluster_.find_gang().has_value());
+}
+
 TEST_F(GangStageTest, FencesAttemptAtLaunchDeadline) {
   cluster_.fail_gang(start_gang(), false);
   cluster_.advance_time(CoordinatorOptions().launch_timeout + 1s);
@@ -202,7 +222,7 @@ TEST_F(GangStageTest, NeverResumesWithRecomputedInputOfOtherContent) {
   cluster_.finish_task(cluster_.list_tasks(0).at(0), {{0, "other"}});
   EXPECT_FALSE(cluster_.find_gang());
   EXPECT_THAT(cluster_.get_job(job_id_).wait_reason(), HasSubstr("nondeterministic"));
-  cluster_.connect_worker(gang.data().inputs(0).parts(0).block().worker_ids(0));
+  cluster_.connect_worker(gang.data().inputs(0).parts(0).block().worker_ids(1));
   EXPECT_EQ(cluster_.find_gang().value().data().restored_round(), 10);
 }
 

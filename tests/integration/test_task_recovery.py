@@ -1,12 +1,13 @@
-"""Exactly one attempt of each task reaches a result, also when the attempts differ."""
+"""Exactly one attempt of each task reaches a result, and the input of a job stays available."""
 
 import os
+import shutil
 import signal
 import time
 
 import pytest
 
-from support.cluster import is_process_running, wait_until
+from support.cluster import is_process_running, run_lockstep, run_program, wait_until
 from support.python_client import connect_test_module
 
 
@@ -94,3 +95,30 @@ def test_recomputed_output_that_differs_replaces_the_old_in_all_consumers(cluste
     (tmp_path / "release").touch()
     first_value, second_value = job.collect()
     assert first_value == second_value != lost_value
+
+
+def test_datasets_of_an_active_job_cannot_be_deleted(cluster, client, tmp_path):
+    stream = client.create_stream("input")
+    with stream.open_writer() as writer:
+        writer.append(1)
+    stream.seal()
+    job = stream.to_dataset().map(lambda _: wait_for_file(tmp_path / "release")).submit()
+    assert f"until job {job.job_id} has ended" in cluster.run("data", "delete", "input", check=False).stderr
+    job.cancel()
+    cluster.run("data", "delete", "input")
+
+
+def test_rollback_of_a_stream_stops_the_coordinator(cluster, client, tmp_path):
+    etcd_directory = cluster.get_data_directory("etcd-1")
+    cluster.kill_node("etcd-1")
+    run_program("cp", "--archive", "--sparse=always", etcd_directory, tmp_path / "old-disk")
+    cluster.start()
+    revision_file = cluster.get_data_directory("worker-1") / "commit-revision"
+    old_revision = wait_until(lambda: revision_file.exists() and revision_file.read_text())
+    client.create_stream("scan").seal()
+    wait_until(lambda: revision_file.read_text() != old_revision)
+    cluster.stop()
+    shutil.rmtree(etcd_directory)
+    shutil.move(tmp_path / "old-disk", etcd_directory)
+    run_lockstep("cluster", "start", "--directory", cluster.directory, check=False)
+    wait_until(lambda: "etcd has lost acknowledged writes" in cluster.read_log("coordinator-1"))
