@@ -39,7 +39,7 @@ class GarbageCollector {
   BlockTable& blocks_;
   std::unordered_set<uint64_t> writer_ids_;
   std::map<uint64_t, Lease> session_leases_;
-  std::deque<Lease> manifest_leases_;  ///< In order of expiry.
+  std::deque<Lease> manifest_leases_;                  ///< In order of expiry.
   std::unordered_map<uint64_t, size_t> lease_counts_;  ///< By writer identifier.
   std::set<BlockKey> candidates_;
   Duration next_collection_time_{};

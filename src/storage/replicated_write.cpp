@@ -127,8 +127,8 @@ class ReplicatedWrite final : public Operation {
     const TransferContext::CachedTargets* cached = find_value(context_.cached_targets, required_labels_);
     if (cached == nullptr) return {};
     std::vector<proto::WorkerAddress> candidates = to_vector(cached->targets.workers());
-    std::ranges::stable_partition(candidates,
-                                  [&](const auto& address) { return !context_.peers.is_suspect(address); });
+    std::stable_partition(candidates.begin(), candidates.end(),
+                          [&](const auto& address) { return !context_.peers.is_suspect(address); });
     return candidates;
   }
 
