@@ -1,6 +1,7 @@
 #include "collectives/all_to_all.h"
 
 #include "collectives/local_exchange.h"
+#include "collectives/local_reduction.h"
 #include "collectives/node_exchange.h"
 
 namespace lockstep::collectives {
@@ -11,6 +12,11 @@ constexpr size_t kPassSizeBytes = 16 * kMebibyte;
 
 /// Up to this size, a gang may have a connection between every pair of nodes.
 constexpr uint32_t kMaximumFullMeshNodeCount = 32;
+/// Above this mean size of a node pair's block, the grid's second copy costs more than its fewer messages
+/// save.
+constexpr size_t kMaximumRelayedBlockSizeBytes = 8 * kKibibyte;
+/// The most that all ranks send in one pass if they share one host's memory and socket buffers.
+constexpr size_t kHostPassSizeBytes = 1024 * kMebibyte;
 
 enum Direction : uint8_t { kOutgoing, kIncoming };
 
@@ -39,24 +45,21 @@ class AllToAll {
     return {};
   }
 
-  Task agree_on_pass_count() {
-    uint64_t size_bytes = std::max(operation_.input.size(), operation_.output.size());
+  Task plan_passes() {
+    uint64_t largest_size_bytes = std::max(operation_.input.size(), operation_.output.size());
+    uint64_t total_size_bytes = operation_.input.size();
     if (operation_.kind == CollectiveKind::kAllToAllV) {
-      LocalGroup& local = context_.local;
-      local.begin_round();
-      co_await local.announce_operation(operation_, size_bytes);
-      const MutableByteSpan maximum(local.get_slot(0), sizeof(size_bytes));
-      if (topology_.local_rank == 0) {
-        size_bytes = std::ranges::max(local.announcements(), {}, &Announcement::parameter).parameter;
-        std::memcpy(maximum.data(), &size_bytes, sizeof(size_bytes));
-        co_await allreduce_between_nodes(context_.make_group(operation_.record), maximum,
-                                         find_reduction_kernel(DataType::kUint64, Reduction::kMaximum),
-                                         AllreduceSchedule::kAutomatic);
-      }
-      co_await local.synchronize();
-      std::memcpy(&size_bytes, maximum.data(), sizeof(size_bytes));
+      co_await allreduce_sizes(largest_size_bytes, total_size_bytes);
+    } else {
+      total_size_bytes *= topology_.rank_count;
     }
-    pass_count_ = std::max<size_t>(1, divide_rounding_up(size_bytes, kPassSizeBytes));
+    pass_count_ = std::max(divide_rounding_up(largest_size_bytes, kPassSizeBytes), size_t{1});
+    if (topology_.is_single_host) {
+      pass_count_ = std::max(pass_count_, divide_rounding_up(total_size_bytes, kHostPassSizeBytes));
+    }
+    const size_t block_count = pass_count_ * topology_.node_count * topology_.node_count;
+    uses_grid_ = topology_.node_count > kMaximumFullMeshNodeCount &&
+                 total_size_bytes / block_count <= kMaximumRelayedBlockSizeBytes;
   }
 
   Task run_passes() {
@@ -74,6 +77,31 @@ class AllToAll {
   }
 
  private:
+  /// Replaces this rank's sizes by their maximum and their sum over all ranks.
+  Task allreduce_sizes(uint64_t& largest_size_bytes, uint64_t& total_size_bytes) {
+    LocalGroup& local = context_.local;
+    std::array<uint64_t, 2> sizes{largest_size_bytes, total_size_bytes};
+    std::memcpy(local.begin_round(), sizes.data(), sizeof(sizes));
+    co_await local.announce_operation(operation_);
+    if (topology_.local_rank == 0) {
+      const Task maximum = allreduce_staged_value(0, Reduction::kMaximum);
+      co_await allreduce_staged_value(1, Reduction::kSum);
+      co_await maximum;
+    }
+    co_await local.synchronize();
+    std::memcpy(sizes.data(), local.get_slot(0), sizeof(sizes));
+    largest_size_bytes = sizes[0];
+    total_size_bytes = sizes[1];
+  }
+
+  Task allreduce_staged_value(size_t index, Reduction reduction) {
+    const ReductionKernel kernel = find_reduction_kernel(DataType::kUint64, reduction);
+    const MutableByteSpan value(context_.local.get_slot(0) + index * sizeof(uint64_t), sizeof(uint64_t));
+    reduce_slots(context_, kernel, index * sizeof(uint64_t), value);
+    return allreduce_between_nodes(context_.make_group(operation_.record, index), value, kernel,
+                                   AllreduceSchedule::kAutomatic);
+  }
+
   std::byte* get_own_buffer() const { return context_.all_to_all_buffer.bytes().data(); }
 
   Piece* get_table(std::byte* buffer, Direction direction) const {
@@ -115,17 +143,11 @@ class AllToAll {
     return topology_.first_ranks[node] + (node + other_node) % topology_.node_rank_counts[node];
   }
 
-  /// The grid sends most bytes twice, which separate hosts do not recover from its fewer messages if there is
-  /// much data.
-  bool uses_grid() const {
-    return topology_.node_count > kMaximumFullMeshNodeCount && (topology_.is_single_host || pass_count_ == 1);
-  }
-
   std::vector<Task> start_transfers() const {
     Messenger& messenger = context_.messenger;
-    const uint64_t tag = 1 + pass_index_;
+    const uint64_t tag = 2 + pass_index_;
     std::vector<Task> transfers;
-    if (uses_grid()) {
+    if (uses_grid_) {
       if (topology_.local_rank != 0) return transfers;
       transfers.push_back(exchange_over_grid(messenger, topology_, operation_.record, tag,
                                              make_blocks(kOutgoing), make_blocks(kIncoming)));
@@ -173,6 +195,7 @@ class AllToAll {
   size_t staging_size_bytes_;
   size_t pass_count_ = 0;
   size_t pass_index_ = 0;
+  bool uses_grid_ = false;
 };
 
 }  // namespace
@@ -181,7 +204,7 @@ Task exchange_all_to_all(Context& context, const Operation& operation) {
   AllToAll all_to_all(context, operation);
   if (const Status status = all_to_all.allocate_buffer(); !status.ok())
     co_await context.executor.report_error(status);
-  co_await all_to_all.agree_on_pass_count();
+  co_await all_to_all.plan_passes();
   co_await all_to_all.run_passes();
   co_await exchange_within_node(context, operation);
 }

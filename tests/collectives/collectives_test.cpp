@@ -169,7 +169,7 @@ TEST(AllToAllTest, RelaysBlocksOverAnIncompleteGrid) {
         }
       }
       // This needs two passes.
-      return node_count == 33 ? CheckedCollective(communicator, kAllToAllV, 2500, kMixed, 5).run_and_check()
+      return node_count == 37 ? CheckedCollective(communicator, kAllToAllV, 1350, kMixed, 5).run_and_check()
                               : Status();
     }));
   }
