@@ -23,8 +23,6 @@ struct Operation {
   MutableByteSpan get_output_block(uint32_t rank) const {
     return clip_span(output, get_output_offset(rank), get_output_offset(rank + 1) - get_output_offset(rank));
   }
-  /// Copies a final result to the output of any local rank.
-  void write_result(ByteSpan source, std::byte* destination) const;
 
   CollectiveKind kind = CollectiveKind::kBarrier;
   OperationRecord record;
@@ -37,7 +35,6 @@ struct Operation {
   uint32_t root = 0;  ///< For a send or a receive, the peer.
   uint32_t tag = 0;
   CollectiveTuning tuning;
-  bool exceeds_cache = false;  ///< Whether the buffers of the node's ranks exceed the last-level cache.
 };
 
 /// Validates `collective` and describes it in `operation`, except for the sequence number, hash and tuning.

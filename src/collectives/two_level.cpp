@@ -127,7 +127,7 @@ class TwoLevelCollective {
   void copy_to_output(ByteSpan segment) const {
     if (operation_.output.empty() || (operation_.kind == kBroadcast && operation_.root == topology_.rank))
       return;
-    operation_.write_result(segment, operation_.output.data() + (segment.data() - buffer_.data()));
+    copy_bytes(segment, operation_.output.data() + (segment.data() - buffer_.data()));
   }
 
   Task transfer_segment(MutableByteSpan segment, size_t index) {
