@@ -29,6 +29,7 @@ struct RankControl {
   SharedCounter collective_step;
   SharedCounter node_barrier_step;
   SharedCounter sleep_state;
+  SharedCounter core_number;  ///< 1 + the index of the core on which the rank last yielded, or 0.
   SharedCounter started_call_count;
   std::atomic<uint64_t> awaited_call_count;
   std::array<char, 8> wakeup_address;

@@ -4,6 +4,8 @@
 
 #include <csignal>
 
+#include "collectives/cores.h"
+
 namespace lockstep::collectives {
 namespace {
 
@@ -17,11 +19,6 @@ constexpr int kPollsPerClockReading = 16;
 constexpr Duration kMaximumSleepDuration = 1s;
 /// A closed connection usually means a failed rank, which the workers report with its cause in this time.
 constexpr Duration kDisconnectionTimeout = 3s;
-
-uint32_t get_core_count() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
 
 }  // namespace
 
@@ -91,7 +88,9 @@ bool ProgressEngine::spin_until_progress(const std::function<bool()>& is_done) {
     const TimePoint now = Clock::now();
     if (!start_time) start_time = now;
     if (now - *start_time > kSpinDuration) return false;
-    if (now - *start_time > kBusySpinDuration) sched_yield();
+    if (now - *start_time <= kBusySpinDuration) continue;
+    leave_shared_core(topology_, memory_);
+    sched_yield();
   }
 }
 
