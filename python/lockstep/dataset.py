@@ -1,7 +1,7 @@
 """Lazy, partitioned collections of Python objects."""
 import functools
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from itertools import islice
+from itertools import chain, islice
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from . import _native, _shuffle
@@ -42,7 +42,7 @@ class Dataset(Generic[T]):
 
     def flat_map(self, function: Callable[[T], Iterable[U]]) -> "Dataset[U]":
         return self._transform(
-            "flat_map", lambda _, records: (result for record in records for result in function(record))
+            "flat_map", lambda _, records: chain.from_iterable(function(record) for record in records)
         )
 
     def filter(self, predicate: Callable[[T], object]) -> "Dataset[T]":
