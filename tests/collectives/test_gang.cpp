@@ -109,7 +109,7 @@ size_t CheckedCollective::get_block_size(uint32_t sender, uint32_t receiver) con
   if (kind_ == kAllgatherV) return count_ * ((sender + seed_) % 3);
   if (kind_ == kAllToAllV)
     return receiver == root_ ? communicator_->rank_count() * count_
-                             : count_ * ((sender + 2 * receiver) % 3) / (count_ > 1100 ? 8 : 2);
+                             : (count_ + 3) / 4 * ((sender + 2 * receiver) % 3);
   return count_;
 }
 

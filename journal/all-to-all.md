@@ -1,0 +1,50 @@
+# All-to-all at 3,200 ranks and under skew
+
+## Problem
+
+A connection per rank pair is 5 million connections at 3,200 ranks. Staging whole buffers doubles the memory of the rank that
+receives a third of the data.
+
+## Options
+
+All three aggregate the pieces of a node pair into one block, and run in passes. A pass moves the same fraction of the data
+between every two ranks, so the busiest rank stages at most 16 MiB each way and every link is busy in every pass.
+
+1. **Direct.** One connection per node pair, spread over the local ranks: 79,800 at 400 nodes.
+2. **Grid** (commit "Relay all-to-all blocks over a grid of nodes"). A block travels along a row and a column of a square of
+   nodes: 7,600 connections at 400 nodes. Most bytes are sent twice, and one rank per node sends them all.
+3. **By size** (the default). The grid above 32 nodes if a node pair's mean block in a pass is at most 8 KiB, otherwise direct.
+   On one host, a pass also moves at most 1 GiB in total.
+
+Milliseconds on one 32-core EPYC host with 64 GiB, from `lockstep bench collectives --buffer heap --repeats 3 --operations
+all_to_all,skewed_all_to_all`. The size is the busiest rank's buffer, and every result was checked. At 100 nodes a cell is the
+range of three runs' medians: direct and grid alternated, and the third option ran minutes later. At 400 nodes it is one run's median.
+
+| Nodes x ranks | Case | Direct | Grid | By size |
+|---|---|---|---|---|
+| 100 x 8 | First call, with connection setup | 122-165 | 36-43 | 34-37 |
+| | 4 B per rank pair | 17-30 | 14-20 | 14 |
+| | 1 MB | 66-74 | 162-189 | 68-74 |
+| | 1 MB, skewed | 24-31 | 18-22 | 16-21 |
+| 400 x 8 | First call | 2,542 | | 249 |
+| | 4 B per rank pair | 382 | | 96 |
+| | 1 MB | | | 859 |
+| | 4 MB (12.8 GB in all) | | aborted | 2,878 |
+| | 1 GB, skewed (3 GB in all) | | 4,829 | 4,592 |
+
+With 4 nodes of 8 ranks, 768 MB take 62 ms when spread evenly and 86 ms when one rank receives a third.
+
+## Wrong guesses
+
+- **The grid always wins on one host.** On an overloaded 8-core machine, a direct call at 100 nodes took 2 s, which suggested
+  that connections dominate. On a quiet host the grid was 2.4 times slower at 1 MB. The 8 KiB threshold is interpolated from the
+  two sizes at 100 nodes.
+- **A bound per rank is enough.** The grid's job with sizes up to 4 MB ended in a heartbeat timeout. Its one pass needed
+  five copies of 12.8 GB (input, output, two staging areas and the relays), which is the host's memory; that is the likely cause.
+  With the bound per host, available memory fell by 35 GB, of which 25.6 GB are the callers' buffers.
+
+## Not solved
+
+- A pass visits every rank pair, about 75 ms at 3,200 ranks on 32 cores. The skewed 1 GB case has 60 passes, so it takes five
+  times as long as about the same bytes spread evenly. Sizing passes by a node's total, not a rank's, would need up to 8 times fewer.
+- The grid was not measured between separate machines.
