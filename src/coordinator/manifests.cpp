@@ -43,6 +43,7 @@ Fingerprint compute_fingerprint(const proto::Manifest& manifest) {
       fingerprint = combine_fingerprints(fingerprint, part.section_sizes_bytes(index));
       fingerprint = combine_fingerprints(fingerprint, part.section_crc32cs(index));
     }
+    for (const uint64_t hash : part.content_hashes()) fingerprint = combine_fingerprints(fingerprint, hash);
   }
   return fingerprint;
 }

@@ -1,5 +1,8 @@
 #include "runtime/output_writer.h"
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include "common/checksum.h"
 #include "common/memory_mapping.h"
 #include "common/record_format.h"
@@ -27,8 +30,11 @@ Status OutputWriter::send_block() {
   LOCKSTEP_RETURN_IF_ERROR(pending_write_.wait_for_reply());
   LOCKSTEP_ASSIGN_OR_RETURN(const FileDescriptor file, create_memory_file("lockstep-output"));
   proto::ProcessMessage request;
+  proto::Write& write = *request.mutable_write();
   for (const auto& [partition_index, section] : sections_) {
-    proto::Section& entry = *request.mutable_write()->add_sections();
+    write.set_content_hash(
+        XXH3_64bits_withSeed(section.content.data(), section.content.size(), write.content_hash()));
+    proto::Section& entry = *write.add_sections();
     entry.set_key(partition_index);
     entry.set_size_bytes(section.content.size());
     entry.set_record_count(section.record_count);

@@ -47,6 +47,7 @@ void PartWriter::add_write(uint32_t process_index, MappedWrite write, Callback o
     addition.part.add_section_record_counts(section.record_count());
     addition.part.add_section_crc32cs(section.crc32c());
   }
+  if (write.write.content_hash() != 0) addition.part.add_content_hashes(write.write.content_hash());
   std::list<Block>& blocks = blocks_by_process_[process_index];
   if (blocks.empty() || !blocks.back().is_retained()) blocks.emplace_back();
   Block& block = blocks.back();

@@ -71,18 +71,28 @@ def test_attempt_of_a_returning_worker_is_discarded(cluster, client, tmp_path):
     assert job.collect() == [retry_pid]
 
 
+def append_crc32c(payload):
+    """All results of one length have the same CRC-32C."""
+    checksum = 0xFFFFFFFF
+    for byte in payload:
+        checksum ^= byte
+        for _ in range(8):
+            checksum = (checksum >> 1) ^ (0x82F63B78 if checksum & 1 else 0)
+    return payload + (checksum ^ 0xFFFFFFFF).to_bytes(4, "little")
+
+
 def test_recomputed_output_that_differs_replaces_the_old_in_all_consumers(cluster, client, tmp_path):
     def produce_random_value(_):
-        value = os.urandom(8).hex()
-        (tmp_path / f"{value}.{os.getppid()}.produced").touch()
+        value = append_crc32c(os.urandom(8))
+        (tmp_path / f"{value.hex()}.{os.getppid()}.produced").touch()
         return [(0, value), (1, value)]
 
     def consume_value(record):
         if record[0] == 1:
             wait_for_file(tmp_path / "release")
-            if (tmp_path / f"{record[1]}.lost").exists():
+            if (tmp_path / f"{record[1].hex()}.lost").exists():
                 raise RuntimeError("the retry has to read the lost input")
-        return record[1]
+        return record[1].hex()
 
     records = client.parallelize([0], 1).flat_map(produce_random_value)
     job = records.repartition(2, lambda record: record[0]).map(consume_value).submit()
