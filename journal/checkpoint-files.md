@@ -44,7 +44,10 @@ The log was not built. It needs compaction or hole punching, and the probe's fig
 arrive together. A checkpoint takes 0.3 s and overlaps ten rounds, which take over 1 s. The storage threads had 3.3%
 of the CPU samples during the rounds of a `host` scan, which bounds the gain.
 
+The runs of `benchmarks/storage/run-all` that first filled `docs/performance/storage.md` used commit e9f4f28, which
+still reused files.
+
 ## Wrong guess
 
-We expected the fsync count and the catalog to matter. The block layer merged about 50,000 fsyncs into 5,548 device
+We expected the fsync count and the catalog to matter. The block layer merged up to 50,000 fsyncs into 5,548 device
 flushes, and etcd had 0.4% of the samples.

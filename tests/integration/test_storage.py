@@ -57,7 +57,9 @@ class Storage:
     def count_replicas(self):
         return {block: len(holders) for block, holders in self.list_holders().items()}
 
-    def get_only_block(self):
+    def wait_for_only_block(self, replica_count=STREAM_REPLICA_COUNT):
+        """Return a block and its holders, once the blocks of abandoned writes are deleted."""
+        wait_until(lambda: list(self.count_replicas().values()) == [replica_count])
         ((block, holders),) = self.list_holders().items()
         return block, holders
 
@@ -135,7 +137,7 @@ def storage(module_cluster, tmp_path):
 
 def test_replica_of_a_dead_worker_is_replaced_and_the_surplus_deleted_when_it_returns(storage):
     records = storage.write_stream(generate_records(1))
-    block, holders = storage.get_only_block()
+    block, holders = storage.wait_for_only_block()
     content = storage.read_replicas(block)[0]
 
     storage.cluster.kill_node(holders[0])
@@ -149,7 +151,7 @@ def test_replica_of_a_dead_worker_is_replaced_and_the_surplus_deleted_when_it_re
 
 def test_data_survives_the_loss_of_every_original_disk_in_turn(storage):
     records = storage.write_stream(generate_records(1))
-    block, holders = storage.get_only_block()
+    block, holders = storage.wait_for_only_block()
     for worker_name in holders:
         storage.wipe_workers([worker_name])
         wait_until(lambda: len(storage.list_holders()[block]) == STREAM_REPLICA_COUNT)
@@ -158,7 +160,7 @@ def test_data_survives_the_loss_of_every_original_disk_in_turn(storage):
 
 def test_corrupt_replica_is_never_returned_and_is_repaired(storage):
     records = storage.write_stream(generate_records(1))
-    block, _ = storage.get_only_block()
+    block, _ = storage.wait_for_only_block()
     intact_replicas = storage.read_replicas(block)
     for replica_index in range(STREAM_REPLICA_COUNT):
         worker_name = storage.list_holders()[block][replica_index]
@@ -171,7 +173,7 @@ def test_corrupt_replica_is_never_returned_and_is_repaired(storage):
 
 def test_worker_with_an_old_disk_neither_revives_deleted_data_nor_loses_newer_data(storage, tmp_path):
     storage.write_stream(generate_records(1), "old")
-    old_block, (worker_name, _) = storage.get_only_block()
+    old_block, (worker_name, _) = storage.wait_for_only_block()
     directory = storage.cluster.get_data_directory(worker_name) / "storage"
     storage.cluster.kill_node(worker_name)
     shutil.copytree(directory, tmp_path / "snapshot")
@@ -179,15 +181,14 @@ def test_worker_with_an_old_disk_neither_revives_deleted_data_nor_loses_newer_da
     storage.client.delete_dataset("old")
     # Consecutive segments use different workers, so the restored one loses some of these.
     streams = {name: storage.write_stream(generate_records(2), name) for name in WORKER_NAMES}
-    new_blocks = set(storage.list_holders()) - {old_block}
 
     storage.cluster.kill_node(worker_name)
     shutil.rmtree(directory)
     shutil.move(tmp_path / "snapshot", directory)
     storage.cluster.start()
 
-    expected_counts = dict.fromkeys(new_blocks, STREAM_REPLICA_COUNT)
-    wait_until(lambda: storage.count_replicas() == expected_counts)
+    wait_until(lambda: old_block not in storage.count_replicas())
+    wait_until(lambda: set(storage.count_replicas().values()) == {STREAM_REPLICA_COUNT})
     names = [dataset.name for dataset in storage.client.list_datasets()]
     assert {name: storage.export_records(name) for name in names} == streams
 
@@ -198,7 +199,7 @@ def test_drained_workers_can_be_destroyed_while_a_stream_is_open(storage):
     with stream.open_writer() as writer:
         writer.append(records[0])
         writer.flush()
-        _, holders = storage.get_only_block()
+        _, holders = storage.wait_for_only_block()
         worker_ids = [WORKER_NAMES.index(worker_name) + 1 for worker_name in holders]
         for worker_id in worker_ids:
             storage.cluster.run("drain", worker_id)
@@ -217,7 +218,7 @@ def test_stream_continues_while_a_replica_holder_is_paused(storage):
     with storage.client.create_stream("scan", is_raw=True).open_writer() as writer:
         writer.append(records[0])
         writer.flush()
-        _, (worker_name, _) = storage.get_only_block()
+        _, (worker_name, _) = storage.wait_for_only_block()
         storage.cluster.pause_node(worker_name)
         for record in records[1:]:
             writer.append(record)
@@ -242,7 +243,7 @@ def test_open_segment_is_recovered_after_its_writer_and_one_replica_crash(storag
 
 def test_lost_sealed_segment_is_named_by_export_and_by_jobs(storage):
     storage.write_stream(generate_records(1))
-    block, holders = storage.get_only_block()
+    block, holders = storage.wait_for_only_block()
     block_id = block.removesuffix(".block")
     storage.wipe_workers(holders)
 
@@ -290,8 +291,8 @@ def test_ended_job_keeps_only_its_output_until_that_is_deleted(storage):
     with storage.connect_client() as client:
         numbers = client.parallelize(range(100), 2).repartition(2)
         assert numbers.map_gang(save_checkpoints, rank_count=4).collect() == [b"result"]
-    wait_until(lambda: list(storage.count_replicas().values()) == [DATASET_REPLICA_COUNT])
-    assert b"result" in storage.read_replicas(storage.get_only_block()[0])[0]
+    block, _ = storage.wait_for_only_block(DATASET_REPLICA_COUNT)
+    assert b"result" in storage.read_replicas(block)[0]
 
     job_id = storage.cluster.list_jobs()[-1]["job_id"]
     storage.cluster.run("job", "delete-output", job_id)
