@@ -44,7 +44,7 @@ class LeaderCore final : public CoordinatorCore {
     context_.clock.set_time(now);
     if (source == TransactionSource::kStorage) {
       context_.catalog->handle_transaction_result(result);
-    } else {
+    } else if (leadership_error_.ok()) {
       leadership_error_ = context_.writer.handle_result(result);
     }
     context_.membership.distribute_revision(context_.get_last_write_revision());
@@ -55,6 +55,8 @@ class LeaderCore final : public CoordinatorCore {
     context_.clock.record_tick();
     context_.catalog->advance_time(now);
     workers_.check_workers();
+    if (context_.membership.is_leader_isolated())
+      leadership_error_ = {ErrorCode::kUnavailable, "no worker answers"};
     jobs_.remove_expired_jobs();
   }
 

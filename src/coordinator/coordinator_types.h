@@ -42,6 +42,8 @@ struct CoordinatorOptions {
   size_t correlated_suspect_count = 8;
   /// Replaces worker_timeout and minimum_recovery_duration in that case.
   Duration correlated_worker_timeout = std::chrono::seconds(8);
+  /// A leader that hears none of its workers for this long resigns, because a standby may reach them.
+  Duration isolation_timeout = std::chrono::seconds(4);
   /// A new leader schedules once all known workers have reported. If some are missing, it waits at least the
   /// minimum, and up to the maximum while registrations keep arriving.
   Duration minimum_recovery_duration = std::chrono::seconds(3);
@@ -72,7 +74,7 @@ struct CoordinatorEffects {
   std::vector<PendingTransaction> transactions;
   std::vector<std::string> log_lines;  ///< Events for the operator, as "event: key=value ...".
   /// If this is an error, the driver discards the core and closes all connections. kUnavailable means that
-  /// another leader exists. kDataLoss means that the metadata store was rolled back, and the process exits.
+  /// another should lead. kDataLoss means that the metadata store was rolled back, and the process exits.
   Status stop_reason;
 };
 

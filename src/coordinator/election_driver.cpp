@@ -37,10 +37,14 @@ ElectionDriver::ElectionDriver(EventLoop& loop, MetadataStore& store, std::strin
 void ElectionDriver::resign(std::string_view reason) {
   ++resignation_count_;
   election_ = LeaderElection(options_);
+  if (poll_count_without_answer_ * kPollInterval <= kStoreTimeout)
+    abstention_end_time_ =
+        Clock::now() + options_.heartbeat_interval * options_.missed_heartbeat_limit * 3 / 2;
   callbacks_.on_deposed(reason);
 }
 
 void ElectionDriver::poll_election() {
+  if (Clock::now() < abstention_end_time_) return;
   std::optional<Transaction> transaction = election_.poll_transaction(Clock::now());
   if (!transaction) return;
   store_.execute_transaction(std::move(*transaction),

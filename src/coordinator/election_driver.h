@@ -19,7 +19,8 @@ class ElectionDriver {
   ElectionDriver(EventLoop& loop, MetadataStore& store, std::string candidate_name,
                  ElectionCallbacks callbacks);
 
-  /// Gives up the current epoch, calls on_deposed and runs for a new one.
+  /// Gives up the current epoch, calls on_deposed and runs for a new one. Unless the store is unreachable,
+  /// it first leaves a standby the time to take over.
   void resign(std::string_view reason);
   /// Returns the candidate_name of the last leader observed, or an empty string.
   const std::string& get_leader_name() const { return election_.get_leader_name(); }
@@ -35,6 +36,7 @@ class ElectionDriver {
   LeaderElection election_;
   uint64_t resignation_count_ = 0;
   uint32_t poll_count_without_answer_ = 0;
+  TimePoint abstention_end_time_;
   Timer poll_timer_;
   Timer read_retry_timer_;
 };

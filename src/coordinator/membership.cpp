@@ -85,6 +85,7 @@ void Membership::accept_worker(WorkerConnection connection, const proto::Registe
 void Membership::record_activity(WorkerId worker_id) {
   Worker& worker = workers_.at(worker_id);
   worker.last_activity_time = clock_.get_active_time();
+  last_activity_time_ = worker.last_activity_time;
   if (worker.state == State::kSuspect)
     worker.congestion_end_time = worker.last_activity_time + kCongestionDuration;
   set_state(worker_id, worker, State::kLive);
@@ -137,6 +138,11 @@ std::vector<WorkerId> Membership::check_workers() {
 bool Membership::has_recent_correlated_silence() const {
   return correlated_silence_time_ &&
          clock_.get_active_time() - *correlated_silence_time_ <= options_.worker_timeout;
+}
+
+bool Membership::is_leader_isolated() const {
+  return has_recent_correlated_silence() && last_activity_time_ &&
+         clock_.get_active_time() - *last_activity_time_ >= options_.isolation_timeout;
 }
 
 bool Membership::has_timed_out(const Worker& worker) const {

@@ -42,6 +42,9 @@ class Membership {
   /// Whether all workers, or correlated_suspect_count of them, were silent within the last worker_timeout.
   bool has_recent_correlated_silence() const;
 
+  /// Whether this leader had several workers, and has heard none of them for isolation_timeout.
+  bool is_leader_isolated() const;
+
   std::optional<WorkerId> find_worker(ConnectionId connection_id) const;
   /// Returns a zero identifier if the worker has no connection.
   ConnectionId get_connection_id(WorkerId worker_id) const;
@@ -89,6 +92,7 @@ class Membership {
   std::map<WorkerId, Worker> workers_;
   std::unordered_map<ConnectionId, WorkerId> worker_ids_by_connection_;
   std::optional<Duration> correlated_silence_time_;
+  std::optional<Duration> last_activity_time_;  ///< Of any worker.
   Revision distributed_revision_ = 0;
 };
 

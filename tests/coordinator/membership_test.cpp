@@ -40,5 +40,14 @@ TEST(MembershipTest, LeaderThatWasCutOffLetsWorkersReconnect) {
   EXPECT_EQ(count_worker_losses(cluster), 0);
 }
 
+TEST(MembershipTest, LeaderThatHearsNoWorkerResigns) {
+  ScriptedCluster cluster(3);
+  set_silent(cluster, 3, true);
+  cluster.advance_time(3500ms);
+  EXPECT_OK(cluster.get_stop_reason());
+  cluster.advance_time(600ms);
+  EXPECT_THAT(cluster.get_stop_reason(), HasErrorCode(ErrorCode::kUnavailable));
+}
+
 }  // namespace
 }  // namespace lockstep

@@ -3,7 +3,7 @@
 namespace lockstep::simulation {
 
 SimulatedCoordinator::SimulatedCoordinator(World& world, size_t index)
-    : world_(world), machine_(get_coordinator_machine(index)), election_({std::to_string(index)}) {
+    : world_(world), machine_(get_coordinator_machine(index)), election_({std::to_string(machine_.value)}) {
   world_.network.add_listener(machine_,
                               {&lifetime_, std::bind_front(&SimulatedCoordinator::accept_connection, this)});
   world_.kernel.schedule_action(lifetime_, world_.kernel.draw_duration(1ms, 50ms), [this] { handle_tick(); });
@@ -15,7 +15,9 @@ void SimulatedCoordinator::handle_tick() {
   const TimePoint now = world_.kernel.get_time();
   if (std::optional<Transaction> transaction = election_.poll_transaction(now)) {
     execute_transaction(*std::move(transaction),
-                        std::bind_front(&SimulatedCoordinator::handle_election_result, this));
+                        [this, count = resignation_count_](const TransactionResult& result) {
+                          if (count == resignation_count_) handle_election_result(result);
+                        });
   }
   call_core([&] { core_->advance_time(now); });
   world_.kernel.schedule_action(lifetime_, 50ms, [this] { handle_tick(); });
@@ -155,6 +157,8 @@ void SimulatedCoordinator::apply_effects() {
   world_.kernel.check_invariant(effects.stop_reason.code() == ErrorCode::kUnavailable,
                                 "the leader stopped: {}", effects.stop_reason.message());
   stop_leading();
+  election_ = LeaderElection({std::to_string(machine_.value)});
+  ++resignation_count_;
 }
 
 }  // namespace lockstep::simulation

@@ -45,6 +45,7 @@ class SimulatedCoordinator {
   MachineId machine_;
   Lifetime lifetime_;
   LeaderElection election_;
+  uint64_t resignation_count_ = 0;
   std::optional<Revision> epoch_;
   std::unique_ptr<CoordinatorCore> core_;
   uint64_t core_generation_ = 0;  ///< Distinguishes the results that an earlier core awaited.

@@ -1,0 +1,48 @@
+# What the simulator finds
+
+## Problem
+
+The dangerous states of the control plane need several faults in a certain order, such as a failover while a replica holder is down
+and a commit is in flight. Real processes reach about one fault a second. The simulator runs about 90 clusters a second on one core,
+each with about 30 scheduled faults.
+
+## First 100,000 seeds
+
+The first 2,000 seeds were clean, which proved little. 100,000 seeds (37 s on 32 cores; each crash ended its batch of 500) gave 28
+failures:
+
+- **27 crashes of the leader.** A gang's commit also commits its ancestors. One of them was itself a job output, and after a failover
+  the new leader knew a task's fingerprint but had discarded its data. The stage was published without that data. Now no stage
+  commits, and no gang starts, while an ancestor's output is missing.
+- **One stale job list**, a defect of the model: its client sent requests before `OpenSession` was answered, which the real client
+  does not.
+
+## Removing safety checks
+
+`tests/simulation/remove_safety_checks.py` removes one check at a time. The seeds change with the code.
+
+| Removed check | First failing seed | Violation |
+|---|---|---|
+| The start fence waits for every node | 0 | P1: user code ran with 1 of 2 nodes |
+| A peer's message has this attempt's identifier | 41 | P2: a fence returned another round's value |
+| A worker aborts when a peer is silent | 45 | P3: ranks ran 10 s after the failure |
+| An attempt is durable before its launch | 7 | P3: an attempt number was reused |
+| A commit is durable before its acknowledgement | 7 | P4: an attempt followed an acknowledged output |
+| A fenced attempt's commit is not applied | 453 | The checkpoint was unreadable, and the job never ended |
+| A retry waits for the last checkpoint | 17 | P4: round 0 was restored after round 6 was acknowledged |
+| A write requires the leader's epoch and its predecessor | 17 | An assertion: two jobs had one identifier |
+| A write with an unknown outcome is repeated | 1 | A job never ended |
+| Recomputed output is compared with the old | 0 | P5: an output mixed two attempts |
+| A commit waits for earlier output stages | 5,353 | The crash above |
+| A running attempt's blocks are not collected | 0 | Committed output was unreadable |
+| Segment recovery distrusts a restarted replica | 2 | P5: a wrong result |
+
+One further removal went undetected in 5,000 seeds: answering a fenced attempt's next commit with success. By the code, `AbortGang`
+precedes that answer on the same connection, so the worker ignores it. The check is redundant, and it stays.
+
+## What it missed
+
+Tests on real processes found defects outside the model: a rollback of a single etcd member, deletion of a dataset that an active job
+needs, and replica holders that stay away for more than 30 s (simulated faults last 15 s). One was inside the model but hidden by a lenient
+check: a new leader discarded a gang's input when one of its two replicas was missing, and the checker accepts any failure that names a
+nondeterministic stage. The simulator has no CPU limit either, so it could not show the [collapse under overload](overload-collapse.md).
