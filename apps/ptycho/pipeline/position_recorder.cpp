@@ -53,7 +53,7 @@ Status PositionRecorder::transfer_translations(const SeriesExtent& series,
     const std::lock_guard lock(error_mutex_);
     return series.start_time - last_error_time_ > kErrorRelevanceSeconds
                ? status
-               : last_error_.with_context(status.message());
+               : Status(status.code(), last_error_.with_context(status.message()).message());
   }
   LOCKSTEP_RETURN_IF_ERROR(store_translations(std::move(claim->translations)));
   for (const AcquisitionId id : claim->acquisition_ids)
