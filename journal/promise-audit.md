@@ -1,0 +1,84 @@
+# Promise audit
+
+The fault suite and the simulator come from the engine's authors and share their assumptions. This audit used a
+separate recorder and checker, written by someone who had written none of the engine. It found nine violations, of
+which three gave a wrong result and two destroyed data. All nine are fixed.
+
+## Promises
+
+| Source | Promise | Checked by |
+|---|---|---|
+| P1, P2 | A gang starts whole, and a result comes from one attempt's ranks | Campaign: random nonces in every allreduce of Python, MPICH and Open MPI ranks |
+| P3 | A rank's crash or pause ends all ranks within 10 s; the retry has the next number | Campaign: process exits, observed in `/proc` |
+| P4 | No acknowledged round is lost or repeated; a checkpoint is one attempt's | Campaign: acknowledgements at ranks and clients against every restore |
+| P4 | Readers see a whole output or nothing, and always the same | Campaign: listings during commits, reads after the job and after all faults; early exits |
+| P5 | Two versions of a nondeterministic stage never mix; a gang's input is fixed by its first commit | Campaign and directed cases |
+| Failover | Jobs resume after a failover or a restart of all nodes, and none is submitted twice | Campaign; workers that return late; a coordinator outage of 70 s |
+| Disks | Fewer lost or old disks than replicas lose nothing; a rollback of etcd is reported | Campaign; a single etcd member; another cluster's data directory |
+| Streams | Every acknowledged record is kept once, in its writer's order | Campaign: concurrent, killed, paused and replaced writers that race with the seal |
+| Deletion | Deleted data stays deleted, and stays readable for its current readers | Campaign; deletions before a failover |
+| Cancellation | It is durable and ends all descendants | Campaign; a paused worker together with a failover |
+| Users | A user manages only their own work | 12 requests of another user, before and after a failover |
+| Scans | expected = used + rejected + missing; durable frames survive; the image has the fault-free bits | Seven kinds of fault during `reconstruct` and a standing pipeline |
+| Pipeline | A series ends at the next start; nothing is deleted automatically | A detector that restarts |
+
+## Method
+
+The **campaign** runs four clients on 3 coordinators, 3 etcd members and 5 workers of one loaded host. Clients, ranks
+and stream writers append what they send and receive to one history. Faults follow each other after 1 to 5 s, in 16
+kinds: a kill or pause of a rank, worker, leader or etcd member; an empty or old disk of a worker or etcd member; a
+worker and the leader together; and a kill of all nodes. After a disk fault, the next one waits for the repair.
+
+| Seed | Code | Node and rank faults | Writer faults | Jobs | Attempts | Allreduce results | Dataset reads | Stream records | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | Before the fixes | 25 | 36 | 69 | 78 | 3,964 | 140 | 107,032 | 1 |
+| 2 | With fixes 2, 3 and 5 | 36 | 45 | 106 | 116 | 5,524 | 185 | 144,526 | 0 |
+| 3 | With all fixes | 26 | 33 | 81 | 90 | 4,537 | 163 | 115,382 | 0 |
+
+All ranks had exited within 0.12 s of each of 4 kills, and within 2.3 s of each of 5 pauses.
+
+The 17 **directed cases** came mostly from reading the code of commit, fencing, recovery and deletion. Nine failed at
+first, and all pass with the fixes. Their last run includes 7 live scans with one fault each, and 16 series of a
+pipeline under 22 faults. Three of those series lost their start message with their receiver and were only stored, as
+the beamline guide states.
+
+## Findings
+
+| | Violation | Cause | Fix |
+|---|---|---|---|
+| 1 | One output mixed two executions of a nondeterministic task | Fingerprints came from CRC-32C, which is equal for all records that end with their own CRC-32C | They include an XXH3 hash of the content |
+| 2 | A program that exited with status 0 inside `run_gang_function` committed without its buffered output | The worker learned of the library only from its first request | The library sends a message when it attaches |
+| 3 | One successful image came from 286 frames of two samples | A restarted Stream V1 detector repeated the number of a series that was still open | A second start message begins another scan. Two different frames with one index fail the job |
+| 4 | A sealed stream vanished without an error, and its replicas were deleted | The only etcd member returned with an old disk, and only gang commits revealed a rollback | Three workers record the revision of every write |
+| 5 | A pipeline replaced the result file of a deleted scan | The name was free again, and the detector repeated the number | An existing file is kept |
+| 6 | One lost disk and a failover failed a job whose gang input had two replicas | The new leader dropped the surviving replica but kept its fingerprint, which another stage's commit then fixed | It keeps and repairs that replica |
+| 7 | A job failed with `data_loss` when the holders of its intact input were away for 30 s | The recomputation differed, which started a short timeout | Replicated output has the queue timeout to return |
+| 8 | A failover failed a gang whose sealed input stream had been deleted | Only the old leader's memory had the manifest | The deletion is refused until the job ends |
+| 9 | A deleted dataset reappeared after a failover | Its job was still active, and the new leader saved it again | The same |
+
+The fault suite's checker had three gaps, now closed. It ignored the order of stream records, did not time the abort of
+an attempt that was allocated during a fault, and accepted a resumed rank without a recorded restore.
+
+## Limits of the fixes
+
+- Finding 4: workers store a revision 0.5 s after the write, and one of the three must register before garbage
+  collection begins after 10 s. Only three etcd members make an old disk harmless.
+- Finding 3: with several receivers on one socket, the first frames of the new series can reach the old scan, which then
+  fails instead of giving an image. The tests of this fix use one receiver.
+
+## Lessons
+
+- Random faults found only finding 6. The others need a particular input, a deletion, a long absence or a single etcd
+  member, which no random workload here produced. Asking what exists only in the leader's memory, and what an
+  identifier or checksum is assumed to distinguish, was more productive.
+- Wrong guesses: a pipeline that fails its scan after a long coordinator outage, a reader that loses deleted blocks in a
+  restart, and garbage collection of another cluster's directory. The code handled all three.
+- The audit's own image comparison at first compared empty files, because `h5dump -b LE` writes nothing for a compound
+  type. It was noticed only because a case that had to fail passed, and the runs were repeated. The history checker was
+  then tested with 12 corruptions of a history, and rejects each.
+
+## Not covered
+
+Separate machines, partitions, lost unsynced writes, full disks, live position sources, collectives other than
+allreduce outside the solver, and C++ programs other than the pipeline and the solver. An image with missing frames was
+compared with a fault-free run on the stored scan; only complete scans were compared with the original file.
