@@ -100,6 +100,15 @@ TEST_F(SolverTest, AcceptsNodesAndRanksWithoutFrames) {
   }
 }
 
+TEST_F(SolverTest, RestoresAnObjectThatNeedsLargerTiles) {
+  add_uniform_frame({0, 0}, {1, 8}, 2);
+  add_uniform_frame({0, 2'200'000}, {1, 8}, 3);
+  const SolverParameters parameters{.round_count = 3, .checkpoint_interval = 2, .normalized_defocus = 0};
+  const SolverResult expected = run_gang({1, 1}, parameters).value();
+  stage_.restored_round = 2;
+  EXPECT_TRUE(are_identical(run_gang({1, 1}, parameters).value(), expected));
+}
+
 TEST_F(SolverTest, ConvergesWith150000CoincidentFrames) {
   for (int index = 0; index < 150'000; ++index) add_uniform_frame({}, {1, 2}, 60'000);
   // This probe's far field is far from uniform, so all frames add large, equal terms.

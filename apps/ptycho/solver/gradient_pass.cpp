@@ -36,7 +36,8 @@ Result<GradientPass> GradientPass::create(Communicator& communicator, const Node
   for (Accumulator& accumulator : pass.accumulators_) allocator.add_value(accumulator.frame_counter);
   for (Accumulator& accumulator : std::span(pass.accumulators_).subspan(1)) {
     allocator.add_value(accumulator.used_pass_count);
-    allocator.add_array(accumulator.changed_columns, state.region.bounds.row_count / kTileHeight + 1);
+    allocator.add_array(accumulator.changed_columns,
+                        state.region.bounds.row_count / state.region.tiling.get_tile_height() + 1);
     allocator.add_array(accumulator.object_sums, state.object_sums.size());
     allocator.add_array(accumulator.probe_sums, state.probe.size());
   }
@@ -132,8 +133,9 @@ void GradientPass::mark_changed(const Accumulator& accumulator, size_t frame_ind
     std::ranges::fill(accumulator.changed_columns, ColumnRange{state_->region.bounds.end_column(), 0});
   }
   const Rectangle area = get_frame_area(state_->get_position(frame_index), state_->frames.scan.frame_shape);
+  const int64_t tile_height = state_->region.tiling.get_tile_height();
   const int64_t first_row = area.row - state_->region.bounds.row;
-  for (int64_t row = first_row / kTileHeight; row * kTileHeight < first_row + area.row_count; ++row) {
+  for (int64_t row = first_row / tile_height; row * tile_height < first_row + area.row_count; ++row) {
     ColumnRange& range = accumulator.changed_columns[row];
     range = {std::min(range.begin, area.column), std::max(range.end, area.end_column())};
   }
@@ -158,7 +160,8 @@ void GradientPass::merge_accumulators(const ProbeSums& probe_sums) const {
 
 void GradientPass::merge_patch(const Accumulator& accumulator, const Rectangle& patch) const {
   const ObjectRegion& region = state_->region;
-  const ColumnRange range = accumulator.changed_columns[(patch.row - region.bounds.row) / kTileHeight];
+  const ColumnRange range =
+      accumulator.changed_columns[(patch.row - region.bounds.row) / region.tiling.get_tile_height()];
   const Rectangle area = patch.intersect({patch.row, range.begin, patch.row_count, range.end - range.begin});
   if (area.is_empty()) return;
   int32_t* source = region.get_view(accumulator.object_sums, area).data;

@@ -83,7 +83,7 @@ Result<NodeState> allocate_node_state(Communicator& communicator, const SolverPa
   if (parameters.allreduce_mode == AllreduceMode::kRegion) {
     RegionDeclaration declaration{.row_count = 2 * int64_t{scan.object_shape.height},
                                   .column_count = scan.object_shape.width,
-                                  .tile_size = kTileWidth};
+                                  .tile_size = state.region.tiling.tile_width};
     if (communicator.local_rank() == 0) {
       declaration.needed = declaration.contributed =
           state.region.make_array_patches(state.object_sums, state.region.patches);

@@ -5,17 +5,14 @@
 namespace lockstep::ptycho {
 namespace {
 
-/// Returns the tiles that `area` touches, in units of tiles.
-Rectangle get_touched_tiles(const Rectangle& area) {
-  const int64_t row = area.row / kTileHeight;
-  const int64_t column = area.column / kTileWidth;
-  return {row, column, (area.end_row() + kTileHeight - 1) / kTileHeight - row,
-          (area.end_column() + kTileWidth - 1) / kTileWidth - column};
-}
+/// The engine's limit for one array of a checkpoint.
+constexpr int64_t kMaximumTileCount = 65536;
 
-Rectangle get_tile_pixels(const Rectangle& tiles, const Rectangle& object) {
-  return object.intersect({tiles.row * kTileHeight, tiles.column * kTileWidth, tiles.row_count * kTileHeight,
-                           tiles.column_count * kTileWidth});
+ObjectTiling select_tiling(const Rectangle& object) {
+  for (ObjectTiling tiling;; tiling.tile_width *= 2) {
+    const Rectangle tiles = tiling.get_touched_tiles(object);
+    if (tiles.row_count * tiles.column_count <= kMaximumTileCount) return tiling;
+  }
 }
 
 /// Returns the pixels that a frame with an uncorrected position from `first` to `last` can cover.
@@ -35,6 +32,7 @@ Rectangle get_bounding_area(const NodeFrames& frames) {
 
 /// Row-major maps of all tiles of the object.
 struct TileMaps {
+  ObjectTiling tiling;
   int64_t column_count = 0;
   std::span<int32_t> node_frame_counts;
   std::span<int32_t> scan_frame_counts;
@@ -50,7 +48,8 @@ int32_t make_claim(int32_t frame_count, const Communicator& communicator) {
 
 void add_node_frames(const NodeFrames& frames, const Communicator& communicator, const TileMaps& maps) {
   for (const Position& position : frames.positions) {
-    const Rectangle tiles = get_touched_tiles(get_reachable_area(position, position, frames.scan));
+    const Rectangle tiles =
+        maps.tiling.get_touched_tiles(get_reachable_area(position, position, frames.scan));
     for (int64_t row = tiles.row; row < tiles.end_row(); ++row) {
       for (int64_t column = tiles.column; column < tiles.end_column(); ++column) {
         const size_t index = row * maps.column_count + column;
@@ -63,7 +62,7 @@ void add_node_frames(const NodeFrames& frames, const Communicator& communicator,
 
 /// Returns the pixels of each run of `tiles` for which `is_selected(row, column)` holds.
 template <typename Predicate>
-std::vector<Rectangle> find_tile_runs(const Rectangle& tiles, const Rectangle& object,
+std::vector<Rectangle> find_tile_runs(ObjectTiling tiling, const Rectangle& tiles, const Rectangle& object,
                                       Predicate is_selected) {
   std::vector<Rectangle> runs;
   for (int64_t row = tiles.row; row < tiles.end_row(); ++row) {
@@ -71,7 +70,8 @@ std::vector<Rectangle> find_tile_runs(const Rectangle& tiles, const Rectangle& o
       const int64_t first_column = column;
       while (column < tiles.end_column() && is_selected(row, column)) ++column;
       if (column > first_column)
-        runs.push_back(get_tile_pixels({row, first_column, 1, column - first_column}, object));
+        runs.push_back(
+            object.intersect(tiling.get_tile_pixels({row, first_column, 1, column - first_column})));
     }
   }
   return runs;
@@ -79,11 +79,24 @@ std::vector<Rectangle> find_tile_runs(const Rectangle& tiles, const Rectangle& o
 
 }  // namespace
 
+Rectangle ObjectTiling::get_touched_tiles(const Rectangle& area) const {
+  const int64_t row = area.row / get_tile_height();
+  const int64_t column = area.column / tile_width;
+  return {row, column, (area.end_row() + get_tile_height() - 1) / get_tile_height() - row,
+          (area.end_column() + tile_width - 1) / tile_width - column};
+}
+
+Rectangle ObjectTiling::get_tile_pixels(const Rectangle& tiles) const {
+  return {tiles.row * get_tile_height(), tiles.column * tile_width, tiles.row_count * get_tile_height(),
+          tiles.column_count * tile_width};
+}
+
 Result<ObjectRegion> plan_object_region(Communicator& communicator, const NodeFrames& frames,
                                         AllreduceMode mode) {
   const Rectangle object{0, 0, frames.scan.object_shape.height, frames.scan.object_shape.width};
-  const Rectangle object_tiles = get_touched_tiles(object);
-  TileMaps maps{.column_count = object_tiles.column_count};
+  const ObjectTiling tiling = select_tiling(object);
+  const Rectangle object_tiles = tiling.get_touched_tiles(object);
+  TileMaps maps{.tiling = tiling, .column_count = object_tiles.column_count};
   NodeArrayAllocator allocator;
   for (std::span<int32_t>* map : {&maps.node_frame_counts, &maps.scan_frame_counts, &maps.claims}) {
     allocator.add_array(*map, object_tiles.row_count * object_tiles.column_count);
@@ -102,12 +115,14 @@ Result<ObjectRegion> plan_object_region(Communicator& communicator, const NodeFr
            maps.claims[row * maps.column_count + column] % communicator.node_count() ==
                communicator.node_index();
   };
-  const Rectangle node_tiles = get_touched_tiles(get_bounding_area(frames));
-  const Rectangle bounds = mode == AllreduceMode::kDense ? object : get_tile_pixels(node_tiles, object);
-  return ObjectRegion{.bounds = bounds,
+  const Rectangle node_tiles = tiling.get_touched_tiles(get_bounding_area(frames));
+  const Rectangle bounds =
+      mode == AllreduceMode::kDense ? object : object.intersect(tiling.get_tile_pixels(node_tiles));
+  return ObjectRegion{.tiling = tiling,
+                      .bounds = bounds,
                       .stride = get_planar_stride(bounds.column_count),
-                      .patches = find_tile_runs(node_tiles, object, is_touched),
-                      .owned_patches = find_tile_runs(node_tiles, object, is_owned),
+                      .patches = find_tile_runs(tiling, node_tiles, object, is_touched),
+                      .owned_patches = find_tile_runs(tiling, node_tiles, object, is_owned),
                       .maximum_overlap = static_cast<uint32_t>(std::ranges::max(maps.scan_frame_counts))};
 }
 

@@ -7,11 +7,18 @@ namespace lockstep::ptycho {
 
 /// The engine sees a PlanarView as an array with twice the rows, so its square tile has half as many pixel
 /// rows.
-inline constexpr int64_t kTileWidth = 32;
-inline constexpr int64_t kTileHeight = kTileWidth / 2;
+struct ObjectTiling {
+  int64_t tile_width = 32;
+
+  int64_t get_tile_height() const { return tile_width / 2; }
+  /// Returns the tiles that `area` touches, in units of tiles.
+  Rectangle get_touched_tiles(const Rectangle& area) const;
+  Rectangle get_tile_pixels(const Rectangle& tiles) const;
+};
 
 /// Rectangles are in object pixels. A patch is a run of tiles in one row of tiles, clipped to the object.
 struct ObjectRegion {
+  ObjectTiling tiling;
   Rectangle bounds;                      ///< What the node's arrays span.
   size_t stride = 0;                     ///< PlanarView::stride of those arrays.
   std::vector<Rectangle> patches;        ///< The tiles that the node's frames touch.

@@ -81,7 +81,7 @@ Status Reconstruction::save_checkpoint() {
   CheckpointState checkpoint{.shared_state = state_->replicated_buffer.bytes()};
   for (const std::span<float> array : state_->get_checkpoint_arrays()) {
     checkpoint.arrays.push_back(
-        {2 * int64_t{shape.height}, shape.width, kTileWidth, encode_value(kFillValue)});
+        {2 * int64_t{shape.height}, shape.width, state_->region.tiling.tile_width, encode_value(kFillValue)});
     if (communicator_->local_rank() == 0) {
       checkpoint.arrays.back().patches =
           state_->region.make_array_patches(array, state_->region.owned_patches);

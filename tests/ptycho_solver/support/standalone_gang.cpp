@@ -6,6 +6,7 @@
 #include "common/file.h"
 #include "ptycho/solver/records/serialization.h"
 #include "ptycho/solver/solver.h"
+#include "runtime/tile_grid.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -126,6 +127,7 @@ class StandaloneGang final : public Gang {
 
   Status save_checkpoint(uint64_t round, const CheckpointState& state) override {
     for (size_t index = 0; index < state.arrays.size(); ++index) {
+      LOCKSTEP_RETURN_IF_ERROR(lockstep::TileGrid::create(state.arrays[index]).status());
       LOCKSTEP_RETURN_IF_ERROR(
           store_file(get_array_path(round, index, rank()), encode_rows(state.arrays[index])));
     }
