@@ -1,5 +1,6 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <thread>
 
@@ -33,8 +34,15 @@ Result<ReservedPort> reserve_port() {
   return ReservedPort{std::move(socket), ntohs(address.sin_port)};
 }
 
-/// Returns the settings of Open MPI and Gloo that depend on the placement. The job's environment overrides
-/// them.
+/// Whether MPI libraries need the PCI topology, to select the network adapter or GPU that is nearest to a
+/// rank.
+bool has_placement_sensitive_devices() {
+  return std::ranges::any_of(std::array{"/sys/class/infiniband", "/sys/class/cxi", "/dev/nvidiactl",
+                                        "/dev/kfd", "/dev/dri/renderD128"},
+                             [](const char* path) { return access(path, F_OK) == 0; });
+}
+
+/// Returns the settings of MPI libraries and Gloo. The job's environment overrides them.
 Environment make_library_defaults(const proto::LaunchGang& launch, const std::string& temporary_directory) {
   Environment environment{// With its other personalities, Open MPI 4 runs each rank as a singleton under a
                           // launcher it does not know.
@@ -44,6 +52,12 @@ Environment make_library_defaults(const proto::LaunchGang& launch, const std::st
                           {"OMPI_MCA_btl_vader_backing_directory", temporary_directory},
                           {"OMPI_MCA_osc_sm_backing_directory", temporary_directory},
                           {"OMPI_MCA_osc_rdma_backing_directory", temporary_directory}};
+  if (!has_placement_sensitive_devices()) {
+    // Each rank would otherwise scan the PCI bus, one at a time, and visit every core
+    // (journal/mpi-launch.md).
+    environment["HWLOC_COMPONENTS"] = "-x86,-linuxio,-pci";
+    environment["HWLOC_PLUGINS_PATH"] = "/dev/null";
+  }
   const std::string& host = launch.nodes(static_cast<int>(launch.node_index())).address().host();
   if (host.starts_with("127.") || host == "::1" || host == "localhost") {
     environment["OMPI_MCA_btl_tcp_if_include"] = "lo";
