@@ -12,6 +12,7 @@ from pathlib import Path
 
 from faults import scenarios
 from faults.fault_plan import parse_plan
+from faults.image_trial import SOURCES
 from faults.job_runner import JobRunner
 from faults.namespace_cluster import NamespaceCluster
 from faults.network import make_isolated_command
@@ -45,6 +46,7 @@ def parse_options():
     parser.add_argument(
         "--plans", type=parse_plan, nargs="+", default=[], metavar="PHASE:KIND[+KIND][:SECONDS]"
     )
+    parser.add_argument("--sources", choices=SOURCES, nargs="+", default=SOURCES, help="of the images")
     parser.add_argument("--isolated-seed", type=int, help=argparse.SUPPRESS)
     return parser.parse_args()
 

@@ -191,6 +191,11 @@ def partition_leader_from_heads(target):
     return partition_machine(target, f"head-{target.leader_number}", target.cluster.heads)
 
 
+@register_fault("head")
+def partition_leader_from_workers(target):
+    return partition_machine(target, f"head-{target.leader_number}", target.cluster.workers)
+
+
 @register_fault("cluster")
 def kill_all_nodes(target):
     """A power loss, except that the page cache keeps unsynced writes."""

@@ -81,7 +81,9 @@ class ImageTrials:
             yield f"the frame counts of {FRAME_COUNT} sent frames are {frame_counts}"
         expected_image = self._expected_image
         if missing_count > 0:  # A fault-free run on the stored scan uses every durable frame.
-            expected_image = self._reconstruct(name, "--positions", self._positions_file)
+            datasets = self._cluster.run_json("data", "list", f"{name}/")["datasets"]
+            scan_name = max(datasets, key=lambda dataset: dataset["record_count"])["name"]
+            expected_image = self._reconstruct(scan_name, "--positions", self._positions_file)
         if image != expected_image:
             yield "the image differs from the fault-free image"
 

@@ -10,7 +10,7 @@ from collections import Counter
 from faults import link_load
 from faults.checker import check_history
 from faults.fault_plan import GANG_PHASES, FaultPlan, draw_plan
-from faults.image_trial import SOURCES, ImageTrials
+from faults.image_trial import ImageTrials
 from faults.leaks import check_for_leaks, count_resources, count_resources_and_blocks
 from faults.namespace_cluster import pause_processes
 from faults.workload_job import DEFAULT_PARAMETERS, draw_parameters
@@ -88,7 +88,7 @@ def run_image_faults(runner, options):
         for _ in iterate_within_limits(options)
     )
     with run_background_load(runner, options):
-        for plan, source in zip(options.plans or random_plans, itertools.cycle(SOURCES)):
+        for plan, source in zip(options.plans or random_plans, itertools.cycle(options.sources)):
             trials.run_trial(plan, source)
 
 
