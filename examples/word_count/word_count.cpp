@@ -39,12 +39,15 @@ Status sum_counts(Task& task) {
 
 Status compute_frequencies(Gang& gang) {
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<std::string> records, gang.open_input()->read_all());
-  const auto get_count = [](std::string_view record) { return *decode_value<uint64_t>(to_bytes(record.substr(0, sizeof(uint64_t)))); };
+  const auto get_count = [](std::string_view record) {
+    return *decode_value<uint64_t>(to_bytes(record.substr(0, sizeof(uint64_t))));
+  };
   uint64_t total = 0;
   for (const std::string& record : records) total += get_count(record);
   LOCKSTEP_RETURN_IF_ERROR(gang.communicator().allreduce(std::span(&total, 1)));
   for (const std::string& record : records) {
-    const std::string line = fmt::format("{} {}/{}", record.substr(sizeof(uint64_t)), get_count(record), total);
+    const std::string line =
+        fmt::format("{} {}/{}", record.substr(sizeof(uint64_t)), get_count(record), total);
     LOCKSTEP_RETURN_IF_ERROR(gang.write_record(to_bytes(line)));
   }
   return {};
@@ -54,12 +57,18 @@ Status run_client() {
   UploadedDataset lines;
   lines.partitions.resize(kPartitionCount);
   size_t line_index = 0;
-  for (std::string line; std::getline(std::cin, line);) lines.partitions[line_index++ % kPartitionCount].push_back(line);
+  for (std::string line; std::getline(std::cin, line);)
+    lines.partitions[line_index++ % kPartitionCount].push_back(line);
 
   Job job{.name = "word count"};
-  const StageIndex words = job.add_stage({.function = "split_words", .inputs = {{std::move(lines)}}, .output_partition_count = kPartitionCount});
+  const StageIndex words = job.add_stage(
+      {.function = "split_words", .inputs = {{std::move(lines)}}, .output_partition_count = kPartitionCount});
   const StageIndex counts = job.add_stage({.function = "sum_counts", .inputs = {{words}}});
-  const StageIndex frequencies = job.add_stage({.kind = StageKind::kGang, .function = "compute_frequencies", .inputs = {{counts}}, .process_count = 3, .is_output = true});
+  const StageIndex frequencies = job.add_stage({.kind = StageKind::kGang,
+                                                .function = "compute_frequencies",
+                                                .inputs = {{counts}},
+                                                .process_count = 3,
+                                                .is_output = true});
 
   LOCKSTEP_ASSIGN_OR_RETURN(const auto client, Client::connect());
   LOCKSTEP_ASSIGN_OR_RETURN(const JobId job_id, client->submit_job(job));

@@ -42,14 +42,14 @@ class PairWriter {
   std::string record_;
 };
 
-/// The reduce side: iterates over the keys of a PairWriter's records in byte order, and over each key's values
-/// in input order. Beyond `memory_limit_bytes` it spills sorted runs to unnamed files in TMPDIR, so neither
-/// the input nor one key's values need to fit in memory.
+/// The reduce side: iterates over the keys of a PairWriter's records in byte order, and over each key's
+/// values in input order. Beyond `memory_limit_bytes` it spills sorted runs to unnamed files in TMPDIR, so
+/// neither the input nor one key's values need to fit in memory.
 class GroupReader : public RecordReader {
  public:
   /// Reads all of `inputs`, in order.
-  static Result<std::unique_ptr<GroupReader>> group_pairs(std::span<RecordReader* const> inputs,
-                                                          size_t memory_limit_bytes = kDefaultShuffleMemoryBytes);
+  static Result<std::unique_ptr<GroupReader>> group_pairs(
+      std::span<RecordReader* const> inputs, size_t memory_limit_bytes = kDefaultShuffleMemoryBytes);
 
   /// Advances to the next key, which is valid until the next call. read_next then returns its values.
   virtual std::optional<std::string_view> read_next_key() = 0;

@@ -58,5 +58,7 @@ struct pybind11::detail::type_caster<lockstep::Identifier<Tag, Integer>> {
     return true;
   }
 
-  static handle cast(Value identifier, return_value_policy, handle) { return int_(identifier.value).release(); }
+  static handle cast(Value identifier, return_value_policy, handle) {
+    return int_(identifier.value).release();
+  }
 };

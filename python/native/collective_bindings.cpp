@@ -11,8 +11,9 @@ using Patches = std::vector<std::tuple<int64_t, int64_t, py::array>>;
 using RegionArguments = std::tuple<std::pair<int64_t, int64_t>, int64_t, py::dtype, Patches, Patches>;
 
 // In the order of the enumerators.
-constexpr std::string_view kKindNames[] = {"barrier", "allreduce", "reduce", "reduce_scatter", "broadcast", "allgather",
-    "allgather_v", "gather", "scatter", "all_to_all", "all_to_all_v", "send", "receive"};
+constexpr std::string_view kKindNames[] = {
+    "barrier", "allreduce", "reduce",     "reduce_scatter", "broadcast", "allgather", "allgather_v",
+    "gather",  "scatter",   "all_to_all", "all_to_all_v",   "send",      "receive"};
 constexpr std::string_view kReductionNames[] = {"sum", "product", "minimum", "maximum"};
 constexpr std::string_view kDataTypeKinds = "uiuiuffcc";
 
@@ -20,26 +21,42 @@ template <typename Enumeration>
 Enumeration parse_name(std::span<const std::string_view> names, std::string_view name) {
   const auto match = std::find(names.begin(), names.end(), name);
   if (match != names.end()) return static_cast<Enumeration>(match - names.begin());
-  throw py::value_error(py::str("{!r} is not one of {}").format(name, std::vector(names.begin(), names.end())));
+  throw py::value_error(
+      py::str("{!r} is not one of {}").format(name, std::vector(names.begin(), names.end())));
 }
 
 DataType convert_data_type(const py::dtype& dtype) {
   for (size_t index = 0; index < kDataTypeKinds.size(); ++index) {
     const auto type = static_cast<DataType>(index);
-    if (dtype.kind() == kDataTypeKinds[index] && std::cmp_equal(dtype.itemsize(), get_element_size(type)) && dtype.byteorder() != '>') return type;
+    if (dtype.kind() == kDataTypeKinds[index] && std::cmp_equal(dtype.itemsize(), get_element_size(type)) &&
+        dtype.byteorder() != '>')
+      return type;
   }
-  throw py::type_error(py::str("dtype {} is not supported; use uint8, a 32- or 64-bit integer or float, complex64 or complex128").format(dtype));
+  throw py::type_error(
+      py::str(
+          "dtype {} is not supported; use uint8, a 32- or 64-bit integer or float, complex64 or complex128")
+          .format(dtype));
 }
 
 /// A Collective that keeps its arrays and counts alive.
 class ArrayCollective {
  public:
-  ArrayCollective(std::string_view kind, std::optional<py::array> values, std::optional<py::array> out, std::string_view reduction,
-                  uint32_t root, std::vector<uint64_t> input_counts, std::vector<uint64_t> output_counts, uint32_t peer, uint32_t tag)
-      : values_(std::move(values)), out_(std::move(out)), input_counts_(std::move(input_counts)), output_counts_(std::move(output_counts)),
-        collective_{.kind = parse_name<CollectiveKind>(kKindNames, kind), .reduction = parse_name<Reduction>(kReductionNames, reduction),
-                    .root = root, .input_counts = input_counts_, .output_counts = output_counts_, .peer = peer, .tag = tag} {
-    if (values_) collective_.input = {static_cast<const std::byte*>(values_->data()), get_size_bytes(*values_)};
+  ArrayCollective(std::string_view kind, std::optional<py::array> values, std::optional<py::array> out,
+                  std::string_view reduction, uint32_t root, std::vector<uint64_t> input_counts,
+                  std::vector<uint64_t> output_counts, uint32_t peer, uint32_t tag)
+      : values_(std::move(values)),
+        out_(std::move(out)),
+        input_counts_(std::move(input_counts)),
+        output_counts_(std::move(output_counts)),
+        collective_{.kind = parse_name<CollectiveKind>(kKindNames, kind),
+                    .reduction = parse_name<Reduction>(kReductionNames, reduction),
+                    .root = root,
+                    .input_counts = input_counts_,
+                    .output_counts = output_counts_,
+                    .peer = peer,
+                    .tag = tag} {
+    if (values_)
+      collective_.input = {static_cast<const std::byte*>(values_->data()), get_size_bytes(*values_)};
     if (out_) collective_.output = {static_cast<std::byte*>(out_->mutable_data()), get_size_bytes(*out_)};
     if (values_ && out_ && !values_->dtype().equal(out_->dtype())) {
       throw py::type_error(py::str("out has dtype {}, expected {}").format(out_->dtype(), values_->dtype()));
@@ -57,8 +74,10 @@ class ArrayCollective {
   }
 
   void set_data_type(const py::dtype& dtype) {
-    const bool is_reduction = collective_.kind >= CollectiveKind::kAllreduce && collective_.kind <= CollectiveKind::kReduceScatter;
-    const bool is_numeric = kDataTypeKinds.find(dtype.kind()) != std::string_view::npos && dtype.itemsize() >= 4;
+    const bool is_reduction =
+        collective_.kind >= CollectiveKind::kAllreduce && collective_.kind <= CollectiveKind::kReduceScatter;
+    const bool is_numeric =
+        kDataTypeKinds.find(dtype.kind()) != std::string_view::npos && dtype.itemsize() >= 4;
     if (is_reduction || is_numeric || dtype.attr("hasobject").cast<bool>()) {
       collective_.type = convert_data_type(dtype);
       return;
@@ -77,7 +96,8 @@ class ArrayCollective {
 
 py::array allocate_buffer(Communicator& communicator, size_t size_bytes, bool is_node_shared) {
   SharedBuffer buffer = call_without_gil([&] {
-    return is_node_shared ? communicator.allocate_node_buffer(size_bytes) : communicator.allocate_buffer(size_bytes);
+    return is_node_shared ? communicator.allocate_node_buffer(size_bytes)
+                          : communicator.allocate_buffer(size_bytes);
   });
   const std::span<uint8_t> bytes = buffer.as_span<uint8_t>();
   return py::array_t<uint8_t>(std::ssize(bytes), bytes.data(), py::cast(std::move(buffer)));
@@ -87,10 +107,14 @@ std::vector<ArrayPatch> convert_patches(Patches patches, const py::dtype& dtype)
   std::vector<ArrayPatch> converted;
   for (auto& [row, column, values] : patches) {
     if (values.size() == 0) continue;
-    if (values.ndim() != 2 || values.strides(0) < 0 || values.strides(1) != dtype.itemsize() || !values.dtype().equal(dtype)) {
-      throw py::value_error(py::str("the patch at ({}, {}) must be a 2-D array of {} with contiguous rows").format(row, column, dtype));
+    if (values.ndim() != 2 || values.strides(0) < 0 || values.strides(1) != dtype.itemsize() ||
+        !values.dtype().equal(dtype)) {
+      throw py::value_error(py::str("the patch at ({}, {}) must be a 2-D array of {} with contiguous rows")
+                                .format(row, column, dtype));
     }
-    converted.push_back({{row, column, values.shape(0), values.shape(1)}, values.mutable_data(), static_cast<size_t>(values.strides(0))});
+    converted.push_back({{row, column, values.shape(0), values.shape(1)},
+                         values.mutable_data(),
+                         static_cast<size_t>(values.strides(0))});
   }
   return converted;
 }
@@ -98,8 +122,12 @@ std::vector<ArrayPatch> convert_patches(Patches patches, const py::dtype& dtype)
 RegionPlanId plan_region_allreduce(Communicator& communicator, const std::vector<RegionArguments>& arrays) {
   std::vector<RegionDeclaration> declarations;
   for (const auto& [shape, tile_size, dtype, contributed, needed] : arrays) {
-    declarations.push_back({.row_count = shape.first, .column_count = shape.second, .tile_size = tile_size, .type = convert_data_type(dtype),
-                            .contributed = convert_patches(contributed, dtype), .needed = convert_patches(needed, dtype)});
+    declarations.push_back({.row_count = shape.first,
+                            .column_count = shape.second,
+                            .tile_size = tile_size,
+                            .type = convert_data_type(dtype),
+                            .contributed = convert_patches(contributed, dtype),
+                            .needed = convert_patches(needed, dtype)});
   }
   return call_without_gil([&] { return communicator.plan_region_allreduce(declarations); });
 }
@@ -114,9 +142,10 @@ void bind_collectives(py::module_& module) {
   const py::class_<SharedBuffer> array_owner(module, "SharedBuffer");
   py::class_<Request>(module, "Request").def("wait", wrap_method(&Request::wait));
   py::class_<ArrayCollective>(module, "Collective")
-      .def(py::init<std::string_view, Array, Array, std::string_view, uint32_t, Counts, Counts, uint32_t, uint32_t>(), "kind"_a,
-           "values"_a = py::none(), "out"_a = py::none(), "reduction"_a = "sum", "root"_a = 0, "input_counts"_a = Counts(),
-           "output_counts"_a = Counts(), "peer"_a = 0, "tag"_a = 0);
+      .def(py::init<std::string_view, Array, Array, std::string_view, uint32_t, Counts, Counts, uint32_t,
+                    uint32_t>(),
+           "kind"_a, "values"_a = py::none(), "out"_a = py::none(), "reduction"_a = "sum", "root"_a = 0,
+           "input_counts"_a = Counts(), "output_counts"_a = Counts(), "peer"_a = 0, "tag"_a = 0);
   py::class_<Communicator>(module, "Communicator")
       .def_property_readonly("rank", &Communicator::rank)
       .def_property_readonly("rank_count", &Communicator::rank_count)
@@ -126,11 +155,16 @@ void bind_collectives(py::module_& module) {
       .def_property_readonly("local_rank_count", &Communicator::local_rank_count)
       .def("allocate_buffer", allocate_buffer)
       .def("node_barrier", wrap_method(&Communicator::node_barrier))
-      .def("run", [](Communicator& communicator, const ArrayCollective& collective) {
+      .def("run",
+           [](Communicator& communicator, const ArrayCollective& collective) {
              call_without_gil([&] { return communicator.run(collective.get()); });
            })
-      .def("start", [](Communicator& communicator, const ArrayCollective& collective) { return communicator.start(collective.get()); },
-           py::keep_alive<0, 2>())
+      .def(
+          "start",
+          [](Communicator& communicator, const ArrayCollective& collective) {
+            return communicator.start(collective.get());
+          },
+          py::keep_alive<0, 2>())
       .def("plan_region_allreduce", plan_region_allreduce)
       .def("start_region_allreduce", &Communicator::start_region_allreduce);
 }

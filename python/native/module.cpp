@@ -4,7 +4,8 @@ namespace lockstep::python {
 
 void unwrap(const Status& status) {
   if (status.ok()) return;
-  py::module_::import("lockstep.errors").attr("raise_error")(get_error_code_name(status.code()), py::bytes(status.message()));
+  py::module_::import("lockstep.errors")
+      .attr("raise_error")(get_error_code_name(status.code()), py::bytes(status.message()));
 }
 
 PYBIND11_MODULE(_native, module) {

@@ -18,12 +18,15 @@ std::function<Status(Context&)> adapt_function(const py::function& function) {
 
 template <typename... Arguments>
 auto wrap_bytes_method(Result<std::string> (Gang::*method)(Arguments...)) {
-  return [method](Gang& gang, Arguments... arguments) { return py::bytes(wrap_method(method)(gang, arguments...)); };
+  return [method](Gang& gang, Arguments... arguments) {
+    return py::bytes(wrap_method(method)(gang, arguments...));
+  };
 }
 
 void write_record(StageContext& context, std::string_view record, std::optional<uint32_t> partition_index) {
   call_without_gil([&] {
-    return partition_index ? context.write_record(*partition_index, to_bytes(record)) : context.write_record(to_bytes(record));
+    return partition_index ? context.write_record(*partition_index, to_bytes(record))
+                           : context.write_record(to_bytes(record));
   });
 }
 
@@ -41,15 +44,22 @@ void bind_gang(py::module_& module) {
   py::class_<Gang, StageContext>(module, "Gang")
       .def_property_readonly("communicator", &Gang::communicator)
       .def_property_readonly("restored_round", &Gang::restored_round)
-      .def("get_partition_count", [](Gang& gang, size_t input_index) { return unwrap(gang.get_partition_sizes(input_index)).size(); })
-      .def("open_partitions", [](Gang& gang, size_t input_index, const std::vector<uint32_t>& partition_indices) {
+      .def(
+          "get_partition_count",
+          [](Gang& gang, size_t input_index) { return unwrap(gang.get_partition_sizes(input_index)).size(); })
+      .def("open_partitions",
+           [](Gang& gang, size_t input_index, const std::vector<uint32_t>& partition_indices) {
              return gang.open_partitions(input_index, partition_indices);
            })
       .def("put", wrap_method(&Gang::put))
       .def("fence", wrap_method(&Gang::fence))
       .def("get", wrap_bytes_method(&Gang::get))
-      .def("save_checkpoint", [](Gang& gang, uint64_t round, std::string_view shared_state, std::string_view rank_state) {
-             call_without_gil([&] { return gang.save_checkpoint(round, {.shared_state = to_bytes(shared_state), .rank_state = to_bytes(rank_state)}); });
+      .def("save_checkpoint",
+           [](Gang& gang, uint64_t round, std::string_view shared_state, std::string_view rank_state) {
+             call_without_gil([&] {
+               return gang.save_checkpoint(
+                   round, {.shared_state = to_bytes(shared_state), .rank_state = to_bytes(rank_state)});
+             });
            })
       .def("wait_for_checkpoint", wrap_method(&Gang::wait_for_checkpoint))
       .def("restore_shared_state", wrap_bytes_method(&Gang::restore_shared_state))
@@ -66,14 +76,16 @@ void bind_runtime(py::module_& module) {
       .def("open_input", &StageContext::open_input)
       .def("write_record", write_record)
       .def("write_pairs", write_pairs)
-      .def("report_progress", [](StageContext& context, uint64_t completed_count, uint64_t total_count, const std::map<std::string, double>& metrics) {
+      .def("report_progress", [](StageContext& context, uint64_t completed_count, uint64_t total_count,
+                                 const std::map<std::string, double>& metrics) {
         context.report_progress({completed_count, total_count, metrics});
       });
   py::class_<Task, StageContext>(module, "Task").def_property_readonly("task_index", &Task::task_index);
   bind_gang(module);
 
-  py::class_<GroupReader, RecordReader>(module, "GroupReader")
-      .def("advance_key", [](GroupReader& reader) { return reader.read_next_key().has_value(); });
+  py::class_<GroupReader, RecordReader>(module, "GroupReader").def("advance_key", [](GroupReader& reader) {
+    return reader.read_next_key().has_value();
+  });
   module.def("group_pairs", [](const std::vector<RecordReader*>& inputs) {
     return call_without_gil([&] { return GroupReader::group_pairs(inputs); });
   });
@@ -83,7 +95,8 @@ void bind_runtime(py::module_& module) {
                      .gang_functions = {{"python", adapt_function<Gang>(function)}},
                      .fork_process = [&] { return fork_process().cast<int>(); }});
   });
-  module.def("run_gang_function", [](const py::function& function) { unwrap(run_gang_function(adapt_function<Gang>(function))); });
+  module.def("run_gang_function",
+             [](const py::function& function) { unwrap(run_gang_function(adapt_function<Gang>(function))); });
 }
 
 }  // namespace lockstep::python

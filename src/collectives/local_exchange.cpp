@@ -18,14 +18,19 @@ class LocalExchange {
         own_rank_(context.topology.local_rank),
         rank_count_(context.topology.local_rank_count),
         first_rank_(context.topology.get_first_local_rank()),
-        is_personalized_(operation.kind == kScatter || operation.kind == kAllToAll || operation.kind == kAllToAllV),
+        is_personalized_(operation.kind == kScatter || operation.kind == kAllToAll ||
+                         operation.kind == kAllToAllV),
         block_count_(is_personalized_ ? rank_count_ : 1),
-        table_size_bytes_(operation.kind == kAllToAllV ? round_up((rank_count_ + 1) * sizeof(size_t), kCacheLineSizeBytes) : 0),
-        piece_size_bytes_(kRoundSizeBytes / std::max(block_count_, 2U) / kCacheLineSizeBytes * kCacheLineSizeBytes) {
+        table_size_bytes_(operation.kind == kAllToAllV
+                              ? round_up((rank_count_ + 1) * sizeof(size_t), kCacheLineSizeBytes)
+                              : 0),
+        piece_size_bytes_(kRoundSizeBytes / std::max(block_count_, 2U) / kCacheLineSizeBytes *
+                          kCacheLineSizeBytes) {
     for (uint32_t index = 0; index < block_count_; ++index) {
       staged_size_bytes_ = std::max(staged_size_bytes_, get_source(index).size());
     }
-    if (staged_size_bytes_ > LocalGroup::kMaximumEagerSizeBytes && context.memory->contains(operation.input.data())) {
+    if (staged_size_bytes_ > LocalGroup::kMaximumEagerSizeBytes &&
+        context.memory->contains(operation.input.data())) {
       staged_size_bytes_ = kDirect;
     }
   }
@@ -45,10 +50,11 @@ class LocalExchange {
     for (uint32_t sender = 0; table_size_bytes_ > 0 && sender < rank_count_; ++sender) {
       const size_t size_bytes = get_table(sender)[own_rank_ + 1] - get_table(sender)[own_rank_];
       if (size_bytes == get_destination(sender).size()) continue;
-      return make_error(ErrorCode::kInvalidArgument,
-                        "collective mismatch in all_to_all_v: the input_counts of rank {0} give {2} bytes for rank "
-                        "{1}, but the output_counts of rank {1} give {3} bytes",
-                        first_rank_ + sender, first_rank_ + own_rank_, size_bytes, get_destination(sender).size());
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "collective mismatch in all_to_all_v: the input_counts of rank {0} give {2} bytes for rank "
+          "{1}, but the output_counts of rank {1} give {3} bytes",
+          first_rank_ + sender, first_rank_ + own_rank_, size_bytes, get_destination(sender).size());
     }
     return {};
   }
@@ -57,7 +63,8 @@ class LocalExchange {
   bool write_common_output() const {
     std::byte* output = is_personalized_ ? nullptr : local_.find_common_output();
     if (!output) return false;
-    copy_bytes(operation_.input, output + (operation_.kind == kBroadcast ? 0 : operation_.get_output_offset(own_rank_)));
+    copy_bytes(operation_.input,
+               output + (operation_.kind == kBroadcast ? 0 : operation_.get_output_offset(own_rank_)));
     return true;
   }
 
@@ -83,7 +90,8 @@ class LocalExchange {
       } else if (sender == own_rank_) {
         copy_bytes(clip_span(get_source(own_rank_), position, piece.size()), piece.data());
       } else {
-        copy_bytes({get_staged_piece(sender, announcement.parameter, is_personalized_ ? own_rank_ : 0), piece.size()},
+        copy_bytes({get_staged_piece(sender, announcement.parameter, is_personalized_ ? own_rank_ : 0),
+                    piece.size()},
                    piece.data());
       }
     }
@@ -100,21 +108,26 @@ class LocalExchange {
   }
 
   MutableByteSpan get_destination(uint32_t sender) const {
-    if (operation_.kind != kBroadcast && operation_.kind != kScatter) return operation_.get_output_block(first_rank_ + sender);
+    if (operation_.kind != kBroadcast && operation_.kind != kScatter)
+      return operation_.get_output_block(first_rank_ + sender);
     return sender == operation_.root ? operation_.output : MutableByteSpan();
   }
 
   /// Returns the sender's input offsets, which precede the pieces of the first round.
-  const size_t* get_table(uint32_t sender) const { return reinterpret_cast<const size_t*>(local_.get_slot(sender)); }
+  const size_t* get_table(uint32_t sender) const {
+    return reinterpret_cast<const size_t*>(local_.get_slot(sender));
+  }
 
   std::byte* get_staged_piece(uint32_t sender, size_t staged_size_bytes, uint32_t index) const {
-    return local_.get_slot(sender) + table_size_bytes_ + index * std::min(staged_size_bytes, piece_size_bytes_);
+    return local_.get_slot(sender) + table_size_bytes_ +
+           index * std::min(staged_size_bytes, piece_size_bytes_);
   }
 
   const std::byte* find_shared_block(uint32_t sender) const {
     const std::byte* input = context_.memory->get_address(local_.announcements()[sender].input_offset);
     if (!is_personalized_) return input;
-    return input + (table_size_bytes_ > 0 ? get_table(sender)[own_rank_] : operation_.get_input_offset(first_rank_ + own_rank_));
+    return input + (table_size_bytes_ > 0 ? get_table(sender)[own_rank_]
+                                          : operation_.get_input_offset(first_rank_ + own_rank_));
   }
 
   Context& context_;
@@ -136,7 +149,8 @@ Task exchange_within_node(Context& context, const Operation& operation) {
   LocalGroup& local = context.local;
   LocalExchange exchange(context, operation);
   co_await local.announce_operation(operation, exchange.begin_exchange());
-  if (const Status status = exchange.check_block_sizes(); !status.ok()) co_await context.executor.report_error(status);
+  if (const Status status = exchange.check_block_sizes(); !status.ok())
+    co_await context.executor.report_error(status);
   if (exchange.write_common_output()) {
     co_await local.synchronize();
     co_return;
@@ -151,7 +165,8 @@ Task exchange_within_node(Context& context, const Operation& operation) {
     }
   }
   exchange.collect_pieces(0);
-  for (size_t position = exchange.piece_size_bytes(); position < staged_size_bytes; position += exchange.piece_size_bytes()) {
+  for (size_t position = exchange.piece_size_bytes(); position < staged_size_bytes;
+       position += exchange.piece_size_bytes()) {
     exchange.stage_pieces(position);
     co_await local.synchronize();
     exchange.collect_pieces(position);

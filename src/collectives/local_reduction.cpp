@@ -10,8 +10,8 @@ constexpr size_t kResultBlockSizeBytes = 8 * kKibibyte;
 
 using InputArray = std::array<const std::byte*, kMaximumLocalRankCount>;
 
-/// Each rank reduces one slice of a range of the inputs. It reads shared inputs and its own directly. Ranks with
-/// private inputs stage one piece of every other rank's slice per round.
+/// Each rank reduces one slice of a range of the inputs. It reads shared inputs and its own directly. Ranks
+/// with private inputs stage one piece of every other rank's slice per round.
 class SlicedReduction {
  public:
   SlicedReduction(Context& context, const Operation& operation, size_t offset, size_t size_bytes,
@@ -23,8 +23,8 @@ class SlicedReduction {
         offset_(offset),
         size_bytes_(size_bytes),
         slice_size_bytes_(slice_size_bytes),
-        piece_size_bytes_(std::min(slice_size_bytes,
-                                   kRoundSizeBytes / rank_count_ / kCacheLineSizeBytes * kCacheLineSizeBytes)) {}
+        piece_size_bytes_(std::min(
+            slice_size_bytes, kRoundSizeBytes / rank_count_ / kCacheLineSizeBytes * kCacheLineSizeBytes)) {}
 
   /// Adds memory that receives this rank's slice.
   void add_slice_output(std::byte* output) {
@@ -38,7 +38,8 @@ class SlicedReduction {
     LocalGroup& local = context_.local;
     const Announcement& own = local.announcements()[own_rank_];
     const bool has_rounds =
-        has_private_output || std::ranges::count(local.announcements(), Announcement::kPrivate, &Announcement::input_offset) > 0;
+        has_private_output ||
+        std::ranges::count(local.announcements(), Announcement::kPrivate, &Announcement::input_offset) > 0;
     for (size_t position = 0; position < slice_size_bytes_; position += piece_size_bytes_) {
       if (has_rounds) {
         local.begin_round();
@@ -72,7 +73,8 @@ class SlicedReduction {
     for (uint32_t reducer = 0; reducer < rank_count_; ++reducer) {
       if (reducer == own_rank_) continue;
       const Piece piece = get_piece(reducer, position);
-      copy_bytes(operation_.input.subspan(offset_ + piece.offset, piece.size_bytes), get_staged_piece(own_rank_, reducer));
+      copy_bytes(operation_.input.subspan(offset_ + piece.offset, piece.size_bytes),
+                 get_staged_piece(own_rank_, reducer));
     }
   }
 
@@ -99,7 +101,8 @@ class SlicedReduction {
   void collect_results(size_t position) const {
     for (uint32_t reducer = 0; reducer < rank_count_; ++reducer) {
       const Piece piece = get_piece(reducer, position);
-      copy_bytes({get_staged_piece(reducer, reducer), piece.size_bytes}, operation_.output.data() + piece.offset);
+      copy_bytes({get_staged_piece(reducer, reducer), piece.size_bytes},
+                 operation_.output.data() + piece.offset);
     }
   }
 
@@ -126,8 +129,8 @@ Task reduce_eagerly(Context& context, const Operation& operation) {
   const bool is_output_common = operation.kind == CollectiveKind::kAllreduce && local.find_common_output();
   if (!is_output_common || context.topology.local_rank == 0) {
     const bool is_scattered = operation.kind == CollectiveKind::kReduceScatter;
-    reduce_slots(context, operation.kernel, is_scattered ? operation.get_input_offset(context.topology.rank) : 0,
-                 operation.output);
+    reduce_slots(context, operation.kernel,
+                 is_scattered ? operation.get_input_offset(context.topology.rank) : 0, operation.output);
   }
   if (is_output_common) co_await local.synchronize();
 }
@@ -161,12 +164,14 @@ Task reduce_within_node(Context& context, const Operation& operation) {
   return is_eager ? reduce_eagerly(context, operation) : reduce_in_slices(context, operation);
 }
 
-Task reduce_into_node_buffer(Context& context, const Operation& operation, size_t offset, MutableByteSpan result) {
+Task reduce_into_node_buffer(Context& context, const Operation& operation, size_t offset,
+                             MutableByteSpan result) {
   if (context.topology.local_rank_count == 1) {
     copy_bytes(operation.input.subspan(offset, result.size()), result.data());
     co_return;
   }
-  SlicedReduction reduction(context, operation, offset, result.size(), get_slice_size(context, result.size()));
+  SlicedReduction reduction(context, operation, offset, result.size(),
+                            get_slice_size(context, result.size()));
   reduction.add_output(result.data());
   co_await reduction.reduce_slices(/*has_private_output=*/false);
 }

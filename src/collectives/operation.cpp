@@ -17,8 +17,9 @@ Status check_elements(std::string_view name, ByteSpan buffer, DataType type) {
   const size_t element_size = get_element_size(type);
   const size_t alignment = type >= DataType::kComplex64 ? element_size / 2 : element_size;
   if ((buffer.size() & (element_size - 1)) != 0) {
-    return make_error(ErrorCode::kInvalidArgument, "{} has {} bytes, which is not a multiple of the element size {}",
-                      name, buffer.size(), element_size);
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} has {} bytes, which is not a multiple of the element size {}", name, buffer.size(),
+                      element_size);
   }
   if (buffer.empty() || (reinterpret_cast<uintptr_t>(buffer.data()) & (alignment - 1)) == 0) return {};
   return make_error(ErrorCode::kInvalidArgument, "{} is not aligned to {} bytes", name, alignment);
@@ -33,8 +34,8 @@ Result<std::vector<size_t>> compute_offsets(std::string_view name, std::span<con
   std::vector<size_t> offsets(rank_count + 1);
   for (uint32_t rank = 0; rank < rank_count; ++rank) {
     if (counts[rank] > buffer.size()) {
-      return make_error(ErrorCode::kInvalidArgument, "{0}_counts[{1}] is {2}, but {0} has only {3} bytes", name,
-                        rank, counts[rank], buffer.size());
+      return make_error(ErrorCode::kInvalidArgument, "{0}_counts[{1}] is {2}, but {0} has only {3} bytes",
+                        name, rank, counts[rank], buffer.size());
     }
     offsets[rank + 1] = offsets[rank] + counts[rank] * get_element_size(type);
   }
@@ -44,7 +45,8 @@ Result<std::vector<size_t>> compute_offsets(std::string_view name, std::span<con
 
 Status select_buffers(const Collective& collective, bool is_root, Operation& operation) {
   const CollectiveKind kind = collective.kind;
-  if (!is_one_of(kind, kBroadcast, kReceive) && (kind != kScatter || is_root)) operation.input = collective.input;
+  if (!is_one_of(kind, kBroadcast, kReceive) && (kind != kScatter || is_root))
+    operation.input = collective.input;
   if (kind != kSend && (!is_one_of(kind, kReduce, kGather) || is_root)) operation.output = collective.output;
   const ByteSpan input = operation.input;
   const ByteSpan output = operation.output;
@@ -59,37 +61,49 @@ Status select_buffers(const Collective& collective, bool is_root, Operation& ope
   return {};
 }
 
-Status divide_into_blocks(const Collective& collective, uint32_t rank_count, uint32_t rank, Operation& operation) {
+Status divide_into_blocks(const Collective& collective, uint32_t rank_count, uint32_t rank,
+                          Operation& operation) {
   const ByteSpan input = operation.input;
   const ByteSpan output = operation.output;
   const bool is_root = rank == collective.root;
-  operation.block_size_bytes =
-      is_one_of(collective.kind, kReduceScatter, kBroadcast, kScatter, kReceive) ? output.size() : input.size();
+  operation.block_size_bytes = is_one_of(collective.kind, kReduceScatter, kBroadcast, kScatter, kReceive)
+                                   ? output.size()
+                                   : input.size();
   switch (collective.kind) {
-    case kAllreduce: return check_size("output", output, input.size());
-    case kReduce: return check_size("output", output, is_root ? input.size() : 0);
-    case kReduceScatter: return check_size("input", input, output.size() * rank_count);
-    case kAllgather: return check_size("output", output, input.size() * rank_count);
-    case kGather: return check_size("output", output, is_root ? input.size() * rank_count : 0);
-    case kScatter: return check_size("input", input, is_root ? output.size() * rank_count : 0);
+    case kAllreduce:
+      return check_size("output", output, input.size());
+    case kReduce:
+      return check_size("output", output, is_root ? input.size() : 0);
+    case kReduceScatter:
+      return check_size("input", input, output.size() * rank_count);
+    case kAllgather:
+      return check_size("output", output, input.size() * rank_count);
+    case kGather:
+      return check_size("output", output, is_root ? input.size() * rank_count : 0);
+    case kScatter:
+      return check_size("input", input, is_root ? output.size() * rank_count : 0);
     case kAllToAll:
       operation.block_size_bytes = input.size() / rank_count;
       if (input.size() % (rank_count * get_element_size(collective.type)) != 0) {
-        return make_error(ErrorCode::kInvalidArgument, "input has {} elements, which is not a multiple of rank_count {}",
+        return make_error(ErrorCode::kInvalidArgument,
+                          "input has {} elements, which is not a multiple of rank_count {}",
                           input.size() / get_element_size(collective.type), rank_count);
       }
       return check_size("output", output, input.size());
     case kAllgatherV:
     case kAllToAllV: {
       operation.block_size_bytes = 0;
-      LOCKSTEP_ASSIGN_OR_RETURN(operation.output_offsets,
-                                compute_offsets("output", collective.output_counts, output, collective.type, rank_count));
-      if (collective.kind == kAllgatherV) return check_size("input", input, operation.get_output_block(rank).size());
-      LOCKSTEP_ASSIGN_OR_RETURN(operation.input_offsets,
-                                compute_offsets("input", collective.input_counts, input, collective.type, rank_count));
+      LOCKSTEP_ASSIGN_OR_RETURN(
+          operation.output_offsets,
+          compute_offsets("output", collective.output_counts, output, collective.type, rank_count));
+      if (collective.kind == kAllgatherV)
+        return check_size("input", input, operation.get_output_block(rank).size());
+      LOCKSTEP_ASSIGN_OR_RETURN(operation.input_offsets, compute_offsets("input", collective.input_counts,
+                                                                         input, collective.type, rank_count));
       return {};
     }
-    default: return {};
+    default:
+      return {};
   }
 }
 
@@ -99,8 +113,8 @@ Status prepare_operation(const Collective& collective, const Topology& topology,
   const CollectiveKind kind = collective.kind;
   if (kind == kBarrier) return {};
   if (kind > kReceive || collective.type > DataType::kComplex128) {
-    return make_error(ErrorCode::kInvalidArgument, "kind {} or type {} is not defined", static_cast<int>(kind),
-                      static_cast<int>(collective.type));
+    return make_error(ErrorCode::kInvalidArgument, "kind {} or type {} is not defined",
+                      static_cast<int>(kind), static_cast<int>(collective.type));
   }
   operation.kind = kind;
   operation.tag = collective.tag;
@@ -110,14 +124,15 @@ Status prepare_operation(const Collective& collective, const Topology& topology,
   if (is_one_of(kind, kReduce, kBroadcast, kGather, kScatter)) arguments.root = collective.root;
   operation.root = has_peer ? collective.peer : arguments.root;
   if (operation.root >= topology.rank_count) {
-    return make_error(ErrorCode::kInvalidArgument, "{} {} is not below rank_count {}", has_peer ? "peer" : "root",
-                      operation.root, topology.rank_count);
+    return make_error(ErrorCode::kInvalidArgument, "{} {} is not below rank_count {}",
+                      has_peer ? "peer" : "root", operation.root, topology.rank_count);
   }
   LOCKSTEP_RETURN_IF_ERROR(select_buffers(collective, topology.rank == collective.root, operation));
   LOCKSTEP_RETURN_IF_ERROR(divide_into_blocks(collective, topology.rank_count, topology.rank, operation));
   arguments.count = operation.block_size_bytes / get_element_size(collective.type);
   if (kind == kAllgatherV) {
-    for (const uint64_t count : collective.output_counts) arguments.count = extend_hash(arguments.count, count);
+    for (const uint64_t count : collective.output_counts)
+      arguments.count = extend_hash(arguments.count, count);
   }
   if (!is_one_of(kind, kAllreduce, kReduce, kReduceScatter)) return {};
   arguments.reduction = static_cast<uint8_t>(collective.reduction);

@@ -16,10 +16,12 @@ class RunBuilder {
   Status add_pair(ByteSpan record) {
     ByteSpan value = record;
     const Result<ByteSpan> key = pop_record(value);
-    if (!key.ok()) return make_error(ErrorCode::kInvalidArgument, "the input has a record that no PairWriter wrote");
+    if (!key.ok())
+      return make_error(ErrorCode::kInvalidArgument, "the input has a record that no PairWriter wrote");
     uint64_t key_prefix = 0;
     std::memcpy(&key_prefix, key->data(), std::min(key->size(), sizeof(key_prefix)));
-    entries_.push_back({__builtin_bswap64(key_prefix), records_.size(), static_cast<uint32_t>(key->size()), static_cast<uint32_t>(record.size())});
+    entries_.push_back({__builtin_bswap64(key_prefix), records_.size(), static_cast<uint32_t>(key->size()),
+                        static_cast<uint32_t>(record.size())});
     records_ += to_string_view(record);
     return {};
   }
@@ -34,7 +36,8 @@ class RunBuilder {
     });
     std::string run;
     run.reserve(records_.size() + entries_.size() * kRecordHeaderSizeBytes);
-    for (const Entry& entry : entries_) append_record(run, to_bytes(records_).subspan(entry.offset, entry.size_bytes));
+    for (const Entry& entry : entries_)
+      append_record(run, to_bytes(records_).subspan(entry.offset, entry.size_bytes));
     entries_.clear();
     records_.clear();
     return run;
@@ -61,7 +64,8 @@ Result<MemoryMapping> spill_run(std::string_view run) {
   const std::filesystem::path directory = std::filesystem::temp_directory_path(error);
   const FileDescriptor file(open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
   if (!file.is_valid()) return make_errno_error("create a spill file in TMPDIR");
-  LOCKSTEP_RETURN_IF_ERROR(write_all(file.get(), to_bytes(run)).with_context("spill to " + directory.native()));
+  LOCKSTEP_RETURN_IF_ERROR(
+      write_all(file.get(), to_bytes(run)).with_context("spill to " + directory.native()));
   return MemoryMapping::map_file(file.get(), MemoryMapping::Access::kReadOnly);
 }
 
@@ -77,7 +81,8 @@ class MergingGroupReader final : public GroupReader {
     };
     for (RecordReader* input : inputs) LOCKSTEP_RETURN_IF_ERROR(input->visit_records(add_pair));
     last_run_ = builder.take_run();
-    for (size_t run_index = 0; run_index < spilled_runs_.size(); ++run_index) push_cursor(run_index, spilled_runs_[run_index].bytes());
+    for (size_t run_index = 0; run_index < spilled_runs_.size(); ++run_index)
+      push_cursor(run_index, spilled_runs_[run_index].bytes());
     push_cursor(spilled_runs_.size(), to_bytes(last_run_));
     return {};
   }
@@ -99,7 +104,9 @@ class MergingGroupReader final : public GroupReader {
     ByteSpan value;
     ByteSpan unread_records;
 
-    bool operator>(const Cursor& other) const { return std::tie(key, run_index) > std::tie(other.key, other.run_index); }
+    bool operator>(const Cursor& other) const {
+      return std::tie(key, run_index) > std::tie(other.key, other.run_index);
+    }
   };
 
   bool has_next_value() const { return !cursors_.empty() && cursors_.top().key == key_; }
@@ -126,14 +133,16 @@ class MergingGroupReader final : public GroupReader {
 
 }  // namespace
 
-Result<std::unique_ptr<GroupReader>> GroupReader::group_pairs(std::span<RecordReader* const> inputs, size_t memory_limit_bytes) {
+Result<std::unique_ptr<GroupReader>> GroupReader::group_pairs(std::span<RecordReader* const> inputs,
+                                                              size_t memory_limit_bytes) {
   auto reader = std::make_unique<MergingGroupReader>();
   LOCKSTEP_RETURN_IF_ERROR(reader->load_runs(inputs, memory_limit_bytes));
   return reader;
 }
 
 Status reduce_pairs(RecordReader& input, const Combiner& combiner,
-                    const std::function<Status(std::string_view key, std::string_view value)>& visitor, size_t memory_limit_bytes) {
+                    const std::function<Status(std::string_view key, std::string_view value)>& visitor,
+                    size_t memory_limit_bytes) {
   RecordReader* const inputs[] = {&input};
   LOCKSTEP_ASSIGN_OR_RETURN(const auto groups, GroupReader::group_pairs(inputs, memory_limit_bytes));
   std::string accumulator;

@@ -7,7 +7,11 @@ namespace lockstep {
 namespace {
 
 RegionArray make_array(std::vector<ArrayPatch> patches = {}) {
-  return {.row_count = 5, .column_count = 7, .tile_size = 3, .fill_value = to_bytes("."), .patches = std::move(patches)};
+  return {.row_count = 5,
+          .column_count = 7,
+          .tile_size = 3,
+          .fill_value = to_bytes("."),
+          .patches = std::move(patches)};
 }
 
 TEST(TileGridTest, ClipsTilesAtTheEdges) {
@@ -20,7 +24,8 @@ TEST(TileGridTest, ClipsTilesAtTheEdges) {
 
 TEST(TileGridTest, RejectsPatchThatHoldsPartOfATile) {
   EXPECT_OK(TileGrid::create(make_array({{{3, 3, 2, 4}}, {{-3, 6, 9, 3}}})));
-  EXPECT_THAT(TileGrid::create(make_array({{{0, 0, 3, 4}}})), HasError(ErrorCode::kInvalidArgument, "not aligned"));
+  EXPECT_THAT(TileGrid::create(make_array({{{0, 0, 3, 4}}})),
+              HasError(ErrorCode::kInvalidArgument, "not aligned"));
 }
 
 TEST(TileGridTest, RestoresStoredTileOverFillValue) {
@@ -40,7 +45,8 @@ TEST(CheckpointFormatTest, HeaderRoundTripsAndChecksItsVersion) {
   EXPECT_EQ(header.grids, grids);
   EXPECT_EQ(get_first_tile_key(/*rank_count=*/4, grids, /*array_index=*/1), 11);
   content[4] = 9;
-  EXPECT_THAT(decode_checkpoint_header(to_bytes(content)), HasError(ErrorCode::kFailedPrecondition, "version 9"));
+  EXPECT_THAT(decode_checkpoint_header(to_bytes(content)),
+              HasError(ErrorCode::kFailedPrecondition, "version 9"));
 }
 
 }  // namespace

@@ -36,7 +36,9 @@ class MemoryStage final : public StageContext {
     return {};
   }
   void report_progress(const Progress&) override {}
-  Status publish_preview(std::string_view, uint32_t, uint32_t, std::span<const uint8_t>) override { return {}; }
+  Status publish_preview(std::string_view, uint32_t, uint32_t, std::span<const uint8_t>) override {
+    return {};
+  }
 
   std::vector<Partition> partitions{3};
 };
@@ -69,7 +71,8 @@ TEST_P(ShuffleTest, GroupsValuesInInputOrder) {
     EXPECT_FALSE(partition.records.empty());
     RecordReader* const inputs[] = {&partition};
     const auto groups = *GroupReader::group_pairs(inputs, GetParam());
-    while (const auto key = groups->read_next_key()) EXPECT_TRUE(actual.emplace(*key, *groups->read_all()).second);
+    while (const auto key = groups->read_next_key())
+      EXPECT_TRUE(actual.emplace(*key, *groups->read_all()).second);
   }
   EXPECT_EQ(actual, expected_);
 }
