@@ -49,7 +49,8 @@ def test_deviating_rank_is_named(small_cluster, mode, messages):
 
 
 @pytest.mark.parametrize(
-    "signal_number, reason", [(signal.SIGKILL, "rank 3 was killed by signal 9"), (signal.SIGSTOP, "rank 3 was stopped")]
+    "signal_number, reason",
+    [(signal.SIGKILL, "rank 3 was killed by signal 9"), (signal.SIGSTOP, "rank 3 was stopped")],
 )
 def test_signal_to_a_rank_aborts_and_retries_the_gang(small_cluster, signal_number, reason):
     job, ranks = start_looping_gang(small_cluster)

@@ -77,4 +77,5 @@ def test_gang_restores_shared_rank_and_array_state(shared_cluster, job_name, sig
         (sum(range(1000)), rank, rank * elements_per_tile_row, (rank + 2) * elements_per_tile_row - 1)
         for rank in range(19)
     ]
-    assert job.read_rows() == [(restored_round, *(round_count * value for value in row)) for row in increments]
+    expected = [(restored_round, *(round_count * value for value in row)) for row in increments]
+    assert job.read_rows() == expected

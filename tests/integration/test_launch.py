@@ -24,7 +24,8 @@ def start_sleeping_gang(cluster, rank_count):
 
 
 def wait_until_exited(ranks):
-    wait_until(lambda: not any(is_process_running(rank[key]) for rank in ranks for key in ("pid", "child_pid")))
+    pids = [rank[key] for rank in ranks for key in ("pid", "child_pid")]
+    wait_until(lambda: not any(map(is_process_running, pids)))
 
 
 def get_abort_reason_after_retry(cluster, job_id):

@@ -1,4 +1,4 @@
-"""Sums its stage input in 3 rounds with the library argv[1], and is killed in round 1 and paused in round 2."""
+"""Sums its stage input in 3 rounds with the library argv[1]. Killed in round 1, paused in round 2."""
 
 import os
 import signal

@@ -1,0 +1,36 @@
+# Heartbeat timeouts between workers
+
+## Problem
+
+A cut link must abort a gang within 10 s, with a goal of 3 s, and a slow link must abort nothing. Over TCP, both are silence.
+
+The first version used a fixed 2.2 s. In network namespaces it detected every cut in 2.2 s. On 25 separate machines, whose links
+eight bulk TCP streams per machine saturated (33 MB/s, 0.2% retransmissions, deep queues), it aborted a healthy gang twice within
+60 s. Retransmissions from a timeout of 0.2 s occur after 0.2, 0.6, 1.4, 3.0 and 6.2 s, so four consecutive losses exceed 2.2 s.
+
+## Options
+
+| Option | Cut between two workers | Drawback |
+|---|---|---|
+| Fixed 2.2 s | 2.2 s | The false aborts above |
+| Fixed 6.5 s | 6.5 s | Always misses the goal |
+| A multiple of the connection's own round-trip time | 2.2 s | A connection with four messages a second may see no delay before the burst that silences it |
+| Extend while the interface's byte counters grow | 2.2 s | Does not see congestion at the peer or in a switch |
+| 2 s plus 50 ms per node; 6.5 s for the whole gang after any late heartbeat | 2.4 s at 8 nodes, 6.5 s from 90 | Misses the goal in large or congested gangs |
+
+Only the first and the last were built. The last uses every link of the gang as a sensor: one heartbeat that takes three ticks sets
+a flag, which all later messages carry. The term per node exists because both the probability and the cost of a false abort grow
+with the gang. The flag is never cleared within an attempt, because congestion returns with every checkpoint.
+
+The longer timeout applies only to a cut between workers that both still reach the coordinator. The coordinator's own heartbeats
+found a paused worker of a 400-node gang in 2.2 s. To keep rotation plus timeout below 10 s, links are probed every 3 s instead of
+every 5 s.
+
+The rule has unit tests. The run on 25 machines was not repeated for this entry.
+
+## First contact
+
+The first message from a tree neighbour had 8 s, because on a network of several hundred machines the first packet to a new peer
+can take seconds. The fault suite showed the cost: a link that was already cut at launch added 8.9 s to a gang of a few nodes. The
+timeout is now 4 s plus 50 ms per node, at most 8 s. From attempt 3 on it is 8 s, so a small gang on such a network still starts.
+With all packets between 8 workers dropped for the first 2.7 s, a gang wired up in 3.1 s and committed its first attempt.
