@@ -7,8 +7,12 @@
 namespace lockstep::collectives {
 namespace {
 
-/// The most that any rank sends, and receives, in one pass, apart from the rounding of pieces to cache lines.
+/// The most that the mean rank sends, and receives, in one pass.
 constexpr size_t kPassSizeBytes = 16 * kMebibyte;
+/// Every pass visits every rank pair. So once skew has caused this many passes, the busiest rank's share of a
+/// pass grows instead, up to kLargestPassSizeBytes, apart from the rounding of pieces to cache lines.
+constexpr size_t kSkewPassCount = 8;
+constexpr size_t kLargestPassSizeBytes = std::min(128 * kMebibyte, kNodeMemorySizeBytes / 128);
 
 /// Up to this size, a gang may have a connection between every pair of nodes.
 constexpr uint32_t kMaximumFullMeshNodeCount = 32;
@@ -36,7 +40,7 @@ class AllToAll {
         memory_(*context.memory),
         operation_(operation),
         table_size_bytes_(round_up(2 * sizeof(Piece) * topology_.rank_count, kCacheLineSizeBytes)),
-        staging_size_bytes_(kPassSizeBytes + 2 * kCacheLineSizeBytes * topology_.rank_count) {}
+        staging_size_bytes_(kLargestPassSizeBytes + 2 * kCacheLineSizeBytes * topology_.rank_count) {}
 
   Status allocate_buffer() {
     if (!context_.all_to_all_buffer.bytes().empty()) return {};
@@ -53,7 +57,10 @@ class AllToAll {
     } else {
       total_size_bytes *= topology_.rank_count;
     }
-    pass_count_ = std::max(divide_rounding_up(largest_size_bytes, kPassSizeBytes), size_t{1});
+    pass_count_ = std::max(
+        {std::clamp<size_t>(divide_rounding_up(largest_size_bytes, kPassSizeBytes), 1, kSkewPassCount),
+         divide_rounding_up(largest_size_bytes, kLargestPassSizeBytes),
+         divide_rounding_up(total_size_bytes / topology_.rank_count, kPassSizeBytes)});
     if (topology_.is_single_host) {
       pass_count_ = std::max(pass_count_, divide_rounding_up(total_size_bytes, kHostPassSizeBytes));
     }
