@@ -12,6 +12,9 @@ void add_simulation_options(CLI::App& command, SimulationOptions& options) {
   command.add_option("--detector-width", options.detector_shape.width, "In pixels");
   command.add_option("--probe-size", options.probe_size,
                      "The side of the square with the signal; use it as --crop");
+  add_choice_option(command, "--object", options.object,
+                    {{"noise", SimulatedObject::kNoise}, {"star", SimulatedObject::kSiemensStar}},
+                    "Smoothed noise or a Siemens star");
   command.add_option("--object-size", options.object_size, "The side of the image");
   command.add_option("--signal", options.signal_count, "The mean number of photons per frame");
   command.add_option("--background", options.background_count, "The mean background count per pixel");

@@ -75,7 +75,7 @@ std::vector<float> make_smooth_noise(uint64_t seed, size_t size) {
   return values;
 }
 
-ComplexImage make_object(const SimulationOptions& options) {
+ComplexImage make_noise_object(const SimulationOptions& options) {
   const std::vector<float> noise = make_smooth_noise(options.seed, options.object_size);
   double square_sum = 0;
   for (const float value : noise) square_sum += value * value;
@@ -83,6 +83,32 @@ ComplexImage make_object(const SimulationOptions& options) {
   ComplexImage object{options.object_size, options.object_size, std::vector<Complex>(noise.size())};
   std::ranges::transform(noise, object.values.begin(),
                          [&](float value) { return std::polar(1.0f, scale * value); });
+  return object;
+}
+
+/// Returns spokes in concentric rings that shift the phase and absorb, with edges about one pixel wide.
+ComplexImage make_siemens_star(uint32_t size) {
+  constexpr double kSpokeCount = 36;
+  constexpr double kRingCount = 3;
+  constexpr double kGapHalfWidthPixels = 2;
+  constexpr double kSpokePhaseRadians = 0.8;
+  constexpr double kSpokeAbsorption = 0.1;
+  const double outer_radius = 0.4 * size;
+  ComplexImage object{size, size, {}};
+  for (uint32_t row = 0; row < size; ++row) {
+    for (uint32_t column = 0; column < size; ++column) {
+      const std::complex<double> point(column - size / 2.0, row - size / 2.0);
+      const double radius = std::abs(point);
+      // In pixels, and positive inside a spoke.
+      const double edge_distance =
+          std::min({radius * std::sin(kSpokeCount * std::arg(point)) / kSpokeCount,
+                    std::abs(std::remainder(radius, outer_radius / kRingCount)) - kGapHalfWidthPixels,
+                    outer_radius - radius});
+      const double thickness = std::clamp(edge_distance + 0.5, 0.0, 1.0);
+      object.values.emplace_back(
+          std::polar(1 - kSpokeAbsorption * thickness, kSpokePhaseRadians * thickness));
+    }
+  }
   return object;
 }
 
@@ -168,7 +194,8 @@ class SeededScanSimulator final : public ScanSimulator {
  public:
   explicit SeededScanSimulator(const SimulationOptions& options)
       : options_(options),
-        object_(make_object(options)),
+        object_(options.object == SimulatedObject::kNoise ? make_noise_object(options)
+                                                          : make_siemens_star(options.object_size)),
         probe_(make_probe(options, kProbeCurvature)),
         initial_probe_(make_probe(options, kInitialCurvatureFactor * kProbeCurvature)),
         positions_(make_positions(options)),

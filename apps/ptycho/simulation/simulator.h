@@ -14,6 +14,8 @@ inline constexpr uint16_t kSimulatedSaturationValue = 60000;
 /// The value of a masked pixel in every simulated frame.
 inline constexpr uint16_t kSimulatedMaskedValue = 0xFFFF;
 
+enum class SimulatedObject { kNoise, kSiemensStar };
+
 struct SimulationOptions {
   uint64_t seed = 1;
   uint64_t frame_count = 2000;
@@ -24,6 +26,7 @@ struct SimulationOptions {
   double background_count = 0.01;  ///< The mean per pixel.
   double defect_fraction = 0.01;   ///< The fraction of the frames with each FrameDefect.
   double masked_pixel_fraction = 0.001;
+  SimulatedObject object = SimulatedObject::kNoise;
 };
 
 enum class FrameDefect {
