@@ -42,7 +42,7 @@ TEST_F(FileRoundTripTest, PreservesAScan) {
   ASSERT_OK(write_scan());
   const auto reader = *ScanReader::open(path_);
   EXPECT_EQ(reader->get_metadata(), metadata_);
-  EXPECT_EQ(*reader->read_translations(), translations_);
+  EXPECT_EQ(*reader->read_translations(std::nullopt), translations_);
   for (const uint64_t frame_index : {2, 3, 0}) {
     EXPECT_EQ(to_string_view(reader->read_frame(frame_index)->bytes),
               to_string_view(make_frame(frame_index).bytes));
@@ -111,13 +111,13 @@ uint64_t sum_counts(ScanReader& reader) {
 
 TEST_F(MeasuredDataTest, ReadsTheSiemensStar) {
   const auto reader = *ScanReader::open(data_directory_ / "siemens-star/scan.cxi");
-  EXPECT_EQ(reader->read_translations()->size(), 516);
+  EXPECT_EQ(reader->read_translations(std::nullopt)->size(), 516);
   EXPECT_EQ(sum_counts<uint16_t>(*reader), 237'985'853);
 }
 
 TEST_F(MeasuredDataTest, ReadsSignedFramesThatShareChunks) {
   const auto reader = *ScanReader::open(data_directory_ / "cxi/petra3-p25-near-field.cxi");
-  EXPECT_EQ(reader->read_translations()->size(), 200);
+  EXPECT_EQ(reader->read_translations(std::nullopt)->size(), 200);
   EXPECT_EQ(reader->get_metadata().detector_axes, AxisMapping{});
   EXPECT_EQ(reader->get_metadata().masked_pixels.size(), 5);
   EXPECT_EQ(sum_counts<uint32_t>(*reader), 1933520759);

@@ -9,6 +9,7 @@ from ptycho_formats.scan_files import DETECTOR, FRAMES, MASK, SOURCE, TRANSLATIO
 
 DARK_FRAME = (np.arange(scan.HEIGHT * scan.WIDTH).reshape(MASK.shape) % 7 + 1).astype("u2")
 RASTER_SHAPE = (3, 4)
+SKEWED_BASIS = {DETECTOR + "basis_vectors": [[1.0, -1, 0], [-1, -1, 0]]}
 
 CXI_DEVIATIONS = {
     "transposed_translations": {TRANSLATION: None, DETECTOR + "translation": TRANSLATIONS.T},
@@ -21,6 +22,10 @@ CXI_DEVIATIONS = {
     "rotated_basis_vectors": {
         DETECTOR + "basis_vectors": scan.PIXEL_SIZE * np.array([[1, 0, 0], [0, -1, 0]]).T,
         TRANSLATION: TRANSLATIONS[:, [1, 0]] * [-1, 1],
+    },
+    "corner_position_off_the_beam": {
+        DETECTOR + "distance": None,
+        DETECTOR + "corner_position": ([-50, 70, scan.DISTANCE * 1000], "mm"),
     },
     "nxcxi_ptycho_raster": {
         "entry_1/definition": "NXcxi_ptycho",
@@ -39,6 +44,16 @@ CORRECTING_OPTIONS = {
         {SOURCE + "energy": None, DETECTOR + "distance": 0.0, DETECTOR + "x_pixel_size": 1.0},
         ["--energy", scan.ENERGY_EV, "--distance", scan.DISTANCE, "--pixel-size", scan.PIXEL_SIZE],
     ),
+    "unknown_units": (
+        {
+            SOURCE + "energy": (1.0, "hartree"),
+            DETECTOR + "distance": (1.0, "furlong"),
+            DETECTOR + "y_pixel_size": (1.0, "mil"),
+        },
+        ["--energy", scan.ENERGY_EV, "--distance", scan.DISTANCE, "--pixel-size", scan.PIXEL_SIZE],
+    ),
+    "position_unit": ({TRANSLATION: (TRANSLATIONS * 1e6, "counts")}, ["--position-unit", "um"]),
+    "skewed_basis_vectors": (SKEWED_BASIS, ["--detector-orientation", "x,y"]),
     "beam_center": (
         {DETECTOR + "beam_center_x": 2000.0, DETECTOR + "beam_center_y": 3.0},
         ["--beam-center", f"{scan.HEIGHT // 2},{scan.WIDTH // 2}"],
@@ -57,6 +72,9 @@ MALFORMED_CXI = {
     "has no positions": {TRANSLATION: None},
     "no photon energy": {SOURCE + "energy": 8.0},
     'unit "furlong"': {DETECTOR + "distance": (1.0, "furlong")},
+    "must be along x and y": SKEWED_BASIS,
+    "corner_position has the shape": {DETECTOR + "corner_position": [1.0, 2.0]},
+    "check the units of the positions": {TRANSLATION: (TRANSLATIONS, "um")},
     "mask has the shape (30, 24)": {DETECTOR + "mask": MASK.T},
     "each side must be": {DETECTOR + "data": {"shape": (12, 10**6, 10**6), "dtype": "u2", "chunks": True}},
     "expected 1 to": {TRANSLATION: {"shape": (10**12, 3), "dtype": "f8", "chunks": True}},
@@ -77,6 +95,14 @@ def test_option_overrides_metadata(name, tmp_path, reconstruct, assert_reference
 @pytest.mark.parametrize("cause", MALFORMED_CXI)
 def test_malformed_cxi_names_the_cause(cause, tmp_path, reconstruct):
     assert cause in reconstruct(scan.write_cxi(tmp_path, MALFORMED_CXI[cause]), expects_failure=True)
+
+
+def test_corner_position_gives_the_beam_center(tmp_path, reconstruct):
+    corner = np.float32([16 * scan.PIXEL_SIZE, 11 * scan.PIXEL_SIZE, 5.0])
+    expected_path = reconstruct(scan.write_cxi(tmp_path), "--beam-center", "11,16")
+    result_path = reconstruct(scan.write_cxi(tmp_path, {DETECTOR + "corner_position": corner}))
+    with h5py.File(result_path) as result, h5py.File(expected_path) as expected:
+        np.testing.assert_array_equal(result["entry_1/object/data"], expected["entry_1/object/data"])
 
 
 def write_eiger_files(directory, is_virtual):
@@ -107,6 +133,14 @@ def test_eiger_master_needs_every_data_file(is_virtual, tmp_path, reconstruct, a
     assert_reference_image(reconstruct(*arguments))
     (tmp_path / "scan_data_000002.h5").unlink()
     assert "scan_data_000002.h5" in reconstruct(*arguments, expects_failure=True)
+
+
+def test_result_never_replaces_detector_frames(tmp_path, shared_cluster):
+    arguments = [write_eiger_files(tmp_path, is_virtual=False), "--positions", scan.write_positions(tmp_path)]
+    for output in (tmp_path / "scan_data_000001.h5", scan.write_cxi(tmp_path)):
+        content = output.read_bytes()
+        process = shared_cluster.run("reconstruct", *arguments, "--output", output, check=False)
+        assert "would replace the scan file" in process.stderr and output.read_bytes() == content
 
 
 def test_position_file_from_a_spreadsheet(tmp_path, reconstruct, assert_reference_image):
@@ -152,3 +186,15 @@ def test_result_is_cxi_and_nexus(tmp_path, reconstruct, reference_result):
         rejected = {reason: list(indices) for reason, indices in entry["frames/rejected"].items()}
         assert rejected == {"skipped": [0, 1], "blank": [5]}
         assert len(entry["process_1/error_history"]) == 4
+
+
+def test_result_has_real_valued_maps(reference_result):
+    with h5py.File(reference_result) as result:
+        group = result["entry_1/object"]
+        np.testing.assert_allclose(group["amplitude"] * np.exp(1j * group["phase"][()]), group["data"], 1e-5)
+        intensity = np.sum(np.abs(result["entry_1/probe/data"]) ** 2, axis=0)
+        illumination = np.zeros(group["data"].shape)
+        for row, column in np.rint(result["entry_1/frames/position"]).astype(int):
+            illumination[row:row + scan.HEIGHT, column:column + scan.WIDTH] += intensity
+        np.testing.assert_allclose(group["obj_illumination"], illumination, 1e-5)
+        np.testing.assert_array_equal(group["mask"], illumination > 0.1 * intensity.max())

@@ -1,8 +1,8 @@
 #include <thread>
 
 #include "ptycho/command/report.h"
-#include "ptycho/formats/files/file_io.h"
 #include "ptycho/formats/files/position_file.h"
+#include "ptycho/formats/files/result_file.h"
 #include "ptycho/formats/input_error.h"
 #include "ptycho/job/cluster_session.h"
 #include "ptycho/job/scan_submission.h"
@@ -44,7 +44,9 @@ Result<ScanResult> wait_for_result(Client& client, const SubmittedScan& scan, Pr
 Result<ScanResult> reconstruct_file(const GlobalOptions& global, const std::string& path,
                                     PipelineOptions& options) {
   LOCKSTEP_ASSIGN_OR_RETURN(auto translations, read_given_translations(options));
-  LOCKSTEP_ASSIGN_OR_RETURN(const ScanFile file, open_scan_file(path, std::move(translations)));
+  LOCKSTEP_ASSIGN_OR_RETURN(const ScanFile file, open_scan_file(path, std::move(translations),
+                                                                options.reconstruction.parameters.geometry,
+                                                                options.position_stream.metres_per_unit));
   LOCKSTEP_ASSIGN_OR_RETURN(const ClusterSession session, open_cluster(global, options.reconstruction));
   Client& client = *session.client;
   const StoredScan scan(client, options.name.empty() ? generate_unique_name("file") : options.name);
@@ -128,7 +130,7 @@ Status reconstruct_live_scan(const GlobalOptions& global, ReconstructOptions& op
 }  // namespace
 
 Status run_reconstruct_command(const GlobalOptions& global, ReconstructOptions options) {
-  LOCKSTEP_RETURN_IF_ERROR(check_output_path(options.output_path));
+  LOCKSTEP_RETURN_IF_ERROR(check_result_path(options.output_path));
   LOCKSTEP_ASSIGN_OR_RETURN(options.pipeline.reconstruction.solver_program, find_program(kSolverProgramName));
   const std::string& source = options.sources.front();
   if (source.find("://") != std::string::npos) return reconstruct_live_scan(global, options);
@@ -137,9 +139,6 @@ Status run_reconstruct_command(const GlobalOptions& global, ReconstructOptions o
                             options.sources.size());
   }
   std::error_code error;
-  if (std::filesystem::equivalent(source, options.output_path, error)) {
-    return make_input_error("--output {} would replace the scan file", options.output_path.native());
-  }
   LOCKSTEP_ASSIGN_OR_RETURN(const ScanResult result,
                             std::filesystem::exists(source, error)
                                 ? reconstruct_file(global, source, options.pipeline)

@@ -50,7 +50,7 @@ Status replay_file(const GlobalOptions& global, const SimulateOptions& options) 
   DetectorSeries series{reader->get_metadata(), std::vector<uint64_t>(reader->get_metadata().frame_count),
                         [&](uint64_t frame_index) { return reader->read_frame(frame_index); }};
   std::iota(series.frame_indices.begin(), series.frame_indices.end(), 0);
-  return emit_series(global, options, series, reader->read_translations());
+  return emit_series(global, options, series, reader->read_translations(std::nullopt));
 }
 
 }  // namespace

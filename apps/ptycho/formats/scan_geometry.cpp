@@ -15,12 +15,6 @@ double round_to_position_grid(double pixels) {
   return std::nearbyint(pixels * kStepsPerPixel) / kStepsPerPixel + 0.0;
 }
 
-Translation map_axes(AxisMapping mapping, Translation translation) {
-  if (mapping.swaps_axes) std::swap(translation.x, translation.y);
-  return {mapping.negates_x ? -translation.x : translation.x,
-          mapping.negates_y ? -translation.y : translation.y};
-}
-
 AxisMapping compose_mappings(AxisMapping first, AxisMapping second) {
   if (second.swaps_axes) std::swap(first.negates_x, first.negates_y);
   return {first.swaps_axes != second.swaps_axes, first.negates_x != second.negates_x,
@@ -97,6 +91,12 @@ Status set_object_pixel_size(const ScanMetadata& metadata, const GeometryOptions
 }
 
 }  // namespace
+
+Translation map_axes(AxisMapping mapping, Translation translation) {
+  if (mapping.swaps_axes) std::swap(translation.x, translation.y);
+  return {mapping.negates_x ? -translation.x : translation.x,
+          mapping.negates_y ? -translation.y : translation.y};
+}
 
 Position ScanGeometry::convert_to_position(Translation translation) const {
   const Translation mapped = map_axes(translation_axes, translation);

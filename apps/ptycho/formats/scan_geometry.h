@@ -5,6 +5,8 @@
 
 namespace lockstep::ptycho {
 
+Translation map_axes(AxisMapping mapping, Translation translation);
+
 /// The user's description of the experiment. Each value overrides the metadata. Trivially copyable.
 struct GeometryOptions {
   uint32_t crop_size = 0;  ///< The side of the square around the beam; 0 keeps the detector's shape.

@@ -1,5 +1,7 @@
 #include "ptycho/job/reconstruction_job.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -25,6 +27,18 @@ Result<uint32_t> select_rank_count(Client& client, const ReconstructionOptions& 
   return static_cast<uint32_t>(std::clamp<uint64_t>(frame_count / kDefaultFramesPerRank, 1, limit));
 }
 
+/// Detects a wrong unit, such as an energy in keV, which would otherwise give an image without an error.
+Status check_position_extent(std::span<const Position> positions, const ScanGeometry& geometry) {
+  const auto is_near_first = [&](Position position) {
+    return std::hypot(position.row - positions[0].row, position.column - positions[0].column) < 2;
+  };
+  if (positions.size() < 2 || !std::ranges::all_of(positions, is_near_first)) return {};
+  return make_input_error(
+      "all {} positions are within 2 object pixels of {:.3g} m of the first; check the units of the "
+      "positions, the energy (eV), the distance (m) and the pixel size (m)",
+      positions.size(), geometry.object_pixel_width);
+}
+
 Result<FilterPlan> make_filter_plan(const ScanDescription& description, const ReconstructionOptions& options,
                                     uint32_t rank_count) {
   FilterPlan plan{.metadata = description.metadata, .options = options.parameters.filter};
@@ -35,6 +49,7 @@ Result<FilterPlan> make_filter_plan(const ScanDescription& description, const Re
   plan.positions = convert_to_positions(plan.geometry, description.translations);
   std::vector<Position> known_positions = plan.positions;
   std::erase_if(known_positions, [](Position position) { return std::isnan(position.row); });
+  LOCKSTEP_RETURN_IF_ERROR(check_position_extent(known_positions, plan.geometry));
   plan.grid = make_tile_grid(known_positions, rank_count);
   return plan;
 }
@@ -72,6 +87,8 @@ StageIndex add_filter_stages(Job& job, const StoredScan& scan, const FilterPlan&
 Status check_rank_count(Client& client, const ReconstructionOptions& options) {
   LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, client.get_cluster());
   const uint32_t slot_count = load::count_live_slots(cluster, options.labels);
+  if (slot_count == 0 && !options.labels.empty())
+    return make_input_error("no live worker with slots has the labels '{}'", fmt::join(options.labels, ","));
   if (options.parameters.rank_count <= slot_count) return {};
   return make_input_error("a gang of {} ranks exceeds the {} slots of the usable workers",
                           options.parameters.rank_count, slot_count);

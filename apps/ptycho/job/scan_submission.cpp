@@ -45,10 +45,11 @@ Status upload_frames(Client& client, const ScanFile& file, const StoredScan& sca
 
 }  // namespace
 
-Result<ScanFile> open_scan_file(const std::filesystem::path& path, std::vector<Translation> translations) {
-  LOCKSTEP_ASSIGN_OR_RETURN(auto reader, ScanReader::open(path));
+Result<ScanFile> open_scan_file(const std::filesystem::path& path, std::vector<Translation> translations,
+                                const GeometryOptions& geometry, std::optional<double> metres_per_unit) {
+  LOCKSTEP_ASSIGN_OR_RETURN(auto reader, ScanReader::open(path, geometry));
   if (translations.empty()) {
-    Result<std::vector<Translation>> stored = reader->read_translations();
+    Result<std::vector<Translation>> stored = reader->read_translations(metres_per_unit);
     if (stored.status().code() == ErrorCode::kNotFound)
       return stored.status().with_context("--positions is required");
     LOCKSTEP_ASSIGN_OR_RETURN(translations, std::move(stored));
@@ -60,6 +61,8 @@ Result<ScanFile> open_scan_file(const std::filesystem::path& path, std::vector<T
 
 Result<SubmittedScan> submit_scan_file(Client& client, const ScanFile& file, const StoredScan& scan,
                                        const ReconstructionOptions& options, ProgressLine& progress) {
+  // The first write would wait for workers with a mistyped label.
+  if (!options.labels.empty()) LOCKSTEP_RETURN_IF_ERROR(check_rank_count(client, options));
   LOCKSTEP_RETURN_IF_ERROR(client.create_stream(scan.get_name(), {.required_labels = options.labels}));
   for (const std::string& record : {encode_metadata_record(file.description.metadata),
                                     encode_translations_record(0, file.description.translations)}) {

@@ -13,8 +13,9 @@ struct ScanFile {
   ScanDescription description;
 };
 
-/// Nonempty `translations` replace those of the file.
-Result<ScanFile> open_scan_file(const std::filesystem::path& path, std::vector<Translation> translations);
+/// Nonempty `translations` replace those of the file, and `metres_per_unit` replaces their unit in the file.
+Result<ScanFile> open_scan_file(const std::filesystem::path& path, std::vector<Translation> translations,
+                                const GeometryOptions& geometry, std::optional<double> metres_per_unit);
 
 /// Submits the job, then copies `file` to `scan` and seals it. After an error, the job is cancelled.
 Result<SubmittedScan> submit_scan_file(Client& client, const ScanFile& file, const StoredScan& scan,

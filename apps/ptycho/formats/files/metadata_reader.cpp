@@ -18,13 +18,16 @@ struct Quantity {
   std::string path;
 };
 
+Quantity make_quantity(double value, const Hdf5Dataset& dataset) {
+  return {value, std::string(trim_text(dataset.read_text_attribute("units"))), dataset.get_path()};
+}
+
 /// Of an array with one value per frame, returns the first.
 Result<Quantity> read_quantity(const Hdf5Reader& file, const ScanLayout::Paths& paths) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto dataset, file.find_dataset(paths));
   if (!dataset) return Quantity{};
   LOCKSTEP_ASSIGN_OR_RETURN(const auto values, dataset->read_values<double>(kMaximumScanFrameCount));
-  return Quantity{std::isnan(values.front()) ? 0 : values.front(),
-                  std::string(trim_text(dataset->read_text_attribute("units"))), dataset->get_path()};
+  return make_quantity(std::isnan(values.front()) ? 0 : values.front(), *dataset);
 }
 
 Result<double> convert_quantity(const Quantity& quantity, Result<double> (*parse_unit)(std::string_view),
@@ -87,8 +90,10 @@ Result<AxisMapping> read_detector_axes(const Hdf5Dataset& dataset) {
   }
   if (!(std::abs(row_step.x) < kMaximumSkew * std::abs(row_step.y) &&
         std::abs(column_step.y) < kMaximumSkew * std::abs(column_step.x))) {
-    return make_input_error("{} is [{}]; the detector's rows and columns must be along x and y",
-                            dataset.get_path(), fmt::join(values, ", "));
+    return make_input_error(
+        "{} is [{}]; the detector's rows and columns must be along x and y, unless its orientation is given "
+        "as an option",
+        dataset.get_path(), fmt::join(values, ", "));
   }
   return AxisMapping{.swaps_axes = swaps_axes, .negates_x = column_step.x > 0, .negates_y = row_step.y > 0};
 }
@@ -110,28 +115,94 @@ Result<std::vector<float>> read_mean_dark_frame(const Hdf5Dataset& dataset, Fram
   return std::vector<float>(sums.begin(), sums.end());
 }
 
-Status read_scalars(const Hdf5Reader& file, const ScanLayout& layout, ScanMetadata& metadata) {
-  LOCKSTEP_ASSIGN_OR_RETURN(metadata.wavelength, read_wavelength(file, layout));
-  LOCKSTEP_ASSIGN_OR_RETURN(metadata.detector_distance, read_length(file, layout.detector_distance));
-  LOCKSTEP_ASSIGN_OR_RETURN(metadata.pixel_height, read_length(file, layout.pixel_height));
-  LOCKSTEP_ASSIGN_OR_RETURN(metadata.pixel_width, read_length(file, layout.pixel_width));
-  Position& center = metadata.beam_center.emplace();
-  LOCKSTEP_ASSIGN_OR_RETURN(center.row, read_beam_coordinate(file, layout.beam_row, *metadata.pixel_height));
-  LOCKSTEP_ASSIGN_OR_RETURN(center.column,
-                            read_beam_coordinate(file, layout.beam_column, *metadata.pixel_width));
+/// An unreadable value is an error only if no option replaces it.
+template <typename Value>
+Result<Value> ignore_error_if(bool is_overridden, Result<Value> value) {
+  return is_overridden && !value.ok() ? Value{} : value;
+}
+
+Result<Position> read_beam_center(const Hdf5Reader& file, const ScanLayout& layout, Position pixel_size) {
+  Position center;
+  LOCKSTEP_ASSIGN_OR_RETURN(center.row, read_beam_coordinate(file, layout.beam_row, pixel_size.row));
+  LOCKSTEP_ASSIGN_OR_RETURN(center.column, read_beam_coordinate(file, layout.beam_column, pixel_size.column));
+  return center;
+}
+
+/// Returns 0 for a side that is unknown.
+Position select_pixel_size(const ScanMetadata& metadata, const GeometryOptions& options) {
+  return {options.pixel_size.value_or(metadata.pixel_height.value_or(0)),
+          options.pixel_size.value_or(metadata.pixel_width.value_or(0))};
+}
+
+Status read_scalars(const Hdf5Reader& file, const ScanLayout& layout, const GeometryOptions& options,
+                    ScanMetadata& metadata) {
+  const auto read_overridable_length = [&](const ScanLayout::Paths& paths, std::optional<double> option) {
+    return ignore_error_if(option.has_value(), read_length(file, paths));
+  };
+  LOCKSTEP_ASSIGN_OR_RETURN(metadata.wavelength, ignore_error_if(options.photon_energy_ev.has_value(),
+                                                                 read_wavelength(file, layout)));
+  LOCKSTEP_ASSIGN_OR_RETURN(metadata.detector_distance,
+                            read_overridable_length(layout.detector_distance, options.detector_distance));
+  LOCKSTEP_ASSIGN_OR_RETURN(metadata.pixel_height,
+                            read_overridable_length(layout.pixel_height, options.pixel_size));
+  LOCKSTEP_ASSIGN_OR_RETURN(metadata.pixel_width,
+                            read_overridable_length(layout.pixel_width, options.pixel_size));
+  const Result<Position> center = read_beam_center(file, layout, select_pixel_size(metadata, options));
+  LOCKSTEP_ASSIGN_OR_RETURN(metadata.beam_center, ignore_error_if(options.beam_center.has_value(), center));
   LOCKSTEP_ASSIGN_OR_RETURN(const Quantity saturation, read_quantity(file, layout.saturation_value));
   metadata.saturation_value = saturation.value;
   clear_unset_values(metadata);
   return {};
 }
 
+/// Returns the pixel that contains x = y = 0, or nothing if that is outside the detector or on its edge.
+std::optional<Position> find_axis_pixel(Translation corner, Position pixel_size,
+                                        const ScanMetadata& metadata) {
+  // The corner of a centred frame is on a pixel boundary, up to the rounding of a float32.
+  constexpr double kTolerancePixels = 0.01;
+  const Translation offset = map_axes(metadata.detector_axes, corner);
+  const Position pixel{std::floor(offset.y / pixel_size.row + kTolerancePixels),
+                       std::floor(offset.x / pixel_size.column + kTolerancePixels)};
+  const auto [height, width] = metadata.detector_shape;
+  if (pixel.row > 0 && pixel.row < height && pixel.column > 0 && pixel.column < width) return pixel;
+  return std::nullopt;
+}
+
+/// Derives the distance and the beam centre, where `metadata` has none, from the corner of the first pixel.
+Status apply_corner_position(const Hdf5Dataset& dataset, Position pixel_size, ScanMetadata& metadata) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto corner, dataset.read_values<double>(3));
+  if (corner.size() != 3) {
+    return make_input_error("{} has the shape {}, expected (3)", dataset.get_path(),
+                            format_shape(dataset.get_shape()));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const double factor, read_length_unit(dataset));
+  if (!metadata.detector_distance && corner[2] > 0) metadata.detector_distance = corner[2] * factor;
+  if (!metadata.beam_center)
+    metadata.beam_center = find_axis_pixel({corner[0] * factor, corner[1] * factor}, pixel_size, metadata);
+  return {};
+}
+
 }  // namespace
 
-Status read_scan_metadata(const Hdf5Reader& file, const ScanLayout& layout, ScanMetadata& metadata) {
-  LOCKSTEP_RETURN_IF_ERROR(read_scalars(file, layout, metadata));
+Result<double> read_length_unit(const Hdf5Dataset& dataset) {
+  return convert_quantity(make_quantity(1, dataset), parse_length_unit, 1);
+}
+
+Status read_scan_metadata(const Hdf5Reader& file, const ScanLayout& layout, const GeometryOptions& options,
+                          ScanMetadata& metadata) {
+  LOCKSTEP_RETURN_IF_ERROR(read_scalars(file, layout, options, metadata));
   LOCKSTEP_ASSIGN_OR_RETURN(const auto basis_vectors, file.find_dataset(layout.basis_vectors));
   if (basis_vectors) {
-    LOCKSTEP_ASSIGN_OR_RETURN(metadata.detector_axes, read_detector_axes(*basis_vectors));
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        metadata.detector_axes,
+        ignore_error_if(options.detector_orientation.has_value(), read_detector_axes(*basis_vectors)));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto corner, file.find_dataset(layout.corner_position));
+  if (corner) {
+    const bool is_redundant = (metadata.detector_distance || options.detector_distance) &&
+                              (metadata.beam_center || options.beam_center);
+    const Status status = apply_corner_position(*corner, select_pixel_size(metadata, options), metadata);
+    if (!is_redundant) LOCKSTEP_RETURN_IF_ERROR(status);
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto dark_frames, file.find_dataset(layout.dark_frames));
   if (dark_frames) {

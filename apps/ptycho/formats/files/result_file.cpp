@@ -1,11 +1,18 @@
 #include "ptycho/formats/files/result_file.h"
 
+#include <algorithm>
+
+#include "ptycho/formats/files/file_io.h"
 #include "ptycho/formats/files/hdf5_writer.h"
+#include "ptycho/formats/files/scan_layout.h"
+#include "ptycho/formats/input_error.h"
 
 namespace lockstep::ptycho {
 namespace {
 
 constexpr int32_t kResultFormatVersion = 1;
+/// A pixel counts as scanned if its illumination exceeds this fraction of the probe's peak intensity.
+constexpr float kScannedIlluminationFraction = 0.1F;
 
 void write_axis(const std::string& path, hsize_t size, double first_pixel, double pixel_size,
                 Hdf5Writer& writer) {
@@ -44,6 +51,52 @@ void write_image_group(const ImageGroup& image, const ScanGeometry& geometry, Hd
   writer.write_quantity(image.path + "/x_pixel_size", geometry.object_pixel_width, "m");
 }
 
+std::vector<float> compute_probe_intensity(const Probe& probe) {
+  std::vector<float> intensity(probe.shape.pixel_count());
+  for (size_t index = 0; index < probe.values.size(); ++index)
+    intensity[index % intensity.size()] += std::norm(probe.values[index]);
+  return intensity;
+}
+
+/// Returns the sum of `probe_intensity` over the used frames, at their nearest whole-pixel positions.
+std::vector<float> compute_illumination(const SolverResult& result, std::span<const float> probe_intensity) {
+  const ComplexImage& object = result.object;
+  const auto [height, width] = result.probe.shape;
+  std::vector<float> illumination(object.values.size());
+  for (const Position position : result.positions) {
+    const size_t top = std::clamp<int64_t>(std::llround(position.row), 0, object.height - height);
+    const size_t left = std::clamp<int64_t>(std::llround(position.column), 0, object.width - width);
+    for (size_t row = 0; row < height; ++row) {
+      float* sums = &illumination[(top + row) * object.width + left];
+      std::transform(sums, sums + width, &probe_intensity[row * width], sums, std::plus());
+    }
+  }
+  return illumination;
+}
+
+/// Writes the real-valued arrays that have the object's shape.
+void write_object_maps(const std::string& group_path, const SolverResult& result, Hdf5Writer& writer) {
+  const auto write_map = [&](const char* name, const auto& inputs, auto convert_value) {
+    std::vector<decltype(convert_value(inputs[0]))> values(inputs.size());
+    std::ranges::transform(inputs, values.begin(), convert_value);
+    writer.write_array(group_path + name, {result.object.height, result.object.width}, values.data());
+  };
+  write_map("/amplitude", result.object.values, [](Complex value) { return std::abs(value); });
+  write_map("/phase", result.object.values, [](Complex value) { return std::arg(value); });
+  const std::vector<float> probe_intensity = compute_probe_intensity(result.probe);
+  const std::vector<float> illumination = compute_illumination(result, probe_intensity);
+  const float threshold = kScannedIlluminationFraction * std::ranges::max(probe_intensity);
+  write_map("/obj_illumination", illumination, [](float value) { return value; });
+  write_map("/mask", illumination, [&](float value) { return uint8_t{value > threshold}; });
+}
+
+bool has_detector_frames(const std::filesystem::path& path) {
+  const Result<Hdf5Reader> file = Hdf5Reader::open(path);
+  if (!file.ok()) return false;
+  const Result<ScanLayout> layout = detect_scan_layout(*file);
+  return layout.ok() && list_frame_datasets(*file, *layout).ok();
+}
+
 void write_frame_group(const SolverResult& result, Hdf5Writer& writer) {
   const FrameAccounting& accounting = result.frame_accounting;
   std::vector<double> coordinates;
@@ -75,8 +128,15 @@ void write_process_group(const SolverResult& result, const ResultProvenance& pro
 
 }  // namespace
 
+Status check_result_path(const std::filesystem::path& path) {
+  LOCKSTEP_RETURN_IF_ERROR(check_output_path(path));
+  if (!has_detector_frames(path)) return {};
+  return make_input_error("the result would replace the scan file {}", path.string());
+}
+
 Status write_result_file(const std::filesystem::path& path, const SolverResult& result,
                          const ScanGeometry& geometry, const ResultProvenance& provenance) {
+  LOCKSTEP_RETURN_IF_ERROR(check_result_path(path));
   const ComplexImage& object = result.object;
   const Probe& probe = result.probe;
   const Position probe_origin{-std::floor(probe.shape.height / 2.0), -std::floor(probe.shape.width / 2.0)};
@@ -96,6 +156,7 @@ Status write_result_file(const std::filesystem::path& path, const SolverResult& 
                        probe.values.data(),
                        probe_origin},
                       geometry, writer);
+    write_object_maps("/entry_1/result_1", result, writer);
     write_frame_group(result, writer);
     write_process_group(result, provenance, writer);
     return Status();

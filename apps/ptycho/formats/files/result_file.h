@@ -15,7 +15,10 @@ struct ResultProvenance {
   std::map<std::string, std::string> configuration;
 };
 
-/// Replaces the file at `path` atomically and durably.
+/// Fails if `path` is not writable, or if it holds detector frames, which cannot be measured again.
+Status check_result_path(const std::filesystem::path& path);
+
+/// Replaces the file at `path` atomically and durably, provided that it passes check_result_path.
 Status write_result_file(const std::filesystem::path& path, const SolverResult& result,
                          const ScanGeometry& geometry, const ResultProvenance& provenance);
 

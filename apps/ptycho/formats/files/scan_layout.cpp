@@ -48,6 +48,7 @@ ScanLayout make_cxi_layout(bool has_beam_group) {
           .beam_column = {detector + "beam_center_x"},
           .saturation_value = {detector + "saturation_value"},
           .basis_vectors = {detector + "basis_vectors"},
+          .corner_position = {detector + "corner_position"},
           .mask = {detector + "mask"},
           .dark_frames = {detector + "data_dark", detector + "dark"},
           .mask_defect_bits = ~kCxiSignalBit};

@@ -20,6 +20,7 @@ struct ScanLayout {
   Paths beam_column;
   Paths saturation_value;
   Paths basis_vectors;
+  Paths corner_position;
   Paths mask;
   Paths dark_frames;
   SecondAxis second_axis = SecondAxis::kRasterColumn;

@@ -6,13 +6,13 @@
 #include "ptycho/formats/files/array_shape.h"
 #include "ptycho/formats/files/file_io.h"
 #include "ptycho/formats/files/metadata_reader.h"
-#include "ptycho/formats/units.h"
 
 namespace lockstep::ptycho {
 namespace {
 
 /// Accepts 2 or 3 coordinates along the last axis, or else along the first.
-Result<std::vector<Translation>> read_translation_dataset(const Hdf5Dataset& dataset, uint64_t frame_count) {
+Result<std::vector<Translation>> read_translation_dataset(const Hdf5Dataset& dataset, uint64_t frame_count,
+                                                          double metres_per_unit) {
   const std::vector<uint64_t>& shape = dataset.get_shape();
   LOCKSTEP_ASSIGN_OR_RETURN(const auto values, dataset.read_values<double>(3 * kMaximumScanFrameCount));
   const auto count_positions = [&](uint64_t axis_size) {
@@ -28,9 +28,6 @@ Result<std::vector<Translation>> read_translation_dataset(const Hdf5Dataset& dat
                             dataset.get_path(),
                             std::max(count_positions(shape.front()), count_positions(shape.back())));
   }
-  const std::string units = dataset.read_text_attribute("units");
-  const Result<double> factor = parse_length_unit(units.empty() ? "m" : units);
-  if (!factor.ok()) return factor.status().with_context(dataset.get_path());
   std::vector<Translation> translations;
   for (size_t index = 0; index < frame_count; ++index) {
     const double x = values[is_transposed ? index : index * shape.back()];
@@ -38,7 +35,7 @@ Result<std::vector<Translation>> read_translation_dataset(const Hdf5Dataset& dat
     if (!std::isfinite(x) || !std::isfinite(y)) {
       return make_input_error("position {} in {} is ({}, {})", index, dataset.get_path(), x, y);
     }
-    translations.push_back({x * *factor, y * *factor});
+    translations.push_back({x * metres_per_unit, y * metres_per_unit});
   }
   return translations;
 }
@@ -48,7 +45,7 @@ class Hdf5ScanReader final : public ScanReader {
   Hdf5ScanReader(std::filesystem::path path, Hdf5Reader file)
       : path_(std::move(path)), file_(std::move(file)) {}
 
-  Status read_metadata() {
+  Status read_metadata(const GeometryOptions& options) {
     LOCKSTEP_ASSIGN_OR_RETURN(layout_, detect_scan_layout(file_));
     LOCKSTEP_ASSIGN_OR_RETURN(dataset_paths_, list_frame_datasets(file_, layout_));
     for (size_t index = 0; index < dataset_paths_.size(); ++index) {
@@ -63,18 +60,22 @@ class Hdf5ScanReader final : public ScanReader {
       first_frame_indices_.push_back(metadata_.frame_count);
       metadata_.frame_count += dataset_->get_frame_count();
     }
-    LOCKSTEP_RETURN_IF_ERROR(read_scan_metadata(file_, layout_, metadata_));
+    LOCKSTEP_RETURN_IF_ERROR(read_scan_metadata(file_, layout_, options, metadata_));
     return validate_scan_metadata(metadata_);
   }
 
   const ScanMetadata& get_metadata() const override { return metadata_; }
 
-  Result<std::vector<Translation>> read_translations() override {
+  Result<std::vector<Translation>> read_translations(std::optional<double> metres_per_unit) override {
     initialize_hdf5();
     LOCKSTEP_ASSIGN_OR_RETURN(const auto dataset,
                               add_path_to_error(path_, file_.find_dataset(layout_.translations)));
     if (!dataset) return make_error(ErrorCode::kNotFound, "{} has no positions", path_.string());
-    return add_path_to_error(path_, read_translation_dataset(*dataset, metadata_.frame_count));
+    if (!metres_per_unit) {
+      LOCKSTEP_ASSIGN_OR_RETURN(metres_per_unit, add_path_to_error(path_, read_length_unit(*dataset)));
+    }
+    return add_path_to_error(path_,
+                             read_translation_dataset(*dataset, metadata_.frame_count, *metres_per_unit));
   }
 
   Result<FrameView> read_frame(uint64_t frame_index) override {
@@ -117,11 +118,12 @@ class Hdf5ScanReader final : public ScanReader {
 
 }  // namespace
 
-Result<std::unique_ptr<ScanReader>> ScanReader::open(const std::filesystem::path& path) {
+Result<std::unique_ptr<ScanReader>> ScanReader::open(const std::filesystem::path& path,
+                                                     const GeometryOptions& options) {
   LOCKSTEP_RETURN_IF_ERROR(check_input_path(path));
   LOCKSTEP_ASSIGN_OR_RETURN(Hdf5Reader file, add_path_to_error(path, Hdf5Reader::open(path)));
   auto reader = std::make_unique<Hdf5ScanReader>(path, std::move(file));
-  LOCKSTEP_RETURN_IF_ERROR(reader->read_metadata().with_context(path.string()));
+  LOCKSTEP_RETURN_IF_ERROR(reader->read_metadata(options).with_context(path.string()));
   return reader;
 }
 
