@@ -1,6 +1,7 @@
 """Dataflow jobs whose stages can run as gangs. See docs/python.md."""
 from ._executor import run_gang_function
 from ._native import ClusterInfo, DatasetInfo, JobInfo
+from ._representation import install_representations
 from .client import Client, connect
 from .collectives import Patch, RegionArray, RegionPlan, Request
 from .dataset import Dataset
@@ -22,6 +23,8 @@ from .errors import (
 from .gang import Checkpoint, Gang
 from .job import Job, JobOptions, Output
 from .stream import Stream, StreamWriter
+
+install_representations()
 
 __all__ = [
     "AbortedError",

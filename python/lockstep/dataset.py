@@ -1,6 +1,6 @@
 """Lazy, partitioned collections of Python objects."""
 import functools
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import chain, islice
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
@@ -136,6 +136,11 @@ class Dataset(Generic[T]):
                     reader = _open_assigned_partitions(context, gang, partitioner)
                     records = reader if is_raw else deserialize_records(reader)
                 results = function(gang, records)
+                if isinstance(results, (str, bytes, Mapping)) or not isinstance(results, Iterable | None):
+                    raise TypeError(
+                        f"the gang function returned {type(results).__name__}, expected an iterable of "
+                        "records; use `yield record` or `return [record]`"
+                    )
                 if results is not None:
                     yield from results
 
@@ -153,6 +158,8 @@ class Dataset(Generic[T]):
 
         It reads this dataset and writes the result through run_gang_function; with `is_raw`, as byte records.
         """
+        if isinstance(command, str) or not command:
+            raise TypeError(f"command must be a list of a program and its arguments, not {command!r}")
         operator = Operator(
             command[0],
             _forward_records,

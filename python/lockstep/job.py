@@ -33,6 +33,10 @@ class JobOptions:
     interpreter: str = sys.executable
     shows_progress: bool = True
 
+    def __post_init__(self) -> None:
+        if isinstance(self.required_labels, str):
+            raise TypeError(f"required_labels must be a list of labels, not {self.required_labels!r}")
+
 
 @dataclass(frozen=True)
 class Output:

@@ -14,7 +14,7 @@ Status initialize_cluster(const std::string& directory, const std::vector<std::s
   fmt::print("Created {}. Keep authority/ on this machine only.\n", directory);
   for (size_t index = 0; index < definition.coordinators.size(); ++index) {
     fmt::print(
-        "\nCopy nodes/ and credentials/ to {0}, and run there:\n"
+        "\nCopy nodes/ and credentials/{{coordinator,etcd,data.key}} to {0}, and run there:\n"
         "  lockstep etcd bootstrap --config nodes/etcd-{1}.toml    (once)\n"
         "  lockstep etcd run --config nodes/etcd-{1}.toml\n"
         "  lockstep coordinator --config nodes/coordinator-{1}.toml\n",
@@ -28,6 +28,11 @@ Status initialize_cluster(const std::string& directory, const std::vector<std::s
 
 Status start_cluster(const GlobalOptions& global, const std::string& directory,
                      const LocalClusterOptions& options) {
+  const std::filesystem::path cluster_file = std::filesystem::path(directory) / "cluster.toml";
+  if (std::error_code error; std::filesystem::exists(cluster_file, error)) {
+    fmt::print(stderr, "The cluster exists, so its sizes come from {}, not from options.\n",
+               cluster_file.string());
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(const std::filesystem::path client_file, start_local_cluster(directory, options));
   LOCKSTEP_ASSIGN_OR_RETURN(const auto client, Client::connect({.cluster_file = client_file}));
   LOCKSTEP_ASSIGN_OR_RETURN(ClusterInfo info, client->get_cluster());

@@ -1,12 +1,12 @@
 // `lockstep run`: any program as a gang.
 #include <unistd.h>
 
-#include <atomic>
 #include <csignal>
 
 #include "cli/output.h"
 #include "common/file.h"
 #include "common/file_descriptor.h"
+#include "lockstep/interruption.h"
 
 namespace lockstep::cli {
 namespace {
@@ -16,17 +16,6 @@ namespace fs = std::filesystem;
 constexpr size_t kMaximumFileSizeBytes = size_t{1} << 30;
 constexpr Duration kInterruptPollInterval = std::chrono::milliseconds(200);
 constexpr Duration kStateReportInterval = std::chrono::seconds(1);
-
-std::atomic<bool> is_interrupted = false;
-
-/// A second signal ends the process without waiting for the cancellation.
-void install_signal_handlers() {
-  struct sigaction action {};
-  action.sa_handler = [](int) { is_interrupted = true; };
-  action.sa_flags = SA_RESETHAND | SA_RESTART;
-  for (const int signal_number : {SIGINT, SIGTERM}) ::sigaction(signal_number, &action, nullptr);
-  std::signal(SIGPIPE, SIG_IGN);
-}
 
 /// Programs in system directories depend on files around them, and are expected on the workers.
 bool should_upload(const std::string& program) {
@@ -62,6 +51,8 @@ Result<Program> make_program(const RunOptions& options) {
                   .uses_runtime = false};
   if (!options.skips_upload && should_upload(options.command.front())) {
     program.executable = options.command.front();
+    if (::access(options.command.front().c_str(), X_OK) != 0)
+      return make_errno_error("cannot execute " + options.command.front());
     program.arguments.erase(program.arguments.begin());
   }
   LOCKSTEP_ASSIGN_OR_RETURN(program.environment, resolve_environment(options.environment));
@@ -119,7 +110,7 @@ class JobFollower {
           return status.with_context("cannot forward the output");
         }
       }
-      if (!page.is_complete && is_interrupted.exchange(false))
+      if (!page.is_complete && !check_interruption().ok() && !std::exchange(is_cancelled_, true))
         LOCKSTEP_RETURN_IF_ERROR(client_.cancel_job(job_id_));
       if (page.is_complete || Clock::now() >= next_report_time_) LOCKSTEP_RETURN_IF_ERROR(report_state());
     }
@@ -157,6 +148,7 @@ class JobFollower {
   JobId job_id_;
   bool uses_standard_output_;
   bool prefixes_output_;
+  bool is_cancelled_ = false;
   uint32_t attempt_number_ = 1;
   std::string wait_reason_;
   TimePoint next_report_time_ = Clock::now() + kStateReportInterval;
@@ -173,7 +165,10 @@ Status run_program(const GlobalOptions& global, const RunOptions& options) {
     client_options.cluster_file = cluster->get_client_file();
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const std::unique_ptr<Client> client, Client::connect(client_options));
-  if (!options.detaches) install_signal_handlers();
+  if (!options.detaches) {
+    install_interruption_handler();
+    std::signal(SIGPIPE, SIG_IGN);
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(const JobId job_id, client->submit_job(job));
   if (options.detaches) {
     if (global.prints_json) return show_job(*client, global, job_id);

@@ -1,5 +1,7 @@
 #include "lockstep/client.h"
 
+#include <fmt/format.h>
+
 #include <csignal>
 #include <future>
 #include <thread>
@@ -33,6 +35,19 @@ std::thread start_loop_thread(EventLoop& loop) {
   return thread;
 }
 
+/// Without this check, the upload of a job with a mistyped label would wait for its timeout.
+Status check_labels_exist(Client& client, const std::vector<std::string>& labels) {
+  if (labels.empty()) return {};
+  LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, client.get_cluster());
+  for (const WorkerInfo& worker : cluster.workers) {
+    const auto has_label = [&](const std::string& label) {
+      return std::ranges::count(worker.labels, label) > 0;
+    };
+    if (std::ranges::all_of(labels, has_label)) return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument, "no worker has the labels '{}'", fmt::join(labels, ","));
+}
+
 /// Presents blocking calls over a CoordinatorChannel and a StorageClient that share a background thread.
 class ClusterClient final : public Client {
  public:
@@ -61,6 +76,7 @@ class ClusterClient final : public Client {
   }
 
   Result<JobId> submit_job(const Job& job) override {
+    LOCKSTEP_RETURN_IF_ERROR(check_labels_exist(*this, job.required_labels));
     LOCKSTEP_ASSIGN_OR_RETURN(UploadedJob uploaded, uploader_->upload_job(job));
     proto::ClientRequest request;
     request.mutable_submit_job()->set_submission_key(

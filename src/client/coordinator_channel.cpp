@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error_message.h"
+#include "common/log.h"
 #include "net/tcp.h"
 
 namespace lockstep {
@@ -14,6 +15,7 @@ constexpr Duration kTickInterval = 500ms;
 constexpr int kPingTickCount = 2;
 constexpr int kLeaderTimeoutTickCount = 7;
 constexpr int kHandshakeTimeoutTickCount = 20;
+constexpr Duration kSessionWarningDelay = 4 * kTickInterval;
 constexpr Duration kConnectTimeout = 5s;
 constexpr Duration kMinimumRetryDelay = 10ms;
 constexpr Duration kMaximumRetryDelay = 300ms;
@@ -143,6 +145,11 @@ void CoordinatorChannel::handle_tick() {
   for (auto& [request_id, request] : requests_) {
     if (request.elapsed >= request.timeout) expired_request_ids.push_back(request_id);
     request.elapsed += kTickInterval;
+    if (request.message.has_open_session() && request.elapsed == kSessionWarningDelay &&
+        !last_link_error_.ok()) {
+      log_warning("the cluster is stopped, unreachable or electing a leader; retrying for up to {} s: {}",
+                  to_seconds(request.timeout), last_link_error_.message());
+    }
   }
   for (const uint64_t request_id : expired_request_ids) {
     const std::string cause =

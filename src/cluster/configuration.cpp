@@ -106,7 +106,10 @@ Result<WorkerConfiguration> load_worker_configuration(const std::filesystem::pat
 }
 
 Result<ClientConfiguration> load_client_configuration(const std::filesystem::path& path) {
-  LOCKSTEP_ASSIGN_OR_RETURN(TomlReader reader, TomlReader::open(path));
+  std::error_code error;
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      TomlReader reader,
+      TomlReader::open(std::filesystem::is_directory(path, error) ? path / "client.toml" : path));
   ClientConfiguration client{.cluster_id = reader.get_string("cluster_id"),
                              .coordinators = reader.get_endpoints("coordinator_addresses"),
                              .credentials = get_credential_paths(reader.get_path("credentials_directory"))};

@@ -29,8 +29,7 @@ class GangContext final : public ProcessContext<Gang> {
       LOCKSTEP_ASSIGN_OR_RETURN(CheckpointReader reader, CheckpointReader::open(channel(), communicator_));
       checkpoint_reader_.emplace(std::move(reader));
     }
-    LOCKSTEP_RETURN_IF_ERROR(
-        call_user_function<Gang>(function, *this).with_context(fmt::format("rank {}", rank())));
+    LOCKSTEP_RETURN_IF_ERROR(call_user_function<Gang>(function, *this));
     LOCKSTEP_RETURN_IF_ERROR(flush_output());
     return wait_for_checkpoint();
   }

@@ -39,6 +39,7 @@ def test_cluster_option_works_before_and_after_the_command(shared_cluster):
     option = ["--cluster", shared_cluster.client_file]
     assert "leader" in run_lockstep(*option, "status").stdout
     assert "jobs" in json.loads(run_lockstep("job", "list", *option, "--json").stdout)
+    assert "leader" in run_lockstep("status", "--cluster", shared_cluster.directory).stdout
 
 
 def test_run_forwards_both_output_streams_of_every_rank(shared_cluster):
@@ -97,6 +98,23 @@ def test_interrupt_cancels_the_job(shared_cluster):
     assert shared_cluster.get_job(job_id)["state"] == "cancelled"
 
 
+def test_interrupt_cancels_a_collective_benchmark(shared_cluster):
+    process = shared_cluster.start_command("bench", "collectives", "--ranks", 1, "--repeats", 10**6)
+    expected = {"name": "collective benchmark", "state": "running"}
+    [job] = wait_until(lambda: [job for job in shared_cluster.list_jobs() if expected.items() <= job.items()])
+    process.send_signal(signal.SIGINT)
+    assert process.wait() == 1
+    assert shared_cluster.wait_for_job(job["job_id"])["state"] == "cancelled"
+
+
+def test_command_reports_a_stopped_cluster_while_it_retries(cluster):
+    cluster.stop()
+    process = cluster.start_command("status")
+    assert "the cluster is stopped" in process.stderr.readline()
+    cluster.start()
+    assert process.wait() == 0
+
+
 def test_user_cannot_manage_other_users_work(shared_cluster, tmp_path):
     run_lockstep("cluster", "add-user", "--directory", shared_cluster.directory, "cli-user")
     shutil.move(shared_cluster.directory / "users/cli-user", tmp_path)
@@ -119,6 +137,8 @@ def test_user_cannot_manage_other_users_work(shared_cluster, tmp_path):
         (["run", "--ranks", 1], "PROGRAM is missing"),
         (["run", "--ranks", 1, "--", "absent-program"], "absent-program"),
         (["run", "--ranks", 1, "--env", "ABSENT_VARIABLE", "--", "true"], "ABSENT_VARIABLE"),
+        (["run", "--ranks", 1, "--", __file__], "Permission denied"),
+        (["bench", "allreduce", "--bytes", 8, "--ranks", "many"], "many"),
         (["job", "show", 999999], "999999"),
         (["job", "show", "first"], "first"),
         (["data", "delete", "absent-dataset"], "absent-dataset"),

@@ -130,3 +130,17 @@ def test_job_continues_after_timeout_until_cancelled(client):
     job.cancel()
     with pytest.raises(lockstep.CancelledError):
         job.wait()
+
+
+def test_argument_mistakes_name_the_cause(client):
+    numbers = client.parallelize([1])
+    with pytest.raises(TypeError, match="list of a program"):
+        numbers.map_program("python3 solver.py", rank_count=1)
+    with pytest.raises(TypeError, match="list of labels"):
+        lockstep.JobOptions(required_labels="gpu")
+    with pytest.raises(lockstep.InvalidArgumentError, match="no worker has the labels 'gpu'"):
+        numbers.submit(lockstep.JobOptions(required_labels=["gpu"]))
+    job = numbers.map_gang(lambda *_: {"sum": 1}, 1).submit(lockstep.JobOptions(max_user_failures=1))
+    with pytest.raises(lockstep.JobFailedError, match="attempt 1: rank 0: TypeError: .* returned dict"):
+        job.wait()
+    assert f"JobInfo(job_id={job.job_id}, " in repr(job.get_info())

@@ -1,7 +1,7 @@
 #include "collective_benchmark/program/benchmark_job.h"
 
 #include "collective_benchmark/harness.h"
-#include "lockstep/client.h"
+#include "lockstep/interruption.h"
 #include "lockstep/local_cluster.h"
 #include "lockstep/program.h"
 
@@ -63,8 +63,9 @@ Result<std::vector<std::string>> run_benchmark_job(const JobOptions& options) {
        .process_count = options.rank_count,
        .is_output = true,
        .max_user_failures = 1});
+  install_interruption_handler();
   LOCKSTEP_ASSIGN_OR_RETURN(const JobId job_id, client->submit_job(job));
-  LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo info, client->wait_for_job(job_id, Duration::max()));
+  LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo info, wait_for_job_or_interruption(*client, job_id));
   LOCKSTEP_RETURN_IF_ERROR(info.error);
   LOCKSTEP_ASSIGN_OR_RETURN(const auto reader, client->open_output(job_id, stage_index));
   return reader->read_all();

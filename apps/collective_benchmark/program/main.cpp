@@ -100,7 +100,12 @@ int main(int argument_count, char** arguments) {
   collectives->add_option("--operations", options.operations)
       ->delimiter(',')
       ->check(CLI::IsMember(list_operation_names()));
-  CLI11_PARSE(application, argument_count, arguments);
+  try {
+    application.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    constexpr int kSyntaxErrorExitStatus = 2;
+    return application.exit(error) == 0 ? EXIT_SUCCESS : kSyntaxErrorExitStatus;
+  }
 
   options.job.plan = make_plan(options);
   const auto reports = run_benchmark_job(options.job);

@@ -113,7 +113,12 @@ int main(int argument_count, char** arguments) {
   CLI::App* bench = application.add_subcommand("bench")->require_subcommand(1);
   add_options(*bench->add_subcommand("schedule", "Measure queue times and task starts under a seeded trace"),
               options);
-  CLI11_PARSE(application, argument_count, arguments);
+  try {
+    application.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    constexpr int kSyntaxErrorExitStatus = 2;
+    return application.exit(error) == 0 ? EXIT_SUCCESS : kSyntaxErrorExitStatus;
+  }
 
   const lockstep::Result<Report> report = run_benchmark(options);
   if (!report.ok()) {

@@ -2,8 +2,6 @@
 
 #include <unistd.h>
 
-#include <atomic>
-#include <csignal>
 #include <thread>
 
 namespace lockstep::ptycho {
@@ -12,8 +10,6 @@ namespace {
 constexpr Duration kConditionInterval = std::chrono::milliseconds(20);
 constexpr Duration kObservationInterval = std::chrono::milliseconds(100);
 constexpr Duration kFileUpdateInterval = std::chrono::seconds(1);
-
-std::atomic<bool> is_interrupted = false;
 
 bool is_terminal() { return ::isatty(STDERR_FILENO) != 0; }
 
@@ -35,17 +31,6 @@ std::string describe_progress(const JobInfo& job) {
 }
 
 }  // namespace
-
-void install_interruption_handler() {
-  struct sigaction action {};
-  action.sa_handler = [](int) { is_interrupted = true; };
-  action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
-  for (const int signal_number : {SIGINT, SIGTERM}) ::sigaction(signal_number, &action, nullptr);
-}
-
-Status check_interruption() {
-  return is_interrupted ? Status(ErrorCode::kCancelled, "interrupted by a signal") : Status();
-}
 
 Status wait_until(const std::function<Result<bool>()>& condition) {
   while (true) {

@@ -1,14 +1,9 @@
 // Waits for a reconstruction job and shows its progress.
 #pragma once
 
-#include "lockstep/client.h"
+#include "lockstep/interruption.h"
 
 namespace lockstep::ptycho {
-
-/// Makes the first SIGINT or SIGTERM fail check_interruption. A second one ends the process.
-void install_interruption_handler();
-/// Returns kCancelled after such a signal.
-Status check_interruption();
 
 /// Evaluates `condition` every few milliseconds until it is true or fails, or until an interruption.
 Status wait_until(const std::function<Result<bool>()>& condition);

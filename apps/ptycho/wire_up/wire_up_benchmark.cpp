@@ -3,6 +3,7 @@
 #include <cmath>
 #include <cstdlib>
 
+#include "lockstep/interruption.h"
 #include "lockstep/local_cluster.h"
 
 namespace lockstep::ptycho {
@@ -43,7 +44,7 @@ Result<Job> make_job(const WireUpOptions& options) {
 
 Result<AttemptInfo> run_gang(Client& client, const Job& job) {
   LOCKSTEP_ASSIGN_OR_RETURN(const JobId job_id, client.submit_job(job));
-  LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo info, client.wait_for_job(job_id, kRunTimeout));
+  LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo info, wait_for_job_or_interruption(client, job_id, kRunTimeout));
   if (!info.has_ended()) {
     LOCKSTEP_RETURN_IF_ERROR(client.cancel_job(job_id));
     return make_error(ErrorCode::kDeadlineExceeded, "job {} did not end within {} s", job_id,
