@@ -1,9 +1,10 @@
 #include "load/coordinator_load.h"
 
+#include "load/sleep_jobs.h"
+
 namespace lockstep::load {
 namespace {
 
-constexpr char kEmptyFunction[] = "empty";
 constexpr Duration kEmptyTasksTimeout = std::chrono::minutes(10);
 
 }  // namespace
@@ -45,13 +46,8 @@ Result<CoordinatorLoad> measure_coordinator_load(Client& client,
   return load;
 }
 
-FunctionRegistry make_empty_task_registry() {
-  return {.task_functions = {{kEmptyFunction, [](Task&) { return Status(); }}}};
-}
-
 Result<CoordinatorLoad> measure_empty_tasks(Client& client, uint32_t task_count) {
-  Job job{.name = "empty tasks"};
-  job.add_stage({.function = kEmptyFunction, .process_count = task_count});
+  const Job job = make_empty_task_job(task_count);
   return measure_coordinator_load(client, [&]() -> Status {
     LOCKSTEP_ASSIGN_OR_RETURN(const JobId job_id, client.submit_job(job));
     return wait_for_success(client, job_id, kEmptyTasksTimeout).status();

@@ -4,7 +4,6 @@
 #include <functional>
 
 #include "lockstep/client.h"
-#include "lockstep/program.h"
 
 namespace lockstep::load {
 
@@ -22,9 +21,6 @@ Result<double> get_metric(const ClusterInfo& cluster, const std::string& name);
 
 /// Returns the mean load while `run_workload` runs, or kAborted if the leader changes meanwhile.
 Result<CoordinatorLoad> measure_coordinator_load(Client& client, const std::function<Status()>& run_workload);
-
-/// Returns the functions that a caller of measure_empty_tasks passes to serve_functions.
-FunctionRegistry make_empty_task_registry();
 
 /// Returns the load from the submission to the end of a job of `task_count` tasks that return immediately.
 Result<CoordinatorLoad> measure_empty_tasks(Client& client, uint32_t task_count);

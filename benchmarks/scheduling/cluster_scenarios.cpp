@@ -13,11 +13,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kScenarioTimeout = 120s;
+constexpr Duration kScenarioTimeout = 40s;
+constexpr Duration kSmallGangDuration = 5s;
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kRecoveryLimit = 10s;
-constexpr Duration kSteadyDuration = 15s;
-constexpr uint32_t kEmptyTasksPerSlot = 20;
+constexpr Duration kSteadyDuration = 10s;
+constexpr uint32_t kEmptyTasksPerSlot = 10;
 
 /// A description of the measurements, or the violated requirement.
 using Outcome = Result<std::string>;
@@ -56,11 +57,11 @@ class ScenarioRunner {
                        rank_count, first_seconds, second_seconds);
   }
 
-  /// Small gangs of 2 s arrive at a rate that demands 45% of the slots, of which 30% are free.
+  /// Small gangs arrive at a rate that demands 45% of the slots, of which 30% are free.
   Outcome run_large_gang_among_small_jobs() {
     std::atomic<bool> is_supplying = true;
     auto supply = std::async(std::launch::async, [&] { return supply_small_gangs(is_supplying); });
-    std::this_thread::sleep_for(4s);
+    std::this_thread::sleep_for(kSmallGangDuration);
     const Result<double> queue_seconds = run_whole_gang(client_, large_rank_count_);
     is_supplying = false;
     LOCKSTEP_ASSIGN_OR_RETURN(const size_t small_gang_count, supply.get());
@@ -179,14 +180,16 @@ class ScenarioRunner {
   /// Returns the number of gangs, which it has cancelled.
   Result<size_t> supply_small_gangs(const std::atomic<bool>& is_supplying) {
     const uint32_t rank_count = std::max(slot_count_ / 200, 2U);
-    const Duration interval = from_seconds(2.0 * rank_count / (0.45 * slot_count_));
+    const Duration interval =
+        from_seconds(to_seconds(kSmallGangDuration) * rank_count / (0.45 * slot_count_));
     const auto get_user = [&](size_t job_index) -> Client& {
       return *users_[job_index % (users_.size() - 1)];
     };
     std::vector<JobId> job_ids;
     for (TimePoint time = Clock::now(); is_supplying; std::this_thread::sleep_until(time += interval)) {
-      LOCKSTEP_ASSIGN_OR_RETURN(const JobId job_id,
-                                get_user(job_ids.size()).submit_job(make_sleeping_gang_job(rank_count, 2s)));
+      LOCKSTEP_ASSIGN_OR_RETURN(
+          const JobId job_id,
+          get_user(job_ids.size()).submit_job(make_sleeping_gang_job(rank_count, kSmallGangDuration)));
       job_ids.push_back(job_id);
     }
     for (size_t index = 0; index < job_ids.size(); ++index)
@@ -235,7 +238,7 @@ Result<bool> run_scenarios(const BackgroundLoadOptions& load_options) {
 }  // namespace lockstep::load
 
 int main(int argument_count, char** arguments) {
-  lockstep::serve_functions(lockstep::load::make_empty_task_registry());
+  lockstep::serve_functions(lockstep::load::make_load_function_registry());
   lockstep::load::BackgroundLoadOptions options;
   CLI::App application("Checks scheduling scenarios while other jobs hold 70% of the slots");
   application

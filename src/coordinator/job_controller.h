@@ -55,6 +55,9 @@ class JobController final : private StageOwner {
   void define_stage(WorkerId worker_id, uint32_t stage_index) override {
     distributor_.define_stage(worker_id, stage_index);
   }
+  void discard_recomputable_output(WorkerId holder_id) override {
+    for (auto& [index, stage] : task_stages_) stage.discard_recomputable_output(holder_id);
+  }
   bool is_waiting_for_lost_data() const override { return !lost_data_description_.empty(); }
 
   bool is_running() const { return is_started_ && !has_ended(); }

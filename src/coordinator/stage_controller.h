@@ -12,6 +12,8 @@ class StageOwner {
   virtual void fail_job(Status error) = 0;
   /// Sends DefineStage unless the worker's current connection has received it.
   virtual void define_stage(WorkerId worker_id, uint32_t stage_index) = 0;
+  /// Discards the unreplicated, uncommitted output of all stages on a worker that readers cannot reach.
+  virtual void discard_recomputable_output(WorkerId holder_id) = 0;
   /// Brings all stages up to date with the job's data.
   virtual void update_plan() = 0;
   /// Whether the last plan needed data that is unreadable and cannot be computed again.

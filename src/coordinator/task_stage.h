@@ -15,6 +15,7 @@ class TaskStage final : public StageController {
   void update_task_count();
   void launch_task(const ProcessPlacement& placement);
   void evict_task(AllocationId allocation_id);
+  void discard_recomputable_output(WorkerId holder_id);
 
   /// These three require an attempt that the AttemptIndex assigns to this stage.
   void handle_task_started(AttemptId attempt_id, uint32_t pid);

@@ -78,19 +78,16 @@ void TaskStage::handle_read_failure(const Attempt& attempt, const proto::Failure
     context_.scheduler.mark_worker_suspect(attempt.worker_id, context_.clock.get_time());
   }
   if (!is_read_failure) return;
-  const bool has_reached_limit = ++task.read_failure_count >= kReadFailureLimit;
-  if (!has_reached_limit && !failure.has_suspect_worker_id()) return;
-
-  if (has_reached_limit) {
-    for (Task& other_task : tasks_) other_task.read_failure_count = 0;
-  }
   const WorkerId suspect{failure.suspect_worker_id()};
-  if (context_.membership.is_known(suspect))
+  if (context_.membership.is_known(suspect)) {
     context_.scheduler.mark_worker_suspect(suspect, context_.clock.get_time());
+    owner_.discard_recomputable_output(suspect);
+  }
+  if (++task.read_failure_count < kReadFailureLimit) return;
+
+  for (Task& other_task : tasks_) other_task.read_failure_count = 0;
   for (const StageInput& input : inputs_.edges) {
     if (input.producer == nullptr || input.dataset->get_policy().replication_factor > 0) continue;
-    // Discarding committed output fails the job if its stage is nondeterministic.
-    if (input.producer->is_committed() && !has_reached_limit) continue;
     const auto [first, end] = input.dataset->get_fragment_range(input.select_partitions(attempt.task_index));
     for (uint32_t index = first; index < end; ++index) {
       const RetainedManifest* data = input.dataset->get_fragment_data(index);
@@ -100,6 +97,18 @@ void TaskStage::handle_read_failure(const Attempt& attempt, const proto::Failure
       input.dataset->reset_fragment(index, input.dataset->get_fragment_fingerprint(index));
       request_plan();
     }
+  }
+}
+
+void TaskStage::discard_recomputable_output(WorkerId holder_id) {
+  // Discarding committed output would fail the job if the stage is nondeterministic.
+  if (is_committed_ || is_service() || output_.get_policy().replication_factor > 0) return;
+  for (uint32_t index = 0; index < tasks_.size(); ++index) {
+    const RetainedManifest* data = output_.get_fragment_data(index);
+    if (data == nullptr || !has_replica_on(*context_.catalog, data->get_manifest(), holder_id.value))
+      continue;
+    output_.reset_fragment(index, output_.get_fragment_fingerprint(index));
+    request_plan();
   }
 }
 

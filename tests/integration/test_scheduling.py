@@ -25,7 +25,8 @@ def client(cluster):
 
 
 def submit_gang(cluster, rank_count, release_file, *options):
-    return cluster.submit_program("--ranks", rank_count, *options, "--", "sh", "-c", WAIT_SCRIPT, release_file)
+    command = ["sh", "-c", WAIT_SCRIPT, release_file]
+    return cluster.submit_program("--ranks", rank_count, *options, "--", *command)
 
 
 def submit_tasks(client, release_files, **options):

@@ -84,7 +84,8 @@ def build_mutant(mutation, build_directory, output_directory):
 
 
 def find_first_violation(executable, seed_count):
-    with subprocess.Popen([executable, f"--count={seed_count}"], stdout=subprocess.PIPE, text=True) as process:
+    command = [executable, f"--count={seed_count}"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         line = process.stdout.readline().strip()
         process.kill()
     return line if line.startswith("seed ") else None

@@ -101,7 +101,7 @@ void add_options(CLI::App& command, Options& options) {
 
 int main(int argument_count, char** arguments) {
   using namespace lockstep::load;
-  lockstep::serve_functions(make_empty_task_registry());
+  lockstep::serve_functions(make_load_function_registry());
 
   Options options;
   CLI::App application("Lockstep's scheduling benchmark", "lockstep");
