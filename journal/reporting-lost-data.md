@@ -22,3 +22,10 @@ To its worker, a restored copy of a disk looks like a power loss. We considered 
 
 We chose the third. The remaining case needs a crashed writer and the loss of as many disks as the replication factor,
 and `docs/storage.md` states it.
+
+The final audit added a fourth: **a directory's identifier includes the birth time of its identity file**, which no copy
+preserves. A directory restored from a backup then counts like a wiped one, at no cost for appends, and one intact replica
+still prevents a report. Without it, a test that restored both replicas exported 0 of 1,000 acknowledged records without
+an error. The price is a false report if all replicas of an open segment are moved to other file systems. A volume
+snapshot keeps the birth time and remains undetectable. Only the first option would find it, and that would stop
+acknowledgements during each failover, which loses detector frames under a tolerated fault.

@@ -311,6 +311,28 @@ def test_open_segment_is_recovered_after_every_node_crashes(start_cluster, tmp_p
     assert storage.export_records() == CRASHING_WRITER_RECORDS
 
 
+@pytest.mark.parametrize("old_disk_count", [1, STREAM_REPLICA_COUNT])
+def test_open_segment_on_old_disks_is_recovered_or_reported_lost(start_cluster, tmp_path, old_disk_count):
+    cluster = start_cluster(worker_count=3)
+    storage = Storage(cluster, tmp_path)
+    for worker_name in WORKER_NAMES[:3]:
+        shutil.copytree(cluster.get_data_directory(worker_name) / "storage", tmp_path / worker_name)
+    storage.run_crashing_writer()
+    for node_name in cluster.list_node_names():
+        cluster.kill_node(node_name)
+    for worker_name in next(iter(storage.list_holders().values()))[:old_disk_count]:
+        shutil.rmtree(cluster.get_data_directory(worker_name) / "storage")
+        shutil.move(tmp_path / worker_name, cluster.get_data_directory(worker_name) / "storage")
+    cluster.start()
+    storage.client.create_stream("scan").seal()
+
+    result = storage.run_export(check=False)
+    if old_disk_count == STREAM_REPLICA_COUNT and result.returncode != 0:
+        assert "records of writer 'receiver' from sequence number" in result.stderr
+    else:  # A writer that found a replica slow may have repeated its records on other workers.
+        assert storage.export_records() == CRASHING_WRITER_RECORDS
+
+
 def test_full_disk_is_reported_and_the_job_continues_after_a_deletion(start_cluster, tmp_path):
     cluster = start_cluster(worker_count=1, start_arguments=["--storage-quota-bytes", 3_000_000])
     storage = Storage(cluster, tmp_path)
