@@ -9,6 +9,11 @@ namespace {
 
 constexpr Duration kFenceRetryInterval = std::chrono::milliseconds(500);
 constexpr Duration kStallThreshold = std::chrono::seconds(30);
+constexpr Duration kCopyTimeout = std::chrono::seconds(2);
+
+bool is_intact(const wire::FencedSegment& answer, const wire::SegmentReplica& replica) {
+  return !answer.is_corrupt() && answer.incarnation() == replica.incarnation();
+}
 
 }  // namespace
 
@@ -38,6 +43,8 @@ bool SegmentRecovery::advance_recovery() {
   if (!prefix_) {
     send_fences();
     select_prefix();
+  } else if (!is_complete() && context_.uptime >= copy_deadline_) {
+    select_shorter_prefix();
   }
   return is_complete();
 }
@@ -85,17 +92,33 @@ void SegmentRecovery::select_prefix() {
       awaits_answer = true;
       continue;
     }
-    has_original_incarnation |= !answer->is_corrupt() && answer->incarnation() == replica.incarnation();
+    has_original_incarnation |= is_intact(*answer, replica);
     has_original_disk |= !answer->is_corrupt() && answer->disk_id() == replica.disk_id();
     if (answer->prefix().size_bytes() > longest_prefix.size_bytes()) longest_prefix = answer->prefix();
   }
   if (awaits_answer && !has_original_incarnation) return;
 
-  prefix_ = longest_prefix;
   is_lost_ = !has_original_disk;
-  if (longest_prefix.record_count() == 0) return;
-  retention_id_ = blocks_.retain_block(make_segment_reference(segment_, longest_prefix), policy_);
-  blocks_.set_first_sequence_number(to_block_key(segment_.id()), longest_prefix.first_sequence_number());
+  retain_prefix(longest_prefix);
+}
+
+// The holder of the selected prefix may reach the leader but no other worker.
+void SegmentRecovery::select_shorter_prefix() {
+  for (const wire::SegmentReplica& replica : segment_.replicas()) {
+    const wire::FencedSegment* answer = find_value(answers_, WorkerId{replica.address().worker_id()});
+    if (answer != nullptr && is_intact(*answer, replica) &&
+        answer->prefix().size_bytes() < prefix_->size_bytes())
+      return retain_prefix(answer->prefix());
+  }
+}
+
+void SegmentRecovery::retain_prefix(const wire::SegmentPrefix& prefix) {
+  if (retention_id_) blocks_.release_retention(*std::exchange(retention_id_, std::nullopt));
+  prefix_ = prefix;
+  copy_deadline_ = context_.uptime + kCopyTimeout;
+  if (prefix.record_count() == 0) return;
+  retention_id_ = blocks_.retain_block(make_segment_reference(segment_, prefix), policy_);
+  blocks_.set_first_sequence_number(to_block_key(segment_.id()), prefix.first_sequence_number());
 }
 
 proto::BlockRef make_segment_reference(const wire::OpenSegment& segment, const wire::SegmentPrefix& prefix) {

@@ -31,6 +31,8 @@ class SegmentRecovery {
   bool is_complete() const;
   void send_fences();
   void select_prefix();
+  void select_shorter_prefix();
+  void retain_prefix(const wire::SegmentPrefix& prefix);
 
   CatalogContext& context_;
   BlockTable& blocks_;
@@ -40,6 +42,7 @@ class SegmentRecovery {
   std::map<WorkerId, wire::FencedSegment> answers_;
   const Duration start_time_ = context_.uptime;
   Duration next_fence_time_{};
+  Duration copy_deadline_{};
   std::optional<wire::SegmentPrefix> prefix_;
   std::optional<RetentionId> retention_id_;
   bool is_lost_ = false;

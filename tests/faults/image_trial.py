@@ -46,7 +46,7 @@ class ImageTrials:
         injector = FaultInjector(self._cluster, plan, generator)
         command = self._start_reconstruction(*self._open_source(source, name))
         time.sleep(generator.uniform(0, SCAN_SECONDS if source == "zeromq" else self._solver_seconds / 2))
-        stage_kind, processes = self._list_running_processes()
+        stage_kind, processes = generator.choice(list(self._list_running_stages()) or [("client", [])])
         process = generator.choice(processes or [{"pid": None, "worker_id": None}])
         targets = injector.select_targets(
             None, process, {f"worker-{entry['worker_id']}" for entry in processes}
@@ -108,17 +108,16 @@ class ImageTrials:
             10,
         ]
 
-    def _list_running_processes(self):
-        """Return the kind of the last stage that has processes, and those processes."""
-        for job in reversed(self._cluster.list_jobs()):
-            is_reconstructing = job["state"] == "running" and not job["name"].startswith("background")
-            stages = self._cluster.get_job(job["job_id"])["stages"] if is_reconstructing else []
-            for stage in reversed(stages):
+    def _list_running_stages(self):
+        """Yield the kind and the processes of each stage of the reconstruction that has processes."""
+        for job in self._cluster.list_jobs():
+            if job["state"] != "running" or job["name"].startswith("background"):
+                continue
+            for stage in self._cluster.get_job(job["job_id"])["stages"]:
                 attempts = [entry for entry in stage.get("attempts", []) if entry["state"] == "running"]
                 processes = attempts[0]["ranks"] if attempts else stage.get("running_tasks", [])
                 if processes := [process for process in processes if process["pid"]]:
-                    return stage["kind"], processes
-        return "client", []
+                    yield stage["kind"], processes
 
     def _start_command(self, *arguments):
         pipes = dict(stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)

@@ -78,10 +78,20 @@ class StorageCatalogTest : public testing::Test {
     send_request(request);
   }
 
-  void report_empty_segments(WorkerId worker_id, const wire::WorkerStorageCommand& command) {
+  void report_fenced_segments(WorkerId worker_id, const wire::WorkerStorageCommand& command) {
     wire::WorkerStorageReport report;
-    for (const wire::FenceSegment& fence : command.fences())
-      *report.add_fenced_segments()->mutable_id() = fence.id();
+    const uint64_t record_count = segment_record_counts_[worker_id.value];
+    for (const wire::FenceSegment& fence : command.fences()) {
+      wire::FencedSegment& segment = *report.add_fenced_segments();
+      *segment.mutable_id() = fence.id();
+      if (record_count == 0) continue;
+      segment.mutable_prefix()->set_record_count(record_count);
+      segment.mutable_prefix()->set_size_bytes(record_count * kSizeBytes);
+      wire::Replica& replica = *report.add_replicas();
+      *replica.mutable_id() = fence.id();
+      replica.set_size_bytes(record_count * kSizeBytes);
+      replica.set_state(wire::REPLICA_STATE_DURABLE);
+    }
     catalog_->handle_report(worker_id, make_envelope<proto::StorageReport>(report));
   }
 
@@ -92,7 +102,7 @@ class StorageCatalogTest : public testing::Test {
         const auto command = parse_envelope<wire::WorkerStorageCommand>(envelope);
         if (command.deletions_size() > 0) deleting_worker_ids_.push_back(worker_id.value);
         if (command.copies_size() > 0) copying_worker_ids_.push_back(worker_id.value);
-        if (answers_fences_) report_empty_segments(worker_id, command);
+        if (answers_fences_) report_fenced_segments(worker_id, command);
       }
       std::ranges::copy(effects.changed_retentions, std::back_inserter(changed_retentions_));
       for (const CatalogEffects::SaveResult& result : effects.save_results)
@@ -111,6 +121,7 @@ class StorageCatalogTest : public testing::Test {
   MemoryDatabase database_;
   TimePoint now_;
   bool answers_fences_ = false;
+  std::map<uint32_t, uint64_t> segment_record_counts_;  ///< By worker.
   std::unique_ptr<StorageCatalog> catalog_;
   std::vector<uint32_t> deleting_worker_ids_;
   std::vector<uint32_t> copying_worker_ids_;
@@ -233,6 +244,16 @@ TEST_F(StorageCatalogTest, StalledRecoveryNamesTheAwaitedWorkersUntilTheyAnswer)
   advance_time(1s);
   EXPECT_EQ(catalog_->find_dataset("scan")->wait_reason, "");
   EXPECT_OK(catalog_->find_dataset("scan")->error);
+}
+
+TEST_F(StorageCatalogTest, RecoveryUsesAShorterIntactPrefixIfTheLongestCannotBeCopied) {
+  open_stream_writer(/*acknowledged_sequence_number=*/1);
+  answers_fences_ = true;
+  segment_record_counts_ = {{1, 1}, {2, 2}, {3, 1}, {4, 2}};
+  advance_time(40s);
+  EXPECT_EQ(catalog_->find_dataset("scan")->wait_reason, "");
+  EXPECT_OK(catalog_->find_dataset("scan")->error);
+  EXPECT_GT(catalog_->find_dataset("scan")->manifest.parts_size(), 0);
 }
 
 TEST_F(StorageCatalogTest, RecoveryFromOldDisksReportsTheMissingAcknowledgedRecords) {
