@@ -131,3 +131,11 @@ def test_ended_gangs_leave_no_process_descriptor_or_thread(start_cluster):
     job_id, _ = start_sleeping_gang(cluster, 4)
     cluster.run("job", "cancel", job_id)
     wait_until(lambda: count_resources() == initial_counts)
+
+
+def test_each_rank_sees_the_gpu_of_its_slot(cluster):
+    cluster.stop()
+    with open(cluster.directory / "nodes/worker.toml", "a") as file:
+        file.write(f"gpus = {[str(index) for index in range(8)]}\n")
+    cluster.start()
+    assert sorted(run_script(cluster, 8, "echo $CUDA_VISIBLE_DEVICES").stdout.split()) == list("01234567")
