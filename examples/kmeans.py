@@ -15,7 +15,7 @@ ROUND_COUNT = 30
 def generate_points(seed: int) -> Points:
     random = np.random.default_rng(seed)
     centers: Points = TRUE_CENTERS[random.integers(len(TRUE_CENTERS), size=5000)]
-    return random.normal(centers)
+    return np.asarray(random.normal(centers))
 
 
 def fit_centers(gang: lockstep.Gang, batches: Iterator[Points]) -> Iterator[Points]:
