@@ -26,7 +26,7 @@ nearly all came from partial partitions, in which the failed machine still reach
 | Leader reaches etcd but no worker | No failover; 24 s for a cut of 20 s | The election observed only etcd | The leader resigns: 8 s for a permanent cut |
 | Worker cut from the other workers, in a gang | 12.5 s added | If it reported the failure first, only its healthy peer became suspect, and the retry used it again | Both ends become suspect |
 | The same, in a task stage | 13 s, and once 67 s | Three read timeouts of 6 s; a write timeout of 60 s | Recompute after one timeout of 3 s; fail an isolated worker's write after 4 s |
-| The same, after that fix | 15 to 18 s | Each new replica target reset the isolation timer, and each level of the lineage had its own timeout | One isolation timer; all stages discard that worker's output at once |
+| The same, after that fix | 15 to 18 s | Each new replica target reset the isolation timer, and each level of the lineage had its own timeout | Only an answer resets the timer; all stages discard that worker's output at once. Its reads of replicated blocks still take 10 s to fail, because a shorter timeout risks false failures on congested links |
 | The same, on a worker with a pipeline service | `reconstruct` failed after 60 s | A storage timeout was reported as an error of the scan | The service restarts on another worker |
 | The same, on the holder of an open segment | The scan was never sealed | Recovery selected that replica's longer prefix and tried to copy it forever | After 2 s it uses the shorter prefix of another intact replica |
 | Link already cut at the launch | 8.9 s added | The first-contact timeout was sized for 400 machines | It scales with the gang |

@@ -239,7 +239,12 @@ class ReplicatedWrite final : public Operation {
     bool has_remote_target = false;
     for (const Target& target : targets_) {
       if (target.address.worker_id() == peers.get_local_worker_id()) continue;
-      if (target.state == TargetState::kWritten || peers.is_responsive(target.address)) return false;
+      // An idle connection appears responsive until its first request has been unanswered for a while.
+      const bool is_untested =
+          target.acknowledged_chunk_count == 0 &&
+          elapsed_ - target.last_event_time <= kSilenceThreshold + 2 * kStallCheckInterval;
+      if (target.state == TargetState::kWritten || (!is_untested && peers.is_responsive(target.address)))
+        return false;
       has_remote_target = true;
     }
     return has_remote_target && peers.get_local_worker_id() != 0;

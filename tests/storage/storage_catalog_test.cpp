@@ -249,7 +249,7 @@ TEST_F(StorageCatalogTest, StalledRecoveryNamesTheAwaitedWorkersUntilTheyAnswer)
 TEST_F(StorageCatalogTest, RecoveryUsesAShorterIntactPrefixIfTheLongestCannotBeCopied) {
   open_stream_writer(/*acknowledged_sequence_number=*/1);
   answers_fences_ = true;
-  segment_record_counts_ = {{1, 1}, {2, 2}, {3, 1}, {4, 2}};
+  segment_record_counts_ = {{1, 2}, {2, 1}, {3, 2}, {4, 1}};
   advance_time(40s);
   EXPECT_EQ(catalog_->find_dataset("scan")->wait_reason, "");
   EXPECT_OK(catalog_->find_dataset("scan")->error);
