@@ -71,7 +71,8 @@ class ImageErrorTest : public testing::Test {
 };
 
 TEST_F(ImageErrorTest, IgnoresTranslationPhaseRampAndFactor) {
-  std::ranges::rotate(result_.object.values, result_.object.values.begin() + (2 * truth_.width + 3));
+  std::rotate(result_.object.values.begin(), result_.object.values.begin() + (2 * truth_.width + 3),
+              result_.object.values.end());
   for (size_t index = 0; index < truth_.values.size(); ++index) {
     const size_t row = index / truth_.width;
     result_.object.values[index] *= std::polar(3.0f, 1 + 0.2f * row - 0.03f * (index % truth_.width));
