@@ -24,6 +24,11 @@ An acquisition ends at a start or stop, at a falling index, and at a gap in the 
 are joined only if their indices rise and the interruption lies within one series. An outage across two scans therefore
 gives frames without a position, never frames with another scan's position.
 
+The final audit found that a series whose positions were all lost took the acquisition of the next one if that began within
+5 s, and succeeded with it. The log now knows every unpaired series. Giving each acquisition to the series that it overlaps
+most was rejected, because positions that arrive just after their scan would go to the next; both ends must be closer to the
+other series. The audit also found that a scan without a start message never stored its positions.
+
 ## Also found
 
 `pipeline stop` during a scan hung: the stopped receiver's last report named the scan, and the controller waited for the

@@ -62,5 +62,26 @@ TEST_F(AcquisitionLogTest, WaitsForPositionsThatArriveAfterTheSeries) {
   EXPECT_EQ(claim_markers({10, 12, 4}, 14), "aaaa");
 }
 
+TEST_F(AcquisitionLogTest, SeriesWithoutPositionsDoesNotGetThoseOfTheNext) {
+  log_.update_series({13, 0, 4, "next"});
+  add_batch(13.1, 0, 'b');
+  add_batch(14.9, 2, 'b');
+  EXPECT_EQ(claim_markers({10, 12, 4}, 15), "pending");
+  log_.update_series({13, 15, 4, "next"});
+  EXPECT_EQ(claim_markers({10, 12, 4}), "none");
+  EXPECT_EQ(claim_markers({13, 15, 4, "next"}), "bbbb");
+}
+
+TEST_F(AcquisitionLogTest, SeriesGetsItsDelayedPositionsAfterTheNextHasStarted) {
+  log_.update_series({12.5, 0, 2, "next"});
+  add_batch(13, 0, 'a');
+  EXPECT_EQ(claim_markers({2, 12, 2}, 14.5), "aa");
+}
+
+TEST_F(AcquisitionLogTest, SeriesWithoutStartMessageNeedsAnOverlap) {
+  add_batch(13, 0, 'b');
+  EXPECT_EQ(claim_markers({.start_time = 10, .end_time = 12, .has_start_message = false}), "none");
+}
+
 }  // namespace
 }  // namespace lockstep::ptycho

@@ -205,6 +205,44 @@ def test_live_positions_survive_the_controller(start_detector, publisher, start_
     assert pipeline.list_position_streams() == []
 
 
+def test_scan_does_not_take_the_live_positions_of_the_next(
+    start_detector, publisher, start_pipeline, expected_image
+):
+    detector = start_detector()
+    pipeline = start_pipeline(detector=detector.address, positions=publisher.address)
+    publisher.wait_for_subscription()
+    detector.send_series(1)
+    pipeline.wait_for_frames(100)
+    detector.send_start(2)
+    detector.send_frames(2, range(50))
+    pipeline.wait_for_frames(50)
+    publisher.send_batches(range(0, 90, 10))
+    detector.send_frames(2, range(50, 100))
+    pipeline.wait_for_frames(100)
+    publisher.send_batches([90])
+    detector.send_end(2)
+    first_scan, second_scan = pipeline.wait_for_scans(2)
+    assert "sent no positions" in first_scan["error"] and second_scan["error"] == ""
+    assert read_image(pipeline.output_directory / "2-test.h5") == expected_image
+
+
+def test_scan_without_a_start_message_keeps_its_live_positions(
+    start_detector, publisher, start_pipeline, small_scan, expected_image, result_path
+):
+    detector = start_detector()
+    pipeline = start_pipeline(detector=detector.address, positions=publisher.address)
+    publisher.wait_for_subscription()
+    detector.send_frames(1, range(100))
+    (scan,) = wait_until(lambda: pipeline.cluster.run_json("pipeline", "status", pipeline.name)["scans"])
+    publisher.send_batches(range(0, 100, 10))
+    detector.send_end(1)
+    wait_until(lambda: "stored" in pipeline.cluster.run("pipeline", "status", pipeline.name).stdout)
+    arguments = ["--crop", 64, "--rounds", 20, "--probe", small_scan.probe_path, "--output", result_path]
+    geometry = ["--energy", 10_000, "--distance", 2, "--pixel-size", 75e-6]
+    pipeline.cluster.run("reconstruct", scan["name"], *arguments, *geometry)
+    assert read_image(result_path) == expected_image
+
+
 def test_failed_scan_keeps_its_live_positions(
     start_detector, publisher, start_pipeline, small_scan, expected_image, result_path
 ):

@@ -47,6 +47,28 @@ std::optional<AcquisitionId> AcquisitionLog::evict_acquisition() {
   return id;
 }
 
+void AcquisitionLog::update_series(const SeriesExtent& series) {
+  const std::lock_guard lock(mutex_);
+  unpaired_series_[series.scan_name] = series;
+}
+
+// Both ends must be closer, because the delayed positions of `series` can overlap the start of the next one.
+const SeriesExtent* AcquisitionLog::find_closer_series(const Acquisition& acquisition,
+                                                       const SeriesExtent& series, double now) const {
+  const auto is_closer = [](double time, double other_time, double own_time) {
+    return std::abs(time - other_time) < std::abs(time - own_time);
+  };
+  for (const auto& [scan_name, other] : unpaired_series_) {
+    const double end_time = other.end_time > 0 ? other.end_time : now;
+    if (scan_name != series.scan_name && acquisition.get_overlap_seconds(other.start_time, end_time) >= 0 &&
+        is_closer(acquisition.first_data_time, other.start_time, series.start_time) &&
+        is_closer(acquisition.last_data_time, end_time, series.end_time)) {
+      return &other;
+    }
+  }
+  return nullptr;
+}
+
 // Returns the range of acquisitions around `part` that only interruptions during `series` have separated.
 std::pair<AcquisitionLog::Iterator, AcquisitionLog::Iterator> AcquisitionLog::find_parts(
     Iterator part, const SeriesExtent& series) {
@@ -69,16 +91,22 @@ Result<std::optional<PositionClaim>> AcquisitionLog::claim_translations(const Se
   Iterator best = acquisitions_.end();
   double best_overlap = -kToleranceSeconds;
   for (Iterator candidate = acquisitions_.begin(); candidate != acquisitions_.end(); ++candidate) {
-    const double overlap = std::min(series.end_time, candidate->last_data_time) -
-                           std::max(series.start_time, candidate->first_data_time);
-    if (candidate->is_claimed || overlap <= best_overlap) continue;
+    const double overlap = candidate->get_overlap_seconds(series.start_time, series.end_time);
+    if (candidate->is_claimed || overlap <= best_overlap || (overlap < 0 && !series.has_start_message))
+      continue;
+    const SeriesExtent* closer_series = find_closer_series(*candidate, series, now);
+    if (closer_series != nullptr && closer_series->end_time > 0) continue;
     best = candidate;
     best_overlap = overlap;
   }
   // An acquisition that precedes the series is accepted only once no later one can be closer.
   if (now - series.end_time < -best_overlap) return std::nullopt;
-  if (best == acquisitions_.end())
+  if (best == acquisitions_.end()) {
+    unpaired_series_.erase(series.scan_name);
     return Status(ErrorCode::kNotFound, "the position source sent no positions during the scan");
+  }
+  // That series is still open, and its end decides.
+  if (find_closer_series(*best, series, now) != nullptr) return std::nullopt;
 
   const auto [begin, end] = find_parts(best, series);
   const Acquisition& last = *std::prev(end);
@@ -86,6 +114,7 @@ Result<std::optional<PositionClaim>> AcquisitionLog::claim_translations(const Se
       last.has_ended || now - std::max(series.end_time, last.last_data_time) > kToleranceSeconds;
   const bool has_all_frames = series.frame_count > 0 && last.translations.size() >= series.frame_count;
   if (!is_complete && !has_all_frames) return std::nullopt;
+  unpaired_series_.erase(series.scan_name);
   PositionClaim claim;
   for (Iterator part = begin; part != end; ++part) {
     part->is_claimed = true;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <mutex>
 
 #include "ptycho/formats/messages/position_parser.h"
@@ -11,8 +12,10 @@ namespace lockstep::ptycho {
 /// Times are in seconds since the Unix epoch.
 struct SeriesExtent {
   double start_time = 0;
-  double end_time = 0;
+  double end_time = 0;       ///< 0 while the series is open.
   uint64_t frame_count = 0;  ///< 0 if unknown.
+  std::string scan_name;
+  bool has_start_message = true;  ///< If false, the series gets only an acquisition that it overlaps.
 };
 
 using AcquisitionId = Identifier<struct AcquisitionTag>;
@@ -32,6 +35,9 @@ class AcquisitionLog {
   /// Removes the oldest acquisition if there are too many.
   std::optional<AcquisitionId> evict_acquisition();
 
+  /// Until `series` claims translations, no other series gets an acquisition that is closer to it.
+  void update_series(const SeriesExtent& series);
+
   /// Returns nothing if translations of `series` may still arrive, and kNotFound if no acquisition is left
   /// that overlaps it.
   Result<std::optional<PositionClaim>> claim_translations(const SeriesExtent& series, double now);
@@ -45,14 +51,22 @@ class AcquisitionLog {
     std::vector<Translation> translations;  ///< From frame 0.
     bool has_ended = false;
     bool is_claimed = false;
+
+    /// Negative for a gap.
+    double get_overlap_seconds(double start_time, double end_time) const {
+      return std::min(end_time, last_data_time) - std::max(start_time, first_data_time);
+    }
   };
   using Iterator = std::deque<Acquisition>::iterator;
 
   bool continues_last_acquisition(const PositionEvent& event, double time) const;
+  const SeriesExtent* find_closer_series(const Acquisition& acquisition, const SeriesExtent& series,
+                                         double now) const;
   std::pair<Iterator, Iterator> find_parts(Iterator part, const SeriesExtent& series);
 
   std::mutex mutex_;
   std::deque<Acquisition> acquisitions_;
+  std::map<std::string, SeriesExtent> unpaired_series_;  ///< By scan name.
 };
 
 }  // namespace lockstep::ptycho

@@ -159,4 +159,8 @@ std::string_view get_series_number(std::string_view scan_name) {
   return scan_name.substr(0, scan_name.find_first_of("-_"));
 }
 
+bool is_first_generation(std::string_view scan_name) {
+  return scan_name.find('_', scan_name.rfind('/')) == std::string_view::npos;
+}
+
 }  // namespace lockstep::ptycho

@@ -86,5 +86,6 @@ Result<SubmittedScan> read_submitted_scan(Client& client, const ScanStatus& stat
 /// `generation` counts from 1, and distinguishes the series of a detector that repeats an identifier.
 std::string make_scan_name(std::string_view pipeline_name, const SeriesId& series, uint32_t generation);
 std::string_view get_series_number(std::string_view scan_name);
+bool is_first_generation(std::string_view scan_name);
 
 }  // namespace lockstep::ptycho

@@ -23,6 +23,7 @@ class PositionRecorder {
   /// Also deletes the acquisitions that belong to no scan.
   Status stop_recording();
   bool is_connected() const { return is_connected_; }
+  void update_series(const SeriesExtent& series) { log_.update_series(series); }
 
   /// Waits for the translations of `series` and calls `store_translations`, which must make them durable.
   Status transfer_translations(const SeriesExtent& series, const TranslationConsumer& store_translations);

@@ -27,6 +27,10 @@ class ScanProcessor {
     // Live positions cannot be read again, so they are stored even if the job has failed.
     if (is_job_active() || (is_selected && context_.live_positions)) {
       LOCKSTEP_RETURN_IF_ERROR(record_step(complete_description()));
+    } else if (!has_start_message_ && needs_live_positions() && is_first_generation(status_.name)) {
+      // A later generation may consist of the late frames of a scan that has its positions.
+      const Status status = wait_for_live_positions();
+      if (status.code() != ErrorCode::kNotFound) LOCKSTEP_RETURN_IF_ERROR(record_step(status));
     }
     LOCKSTEP_RETURN_IF_ERROR(scan_.seal_streams());
     if (is_job_active()) {
@@ -48,6 +52,13 @@ class ScanProcessor {
   }
 
   bool is_job_active() const { return status_.job_id != JobId() && status_.error.empty(); }
+
+  bool needs_live_positions() const { return context_.live_positions && description_.translations.empty(); }
+
+  SeriesExtent get_extent() const {
+    return {start_time_ > 0 ? start_time_ : creation_time_, status_.end_time,
+            description_.metadata.frame_count, status_.name, has_start_message_};
+  }
 
   /// A step that could not reach the cluster is left to the next controller, on another worker.
   Status record_step(const Status& outcome) {
@@ -75,6 +86,7 @@ class ScanProcessor {
     LOCKSTEP_ASSIGN_OR_RETURN(const DatasetInfo stream, client_.get_dataset(status_.name));
     creation_time_ = stream.creation_time;
     status_.frame_count = stream.record_count;
+    if (needs_live_positions()) context_.live_positions->update_series(get_extent());
     return report.is_drained || stream.is_sealed;
   }
 
@@ -154,10 +166,8 @@ class ScanProcessor {
   }
 
   Status wait_for_live_positions() {
-    const SeriesExtent series{start_time_ > 0 ? start_time_ : creation_time_, status_.end_time,
-                              description_.metadata.frame_count};
-    LOCKSTEP_RETURN_IF_ERROR(
-        context_.live_positions->transfer_translations(series, [this](std::vector<Translation> translations) {
+    LOCKSTEP_RETURN_IF_ERROR(context_.live_positions->transfer_translations(
+        get_extent(), [this](std::vector<Translation> translations) {
           return store_translations(std::move(translations));
         }));
     const bool has_surplus = description_.translations.size() > description_.get_frame_count();
