@@ -1,5 +1,7 @@
 """`lockstep reconstruct` of a detector's stream."""
 
+import time
+
 import pytest
 
 from support.cluster import run_lockstep

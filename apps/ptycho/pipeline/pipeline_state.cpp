@@ -5,7 +5,8 @@
 
 namespace lockstep::ptycho {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SeriesReport, start_time, end_time, is_superseded, is_repeated, is_drained)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SeriesReport, start_time, end_time, end_frame_index, is_superseded,
+                                   is_repeated, is_drained)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReceiverReport, has_stopped, malformed_message_count,
                                    malformed_message_error, series)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScanStatus, job_id.value, end_time, seal_time, error, is_finished)
@@ -65,6 +66,7 @@ SeriesReport PipelineState::combine_reports(const std::string& scan_name, uint32
     const SeriesReport report = entry == receiver.series.end() ? SeriesReport() : entry->second;
     combined.start_time = std::max(combined.start_time, report.start_time);
     combined.end_time = std::max(combined.end_time, report.end_time);
+    combined.end_frame_index = std::max(combined.end_frame_index, report.end_frame_index);
     combined.is_superseded |= report.is_superseded;
     combined.is_repeated |= report.is_repeated;
     drained_count += report.is_drained || receiver.has_stopped ? 1 : 0;

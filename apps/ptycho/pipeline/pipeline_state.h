@@ -11,11 +11,12 @@ namespace lockstep::ptycho {
 
 /// One receiver's view of an unsealed scan. Times are in seconds since the Unix epoch, or 0.
 struct SeriesReport {
-  double start_time = 0;       ///< It received the start message, whose metadata is now stored.
-  double end_time = 0;         ///< It received the end message.
-  bool is_superseded = false;  ///< It received the start message of a later series.
-  bool is_repeated = false;    ///< A later series on its socket has the same identifier.
-  bool is_drained = false;     ///< The series has ended on its socket, and all its frames are durable.
+  double start_time = 0;         ///< It received the start message, whose metadata is now stored.
+  double end_time = 0;           ///< It received the end message.
+  uint64_t end_frame_index = 0;  ///< Its highest frame index before the end message.
+  bool is_superseded = false;    ///< It received the start message of a later series.
+  bool is_repeated = false;      ///< A later series on its socket has the same identifier.
+  bool is_drained = false;       ///< The series has ended on its socket, and all its frames are durable.
 
   friend bool operator==(const SeriesReport&, const SeriesReport&) = default;
 };

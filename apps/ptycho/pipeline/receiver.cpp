@@ -93,7 +93,7 @@ class SocketReader {
                                 cropper_.crop_frame(stored, options_.reconstruction.parameters.geometry));
     }
     encode_stored_frame(stored, record_);
-    return table_.handle_frame(message.series, to_bytes(record_));
+    return table_.handle_frame(message.series, message.frame_index, to_bytes(record_));
   }
 
   const PipelineOptions& options_;

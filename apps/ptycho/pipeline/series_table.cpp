@@ -4,6 +4,8 @@ namespace lockstep::ptycho {
 namespace {
 
 constexpr size_t kMaximumOpenSeriesCount = 256;
+constexpr uint64_t kStalledFrameCount = 6;
+constexpr int kStalledTimeoutFactor = 20;
 
 bool is_stream_closed(const Status& status) {
   return status.code() == ErrorCode::kFailedPrecondition || status.code() == ErrorCode::kNotFound;
@@ -20,6 +22,12 @@ SeriesTable::SeriesTable(Client& client, const PipelineOptions& options, uint32_
   for (const auto& [name, report] : std::exchange(report_.series, {})) {
     series_[name] = {.report = report, .has_started = report.start_time > 0};
   }
+}
+
+bool SeriesTable::Series::is_stalled(uint64_t end_frame_index) const {
+  if (frame_count < 2 || end_frame_index <= highest_frame_index) return false;
+  const uint64_t index_stride = 1 + (highest_frame_index - lowest_frame_index) / (frame_count - 1);
+  return end_frame_index - highest_frame_index > kStalledFrameCount * index_stride;
 }
 
 Result<SeriesTable::Series*> SeriesTable::open_series(const SeriesId& id) {
@@ -64,11 +72,14 @@ Status SeriesTable::handle_start(const SeriesId& id, const ScanMetadata& metadat
   return {};
 }
 
-Status SeriesTable::handle_frame(const SeriesId& id, ByteSpan record) {
+Status SeriesTable::handle_frame(const SeriesId& id, uint64_t frame_index, ByteSpan record) {
   const std::lock_guard lock(mutex_);
   while (true) {
     LOCKSTEP_ASSIGN_OR_RETURN(Series* const series, open_series(id));
     series->idle_duration = {};
+    ++series->frame_count;
+    series->lowest_frame_index = std::min(series->lowest_frame_index, frame_index);
+    series->highest_frame_index = std::max(series->highest_frame_index, frame_index);
     Status status = series->writer->append_record(record).status();
     if (!is_stream_closed(status)) return status;
     series->writer.reset();
@@ -80,6 +91,7 @@ Status SeriesTable::handle_end(const SeriesId& id) {
   const std::lock_guard lock(mutex_);
   LOCKSTEP_ASSIGN_OR_RETURN(Series* const series, open_series(id));
   series->report.end_time = now;
+  series->report.end_frame_index = series->highest_frame_index;
   return {};
 }
 
@@ -120,8 +132,9 @@ Status SeriesTable::close_if_drained(const std::string& scan_name, const Pipelin
   Series& series = series_[scan_name];
   series.has_started |= socket_report.start_time > 0;
   series.report.is_repeated |= socket_report.is_repeated;
-  if (!state.is_stopping && !(has_ended && series.idle_duration >= options_.receiver.drain_timeout))
-    return {};
+  const Duration timeout = options_.receiver.drain_timeout *
+                           (series.is_stalled(socket_report.end_frame_index) ? kStalledTimeoutFactor : 1);
+  if (!state.is_stopping && !(has_ended && series.idle_duration >= timeout)) return {};
   if (std::unique_ptr<StreamWriter> writer = std::move(series.writer)) {
     lock.unlock();
     LOCKSTEP_RETURN_IF_ERROR(writer->close().with_context(scan_name));

@@ -17,7 +17,7 @@ class SeriesTable {
               const ReceiverReport& previous_report);
 
   Status handle_start(const SeriesId& id, const ScanMetadata& metadata);
-  Status handle_frame(const SeriesId& id, ByteSpan record);
+  Status handle_frame(const SeriesId& id, uint64_t frame_index, ByteSpan record);
   Status handle_end(const SeriesId& id);
   void handle_malformed_message(const Status& error);
   /// Adds to the time for which the socket has delivered no frame of each series.
@@ -29,11 +29,18 @@ class SeriesTable {
 
  private:
   struct Series {
+    /// Returns whether this receiver's frames end so long before `end_frame_index` that round-robin
+    /// delivery must have left more in its connection (journal/series-coordination.md).
+    bool is_stalled(uint64_t end_frame_index) const;
+
     std::optional<SeriesId> id;  ///< Empty while only other receivers have had its messages.
     SeriesReport report;
     bool has_started = false;  ///< A receiver of this socket has had its start message.
     std::unique_ptr<StreamWriter> writer;
     Duration idle_duration{};
+    uint64_t frame_count = 0;
+    uint64_t lowest_frame_index = UINT64_MAX;
+    uint64_t highest_frame_index = 0;
     std::string pending_metadata_record;
     double pending_start_time = 0;
   };
