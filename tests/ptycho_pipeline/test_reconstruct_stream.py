@@ -126,3 +126,17 @@ def test_refuses_invalid_options(start_detector, start_reconstruction, address, 
 def test_requires_positions(start_detector, result_path):
     result = run_lockstep("reconstruct", start_detector().address, "--output", result_path, check=False)
     assert "--positions is required" in result.stderr
+
+
+def test_lagging_receiver_waits_beyond_the_drain_timeout(
+    start_detector, start_reconstruction, expected_image, result_path
+):
+    detector = start_detector()
+    process = start_reconstruction(detector.address, receivers=2, drain_timeout=0.5)
+    detector.wait_for_connections(2)
+    # Round-robin delivery gives frames 40 to 59 and the end to one receiver, and 0 to 19 to the other.
+    detector.send_series(1, [offset + index for index in range(20) for offset in (40, 0)])
+    time.sleep(2)
+    detector.send_frames(1, [*range(20, 40), *range(60, 100)])
+    wait_for_report(process)
+    assert read_image(result_path) == expected_image
