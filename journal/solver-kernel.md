@@ -28,3 +28,6 @@ the data of 25 nodes, as a core does when many nodes share a host.
 Only the first gain repeated clearly in a second run, so only it was kept. I had expected the object's rows, 32 short
 streams, to matter most. A third of the backward vertical pass's instructions are address arithmetic and spills, which
 is the largest known waste.
+
+Compiler options did not remove it. `-fno-ivopts` without invariant motion, `-mtune=znver3` and `-fno-tree-ter` were within 4%
+of the default, and `-fschedule-insns -fsched-pressure` was 5% to 35% slower.
