@@ -29,6 +29,10 @@ The final audit found that a series whose positions were all lost took the acqui
 most was rejected, because positions that arrive just after their scan would go to the next; both ends must be closer to the
 other series. The audit also found that a scan without a start message never stored its positions.
 
+A campaign with distinct positions for each series then gave 2 of 34 scans the next one's positions. A paused receiver had lost
+an end message and the whole next series, so one extent covered two acquisitions. A series now prefers its first acquisition,
+and joins no parts if its end message was lost.
+
 ## Also found
 
 `pipeline stop` during a scan hung: the stopped receiver's last report named the scan, and the controller waited for the

@@ -83,5 +83,24 @@ TEST_F(AcquisitionLogTest, SeriesWithoutStartMessageNeedsAnOverlap) {
   EXPECT_EQ(claim_markers({.start_time = 10, .end_time = 12, .has_start_message = false}), "none");
 }
 
+TEST_F(AcquisitionLogTest, SeriesWithALostOrDelayedEndGetsItsFirstAcquisition) {
+  for (const bool has_end_message : {false, true}) {
+    const double start_time = has_end_message ? 100 : 10;
+    add_batch(start_time + 0.1, 0, 'a');
+    add_batch(start_time + (has_end_message ? 2 : 0.2), 2, 'a');
+    add_batch(start_time + 3, 0, 'b');
+    add_batch(start_time + 5, 2, 'b');
+    EXPECT_EQ(claim_markers(
+                  {.start_time = start_time, .end_time = start_time + 6, .has_end_message = has_end_message}),
+              "aaaa");
+  }
+}
+
+TEST_F(AcquisitionLogTest, SeriesWithALostEndIsNotContinuedByTheTailOfALaterAcquisition) {
+  add_batch(11, 0, 'a');
+  add_batch(14, 4, 'b');
+  EXPECT_EQ(claim_markers({.start_time = 10, .end_time = 16, .has_end_message = false}), "aa");
+}
+
 }  // namespace
 }  // namespace lockstep::ptycho

@@ -14,6 +14,11 @@ constexpr double kMaximumLossSeconds = 0.5;
 
 }  // namespace
 
+bool AcquisitionLog::Acquisition::begins_during(const SeriesExtent& series) const {
+  return first_frame_index == 0 && first_data_time > series.start_time - kMaximumLossSeconds &&
+         last_data_time > series.start_time;
+}
+
 bool AcquisitionLog::continues_last_acquisition(const PositionEvent& event, double time) const {
   if (acquisitions_.empty() || acquisitions_.back().has_ended) return false;
   const Acquisition& last = acquisitions_.back();
@@ -70,12 +75,13 @@ const SeriesExtent* AcquisitionLog::find_closer_series(const Acquisition& acquis
 }
 
 // Returns the range of acquisitions around `part` that only interruptions during `series` have separated.
+// Without an end message, a later part may belong to a series whose start was lost in the same outage.
 std::pair<AcquisitionLog::Iterator, AcquisitionLog::Iterator> AcquisitionLog::find_parts(
     Iterator part, const SeriesExtent& series) {
   const auto continues_previous = [&](Iterator later) {
     if (later == acquisitions_.begin() || later == acquisitions_.end()) return false;
     const Acquisition& earlier = *std::prev(later);
-    return !earlier.is_claimed && !later->is_claimed &&
+    return series.has_end_message && !earlier.is_claimed && !later->is_claimed &&
            later->first_frame_index >= earlier.translations.size() &&
            earlier.last_data_time >= series.start_time && later->first_data_time <= series.end_time;
   };
@@ -94,6 +100,11 @@ Result<std::optional<PositionClaim>> AcquisitionLog::claim_translations(const Se
     const double overlap = candidate->get_overlap_seconds(series.start_time, series.end_time);
     if (candidate->is_claimed || overlap <= best_overlap || (overlap < 0 && !series.has_start_message))
       continue;
+    // After a receiver's outage, the extent can also cover later series, whose acquisitions follow its own.
+    if (best != acquisitions_.end() && best->begins_during(series) &&
+        (!series.has_end_message || overlap < 2 * best_overlap)) {
+      break;
+    }
     const SeriesExtent* closer_series = find_closer_series(*candidate, series, now);
     if (closer_series != nullptr && closer_series->end_time > 0) continue;
     best = candidate;

@@ -16,6 +16,7 @@ struct SeriesExtent {
   uint64_t frame_count = 0;  ///< 0 if unknown.
   std::string scan_name;
   bool has_start_message = true;  ///< If false, the series gets only an acquisition that it overlaps.
+  bool has_end_message = true;    ///< If false, `end_time` is only an upper bound.
 };
 
 using AcquisitionId = Identifier<struct AcquisitionTag>;
@@ -52,6 +53,7 @@ class AcquisitionLog {
     bool has_ended = false;
     bool is_claimed = false;
 
+    bool begins_during(const SeriesExtent& series) const;
     /// Negative for a gap.
     double get_overlap_seconds(double start_time, double end_time) const {
       return std::min(end_time, last_data_time) - std::max(start_time, first_data_time);

@@ -56,8 +56,12 @@ class ScanProcessor {
   bool needs_live_positions() const { return context_.live_positions && description_.translations.empty(); }
 
   SeriesExtent get_extent() const {
-    return {start_time_ > 0 ? start_time_ : creation_time_, status_.end_time,
-            description_.metadata.frame_count, status_.name, has_start_message_};
+    return {start_time_ > 0 ? start_time_ : creation_time_,
+            status_.end_time,
+            description_.metadata.frame_count,
+            status_.name,
+            has_start_message_,
+            /*has_end_message=*/status_.end_time != status_.seal_time};
   }
 
   /// A step that could not reach the cluster is left to the next controller, on another worker.
