@@ -17,6 +17,14 @@ failures:
 - **One stale job list**, a defect of the model: its client sent requests before `OpenSession` was answered, which the real client
   does not.
 
+## Second 100,000 seeds
+
+After these and later changes, 977 million steps (33 s) gave no crash and no wrong result, and **one violation of P3, which is not fixed**.
+In seed 93,583 a worker lost power. Its parent in the gang's tree, the only node that monitors it, lost power 5.5 s later, before its
+timeout had expired. The only coordinator was paused for 12 s. The other nodes count their own timeout of up to 6.5 s from the second
+failure, so they still ran 10 s after the first. A second monitor for each node, or a maximum timeout below 5 s, would close this case;
+the first adds heartbeats, and the second aborts gangs on [saturated links](heartbeat-timeouts.md).
+
 ## Removing safety checks
 
 `tests/simulation/remove_safety_checks.py` removes one check at a time. The seeds change with the code.
