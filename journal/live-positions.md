@@ -33,6 +33,10 @@ A campaign with distinct positions for each series then gave 2 of 34 scans the n
 an end message and the whole next series, so one extent covered two acquisitions. A series now prefers its first acquisition,
 and joins no parts if its end message was lost.
 
+Coordinator outages of up to 9 s, with a series every 2 s, permuted the positions of 3 of 20 scans: both readers blocked in
+`create_stream` and then timed their backlog. Positions are now stored by a second thread. A receiver cannot know when a
+message entered the detector's queue, so adjacent series with consecutive numbers are paired by order.
+
 ## Also found
 
 `pipeline stop` during a scan hung: the stopped receiver's last report named the scan, and the controller waited for the

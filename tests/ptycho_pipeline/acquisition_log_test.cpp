@@ -102,5 +102,19 @@ TEST_F(AcquisitionLogTest, SeriesWithALostEndIsNotContinuedByTheTailOfALaterAcqu
   EXPECT_EQ(claim_markers({.start_time = 10, .end_time = 16, .has_end_message = false}), "aa");
 }
 
+TEST_F(AcquisitionLogTest, SeriesFromAReceiversBacklogArePairedInOrder) {
+  for (uint32_t index = 0; index < 3; ++index) {
+    log_.add_event({.translations = {Translation{1.0 * ('a' + index)}}}, 10.1 + 10 * index, {index + 1});
+    add_batch(18 + 10 * index, 1, static_cast<char>('a' + index));
+  }
+  const SeriesExtent first{.start_time = 10, .end_time = 39, .scan_name = "1", .series_number = 1};
+  const SeriesExtent second{.start_time = 39, .end_time = 39.1, .series_number = 2};
+  log_.update_series(first);
+  EXPECT_EQ(claim_markers(second), "pending");
+  EXPECT_EQ(claim_markers(first), "aaa");
+  EXPECT_EQ(claim_markers(second), "bbb");
+  EXPECT_EQ(claim_markers({.start_time = 39.1, .end_time = 39.2, .series_number = 3}), "ccc");
+}
+
 }  // namespace
 }  // namespace lockstep::ptycho

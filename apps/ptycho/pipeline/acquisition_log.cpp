@@ -11,6 +11,13 @@ constexpr size_t kMaximumAcquisitionCount = 64;
 constexpr double kToleranceSeconds = 5;
 /// A longer loss of messages may hide the end of one scan and the start of the next.
 constexpr double kMaximumLossSeconds = 0.5;
+/// No acquisition fits between two series that are this close.
+constexpr double kMaximumAdjacentGapSeconds = 0.5;
+
+bool follows_immediately(const SeriesExtent& earlier, const SeriesExtent& later) {
+  return earlier.has_end_message && later.series_number == earlier.series_number + 1 &&
+         std::abs(later.start_time - earlier.end_time) < kMaximumAdjacentGapSeconds;
+}
 
 }  // namespace
 
@@ -57,6 +64,11 @@ void AcquisitionLog::update_series(const SeriesExtent& series) {
   unpaired_series_[series.scan_name] = series;
 }
 
+void AcquisitionLog::remove_series(const std::string& scan_name) {
+  const std::lock_guard lock(mutex_);
+  unpaired_series_.erase(scan_name);
+}
+
 // Both ends must be closer, because the delayed positions of `series` can overlap the start of the next one.
 const SeriesExtent* AcquisitionLog::find_closer_series(const Acquisition& acquisition,
                                                        const SeriesExtent& series, double now) const {
@@ -91,9 +103,18 @@ std::pair<AcquisitionLog::Iterator, AcquisitionLog::Iterator> AcquisitionLog::fi
   return {part, end};
 }
 
-Result<std::optional<PositionClaim>> AcquisitionLog::claim_translations(const SeriesExtent& series,
-                                                                        double now) {
-  const std::lock_guard lock(mutex_);
+// The times of a series that waited in a receiver's queue are too late, but its order is right.
+AcquisitionLog::Iterator AcquisitionLog::find_by_order(const SeriesExtent& series) {
+  if (!last_pair_ || !follows_immediately(last_pair_->first, series)) return acquisitions_.end();
+  const Iterator next =
+      std::ranges::find(acquisitions_, AcquisitionId{last_pair_->second.value + 1}, &Acquisition::id);
+  const bool is_eligible = next != acquisitions_.end() && !next->is_claimed && next->first_frame_index == 0 &&
+                           next->first_data_time < series.end_time;
+  return is_eligible ? next : acquisitions_.end();
+}
+
+// Returns nothing while later events can change the result.
+std::optional<AcquisitionLog::Iterator> AcquisitionLog::find_by_time(const SeriesExtent& series, double now) {
   Iterator best = acquisitions_.end();
   double best_overlap = -kToleranceSeconds;
   for (Iterator candidate = acquisitions_.begin(); candidate != acquisitions_.end(); ++candidate) {
@@ -102,7 +123,7 @@ Result<std::optional<PositionClaim>> AcquisitionLog::claim_translations(const Se
       continue;
     // After a receiver's outage, the extent can also cover later series, whose acquisitions follow its own.
     if (best != acquisitions_.end() && best->begins_during(series) &&
-        (!series.has_end_message || overlap < 2 * best_overlap)) {
+        (!series.has_end_message || overlap < 2 * best_overlap || best_overlap > kMaximumLossSeconds)) {
       break;
     }
     const SeriesExtent* closer_series = find_closer_series(*candidate, series, now);
@@ -112,20 +133,33 @@ Result<std::optional<PositionClaim>> AcquisitionLog::claim_translations(const Se
   }
   // An acquisition that precedes the series is accepted only once no later one can be closer.
   if (now - series.end_time < -best_overlap) return std::nullopt;
+  // The end of an open series decides whether it is closer.
+  if (best != acquisitions_.end() && find_closer_series(*best, series, now) != nullptr) return std::nullopt;
+  return best;
+}
+
+Result<std::optional<PositionClaim>> AcquisitionLog::claim_translations(const SeriesExtent& series,
+                                                                        double now) {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [scan_name, other] : unpaired_series_) {
+    if (follows_immediately(other, series)) return std::nullopt;
+  }
+  std::optional<Iterator> best = find_by_order(series);
+  if (best == acquisitions_.end()) best = find_by_time(series, now);
+  if (!best) return std::nullopt;
   if (best == acquisitions_.end()) {
     unpaired_series_.erase(series.scan_name);
     return Status(ErrorCode::kNotFound, "the position source sent no positions during the scan");
   }
-  // That series is still open, and its end decides.
-  if (find_closer_series(*best, series, now) != nullptr) return std::nullopt;
 
-  const auto [begin, end] = find_parts(best, series);
+  const auto [begin, end] = find_parts(*best, series);
   const Acquisition& last = *std::prev(end);
   const bool is_complete =
       last.has_ended || now - std::max(series.end_time, last.last_data_time) > kToleranceSeconds;
   const bool has_all_frames = series.frame_count > 0 && last.translations.size() >= series.frame_count;
   if (!is_complete && !has_all_frames) return std::nullopt;
   unpaired_series_.erase(series.scan_name);
+  last_pair_ = {series, last.id};
   PositionClaim claim;
   for (Iterator part = begin; part != end; ++part) {
     part->is_claimed = true;

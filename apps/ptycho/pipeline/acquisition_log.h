@@ -17,6 +17,7 @@ struct SeriesExtent {
   std::string scan_name;
   bool has_start_message = true;  ///< If false, the series gets only an acquisition that it overlaps.
   bool has_end_message = true;    ///< If false, `end_time` is only an upper bound.
+  uint64_t series_number = 0;
 };
 
 using AcquisitionId = Identifier<struct AcquisitionTag>;
@@ -38,6 +39,7 @@ class AcquisitionLog {
 
   /// Until `series` claims translations, no other series gets an acquisition that is closer to it.
   void update_series(const SeriesExtent& series);
+  void remove_series(const std::string& scan_name);
 
   /// Returns nothing if translations of `series` may still arrive, and kNotFound if no acquisition is left
   /// that overlaps it.
@@ -64,11 +66,14 @@ class AcquisitionLog {
   bool continues_last_acquisition(const PositionEvent& event, double time) const;
   const SeriesExtent* find_closer_series(const Acquisition& acquisition, const SeriesExtent& series,
                                          double now) const;
+  Iterator find_by_order(const SeriesExtent& series);
+  std::optional<Iterator> find_by_time(const SeriesExtent& series, double now);
   std::pair<Iterator, Iterator> find_parts(Iterator part, const SeriesExtent& series);
 
   std::mutex mutex_;
   std::deque<Acquisition> acquisitions_;
   std::map<std::string, SeriesExtent> unpaired_series_;  ///< By scan name.
+  std::optional<std::pair<SeriesExtent, AcquisitionId>> last_pair_;
 };
 
 }  // namespace lockstep::ptycho

@@ -29,13 +29,17 @@ Status PositionRecorder::start_recording() {
     last_id_ = id;
   }
   thread_ = std::jthread([this, source = std::move(source)](const std::stop_token& stop_token) {
-    while (!stop_token.stop_requested()) report_error(receive_events(*source));
+    while (!stop_token.stop_requested()) {
+      report_error(receive_events(*source));
+      start_storing();
+    }
   });
   return {};
 }
 
 Status PositionRecorder::stop_recording() {
   thread_ = {};
+  if (storing_.valid()) storing_.wait();
   writer_.reset();
   LOCKSTEP_ASSIGN_OR_RETURN(const auto streams, client_.list_datasets(get_stream_prefix()));
   for (const DatasetInfo& stream : streams) LOCKSTEP_RETURN_IF_ERROR(client_.delete_dataset(stream.name));
@@ -89,11 +93,22 @@ Status PositionRecorder::receive_events(PositionSource& source) {
     const std::optional<AcquisitionId> id = log_.add_event(event, time, {last_id_.value + 1});
     if (!id) continue;
     last_id_ = *id;
-    report_error(store_event(*id, event, time).with_context("cannot store positions"));
-    if (const auto evicted_id = log_.evict_acquisition())
-      std::ignore = client_.delete_dataset(get_stream_name(*evicted_id));
+    unstored_events_.push_back({*id, event, time});
   }
   return {};
+}
+
+// Storing blocks while no coordinator answers. On the receiving thread, that would falsify the arrival times.
+void PositionRecorder::start_storing() {
+  const bool is_storing = storing_.valid() && storing_.wait_for(Duration()) != std::future_status::ready;
+  if (is_storing || unstored_events_.empty()) return;
+  storing_ = std::async(std::launch::async, [this, events = std::exchange(unstored_events_, {})] {
+    for (const auto& [id, event, time] : events) {
+      report_error(store_event(id, event, time).with_context("cannot store positions"));
+      if (const auto evicted_id = log_.evict_acquisition())
+        std::ignore = client_.delete_dataset(get_stream_name(*evicted_id));
+    }
+  });
 }
 
 Status PositionRecorder::store_event(AcquisitionId id, const PositionEvent& event, double time) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <future>
 #include <thread>
 
 #include "ptycho/pipeline/acquisition_log.h"
@@ -24,15 +25,23 @@ class PositionRecorder {
   Status stop_recording();
   bool is_connected() const { return is_connected_; }
   void update_series(const SeriesExtent& series) { log_.update_series(series); }
+  void remove_series(const std::string& scan_name) { log_.remove_series(scan_name); }
 
   /// Waits for the translations of `series` and calls `store_translations`, which must make them durable.
   Status transfer_translations(const SeriesExtent& series, const TranslationConsumer& store_translations);
 
  private:
+  struct ReceivedEvent {
+    AcquisitionId id;
+    PositionEvent event;
+    double time = 0;
+  };
+
   std::string get_stream_prefix() const { return options_.name + "/positions/"; }
   std::string get_stream_name(AcquisitionId id) const { return fmt::format("{}{}", get_stream_prefix(), id); }
   Status restore_acquisition(AcquisitionId id);
   Status receive_events(PositionSource& source);
+  void start_storing();
   Status store_event(AcquisitionId id, const PositionEvent& event, double time);
   void report_error(const Status& status);
 
@@ -45,10 +54,13 @@ class PositionRecorder {
   Status last_error_;
   double last_error_time_ = 0;
 
-  // Only `thread_` uses these three.
-  AcquisitionId last_id_;
+  // Only the function of `storing_` uses these two.
   AcquisitionId writer_id_;
   std::unique_ptr<StreamWriter> writer_;
+  // Only `thread_` uses these three.
+  AcquisitionId last_id_;
+  std::vector<ReceivedEvent> unstored_events_;
+  std::future<void> storing_;
   std::jthread thread_;
 };
 

@@ -61,7 +61,8 @@ class ScanProcessor {
             description_.metadata.frame_count,
             status_.name,
             has_start_message_,
-            /*has_end_message=*/status_.end_time != status_.seal_time};
+            /*has_end_message=*/status_.end_time != status_.seal_time,
+            std::strtoull(std::string(get_series_number(status_.name)).c_str(), nullptr, 10)};
   }
 
   /// A step that could not reach the cluster is left to the next controller, on another worker.
@@ -234,6 +235,7 @@ Status process_scan(ControllerContext& context, const std::string& scan_name) {
   Result<ScanStatus> status = read_scan_status(context.client, scan_name);
   if (status.ok() && status->is_finished) return {};
   Status outcome = status.ok() ? ScanProcessor(context, std::move(*status)).process_scan() : status.status();
+  if (context.live_positions) context.live_positions->remove_series(scan_name);
   return outcome.code() == ErrorCode::kNotFound ? Status() : outcome;  // A user has deleted the scan.
 }
 
