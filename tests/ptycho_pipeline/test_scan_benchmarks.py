@@ -27,5 +27,5 @@ def test_ingest_deletes_its_data(shared_cluster):
 
 def test_pipeline_reconstructs_ten_different_scans(shared_cluster):
     arguments = [*WORKLOAD_ARGUMENTS, "--frames", 30, "--rounds", 5, "--background-load", 0]
-    report = shared_cluster.run_json("bench", "pipeline", *arguments)
+    report = shared_cluster.run_json("bench", "pipeline", "--period", 0.2, *arguments)
     assert len({scan["image_hash"] for scan in report["scans"]}) == 10

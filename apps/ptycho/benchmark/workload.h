@@ -25,7 +25,7 @@ struct WorkloadOptions {
   std::optional<double> gigabytes_per_second;
   double background_count = SimulationOptions().background_count;
   Duration ingest_duration = std::chrono::seconds(60);
-  double pause_ratio = 0.5;  ///< The pause after each scan of kPipeline, as a fraction of its duration.
+  Duration scan_period = std::chrono::seconds(12);  ///< Of kPipeline. A longer scan delays the next one.
   ReconstructionOptions reconstruction;
 };
 

@@ -121,10 +121,8 @@ void add_benchmark_options(CLI::App& command, BenchmarkKind kind, BenchmarkOptio
     add_seconds_option(command, "--seconds", workload.ingest_duration, "The duration of the stream");
   } else if (kind == BenchmarkKind::kPipeline) {
     workload = {.kind = kind, .preset = Preset::kHost, .scale = 0.25, .gigabytes_per_second = 2};
-    command
-        .add_option("--pause-ratio", workload.pause_ratio,
-                    "The pause after each scan, as a multiple of its duration")
-        ->check(CLI::Range(0.0, 100.0));
+    add_seconds_option(command, "--period", workload.scan_period,
+                       "Seconds from the start of one scan to the next");
   }
   add_workload_options(command, workload);
   if (kind == BenchmarkKind::kScan) add_scan_benchmark_options(command, options);
