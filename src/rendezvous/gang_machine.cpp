@@ -62,7 +62,7 @@ void GangMachine::handle_fence(uint32_t local_rank, const KeyValues& entries) {
 
 void GangMachine::handle_peer_message(uint32_t node_index, proto::PeerMessage message) {
   if (!is_active() || message.attempt_id() != launch_.attempt_id()) return;
-  peer_monitor_.record_message(node_index, message.has_seen_delay(), clock_.get_active_time());
+  peer_monitor_.record_message(node_index, message, clock_.get_active_time());
   if (message.has_abort()) return handle_failure(message.abort());
   if (message.has_commit_acknowledged()) return handle_acknowledgement(message.commit_acknowledged());
   if (message.has_ping()) {
@@ -132,7 +132,7 @@ void GangMachine::pass_start_fence() {
   message.mutable_start_ranks()->set_master_port(master_port_);
   send_to_children(message);
   if (topology_.is_root()) report_wire_up();
-  if (!definition_->program().uses_runtime()) peer_monitor_.add_all_links();
+  if (!definition_->program().uses_runtime()) peer_monitor_.add_all_links(launch_);
   host_->start_ranks(std::move(*data_));
 }
 
@@ -214,7 +214,7 @@ void GangMachine::repeat_reports() {
 
 void GangMachine::send_to_peer(uint32_t node_index, proto::PeerMessage& message) {
   message.set_attempt_id(launch_.attempt_id());
-  message.set_has_seen_delay(peer_monitor_.has_seen_delay());
+  peer_monitor_.annotate_message(message, clock_.get_active_time());
   host_->send_to_peer(node_index, message);
 }
 

@@ -10,6 +10,8 @@ constexpr Duration kTimeoutPerNode = 50ms;
 constexpr Duration kMinimumPeerTimeout = 2s;
 /// Exceeds five TCP retransmissions, which take 6.2 s. With one rotation it stays below 10 s.
 constexpr Duration kMaximumPeerTimeout = 6500ms;
+/// Bounds the sum of two timeouts, when a node fails while it waits for a failed neighbour.
+constexpr Duration kChainedFailureTimeout = 9s;
 constexpr Duration kMinimumFirstContactTimeout = 4s;
 constexpr Duration kMaximumFirstContactTimeout = 8s;
 /// Later attempts use the maximum, so that a small gang also starts on a network with a slow first packet.
@@ -35,23 +37,36 @@ void PeerMonitor::add_link(uint32_t node_index) {
   if (node_index < topology_.node_index() && !is_tree_neighbour(node_index)) links_.insert(node_index);
 }
 
-void PeerMonitor::add_all_links() {
+void PeerMonitor::add_all_links(const proto::LaunchGang& launch) {
   has_all_links_ = true;
-  for (uint32_t node_index = 0; node_index < topology_.node_count(); ++node_index) add_link(node_index);
+  const std::string& own_host = launch.nodes(static_cast<int>(launch.node_index())).address().host();
+  for (int node_index = 0; node_index < launch.nodes_size(); ++node_index) {
+    if (launch.nodes(node_index).address().host() != own_host) add_link(node_index);
+  }
 }
 
-void PeerMonitor::record_message(uint32_t node_index, bool has_peer_seen_delay, Duration active_time) {
-  const bool is_first_message = responsive_peers_.insert(node_index).second;
+void PeerMonitor::record_message(uint32_t node_index, const proto::PeerMessage& message,
+                                 Duration active_time) {
+  const bool is_first_message =
+      reported_silences_.insert_or_assign(node_index, from_seconds(message.longest_silence_seconds())).second;
   const auto wait = wait_start_times_.find(node_index);
   const bool is_late =
       wait != wait_start_times_.end() && active_time - wait->second >= kLateHeartbeatInterval;
-  if (has_peer_seen_delay || (is_late && !is_first_message)) has_seen_delay_ = true;
+  if (message.has_seen_delay() || (is_late && !is_first_message)) has_seen_delay_ = true;
   connected_peers_.insert(node_index);
   if (is_tree_neighbour(node_index)) {
     wait_start_times_[node_index] = active_time;
   } else {
     wait_start_times_.erase(node_index);
   }
+}
+
+void PeerMonitor::annotate_message(proto::PeerMessage& message, Duration active_time) const {
+  Duration start_time = topology_.is_root() ? active_time : wait_start_times_.at(topology_.parent());
+  for (const uint32_t child : topology_.children())
+    start_time = std::min(start_time, wait_start_times_.at(child));
+  message.set_longest_silence_seconds(static_cast<float>(to_seconds(active_time - start_time)));
+  message.set_has_seen_delay(has_seen_delay_);
 }
 
 std::vector<uint32_t> PeerMonitor::select_links_to_ping(bool is_node_blocked, Duration active_time) {
@@ -82,11 +97,16 @@ Duration PeerMonitor::get_first_contact_timeout() const {
 }
 
 Duration PeerMonitor::get_timeout(uint32_t node_index) const {
-  const bool is_first_contact = !responsive_peers_.contains(node_index);
+  const auto reported_silence = reported_silences_.find(node_index);
+  const bool is_first_contact = reported_silence == reported_silences_.end();
   if (is_first_contact && is_tree_neighbour(node_index)) return get_first_contact_timeout();
   // With has_all_links_, a ping may be the first packet between the two machines.
-  if (has_seen_delay_ || (is_first_contact && has_all_links_)) return kMaximumPeerTimeout;
-  return std::min(kMinimumPeerTimeout + topology_.node_count() * kTimeoutPerNode, kMaximumPeerTimeout);
+  const Duration timeout =
+      has_seen_delay_ || (is_first_contact && has_all_links_)
+          ? kMaximumPeerTimeout
+          : std::min(kMinimumPeerTimeout + topology_.node_count() * kTimeoutPerNode, kMaximumPeerTimeout);
+  if (is_first_contact) return timeout;
+  return std::clamp(kChainedFailureTimeout - reported_silence->second, kMinimumPeerTimeout, timeout);
 }
 
 bool PeerMonitor::is_tree_neighbour(uint32_t node_index) const {

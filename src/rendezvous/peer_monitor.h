@@ -4,6 +4,7 @@
 #include <set>
 
 #include "lockstep/types.h"
+#include "proto/gang.pb.h"
 #include "rendezvous/gang_topology.h"
 
 namespace lockstep {
@@ -16,12 +17,11 @@ class PeerMonitor {
 
   /// Records that a rank of this node is connected to a rank of `node_index`.
   void add_link(uint32_t node_index);
-  /// Adds a link to every node, for a program whose own transport may connect any pair.
-  void add_all_links();
-  /// `has_peer_seen_delay` is the sender's has_seen_delay().
-  void record_message(uint32_t node_index, bool has_peer_seen_delay, Duration active_time);
-  /// Whether a heartbeat of this attempt has been late on any node. All timeouts are then at their maximum.
-  bool has_seen_delay() const { return has_seen_delay_; }
+  /// Adds a link to every node on another host, for a program whose own transport may connect any pair.
+  void add_all_links(const proto::LaunchGang& launch);
+  void record_message(uint32_t node_index, const proto::PeerMessage& message, Duration active_time);
+  /// Sets the fields of an outgoing message from which its receiver derives its timeouts.
+  void annotate_message(proto::PeerMessage& message, Duration active_time) const;
   /// Applies until a tree neighbour's first message, and to opening a connection. The neighbour's LaunchGang
   /// may arrive late, and some networks take seconds to set up the paths to many new peers.
   Duration get_first_contact_timeout() const;
@@ -41,9 +41,10 @@ class PeerMonitor {
   const GangTopology& topology_;
   uint32_t attempt_number_;
   std::set<uint32_t> connected_peers_;
-  std::set<uint32_t> responsive_peers_;  ///< They have sent at least one message.
   std::set<uint32_t> links_;
-  bool has_seen_delay_ = false;
+  bool has_seen_delay_ = false;  ///< A heartbeat of this attempt has been late on some node.
+  std::map<uint32_t, Duration>
+      reported_silences_;  ///< From the latest message of each node that has sent one.
   bool has_all_links_ = false;
   uint32_t last_pinged_link_ = 0;
   std::map<uint32_t, Duration> wait_start_times_;  ///< Of the nodes from which a message is due.

@@ -209,6 +209,31 @@ TEST_F(RunningGangTest, OneLateHeartbeatExtendsTheTimeoutOfEveryLink) {
   EXPECT_THAT(gang_.get_failure_message(), HasSubstr("heartbeat timeout"));
 }
 
+TEST_F(RunningGangTest, AbortsInTimeIfTheParentOfAFailedNodeFailsBeforeItsTimeout) {
+  const auto isolate_node = [this](uint32_t node_index) {
+    for (uint32_t other = 0; other < kNodeCount; ++other)
+      gang_.cut_links.insert({{node_index, other}, {other, node_index}});
+  };
+  isolate_node(1);
+  gang_.advance_time(500ms);
+  gang_.cut_links.clear();
+  gang_.advance_time(1s);
+  isolate_node(19);
+  gang_.advance_time(6250ms);
+  isolate_node(gang_.nodes[19].topology().parent());
+  gang_.advance_time(3250ms);
+  EXPECT_EQ(gang_.count_stopped_nodes(), kNodeCount);
+}
+
+TEST(PeerMonitorTest, ProbesAllPairsOnlyBetweenHosts) {
+  proto::LaunchGang launch = make_test_launch({1, 1, 1, 1, 1}, 4);
+  launch.mutable_nodes(2)->mutable_address()->set_host("other-host");
+  const GangTopology topology(launch);
+  PeerMonitor monitor(topology, /*attempt_number=*/1);
+  monitor.add_all_links(launch);
+  EXPECT_THAT(monitor.select_links_to_ping(/*is_node_blocked=*/true, {}), testing::ElementsAre(2));
+}
+
 TEST_F(RunningGangTest, DiscountsItsOwnPause) {
   gang_.advance_time(5min, /*tick_interval=*/1min);
   EXPECT_FALSE(gang_.find_first_failure());
