@@ -2,8 +2,6 @@
 
 #include <bit>
 
-#include "collectives/cores.h"
-
 namespace lockstep::collectives {
 namespace {
 
@@ -126,9 +124,8 @@ Task allreduce_over_grid(Group group, MutableByteSpan values, ReductionKernel ke
 /// A tree sends the same total of bytes as the other schedules in the fewest messages, but loads links
 /// unevenly.
 bool is_tree_faster(const Group& group, size_t size_bytes) {
-  const bool is_oversubscribed =
-      group.topology->is_single_host && group.topology->rank_count > get_core_count();
-  return size_bytes * (group.radix - 1) <= kHopSizeBytes * (is_oversubscribed ? group.size : 1);
+  return size_bytes * (group.radix - 1) <=
+         kHopSizeBytes * (group.topology->is_oversubscribed() ? group.size : 1);
 }
 
 }  // namespace

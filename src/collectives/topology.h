@@ -28,6 +28,8 @@ struct Topology {
   uint32_t find_node(uint32_t any_rank) const {
     return static_cast<uint32_t>(std::ranges::upper_bound(first_ranks, any_rank) - first_ranks.begin() - 1);
   }
+  /// All ranks must agree on this, so it assumes 32 cores instead of reading the rank's affinity.
+  bool is_oversubscribed() const { return is_single_host && rank_count > 32; }
   uint32_t get_first_local_rank() const { return rank - local_rank; }
   bool is_local(uint32_t any_rank) const { return any_rank - get_first_local_rank() < local_rank_count; }
 

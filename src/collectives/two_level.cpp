@@ -14,6 +14,15 @@ constexpr size_t kDefaultSegmentSizeBytes = 2 * kMebibyte;
 constexpr size_t kSegmentsPerDriver = 4;
 constexpr uint32_t kDefaultConnectionCount = 4;
 
+/// Over loopback with a core per rank, memory bandwidth is the limit, so the segments must stay in the
+/// caches.
+size_t select_segment_size(const Topology& topology, size_t size_bytes) {
+  if (!topology.is_single_host || topology.is_oversubscribed() || size_bytes <= kDefaultSegmentSizeBytes) {
+    return kDefaultSegmentSizeBytes;
+  }
+  return std::min(kDefaultSegmentSizeBytes, 256 * kKibibyte * std::ranges::min(topology.node_rank_counts));
+}
+
 /// Divides a buffer into segments, which cross the network concurrently. The first local ranks, the drivers,
 /// take turns to transfer one, each through its own connections.
 struct Pipeline {
@@ -21,7 +30,7 @@ struct Pipeline {
       : bytes(buffer),
         segment_size_bytes(tuning.segment_size_bytes > 0
                                ? round_up(tuning.segment_size_bytes, kCacheLineSizeBytes)
-                               : kDefaultSegmentSizeBytes),
+                               : select_segment_size(topology, buffer.size())),
         segment_count(std::max<size_t>(1, divide_rounding_up(bytes.size(), segment_size_bytes))),
         driver_count(std::min(tuning.connection_count > 0 ? tuning.connection_count : kDefaultConnectionCount,
                               std::ranges::min(topology.node_rank_counts))) {}
