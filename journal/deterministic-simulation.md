@@ -19,11 +19,10 @@ failures:
 
 ## Second 100,000 seeds
 
-After these and later changes, 977 million steps (33 s) gave no crash and no wrong result, and **one violation of P3, which is not fixed**.
-In seed 93,583 a worker lost power. Its parent in the gang's tree, the only node that monitors it, lost power 5.5 s later, before its
-timeout had expired. The only coordinator was paused for 12 s. The other nodes count their own timeout of up to 6.5 s from the second
-failure, so they still ran 10 s after the first. A second monitor for each node, or a maximum timeout below 5 s, would close this case;
-the first adds heartbeats, and the second aborts gangs on [saturated links](heartbeat-timeouts.md).
+After these and later changes, 977 million steps (33 s) gave no crash and no wrong result, and **one violation of P3**.
+In seed 93,583 a worker lost power. The root of the gang's tree lost power 5.5 s later, before it could pass on the
+abort. The only coordinator was paused for 12 s. The other nodes count their own timeout of up to 6.5 s from the second
+failure, so they still ran 10 s after the first. [Heartbeats now spread the longest silence](heartbeat-timeouts.md), and the seed passes.
 
 ## Removing safety checks
 

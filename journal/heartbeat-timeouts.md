@@ -30,8 +30,10 @@ The rule has unit tests. The run on 25 machines was not repeated for this entry.
 
 Two consequences appeared later:
 
-- In 1 of 100,000 simulated runs, a worker failed, its parent failed just before its timeout, and no coordinator ran. The two
-  timeouts added up to about 13 s. Messages now carry the sender's longest current wait, and the sum is bounded by 9 s.
+- In 1 of 100,000 simulated runs, a worker failed, a second one failed 5.5 s later, and no coordinator ran. The two
+  timeouts added up to more than 10 s. The first fix reported each node's own longest wait to its neighbours. It passed a unit test
+  but not the seed, in which the second failure is the root, two levels above. The longest wait now spreads through the whole tree,
+  and bounds the sum by 9 s.
 - A plain gang of 400 nodes on one host, among 45 small gangs a second, saturated 32 cores and did not finish. The likely cause is
   its 80,000 probe connections. A slower rotation would break the 10 s limit on real machines, where a node's 399 probes are cheap.
   Instead, workers with the same host address, which have no link between them that could be cut, no longer probe each other.

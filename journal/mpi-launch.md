@@ -32,6 +32,14 @@ the topology once and passes it on: a rank used 25 ms of CPU time under it, and 
 - Skip device discovery through the environment. It also helps MPICH. Libraries use the PCI topology to select the nearest adapter
   or GPU, so the worker skips it only on a machine that has neither. Chosen.
 
+After the change, only a loaded 8-core machine was available, where the ranks' lower priority counts against `lockstep run`. Medians
+of 5 alternating runs, `lockstep run` against `mpirun`:
+
+| Ranks | MPICH 4.0 | Open MPI 4.1 | Open MPI 5.0 |
+|---|---|---|---|
+| 8 | 0.59 s, 0.41 s | 0.49 s, 0.47 s | 0.78 s, 0.77 s |
+| 32 | 1.19 s, 1.45 s | 0.70 s, 1.79 s | 1.27 s, 1.22 s |
+
 ## A defect that the benchmark found
 
 The PMIx server answered `client_finalized` with `PMIX_OPERATION_SUCCEEDED` and later also called the completion callback. libpmix

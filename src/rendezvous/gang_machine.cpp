@@ -214,7 +214,7 @@ void GangMachine::repeat_reports() {
 
 void GangMachine::send_to_peer(uint32_t node_index, proto::PeerMessage& message) {
   message.set_attempt_id(launch_.attempt_id());
-  peer_monitor_.annotate_message(message, clock_.get_active_time());
+  peer_monitor_.annotate_message(node_index, message, clock_.get_active_time());
   host_->send_to_peer(node_index, message);
 }
 

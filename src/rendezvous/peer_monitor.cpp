@@ -10,7 +10,7 @@ constexpr Duration kTimeoutPerNode = 50ms;
 constexpr Duration kMinimumPeerTimeout = 2s;
 /// Exceeds five TCP retransmissions, which take 6.2 s. With one rotation it stays below 10 s.
 constexpr Duration kMaximumPeerTimeout = 6500ms;
-/// Bounds the sum of two timeouts, when a node fails while it waits for a failed neighbour.
+/// Bounds the sum of two timeouts, when a second node fails before it has passed on the abort.
 constexpr Duration kChainedFailureTimeout = 9s;
 constexpr Duration kMinimumFirstContactTimeout = 4s;
 constexpr Duration kMaximumFirstContactTimeout = 8s;
@@ -61,12 +61,19 @@ void PeerMonitor::record_message(uint32_t node_index, const proto::PeerMessage& 
   }
 }
 
-void PeerMonitor::annotate_message(proto::PeerMessage& message, Duration active_time) const {
-  Duration start_time = topology_.is_root() ? active_time : wait_start_times_.at(topology_.parent());
-  for (const uint32_t child : topology_.children())
-    start_time = std::min(start_time, wait_start_times_.at(child));
-  message.set_longest_silence_seconds(static_cast<float>(to_seconds(active_time - start_time)));
+void PeerMonitor::annotate_message(uint32_t node_index, proto::PeerMessage& message,
+                                   Duration active_time) const {
   message.set_has_seen_delay(has_seen_delay_);
+  if (!is_tree_neighbour(node_index)) return;
+  Duration longest_silence{};
+  for (const auto& [neighbour, start_time] : wait_start_times_) {
+    // Excluding the receiver keeps a report from returning to its origin.
+    if (neighbour == node_index || !is_tree_neighbour(neighbour)) continue;
+    const auto report = reported_silences_.find(neighbour);
+    const Duration reported_silence = report == reported_silences_.end() ? Duration{} : report->second;
+    longest_silence = std::max(longest_silence, reported_silence + active_time - start_time);
+  }
+  message.set_longest_silence_seconds(static_cast<float>(to_seconds(longest_silence)));
 }
 
 std::vector<uint32_t> PeerMonitor::select_links_to_ping(bool is_node_blocked, Duration active_time) {

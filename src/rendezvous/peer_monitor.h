@@ -20,8 +20,8 @@ class PeerMonitor {
   /// Adds a link to every node on another host, for a program whose own transport may connect any pair.
   void add_all_links(const proto::LaunchGang& launch);
   void record_message(uint32_t node_index, const proto::PeerMessage& message, Duration active_time);
-  /// Sets the fields of an outgoing message from which its receiver derives its timeouts.
-  void annotate_message(proto::PeerMessage& message, Duration active_time) const;
+  /// Sets the fields of a message from which its receiver, `node_index`, derives its timeouts.
+  void annotate_message(uint32_t node_index, proto::PeerMessage& message, Duration active_time) const;
   /// Applies until a tree neighbour's first message, and to opening a connection. The neighbour's LaunchGang
   /// may arrive late, and some networks take seconds to set up the paths to many new peers.
   Duration get_first_contact_timeout() const;
