@@ -32,6 +32,10 @@ nearly all came from partial partitions, in which the failed machine still reach
 | Link already cut at the launch | 8.9 s added | The first-contact timeout was sized for 400 machines | It scales with the gang |
 | Worker with a user's certificate | Retried forever | The coordinator took it for a client | A node checks its certificate's role at start |
 
+Not fixed: a receiver that fails before the detector's start message is durable takes the scan's geometry with it.
+`reconstruct` then waited for another series, or named the missing metadata. A detector does not repeat the message,
+so this is a stated limit, and the image scenario now starts its faults once the message is durable.
+
 ## Mistakes in the suite
 
 - **A descriptor leak that was none.** Coordinators ended with up to 44 more descriptors. We guessed at connections

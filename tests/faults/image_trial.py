@@ -6,7 +6,14 @@ import time
 
 from faults.fault_injector import FaultInjector
 from faults.network import CLIENT_MACHINE
-from support.cluster import DEFAULT_TIMEOUT_SECONDS, LOCKSTEP, get_gang_stage, run_lockstep, run_program
+from support.cluster import (
+    DEFAULT_TIMEOUT_SECONDS,
+    LOCKSTEP,
+    get_gang_stage,
+    run_lockstep,
+    run_program,
+    wait_until,
+)
 
 SOURCES = ("file", "stored_scan", "zeromq")
 FRAME_COUNT = 300
@@ -45,6 +52,8 @@ class ImageTrials:
         name, generator = self._runner.generate_name(source), self._runner.generator
         injector = FaultInjector(self._cluster, plan, generator)
         command = self._start_reconstruction(*self._open_source(source, name))
+        if source == "zeromq":  # Without its start message, a scan is stored but not reconstructed.
+            wait_until(lambda: self._is_start_message_durable(name))
         time.sleep(generator.uniform(0, SCAN_SECONDS if source == "zeromq" else self._solver_seconds / 2))
         stage_kind, processes = generator.choice(list(self._list_running_stages()) or [("client", [])])
         process = generator.choice(processes or [{"pid": None, "worker_id": None}])
@@ -81,7 +90,7 @@ class ImageTrials:
             yield f"the frame counts of {FRAME_COUNT} sent frames are {frame_counts}"
         expected_image = self._expected_image
         if missing_count > 0:  # A fault-free run on the stored scan uses every durable frame.
-            datasets = self._cluster.run_json("data", "list", f"{name}/")["datasets"]
+            datasets = self._list_datasets(name)
             scan_name = max(datasets, key=lambda dataset: dataset["record_count"])["name"]
             expected_image = self._reconstruct(scan_name, "--positions", self._positions_file)
         if image != expected_image:
@@ -107,6 +116,13 @@ class ImageTrials:
             "--idle-timeout",
             10,
         ]
+
+    def _list_datasets(self, pipeline_name):
+        return self._cluster.run_json("data", "list", f"{pipeline_name}/")["datasets"]
+
+    def _is_start_message_durable(self, pipeline_name):
+        datasets = self._list_datasets(pipeline_name)
+        return any(entry["name"].endswith("/description") and entry["record_count"] for entry in datasets)
 
     def _list_running_stages(self):
         """Yield the kind and the processes of each stage of the reconstruction that has processes."""
