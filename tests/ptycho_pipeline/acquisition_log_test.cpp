@@ -83,6 +83,11 @@ TEST_F(AcquisitionLogTest, SeriesWithoutStartMessageNeedsAnOverlap) {
   EXPECT_EQ(claim_markers({.start_time = 10, .end_time = 12, .has_start_message = false}), "none");
 }
 
+TEST_F(AcquisitionLogTest, SeriesWithoutStartMessageGetsPositionsThatItsEndOvertook) {
+  add_batch(12.1, 0, 'a');
+  EXPECT_EQ(claim_markers({.start_time = 10, .end_time = 12, .has_start_message = false}), "aa");
+}
+
 TEST_F(AcquisitionLogTest, SeriesWithALostOrDelayedEndGetsItsFirstAcquisition) {
   for (const bool has_end_message : {false, true}) {
     const double start_time = has_end_message ? 100 : 10;

@@ -6,6 +6,8 @@
 namespace lockstep::ptycho {
 namespace {
 
+/// Positions and frames use separate connections, so positions sent during a series can arrive after its end.
+constexpr double kDeliverySkewSeconds = 0.5;
 constexpr size_t kMaximumAcquisitionCount = 64;
 /// The largest gap between a series and its acquisition. It covers buffering and the difference of clocks.
 constexpr double kToleranceSeconds = 5;
@@ -119,7 +121,8 @@ std::optional<AcquisitionLog::Iterator> AcquisitionLog::find_by_time(const Serie
   double best_overlap = -kToleranceSeconds;
   for (Iterator candidate = acquisitions_.begin(); candidate != acquisitions_.end(); ++candidate) {
     const double overlap = candidate->get_overlap_seconds(series.start_time, series.end_time);
-    if (candidate->is_claimed || overlap <= best_overlap || (overlap < 0 && !series.has_start_message))
+    if (candidate->is_claimed || overlap <= best_overlap ||
+        (overlap < -kDeliverySkewSeconds && !series.has_start_message))
       continue;
     // After a receiver's outage, the extent can also cover later series, whose acquisitions follow its own.
     if (best != acquisitions_.end() && best->begins_during(series) &&

@@ -15,7 +15,7 @@ struct SeriesExtent {
   double end_time = 0;       ///< 0 while the series is open.
   uint64_t frame_count = 0;  ///< 0 if unknown.
   std::string scan_name;
-  bool has_start_message = true;  ///< If false, the series gets only an acquisition that it overlaps.
+  bool has_start_message = true;  ///< If false, the series gets only a concurrent acquisition.
   bool has_end_message = true;    ///< If false, `end_time` is only an upper bound.
   uint64_t series_number = 0;
 };
