@@ -58,3 +58,10 @@ it cannot record. Its replacement repeats the steps; a submission key keeps that
   own. A partition test showed it. Timeouts now end the controller, and its worker is avoided.
 - **Two series with one number became one scan** if the detector restarted within the idle timeout. I had judged
   that too unlikely to handle; the audit reproduced it with Stream V1, which has no unique identifier.
+- **Silence did not prove that a connection was empty.** On 428 machines, one of the six scans with 168 receivers
+  was sealed without 18 of its 150,007 sent frames, during a period in which the network was slow. Eighteen frames
+  are about what one connection buffers, so a stalled connection is the probable cause; the benchmark had deleted
+  the streams before I could confirm it. Round-robin delivery gives a test without clocks: a receiver whose highest
+  frame index is more than six of its own strides below that of the end message's receiver waits 20 drain timeouts.
+  It did not trigger in any of 21 later scans on one host. It cannot help the only receiver of a socket, which needs
+  no help, because the end message is behind its frames; and it misses a stall in the last six frames.
