@@ -2,7 +2,7 @@
 
 The fault suite and the simulator come from the engine's authors and share their assumptions. This audit used a
 separate recorder and checker, written by someone who had written none of the engine. It found nine violations, of
-which three gave a wrong result and two destroyed data. All nine are fixed.
+which three gave a wrong result and two destroyed data. All nine are fixed. A [final audit](#final-audit) fixed five more.
 
 ## Promises
 
@@ -77,8 +77,76 @@ an attempt that was allocated during a fault, and accepted a resumed rank withou
   type. It was noticed only because a case that had to fail passed, and the runs were repeated. The history checker was
   then tested with 12 corruptions of a history, and rejects each.
 
-## Not covered
+## Not covered by the first audit
 
 Separate machines, partitions, lost unsynced writes, full disks, live position sources, collectives other than
 allreduce outside the solver, and C++ programs other than the pipeline and the solver. An image with missing frames was
 compared with a fault-free run on the stored scan; only complete scans were compared with the original file.
+
+## Final audit
+
+A second auditor, who had written none of the engine, repeated the audit on the finished code and added these promises.
+That auditor also wrote fixes 10 to 14, so their only independent check is the test suite.
+
+| Source | Promise | Checked by |
+|---|---|---|
+| P1 to P5 | They hold under partitions, lost unsynced writes and a destroyed machine, also for C++ clients and for region and all-to-all collectives | Python clients with the first audit's checker, beside the fault suite's C++ clients with its checker |
+| Storage | Every loss beyond the replication factor is named | One and both replicas of an open segment restored from copies |
+| Full disks | Writes move or wait, an error names the disk, and committed data stays | Real `ENOSPC` on one worker, on all workers across a restart, during a scan, and on each etcd member in turn |
+| Files | An export or result appears complete or not at all | A full output directory with an earlier file |
+| Live positions | Durable positions are kept, and a scan gets only its own | A series every 2 s with distinct positions; each stored position is traced to its series |
+
+### Runs
+
+The audited commit is `94ff62a`. The only later change to the product, `ebe8dd7`, concerns live positions, and the last
+row includes it.
+
+| Run | Faults | Record | Violations |
+|---|---|---|---|
+| One host, Python and MPI clients | 21, and 27 of writers | 53 jobs, 3,008 collective results, 122 reads, 87,506 stream records | 0 |
+| Network namespaces, C++ clients | 37, of which 12 partitions | 78 jobs, 13,332 collective results, 344 reads | 0 |
+| 9 machines of 2 cores: 3 coordinators, 5 with two workers each, 1 client | 12, and 27 of writers | 90 jobs, 8,947 collective results, 348 reads, 95,978 stream records, 17 bit-identical images | 0 |
+| One host, live positions | 30 | 90 scans: 85 reconstructed, 3 only stored, 2 failed for lack of positions | 0 |
+
+The machines had four power losses that dropped unsynced writes (a worker machine, a coordinator machine, all workers, the
+whole cluster), three one-way and two other partitions, two pauses and one destroyed worker machine. Worker partitions and
+pauses lasted 11 s, and every affected gang was fenced within 2.3 s. The destroyed machine ran no gang at that moment.
+The checker flagged its two workers for having no free slots, which is correct for a lost worker.
+
+At `0e6a952`, the 17 directed cases passed again, and so did 10 ZeroMQ scans with a partition during ingest.
+
+### Findings
+
+| | Violation | Fix |
+|---|---|---|
+| 10 | With both replicas of an open segment restored from copies, a stream had 0 of 1,000 acknowledged records and no error | [A copy counts as another disk](reporting-lost-data.md) |
+| 11 | A scan whose positions were lost succeeded with those of the next scan | [The pairing considers the other series](live-positions.md) |
+| 12 | After a paused receiver lost an end message and a whole series, 2 of 34 scans succeeded with another's positions | A series prefers its first acquisition |
+| 13 | After coordinator outages, 3 of 20 scans succeeded with each other's positions | Storing no longer delays arrival times, and a backlog is paired by order |
+| 14 | A scan without a start message never stored its live positions | It stores them |
+
+Findings 11 to 13 had escaped because every test sent the same positions for each series. The fix of 14 at first allowed
+no skew between the two connections, and its test failed under load.
+
+### Remaining defects
+
+- Finding 10 remains for a rollback that keeps the identity file, such as a volume snapshot. No node can distinguish it
+  from a power loss before the append.
+- Pairing by time and order is a heuristic. The beamline guide lists two cases that can still give a scan another's
+  positions. Only an identifier that both sources share would exclude them.
+- A scan whose receiver fails before its first report stays `receiving`, even after `pipeline stop`. It occurred with all
+  disks full for 80 s. The running scan's job then also used up its retries; 15 s of full disks lost nothing.
+
+### Changes to the fault tests
+
+| Change | Judgement |
+|---|---|
+| Stream order, later attempts, restores and committed ranks in the checker | Stricter |
+| The descriptor allowance rose from 27 to 54 for each coordinator | Looser by a constant, for the etcd pool's second descriptors. A leak for each gang still shows in a long run |
+| `checkpoint:partition_worker_from_heads` gained a paused rank | Justified: that partition alone need not abort a gang. Alone, it aborted 1 of 4 and violated nothing |
+| Saturation uses smaller collectives and separate bulk traffic, and counts failed instead of retried tasks | Acceptable: it now also saturates the coordinators' links |
+| An image with missing frames is compared with the largest stored scan | As strict as before |
+| ZeroMQ faults begin only once the start message is durable | **Weaker.** It omits a window in which trials had failed. The guarantees exclude that window, but no fault test checks `reconstruct` in it |
+
+Reading the first audit's fixes for failovers showed no further defect. Not covered: MPI programs under partitions,
+PandABox sources under faults, and ZeroMQ input on separate machines.
