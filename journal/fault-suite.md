@@ -32,9 +32,17 @@ nearly all came from partial partitions, in which the failed machine still reach
 | Link already cut at the launch | 8.9 s added | The first-contact timeout was sized for 400 machines | It scales with the gang |
 | Worker with a user's certificate | Retried forever | The coordinator took it for a client | A node checks its certificate's role at start |
 
-Not fixed: a receiver that fails before the detector's start message is durable takes the scan's geometry with it.
-`reconstruct` then waited for another series, or named the missing metadata. A detector does not repeat the message,
-so this is a stated limit, and the image scenario now starts its faults once the message is durable.
+A receiver that fails before the detector's start message is durable loses the scan's geometry, and `reconstruct`
+waited indefinitely for another series. We first delayed the scenario's faults until the message was durable, which
+only hid the hang. Now each receiver stores a restart count before it connects. `reconstruct` fails if a scan has no
+start message and a receiver has restarted, unless the scan was drained before any restart. Comparing the restart time
+with the seal time would not work, because the idle timeout can seal the scan before the replacement starts. The cost is
+a false error if `reconstruct` joins during a series that has no end message, and a receiver fails before the next
+series. The scenario has its earlier window again, and requires the error and a reconstruction with explicit geometry.
+
+A scan whose receiver failed before reporting it stayed `receiving`, because the controller found new scans only in
+reports. It now also lists the scans after each receiver restart and at the stop, and ends a scan that no report has
+named for the idle timeout. The stream's own idle timeout does not apply to an empty stream.
 
 ## Mistakes in the suite
 

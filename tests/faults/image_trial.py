@@ -6,14 +6,8 @@ import time
 
 from faults.fault_injector import FaultInjector
 from faults.network import CLIENT_MACHINE
-from support.cluster import (
-    DEFAULT_TIMEOUT_SECONDS,
-    LOCKSTEP,
-    get_gang_stage,
-    run_lockstep,
-    run_program,
-    wait_until,
-)
+from support.cluster import DEFAULT_TIMEOUT_SECONDS, LOCKSTEP, get_gang_stage, run_lockstep, run_program
+from support.scans import wait_for_report
 
 SOURCES = ("file", "stored_scan", "zeromq")
 FRAME_COUNT = 300
@@ -22,6 +16,8 @@ SCAN_ARGUMENTS = ["--frames", FRAME_COUNT, "--object-size", 256, "--probe-size",
 SCAN_ARGUMENTS += ["--detector-height", 80, "--detector-width", 96]
 COMPARED_DATASETS = ("object/data", "probe/data", "frames/frame_index")
 STORED_SCAN_NAME = "reference"
+GEOMETRY_ARGUMENTS = ["--energy", 10_000, "--distance", 2, "--pixel-size", 75e-6]
+LOST_START_ERROR = "a receiver failed before the detector's start message was durable"
 
 
 class ImageTrials:
@@ -52,8 +48,6 @@ class ImageTrials:
         name, generator = self._runner.generate_name(source), self._runner.generator
         injector = FaultInjector(self._cluster, plan, generator)
         command = self._start_reconstruction(*self._open_source(source, name))
-        if source == "zeromq":  # Without its start message, a scan is stored but not reconstructed.
-            wait_until(lambda: self._is_start_message_durable(name))
         time.sleep(generator.uniform(0, SCAN_SECONDS if source == "zeromq" else self._solver_seconds / 2))
         stage_kind, processes = generator.choice(list(self._list_running_stages()) or [("client", [])])
         process = generator.choice(processes or [{"pid": None, "worker_id": None}])
@@ -81,7 +75,29 @@ class ImageTrials:
             fields.update(frame_counts=report["frame_counts"], job_id=report["job_id"])
             fields.update(duration_seconds=report["scan_to_result_seconds"])
             violations = list(self._check_result(source, name, report["frame_counts"]))
+        elif source == "zeromq" and LOST_START_ERROR in errors:
+            fields["frame_counts"], violations = self._reconstruct_without_start_message(name, errors)
+            fields["is_start_message_lost"] = True
         self._runner.record_result("image", name=name, violations=violations, **fields)
+
+    def _reconstruct_without_start_message(self, name, errors):
+        """Return the frame counts and the violations of the stored scan with explicit geometry."""
+        scan = self._find_largest_scan(name)
+        command = self._start_reconstruction(
+            scan["name"], "--positions", self._positions_file, *GEOMETRY_ARGUMENTS
+        )
+        frame_counts = wait_for_report(command)["frame_counts"]
+        expected_texts = [scan["name"], *GEOMETRY_ARGUMENTS[::2]]
+        error = errors.splitlines()[-1]
+        violations = [f"the error does not name {text}" for text in expected_texts if text not in error]
+        stored_count = scan["record_count"]
+        if (frame_counts["used"], frame_counts["missing"]) != (stored_count, FRAME_COUNT - stored_count):
+            violations.append(f"the frame counts of {stored_count} stored frames are {frame_counts}")
+        return frame_counts, violations
+
+    def _find_largest_scan(self, pipeline_name):
+        datasets = self._cluster.run_json("data", "list", f"{pipeline_name}/")["datasets"]
+        return max(datasets, key=lambda dataset: dataset["record_count"])
 
     def _check_result(self, source, name, frame_counts):
         image = self._read_image()
@@ -90,8 +106,7 @@ class ImageTrials:
             yield f"the frame counts of {FRAME_COUNT} sent frames are {frame_counts}"
         expected_image = self._expected_image
         if missing_count > 0:  # A fault-free run on the stored scan uses every durable frame.
-            datasets = self._list_datasets(name)
-            scan_name = max(datasets, key=lambda dataset: dataset["record_count"])["name"]
+            scan_name = self._find_largest_scan(name)["name"]
             expected_image = self._reconstruct(scan_name, "--positions", self._positions_file)
         if image != expected_image:
             yield "the image differs from the fault-free image"
@@ -116,13 +131,6 @@ class ImageTrials:
             "--idle-timeout",
             10,
         ]
-
-    def _list_datasets(self, pipeline_name):
-        return self._cluster.run_json("data", "list", f"{pipeline_name}/")["datasets"]
-
-    def _is_start_message_durable(self, pipeline_name):
-        datasets = self._list_datasets(pipeline_name)
-        return any(entry["name"].endswith("/description") and entry["record_count"] for entry in datasets)
 
     def _list_running_stages(self):
         """Yield the kind and the processes of each stage of the reconstruction that has processes."""

@@ -1,10 +1,12 @@
 """`lockstep reconstruct` of a detector's stream."""
 
+import os
+import signal
 import time
 
 import pytest
 
-from support.cluster import run_lockstep
+from support.cluster import kill_process, run_lockstep, wait_until
 from support.scans import SMALL_SCAN_ARGUMENTS, read_image, start_simulator, wait_for_failure, wait_for_report
 
 
@@ -69,6 +71,56 @@ def test_skips_an_earlier_series_and_ends_without_an_end_message(start_detector,
     assert (counts["expected"], counts["used"], counts["missing"]) == (100, 90, 10)
     earlier_series = start_reconstruction("partial/6-test", energy=10_000, distance=2, pixel_size=75e-6)
     assert wait_for_report(earlier_series)["frame_counts"]["used"] == 3
+
+
+def wait_for_receiver_pid(cluster, pipeline_name):
+    (job,) = (job for job in cluster.list_jobs() if job["name"] == f"pipeline {pipeline_name}")
+
+    def list_pids():
+        tasks = cluster.get_job(job["job_id"])["stages"][0]["running_tasks"]
+        return [task["pid"] for task in tasks if task["pid"]]
+
+    return wait_until(list_pids)[0]
+
+
+def test_start_message_lost_with_its_receiver_fails_the_command(
+    shared_cluster, start_detector, start_reconstruction
+):
+    detector = start_detector()
+    process = start_reconstruction(detector.address, name="lost")
+    detector.wait_for_connections(1)
+    receiver_pid = wait_for_receiver_pid(shared_cluster, "lost")
+    os.kill(receiver_pid, signal.SIGSTOP)
+    detector.send_start(1)
+    detector.send_frames(1, range(10))
+    assert shared_cluster.run_json("data", "list", "lost/")["datasets"] == []
+    kill_process(receiver_pid)
+    detector.wait_for_connections(1)
+    detector.send_frames(1, range(10, 100))
+    detector.send_end(1)
+    error = wait_for_failure(process)
+    for expected_text in ("a receiver failed", "lost/1-test", "--energy", "--distance", "--pixel-size"):
+        assert expected_text in error
+    process = start_reconstruction("lost/1-test", energy=10_000, distance=2, pixel_size=75e-6)
+    counts = wait_for_report(process)["frame_counts"]
+    assert (counts["used"], counts["missing"]) == (90, 10)
+
+
+def test_waits_for_the_next_series_after_joining_during_a_series(
+    shared_cluster, start_detector, start_reconstruction
+):
+    detector = start_detector()
+    process = start_reconstruction(detector.address, name="joined")
+    detector.wait_for_connections(1)
+    detector.send_frames(1, range(90, 100))
+    detector.send_end(1)
+    assert any("without a start message" in line for line in process.stderr)
+    # A failure after the end of series 1 is not the cause of its missing start message.
+    kill_process(wait_for_receiver_pid(shared_cluster, "joined"))
+    detector.wait_for_connections(1)
+    assert shared_cluster.run_json("pipeline", "status", "joined")["state"] == "running"
+    detector.send_series(2)
+    assert wait_for_report(process)["frame_counts"]["used"] == 100
 
 
 def test_malformed_message_fails_the_command_and_loses_no_frame(

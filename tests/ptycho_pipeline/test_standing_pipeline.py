@@ -7,6 +7,7 @@ import h5py
 import pytest
 import zmq
 
+import lockstep
 from support.cluster import kill_process, run_lockstep, wait_until
 from support.scans import bind_socket, read_image
 
@@ -275,6 +276,19 @@ def test_stop_during_a_scan_reconstructs_its_frames(start_detector, start_pipeli
     pipeline.wait_for_frames(50)
     pipeline.cluster.run("pipeline", "stop", pipeline.name)
     assert pipeline.read_used_frames(1) == list(range(50))
+
+
+@pytest.mark.parametrize("is_stopped, idle_timeout", [(False, 1), (True, 600)])
+def test_unreported_scan_of_a_failed_receiver_ends(start_detector, start_pipeline, is_stopped, idle_timeout):
+    pipeline = start_pipeline(detector=start_detector().address, idle_timeout=idle_timeout)
+    cluster = pipeline.cluster
+    # A receiver leaves this state if it fails between create_stream and its next report.
+    with lockstep.connect(cluster.client_file) as client:
+        client.create_stream(f"{pipeline.name}/1-test", is_raw=True, idle_timeout_seconds=idle_timeout)
+    kill_process(wait_until(lambda: cluster.get_job(pipeline.job_id)["stages"][0]["running_tasks"][0]["pid"]))
+    if is_stopped:
+        cluster.run("pipeline", "stop", pipeline.name)
+    wait_until(lambda: cluster.run_json("pipeline", "status", pipeline.name)["scans"][0]["state"] == "stored")
 
 
 def test_scan_survives_the_leader_and_the_worker_of_its_receiver(

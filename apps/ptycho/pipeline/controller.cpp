@@ -37,9 +37,7 @@ class Controller {
     LOCKSTEP_ASSIGN_OR_RETURN(const auto scans, list_scans(context_.client, context_.options.name));
     if (context_.options.reuses_probe) LOCKSTEP_RETURN_IF_ERROR(restore_latest_probe(scans));
     context_.has_started_scan = std::ranges::any_of(scans, &ScanStatus::is_selected);
-    for (const ScanStatus& scan : scans) {
-      if (!scan.is_finished) start_scan(scan.name);
-    }
+    start_unfinished_scans(scans);
     LOCKSTEP_RETURN_IF_ERROR(wait_until([this] { return update_scans(); }));
     return context_.live_positions ? context_.live_positions->stop_recording() : Status();
   }
@@ -64,6 +62,12 @@ class Controller {
     scans_[name] = std::async(std::launch::async, [this, name] { return process_scan(context_, name); });
   }
 
+  void start_unfinished_scans(const std::vector<ScanStatus>& scans) {
+    for (const ScanStatus& scan : scans) {
+      if (!scan.is_finished) start_scan(scan.name);
+    }
+  }
+
   /// Returns whether the pipeline has stopped.
   Result<bool> update_scans() {
     LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, store_.read_state());
@@ -72,6 +76,15 @@ class Controller {
     if (is_ready && !state.is_controller_ready) LOCKSTEP_RETURN_IF_ERROR(store_.set_controller_ready());
     const std::set<std::string> open_names = state.list_open_scans();
     for (const std::string& name : open_names) start_scan(name);
+    const auto has_stopped = [](const auto& entry) { return entry.second.has_stopped; };
+    const bool have_receivers_stopped =
+        state.is_stopping && std::ranges::all_of(state.receivers, has_stopped);
+    // A failed receiver may have created a scan that no report names.
+    const std::pair receiver_state(state.count_receiver_restarts(), have_receivers_stopped);
+    if (std::exchange(listed_receiver_state_, receiver_state) != receiver_state) {
+      LOCKSTEP_ASSIGN_OR_RETURN(const auto scans, list_scans(context_.client, context_.options.name));
+      start_unfinished_scans(scans);
+    }
     // The last report of a stopped receiver can name a scan forever, so `scans_` need not become empty.
     bool have_all_ended = true;
     for (auto entry = scans_.begin(); entry != scans_.end();) {
@@ -80,13 +93,14 @@ class Controller {
       have_all_ended &= has_ended;
       entry = has_ended && !open_names.contains(entry->first) ? scans_.erase(entry) : std::next(entry);
     }
-    const auto has_stopped = [](const auto& entry) { return entry.second.has_stopped; };
-    return state.is_stopping && have_all_ended && std::ranges::all_of(state.receivers, has_stopped);
+    return have_receivers_stopped && have_all_ended;
   }
 
   ControllerContext context_;
   const PipelineStore store_;
   std::map<std::string, std::shared_future<Status>> scans_;
+  /// The restart count, and whether all receivers had stopped, when the scans were last listed.
+  std::pair<uint32_t, bool> listed_receiver_state_;
 };
 
 }  // namespace

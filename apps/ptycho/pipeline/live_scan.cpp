@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 namespace lockstep::ptycho {
 namespace {
 
@@ -9,6 +11,24 @@ namespace {
 constexpr Duration kMalformedStreamTimeout = std::chrono::seconds(3);
 
 constexpr Duration kStopTimeout = std::chrono::seconds(5);
+
+/// Returns kDataLoss if a receiver failure explains a missing start message and no other series is in
+/// progress.
+Status check_start_messages(const std::vector<ScanStatus>& scans, const PipelineState& state) {
+  const auto is_skipped = [](const ScanStatus& scan) { return scan.is_finished && !scan.is_selected(); };
+  if (state.count_receiver_restarts() == 0 || !std::ranges::all_of(scans, is_skipped)) return {};
+  const ScanStatus* largest_scan = nullptr;
+  for (const ScanStatus& scan : scans) {
+    if (scan.is_drained_without_restart) continue;
+    if (largest_scan == nullptr || scan.frame_count > largest_scan->frame_count) largest_scan = &scan;
+  }
+  if (largest_scan == nullptr) return {};
+  return make_error(ErrorCode::kDataLoss,
+                    "a receiver failed before the detector's start message was durable; {0} frames are "
+                    "stored as {1}; run `lockstep reconstruct {1}` with --positions, --energy, --distance "
+                    "and --pixel-size",
+                    largest_scan->frame_count, largest_scan->name);
+}
 
 class LiveScanMonitor {
  public:
@@ -35,6 +55,7 @@ class LiveScanMonitor {
     scan.message_status = state.check_messages();
     // A failed scan is reported only once its positions are stored, so that it can be reconstructed again.
     if (scan.status.error.empty() ? scan.status.seal_time > 0 : scan.status.is_finished) return true;
+    LOCKSTEP_RETURN_IF_ERROR(check_start_messages(scans, state));
     if (job.has_ended()) {
       return scan.message_status.ok() ? Status(ErrorCode::kCancelled, "the pipeline was stopped")
                                       : scan.message_status;

@@ -7,9 +7,10 @@ namespace lockstep::ptycho {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SeriesReport, start_time, end_time, end_frame_index, is_superseded,
                                    is_repeated, is_drained)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReceiverReport, has_stopped, malformed_message_count,
-                                   malformed_message_error, series)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ScanStatus, job_id.value, end_time, seal_time, error, is_finished)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReceiverReport, has_stopped, restart_count,
+                                                malformed_message_count, malformed_message_error, series)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanStatus, job_id.value, end_time, seal_time, error,
+                                                is_drained_without_restart, is_finished)
 
 namespace {
 
@@ -85,6 +86,12 @@ Status PipelineState::check_messages() const {
   if (message_count == 0) return {};
   return make_error(ErrorCode::kInvalidArgument, "{} malformed detector message{}: {}", message_count,
                     message_count == 1 ? "" : "s", error);
+}
+
+uint32_t PipelineState::count_receiver_restarts() const {
+  uint32_t restart_count = 0;
+  for (const auto& [index, receiver] : receivers) restart_count += receiver.restart_count;
+  return restart_count;
 }
 
 Result<PipelineState> PipelineStore::read_state() const {

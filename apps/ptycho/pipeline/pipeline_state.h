@@ -23,6 +23,7 @@ struct SeriesReport {
 
 struct ReceiverReport {
   bool has_stopped = false;
+  uint32_t restart_count = 0;  ///< The number of failed predecessors with this instance index.
   uint64_t malformed_message_count = 0;
   std::string malformed_message_error;         ///< Of the latest one.
   std::map<std::string, SeriesReport> series;  ///< By scan name.
@@ -43,6 +44,7 @@ struct PipelineState {
   SeriesReport combine_reports(const std::string& scan_name, uint32_t first_index, uint32_t end_index) const;
   /// Returns kInvalidArgument if a receiver has discarded a message.
   Status check_messages() const;
+  uint32_t count_receiver_restarts() const;
 };
 
 /// A handle to the state of one pipeline, which must not outlive its Client.
@@ -68,6 +70,8 @@ struct ScanStatus {
   double end_time = 0;
   double seal_time = 0;
   std::string error;
+  /// All receivers drained the scan before any of them was restarted.
+  bool is_drained_without_restart = false;
   bool is_finished = false;  ///< The controller has nothing more to do.
   uint64_t frame_count = 0;  ///< Including duplicates. Not stored.
   uint64_t size_bytes = 0;   ///< Of one replica. Not stored.

@@ -146,7 +146,12 @@ Status run_receiver(Task& task) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto client, Client::connect());
   const PipelineStore store(*client, options.name);
   LOCKSTEP_ASSIGN_OR_RETURN(PipelineState state, store.read_state());
-  SeriesTable table(*client, options, task.task_index(), state.receivers[task.task_index()]);
+  const bool is_restart = state.receivers.contains(task.task_index());
+  ReceiverReport& report = state.receivers[task.task_index()];
+  if (is_restart) ++report.restart_count;
+  // The report is stored before the socket connects, so every failure that can lose a message is counted.
+  LOCKSTEP_RETURN_IF_ERROR(store.set_receiver_report(task.task_index(), report));
+  SeriesTable table(*client, options, task.task_index(), report);
   SocketReader reader(options, task.task_index(), table);
   std::future<Status> reading = std::async(std::launch::async, [&] { return reader.read_messages(); });
   Status status = publish_reports(task, store, table, reader, reading);

@@ -84,15 +84,28 @@ class ScanProcessor {
 
   /// Returns whether the scan has ended.
   Result<bool> refresh_scan() {
-    const SeriesReport report =
-        context_.state.load()->combine_reports(status_.name, 0, options_.get_receiver_count());
+    const std::shared_ptr<const PipelineState> state = context_.state.load();
+    const SeriesReport report = state->combine_reports(status_.name, 0, options_.get_receiver_count());
     start_time_ = std::max(start_time_, report.start_time);
     status_.end_time = std::max(status_.end_time, report.end_time);
     LOCKSTEP_ASSIGN_OR_RETURN(const DatasetInfo stream, client_.get_dataset(status_.name));
     creation_time_ = stream.creation_time;
     status_.frame_count = stream.record_count;
     if (needs_live_positions()) context_.live_positions->update_series(get_extent());
-    return report.is_drained || stream.is_sealed;
+    status_.is_drained_without_restart |= report.is_drained && state->count_receiver_restarts() == 0;
+    // No receiver drains an unreported scan, and the stream's own idle_timeout requires a record.
+    if (state->list_open_scans().contains(status_.name)) last_report_time_ = Clock::now();
+    return report.is_drained || stream.is_sealed ||
+           Clock::now() - last_report_time_ > options_.receiver.idle_timeout;
+  }
+
+  /// A receiver can fail after it creates the description stream and before it appends the metadata.
+  Result<bool> is_start_message_durable() const {
+    if (start_time_ > 0 || description_.metadata.frame_count > 0) return true;
+    const Result<DatasetInfo> stream = client_.get_dataset(scan_.get_description_name());
+    if (stream.status().code() == ErrorCode::kNotFound) return false;
+    LOCKSTEP_RETURN_IF_ERROR(stream.status());
+    return stream->record_count > 0;
   }
 
   Status wait_for_metadata() {
@@ -102,8 +115,7 @@ class ScanProcessor {
       LOCKSTEP_ASSIGN_OR_RETURN(description_, scan_.read_description());
       return has_ended || description_.metadata.detector_shape.pixel_count() > 0;
     }));
-    has_start_message_ =
-        client_.get_dataset(scan_.get_description_name()).status().code() != ErrorCode::kNotFound;
+    LOCKSTEP_ASSIGN_OR_RETURN(has_start_message_, is_start_message_durable());
     return {};
   }
 
@@ -227,6 +239,7 @@ class ScanProcessor {
   bool has_start_message_ = false;
   double start_time_ = 0;
   double creation_time_ = 0;
+  TimePoint last_report_time_ = Clock::now();
 };
 
 }  // namespace
