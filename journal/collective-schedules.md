@@ -47,6 +47,8 @@ MPI: 4.9 against 3.6 ms at 1 MB, and 367 against 252 ms at 64 MB. On another hos
 
 The schedule matters less than the footprint: 32 ranks with four 2 MiB segments each do not fit in the cache. Up to 32 ranks on
 one host, buffers above 2 MiB now use segments of 256 KiB per local rank. The number in flight made no clear difference.
+On a third host, three alternating passes still gave 261 against 233 ms at 64 MB, and ring schedules with segments of 1 to 4 MiB
+were within the noise of the default. No profile was taken.
 
 An intermediate version compared the rank count with each rank's CPU affinity. Ranks with different affinities would have
 chosen different schedules, so the threshold is a constant.

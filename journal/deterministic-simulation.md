@@ -22,7 +22,8 @@ failures:
 After these and later changes, 977 million steps (33 s) gave no crash and no wrong result, and **one violation of P3**.
 In seed 93,583 a worker lost power. The root of the gang's tree lost power 5.5 s later, before it could pass on the
 abort. The only coordinator was paused for 12 s. The other nodes count their own timeout of up to 6.5 s from the second
-failure, so they still ran 10 s after the first. [Heartbeats now spread the longest silence](heartbeat-timeouts.md), and the seed passes.
+failure, so they still ran 10 s after the first. [Heartbeats now spread the longest silence](heartbeat-timeouts.md), and a third run
+of all 100,000 seeds gave no violation.
 
 ## Removing safety checks
 

@@ -58,7 +58,8 @@ stopped after 90 s. The second took the time of one scan, 11.4 s, and rounded it
 grew from 12 s to 52 s. Overlap on every scan and constant latency leave a window of about 2 s for the period, and I
 chose its lower edge without counting the CPU time of the next scan's ingest. Once a backlog exists, the next gang's
 reservation takes slots from the background load and two gangs share the cores; a result then came only every 16 s.
-Still to try: a period of 14 s, and a pipeline that solves one scan at a time.
+A period of 14 s ran on a slower machine, where the first scan took 14.1 s, so it repeated the mistake: latency reached 102 s.
+Still to try: a period derived from a first scan on the same machine, and a pipeline that solves one scan at a time.
 
 ## The dense model
 
