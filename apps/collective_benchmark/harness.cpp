@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "collective_benchmark/checked_case.h"
+#include "lockstep/statistics.h"
 
 namespace lockstep::collective_benchmark {
 namespace {
@@ -63,11 +64,10 @@ Result<std::string> measure_case(Backend& backend, std::string_view name, size_t
   for (float& sample : samples) {
     LOCKSTEP_ASSIGN_OR_RETURN(sample, measure_sample(backend, checked_case, ++seed, call_count));
   }
-  std::ranges::sort(samples);
   return fmt::format(R"({{"operation": "{}", "size_bytes": {}, "rank_count": {}, "median_seconds": {}, )"
                      R"("maximum_seconds": {}, "first_seconds": {}}})",
-                     name, size_bytes, backend.rank_count(), samples[repeat_count / 2], samples.back(),
-                     first_seconds);
+                     name, size_bytes, backend.rank_count(), compute_median(samples),
+                     std::ranges::max(samples), first_seconds);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "load/distributions.h"
+#include "lockstep/statistics.h"
 
 namespace lockstep::load {
 namespace {
@@ -68,10 +69,10 @@ void QueueTimeStatistics::add_queue_time(uint32_t rank_count, double seconds) {
 
 std::vector<QueueTimeSummary> QueueTimeStatistics::summarize_classes() const {
   std::vector<QueueTimeSummary> summaries;
-  for (auto [class_index, seconds] : seconds_by_class_) {
-    std::sort(seconds.begin(), seconds.end());
+  for (const auto& [class_index, seconds] : seconds_by_class_) {
     summaries.push_back({std::string(kJobClasses[class_index].second), seconds.size(),
-                         seconds[seconds.size() / 2], seconds[seconds.size() * 95 / 100], seconds.back()});
+                         compute_median(seconds), compute_quantile(seconds, 0.95),
+                         std::ranges::max(seconds)});
   }
   return summaries;
 }

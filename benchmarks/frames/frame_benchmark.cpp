@@ -6,6 +6,7 @@
 #include <ctime>
 #include <functional>
 
+#include "lockstep/statistics.h"
 #include "ptycho/filter/frame_filter.h"
 #include "ptycho/formats/messages/stream_v2_encoder.h"
 #include "ptycho/formats/sparse_block.h"
@@ -156,8 +157,8 @@ class FrameBenchmark {
       }
       rate = sum_sizes(&Frame::raw) / 1e9 * CLOCKS_PER_SEC / static_cast<double>(std::clock() - start);
     }
-    std::ranges::sort(rates);
-    fmt::print("  {:<32} {:6.1f} GB/s median, {:5.1f} worst\n", name, rates[kRepeatCount / 2], rates.front());
+    fmt::print("  {:<32} {:6.1f} GB/s median, {:5.1f} worst\n", name, compute_median(rates),
+               std::ranges::min(rates));
   }
 
   FrameShape shape_;

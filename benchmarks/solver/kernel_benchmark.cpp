@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "lockstep/statistics.h"
 #include "lockstep/types.h"
 #include "ptycho/simulation/simulator.h"
 #include "ptycho/solver/kernel/frame_kernel.h"
@@ -22,10 +23,10 @@ double measure_frames(std::string_view name, size_t frame_count, const std::func
     for (size_t frame = 0; frame < frame_count; ++frame) process(frame);
     microseconds.push_back(to_seconds(Clock::now() - start) * 1e6 / static_cast<double>(frame_count));
   }
-  std::ranges::sort(microseconds);
-  fmt::print("  {:<24} minimum {:7.1f} us, median {:7.1f} us, maximum {:7.1f} us", name, microseconds.front(),
-             microseconds[kRepeatCount / 2], microseconds.back());
-  return microseconds[kRepeatCount / 2];
+  const double median = compute_median(microseconds);
+  fmt::print("  {:<24} minimum {:7.1f} us, median {:7.1f} us, maximum {:7.1f} us", name,
+             std::ranges::min(microseconds), median, std::ranges::max(microseconds));
+  return median;
 }
 
 double measure_fftw(const SimulationOptions& options) {

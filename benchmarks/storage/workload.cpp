@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <csignal>
 
+#include "lockstep/statistics.h"
+
 namespace lockstep::storage_benchmark {
 namespace {
 
@@ -38,11 +40,10 @@ Status check_equal(std::string_view name, uint64_t actual, uint64_t expected) {
   return make_error(ErrorCode::kDataLoss, "{} is {}, expected {}", name, actual, expected);
 }
 
-std::string describe_durations(std::vector<double> seconds) {
+std::string describe_durations(const std::vector<double>& seconds) {
   if (seconds.empty()) return "no samples";
-  std::ranges::sort(seconds);
-  return fmt::format("median {:.1f} ms, p99 {:.1f} ms, maximum {:.1f} ms", 1e3 * seconds[seconds.size() / 2],
-                     1e3 * seconds[seconds.size() * 99 / 100], 1e3 * seconds.back());
+  return fmt::format("median {:.1f} ms, p99 {:.1f} ms, maximum {:.1f} ms", 1e3 * compute_median(seconds),
+                     1e3 * compute_quantile(seconds, 0.99), 1e3 * std::ranges::max(seconds));
 }
 
 Result<JobInfo> wait_for_success(Client& client, JobId job_id) {

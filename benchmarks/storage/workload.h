@@ -15,7 +15,7 @@ Result<uint64_t> verify_record(ByteSpan record);
 Status check_equal(std::string_view name, uint64_t actual, uint64_t expected);
 
 /// Returns the median, the 99th percentile and the maximum, in milliseconds.
-std::string describe_durations(std::vector<double> seconds);
+std::string describe_durations(const std::vector<double>& seconds);
 inline double get_seconds_since(TimePoint start_time) { return to_seconds(Clock::now() - start_time); }
 /// For times that are compared between machines.
 inline double get_unix_time() { return to_seconds(std::chrono::system_clock::now().time_since_epoch()); }

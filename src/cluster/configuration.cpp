@@ -1,6 +1,5 @@
 #include "cluster/configuration.h"
 
-#include <sched.h>
 #include <unistd.h>
 
 #include <climits>
@@ -8,6 +7,7 @@
 #include "cluster/credentials.h"
 #include "cluster/limits.h"
 #include "cluster/toml_file.h"
+#include "lockstep/core_count.h"
 
 namespace lockstep {
 namespace {
@@ -22,11 +22,6 @@ std::string get_host_name() {
 
 std::string get_reachable_host(const std::string& listen_host) {
   return is_wildcard_address(listen_host) ? get_host_name() : listen_host;
-}
-
-int count_usable_cores() {
-  cpu_set_t cores;
-  return ::sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : CPU_SETSIZE;
 }
 
 void read_worker_addresses(TomlReader& reader, const WorkerOverrides& overrides,

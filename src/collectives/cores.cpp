@@ -5,12 +5,6 @@
 namespace lockstep::collectives {
 namespace {
 
-cpu_set_t get_allowed_cores() {
-  cpu_set_t cores{};
-  sched_getaffinity(0, sizeof(cores), &cores);
-  return cores;
-}
-
 uint64_t publish_core_number(SharedCounter& published) {
   const uint64_t core_number = sched_getcpu() + 1;
   if (published != core_number) published.store(core_number);
@@ -18,14 +12,6 @@ uint64_t publish_core_number(SharedCounter& published) {
 }
 
 }  // namespace
-
-uint32_t get_core_count() {
-  static const uint32_t kCoreCount = [] {
-    const cpu_set_t cores = get_allowed_cores();
-    return std::max(CPU_COUNT(&cores), 1);
-  }();
-  return kCoreCount;
-}
 
 void leave_shared_core(const Topology& topology, const NodeMemory& memory) {
   SharedCounter& published = memory.get_rank_control(topology.local_rank).core_number;
@@ -35,7 +21,8 @@ void leave_shared_core(const Topology& topology, const NodeMemory& memory) {
     sharing_rank_count += memory.get_rank_control(local_rank).core_number == own_core_number;
   }
   if (sharing_rank_count == 1) return;
-  const cpu_set_t allowed_cores = get_allowed_cores();
+  cpu_set_t allowed_cores{};
+  sched_getaffinity(0, sizeof(allowed_cores), &allowed_cores);
   cpu_set_t free_cores = allowed_cores;
   for (uint32_t local_rank = 0; local_rank < topology.local_rank_count; ++local_rank) {
     if (const uint64_t number = memory.get_rank_control(local_rank).core_number)

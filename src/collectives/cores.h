@@ -5,9 +5,6 @@
 
 namespace lockstep::collectives {
 
-/// Returns the number of cores that this process could use at the first call.
-uint32_t get_core_count();
-
 /// Moves the calling thread to a core without a local rank if another local rank last yielded on its core.
 /// The kernel can leave two polling ranks on one core for a second while another core is idle. The thread's
 /// affinity is unchanged afterwards, because other jobs share the machine.

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "collectives/cores.h"
+#include "lockstep/core_count.h"
 
 namespace lockstep::collectives {
 namespace {
@@ -29,7 +30,7 @@ ProgressEngine::ProgressEngine(const Topology& topology, NodeMemory& memory, Pol
       poller_(poller),
       executor_(executor),
       messenger_(messenger),
-      has_dedicated_core_(std::max(host_rank_count, topology.local_rank_count) <= get_core_count()) {}
+      has_dedicated_core_(std::max(host_rank_count, topology.local_rank_count) <= count_usable_cores()) {}
 
 ProgressEngine::~ProgressEngine() {
   if (!background_thread_.joinable()) return;

@@ -2,8 +2,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-#include <thread>
-
+#include "lockstep/core_count.h"
 #include "worker/pmi1_front_end.h"
 #include "worker/pmix_front_end.h"
 #include "worker/process_setup.h"
@@ -63,8 +62,7 @@ Environment make_library_defaults(const proto::LaunchGang& launch, const std::st
     environment["OMPI_MCA_btl_tcp_if_include"] = "lo";
     environment["GLOO_SOCKET_IFNAME"] = "lo";
   }
-  if (count_host_ranks(launch) > std::thread::hardware_concurrency())
-    environment["OMPI_MCA_mpi_yield_when_idle"] = "1";
+  if (count_host_ranks(launch) > count_usable_cores()) environment["OMPI_MCA_mpi_yield_when_idle"] = "1";
   return environment;
 }
 

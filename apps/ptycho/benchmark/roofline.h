@@ -1,15 +1,14 @@
 // The least time that the hardware allows for each phase of a scan (docs/performance/scan.md).
 #pragma once
 
-#include <thread>
-
+#include "lockstep/core_count.h"
 #include "ptycho/benchmark/benchmark_run.h"
 
 namespace lockstep::ptycho {
 
 /// Of one host. The defaults describe this host, with loopback TCP as its network.
 struct HardwareLimits {
-  uint32_t core_count = std::thread::hardware_concurrency();
+  uint32_t core_count = count_usable_cores();
   double network_megabytes_per_second = 10'000;  ///< In each direction.
   double disk_megabytes_per_second = 400;        ///< With fsync.
 };

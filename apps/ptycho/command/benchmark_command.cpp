@@ -1,3 +1,4 @@
+#include "lockstep/statistics.h"
 #include "ptycho/benchmark/verification.h"
 #include "ptycho/command/report.h"
 #include "ptycho/simulation/image_error.h"
@@ -47,10 +48,9 @@ Report summarize_pipeline(const std::vector<ScanMeasurement>& scans, std::vector
     reports[index]["overlap_seconds"] = std::max(0.0, previous_result_time - scan.scheduled_start_time);
     previous_result_time = scan.scheduled_end_time + latencies.back();
   }
-  std::ranges::sort(latencies);
   return {{"scans", reports},
-          {"median_seconds", (latencies[(latencies.size() - 1) / 2] + latencies[latencies.size() / 2]) / 2},
-          {"maximum_seconds", latencies.back()}};
+          {"median_seconds", compute_median(latencies)},
+          {"maximum_seconds", std::ranges::max(latencies)}};
 }
 
 void add_cluster_figures(const Workload& workload, const RunMeasurement& run, Report& report) {

@@ -1,5 +1,4 @@
-#include <thread>
-
+#include "lockstep/core_count.h"
 #include "ptycho/command/report.h"
 #include "ptycho/formats/files/position_file.h"
 #include "ptycho/formats/files/result_file.h"
@@ -18,7 +17,7 @@ constexpr uint32_t kMaximumTemporaryWorkerCount = 64;
 /// A temporary cluster has a spare worker, and by default runs one rank per core.
 Result<ClusterSession> open_cluster(const GlobalOptions& global, ReconstructionOptions& options) {
   uint32_t& rank_count = options.parameters.rank_count;
-  if (global.cluster_file.empty() && rank_count == 0) rank_count = std::thread::hardware_concurrency();
+  if (global.cluster_file.empty() && rank_count == 0) rank_count = count_usable_cores();
   LocalClusterOptions cluster;
   cluster.worker_count =
       std::clamp(rank_count / cluster.slot_count + 2, cluster.worker_count, kMaximumTemporaryWorkerCount);

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <thread>
 
+#include "lockstep/core_count.h"
 #include "ptycho/stages/scan_records.h"
 
 namespace lockstep::ptycho {
@@ -69,7 +70,7 @@ uint64_t pregenerate_frames(const ScanSimulator& simulator, DetectorSeries& seri
       records[indices[index]] = record;
     }
   };
-  std::vector<std::jthread> threads(std::max(1u, std::thread::hardware_concurrency()));
+  std::vector<std::jthread> threads(count_usable_cores());
   for (std::jthread& thread : threads) thread = std::jthread(generate_frames);
   threads.clear();
 

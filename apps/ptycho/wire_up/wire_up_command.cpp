@@ -4,15 +4,12 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "lockstep/statistics.h"
+
 namespace lockstep::ptycho {
 namespace {
 
 using Json = nlohmann::ordered_json;
-
-double compute_median(std::vector<double> samples) {
-  std::sort(samples.begin(), samples.end());
-  return (samples[(samples.size() - 1) / 2] + samples[samples.size() / 2]) / 2;
-}
 
 Json summarize_report(const WireUpOptions& options, const WireUpReport& report) {
   std::vector<double> samples;

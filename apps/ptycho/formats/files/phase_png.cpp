@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "lockstep/statistics.h"
 #include "ptycho/formats/files/file_io.h"
 
 namespace lockstep::ptycho {
@@ -34,13 +35,6 @@ ComplexImage crop_scanned_area(const SolverResult& result) {
   return area;
 }
 
-float get_quantile(std::vector<float> values, double fraction) {
-  const auto quantile =
-      values.begin() + static_cast<ptrdiff_t>(fraction * static_cast<double>(values.size()));
-  std::ranges::nth_element(values, quantile);
-  return *quantile;
-}
-
 /// The phase is relative to the mean, whose own phase is arbitrary. Outliers do not reduce the contrast.
 std::vector<uint8_t> convert_phase_to_grey(std::span<const Complex> values) {
   constexpr double kClippedFraction = 0.005;
@@ -52,8 +46,8 @@ std::vector<uint8_t> convert_phase_to_grey(std::span<const Complex> values) {
     const float phase = std::arg(multiply_finite(value, rotation));
     return std::isnan(phase) ? 0 : phase;
   });
-  const float black_phase = get_quantile(phases, kClippedFraction);
-  const float scale = 256 / std::max(get_quantile(phases, 1 - kClippedFraction) - black_phase, 1e-6F);
+  const float black_phase = compute_quantile(phases, kClippedFraction);
+  const float scale = 256 / std::max(compute_quantile(phases, 1 - kClippedFraction) - black_phase, 1e-6F);
   std::vector<uint8_t> pixels(values.size());
   std::ranges::transform(phases, pixels.begin(), [&](float phase) {
     return static_cast<uint8_t>(std::clamp((phase - black_phase) * scale, 0.0F, 255.0F));
