@@ -11,7 +11,7 @@ replication factor. It found these cases beyond it, in which a user got no answe
 | A worker returns at once with an empty disk | Its blocks lacked a replica for the whole repair delay of 10 s | They are copied as soon as its inventory arrives |
 | A user deletes a saved dataset to free a disk | The ended job retained the same blocks for seven days | Only the dataset retains them, and `job delete-output` frees other output |
 
-## An old disk cannot always be detected
+## Detecting an old disk
 
 To its worker, a restored copy of a disk looks like a power loss. We considered three ways to tell them apart:
 
@@ -20,8 +20,7 @@ To its worker, a restored copy of a disk looks like a power loss. We considered 
 - **Send the acknowledged sequence number with the heartbeat.** Free, but misses the last 0.5 s and does not survive a
   failover.
 
-We chose the third. The remaining case needs a crashed writer and the loss of as many disks as the replication factor,
-and `docs/storage.md` states it.
+We first chose the third. The remaining case needs a crashed writer and the loss of as many disks as the replication factor.
 
 The final audit added a fourth: **a directory's identifier includes the birth time of its identity file**, which no copy
 preserves. A directory restored from a backup then counts like a wiped one, at no cost for appends, and one intact replica
@@ -29,3 +28,16 @@ still prevents a report. Without it, a test that restored both replicas exported
 an error. The price is a false report if all replicas of an open segment are moved to other file systems. A volume
 snapshot keeps the birth time and remains undetectable. Only the first option would find it, and that would stop
 acknowledgements during each failover, which loses detector frames under a tolerated fault.
+
+That argument was wrong, because it assumed that one event both frees the writer's buffer and acknowledges a record.
+The two are now separate. The replicas' fsync frees the buffer, so `append` continues through a failover. The
+acknowledgement follows when etcd has the sequence number. It travels with the seals and heartbeats, so a receiver adds
+almost no transaction, and only a caller that flushes or polls pays for an early one. A loss of acknowledged records is
+now detected exactly, and the birth time, with its false reports, is removed.
+
+A disk generation that the coordinator knows was rejected: a snapshot taken after the last increment is still invisible,
+so it only narrows the interval. A witness that is written in parallel with the replicas was rejected because a power loss
+between the two writes would report a loss that is none.
+
+What remains undetectable is a rollback of every copy of the fact: the replicas, etcd and the workers that record etcd's
+revision, together. That state equals an earlier state of the whole cluster.

@@ -80,6 +80,10 @@ void OpenStream::open_writer(const wire::OpenWriter& request, Responder respond)
 Result<wire::CatalogResponse> OpenStream::admit_writer(Writer& writer, const wire::OpenWriter& request) {
   wire::WriterRecord& record = writer.record;
   const uint64_t sequence_number = request.first_sequence_number();
+  if (request.previous_stream_writer_id() != 0 && sequence_number > record.next_sequence_number()) {
+    record_data_loss(writer, "has no replica with all fsynced records");
+    return to_status(dataset_.record.error());
+  }
   if (record.first_sequence_number() == record.next_sequence_number()) {
     record.set_first_sequence_number(sequence_number);
     record.set_next_sequence_number(sequence_number);
@@ -93,7 +97,7 @@ Result<wire::CatalogResponse> OpenStream::admit_writer(Writer& writer, const wir
   }
   record.set_stream_writer_id(request.stream_writer_id());
   record.set_is_open(true);
-  writer.acknowledged_sequence_number = sequence_number;
+  record.set_acknowledged_sequence_number(sequence_number);
   writer.last_update_time = context_.uptime;
   const Status placement_status = assign_segments(writer, kSpareSegmentCount, {});
   store_writer(writer, {}, {});
@@ -162,7 +166,10 @@ Result<wire::CatalogResponse> OpenStream::update_writer(const wire::UpdateWriter
     return make_error(ErrorCode::kAborted, "the writer of stream '{}' is fenced", dataset_.record.name());
   }
   writer->last_update_time = context_.uptime;
-  writer->acknowledged_sequence_number = request.acknowledged_sequence_number();
+  const bool has_new_records =
+      request.acknowledged_sequence_number() > writer->record.acknowledged_sequence_number();
+  if (has_new_records)
+    writer->record.set_acknowledged_sequence_number(request.acknowledged_sequence_number());
   if (request.is_active()) {
     last_activity_time_ = context_.uptime;
     has_records_ = true;
@@ -189,7 +196,7 @@ Result<wire::CatalogResponse> OpenStream::update_writer(const wire::UpdateWriter
   const int previous_segment_count = segments.size();
   const Status placement_status =
       assign_segments(*writer, request.open_segment_count(), to_vector(request.avoided_worker_ids()));
-  if (!closed_keys.empty() || segments.size() != previous_segment_count) {
+  if (has_new_records || !closed_keys.empty() || segments.size() != previous_segment_count) {
     store_writer(*writer, std::move(parts), std::move(closed_keys));
   }
   return make_assignment(*writer, placement_status);
@@ -266,7 +273,7 @@ void OpenStream::advance_recovery(Writer& writer) {
     }
     add_part(writer, make_segment_reference(segment, recovery.get_prefix()), recovery.get_prefix(), parts);
   }
-  if (writer.record.next_sequence_number() < writer.acknowledged_sequence_number) {
+  if (writer.record.next_sequence_number() < writer.record.acknowledged_sequence_number()) {
     record_data_loss(writer, "has no replica with all acknowledged records");
   }
   if (!parts.parts().empty()) last_activity_time_ = context_.uptime;

@@ -36,8 +36,6 @@ class OpenStream {
   struct Writer {
     wire::WriterRecord record;
     Duration last_update_time{};
-    /// From its last update. A recovery that ends below it has read replicas on old disks.
-    uint64_t acknowledged_sequence_number = 0;
     /// While the writer is being recovered: one element for each of `record.segments`.
     std::optional<std::list<SegmentRecovery>> recoveries;
     /// The writer of the same name that waits for the recovery.

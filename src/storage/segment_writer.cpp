@@ -40,6 +40,7 @@ SegmentWriter::SegmentWriter(std::string stream_name, StreamWriterOptions option
       get_silence_(std::move(get_silence)),
       stream_writer_id_(stream_writer_id),
       acknowledged_sequence_number_(options_.first_sequence_number),
+      synced_sequence_number_(options_.first_sequence_number),
       sent_sequence_number_(options_.first_sequence_number),
       last_poll_time_(now) {}
 
@@ -119,7 +120,7 @@ void SegmentWriter::rotate_segments() {
   while (active_segments_.size() > (requested_seal_count_ ? 1 : 0)) {
     const ActiveSegment& first = active_segments_.front();
     if (first.accepts_batches || !first.pending_prefixes.empty()) return;
-    queue_seal(first.assignment, first.acknowledged);
+    queue_seal(first.assignment, first.synced);
     active_segments_.pop_front();
   }
 }
@@ -129,7 +130,7 @@ bool SegmentWriter::start_segment() {
   ActiveSegment& segment = active_segments_.emplace_back();
   segment.assignment = std::move(spare_segments_.front());
   spare_segments_.pop_front();
-  segment.acknowledged.set_first_sequence_number(sent_sequence_number_);
+  segment.synced.set_first_sequence_number(sent_sequence_number_);
   segment.replicas.resize(segment.assignment.replicas_size());
   segment.start_time = time_;
   return true;
@@ -167,18 +168,18 @@ void SegmentWriter::handle_append_result(const AppendTag& tag, const Status& sta
   }
   ReplicaProgress& progress = segment->replicas[tag.replica_index];
   progress = {std::max(progress.synced_size_bytes, tag.synced_size_bytes), time_};
-  advance_acknowledgements();
+  release_synced_batches();
 }
 
-void SegmentWriter::advance_acknowledgements() {
+void SegmentWriter::release_synced_batches() {
   for (ActiveSegment& segment : active_segments_) {
     const uint64_t durable_size_bytes =
         std::ranges::min(segment.replicas, {}, &ReplicaProgress::synced_size_bytes).synced_size_bytes;
     for (auto& pending = segment.pending_prefixes; !pending.empty(); pending.pop_front()) {
       if (pending.front().size_bytes() > durable_size_bytes) return;
-      segment.acknowledged = pending.front();
-      acknowledged_sequence_number_ += batches_.front().record_count;
-      acknowledged_size_bytes_ += batches_.front().payload.bytes.size();
+      segment.synced = pending.front();
+      synced_sequence_number_ += batches_.front().record_count;
+      synced_size_bytes_ += batches_.front().payload.bytes.size();
       batches_.pop_front();
       --sent_batch_count_;
       last_progress_time_ = time_;
@@ -190,10 +191,10 @@ void SegmentWriter::advance_acknowledgements() {
 
 void SegmentWriter::abandon_segments() {
   for (const ActiveSegment& segment : std::exchange(active_segments_, {})) {
-    queue_seal(segment.assignment, segment.acknowledged);
+    queue_seal(segment.assignment, segment.synced);
   }
   sent_batch_count_ = 0;
-  sent_sequence_number_ = acknowledged_sequence_number_;
+  sent_sequence_number_ = synced_sequence_number_;
 }
 
 void SegmentWriter::handle_replica_failure(uint32_t worker_id, Status error) {
@@ -228,11 +229,14 @@ void SegmentWriter::detect_stalls() {
 std::optional<wire::CatalogRequest> SegmentWriter::poll_request() {
   const bool needs_spares = spare_segments_.size() < kSpareSegmentCount && time_ >= placement_retry_time_ &&
                             active_segments_.size() + spare_segments_.size() < kMaximumOpenSegmentCount;
-  const bool is_due = phase_ != Phase::kWriting || !seals_.empty() || needs_spares ||
+  const bool needs_acknowledgement = acknowledged_sequence_number_ < awaited_sequence_number_ &&
+                                     awaited_sequence_number_ <= synced_sequence_number_;
+  const bool is_due = phase_ != Phase::kWriting || !seals_.empty() || needs_spares || needs_acknowledgement ||
                       time_ - request_time_ >= kWriterHeartbeatInterval;
   if (requested_seal_count_ || !is_due || time_ < request_retry_time_) return std::nullopt;
   requested_seal_count_ = seals_.size();
   request_time_ = time_;
+  reported_sequence_number_ = synced_sequence_number_;
 
   wire::CatalogRequest request;
   request.set_dataset_name(stream_name_);
@@ -245,7 +249,7 @@ std::optional<wire::CatalogRequest> SegmentWriter::poll_request() {
   open.set_writer_name(options_.writer_name);
   open.set_stream_writer_id(stream_writer_id_);
   open.set_previous_stream_writer_id(previous_stream_writer_id_);
-  open.set_first_sequence_number(acknowledged_sequence_number_);
+  open.set_first_sequence_number(synced_sequence_number_);
   return request;
 }
 
@@ -257,13 +261,15 @@ void SegmentWriter::fill_update(wire::UpdateWriter& update) {
   std::erase_if(avoidance_end_times_, [&](const auto& entry) { return entry.second <= time_; });
   for (const auto& [worker_id, end_time] : avoidance_end_times_) update.add_avoided_worker_ids(worker_id);
   update.set_is_active(std::exchange(was_active_, !batches_.empty()));
-  update.set_acknowledged_sequence_number(acknowledged_sequence_number_);
+  update.set_acknowledged_sequence_number(synced_sequence_number_);
   update.set_is_closing(phase_ == Phase::kClosing);
 }
 
 void SegmentWriter::handle_response(const Result<wire::CatalogResponse>& response) {
   const size_t seal_count = std::exchange(requested_seal_count_, std::nullopt).value();
   if (!response.ok()) return handle_refusal(response.status());
+  if (std::exchange(acknowledged_sequence_number_, reported_sequence_number_) < reported_sequence_number_)
+    last_progress_time_ = time_;
   seals_.erase(seals_.begin(), seals_.begin() + static_cast<ptrdiff_t>(seal_count));
   phase_ = phase_ == Phase::kClosing ? Phase::kClosed : Phase::kWriting;
   if (phase_ == Phase::kWriting) accept_assignment(response->assignment());
@@ -307,7 +313,8 @@ void SegmentWriter::reopen_writer() {
 }
 
 void SegmentWriter::check_timeout() {
-  if (batches_.empty() && has_opened() && !is_close_requested_) last_progress_time_ = time_;
+  const bool is_awaited = is_close_requested_ || acknowledged_sequence_number_ < awaited_sequence_number_;
+  if (batches_.empty() && has_opened() && !is_awaited) last_progress_time_ = time_;
   if (time_ - last_progress_time_ < options_.timeout) return;
   const bool is_disk_full = last_error_.code() == ErrorCode::kResourceExhausted;
   status_ = make_error(is_disk_full ? ErrorCode::kResourceExhausted : ErrorCode::kDeadlineExceeded,

@@ -48,6 +48,9 @@ class SegmentWriter {
                 SilenceFunction get_silence, TimePoint now);
 
   void add_batch(RecordBatch batch);
+  /// Reports to the catalog as soon as the records below `sequence_number` are fsynced, instead of with the
+  /// next heartbeat.
+  void request_acknowledgement(uint64_t sequence_number) { awaited_sequence_number_ = sequence_number; }
   /// The writer closes once all its batches are acknowledged.
   void request_close();
   void handle_append_result(const AppendTag& tag, const Status& status);
@@ -55,9 +58,10 @@ class SegmentWriter {
   void handle_response(const Result<wire::CatalogResponse>& response);
   WriterEffects poll_effects(TimePoint now);
 
-  /// Every record with a lower sequence number is durable.
+  /// Every record with a lower sequence number is durable, and the catalog would detect its loss.
   uint64_t get_acknowledged_sequence_number() const { return acknowledged_sequence_number_; }
-  uint64_t get_acknowledged_size_bytes() const { return acknowledged_size_bytes_; }
+  /// The bytes that all replicas have fsynced. They also grow while no catalog answers.
+  uint64_t get_synced_size_bytes() const { return synced_size_bytes_; }
   bool has_opened() const { return dataset_id_ != 0; }
   bool is_closed() const { return phase_ == Phase::kClosed; }
   /// An error is permanent.
@@ -73,14 +77,14 @@ class SegmentWriter {
 
   struct ActiveSegment {
     wire::OpenSegment assignment;
-    wire::SegmentPrefix acknowledged;
-    std::deque<wire::SegmentPrefix> pending_prefixes;  ///< Up to the end of each unacknowledged batch.
+    wire::SegmentPrefix synced;
+    std::deque<wire::SegmentPrefix> pending_prefixes;  ///< Up to the end of each unsynced batch.
     std::vector<ReplicaProgress> replicas;
     Duration start_time{};
     bool accepts_batches = true;
 
     const wire::SegmentPrefix& get_sent_prefix() const {
-      return pending_prefixes.empty() ? acknowledged : pending_prefixes.back();
+      return pending_prefixes.empty() ? synced : pending_prefixes.back();
     }
   };
 
@@ -88,8 +92,8 @@ class SegmentWriter {
   void handle_refusal(const Status& error);
   /// Continues as a new writer, once the catalog has recovered the segments of this one.
   void reopen_writer();
-  void advance_acknowledgements();
-  /// Ends all active segments at their acknowledged size. Their other batches are sent again.
+  void release_synced_batches();
+  /// Ends all active segments at their synced size. Their other batches are sent again.
   void abandon_segments();
   void handle_replica_failure(uint32_t worker_id, Status error);
   void detect_stalls();
@@ -114,11 +118,14 @@ class SegmentWriter {
   bool is_fenced_ = false;
   Status status_;
 
-  std::deque<RecordBatch> batches_;  ///< The unacknowledged ones.
+  std::deque<RecordBatch> batches_;  ///< Those that a replica has not yet fsynced.
   size_t sent_batch_count_ = 0;
   uint64_t acknowledged_sequence_number_;
+  uint64_t reported_sequence_number_ = 0;  ///< In the latest request to the catalog.
+  uint64_t awaited_sequence_number_ = 0;
+  uint64_t synced_sequence_number_;
   uint64_t sent_sequence_number_;
-  uint64_t acknowledged_size_bytes_ = 0;
+  uint64_t synced_size_bytes_ = 0;
 
   // A segment moves through these three queues.
   std::deque<wire::OpenSegment> spare_segments_;

@@ -1,8 +1,5 @@
 #include "storage/storage_directory.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-
 #include "common/file.h"
 #include "common/random.h"
 #include "proto/storage_records.pb.h"
@@ -46,26 +43,18 @@ Result<wire::DiskIdentity> load_identity(const std::filesystem::path& path, cons
   return identity;
 }
 
-/// Returns 0 if the file system does not record it. No program can set it, so a copy of `path` has another.
-uint64_t read_birth_time_nanoseconds(const std::filesystem::path& path) {
-  struct statx attributes {};
-  if (statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &attributes) != 0) return 0;
-  if ((attributes.stx_mask & STATX_BTIME) == 0) return 0;
-  return static_cast<uint64_t>(attributes.stx_btime.tv_sec) * std::nano::den + attributes.stx_btime.tv_nsec;
-}
-
 }  // namespace
 
 Result<uint64_t> open_storage_directory(const std::filesystem::path& directory,
                                         const std::string& cluster_id) {
-  const std::filesystem::path identity_path = directory / "identity";
-  LOCKSTEP_ASSIGN_OR_RETURN(const wire::DiskIdentity identity, load_identity(identity_path, cluster_id));
+  LOCKSTEP_ASSIGN_OR_RETURN(const wire::DiskIdentity identity,
+                            load_identity(directory / "identity", cluster_id));
   if (identity.cluster_id() != cluster_id) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} holds the data of cluster '{}', not of cluster '{}'", directory.native(),
                       identity.cluster_id(), cluster_id);
   }
-  return identity.disk_id() ^ read_birth_time_nanoseconds(identity_path);
+  return identity.disk_id();
 }
 
 }  // namespace lockstep::storage

@@ -8,7 +8,6 @@
 namespace lockstep::storage {
 
 /// Creates `directory` durably if necessary, and returns the random identifier that it got at its creation.
-/// A copy of the directory has another identifier, because it may lack acknowledged appends.
 /// Returns kFailedPrecondition if it belongs to another cluster, whose blocks this cluster would delete as
 /// garbage.
 Result<uint64_t> open_storage_directory(const std::filesystem::path& directory,

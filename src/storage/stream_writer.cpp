@@ -17,7 +17,7 @@ constexpr size_t kMaximumSegmentSizeBytes = size_t{1} << 30;
 /// What the loop's thread publishes to the caller's.
 struct WriterProgress {
   uint64_t acknowledged_sequence_number = 0;
-  uint64_t acknowledged_size_bytes = 0;
+  uint64_t synced_size_bytes = 0;
   bool has_opened = false;
   bool is_closed = false;
   Status status;
@@ -58,7 +58,7 @@ class BatchingWriter final : public StreamWriter {
     if (!progress_.status.ok()) return returned_error_ = progress_.status;
     if (is_close_requested_) return make_error(ErrorCode::kFailedPrecondition, "the stream writer is closed");
     const auto has_room = [&] {
-      const uint64_t unacknowledged_bytes = appended_size_bytes_ - progress_.acknowledged_size_bytes;
+      const uint64_t unacknowledged_bytes = appended_size_bytes_ - progress_.synced_size_bytes;
       return unacknowledged_bytes == 0 || unacknowledged_bytes + size_bytes <= maximum_unacknowledged_bytes_;
     };
     if (open_batch_.size() + size_bytes > batch_size_bytes_) submit_batch();
@@ -74,6 +74,7 @@ class BatchingWriter final : public StreamWriter {
 
   uint64_t get_acknowledged_sequence_number() const override {
     const std::lock_guard lock(mutex_);
+    if (!is_flushed()) awaited_sequence_number_ = progress_.acknowledged_sequence_number + 1;
     return progress_.acknowledged_sequence_number;
   }
 
@@ -81,6 +82,8 @@ class BatchingWriter final : public StreamWriter {
     LOCKSTEP_RETURN_IF_ERROR(returned_error_);
     std::unique_lock lock(mutex_);
     submit_batch();
+    awaited_sequence_number_ = next_sequence_number_;
+    session_.get_loop().post([this] { poll_writer(); });
     return wait_until(lock, [&] { return is_flushed(); });
   }
 
@@ -154,7 +157,13 @@ class BatchingWriter final : public StreamWriter {
     }));
   }
 
+  uint64_t get_awaited_sequence_number() const {
+    const std::lock_guard lock(mutex_);
+    return awaited_sequence_number_;
+  }
+
   void poll_writer() {
+    driver_->writer.request_acknowledgement(get_awaited_sequence_number());
     WriterEffects effects = driver_->writer.poll_effects(Clock::now());
     for (WriterEffects::Append& append : effects.appends) send_append(std::move(append));
     if (effects.request) {
@@ -166,7 +175,7 @@ class BatchingWriter final : public StreamWriter {
     }
     const SegmentWriter& writer = driver_->writer;
     const std::lock_guard lock(mutex_);
-    progress_ = {writer.get_acknowledged_sequence_number(), writer.get_acknowledged_size_bytes(),
+    progress_ = {writer.get_acknowledged_sequence_number(), writer.get_synced_size_bytes(),
                  writer.has_opened(), writer.is_closed(), writer.get_status()};
     progress_changed_.notify_one();
   }
@@ -205,6 +214,8 @@ class BatchingWriter final : public StreamWriter {
   mutable std::mutex mutex_;  ///< Guards the members below.
   std::condition_variable progress_changed_;
   WriterProgress progress_;
+  /// An early acknowledgement costs an etcd transaction, so only a caller that asks for one gets it.
+  mutable uint64_t awaited_sequence_number_ = 0;
   std::string open_batch_;
   uint64_t open_record_count_ = 0;
   bool is_batch_timer_started_ = false;

@@ -258,8 +258,31 @@ TEST_F(StorageCatalogTest, RecoveryUsesAShorterIntactPrefixIfTheLongestCannotBeC
 
 TEST_F(StorageCatalogTest, RecoveryFromOldDisksReportsTheMissingAcknowledgedRecords) {
   open_stream_writer(/*acknowledged_sequence_number=*/5);
+  advance_time(1s);
+  fail_over_catalog();
   answers_fences_ = true;
   advance_time(6s);
+  EXPECT_THAT(catalog_->find_dataset("scan")->error,
+              HasError(ErrorCode::kDataLoss, "writer 'receiver' from sequence number 0"));
+}
+
+TEST_F(StorageCatalogTest, WriterThatResumesBeyondItsRecoveredRecordsReportsTheirLoss) {
+  open_stream_writer(/*acknowledged_sequence_number=*/0);
+  answers_fences_ = true;
+  wire::CatalogRequest request;
+  request.set_dataset_name("scan");
+  wire::OpenWriter& open = *request.mutable_open_writer();
+  open.set_writer_name("receiver");
+  open.set_stream_writer_id(1);
+  send_request(request);
+  advance_time(7s);
+  ASSERT_OK(catalog_->find_dataset("scan")->error);
+
+  open.set_previous_stream_writer_id(1);
+  open.set_stream_writer_id(2);
+  open.set_first_sequence_number(3);
+  send_request(request);
+  advance_time(1s);
   EXPECT_THAT(catalog_->find_dataset("scan")->error,
               HasError(ErrorCode::kDataLoss, "writer 'receiver' from sequence number 0"));
 }

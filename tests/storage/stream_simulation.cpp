@@ -61,19 +61,60 @@ void StreamSimulation::run_steps(Duration duration, const Event& on_step) {
   }
 }
 
-void StreamSimulation::run_workload() {
+void StreamSimulation::create_stream() {
   wire::CatalogRequest request;
   request.set_dataset_name(kStreamName);
   request.mutable_create_stream();
   send_request(request, [this](const wire::CatalogResponse&) { replace_writer(); });
+}
+
+void StreamSimulation::seal_stream() {
+  wire::CatalogRequest request;
+  request.set_dataset_name(kStreamName);
+  request.set_seal_stream(true);
+  send_request(request, [](const wire::CatalogResponse&) {});
+}
+
+Status StreamSimulation::check_rollback_of_all_disks() {
+  create_stream();
+  run_steps(3s + draw_duration(1s), [this] { append_batch(); });
+  for (auto& [worker_id, worker] : workers_) worker.old_disk = worker.disk;
+  run_steps(draw_duration(1s), [this] { append_batch(); });
+
+  const uint64_t acknowledged_count = writer_.value().get_acknowledged_sequence_number();
+  replace_writer();
+  writer_.reset();
+  has_lost_disk_ = true;
+  for (auto& [worker_id, worker] : workers_) {
+    crash_worker(worker_id);
+    worker.disk = worker.old_disk;
+    worker.disk.fails_syncs = false;
+  }
+  fail_over_catalog();
+  seal_stream();
+  run_steps(20s, [] {});
+
+  const DatasetView& stream = *catalog_->find_dataset(kStreamName);
+  const bool is_loss_reported = stream.error.code() == ErrorCode::kDataLoss;
+  ++event_counts_[is_loss_reported ? "reported losses" : "complete manifests"];
+  // A reader of a listed segment without a replica gets an error of its own.
+  uint64_t listed_count = 0;
+  for (const proto::Part& part : stream.manifest.parts())
+    listed_count += part.section_record_counts(0) - part.duplicate_record_count();
+  if (is_loss_reported || listed_count >= acknowledged_count) return {};
+  return make_error(ErrorCode::kDataLoss, "the stream lists {} of {} acknowledged records without an error",
+                    listed_count, acknowledged_count);
+}
+
+void StreamSimulation::run_workload() {
+  create_stream();
   const Event write_under_faults = [this] {
     for (int index = 0; index < 3 && draw_chance(0.5); ++index) append_batch();
     if (draw_chance(0.08)) inject_fault();
   };
   run_steps(5s + draw_duration(15s), write_under_faults);
   while (!writer_) run_steps(1s, [] {});
-  request.set_seal_stream(true);
-  send_request(request, [](const wire::CatalogResponse&) {});
+  seal_stream();
   run_steps(2s, write_under_faults);
   run_steps(30s, [] {});
 }

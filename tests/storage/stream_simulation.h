@@ -17,6 +17,9 @@ class StreamSimulation {
 
   /// Writes under random faults, seals the stream and lets the cluster heal.
   void run_workload();
+  /// Writes, and then crashes the writer and the leader and gives every worker a snapshot of its disk, which
+  /// exceeds the replication factor. Fails if the stream then lacks acknowledged records without an error.
+  Status check_rollback_of_all_disks();
   /// Checks that the stream has each record once, in order, up to at least the last acknowledged one, that
   /// each segment has exactly two intact and durable replicas, and that no other file is left.
   Status check_stream();
@@ -62,6 +65,8 @@ class StreamSimulation {
   void poll_writer();
   void execute_append(const WriterEffects::Append& append, uint64_t writer_number);
   void inject_fault();
+  void create_stream();
+  void seal_stream();
 
   std::mt19937_64 random_engine_;
   std::map<std::string, size_t>& event_counts_;

@@ -26,5 +26,13 @@ TEST(StreamSimulationTest, KeepsEachAcknowledgedRecordExactlyOnceUnderFaults) {
   }
 }
 
+TEST(StreamSimulationTest, ReportsEveryLossOfAcknowledgedRecordsAfterARollbackOfAllDisks) {
+  std::map<std::string, size_t> event_counts;
+  for (uint64_t seed = 0; seed < get_seed_count(); ++seed)
+    ASSERT_OK(StreamSimulation(seed, event_counts).check_rollback_of_all_disks()) << "seed " << seed;
+  EXPECT_GT(event_counts["reported losses"], 0);
+  EXPECT_GT(event_counts["complete manifests"], 0);
+}
+
 }  // namespace
 }  // namespace lockstep::storage
