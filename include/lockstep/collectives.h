@@ -85,7 +85,7 @@ enum class AllreduceSchedule : uint8_t {
   kAutomatic,       ///< Selects by size and node count.
   kTree,            ///< The fewest messages; the root's link limits large sizes.
   kRing,            ///< Only two peers per node, but two steps for every node.
-  kCirculant,       ///< The fewest bytes per node, in 2 ceil(log2 nodes) steps.
+  kCirculant,       ///< The fewest bytes per node, in 2 ceil(log_radix nodes) steps.
   kTwoDimensional,  ///< The same bytes in 4 steps, with about 4 sqrt(nodes) messages per node.
 };
 
@@ -96,6 +96,8 @@ struct CollectiveTuning {
   uint32_t connection_count = 0;
   /// The unit of pipelining, from 4 KiB to 16 MiB.
   uint32_t segment_size_bytes = 0;
+  /// At least 2. A step of a tree or circulant schedule involves up to `radix` - 1 peers.
+  uint32_t radix = 0;
 };
 
 /// All ranks call the same collectives in the same order. They receive the same bits, which do not depend on

@@ -79,11 +79,15 @@ class GangCommunicator final : public RuntimeCommunicator {
     if (tuning.schedule > AllreduceSchedule::kTwoDimensional) {
       return make_error(ErrorCode::kInvalidArgument, "schedule {} is not defined", schedule);
     }
+    if (tuning.radix == 1)
+      return make_error(ErrorCode::kInvalidArgument, "radix is 1, expected 0 or at least 2");
     // A barrier with the previous tuning finds ranks that disagree before they use different schedules.
     Operation barrier;
-    barrier.record.arguments = {
-        .kind = OperationKind::kTuning,
-        .count = extend_hash(extend_hash(extend_hash(0, schedule), tuning.connection_count), segment_size)};
+    OperationArguments& arguments = barrier.record.arguments;
+    arguments = {.kind = OperationKind::kTuning, .count = extend_hash(0, schedule)};
+    for (const uint32_t value : {tuning.connection_count, tuning.segment_size_bytes, tuning.radix}) {
+      arguments.count = extend_hash(arguments.count, value);
+    }
     LOCKSTEP_RETURN_IF_ERROR(run_operation(barrier));
     tuning_ = tuning;
     return {};

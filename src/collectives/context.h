@@ -18,6 +18,12 @@ struct Context {
     return Group::span_nodes(messenger, topology, record, tag);
   }
 
+  Group make_group(const Operation& operation, uint64_t tag = 0) {
+    Group group = make_group(operation.record, tag);
+    if (operation.tuning.radix > 0) group.radix = std::min(operation.tuning.radix, group.size + 1);
+    return group;
+  }
+
   Topology topology;
   std::shared_ptr<NodeMemory> memory;
   Executor executor;

@@ -235,9 +235,7 @@ Task allgather_blocks(Group group, Blocks blocks, AllreduceSchedule schedule) {
 
 Task allreduce_between_nodes(Group group, MutableByteSpan values, ReductionKernel kernel,
                              AllreduceSchedule schedule) {
-  if (schedule != AllreduceSchedule::kAutomatic) {
-    group.radix = 2;
-  } else {
+  if (schedule == AllreduceSchedule::kAutomatic) {
     constexpr uint32_t kMaximumSingleHostAllgatherSize = 8;
     if (values.size() * group.size <= kHopSizeBytes &&
         (!group.topology->is_single_host || group.size <= kMaximumSingleHostAllgatherSize)) {

@@ -140,7 +140,7 @@ class TwoLevelCollective {
   }
 
   Task transfer_segment(MutableByteSpan segment, size_t index) {
-    const Group group = context_.make_group(operation_.record, index);
+    const Group group = context_.make_group(operation_, index);
     if (operation_.kind == kBroadcast) return broadcast_between_nodes(group, segment, root_node_);
     if (operation_.kind == kReduce)
       return reduce_between_nodes(group, segment, operation_.kernel, root_node_);
@@ -148,7 +148,7 @@ class TwoLevelCollective {
   }
 
   Task transfer_blocks(std::span<const size_t> node_offsets) {
-    const Group group = context_.make_group(operation_.record);
+    const Group group = context_.make_group(operation_);
     const Blocks blocks{buffer_, topology_.node_count, node_offsets};
     if (operation_.kind == kReduceScatter) return reduce_scatter_blocks(group, blocks, operation_.kernel);
     if (operation_.kind == kGather) return gather_over_tree(group, blocks, root_node_);
@@ -197,7 +197,7 @@ Task allreduce_node_values(Context& context, const Operation& operation) {
   for (size_t index = 0; index < pipeline.segment_count; ++index) {
     Task& transfer = transfers[index % transfers.size()];
     co_await transfer;
-    Group group = context.make_group(operation.record, index);
+    Group group = context.make_group(operation, index);
     group.packs_integers = is_packed_type(DataType{operation.record.arguments.data_type}) &&
                            Reduction{operation.record.arguments.reduction} == Reduction::kSum;
     transfer = allreduce_between_nodes(group, pipeline.get_segment(index), operation.kernel,

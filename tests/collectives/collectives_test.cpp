@@ -63,10 +63,11 @@ TEST_P(CollectivesTest, PipelinesSegmentsWithEverySchedule) {
     using enum AllreduceSchedule;
     uint32_t seed = 0;
     for (const AllreduceSchedule schedule : {kAutomatic, kTree, kRing, kCirculant, kTwoDimensional}) {
-      for (const auto& [connection_count, segment_size_bytes] : {std::pair(1U, 5000U), {8, 70'000}}) {
-        LOCKSTEP_RETURN_IF_ERROR(communicator.set_tuning({schedule, connection_count, segment_size_bytes}));
+      for (const CollectiveTuning& tuning :
+           {CollectiveTuning{schedule, 1, 5000, 2}, {schedule, 8, 70'000, 4}}) {
+        LOCKSTEP_RETURN_IF_ERROR(communicator.set_tuning(tuning));
         for (const CollectiveKind kind : {kAllreduce, kReduce, kBroadcast}) {
-          for (const size_t count : {3U, segment_size_bytes * 3 / 2}) {
+          for (const size_t count : {3U, tuning.segment_size_bytes * 3 / 2}) {
             ++seed;
             const auto buffer_kind = static_cast<BufferKind>(seed / 2 % 4);
             LOCKSTEP_RETURN_IF_ERROR(

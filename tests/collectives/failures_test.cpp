@@ -252,6 +252,7 @@ TEST(ArgumentTest, RejectsAnInvalidCollectiveWithoutEffect) {
     EXPECT_THAT(communicator.start_region_allreduce({1}).wait(), HasError(kInvalidArgument, "plan 1"));
     EXPECT_THAT(communicator.set_tuning({.segment_size_bytes = 1}),
                 HasError(kInvalidArgument, "segment_size_bytes is 1"));
+    EXPECT_THAT(communicator.set_tuning({.radix = 1}), HasError(kInvalidArgument, "radix is 1"));
     return communicator.barrier();
   }));
 }

@@ -50,6 +50,7 @@ void add_options(CLI::App& command, Options& options) {
                      "Connections per node pair; 0 is automatic");
   command.add_option("--segment-bytes", rank_options.tuning.segment_size_bytes,
                      "The unit of pipelining; 0 is automatic");
+  command.add_option("--radix", rank_options.tuning.radix, "1 + the peers in a step; 0 is automatic");
   command.add_flag("--json", options.prints_json, "Print one JSON document");
 }
 
