@@ -1,7 +1,6 @@
 #include "coordinator/coordinator_core.h"
 
 #include "coordinator/client_service.h"
-#include "coordinator/record_keys.h"
 #include "coordinator/worker_service.h"
 
 namespace lockstep {
@@ -15,6 +14,7 @@ class LeaderCore final : public CoordinatorCore {
       : context_(options, snapshot, std::move(catalog), now) {}
 
   Status load_records(const RecordSnapshot& snapshot) {
+    LOCKSTEP_RETURN_IF_ERROR(context_.rollback_detector.start_term(snapshot));
     LOCKSTEP_RETURN_IF_ERROR(context_.membership.load_records(snapshot));
     LOCKSTEP_RETURN_IF_ERROR(clients_.load_token_key(snapshot));
     workers_.start_recovery();
@@ -47,7 +47,8 @@ class LeaderCore final : public CoordinatorCore {
     } else if (leadership_error_.ok()) {
       leadership_error_ = context_.writer.handle_result(result);
     }
-    context_.membership.distribute_revision(context_.get_last_write_revision());
+    if (context_.rollback_detector.is_term_durable())
+      context_.membership.distribute_position(context_.rollback_detector.get_durable_position());
   }
 
   void advance_time(TimePoint now) override {
@@ -74,7 +75,8 @@ class LeaderCore final : public CoordinatorCore {
       context_.outbox.add_transaction(TransactionSource::kJobs, std::move(*transaction));
     }
     CoordinatorEffects effects = context_.outbox.take_effects();
-    effects.stop_reason = leadership_error_.ok() ? workers_.get_rollback_error() : leadership_error_;
+    effects.stop_reason =
+        leadership_error_.ok() ? context_.rollback_detector.get_rollback_error() : leadership_error_;
     return effects;
   }
 
@@ -93,8 +95,7 @@ class LeaderCore final : public CoordinatorCore {
 
   void apply_catalog_effects() {
     CatalogEffects effects = context_.catalog->take_effects();
-    if (effects.transaction)
-      context_.outbox.add_transaction(TransactionSource::kStorage, std::move(*effects.transaction));
+    if (effects.transaction) start_catalog_transaction(std::move(*effects.transaction));
     send_catalog_messages(effects);
     for (const RetentionId retention_id : effects.changed_retentions) {
       const auto entry = context_.retained_manifests.find(retention_id);
@@ -106,6 +107,14 @@ class LeaderCore final : public CoordinatorCore {
       if (JobController* job = jobs_.find_controller(stage.job_id))
         job->handle_save_result(stage.stage_index, result.status);
     }
+  }
+
+  void start_catalog_transaction(Transaction transaction) {
+    auto start = [this, transaction = std::move(transaction)]() mutable {
+      context_.outbox.add_transaction(TransactionSource::kStorage, std::move(transaction));
+    };
+    if (context_.rollback_detector.is_term_durable()) return start();
+    context_.writer.call_when_durable(std::move(start));
   }
 
   void send_catalog_messages(CatalogEffects& effects) {
@@ -129,14 +138,6 @@ class LeaderCore final : public CoordinatorCore {
   Status leadership_error_;
 };
 
-Status check_for_rollback(const RecordSnapshot& snapshot) {
-  if (!snapshot.bodies.contains(kRollbackKey)) return {};
-  proto::RollbackRecord record;
-  LOCKSTEP_RETURN_IF_ERROR(snapshot.parse_record(kRollbackKey, record));
-  return make_error(ErrorCode::kDataLoss, "{} (recorded in the etcd key {})", record.description(),
-                    kRollbackKey);
-}
-
 }  // namespace
 }  // namespace coordinator
 
@@ -144,7 +145,6 @@ Result<std::unique_ptr<CoordinatorCore>> CoordinatorCore::load(const Coordinator
                                                                const MetadataSnapshot& snapshot,
                                                                TimePoint now) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto records, coordinator::RecordSnapshot::decode(snapshot));
-  LOCKSTEP_RETURN_IF_ERROR(coordinator::check_for_rollback(records));
   const CatalogOptions catalog_options{.epoch = options.epoch,
                                        .seed = options.seed,
                                        .unix_time_seconds = options.unix_time_seconds,

@@ -11,6 +11,7 @@ CoreContext::CoreContext(const CoordinatorOptions& coordinator_options, const Re
       writer(clock, options.epoch, snapshot),
       outbox(options.epoch),
       catalog(std::move(storage_catalog)),
+      rollback_detector(options.seed, writer, *catalog),
       membership(options, clock, writer, outbox, scheduler, *catalog) {}
 
 AttemptId CoreContext::generate_attempt_id() {

@@ -5,6 +5,7 @@
 
 #include "coordinator/attempt_index.h"
 #include "coordinator/membership.h"
+#include "coordinator/rollback_detector.h"
 
 namespace lockstep::coordinator {
 
@@ -26,10 +27,6 @@ struct CoreContext {
 
   /// Returns a nonzero pseudorandom identifier that depends on options.seed.
   AttemptId generate_attempt_id();
-  /// Returns the revision of the last durable write of `writer` or `catalog`.
-  Revision get_last_write_revision() const {
-    return std::max(writer.get_last_write_revision(), catalog->get_last_write_revision());
-  }
 
   const CoordinatorOptions options;
   LogicalClock clock;
@@ -37,6 +34,7 @@ struct CoreContext {
   Outbox outbox;
   Scheduler scheduler;
   std::unique_ptr<StorageCatalog> catalog;
+  RollbackDetector rollback_detector;
   Membership membership;
   AttemptIndex attempts;
   std::unordered_map<RetentionId, RetainedManifest*> retained_manifests;

@@ -107,7 +107,7 @@ void answer_commit(CoreContext& context, WorkerId worker_id, const proto::Commit
     *result.mutable_error() = to_proto(make_error(ErrorCode::kAborted, "the attempt is fenced"));
   }
   context.writer.call_when_durable([&context, worker_id, command = std::move(command)]() mutable {
-    command.mutable_commit_result()->set_revision(context.writer.get_last_write_revision());
+    *command.mutable_commit_result()->mutable_position() = context.rollback_detector.get_durable_position();
     context.membership.send_command(worker_id, command);
   });
 }

@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kMinimumAnswerInterval = std::chrono::milliseconds(700);
 constexpr Duration kCongestionDuration = std::chrono::seconds(60);
-constexpr size_t kRevisionHolderCount = 3;
+constexpr size_t kPositionHolderCount = 3;
 constexpr uint32_t kMaximumSlotCount = 65'536;
 constexpr size_t kMaximumWorkerRecordSizeBytes = 16'384;
 
@@ -181,15 +181,16 @@ void Membership::send_command(WorkerId worker_id, const proto::Command& command,
   outbox_.send_command(*entry->second.connection, command, shared_fields);
 }
 
-void Membership::distribute_revision(Revision revision) {
-  if (std::exchange(distributed_revision_, revision) == revision) return;
+void Membership::distribute_position(const proto::WritePosition& position) {
+  const std::pair revisions{position.job_revision(), position.storage_revision()};
+  if (std::exchange(distributed_revisions_, revisions) == revisions) return;
   proto::Command command;
-  command.mutable_record_revision()->set_revision(revision);
+  *command.mutable_record_position() = position;
   size_t holder_count = 0;
   for (const auto& [worker_id, worker] : workers_) {
     if (worker.state != State::kLive) continue;
     send_command(worker_id, command);
-    if (++holder_count == kRevisionHolderCount) break;
+    if (++holder_count == kPositionHolderCount) break;
   }
 }
 

@@ -57,8 +57,8 @@ class Membership {
   /// Drops the command if the worker has no connection; its next registration reconciles the difference.
   void send_command(WorkerId worker_id, const proto::Command& command, std::string_view shared_fields = {});
 
-  /// Has a few live workers store a new `revision`, so that a later leader can detect a rollback of etcd.
-  void distribute_revision(Revision revision);
+  /// Has a few live workers store a new `position`, so that a later leader can detect a rollback of etcd.
+  void distribute_position(const proto::WritePosition& position);
 
   /// Adds the workers and their metrics to `info`.
   void describe_workers(proto::ClusterInfo& info) const;
@@ -93,7 +93,7 @@ class Membership {
   std::unordered_map<ConnectionId, WorkerId> worker_ids_by_connection_;
   std::optional<Duration> correlated_silence_time_;
   std::optional<Duration> last_activity_time_;  ///< Of any worker.
-  Revision distributed_revision_ = 0;
+  std::pair<Revision, Revision> distributed_revisions_;
 };
 
 }  // namespace lockstep::coordinator

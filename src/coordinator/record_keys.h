@@ -12,6 +12,7 @@ inline constexpr uint32_t kRecordFormatVersion = 1;
 inline constexpr char kChunkSeparator = '#';
 
 inline constexpr char kSequenceKey[] = "coordinator/sequence";
+inline constexpr char kTermHistoryKey[] = "coordinator/term_history";
 inline constexpr char kRollbackKey[] = "coordinator/rollback";
 inline constexpr char kTokenKeyRecordKey[] = "coordinator/token_key";
 inline constexpr char kJobCounterKey[] = "coordinator/job_counter";

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/error_message.h"
-#include "coordinator/record_keys.h"
 
 namespace lockstep::coordinator {
 namespace {
@@ -13,8 +12,7 @@ constexpr Duration kRecoveryIdleTimeout = std::chrono::milliseconds(1500);
 
 }  // namespace
 
-WorkerService::WorkerService(CoreContext& context, JobTable& jobs)
-    : context_(context), jobs_(jobs), loaded_revision_(context.get_last_write_revision()) {}
+WorkerService::WorkerService(CoreContext& context, JobTable& jobs) : context_(context), jobs_(jobs) {}
 
 void WorkerService::start_recovery() {
   for (const WorkerId worker_id : context_.membership.list_suspect_workers())
@@ -40,15 +38,16 @@ void WorkerService::handle_message(ConnectionId connection_id, const proto::Work
 }
 
 bool WorkerService::register_worker(WorkerConnection connection, const proto::RegisterWorker& registration) {
+  const WorkerId worker_id{registration.address().worker_id()};
   Status status = context_.membership.check_registration(registration, connection.incarnation);
-  if (status.ok()) status = check_commit_revision(registration);
+  if (status.ok())
+    status = context_.rollback_detector.check_position(worker_id, registration.write_position());
   if (!status.ok()) {
     proto::Command command;
     *command.mutable_worker_rejected()->mutable_error() = to_proto(status);
     context_.outbox.send_command(connection, command);
     return false;
   }
-  const WorkerId worker_id{registration.address().worker_id()};
   context_.membership.accept_worker(connection, registration);
   if (context_.is_recovering) awaited_workers_.insert(worker_id);
   reconcile_gangs(worker_id, registration);
@@ -56,25 +55,6 @@ bool WorkerService::register_worker(WorkerConnection connection, const proto::Re
   reconcile_jobs(worker_id, registration);
   fail_unreported_attempts(worker_id, registration);
   return true;
-}
-
-Status WorkerService::check_commit_revision(const proto::RegisterWorker& registration) {
-  const Revision revision = registration.latest_commit_revision();
-  const bool is_own_write =
-      revision > context_.options.epoch && revision <= context_.get_last_write_revision();
-  if (revision <= loaded_revision_ || is_own_write) return {};
-  // Either this leader has a successor, and the write is rejected, or the store has lost the commit.
-  proto::RollbackRecord record;
-  record.set_description(
-      fmt::format("etcd has lost acknowledged writes: worker {} took part in a commit at revision {}, but "
-                  "the records end at revision {}",
-                  registration.address().worker_id(), revision, loaded_revision_));
-  context_.writer.put_record(kRollbackKey, record);
-  context_.writer.call_when_durable([this, description = record.description()] {
-    rollback_error_ = {ErrorCode::kDataLoss, description};
-  });
-  return make_error(ErrorCode::kUnavailable, "this coordinator does not know the commit at revision {}",
-                    revision);
 }
 
 void WorkerService::reconcile_gangs(WorkerId worker_id, const proto::RegisterWorker& registration) {

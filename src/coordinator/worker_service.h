@@ -19,13 +19,9 @@ class WorkerService {
   /// Ends the recovery if all workers have reported or its time has passed.
   void check_recovery();
 
-  /// An error once a rollback of the metadata store has been durably recorded.
-  const Status& get_rollback_error() const { return rollback_error_; }
-
  private:
   /// Returns whether the worker was accepted.
   bool register_worker(WorkerConnection connection, const proto::RegisterWorker& registration);
-  Status check_commit_revision(const proto::RegisterWorker& registration);
   void reconcile_gangs(WorkerId worker_id, const proto::RegisterWorker& registration);
   void reconcile_tasks(WorkerId worker_id, const proto::RegisterWorker& registration);
   void reconcile_jobs(WorkerId worker_id, const proto::RegisterWorker& registration);
@@ -44,10 +40,8 @@ class WorkerService {
 
   CoreContext& context_;
   JobTable& jobs_;
-  const Revision loaded_revision_;
   std::set<WorkerId> awaited_workers_;  ///< Their registration or inventory is missing during recovery.
   std::optional<Duration> last_report_time_;
-  Status rollback_error_;
 };
 
 }  // namespace lockstep::coordinator

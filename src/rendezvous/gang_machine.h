@@ -26,7 +26,7 @@ class GangMachine {
     std::function<std::unique_ptr<GangHost>(GangMachine&)> create_host;
     /// May drop the event; see repeat_reports.
     std::function<void(proto::WorkerEvent)> send_to_coordinator;
-    std::function<void(uint64_t revision)> record_commit;
+    std::function<void(const proto::WritePosition& position)> record_commit;
   };
 
   GangMachine(proto::LaunchGang launch, std::shared_ptr<const proto::DefineStage> definition,

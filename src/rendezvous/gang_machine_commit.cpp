@@ -93,7 +93,7 @@ void GangMachine::handle_commit_result(const proto::CommitResult& result) {
   }
   proto::CommitAcknowledged acknowledgement;
   acknowledgement.set_sequence_number(result.sequence_number());
-  acknowledgement.set_revision(result.revision());
+  *acknowledgement.mutable_position() = result.position();
   handle_acknowledgement(acknowledgement);
 }
 
@@ -104,7 +104,7 @@ void GangMachine::handle_acknowledgement(const proto::CommitAcknowledged& acknow
   }
   const bool is_output = votes_.get_vote().is_output();
   votes_.complete_commit();
-  callbacks_.record_commit(acknowledgement.revision());
+  callbacks_.record_commit(acknowledgement.position());
   proto::PeerMessage message;
   *message.mutable_commit_acknowledged() = acknowledgement;
   if (is_output) return stop_attempt(message);

@@ -20,8 +20,8 @@ class WorkerHost {
   /// A leader has accepted this worker, or the connection to that leader has ended.
   virtual void handle_registration_changed(bool is_registered) = 0;
   virtual void handle_storage_command(const proto::StorageCommand& command) = 0;
-  /// Stores RegisterWorker.latest_commit_revision for later incarnations, in the background.
-  virtual void persist_commit_revision(uint64_t revision) = 0;
+  /// Stores RegisterWorker.write_position for later incarnations, in the background.
+  virtual void persist_write_position(const proto::WritePosition& position) = 0;
 
   /// `gang` owns the result.
   virtual std::unique_ptr<GangHost> create_gang_host(GangMachine& gang) = 0;

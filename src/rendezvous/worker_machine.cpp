@@ -7,8 +7,8 @@ namespace {
 
 /// The number of recent attempts for which a late or repeated launch is refused.
 constexpr size_t kRememberedAttemptCount = 4096;
-/// The nodes of a gang that write each commit's revision to disk. All nodes keep it in memory.
-constexpr uint32_t kRevisionPersistingNodeCount = 3;
+/// The nodes of a gang that write each commit's position to disk. All nodes keep it in memory.
+constexpr uint32_t kPositionPersistingNodeCount = 3;
 
 }  // namespace
 
@@ -79,8 +79,8 @@ void WorkerMachine::execute_command(proto::Command& command, TimePoint now) {
         gang->handle_commit_result(command.commit_result());
       }
       return;
-    case proto::Command::kRecordRevision:
-      return record_commit(command.record_revision().revision(), /*is_persisted=*/true);
+    case proto::Command::kRecordPosition:
+      return record_position(command.record_position(), /*is_persisted=*/true);
     case proto::Command::kLaunchTask:
       return launch_task(std::move(*command.mutable_launch_task()));
     case proto::Command::kKillTask:
@@ -125,8 +125,8 @@ void WorkerMachine::launch_gang(proto::LaunchGang launch, TimePoint now) {
       .create_host = [this](GangMachine& gang) { return host_.create_gang_host(gang); },
       .send_to_coordinator = [this](proto::WorkerEvent event) { send_event(std::move(event)); },
       .record_commit =
-          [this, node_index](uint64_t revision) {
-            record_commit(revision, node_index < kRevisionPersistingNodeCount);
+          [this, node_index](const proto::WritePosition& position) {
+            record_position(position, node_index < kPositionPersistingNodeCount);
           }};
   gangs_.try_emplace(attempt_id, std::move(launch), std::move(*definition), std::move(callbacks), now)
       .first->second.start_launch();
@@ -157,10 +157,14 @@ void WorkerMachine::report_gang_released(AttemptId attempt_id) {
   send_event(std::move(event));
 }
 
-void WorkerMachine::record_commit(uint64_t revision, bool is_persisted) {
-  if (revision < description_.latest_commit_revision()) return;
-  description_.set_latest_commit_revision(revision);
-  if (is_persisted) host_.persist_commit_revision(revision);
+void WorkerMachine::record_position(const proto::WritePosition& position, bool is_persisted) {
+  proto::WritePosition& latest = *description_.mutable_write_position();
+  if (position.job_revision() < latest.job_revision() ||
+      position.storage_revision() < latest.storage_revision()) {
+    return;
+  }
+  latest = position;
+  if (is_persisted) host_.persist_write_position(position);
 }
 
 void WorkerMachine::launch_task(proto::LaunchTask launch) {

@@ -9,7 +9,7 @@
 namespace lockstep {
 
 struct WorkerMachineOptions {
-  /// The fields of the registration that describe the worker, and the persisted latest_commit_revision.
+  /// The fields of the registration that describe the worker, and the persisted write_position.
   proto::RegisterWorker description;
   uint64_t incarnation = 0;  ///< Random for each worker process.
   size_t coordinator_count = 1;
@@ -62,7 +62,7 @@ class WorkerMachine {
   void refuse_gang(AttemptId attempt_id, const Status& reason);
   void abort_gang(const proto::AbortGang& command);
   void report_gang_released(AttemptId attempt_id);
-  void record_commit(uint64_t revision, bool is_persisted);
+  void record_position(const proto::WritePosition& position, bool is_persisted);
   void launch_task(proto::LaunchTask launch);
   void kill_task(AttemptId attempt_id);
   Result<std::shared_ptr<const proto::DefineStage>> find_stage(JobId job_id, uint32_t stage_index) const;

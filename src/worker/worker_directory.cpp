@@ -3,7 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <charconv>
+#include <sstream>
 
 #include "common/file.h"
 
@@ -11,9 +11,9 @@ namespace lockstep {
 namespace {
 
 constexpr char kLockFileName[] = "worker.lock";
-constexpr char kRevisionFileName[] = "commit-revision";
-constexpr std::string_view kRevisionPrefix = "v1 ";
-constexpr size_t kMaximumRevisionFileSizeBytes = 64;
+constexpr char kPositionFileName[] = "write-position";
+constexpr std::string_view kPositionFormatVersion = "v1";
+constexpr size_t kMaximumPositionFileSizeBytes = 128;
 
 Status create_directory_tree(const std::filesystem::path& directory, bool deletes_content) {
   std::error_code error;
@@ -42,23 +42,31 @@ Result<FileDescriptor> open_data_directory(const std::filesystem::path& data_dir
   return lock;
 }
 
-Result<uint64_t> read_commit_revision(const std::filesystem::path& data_directory) {
-  const std::filesystem::path path = data_directory / kRevisionFileName;
-  const Result<std::string> text = read_file(path, kMaximumRevisionFileSizeBytes);
-  uint64_t revision = 0;
-  if (text.status().code() == ErrorCode::kNotFound) return revision;
+Result<proto::WritePosition> load_write_position(const std::filesystem::path& data_directory) {
+  const std::filesystem::path path = data_directory / kPositionFileName;
+  const Result<std::string> text = read_file(path, kMaximumPositionFileSizeBytes);
+  proto::WritePosition position;
+  if (text.status().code() == ErrorCode::kNotFound) return position;
   LOCKSTEP_RETURN_IF_ERROR(text.status());
-  if (!text->starts_with(kRevisionPrefix) ||
-      std::from_chars(text->data() + kRevisionPrefix.size(), text->data() + text->size(), revision).ec !=
-          std::errc()) {
+  std::string version;
+  uint64_t term_id = 0;
+  uint64_t job_revision = 0;
+  uint64_t storage_revision = 0;
+  if (!(std::istringstream(*text) >> version >> term_id >> job_revision >> storage_revision) ||
+      version != kPositionFormatVersion) {
     return make_error(ErrorCode::kDataLoss, "{} is corrupt; delete it to start the worker", path.native());
   }
-  return revision;
+  position.set_term_id(term_id);
+  position.set_job_revision(job_revision);
+  position.set_storage_revision(storage_revision);
+  return position;
 }
 
-Status write_commit_revision(const std::filesystem::path& data_directory, uint64_t revision) {
-  return write_file_atomically(data_directory / kRevisionFileName,
-                               fmt::format("{}{}\n", kRevisionPrefix, revision));
+Status store_write_position(const std::filesystem::path& data_directory,
+                            const proto::WritePosition& position) {
+  return write_file_atomically(data_directory / kPositionFileName,
+                               fmt::format("{} {} {} {}\n", kPositionFormatVersion, position.term_id(),
+                                           position.job_revision(), position.storage_revision()));
 }
 
 }  // namespace lockstep

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "common/file_descriptor.h"
+#include "proto/worker.pb.h"
 
 namespace lockstep {
 
@@ -18,9 +19,10 @@ inline constexpr char kAttemptDirectoryName[] = "attempts";
 /// files of earlier incarnations. Fails with kFailedPrecondition if another worker holds the lock.
 Result<FileDescriptor> open_data_directory(const std::filesystem::path& data_directory);
 
-/// Returns 0 if no revision has been written.
-Result<uint64_t> read_commit_revision(const std::filesystem::path& data_directory);
-/// Blocks until the revision is durable.
-Status write_commit_revision(const std::filesystem::path& data_directory, uint64_t revision);
+/// Returns an empty position if none has been stored.
+Result<proto::WritePosition> load_write_position(const std::filesystem::path& data_directory);
+/// Blocks until `position` is durable.
+Status store_write_position(const std::filesystem::path& data_directory,
+                            const proto::WritePosition& position);
 
 }  // namespace lockstep

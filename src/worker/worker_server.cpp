@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <future>
 
 #include "common/error_message.h"
 #include "common/log.h"
@@ -19,8 +20,8 @@
 namespace lockstep {
 namespace {
 
-/// Commits within this interval share one write of the revision file.
-constexpr Duration kRevisionWriteDelay = std::chrono::milliseconds(500);
+/// Commits within this interval share one write of the position file.
+constexpr Duration kPositionWriteDelay = std::chrono::milliseconds(500);
 constexpr Duration kShutdownTimeout = std::chrono::seconds(2);
 
 proto::RegisterWorker describe_worker(const WorkerConfiguration& configuration) {
@@ -49,12 +50,12 @@ class WorkerServer final : public WorkerHost {
         slots_(configuration.slot_count, configuration.gpus),
         executors_(slots_),
         tick_timer_(loop),
-        revision_timer_(loop) {}
+        position_timer_(loop) {}
 
   Status start_serving() {
     proto::RegisterWorker description = describe_worker(configuration_);
-    LOCKSTEP_ASSIGN_OR_RETURN(commit_revision_, read_commit_revision(configuration_.data_directory));
-    description.set_latest_commit_revision(commit_revision_);
+    LOCKSTEP_ASSIGN_OR_RETURN(*description.mutable_write_position(),
+                              load_write_position(configuration_.data_directory));
     LOCKSTEP_RETURN_IF_ERROR(start_storage());
     description.mutable_address()->set_storage_port(storage_->get_port());
     LOCKSTEP_ASSIGN_OR_RETURN(
@@ -98,15 +99,15 @@ class WorkerServer final : public WorkerHost {
     storage_->handle_command(command);
   }
 
-  void persist_commit_revision(uint64_t revision) override {
-    commit_revision_ = revision;
-    if (revision_timer_.is_pending()) return;
-    revision_timer_.start(kRevisionWriteDelay, [this] {
-      storage_->run_on_disk_thread([directory = configuration_.data_directory, revision = commit_revision_] {
-        const Status status = write_commit_revision(directory, revision);
-        if (!status.ok()) log_warning("cannot record commit revision {}: {}", revision, status.message());
-      });
-    });
+  void persist_write_position(const proto::WritePosition& position) override {
+    write_position_ = position;
+    if (!position_timer_.is_pending())
+      position_timer_.start(kPositionWriteDelay, [this] { start_position_write(); });
+  }
+
+  /// Blocks until a delayed write of the position is durable.
+  void flush_write_position() {
+    if (write_position_.job_revision() > 0) start_position_write().wait_for(kShutdownTimeout);
   }
 
   std::unique_ptr<GangHost> create_gang_host(GangMachine& gang) override {
@@ -134,6 +135,17 @@ class WorkerServer final : public WorkerHost {
   void release_job(JobId job_id) override { executors_.release_job(job_id); }
 
  private:
+  std::future<void> start_position_write() {
+    auto completion = std::make_shared<std::promise<void>>();
+    storage_->run_on_disk_thread(
+        [directory = configuration_.data_directory, position = write_position_, completion] {
+          const Status status = store_write_position(directory, position);
+          if (!status.ok()) log_warning("cannot store the write position: {}", status.message());
+          completion->set_value();
+        });
+    return completion->get_future();
+  }
+
   CoordinatorLink::Callbacks make_link_callbacks() {
     CoordinatorLink::Callbacks callbacks;
     callbacks.on_connected = [this] { machine_->handle_connected(); };
@@ -195,7 +207,7 @@ class WorkerServer final : public WorkerHost {
   CoordinatorLink link_;
   size_t coordinator_index_ = 0;
   std::map<size_t, std::string> last_connection_errors_;
-  uint64_t commit_revision_ = 0;
+  proto::WritePosition write_position_;
   std::unique_ptr<StorageService> storage_;
   GangPort gang_port_;
   SlotTable slots_;
@@ -208,7 +220,7 @@ class WorkerServer final : public WorkerHost {
   std::optional<WorkerMachine> machine_;
   Duration tick_interval_{};
   Timer tick_timer_;
-  Timer revision_timer_;
+  Timer position_timer_;
 };
 
 Status serve_until_stopped(EventLoop& loop, const WorkerConfiguration& configuration,
@@ -220,6 +232,7 @@ Status serve_until_stopped(EventLoop& loop, const WorkerConfiguration& configura
   WorkerServer server(loop, configuration, supervisor, std::move(tls_context));
   LOCKSTEP_RETURN_IF_ERROR(server.start_serving());
   loop.run();
+  server.flush_write_position();
   return {};
 }
 

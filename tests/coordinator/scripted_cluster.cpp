@@ -55,7 +55,8 @@ Status ScriptedCluster::fail_over() {
   transactions_.clear();
   are_transactions_held_ = false;
   stop_reason_ = {};
-  options_.seed = options_.epoch = elect_successor();
+  ++options_.seed;
+  options_.epoch = elect_successor();
   options_.unix_time_seconds = 1e9 + to_seconds(now_.time_since_epoch());
   MetadataSnapshot snapshot = database_.read_prefix(kCoordinatorKeyPrefix);
   std::ranges::copy(database_.read_prefix("storage/").entries, std::back_inserter(snapshot.entries));
@@ -130,7 +131,8 @@ void ScriptedCluster::execute_command(uint32_t worker_id, const proto::Command& 
     worker.tasks[command.launch_task().attempt().attempt_id()] = command.launch_task();
   if (command.has_kill_task()) worker.tasks.erase(command.kill_task().attempt_id());
   if (command.has_launch_gang()) worker.gangs[command.launch_gang().attempt_id()] = command.launch_gang();
-  if (command.has_commit_result()) worker.latest_commit_revision = command.commit_result().revision();
+  if (command.has_commit_result()) worker.write_position = command.commit_result().position();
+  if (command.has_record_position()) worker.write_position = command.record_position();
   if (command.has_storage()) execute_storage_command(worker_id, command.storage());
   if (command.has_abort_gang()) {
     worker.gangs.erase(command.abort_gang().attempt_id());
@@ -169,7 +171,7 @@ void ScriptedCluster::connect_worker(uint32_t worker_id) {
   registration.mutable_address()->set_worker_id(worker_id);
   registration.mutable_address()->set_failure_domain(std::to_string(worker_id));
   registration.set_slot_count(slot_count_);
-  registration.set_latest_commit_revision(worker.latest_commit_revision);
+  *registration.mutable_write_position() = worker.write_position;
   for (const auto& [attempt_id, gang] : worker.gangs) registration.add_gangs()->set_attempt_id(attempt_id);
   for (const auto& [attempt_id, task] : worker.tasks) *registration.add_running_tasks() = task.attempt();
   for (const proto::TaskFinished& finished : worker.finished_tasks)

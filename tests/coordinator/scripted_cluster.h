@@ -14,7 +14,7 @@ namespace lockstep {
 struct ScriptedWorker {
   bool is_silent = false;
   uint64_t incarnation = 1;
-  uint64_t latest_commit_revision = 0;
+  proto::WritePosition write_position;
   std::optional<ConnectionId> connection_id;
   std::map<uint64_t, proto::LaunchTask> tasks;  ///< By attempt_id, like `gangs`.
   std::map<uint64_t, proto::LaunchGang> gangs;

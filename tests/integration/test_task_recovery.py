@@ -124,10 +124,10 @@ def test_rollback_of_a_stream_stops_the_coordinator(cluster, client, tmp_path):
     cluster.kill_node("etcd-1")
     run_program("cp", "--archive", "--sparse=always", etcd_directory, tmp_path / "old-disk")
     cluster.start()
-    revision_file = cluster.get_data_directory("worker-1") / "commit-revision"
-    old_revision = wait_until(lambda: revision_file.exists() and revision_file.read_text())
+    position_file = cluster.get_data_directory("worker-1") / "write-position"
+    old_position = wait_until(lambda: position_file.exists() and position_file.read_text())
     client.create_stream("scan").seal()
-    wait_until(lambda: revision_file.read_text() != old_revision)
+    wait_until(lambda: position_file.read_text() != old_position)
     cluster.stop()
     shutil.rmtree(etcd_directory)
     shutil.move(tmp_path / "old-disk", etcd_directory)

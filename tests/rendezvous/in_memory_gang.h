@@ -62,7 +62,7 @@ class InMemoryGang {
               return std::unique_ptr<GangHost>(hosts.emplace_back(new RecordingGangHost));
             },
         .send_to_coordinator = [this](proto::WorkerEvent event) { events.push_back(std::move(event)); },
-        .record_commit = [](uint64_t) {}};
+        .record_commit = [](const proto::WritePosition&) {}};
     for (uint32_t node_index = 0; node_index < node_count; ++node_index) {
       nodes
           .emplace_back(make_test_launch(std::vector(node_count, ranks_per_node), node_index), definition,

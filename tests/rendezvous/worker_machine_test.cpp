@@ -28,7 +28,7 @@ class WorkerMachineTest : public testing::Test, public WorkerHost {
   void send_to_coordinator(const proto::WorkerMessage& message) override { last_event_ = message.events(0); }
   void handle_registration_changed(bool) override {}
   void handle_storage_command(const proto::StorageCommand&) override {}
-  void persist_commit_revision(uint64_t) override {}
+  void persist_write_position(const proto::WritePosition&) override {}
   std::unique_ptr<GangHost> create_gang_host(GangMachine&) override {
     return std::make_unique<RecordingGangHost>();
   }

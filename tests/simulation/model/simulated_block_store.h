@@ -2,6 +2,7 @@
 #pragma once
 
 #include "proto/storage_control.pb.h"
+#include "proto/worker.pb.h"
 #include "simulation/model/world.h"
 
 namespace lockstep::simulation {
@@ -19,7 +20,7 @@ struct Replica {
 struct Disk {
   uint64_t disk_id = 0;
   std::map<storage::BlockKey, Replica> replicas;
-  uint64_t latest_commit_revision = 0;
+  proto::WritePosition write_position;
 
   void drop_unsynced_writes();
 };

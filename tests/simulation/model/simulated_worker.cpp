@@ -27,7 +27,7 @@ WorkerMachineOptions SimulatedWorker::make_machine_options() const {
   address.set_host(fmt::format("worker-{}", worker_id_));
   address.set_failure_domain(address.host());
   options.description.set_slot_count(world_.shape.slot_counts[worker_id_.value - 1]);
-  options.description.set_latest_commit_revision(disk_.latest_commit_revision);
+  *options.description.mutable_write_position() = disk_.write_position;
   return options;
 }
 

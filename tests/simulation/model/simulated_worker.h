@@ -33,7 +33,9 @@ class SimulatedWorker final : private WorkerHost {
   void send_to_coordinator(const proto::WorkerMessage& message) override;
   void handle_registration_changed(bool is_registered) override;
   void handle_storage_command(const proto::StorageCommand& command) override;
-  void persist_commit_revision(uint64_t revision) override { disk_.latest_commit_revision = revision; }
+  void persist_write_position(const proto::WritePosition& position) override {
+    disk_.write_position = position;
+  }
   std::unique_ptr<GangHost> create_gang_host(GangMachine& gang) override;
   void start_task(proto::LaunchTask launch, std::shared_ptr<const proto::DefineStage> definition) override;
   void kill_task(AttemptId attempt_id) override;
