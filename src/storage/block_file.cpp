@@ -31,6 +31,19 @@ uint32_t compute_header_crc32c(EncodedHeader header) {
   return compute_crc32c(encode_value(header));
 }
 
+Result<EncodedHeader> read_encoded_header(DiskFile& file) {
+  EncodedHeader encoded;
+  LOCKSTEP_RETURN_IF_ERROR(file.read_range(0, std::as_writable_bytes(std::span(&encoded, 1))));
+  if (encoded.magic_number != kMagicNumber || encoded.header_crc32c != compute_header_crc32c(encoded)) {
+    return make_error(ErrorCode::kDataLoss, "the block header is corrupt");
+  }
+  if (encoded.format_version != kFormatVersion) {
+    return make_error(ErrorCode::kFailedPrecondition, "block {} has format version {}, expected {}",
+                      format_block_key(encoded.key), encoded.format_version, kFormatVersion);
+  }
+  return encoded;
+}
+
 /// Follows the record boundaries through the consecutive pieces of a block.
 class RecordScanner {
  public:
@@ -86,20 +99,19 @@ Status write_block_header(DiskFile& file, BlockKey key, const BlockHeader& heade
 }
 
 Result<BlockHeader> read_block_header(DiskFile& file, BlockKey key) {
-  EncodedHeader encoded;
-  LOCKSTEP_RETURN_IF_ERROR(file.read_range(0, std::as_writable_bytes(std::span(&encoded, 1))));
-  const bool is_intact =
-      encoded.magic_number == kMagicNumber && encoded.header_crc32c == compute_header_crc32c(encoded);
-  if (is_intact && encoded.format_version != kFormatVersion) {
-    return make_error(ErrorCode::kFailedPrecondition, "block {} has format version {}, expected {}",
-                      format_block_key(key), encoded.format_version, kFormatVersion);
-  }
-  if (!is_intact || encoded.key != key) {
-    return make_error(ErrorCode::kDataLoss, "block {} has a corrupt header", format_block_key(key));
+  LOCKSTEP_ASSIGN_OR_RETURN(const EncodedHeader encoded, read_encoded_header(file));
+  if (encoded.key != key) {
+    return make_error(ErrorCode::kDataLoss, "the header of block {} names block {}", format_block_key(key),
+                      format_block_key(encoded.key));
   }
   return BlockHeader{.written = {encoded.written_size_bytes, encoded.written_crc32c},
                      .synced = {encoded.synced_size_bytes, encoded.synced_crc32c},
                      .first_sequence_number = encoded.first_sequence_number};
+}
+
+Result<BlockKey> read_block_key(DiskFile& file) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const EncodedHeader encoded, read_encoded_header(file));
+  return encoded.key;
 }
 
 Result<BlockScan> scan_block(DiskFile& file, uint64_t size_bytes, bool counts_records) {

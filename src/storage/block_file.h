@@ -36,8 +36,11 @@ std::string get_block_file_name(BlockKey key);
 std::optional<BlockKey> parse_block_file_name(std::string_view name);
 
 Status write_block_header(DiskFile& file, BlockKey key, const BlockHeader& header);
-/// Returns kFailedPrecondition for an intact header of another format version.
+/// Returns kFailedPrecondition for an intact header of another format version, and kDataLoss for a corrupt
+/// one.
 Result<BlockHeader> read_block_header(DiskFile& file, BlockKey key);
+/// Returns the block that the header names, or the errors of read_block_header.
+Result<BlockKey> read_block_key(DiskFile& file);
 
 /// Reads the first `size_bytes` of the block, with bounded memory.
 Result<BlockScan> scan_block(DiskFile& file, uint64_t size_bytes, bool counts_records);

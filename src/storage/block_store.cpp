@@ -15,18 +15,16 @@ constexpr uint64_t kMinimumScrubCostBytes = uint64_t{1} << 20;
 
 Result<BlockStore> BlockStore::open(Disk& disk, const BlockStoreOptions& options) {
   BlockStore store(disk, options);
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<std::string> names, disk.list_files());
-  for (const std::string& name : names) {
-    const std::optional<BlockKey> key = parse_block_file_name(name);
-    if (!key) continue;
-    LOCKSTEP_RETURN_IF_ERROR(key->writer_id == kTemporaryWriterId ? disk.remove_file(name)
-                                                                  : store.load_replica(*key));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::set<BlockKey> keys, store.files_->load_directory());
+  for (const BlockKey key : keys) {
+    LOCKSTEP_RETURN_IF_ERROR(key.writer_id == kTemporaryWriterId ? disk.remove_file(get_block_file_name(key))
+                                                                 : store.load_replica(key));
   }
   return store;
 }
 
 Status BlockStore::load_replica(BlockKey key) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto file, disk_->open_file(get_block_file_name(key), OpenMode::kRead));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto file, files_->open_file(key, OpenMode::kRead));
   LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t file_size_bytes, file->get_size_bytes());
   const Result<BlockHeader> header = read_block_header(*file, key);
   if (header.status().code() == ErrorCode::kFailedPrecondition) return header.status();
@@ -49,8 +47,7 @@ void BlockStore::append_group(std::span<PendingAppend> appends) {
   }
 }
 
-Status BlockStore::check_append(const wire::Append& request, ByteSpan payload,
-                                const BlockPrefix& written) const {
+Status BlockStore::check_append(const wire::Append& request, ByteSpan payload, const BlockPrefix& written) {
   if (request.stream_writer_id() != 0 && request.incarnation() != options_.incarnation) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the worker has restarted since the segment was assigned");
@@ -69,11 +66,12 @@ Status BlockStore::check_append(const wire::Append& request, ByteSpan payload,
   if (compute_crc32c(payload, written.crc32c) != request.crc32c()) {
     return make_error(ErrorCode::kDataLoss, "the append at offset {} fails its checksum", request.offset());
   }
-  return check_space(payload.size());
+  return reclaim_space(payload.size());
 }
 
 Status BlockStore::check_space(uint64_t size_bytes) const {
-  if (options_.quota_bytes != 0 && used_bytes_ + size_bytes > options_.quota_bytes) {
+  if (options_.quota_bytes != 0 &&
+      used_bytes_ + files_->get_spare_size_bytes() + size_bytes > options_.quota_bytes) {
     return make_error(ErrorCode::kResourceExhausted,
                       "the disk is full: blocks use {} of storage_quota_bytes {}, and {} more are needed",
                       used_bytes_, options_.quota_bytes, size_bytes);
@@ -85,6 +83,28 @@ Status BlockStore::check_space(uint64_t size_bytes) const {
                     available_bytes, options_.reserved_bytes, size_bytes);
 }
 
+Status BlockStore::reclaim_space(uint64_t size_bytes) {
+  if (check_space(size_bytes).ok()) return {};
+  files_->remove_all_spares();
+  return check_space(size_bytes);
+}
+
+Result<std::unique_ptr<DiskFile>> BlockStore::create_replica(const wire::Append& request) {
+  const BlockKey key = to_block_key(request.id());
+  ReplicaFiles::NewFile created;
+  if (request.checkpoint_size_bytes() > 0 && !entries_.contains(key)) {
+    LOCKSTEP_ASSIGN_OR_RETURN(created, files_->acquire_pooled_file(key, request.checkpoint_size_bytes()));
+  } else {
+    LOCKSTEP_ASSIGN_OR_RETURN(created.file, files_->open_file(key, OpenMode::kCreate));
+  }
+  Entry& entry = entries_[key];
+  set_charge(entry, 0);
+  entry = {.header = {.first_sequence_number = request.first_sequence_number()},
+           .is_verified = true,
+           .has_durable_name = created.has_durable_name};
+  return std::move(created.file);
+}
+
 Status BlockStore::write_append(const wire::Append& request, ByteSpan payload, DirtyFiles& files) {
   const BlockKey key = to_block_key(request.id());
   // A writer that repeats its block after this worker has restarted replaces the unverified bytes.
@@ -92,18 +112,13 @@ Status BlockStore::write_append(const wire::Append& request, ByteSpan payload, D
   const bool is_new = existing == nullptr || !existing->is_verified || existing->is_corrupt;
   LOCKSTEP_RETURN_IF_ERROR(check_append(request, payload, is_new ? BlockPrefix() : existing->header.written));
   if (!files.contains(key)) {
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        files[key].file,
-        disk_->open_file(get_block_file_name(key), is_new ? OpenMode::kCreate : OpenMode::kWrite));
+    LOCKSTEP_ASSIGN_OR_RETURN(files[key].file,
+                              is_new ? create_replica(request) : files_->open_file(key, OpenMode::kWrite));
   }
   DirtyFile& dirty = files.at(key);
   dirty.needs_sync |= request.needs_sync();
   dirty.needs_report |= is_new || request.is_last();
-  Entry& entry = entries_[key];
-  if (is_new) {
-    set_charge(entry, 0);
-    entry = {.header = {.first_sequence_number = request.first_sequence_number()}, .is_verified = true};
-  }
+  Entry& entry = entries_.at(key);
   if (request.offset() < entry.header.written.size_bytes) return {};
 
   const uint64_t end_offset = request.offset() + payload.size();
@@ -140,7 +155,7 @@ void BlockStore::commit_files(DirtyFiles& files) {
 }
 
 Result<BlockScan> BlockStore::scan_replica(BlockKey key, Entry& entry, bool counts_records) {
-  Result<std::unique_ptr<DiskFile>> file = disk_->open_file(get_block_file_name(key), OpenMode::kWrite);
+  Result<std::unique_ptr<DiskFile>> file = files_->open_file(key, OpenMode::kWrite);
   if (!file.ok() && file.status().code() != ErrorCode::kNotFound) return file.status();
   BlockHeader& header = entry.header;
   const bool was_durable = describe_replica(key).state() == wire::REPLICA_STATE_DURABLE;
@@ -187,11 +202,10 @@ Status BlockStore::install_copy(BlockKey temporary_key, BlockKey key, uint64_t f
   Entry copy = entries_.at(temporary_key);
   copy.header.synced = copy.header.written;
   copy.header.first_sequence_number = first_sequence_number;
-  const std::string temporary_name = get_block_file_name(temporary_key);
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto file, disk_->open_file(temporary_name, OpenMode::kWrite));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto file, files_->open_file(temporary_key, OpenMode::kWrite));
   LOCKSTEP_RETURN_IF_ERROR(write_block_header(*file, key, copy.header));
   LOCKSTEP_RETURN_IF_ERROR(file->sync_data());
-  LOCKSTEP_RETURN_IF_ERROR(disk_->rename_file(temporary_name, get_block_file_name(key)));
+  LOCKSTEP_RETURN_IF_ERROR(files_->replace_file(temporary_key, key));
 
   Status status = disk_->sync_names();
   copy.has_durable_name = status.ok();
@@ -204,9 +218,9 @@ Status BlockStore::install_copy(BlockKey temporary_key, BlockKey key, uint64_t f
 
 void BlockStore::delete_replica(BlockKey key) {
   if (Entry* entry = find_value(entries_, key)) {
-    // If the file remains, the inventory after the next restart reports it again.
-    const Status status = disk_->remove_file(get_block_file_name(key));
-    if (!status.ok()) log_warning("cannot delete a replica: {}", status.message());
+    // A file that has failed a write, a sync or a verification is not reused.
+    const wire::Replica replica = describe_replica(key);
+    files_->remove_file(key, replica.state() == wire::REPLICA_STATE_DURABLE && replica.size_bytes() > 0);
     set_charge(*entry, 0);
     entries_.erase(key);
   }

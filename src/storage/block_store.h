@@ -6,7 +6,7 @@
 
 #include "proto/storage_control.pb.h"
 #include "proto/storage_transfer.pb.h"
-#include "storage/block_file.h"
+#include "storage/replica_files.h"
 
 namespace lockstep::storage {
 
@@ -48,6 +48,8 @@ class BlockStore {
   /// Verifies the next replicas in rotation, until about `budget_bytes` have been read.
   void scrub_replicas(uint64_t budget_bytes);
 
+  /// The result stays valid when the store is moved.
+  ReplicaFiles& get_files() { return *files_; }
   std::vector<wire::WorkerStorageReport> make_inventory() const;
   /// Returns the changed replicas and the answers to probes and fences since the previous call.
   wire::WorkerStorageReport take_report() { return std::exchange(report_, {}); }
@@ -69,11 +71,16 @@ class BlockStore {
   };
   using DirtyFiles = std::map<BlockKey, DirtyFile>;
 
-  BlockStore(Disk& disk, const BlockStoreOptions& options) : disk_(&disk), options_(options) {}
+  BlockStore(Disk& disk, const BlockStoreOptions& options)
+      : disk_(&disk), files_(std::make_unique<ReplicaFiles>(disk)), options_(options) {}
 
   Status load_replica(BlockKey key);
-  Status check_append(const wire::Append& request, ByteSpan payload, const BlockPrefix& written) const;
+  Status check_append(const wire::Append& request, ByteSpan payload, const BlockPrefix& written);
   Status check_space(uint64_t size_bytes) const;
+  /// Like check_space, but removes the spare files before it fails.
+  Status reclaim_space(uint64_t size_bytes);
+  /// Starts an empty replica, in place of any existing one.
+  Result<std::unique_ptr<DiskFile>> create_replica(const wire::Append& request);
   Status write_append(const wire::Append& request, ByteSpan payload, DirtyFiles& files);
   /// Writes the headers and syncs. A file that fails gets a status and loses its unsynced bytes.
   void commit_files(DirtyFiles& files);
@@ -83,6 +90,7 @@ class BlockStore {
   void report_replica(BlockKey key);
 
   Disk* disk_;
+  std::unique_ptr<ReplicaFiles> files_;
   BlockStoreOptions options_;
   std::map<BlockKey, Entry> entries_;
   uint64_t used_bytes_ = 0;

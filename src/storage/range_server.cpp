@@ -31,7 +31,7 @@ void RangeServer::serve_read(const wire::ReadRanges& request, TransferCallback o
 
 bool RangeServer::has_program_file(const std::string& sha256, const proto::BlockRef& block) {
   if (open_program_file(sha256).ok()) return true;
-  const auto file = disk_.open_file(get_block_file_name(to_block_key(block.id())), OpenMode::kRead);
+  const auto file = files_.open_file(to_block_key(block.id()), OpenMode::kRead);
   if (!file.ok()) return false;
   const Result<uint64_t> size_bytes = (*file)->get_size_bytes();
   return size_bytes.ok() && *size_bytes >= kBlockHeaderSizeBytes + block.size_bytes();
@@ -83,7 +83,7 @@ TransferResult RangeServer::read_ranges(const wire::ReadRanges& request) {
     const wire::BlockRange& range = request.ranges(index);
     const BlockKey key = to_block_key(range.id());
     if (reads_blocks && std::exchange(open_key, key) != key) {
-      file = disk_.open_file(get_block_file_name(key), OpenMode::kRead);
+      file = files_.open_file(key, OpenMode::kRead);
     }
     const MutableByteSpan destination(buffer.get() + offset, range.size_bytes());
     if (file.ok() && (*file)->read_range(header_size_bytes + range.offset(), destination).ok()) continue;

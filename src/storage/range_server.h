@@ -4,16 +4,16 @@
 #include <list>
 #include <map>
 
-#include "storage/disk.h"
+#include "storage/replica_files.h"
 #include "storage/transfer_channel.h"
 
 namespace lockstep::storage {
 
 /// Used on the network thread, so that a read never waits for another file's sync. It needs no state of the
-/// BlockStore, because files only grow and the reader verifies the bytes.
+/// BlockStore, because the reader verifies the bytes.
 class RangeServer {
  public:
-  RangeServer(EventLoop& loop, Disk& disk) : loop_(loop), disk_(disk) {}
+  RangeServer(EventLoop& loop, const ReplicaFiles& files) : loop_(loop), files_(files) {}
 
   void serve_read(const wire::ReadRanges& request, TransferCallback on_result);
   /// Whether the program file is cached, or its block has a replica of full size here.
@@ -37,7 +37,7 @@ class RangeServer {
   void answer_waiting_read(std::list<WaitingRead>::iterator read);
 
   EventLoop& loop_;
-  Disk& disk_;
+  const ReplicaFiles& files_;
   std::map<std::string, std::filesystem::path> program_paths_;
   std::map<std::string, size_t> fetch_counts_;
   std::list<WaitingRead> waiting_reads_;

@@ -87,6 +87,7 @@ class ReplicatedWrite final : public Operation {
         key_{write.writer_id, generate_random_id()},
         chunks_(std::move(write.ranges), std::move(write.owner)),
         is_durable_(write.replication_factor > 0),
+        is_checkpoint_(write.is_checkpoint),
         required_domain_count_(std::max<size_t>(write.replication_factor, 1)),
         required_labels_(std::move(write.required_labels)),
         on_written_(std::move(on_written)),
@@ -189,6 +190,7 @@ class ReplicatedWrite final : public Operation {
       append.set_offset(chunk_index * kChunkSizeBytes);
       append.set_crc32c(chunks_.get_cumulative_crc32c(chunk_index));
       append.set_is_last(target.sent_chunk_count == chunk_count);
+      if (is_checkpoint_) append.set_checkpoint_size_bytes(chunks_.get_size_bytes());
       append.set_needs_sync(is_durable_ &&
                             (append.is_last() || target.sent_chunk_count % kSyncIntervalChunkCount == 0));
       context_.peers.send_request(
@@ -284,6 +286,7 @@ class ReplicatedWrite final : public Operation {
   BlockKey key_;
   ChunkSource chunks_;
   bool is_durable_;
+  bool is_checkpoint_;
   size_t required_domain_count_;
   std::vector<std::string> required_labels_;
   StorageService::BlockCallback on_written_;  ///< Empty once the write has finished.

@@ -7,6 +7,8 @@ namespace {
 
 /// Long enough for the slow first connections of a large gang.
 constexpr Duration kReadTimeout = std::chrono::seconds(10);
+/// The cost of new files is negligible for checkpoints that are further apart.
+constexpr Duration kSpareCheckInterval = std::chrono::seconds(5);
 constexpr Duration kScrubInterval = std::chrono::minutes(2);
 constexpr uint64_t kScrubBudgetBytes = uint64_t{32} << 20;
 /// Beyond it, the oldest unanswered lookup fails.
@@ -23,12 +25,15 @@ StorageNode::StorageNode(EventLoop& loop, const StorageServiceOptions& options, 
                .send_lookup = std::bind_front(&StorageNode::add_lookup, this),
                .read_timeout = kReadTimeout,
                .fails_without_holder = true},
+      range_server_(loop, store.get_files()),
       disk_thread_(loop, std::move(store), std::bind_front(&StorageNode::send_report, this)),
-      range_server_(loop, *disk_),
       copier_(context_, disk_thread_, std::bind_front(&StorageNode::send_report, this)),
       transfer_server_(loop, std::bind_front(&StorageNode::handle_transfer, this)),
       scrub_timer_(loop) {
   context_.peers.set_local_worker(options.worker_id, std::bind_front(&StorageNode::handle_transfer, this));
+  spare_timer_.start_periodic(kSpareCheckInterval, [this] {
+    disk_thread_.submit_work([](BlockStore& blocks) { blocks.get_files().remove_idle_spares(); });
+  });
   scrub_timer_.start_periodic(kScrubInterval, [this] {
     disk_thread_.submit_work([](BlockStore& blocks) { blocks.scrub_replicas(kScrubBudgetBytes); });
   });

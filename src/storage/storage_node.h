@@ -41,11 +41,12 @@ class StorageNode {
   std::set<BlockKey> queued_verifications_;
   std::unique_ptr<Disk> disk_;
   TransferContext context_;
-  DiskThread disk_thread_;
   RangeServer range_server_;
+  DiskThread disk_thread_;
   ReplicaCopier copier_;
   TransferServer transfer_server_;
   Timer scrub_timer_;
+  Timer spare_timer_{loop_};
 };
 
 }  // namespace lockstep::storage

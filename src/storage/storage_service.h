@@ -29,6 +29,7 @@ struct BlockWrite {
   /// Fsynced replicas in distinct failure domains. 0: one local copy without fsync.
   uint32_t replication_factor = 0;
   std::vector<std::string> required_labels;
+  bool is_checkpoint = false;  ///< A block of the same size will probably replace it soon.
 };
 
 /// The outcome of a proto::Read.

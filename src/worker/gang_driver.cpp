@@ -184,7 +184,8 @@ class GangDriver final : public GangHost {
     const auto& labels = machine_.definition().required_labels();
     PartWriter::Options options{.writer_id = machine_.attempt_id().value,
                                 .replication_factor = std::max(machine_.launch().replication_factor(), 1U),
-                                .required_labels = {labels.begin(), labels.end()}};
+                                .required_labels = {labels.begin(), labels.end()},
+                                .is_checkpoint = &writer == &data_.checkpoint};
     options.on_complete = [this](Result<std::vector<proto::Part>> parts) {
       if (!parts.ok()) return abort_on_error(parts.status(), "store the ranks' blocks");
       machine_.handle_blocks_stored(std::move(*parts));

@@ -86,7 +86,8 @@ void PartWriter::append_block(Block& target, Block& source) {
 void PartWriter::store_block(Block& block, Callback on_stored) {
   BlockWrite write{.writer_id = options_.writer_id,
                    .replication_factor = options_.replication_factor,
-                   .required_labels = options_.required_labels};
+                   .required_labels = options_.required_labels,
+                   .is_checkpoint = options_.is_checkpoint};
   for (const MemoryMapping& content : block.contents) {
     if (!content.bytes().empty()) write.ranges.push_back(content.bytes());
   }

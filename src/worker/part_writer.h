@@ -25,6 +25,7 @@ class PartWriter {
     uint64_t writer_id = 0;
     uint32_t replication_factor = 0;
     std::vector<std::string> required_labels;
+    bool is_checkpoint = false;
     /// Gets the parts, by process and then in the order of its writes, or the first error. May destroy the
     /// writer.
     std::function<void(Result<std::vector<proto::Part>>)> on_complete;

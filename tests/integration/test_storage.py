@@ -48,9 +48,9 @@ class Storage:
     def list_holders(self):
         """Return the names of the workers that have each block file."""
         holders = defaultdict(list)
-        for path in sorted(self.cluster.directory.glob("data/*/storage/*.block")):
-            is_temporary = path.name.startswith("0" * 16)
-            if path.name not in self._earlier_blocks and not is_temporary:
+        for path in sorted(self.cluster.directory.glob("data/*/storage/*")):
+            is_replica = path.suffix in (".block", ".pooled") and not path.name.startswith("0" * 16)
+            if is_replica and path.name not in self._earlier_blocks:
                 holders[path.name].append(path.parents[1].name)
         return holders
 
