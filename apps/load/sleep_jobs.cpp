@@ -61,14 +61,18 @@ Result<std::vector<std::unique_ptr<Client>>> connect_users(const std::filesystem
   return clients;
 }
 
+bool is_usable_worker(const WorkerInfo& worker, const std::vector<std::string>& required_labels) {
+  const auto has_label = [&](const std::string& label) {
+    return std::ranges::count(worker.labels, label) > 0;
+  };
+  return (worker.state == "live" || worker.state == "suspect") &&
+         std::ranges::all_of(required_labels, has_label);
+}
+
 uint32_t count_live_slots(const ClusterInfo& cluster, const std::vector<std::string>& required_labels) {
   uint32_t slot_count = 0;
   for (const WorkerInfo& worker : cluster.workers) {
-    const bool has_labels =
-        std::all_of(required_labels.begin(), required_labels.end(), [&](const std::string& label) {
-          return std::find(worker.labels.begin(), worker.labels.end(), label) != worker.labels.end();
-        });
-    if (has_labels && (worker.state == "live" || worker.state == "suspect")) slot_count += worker.slot_count;
+    if (is_usable_worker(worker, required_labels)) slot_count += worker.slot_count;
   }
   return slot_count;
 }

@@ -19,5 +19,6 @@ Result<std::vector<std::unique_ptr<Client>>> connect_users(const std::filesystem
 
 /// Counts the slots of the workers that accept work and have all `required_labels`.
 uint32_t count_live_slots(const ClusterInfo& cluster, const std::vector<std::string>& required_labels = {});
+bool is_usable_worker(const WorkerInfo& worker, const std::vector<std::string>& required_labels);
 
 }  // namespace lockstep::load

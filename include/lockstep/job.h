@@ -67,9 +67,9 @@ struct Stage {
   /// If nonzero, each process may write to each of this many partitions: a shuffle.
   /// Otherwise process i writes partition i, and a consumer's task i waits only for it: a narrow edge.
   uint32_t output_partition_count = 0;
-  bool is_output = false;  ///< Commits the output durably, for Client::open_output.
-  std::string saved_name;  ///< Also keeps the output under this name until it is deleted.
-  uint32_t max_user_failures = 3;
+  bool is_output = false;          ///< Commits the output durably, for Client::open_output.
+  std::string saved_name;          ///< Also keeps the output under this name until it is deleted.
+  uint32_t max_user_failures = 3;  ///< A gang that fails with kInvalidArgument is not retried.
   uint32_t max_infrastructure_failures = 20;
   uint32_t max_attempts = 0;    ///< If nonzero, limits the sum of both kinds of failure.
   bool reserves_slots = false;  ///< A gang reserves its slots at submission, before its input is complete.

@@ -77,7 +77,10 @@ void GangStage::stop_processes(const Status& cause) {
 
 void GangStage::fail_attempt(const proto::Failure& failure) {
   if (failure.is_user_failure()) {
-    history_.set_user_failure_count(history_.user_failure_count() + 1);
+    // Every attempt gets the same parameters and input.
+    const bool is_permanent = to_status(failure.error()).code() == ErrorCode::kInvalidArgument;
+    history_.set_user_failure_count(is_permanent ? spec_.max_user_failures()
+                                                 : history_.user_failure_count() + 1);
   } else {
     history_.set_infrastructure_failure_count(history_.infrastructure_failure_count() + 1);
     mark_suspects(failure);

@@ -5,6 +5,7 @@ import contextlib
 import pytest
 
 from support.scans import ScriptedDetector, SmallScan, read_image
+from support.standing_pipeline import Pipeline
 
 
 @pytest.fixture(scope="session")
@@ -30,3 +31,18 @@ def start_detector(small_scan):
 @pytest.fixture
 def result_path(tmp_path):
     return tmp_path / "result.h5"
+
+
+@pytest.fixture
+def start_reconstruction(shared_cluster, small_scan, result_path):
+    def start_command(*addresses, **overrides):
+        arguments = small_scan.get_arguments(output=result_path, **overrides)
+        return shared_cluster.start_command("reconstruct", *addresses, *arguments, "--json")
+
+    return start_command
+
+
+@pytest.fixture
+def start_pipeline(shared_cluster, small_scan, tmp_path):
+    yield lambda **overrides: Pipeline(shared_cluster, tmp_path, small_scan.get_settings(**overrides))
+    assert shared_cluster.run_json("pipeline", "stop", tmp_path.name)["state"] == "stopped"

@@ -1,22 +1,9 @@
 """`lockstep reconstruct` of a detector's stream."""
 
-import os
-import signal
-import time
-
 import pytest
 
 from support.cluster import kill_process, run_lockstep, wait_until
 from support.scans import SMALL_SCAN_ARGUMENTS, read_image, start_simulator, wait_for_failure, wait_for_report
-
-
-@pytest.fixture
-def start_reconstruction(shared_cluster, small_scan, result_path):
-    def start_command(*addresses, **overrides):
-        arguments = small_scan.get_arguments(output=result_path, **overrides)
-        return shared_cluster.start_command("reconstruct", *addresses, *arguments, "--json")
-
-    return start_command
 
 
 @pytest.mark.parametrize(
@@ -89,12 +76,8 @@ def test_start_message_lost_with_its_receiver_fails_the_command(
     detector = start_detector()
     process = start_reconstruction(detector.address, name="lost")
     detector.wait_for_connections(1)
-    receiver_pid = wait_for_receiver_pid(shared_cluster, "lost")
-    os.kill(receiver_pid, signal.SIGSTOP)
-    detector.send_start(1)
-    detector.send_frames(1, range(10))
-    assert shared_cluster.run_json("data", "list", "lost/")["datasets"] == []
-    kill_process(receiver_pid)
+    # The start message and the first 10 frames count as lost with this receiver.
+    kill_process(wait_for_receiver_pid(shared_cluster, "lost"))
     detector.wait_for_connections(1)
     detector.send_frames(1, range(10, 100))
     detector.send_end(1)
@@ -178,17 +161,3 @@ def test_refuses_invalid_options(start_detector, start_reconstruction, address, 
 def test_requires_positions(start_detector, result_path):
     result = run_lockstep("reconstruct", start_detector().address, "--output", result_path, check=False)
     assert "--positions is required" in result.stderr
-
-
-def test_lagging_receiver_waits_beyond_the_drain_timeout(
-    start_detector, start_reconstruction, expected_image, result_path
-):
-    detector = start_detector()
-    process = start_reconstruction(detector.address, receivers=2, drain_timeout=0.5)
-    detector.wait_for_connections(2)
-    # Round-robin delivery gives frames 40 to 59 and the end to one receiver, and 0 to 19 to the other.
-    detector.send_series(1, [offset + index for index in range(20) for offset in (40, 0)])
-    time.sleep(2)
-    detector.send_frames(1, [*range(20, 40), *range(60, 100)])
-    wait_for_report(process)
-    assert read_image(result_path) == expected_image

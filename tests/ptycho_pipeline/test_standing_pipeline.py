@@ -1,55 +1,14 @@
 """`lockstep pipeline`."""
 
-import json
 import shutil
 
-import h5py
 import pytest
 import zmq
 
 import lockstep
 from support.cluster import kill_process, run_lockstep, wait_until
 from support.scans import bind_socket, read_image
-
-
-class Pipeline:
-    def __init__(self, cluster, directory, settings):
-        self.cluster, self.name = cluster, directory.name
-        self.definition_path = directory / "pipeline.toml"
-        self.output_directory = directory / "results"
-        settings = {"name": self.name, "output_directory": "results"} | settings
-        self.definition_path.write_text("".join(f"{key} = {json.dumps(settings[key])}\n" for key in settings))
-        self.job_id = cluster.run_json("pipeline", "start", self.definition_path)["job_id"]
-
-    def wait_for_scans(self, scan_count):
-        """Return the scans once there are `scan_count` and all have succeeded or failed."""
-
-        def list_finished_scans():
-            scans = self.cluster.run_json("pipeline", "status", self.name)["scans"]
-            if len(scans) == scan_count and all(scan["state"] in ("succeeded", "failed") for scan in scans):
-                return scans
-
-        return wait_until(list_finished_scans)
-
-    def wait_for_frames(self, frame_count):
-        """Return once the latest scan has a job and `frame_count` durable frames."""
-
-        def has_frames():
-            scans = self.cluster.run_json("pipeline", "status", self.name)["scans"]
-            return scans and scans[-1]["frame_count"] == frame_count and scans[-1]["job_id"] > 0
-
-        wait_until(has_frames)
-
-    def read_used_frames(self, series_number):
-        with h5py.File(self.output_directory / f"{series_number}-test.h5") as result:
-            return list(result["entry_1/frames/frame_index"])
-
-    def list_position_streams(self):
-        return self.cluster.run_json("data", "list", f"{self.name}/positions/")["datasets"]
-
-    def kill_services(self):
-        for stage in self.cluster.get_job(self.job_id)["stages"]:
-            kill_process(stage["running_tasks"][0]["pid"])
+from support.standing_pipeline import Pipeline
 
 
 class PositionPublisher:
@@ -76,12 +35,6 @@ def publisher(small_scan):
         yield publisher
 
 
-@pytest.fixture
-def start_pipeline(shared_cluster, small_scan, tmp_path):
-    yield lambda **overrides: Pipeline(shared_cluster, tmp_path, small_scan.get_settings(**overrides))
-    assert shared_cluster.run_json("pipeline", "stop", tmp_path.name)["state"] == "stopped"
-
-
 def test_handles_complete_short_and_empty_series(start_detector, start_pipeline, expected_image, result_path):
     detector = start_detector()
     pipeline = start_pipeline(detector=[detector.address], receivers=3)
@@ -102,9 +55,13 @@ def test_handles_complete_short_and_empty_series(start_detector, start_pipeline,
 def test_repeated_series_uses_the_previous_probe(start_detector, start_pipeline, small_scan, result_path):
     detector = start_detector()
     pipeline = start_pipeline(detector=detector.address, reuse_probe=True)
-    for scan_count in (1, 2):
-        detector.send_series(1)
-        pipeline.wait_for_scans(scan_count)
+    detector.send_start(1)
+    detector.send_frames(1, range(100))
+    pipeline.wait_for_frames(100)
+    # The second series is complete before the first is solved, so its gang has to wait for its turn.
+    detector.send_end(1)
+    detector.send_series(1)
+    pipeline.wait_for_scans(2)
     arguments = small_scan.get_arguments(probe=pipeline.output_directory / "1-test.h5", output=result_path)
     pipeline.cluster.run("reconstruct", small_scan.scan_path, *arguments)
     assert read_image(pipeline.output_directory / "1-test_2.h5") == read_image(result_path)
@@ -128,7 +85,10 @@ def test_different_frames_with_one_index_fail_the_scan(start_detector, start_pip
     detector.frames = detector.frames[::-1]
     detector.send_frames(1, [7])
     detector.send_end(1)
-    assert "two different frames with index 7" in pipeline.wait_for_scans(1)[0]["error"]
+    (scan,) = pipeline.wait_for_scans(1)
+    assert "two different frames with index 7" in scan["error"]
+    attempts = pipeline.cluster.get_job(scan["job_id"])["stages"][-1]["attempts"]
+    assert sum("index 7" in attempt["abort_reason"] for attempt in attempts) == 1
 
 
 def test_result_file_of_a_deleted_scan_is_kept(start_detector, start_pipeline, expected_image):

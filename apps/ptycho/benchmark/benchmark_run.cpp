@@ -36,6 +36,13 @@ Status destroy_gang_worker(Client& client, JobId job_id) {
   return make_error(ErrorCode::kFailedPrecondition, "job {} has no running worker to kill", job_id);
 }
 
+Result<size_t> count_gang_workers(Client& client, JobId job_id) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, client.get_job(job_id));
+  std::set<uint32_t> worker_ids;
+  for (const ProcessInfo& rank : job.stages.back().attempts.back().ranks) worker_ids.insert(rank.worker_id);
+  return worker_ids.size();
+}
+
 /// Moves the time by which the senders were late from the first phase to a phase of its own.
 void add_sender_lag(ScanMeasurement& scan) {
   PhaseSeconds& phases = scan.result->phase_seconds;
@@ -53,13 +60,15 @@ class WorkloadRun {
         options_(options),
         pipeline_{.name = generate_unique_name("bench"),
                   .receiver = {.receivers_per_socket = options.receivers_per_socket},
-                  .reconstruction = workload.reconstruction} {
+                  .reconstruction = workload.reconstruction,
+                  .concurrent_scan_count = options.concurrent_scan_count} {
     for (uint32_t index = 0; index < options.sender_hosts.size(); ++index) {
       pipeline_.detector_addresses.push_back(get_sender_address(options.sender_hosts[index], index));
     }
   }
 
-  Status start_pipeline(const Simulators& simulators) {
+  /// Returns the number of receivers.
+  Result<uint32_t> start_pipeline(const Simulators& simulators) {
     std::map<std::string, std::string> position_files;
     for (size_t index = 0; workload_.reconstructs && index < simulators.size(); ++index) {
       pipeline_.positions = fmt::format("{}.csv", kSeriesPlaceholder);
@@ -77,7 +86,11 @@ class WorkloadRun {
     ProgressLine progress;
     LOCKSTEP_RETURN_IF_ERROR(wait_for_pipeline_start(client_, pipeline_, job_id_, progress));
     progress.print_message("waiting for the senders to generate their frames");
-    return arm_senders(options_.sender_hosts, options_.receivers_per_socket);
+    LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, get_pipeline_job(client_, job_id_));
+    const uint32_t receiver_count = job.stages.front().process_count;
+    LOCKSTEP_RETURN_IF_ERROR(
+        arm_senders(options_.sender_hosts, receiver_count / pipeline_.get_socket_count()));
+    return receiver_count;
   }
 
   Result<std::vector<ScanMeasurement>> measure_scans() {
@@ -147,6 +160,7 @@ class WorkloadRun {
                               wait_for_seal(make_scan_name(pipeline_.name, {scan_index + 1}, 1)));
     if (workload_.reconstructs) {
       LOCKSTEP_ASSIGN_OR_RETURN(scan.result, wait_for_image(scan));
+      LOCKSTEP_ASSIGN_OR_RETURN(scan.gang_worker_count, count_gang_workers(client_, scan.stored.job_id));
       return scan;
     }
     LOCKSTEP_ASSIGN_OR_RETURN(const auto reader, client_.open_dataset(scan.stored.name));
@@ -170,7 +184,7 @@ Result<RunMeasurement> measure_under_load(const ClusterSession& session, Workloa
   std::set<std::string> hosts;
   for (const WorkerInfo& worker : cluster.workers) hosts.insert(worker.host);
   RunMeasurement measurement{.worker_count = cluster.workers.size(), .host_count = hosts.size()};
-  LOCKSTEP_RETURN_IF_ERROR(run.start_pipeline(simulators));
+  LOCKSTEP_ASSIGN_OR_RETURN(measurement.receiver_count, run.start_pipeline(simulators));
   std::unique_ptr<load::BackgroundLoad> background;
   if (options.occupancy > 0) {
     fmt::print(stderr, "starting the background load\n");

@@ -10,7 +10,8 @@ namespace lockstep::ptycho {
 struct RunOptions {
   std::filesystem::path cluster_file;     ///< If it is empty, the run starts a temporary cluster.
   std::vector<std::string> sender_hosts;  ///< If it is empty, the run starts local senders.
-  uint32_t receivers_per_socket = 2;
+  uint32_t receivers_per_socket = ReceiverOptions().receivers_per_socket;
+  uint32_t concurrent_scan_count = PipelineOptions().concurrent_scan_count;
   double occupancy = load::BackgroundLoadOptions().occupancy;
   std::vector<std::string> background_labels;
   /// When the solver reaches this round, a worker of its gang is killed and its data is deleted.
@@ -24,11 +25,13 @@ struct ScanMeasurement {
   SentScan sent;
   ScanStatus stored;
   std::optional<ScanResult> result;  ///< Its times start at scheduled_end_time.
+  size_t gang_worker_count = 0;      ///< Of the committed attempt.
   uint64_t stored_checksum = 0;      ///< Without a result: as in pregenerate_frames, of the stored frames.
 };
 
 struct RunMeasurement {
   std::vector<ScanMeasurement> scans;
+  size_t receiver_count = 0;
   size_t worker_count = 0;
   size_t host_count = 0;  ///< Of the workers.
   std::optional<load::OccupancyReport> occupancy;

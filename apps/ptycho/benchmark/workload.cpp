@@ -56,7 +56,7 @@ std::vector<ScheduledScan> schedule_scans(const SimulationOptions& first, double
     simulation.seed += scans.size();
     const double duration_seconds = static_cast<double>(simulation.frame_count) / frames_per_second;
     scans.push_back({simulation, start_seconds, start_seconds + duration_seconds});
-    start_seconds += std::max(duration_seconds, to_seconds(options.scan_period));
+    start_seconds += std::max(duration_seconds, size * to_seconds(options.scan_period));
     if (options.kind != BenchmarkKind::kPipeline) break;
   }
   return scans;

@@ -25,7 +25,8 @@ struct WorkloadOptions {
   std::optional<double> gigabytes_per_second;
   double background_count = SimulationOptions().background_count;
   Duration ingest_duration = std::chrono::seconds(60);
-  Duration scan_period = std::chrono::seconds(12);  ///< Of kPipeline. A longer scan delays the next one.
+  /// Of kPipeline: the time from the start of a scan to the next is this times the scan's relative size.
+  Duration scan_period = std::chrono::seconds(12);
   ReconstructionOptions reconstruction;
 };
 

@@ -1,4 +1,5 @@
 #include "lockstep/statistics.h"
+#include "ptycho/benchmark/scan_sequence.h"
 #include "ptycho/benchmark/verification.h"
 #include "ptycho/command/report.h"
 #include "ptycho/simulation/image_error.h"
@@ -29,6 +30,7 @@ Result<Report> evaluate_scan(const Workload& workload, const ScanSimulator& simu
     const SolverResult& solution = scan.result->solution;
     LOCKSTEP_ASSIGN_OR_RETURN(image_error, compute_image_error(simulator.get_object(), solution));
     report = make_scan_report(*scan.result);
+    report["gang_worker_count"] = scan.gang_worker_count;
     report["image_error"] = image_error;
     report["image_hash"] =
         fmt::format("{:016x}", hash_record(std::as_bytes(std::span(solution.object.values))));
@@ -40,21 +42,21 @@ Result<Report> evaluate_scan(const Workload& workload, const ScanSimulator& simu
 
 Report summarize_pipeline(const std::vector<ScanMeasurement>& scans, std::vector<Report> reports) {
   std::vector<double> latencies;
-  double previous_result_time = 0;
   for (size_t index = 0; index < scans.size(); ++index) {
     const ScanMeasurement& scan = scans[index];
     latencies.push_back(scan.result.value().scan_to_result_seconds);
     reports[index]["start_seconds"] = scan.scheduled_start_time - scans.front().scheduled_start_time;
-    reports[index]["overlap_seconds"] = std::max(0.0, previous_result_time - scan.scheduled_start_time);
-    previous_result_time = scan.scheduled_end_time + latencies.back();
+    if (index > 0) reports[index]["overlap_seconds"] = compute_overlap_seconds(scans[index - 1], scan);
   }
   return {{"scans", reports},
-          {"median_seconds", compute_median(latencies)},
-          {"maximum_seconds", std::ranges::max(latencies)}};
+{"latency_trend_seconds_per_scan", compute_latency_trend(scans)},
+{"median_seconds", compute_median(latencies)},
+{"maximum_seconds", std::ranges::max(latencies)}};
 }
 
 void add_cluster_figures(const Workload& workload, const RunMeasurement& run, Report& report) {
   if (workload.reconstructs) report["rank_count"] = workload.reconstruction.parameters.rank_count;
+  report["receiver_count"] = run.receiver_count;
   report["worker_count"] = run.worker_count;
   report["peak_memory_bytes"] = run.peak_memory_bytes;
   if (const auto& occupancy = run.occupancy) {
@@ -95,7 +97,7 @@ Status run_benchmark_command(const GlobalOptions& global, BenchmarkOptions optio
   }
   add_cluster_figures(workload, run, report);
   print_report(global, report);
-  return verdict;
+  return verdict.ok() ? check_overlap(run.scans) : verdict;
 }
 
 }  // namespace lockstep::ptycho

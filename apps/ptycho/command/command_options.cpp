@@ -60,8 +60,7 @@ void add_workload_options(CLI::App& command, WorkloadOptions& options) {
 void add_run_options(CLI::App& command, BenchmarkOptions& options) {
   RunOptions& run = options.run;
   command.option_defaults()->group("Senders and background load");
-  command.add_option("--receivers", run.receivers_per_socket, "The number of receivers for each sender")
-      ->check(CLI::Range(1, 64));
+  add_receiver_count_option(command, run.receivers_per_socket);
   command
       .add_option("--sender-hosts", run.sender_hosts, "Use senders on these hosts instead of starting any")
       ->delimiter(',');
@@ -122,7 +121,8 @@ void add_benchmark_options(CLI::App& command, BenchmarkKind kind, BenchmarkOptio
   } else if (kind == BenchmarkKind::kPipeline) {
     workload = {.kind = kind, .preset = Preset::kHost, .scale = 0.25, .gigabytes_per_second = 2};
     add_seconds_option(command, "--period", workload.scan_period,
-                       "Seconds from the start of one scan to the next");
+                       "Seconds from the start of a scan of size 1 to the next; proportional to the size");
+    add_concurrent_scans_option(command, options.run.concurrent_scan_count);
   }
   add_workload_options(command, workload);
   if (kind == BenchmarkKind::kScan) add_scan_benchmark_options(command, options);

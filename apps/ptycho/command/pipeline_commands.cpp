@@ -57,7 +57,8 @@ Status run_pipeline_status_command(const GlobalOptions& global, const PipelineCo
                                {"frame_count", scan.frame_count},
                                {"size_bytes", scan.size_bytes},
                                {"job_id", scan.job_id.value},
-                               {"error", scan.error}});
+                               {"error", scan.error},
+                               {"warning", scan.warning}});
   }
   print_report(global, report);
   return {};

@@ -51,6 +51,7 @@ Result<PipelineOptions> parse_pipeline(std::string_view text) {
   parser.add_option("--detector", options.detector_addresses)->required();
   parser.add_option("--output-directory", options.output_directory);
   parser.add_flag("--reuse-probe", options.reuses_probe);
+  add_concurrent_scans_option(parser, options.concurrent_scan_count);
   add_pipeline_options(parser, options);
   try {
     LOCKSTEP_ASSIGN_OR_RETURN(std::vector<std::string> arguments,

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "lockstep/core_count.h"
 #include "ptycho/command/report.h"
 #include "ptycho/formats/files/position_file.h"
@@ -40,6 +42,13 @@ Result<ScanResult> wait_for_result(Client& client, const SubmittedScan& scan, Pr
   return job.status();
 }
 
+void delete_temporary_scan(const StoredScan& scan, const Status& outcome, ProgressLine& progress) {
+  // After a timeout the cluster is unreachable, and its job may still need the scan.
+  if (outcome.code() == ErrorCode::kDeadlineExceeded) return;
+  const Status status = scan.delete_datasets().with_context("cannot delete " + scan.get_name());
+  if (!status.ok()) progress.print_message(status.message());
+}
+
 Result<ScanResult> reconstruct_file(const GlobalOptions& global, const std::string& path,
                                     PipelineOptions& options) {
   LOCKSTEP_ASSIGN_OR_RETURN(auto translations, read_given_translations(options));
@@ -58,27 +67,36 @@ Result<ScanResult> reconstruct_file(const GlobalOptions& global, const std::stri
   Result<ScanResult> result =
       submitted.ok() ? wait_for_result(client, *submitted, progress) : submitted.status();
   if (result.ok()) result->scan.source = path;
-  // After a timeout the cluster is unreachable, and its job may still need the scan.
-  const bool is_reachable = result.status().code() != ErrorCode::kDeadlineExceeded;
-  if (is_reachable && (options.name.empty() || !submitted.ok())) {
-    const Status status = scan.delete_datasets().with_context("cannot delete " + scan.get_name());
-    if (!status.ok()) progress.print_message(status.message());
-  }
+  if (options.name.empty() || !submitted.ok()) delete_temporary_scan(scan, result.status(), progress);
   return result;
 }
 
-Result<ScanResult> reconstruct_stored_scan(const GlobalOptions& global, const std::string& name,
+/// Further `names` add their frames to the first scan.
+Result<ScanResult> reconstruct_stored_scan(const GlobalOptions& global, const std::vector<std::string>& names,
                                            const PipelineOptions& options) {
-  const Status not_found = make_error(ErrorCode::kNotFound, "{}: no such file or stored scan", name);
-  if (global.cluster_file.empty()) return not_found;
+  const auto make_not_found_error = [](const std::string& name) {
+    return make_error(ErrorCode::kNotFound, "{}: no such file or stored scan", name);
+  };
+  if (global.cluster_file.empty()) return make_not_found_error(names.front());
   LOCKSTEP_ASSIGN_OR_RETURN(auto translations, read_given_translations(options));
   LOCKSTEP_ASSIGN_OR_RETURN(const auto client, Client::connect({.cluster_file = global.cluster_file}));
-  if (client->get_dataset(name).status().code() == ErrorCode::kNotFound) return not_found;
-  LOCKSTEP_ASSIGN_OR_RETURN(const SubmittedScan submitted,
-                            submit_stored_scan(*client, StoredScan(*client, name), std::move(translations),
-                                               options.reconstruction));
+  for (const std::string& name : names) {
+    if (client->get_dataset(name).status().code() == ErrorCode::kNotFound) return make_not_found_error(name);
+  }
+  const bool is_combined = names.size() > 1;
+  const StoredScan scan(*client, is_combined ? generate_unique_name("combined") : names.front());
   ProgressLine progress;
-  return wait_for_result(*client, submitted, progress);
+  const auto reconstruct_scan = [&]() -> Result<ScanResult> {
+    if (is_combined) LOCKSTEP_RETURN_IF_ERROR(scan.copy_scans(names, options.reconstruction.labels));
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        SubmittedScan submitted,
+        submit_stored_scan(*client, scan, std::move(translations), options.reconstruction));
+    submitted.source = fmt::format("{}", fmt::join(names, " "));
+    return wait_for_result(*client, submitted, progress);
+  };
+  Result<ScanResult> result = reconstruct_scan();
+  if (is_combined) delete_temporary_scan(scan, result.status(), progress);
+  return result;
 }
 
 Status write_outputs(const GlobalOptions& global, const std::filesystem::path& path,
@@ -133,15 +151,15 @@ Status run_reconstruct_command(const GlobalOptions& global, ReconstructOptions o
   LOCKSTEP_ASSIGN_OR_RETURN(options.pipeline.reconstruction.solver_program, find_program(kSolverProgramName));
   const std::string& source = options.sources.front();
   if (source.find("://") != std::string::npos) return reconstruct_live_scan(global, options);
-  if (options.sources.size() > 1) {
-    return make_input_error("there are {} sources, but only tcp:// addresses can be combined",
+  std::error_code error;
+  const bool is_file = std::filesystem::exists(source, error);
+  if (is_file && options.sources.size() > 1) {
+    return make_input_error("there are {} sources, but only tcp:// addresses or stored scans can be combined",
                             options.sources.size());
   }
-  std::error_code error;
   LOCKSTEP_ASSIGN_OR_RETURN(const ScanResult result,
-                            std::filesystem::exists(source, error)
-                                ? reconstruct_file(global, source, options.pipeline)
-                                : reconstruct_stored_scan(global, source, options.pipeline));
+                            is_file ? reconstruct_file(global, source, options.pipeline)
+                                    : reconstruct_stored_scan(global, options.sources, options.pipeline));
   return write_outputs(global, options.output_path, result);
 }
 

@@ -69,8 +69,7 @@ void add_filter_options(CLI::App& command, ReconstructionOptions& options) {
 void add_receiver_options(CLI::App& command, ReceiverOptions& options) {
   command.option_defaults()->group("Detector stream");
   add_socket_type_option(command, options.socket_type);
-  command.add_option("--receivers", options.receivers_per_socket, "The number of receivers for each socket")
-      ->check(CLI::Range(1, 64));
+  add_receiver_count_option(command, options.receivers_per_socket);
   command
       .add_option("--queue-frames", options.queue_frame_count, "The number of frames that a receiver buffers")
       ->check(CLI::Range(1, 1'000'000));
@@ -78,6 +77,8 @@ void add_receiver_options(CLI::App& command, ReceiverOptions& options) {
                     "The part of each frame to store");
   add_seconds_option(command, "--drain-timeout", options.drain_timeout,
                      "Seconds to wait for late frames after the end message");
+  add_seconds_option(command, "--stall-timeout", options.stall_timeout,
+                     "Seconds to wait for a silent connection that probably holds a missing frame");
   add_seconds_option(command, "--idle-timeout", options.idle_timeout,
                      "Seconds without a frame that end a series with no end message");
 }
@@ -96,6 +97,20 @@ void add_socket_type_option(CLI::App& command, DetectorSocketType& socket_type) 
   add_choice_option(command, "--socket-type", socket_type,
                     {{"push", DetectorSocketType::kPush}, {"pub", DetectorSocketType::kPublish}},
                     "The type of the detector's ZeroMQ socket");
+}
+
+void add_receiver_count_option(CLI::App& command, uint32_t& receivers_per_socket) {
+  command
+      .add_option("--receivers", receivers_per_socket,
+                  "Receivers for each socket; by default one per machine, up to 8")
+      ->check(CLI::Range(1, 64))
+      ->default_str("");
+}
+
+void add_concurrent_scans_option(CLI::App& command, uint32_t& concurrent_scan_count) {
+  command
+      .add_option("--concurrent-scans", concurrent_scan_count, "The number of scans that are solved at once")
+      ->check(CLI::Range(1, 100));
 }
 
 void add_solver_options(CLI::App& command, ReconstructionOptions& options) {

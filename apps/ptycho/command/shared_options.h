@@ -23,6 +23,8 @@ CLI::Option* add_seconds_option(CLI::App& command, const std::string& name, Dura
                                 const std::string& description);
 
 void add_socket_type_option(CLI::App& command, DetectorSocketType& socket_type);
+void add_receiver_count_option(CLI::App& command, uint32_t& receivers_per_socket);
+void add_concurrent_scans_option(CLI::App& command, uint32_t& concurrent_scan_count);
 
 /// Adds the options of the solver and its job.
 void add_solver_options(CLI::App& command, ReconstructionOptions& options);

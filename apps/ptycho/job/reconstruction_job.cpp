@@ -55,8 +55,7 @@ Result<FilterPlan> make_filter_plan(const ScanDescription& description, const Re
 }
 
 Result<std::optional<Probe>> select_initial_probe(const std::filesystem::path& probe_path,
-                                                  const Probe* previous_probe, FrameShape frame_shape) {
-  if (previous_probe && previous_probe->shape == frame_shape) return *previous_probe;
+                                                  FrameShape frame_shape) {
   if (probe_path.empty()) return std::nullopt;
   LOCKSTEP_ASSIGN_OR_RETURN(Probe probe, read_probe_file(probe_path));
   if (probe.shape == frame_shape) return probe;
@@ -103,14 +102,13 @@ Status check_position_count(const ScanDescription& description) {
 
 Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredScan& scan,
                                                   const ScanDescription& description,
-                                                  const ReconstructionOptions& options,
-                                                  const Probe* previous_probe) {
+                                                  const ReconstructionOptions& options) {
   LOCKSTEP_ASSIGN_OR_RETURN(const uint32_t rank_count,
                             select_rank_count(client, options, description.get_frame_count()));
   LOCKSTEP_ASSIGN_OR_RETURN(const FilterPlan plan, make_filter_plan(description, options, rank_count));
   const ScanGeometry& geometry = plan.geometry;
   LOCKSTEP_ASSIGN_OR_RETURN(const std::optional<Probe> probe,
-                            select_initial_probe(options.probe_path, previous_probe, geometry.frame_shape));
+                            select_initial_probe(options.probe_path, geometry.frame_shape));
   SolverParameters parameters = options.parameters.solver;
   if (const std::optional<double> defocus = options.parameters.defocus) {
     parameters.normalized_defocus =
@@ -133,7 +131,7 @@ Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredSc
                  .process_count = rank_count,
                  .is_output = true,
                  .reserves_slots = true});
-  return ReconstructionJob{std::move(job), geometry};
+  return ReconstructionJob{std::move(job), geometry, probe};
 }
 
 }  // namespace lockstep::ptycho

@@ -28,6 +28,7 @@ struct ReconstructionOptions {
 struct ReconstructionJob {
   Job job;  ///< Its last stage is the solver.
   ScanGeometry geometry;
+  std::optional<Probe> initial_probe;  ///< The solver's second input.
 };
 
 /// Returns kInvalidArgument if the gang exceeds the cluster. Call it before a scan that cannot be repeated.
@@ -37,10 +38,9 @@ Status check_rank_count(Client& client, const ReconstructionOptions& options);
 Status check_position_count(const ScanDescription& description);
 
 /// The job runs while the scan is written. If `description` has no translations, the job reads them from the
-/// scan's description once that is sealed. `previous_probe` replaces the initial probe if its shape fits.
+/// scan's description once that is sealed.
 Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredScan& scan,
                                                   const ScanDescription& description,
-                                                  const ReconstructionOptions& options,
-                                                  const Probe* previous_probe = nullptr);
+                                                  const ReconstructionOptions& options);
 
 }  // namespace lockstep::ptycho

@@ -50,6 +50,7 @@ Status write_result_files(const std::filesystem::path& path, const ScanResult& r
                               {{"source", result.scan.source},
                                {"job_id", std::to_string(result.scan.job_id.value)},
                                {"round_count", std::to_string(result.solution.error_history.size())}}};
+  if (!result.scan.warning.empty()) provenance.configuration["warning"] = result.scan.warning;
   if (result.attempt_count > 0)
     provenance.configuration["attempt_count"] = std::to_string(result.attempt_count);
   LOCKSTEP_RETURN_IF_ERROR(write_result_file(path, result.solution, result.scan.geometry, provenance));

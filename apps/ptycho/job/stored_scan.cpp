@@ -4,6 +4,9 @@
 
 #include <random>
 
+#include "lockstep/interruption.h"
+#include "ptycho/solver/records/input_records.h"
+
 namespace lockstep::ptycho {
 namespace {
 
@@ -11,14 +14,36 @@ Status ignore_not_found(Status status) {
   return status.code() == ErrorCode::kNotFound ? Status() : std::move(status);
 }
 
+Status append_durable_record(Client& client, const std::string& stream_name, std::string_view record) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto writer, client.open_stream_writer(stream_name));
+  LOCKSTEP_RETURN_IF_ERROR(writer->append_record(to_bytes(record)).status());
+  return writer->close();
+}
+
+Status copy_records(Client& client, const std::string& source, const std::string& target,
+                    const std::vector<std::string>& labels) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto reader, client.open_dataset(source));
+  LOCKSTEP_RETURN_IF_ERROR(client.create_stream(target, {.required_labels = labels}));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto writer, client.open_stream_writer(target));
+  LOCKSTEP_RETURN_IF_ERROR(reader->visit_records([&](ByteSpan record) {
+    LOCKSTEP_RETURN_IF_ERROR(check_interruption());
+    return writer->append_record(record).status();
+  }));
+  return writer->close();
+}
+
 }  // namespace
 
 Status StoredScan::append_description_record(std::string_view record,
                                              const std::vector<std::string>& labels) const {
   LOCKSTEP_RETURN_IF_ERROR(client_->create_stream(get_description_name(), {.required_labels = labels}));
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto writer, client_->open_stream_writer(get_description_name()));
-  LOCKSTEP_RETURN_IF_ERROR(writer->append_record(to_bytes(record)).status());
-  return writer->close();
+  return append_durable_record(*client_, get_description_name(), record);
+}
+
+Status StoredScan::store_initial_probe(const std::optional<Probe>& probe,
+                                       const std::vector<std::string>& labels) const {
+  LOCKSTEP_RETURN_IF_ERROR(client_->create_stream(get_probe_name(), {.required_labels = labels}));
+  return probe ? append_durable_record(*client_, get_probe_name(), encode_probe_record(*probe)) : Status();
 }
 
 Result<ScanDescription> StoredScan::read_description() const {
@@ -38,13 +63,23 @@ Result<ScanDescription> StoredScan::read_description() const {
   return description;
 }
 
+Status StoredScan::copy_scans(std::span<const std::string> sources,
+                              const std::vector<std::string>& labels) const {
+  for (const std::string& source : sources)
+    LOCKSTEP_RETURN_IF_ERROR(copy_records(*client_, source, name_, labels));
+  const std::string description_name = StoredScan(*client_, sources.front()).get_description_name();
+  LOCKSTEP_RETURN_IF_ERROR(
+      ignore_not_found(copy_records(*client_, description_name, get_description_name(), labels)));
+  return seal_streams();
+}
+
 Status StoredScan::seal_streams() const {
   LOCKSTEP_RETURN_IF_ERROR(client_->seal_stream(name_));
   return ignore_not_found(client_->seal_stream(get_description_name()));
 }
 
 Status StoredScan::delete_datasets() const {
-  for (const std::string& name : {get_result_name(), get_description_name(), name_}) {
+  for (const std::string& name : {get_result_name(), get_probe_name(), get_description_name(), name_}) {
     LOCKSTEP_RETURN_IF_ERROR(ignore_not_found(client_->delete_dataset(name)));
   }
   return {};

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lockstep/client.h"
+#include "ptycho/solver/records/image.h"
 #include "ptycho/stages/scan_records.h"
 
 namespace lockstep::ptycho {
@@ -14,6 +15,8 @@ class StoredScan {
   /// Also the name of the stream of frames.
   const std::string& get_name() const { return name_; }
   std::string get_description_name() const { return name_ + "/description"; }
+  /// The stream whose last record is the initial probe of a pipeline's job.
+  std::string get_probe_name() const { return name_ + "/probe"; }
   /// The dataset in which a pipeline saves the solver's output.
   std::string get_result_name() const { return name_ + "/result"; }
 
@@ -22,6 +25,13 @@ class StoredScan {
   /// If no record states the detector's shape, it is that of the first stored frame.
   Result<ScanDescription> read_description() const;
 
+  /// Creates the probe's stream if necessary, also if there is no `probe` to append.
+  Status store_initial_probe(const std::optional<Probe>& probe, const std::vector<std::string>& labels) const;
+
+  /// Creates and seals this scan, with the frames of all `sources` and the description of the first.
+  Status copy_scans(std::span<const std::string> sources, const std::vector<std::string>& labels) const;
+
+  /// Seals the frames and the description.
   Status seal_streams() const;
   Status delete_datasets() const;
 

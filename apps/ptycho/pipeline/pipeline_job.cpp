@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "load/sleep_jobs.h"
 #include "lockstep/local_cluster.h"
 #include "ptycho/formats/files/file_io.h"
 #include "ptycho/formats/files/position_file.h"
@@ -18,6 +19,7 @@ namespace {
 constexpr uint64_t kMaximumFileSizeBytes = uint64_t{1} << 30;
 constexpr size_t kMaximumNameLength = 100;
 constexpr uint32_t kMaximumReceiverCount = 256;
+constexpr uint32_t kMaximumDefaultReceiversPerSocket = 8;
 constexpr uint32_t kStandingPipelineFailureLimit = 1'000'000;
 
 bool uploads_position_file(const PipelineOptions& options) {
@@ -41,9 +43,9 @@ Status validate_receiver_options(const PipelineOptions& options) {
       return make_input_error("the detector address {} occurs twice; see --receivers", address);
     }
   }
-  if (options.get_receiver_count() == 0 || options.get_receiver_count() > kMaximumReceiverCount) {
-    return make_input_error("there are {} receivers, expected 1 to {}", options.get_receiver_count(),
-                            kMaximumReceiverCount);
+  if (const uint32_t count = std::max(options.get_socket_count(), options.get_receiver_count());
+      count == 0 || count > kMaximumReceiverCount) {
+    return make_input_error("there are {} receivers, expected 1 to {}", count, kMaximumReceiverCount);
   }
   if (options.receiver.socket_type == DetectorSocketType::kPublish &&
       options.receiver.receivers_per_socket > 1) {
@@ -55,6 +57,20 @@ Status validate_receiver_options(const PipelineOptions& options) {
     return make_input_error("--retain cropped requires --crop and --beam-center");
   }
   return {};
+}
+
+/// A PUSH socket skips a full connection, so receivers on further machines absorb a slow path
+/// (journal/series-coordination.md).
+Result<uint32_t> select_receivers_per_socket(Client& client, const PipelineOptions& options) {
+  if (options.receiver.receivers_per_socket > 0) return options.receiver.receivers_per_socket;
+  if (options.receiver.socket_type == DetectorSocketType::kPublish) return 1u;
+  LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, client.get_cluster());
+  std::set<std::string> hosts;
+  for (const WorkerInfo& worker : cluster.workers) {
+    if (load::is_usable_worker(worker, options.reconstruction.labels)) hosts.insert(worker.host);
+  }
+  const uint32_t receiver_count = std::min(static_cast<uint32_t>(hosts.size()), kMaximumReceiverCount);
+  return std::clamp(receiver_count / options.get_socket_count(), 1u, kMaximumDefaultReceiversPerSocket);
 }
 
 /// Replaces `path` with the name of its copy in `program`.
@@ -119,6 +135,8 @@ Result<JobId> submit_pipeline(Client& client, PipelineOptions options,
                               std::map<std::string, std::string> further_files) {
   LOCKSTEP_RETURN_IF_ERROR(validate_pipeline_options(options));
   if (!options.positions.empty()) LOCKSTEP_RETURN_IF_ERROR(check_rank_count(client, options.reconstruction));
+  LOCKSTEP_ASSIGN_OR_RETURN(options.receiver.receivers_per_socket,
+                            select_receivers_per_socket(client, options));
   Stage stage{.kind = StageKind::kService, .program = {.files = std::move(further_files)}};
   LOCKSTEP_RETURN_IF_ERROR(attach_files(stage.program, options));
   stage.parameters = encode_pipeline_options(options);
@@ -152,7 +170,7 @@ Status wait_for_pipeline_start(Client& client, const PipelineOptions& options, J
   return wait_until([&]() -> Result<bool> {
     LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, get_pipeline_job(client, job_id));
     LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, PipelineStore(client, options.name).read_state());
-    if (state.receivers.size() < options.get_receiver_count()) {
+    if (state.receivers.size() < job.stages.front().process_count) {
       progress.show_text(fmt::format("job {}: {}", job_id,
                                      job.wait_reason.empty() ? "starting the receivers" : job.wait_reason));
       return false;

@@ -11,9 +11,9 @@ void visit_fields(Options& options, const Visitor& visitor) {
   auto& stream = options.position_stream;
   visitor(options.name, options.detector_addresses, options.receiver, options.positions, stream.x_channel,
           stream.y_channel, stream.metres_per_unit, stream.samples_per_frame, options.reuses_probe,
-          options.stops_after_first_scan, options.output_directory, reconstruction.parameters,
-          reconstruction.labels, reconstruction.probe_path, reconstruction.mask_path,
-          reconstruction.solver_program);
+          options.concurrent_scan_count, options.stops_after_first_scan, options.output_directory,
+          reconstruction.parameters, reconstruction.labels, reconstruction.probe_path,
+          reconstruction.mask_path, reconstruction.solver_program);
 }
 
 template <typename Value>

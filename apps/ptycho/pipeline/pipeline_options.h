@@ -14,10 +14,12 @@ enum class DetectorSocketType : uint8_t { kPush, kPublish };
 struct ReceiverOptions {
   DetectorSocketType socket_type = DetectorSocketType::kPush;
   bool retains_only_crop = false;
-  uint32_t receivers_per_socket = 1;
+  uint32_t receivers_per_socket = 0;  ///< 0 lets submit_pipeline select a count for the cluster.
   uint32_t queue_frame_count = 512;  ///< The messages that a receiver buffers before it applies backpressure.
   /// After the end message, a receiver waits until it has had no frame of the series for this time.
-  Duration drain_timeout = std::chrono::milliseconds(500);
+  Duration drain_timeout = std::chrono::milliseconds(200);
+  /// The further wait for a silent connection that probably holds a missing frame.
+  Duration stall_timeout = std::chrono::seconds(30);
   /// A series without an end message ends when no frame arrives for this time.
   Duration idle_timeout = std::chrono::seconds(60);
 };
@@ -34,6 +36,9 @@ struct PipelineOptions {
   PositionStreamOptions position_stream;
   ReconstructionOptions reconstruction;
   bool reuses_probe = false;  ///< Starts from the probe of the latest finished scan.
+  /// The scans that are solved at once. More than 1 raises the throughput only if the cluster has idle
+  /// machines for a further gang, and otherwise delays every image (journal/consecutive-scans.md).
+  uint32_t concurrent_scan_count = 1;
   bool stops_after_first_scan = false;
   std::filesystem::path output_directory;  ///< On the workers. If it is empty, no file is written.
 

@@ -5,11 +5,12 @@
 
 namespace lockstep::ptycho {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SeriesReport, start_time, end_time, end_frame_index, is_superseded,
-                                   is_repeated, is_drained)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ConnectionTail, ordinals, is_empty)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SeriesReport, start_time, end_time, is_superseded, is_repeated, is_drained,
+                                   tail, has_stored_indices)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReceiverReport, has_stopped, restart_count,
                                                 malformed_message_count, malformed_message_error, series)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanStatus, job_id.value, end_time, seal_time, error,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanStatus, job_id.value, end_time, seal_time, error, warning,
                                                 is_drained_without_restart, is_finished)
 
 namespace {
@@ -59,7 +60,7 @@ std::set<std::string> PipelineState::list_open_scans() const {
 
 SeriesReport PipelineState::combine_reports(const std::string& scan_name, uint32_t first_index,
                                             uint32_t end_index) const {
-  SeriesReport combined;
+  SeriesReport combined{.has_stored_indices = true};
   uint32_t drained_count = 0;
   for (const auto& [index, receiver] : receivers) {
     if (index < first_index || index >= end_index) continue;
@@ -67,13 +68,23 @@ SeriesReport PipelineState::combine_reports(const std::string& scan_name, uint32
     const SeriesReport report = entry == receiver.series.end() ? SeriesReport() : entry->second;
     combined.start_time = std::max(combined.start_time, report.start_time);
     combined.end_time = std::max(combined.end_time, report.end_time);
-    combined.end_frame_index = std::max(combined.end_frame_index, report.end_frame_index);
+    combined.has_stored_indices &= report.has_stored_indices;
     combined.is_superseded |= report.is_superseded;
     combined.is_repeated |= report.is_repeated;
     drained_count += report.is_drained || receiver.has_stopped ? 1 : 0;
   }
   combined.is_drained = drained_count == end_index - first_index;
   return combined;
+}
+
+SocketTails PipelineState::list_tails(const std::string& scan_name, uint32_t receivers_per_socket) const {
+  SocketTails tails;
+  for (const auto& [index, receiver] : receivers) {
+    tails.resize(index / receivers_per_socket + 1);
+    const auto entry = receiver.series.find(scan_name);
+    if (entry != receiver.series.end()) tails.back().push_back(entry->second.tail);
+  }
+  return tails;
 }
 
 Status PipelineState::check_messages() const {
@@ -152,7 +163,8 @@ Result<SubmittedScan> read_submitted_scan(Client& client, const ScanStatus& stat
                        .geometry = *description.geometry,
                        .expected_frame_count = description.get_frame_count(),
                        .end_time = status.end_time,
-                       .seal_time = status.seal_time};
+                       .seal_time = status.seal_time,
+                       .warning = status.warning};
 }
 
 std::string make_scan_name(std::string_view pipeline_name, const SeriesId& series, uint32_t generation) {

@@ -6,17 +6,19 @@
 #include "ptycho/formats/messages/detector_message.h"
 #include "ptycho/job/scan_result.h"
 #include "ptycho/job/stored_scan.h"
+#include "ptycho/pipeline/stall_detection.h"
 
 namespace lockstep::ptycho {
 
 /// One receiver's view of an unsealed scan. Times are in seconds since the Unix epoch, or 0.
 struct SeriesReport {
-  double start_time = 0;         ///< It received the start message, whose metadata is now stored.
-  double end_time = 0;           ///< It received the end message.
-  uint64_t end_frame_index = 0;  ///< Its highest frame index before the end message.
-  bool is_superseded = false;    ///< It received the start message of a later series.
-  bool is_repeated = false;      ///< A later series on its socket has the same identifier.
-  bool is_drained = false;       ///< The series has ended on its socket, and all its frames are durable.
+  double start_time = 0;            ///< It received the start message, whose metadata is now stored.
+  double end_time = 0;              ///< It received the end message.
+  bool is_superseded = false;       ///< It received the start message of a later series.
+  bool is_repeated = false;         ///< A later series on its socket has the same identifier.
+  bool is_drained = false;          ///< The series has ended on its socket, and all its frames are durable.
+  ConnectionTail tail;              ///< Set only while it is drained.
+  bool has_stored_indices = false;  ///< The description lists all its frames.
 
   friend bool operator==(const SeriesReport&, const SeriesReport&) = default;
 };
@@ -40,8 +42,10 @@ struct PipelineState {
   /// Returns the names that any receiver reports.
   std::set<std::string> list_open_scans() const;
   /// Combines the reports of the receivers from `first_index` to before `end_index`: the latest times, and
-  /// whether all are drained.
+  /// whether all are drained and have stored their indices.
   SeriesReport combine_reports(const std::string& scan_name, uint32_t first_index, uint32_t end_index) const;
+  /// Omits the receivers that do not report the scan.
+  SocketTails list_tails(const std::string& scan_name, uint32_t receivers_per_socket) const;
   /// Returns kInvalidArgument if a receiver has discarded a message.
   Status check_messages() const;
   uint32_t count_receiver_restarts() const;
@@ -70,6 +74,7 @@ struct ScanStatus {
   double end_time = 0;
   double seal_time = 0;
   std::string error;
+  std::string warning;  ///< Says that frames which the detector sent may be absent from a result.
   /// All receivers drained the scan before any of them was restarted.
   bool is_drained_without_restart = false;
   bool is_finished = false;  ///< The controller has nothing more to do.

@@ -93,7 +93,7 @@ class SocketReader {
                                 cropper_.crop_frame(stored, options_.reconstruction.parameters.geometry));
     }
     encode_stored_frame(stored, record_);
-    return table_.handle_frame(message.series, message.frame_index, to_bytes(record_));
+    return table_.handle_frame(message.series, {message.frame_index, record_});
   }
 
   const PipelineOptions& options_;
@@ -105,11 +105,18 @@ class SocketReader {
   std::atomic<uint64_t> message_count_ = 0;
 };
 
+/// Returns false if `reading` has ended.
+bool wait_for_next_update(SeriesTable& table, const std::future<Status>& reading) {
+  const TimePoint deadline = Clock::now() + kUpdateInterval;
+  do {
+    if (reading.wait_for(kDrainUpdateInterval) == std::future_status::ready) return false;
+  } while (Clock::now() < deadline && !table.needs_update());
+  return true;
+}
+
 /// Returns when `reading` has ended and the last report is published.
 Status publish_reports(Task& task, const PipelineStore& store, SeriesTable& table, SocketReader& reader,
                        std::future<Status>& reading) {
-  uint64_t message_count = 0;
-  bool is_draining = false;
   const auto publish_report = [&]() -> Result<bool> {
     LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, store.read_state());
     if (state.is_stopping) {
@@ -121,9 +128,7 @@ Status publish_reports(Task& task, const PipelineStore& store, SeriesTable& tabl
     if (published == state.receivers.end() || published->second != report) {
       LOCKSTEP_RETURN_IF_ERROR(store.set_receiver_report(task.task_index(), report));
     }
-    const uint64_t previous_count = std::exchange(message_count, reader.get_message_count());
-    is_draining = previous_count == message_count && !report.series.empty();
-    task.report_progress({.completed_count = message_count});
+    task.report_progress({.completed_count = reader.get_message_count()});
     return report.has_stopped;
   };
   while (true) {
@@ -132,7 +137,7 @@ Status publish_reports(Task& task, const PipelineStore& store, SeriesTable& tabl
     if (has_stopped.ok() ? *has_stopped : has_stopped.status().code() != ErrorCode::kDeadlineExceeded) {
       return has_stopped.status();
     }
-    if (reading.wait_for(is_draining ? kDrainUpdateInterval : kUpdateInterval) == std::future_status::ready) {
+    if (!wait_for_next_update(table, reading)) {
       return has_stopped.ok() ? reading.get() : has_stopped.status();
     }
   }

@@ -2,6 +2,7 @@
 
 #include "ptycho/formats/files/position_file.h"
 #include "ptycho/job/job_monitor.h"
+#include "ptycho/pipeline/drain_monitor.h"
 #include "ptycho/positions/position_source.h"
 
 namespace lockstep::ptycho {
@@ -20,6 +21,7 @@ class ScanProcessor {
     LOCKSTEP_RETURN_IF_ERROR(wait_for_metadata());
     const bool is_selected = status_.is_selected() || select_scan();
     if (is_selected && !status_.is_selected()) LOCKSTEP_RETURN_IF_ERROR(record_step(submit_job()));
+    if (is_job_active()) LOCKSTEP_RETURN_IF_ERROR(enter_solver_queue());
     LOCKSTEP_RETURN_IF_ERROR(seal_frames());
     if (is_selected && options_.stops_after_first_scan) {
       LOCKSTEP_RETURN_IF_ERROR(PipelineStore(client_, options_.name).request_stop());
@@ -33,10 +35,7 @@ class ScanProcessor {
       if (status.code() != ErrorCode::kNotFound) LOCKSTEP_RETURN_IF_ERROR(record_step(status));
     }
     LOCKSTEP_RETURN_IF_ERROR(scan_.seal_streams());
-    if (is_job_active()) {
-      const Result<JobInfo> job = wait_for_success(client_, status_.job_id);
-      LOCKSTEP_RETURN_IF_ERROR(job.ok() ? record_step(deliver_result(*job)) : record_error(job.status()));
-    }
+    if (is_job_active()) LOCKSTEP_RETURN_IF_ERROR(solve_scan());
     if (!is_selected) {
       fmt::print("{}: stored {} frames{}\n", status_.name, status_.frame_count,
                  has_start_message_ ? "" : " without a start message");
@@ -95,7 +94,8 @@ class ScanProcessor {
     status_.is_drained_without_restart |= report.is_drained && state->count_receiver_restarts() == 0;
     // No receiver drains an unreported scan, and the stream's own idle_timeout requires a record.
     if (state->list_open_scans().contains(status_.name)) last_report_time_ = Clock::now();
-    return report.is_drained || stream.is_sealed ||
+    LOCKSTEP_ASSIGN_OR_RETURN(const bool is_drained, drain_monitor_.check_drained(*state));
+    return is_drained || stream.is_sealed ||
            Clock::now() - last_report_time_ > options_.receiver.idle_timeout;
   }
 
@@ -105,7 +105,7 @@ class ScanProcessor {
     const Result<DatasetInfo> stream = client_.get_dataset(scan_.get_description_name());
     if (stream.status().code() == ErrorCode::kNotFound) return false;
     LOCKSTEP_RETURN_IF_ERROR(stream.status());
-    return stream->record_count > 0;
+    return stream->record_count > 0 && description_.received_frame_indices.empty();
   }
 
   Status wait_for_metadata() {
@@ -156,20 +156,61 @@ class ScanProcessor {
         std::ignore = load_position_file(frame_count);
       }
     }
-    const std::shared_ptr<const Probe> probe = options_.reuses_probe ? context_.latest_probe.load() : nullptr;
     std::unique_lock lock(context_.hdf5_mutex);
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        ReconstructionJob reconstruction,
-        make_reconstruction_job(client_, scan_, description_, options_.reconstruction, probe.get()));
+    LOCKSTEP_ASSIGN_OR_RETURN(ReconstructionJob reconstruction,
+                              make_reconstruction_job(client_, scan_, description_, options_.reconstruction));
     lock.unlock();
     if (!description_.geometry) {
       LOCKSTEP_RETURN_IF_ERROR(scan_.append_description_record(
           encode_geometry_record(reconstruction.geometry), options_.reconstruction.labels));
+      description_.geometry = reconstruction.geometry;
     }
     reconstruction.job.submission_key = fmt::format("{}@{}", status_.name, creation_time_);
-    reconstruction.job.stages.back().saved_name = scan_.get_result_name();
+    LOCKSTEP_RETURN_IF_ERROR(
+        scan_.store_initial_probe(reconstruction.initial_probe, options_.reconstruction.labels));
+    Stage& solver = reconstruction.job.stages.back();
+    solver.saved_name = scan_.get_result_name();
+    solver.inputs = {solver.inputs.front(),
+                     {.source = StreamSource{scan_.get_probe_name()}, .is_broadcast = true}};
     LOCKSTEP_ASSIGN_OR_RETURN(status_.job_id, client_.submit_job(reconstruction.job));
     return write_scan_status(client_, status_);
+  }
+
+  Status enter_solver_queue() {
+    const bool may_wait = queue_entry_.emplace(context_.solver_queue, creation_time_).may_wait();
+    return may_wait ? Status() : seal_initial_probe();
+  }
+
+  /// The gang starts once this stream and its other input are complete.
+  Status seal_initial_probe() {
+    const std::shared_ptr<const Probe> probe = options_.reuses_probe ? context_.latest_probe.load() : nullptr;
+    if (probe && probe->shape == description_.geometry.value().frame_shape) {
+      const Status status = scan_.store_initial_probe(*probe, options_.reconstruction.labels);
+      if (status.code() != ErrorCode::kFailedPrecondition) LOCKSTEP_RETURN_IF_ERROR(status);
+    }
+    return client_.seal_stream(scan_.get_probe_name());
+  }
+
+  Status solve_scan() {
+    queue_entry_.value().wait_for_turn();
+    LOCKSTEP_RETURN_IF_ERROR(seal_initial_probe());
+    const Result<JobInfo> job = wait_for_success(client_, status_.job_id);
+    if (!options_.reuses_probe) queue_entry_.reset();
+    return job.ok() ? record_step(deliver_result(*job)) : record_error(job.status());
+  }
+
+  std::string make_warning() const {
+    if (!has_start_message_ && !is_first_generation(status_.name)) {
+      return fmt::format(
+          "{0} frames arrived without a start message after {1} was sealed; if they belong to it, run "
+          "`lockstep reconstruct {1} {2}`",
+          status_.frame_count, status_.name.substr(0, status_.name.rfind('_')), status_.name);
+    }
+    if (status_.end_time == 0 && status_.frame_count < description_.get_frame_count()) {
+      return fmt::format("the series ended after {} of {} frames without an end message", status_.frame_count,
+                         description_.get_frame_count());
+    }
+    return drain_monitor_.describe_stall();
   }
 
   Status seal_frames() {
@@ -178,6 +219,8 @@ class ScanProcessor {
     LOCKSTEP_RETURN_IF_ERROR(client_.seal_stream(status_.name));
     status_.seal_time = get_unix_time();
     LOCKSTEP_RETURN_IF_ERROR(refresh_scan().status());
+    status_.warning = make_warning();
+    if (!status_.warning.empty()) fmt::print(stderr, "{}: {}\n", status_.name, status_.warning);
     if (status_.end_time == 0) status_.end_time = status_.seal_time;
     return write_scan_status(client_, status_);
   }
@@ -209,6 +252,7 @@ class ScanProcessor {
     LOCKSTEP_ASSIGN_OR_RETURN(const SubmittedScan submitted, read_submitted_scan(client_, status_));
     LOCKSTEP_ASSIGN_OR_RETURN(const ScanResult result, read_scan_result(client_, submitted, job));
     context_.latest_probe = std::make_shared<const Probe>(result.solution.probe);
+    queue_entry_.reset();
     fmt::print("{}: {}; error {:.5f}; {:.1f} s after the scan\n", status_.name,
                describe_frame_counts(result.solution.frame_accounting), result.solution.error,
                result.scan_to_result_seconds);
@@ -234,6 +278,8 @@ class ScanProcessor {
   Client& client_;
   const PipelineOptions& options_;
   const StoredScan scan_;
+  DrainMonitor drain_monitor_{scan_, options_};
+  std::optional<SolverQueue::Entry> queue_entry_;
   ScanStatus status_;
   ScanDescription description_;
   bool has_start_message_ = false;

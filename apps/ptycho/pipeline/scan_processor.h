@@ -6,6 +6,7 @@
 #include "ptycho/pipeline/pipeline_options.h"
 #include "ptycho/pipeline/pipeline_state.h"
 #include "ptycho/pipeline/position_recorder.h"
+#include "ptycho/pipeline/solver_queue.h"
 
 namespace lockstep::ptycho {
 
@@ -17,6 +18,7 @@ struct ControllerContext {
   std::atomic<std::shared_ptr<const Probe>> latest_probe;
   std::atomic<bool> has_started_scan;
   std::optional<PositionRecorder> live_positions;
+  SolverQueue solver_queue{options.concurrent_scan_count};
   std::mutex hdf5_mutex;  ///< HDF5 is not thread-safe.
 };
 

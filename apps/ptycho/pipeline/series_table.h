@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "ptycho/pipeline/frame_writer.h"
 #include "ptycho/pipeline/pipeline_options.h"
 #include "ptycho/pipeline/pipeline_state.h"
 
@@ -17,42 +18,45 @@ class SeriesTable {
               const ReceiverReport& previous_report);
 
   Status handle_start(const SeriesId& id, const ScanMetadata& metadata);
-  Status handle_frame(const SeriesId& id, uint64_t frame_index, ByteSpan record);
+  Status handle_frame(const SeriesId& id, FrameRecord frame);
   Status handle_end(const SeriesId& id);
   void handle_malformed_message(const Status& error);
   /// Adds to the time for which the socket has delivered no frame of each series.
   void handle_elapsed_time(Duration duration);
 
+  /// Returns whether a call of update_series may shorten the end of a scan.
+  bool needs_update();
   /// Stores new metadata, closes the writers of drained series and removes sealed ones.
   /// Once `state` is stopping, no handle_* call may follow.
   Result<ReceiverReport> update_series(const PipelineState& state);
 
  private:
   struct Series {
-    /// Returns whether this receiver's frames end so long before `end_frame_index` that round-robin
-    /// delivery must have left more in its connection (journal/series-coordination.md).
-    bool is_stalled(uint64_t end_frame_index) const;
-
     std::optional<SeriesId> id;  ///< Empty while only other receivers have had its messages.
     SeriesReport report;
     bool has_started = false;  ///< A receiver of this socket has had its start message.
-    std::unique_ptr<StreamWriter> writer;
+    bool has_ended = false;    ///< A receiver of this socket has had its end message or a later start.
+    std::unique_ptr<FrameWriter> writer;
     Duration idle_duration{};
-    uint64_t frame_count = 0;
-    uint64_t lowest_frame_index = UINT64_MAX;
-    uint64_t highest_frame_index = 0;
+    ConnectionTail tail;
+    std::vector<uint64_t> unstored_frame_indices;  ///< Not yet in the description.
     std::string pending_metadata_record;
     double pending_start_time = 0;
   };
 
   /// Returns the series with an open writer. Requires the lock.
   Result<Series*> open_series(const SeriesId& id);
+  /// Moves `frames` to the next generation if their scan is sealed. Requires the lock.
+  Status append_frames(const SeriesId& id, std::deque<FrameRecord> frames);
   Status store_metadata(const std::string& scan_name);
+  Status store_frame_indices(const std::string& scan_name, const PipelineState& state);
+  Status close_writer(const std::string& scan_name);
+  Status remove_sealed_series(const std::string& scan_name);
   Status close_if_drained(const std::string& scan_name, const PipelineState& state);
 
   Client& client_;
   const PipelineOptions& options_;
-  const uint32_t first_socket_receiver_index_;
+  const uint32_t socket_index_;
 
   std::mutex mutex_;
   std::map<std::string, Series> series_;  ///< By scan name. Only update_series erases entries.

@@ -14,7 +14,8 @@ enum class RecordKind : char {
   kCroppedFrame = 'C',
   kMetadata = 'M',
   kTranslations = 'T',
-  kGeometry = 'G'
+  kGeometry = 'G',
+  kFrameIndices = 'I'
 };
 
 Status merge_translations(FieldReader& reader, std::vector<Translation>& translations) {
@@ -31,6 +32,14 @@ Status merge_translations(FieldReader& reader, std::vector<Translation>& transla
   return {};
 }
 
+void merge_frame_indices(FieldReader& reader, ScanDescription& description) {
+  uint32_t socket_index = 0;
+  std::vector<uint64_t> frame_indices;
+  reader.read_values(socket_index);
+  reader.read_array(frame_indices);
+  std::ranges::copy(frame_indices, std::back_inserter(description.received_frame_indices[socket_index]));
+}
+
 Status merge_description_record(ByteSpan record, ScanDescription& description) {
   FieldReader reader(record);
   RecordKind kind{};
@@ -41,6 +50,8 @@ Status merge_description_record(ByteSpan record, ScanDescription& description) {
     LOCKSTEP_RETURN_IF_ERROR(merge_translations(reader, description.translations));
   } else if (kind == RecordKind::kGeometry) {
     reader.read_values(description.geometry.emplace());
+  } else if (kind == RecordKind::kFrameIndices) {
+    merge_frame_indices(reader, description);
   } else {
     return make_input_error("a scan description record has the unknown kind {}", static_cast<int>(kind));
   }
@@ -88,6 +99,14 @@ std::string encode_translations_record(uint64_t first_frame_index,
 std::string encode_geometry_record(const ScanGeometry& geometry) {
   std::string record;
   FieldWriter(record).write_values(RecordKind::kGeometry, geometry);
+  return record;
+}
+
+std::string encode_frame_indices_record(uint32_t socket_index, std::span<const uint64_t> frame_indices) {
+  std::string record;
+  FieldWriter writer(record);
+  writer.write_values(RecordKind::kFrameIndices, socket_index);
+  writer.write_array(frame_indices);
   return record;
 }
 

@@ -1,6 +1,8 @@
 // The records of a stored scan (docs/formats/stored-scan.md).
 #pragma once
 
+#include <map>
+
 #include "lockstep/records.h"
 #include "ptycho/formats/scan_geometry.h"
 
@@ -29,6 +31,8 @@ struct ScanDescription {
   ScanMetadata metadata;
   std::vector<Translation> translations;  ///< By frame index. An unknown translation is NaN.
   std::optional<ScanGeometry> geometry;   ///< Of the pipeline's own reconstruction.
+  /// By socket index, in any order. Receivers store them only if a connection is overdue.
+  std::map<uint32_t, std::vector<uint64_t>> received_frame_indices;
 
   /// The number of frames that the scan should have, or 0 if that is unknown.
   uint64_t get_frame_count() const {
@@ -39,8 +43,9 @@ struct ScanDescription {
 std::string encode_metadata_record(const ScanMetadata& metadata);
 std::string encode_translations_record(uint64_t first_frame_index, std::span<const Translation> translations);
 std::string encode_geometry_record(const ScanGeometry& geometry);
+std::string encode_frame_indices_record(uint32_t socket_index, std::span<const uint64_t> frame_indices);
 
-/// Merges the results of the three functions above, in any order and with any repetitions.
+/// Merges the results of the four functions above, in any order and with any repetitions.
 Result<ScanDescription> read_scan_description(RecordReader& reader);
 
 /// Returns the position of each translation. An unknown position is NaN.
