@@ -14,3 +14,8 @@ if(GLOO_LIBRARY)
   add_executable(gloo_collectives gloo_collectives.cpp)
   target_link_libraries(gloo_collectives PRIVATE lockstep_collective_harness lockstep_runtime ${GLOO_LIBRARY})
 endif()
+
+find_package(nlohmann_json REQUIRED)
+add_executable(measure_limits measure_limits.cpp)
+target_link_libraries(measure_limits PRIVATE lockstep_client lockstep_net lockstep_runtime
+                                             nlohmann_json::nlohmann_json)

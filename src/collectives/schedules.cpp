@@ -128,13 +128,21 @@ bool is_tree_faster(const Group& group, size_t size_bytes) {
          kHopSizeBytes * (group.topology->is_oversubscribed() ? group.size : 1);
 }
 
+uint32_t count_steps(uint32_t node_count, uint32_t radix) {
+  uint32_t step_count = 0;
+  for (uint64_t stride = 1; stride < node_count; stride *= radix) ++step_count;
+  return step_count;
+}
+
 }  // namespace
 
 uint32_t select_radix(const Topology& topology) {
-  constexpr uint32_t kMaximumDirectNodeCount = 32;
-  constexpr uint32_t kLargeGangRadix = 8;
+  constexpr uint32_t kMaximumRadix = 32;
   if (topology.is_single_host) return 2;
-  return topology.node_count <= kMaximumDirectNodeCount ? std::max(topology.node_count, 2U) : kLargeGangRadix;
+  const uint32_t step_count = count_steps(topology.node_count, kMaximumRadix);
+  uint32_t radix = 2;
+  while (count_steps(topology.node_count, radix) > step_count) ++radix;
+  return radix;
 }
 
 Ranges Blocks::get_ranges(uint32_t first, uint32_t block_count) const {

@@ -6,7 +6,8 @@
 
 namespace lockstep::collectives {
 
-/// On one host, messages cost CPU time, so the radix is 2. Between machines, a hop costs more than a message.
+/// On one host, messages cost CPU time, so the radix is 2. Between machines, a hop costs more than a message,
+/// so it is the least radix that needs no more steps than 32. That also loads a step's peers evenly.
 uint32_t select_radix(const Topology& topology);
 
 /// The ranks that run one schedule: those with this rank's local rank, on the nodes `first_node` + i

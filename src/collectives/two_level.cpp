@@ -15,11 +15,11 @@ constexpr size_t kSegmentsPerDriver = 4;
 constexpr uint32_t kDefaultConnectionCount = 4;
 
 /// Over loopback with a core per rank, memory bandwidth is the limit, so the segments must stay in the
-/// caches.
+/// caches. Between machines, one peer gets 1 / radix of the segments in flight, and a burst of more than
+/// about 1 MB overflows the queues on its path (journal/dense-allreduce-between-machines.md).
 size_t select_segment_size(const Topology& topology, size_t size_bytes) {
-  if (!topology.is_single_host || topology.is_oversubscribed() || size_bytes <= kDefaultSegmentSizeBytes) {
-    return kDefaultSegmentSizeBytes;
-  }
+  if (topology.is_oversubscribed() || size_bytes <= kDefaultSegmentSizeBytes) return kDefaultSegmentSizeBytes;
+  if (!topology.is_single_host) return std::max(512 * kKibibyte, 48 * kKibibyte * select_radix(topology));
   return std::min(kDefaultSegmentSizeBytes, 256 * kKibibyte * std::ranges::min(topology.node_rank_counts));
 }
 
