@@ -22,6 +22,7 @@ class MpiCommunicator final : public Communicator {
   uint32_t rank_count() const override { return node_count(); }
   uint32_t node_index() const override { return rank_; }
   uint32_t local_rank() const override { return 0; }
+  uint32_t host_rank_count() const override { return rank_count(); }
   std::span<const uint32_t> node_rank_counts() const override { return node_rank_counts_; }
 
   Result<SharedBuffer> allocate_buffer(size_t size_bytes) override {
@@ -36,6 +37,8 @@ class MpiCommunicator final : public Communicator {
   }
   Status node_barrier() override { return {}; }
   Status set_tuning(const CollectiveTuning&) override { return {}; }
+
+  void set_background_progress(bool) override {}
 
   Status run(const Collective& collective) override {
     const MutableByteSpan values = collective.output;

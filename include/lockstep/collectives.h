@@ -118,6 +118,8 @@ class Communicator {
   virtual std::span<const uint32_t> node_rank_counts() const = 0;
   uint32_t node_count() const { return static_cast<uint32_t>(node_rank_counts().size()); }
   uint32_t local_rank_count() const { return node_rank_counts()[node_index()]; }
+  /// The gang's ranks that share this machine's cores. It exceeds local_rank_count if several nodes do.
+  virtual uint32_t host_rank_count() const = 0;
 
   /// Allocates a buffer for this rank, which collectives use without staging. Not collective.
   virtual Result<SharedBuffer> allocate_buffer(size_t size_bytes) = 0;
@@ -130,6 +132,10 @@ class Communicator {
 
   /// Collective. Applies to the operations that are called after it.
   virtual Status set_tuning(const CollectiveTuning& tuning) = 0;
+  /// Not collective. While `is_enabled` is false, this rank's Requests progress only when it waits for one,
+  /// which saves the wakeups of a thread. A node's first rank executes its node allreduces, and its last rank
+  /// its region allreduces. Disable it on a rank that does not compute between a start and a wait.
+  virtual void set_background_progress(bool is_enabled) = 0;
 
   /// Runs `collective` to completion.
   virtual Status run(const Collective& collective) = 0;

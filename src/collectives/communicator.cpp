@@ -24,6 +24,7 @@ class GangCommunicator final : public RuntimeCommunicator {
                    CommunicatorOptions& options)
       : context_(std::move(topology), std::move(memory), options),
         timeout_(options.timeout),
+        host_rank_count_(std::max(options.host_rank_count, context_.topology.local_rank_count)),
         on_first_barrier_(std::move(options.on_first_barrier)),
         log_(context_.topology, std::move(page)),
         node_barrier_(context_.topology, *context_.memory, context_.poller, context_.executor,
@@ -39,6 +40,7 @@ class GangCommunicator final : public RuntimeCommunicator {
   uint32_t node_index() const override { return context_.topology.node_index; }
   uint32_t local_rank() const override { return context_.topology.local_rank; }
   std::span<const uint32_t> node_rank_counts() const override { return context_.topology.node_rank_counts; }
+  uint32_t host_rank_count() const override { return host_rank_count_; }
   uint64_t collective_hash() const override { return log_.hash(); }
 
   uint64_t enter_runtime_collective(OperationKind kind, uint64_t argument) override {
@@ -91,6 +93,11 @@ class GangCommunicator final : public RuntimeCommunicator {
     LOCKSTEP_RETURN_IF_ERROR(run_operation(barrier));
     tuning_ = tuning;
     return {};
+  }
+
+  void set_background_progress(bool is_enabled) override {
+    const CallerScope scope(engine_);
+    engine_.set_background_progress(is_enabled);
   }
 
   Status run(const Collective& collective) override {
@@ -248,6 +255,7 @@ class GangCommunicator final : public RuntimeCommunicator {
 
   Context context_;
   Duration timeout_;
+  uint32_t host_rank_count_;
   std::function<void()> on_first_barrier_;
   CollectiveTuning tuning_;
   OperationLog log_;

@@ -4,12 +4,7 @@
 #include <bit>
 #include <cstring>
 
-// The resolver of cloned functions runs before ThreadSanitizer has started, and crashes.
-#ifdef __SANITIZE_THREAD__
-#define LOCKSTEP_VECTOR_CLONES
-#else
-#define LOCKSTEP_VECTOR_CLONES [[gnu::target_clones("avx2", "default")]]
-#endif
+#include "lockstep/vector_clones.h"
 
 namespace lockstep::collectives {
 namespace {

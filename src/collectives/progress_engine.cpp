@@ -51,7 +51,7 @@ void ProgressEngine::enter_caller() {
 }
 
 void ProgressEngine::leave_caller() {
-  if (!executor_.has_waiting_task()) return mutex_.unlock();
+  if (!has_background_task()) return mutex_.unlock();
   // The background thread may still sleep from before this call, so announce the sleep on its behalf.
   poller_.announce_sleep(SleepState::kEpoll);
   messenger_.advance_transfers();
@@ -129,7 +129,7 @@ void ProgressEngine::run_background_thread() {
   std::unique_lock lock(mutex_);
   while (true) {
     background_condition_.wait(
-        lock, [this] { return is_stopping_ || (!is_caller_entering_ && executor_.has_waiting_task()); });
+        lock, [this] { return is_stopping_ || (!is_caller_entering_ && has_background_task()); });
     if (is_stopping_) return;
     poller_.announce_sleep(SleepState::kAwake);
     if (make_progress()) continue;

@@ -33,12 +33,16 @@ class ProgressEngine {
   /// node made no progress for `timeout`.
   bool run_until(const std::function<bool()>& is_done, Duration timeout);
 
+  /// Needs a CallerScope.
+  void set_background_progress(bool is_enabled) { has_background_progress_ = is_enabled; }
+
   /// Returns an awaitable that completes once a thread executes tasks, so that `start` returns at once.
   auto defer_task() {
     return executor_.wait_until([this, pass_count = pass_count_] { return pass_count_ != pass_count; });
   }
 
  private:
+  bool has_background_task() const { return has_background_progress_ && executor_.has_waiting_task(); }
   void enter_caller();
   void leave_caller();
   bool make_progress();
@@ -57,6 +61,7 @@ class ProgressEngine {
   std::mutex mutex_;
   std::condition_variable background_condition_;
   std::atomic<bool> is_caller_entering_ = false;
+  bool has_background_progress_ = true;
   bool is_stopping_ = false;
   std::thread background_thread_;
 };

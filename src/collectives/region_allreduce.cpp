@@ -1,6 +1,7 @@
 #include "collectives/region_allreduce.h"
 
 #include "collectives/integer_packing.h"
+#include "lockstep/vector_clones.h"
 
 namespace lockstep::collectives {
 namespace {
@@ -8,28 +9,45 @@ namespace {
 constexpr uint64_t kTermsTag = 0;
 constexpr uint64_t kSumsTag = 1;
 
+/// A tile's rows are too short for the hardware prefetcher, and for a call of memcpy. The next tile usually
+/// continues them, so this prefetches its rows.
+LOCKSTEP_VECTOR_CLONES void copy_rows(TileShape shape, const std::byte* source, size_t source_stride_bytes,
+                                      std::byte* destination, size_t destination_stride_bytes) {
+  const size_t size_bytes = shape.row_size_bytes;
+  for (size_t row = 0; row < shape.row_count; ++row) {
+    size_t offset = 0;
+    for (; offset + kCacheLineSizeBytes <= size_bytes; offset += kCacheLineSizeBytes) {
+      __builtin_prefetch(source + offset + size_bytes + kCacheLineSizeBytes);
+      __builtin_prefetch(destination + offset + size_bytes + kCacheLineSizeBytes);
+      std::memcpy(destination + offset, source + offset, kCacheLineSizeBytes);
+    }
+    if (offset < size_bytes) std::memcpy(destination + offset, source + offset, size_bytes - offset);
+    source += source_stride_bytes;
+    destination += destination_stride_bytes;
+  }
+}
+
 /// Writes the sum of the node's contributions to `values`, row after row.
 void gather_tile(const NodeMemory& memory, const NodeTile& tile, std::byte* values) {
+  if (tile.contributed.empty()) {
+    std::memset(values, 0, tile.shape.get_size_bytes());
+    return;
+  }
   const size_t row_size_bytes = tile.shape.row_size_bytes;
-  if (tile.contributed.empty()) std::memset(values, 0, tile.shape.get_size_bytes());
-  for (const TileUse& use : tile.contributed) {
+  const TileUse& first = tile.contributed.front();
+  copy_rows(tile.shape, memory.get_address(first.offset), first.row_stride_bytes, values, row_size_bytes);
+  for (const TileUse& use : tile.contributed.subspan(1)) {
     for (size_t row = 0; row < tile.shape.row_count; ++row) {
-      const std::byte* source = memory.get_address(use.offset + row * use.row_stride_bytes);
-      if (&use == tile.contributed.data()) {
-        std::memcpy(values + row * row_size_bytes, source, row_size_bytes);
-      } else {
-        accumulate_bytes(tile.kernel, {values + row * row_size_bytes, row_size_bytes}, source);
-      }
+      accumulate_bytes(tile.kernel, {values + row * row_size_bytes, row_size_bytes},
+                       memory.get_address(use.offset + row * use.row_stride_bytes));
     }
   }
 }
 
 void scatter_tile(const NodeMemory& memory, const NodeTile& tile, const std::byte* values) {
   for (const TileUse& use : tile.needed) {
-    for (size_t row = 0; row < tile.shape.row_count; ++row) {
-      std::memcpy(memory.get_address(use.offset + row * use.row_stride_bytes),
-                  values + row * tile.shape.row_size_bytes, tile.shape.row_size_bytes);
-    }
+    copy_rows(tile.shape, values, tile.shape.row_size_bytes, memory.get_address(use.offset),
+              use.row_stride_bytes);
   }
 }
 

@@ -43,6 +43,7 @@ Report make_scan_report(const ScanResult& result) {
                 {"scan_to_result_seconds", result.scan_to_result_seconds}};
   for (const auto& [name, seconds] : result.phase_seconds) report["phase_seconds"][name] = seconds;
   if (!result.scan.warning.empty()) report["warning"] = result.scan.warning;
+  report["solver_seconds"] = result.solution.phase_seconds;
   return report;
 }
 

@@ -1,6 +1,9 @@
 #include "ptycho/solver/gradient_pass.h"
 
-#include <unistd.h>
+#include <numeric>
+
+#include "lockstep/core_count.h"
+#include "lockstep/vector_clones.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -9,7 +12,8 @@ namespace {
 constexpr size_t kMinimumFramesPerAccumulator = 16;
 constexpr size_t kProbeMergeItemCount = 4;
 
-void move_sums(int32_t* __restrict source, int32_t* __restrict destination, size_t count) {
+LOCKSTEP_VECTOR_CLONES void move_sums(int32_t* __restrict source, int32_t* __restrict destination,
+                                      size_t count) {
   for (size_t index = 0; index < count; ++index) destination[index] += std::exchange(source[index], 0);
 }
 
@@ -19,25 +23,38 @@ bool is_validation_frame(const Rectangle& area) {
   return (area.row * kHashFactor + area.column) * kHashFactor >> 62 == 0;
 }
 
+/// Collective over the node. Returns its share of the cores that its ranks may use, rounded up.
+Result<size_t> compute_node_core_count(Communicator& communicator) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<size_t> offsets,
+                            compute_node_offsets(communicator, count_usable_cores()));
+  return (offsets.back() + communicator.host_rank_count() - 1) / communicator.host_rank_count();
+}
+
 }  // namespace
 
 GradientPass::GradientPass(const NodeState& state)
     : state_(&state),
-      kernel_(make_frame_kernel(state.frames.kernel_kind, state.frames.scan.frame_shape, state.mode_count)) {}
+      kernel_(make_frame_kernel(state.frames.kernel_kind, state.frames.scan.frame_shape, state.mode_count)),
+      node_tiles_(state.region.tiling.get_touched_tiles(state.region.bounds)) {}
 
 Result<GradientPass> GradientPass::create(Communicator& communicator, const NodeState& state) {
   GradientPass pass(state);
-  const size_t core_count = std::max(1L, sysconf(_SC_NPROCESSORS_CONF));
+  LOCKSTEP_ASSIGN_OR_RETURN(const size_t core_count, compute_node_core_count(communicator));
   pass.accumulators_.resize(
       std::clamp<size_t>(state.frames.positions.size() / kMinimumFramesPerAccumulator, 1,
                          std::min<size_t>(communicator.local_rank_count(), core_count)));
+  pass.accumulator_index_ = communicator.local_rank_count() - 1 - communicator.local_rank();
+  if (pass.is_computing_rank()) pass.divide_frames();
   NodeArrayAllocator allocator;
-  allocator.add_value(pass.counters_);
-  for (Accumulator& accumulator : pass.accumulators_) allocator.add_value(accumulator.frame_counter);
+  allocator.add_value(pass.finished_ranks_);
+  for (FrameGroup* group : {&pass.boundary_, &pass.interior_}) {
+    allocator.add_array(group->frame_counters, pass.accumulators_.size());
+    allocator.add_value(group->completion);
+    allocator.add_value(group->merge_items);
+  }
   for (Accumulator& accumulator : std::span(pass.accumulators_).subspan(1)) {
-    allocator.add_value(accumulator.used_pass_count);
-    allocator.add_array(accumulator.changed_columns,
-                        state.region.bounds.row_count / state.region.tiling.get_tile_height() + 1);
+    allocator.add_array(accumulator.changed_tiles,
+                        pass.node_tiles_.row_count * pass.node_tiles_.column_count);
     allocator.add_array(accumulator.object_sums, state.object_sums.size());
     allocator.add_array(accumulator.probe_sums, state.probe.size());
   }
@@ -45,32 +62,60 @@ Result<GradientPass> GradientPass::create(Communicator& communicator, const Node
   return pass;
 }
 
-void GradientPass::accumulate_frames(const ProbeSums& probe_sums, bool refines_positions) {
-  if (const auto accumulator_index = counters_->accumulators.claim_item(pass_index_, accumulators_.size())) {
-    if (refines_positions) position_refiner_.emplace(*state_, *kernel_);
-    const size_t processed_count = process_frames(*accumulator_index, probe_sums);
-    position_refiner_.reset();
-    if (processed_count > 0) {
-      counters_->frames.finish_and_wait(pass_index_, state_->frames.positions.size(), processed_count);
-      merge_accumulators(probe_sums);
-    }
+void GradientPass::divide_frames() {
+  const ObjectRegion& region = state_->region;
+  const NodeFrames& frames = state_->frames;
+  for (uint32_t index = 0; index < frames.positions.size(); ++index) {
+    const Rectangle area = get_reachable_area(frames.positions[index], frames.positions[index], frames.scan);
+    const bool is_interior = std::ranges::all_of(
+        region.exchanged_patches, [&](const Rectangle& patch) { return patch.intersect(area).is_empty(); });
+    (is_interior ? interior_ : boundary_).frame_indices.push_back(index);
   }
+  if (boundary_.frame_indices.empty() || interior_.frame_indices.size() < kMinimumFramesPerAccumulator) {
+    boundary_.frame_indices.resize(frames.positions.size());
+    std::iota(boundary_.frame_indices.begin(), boundary_.frame_indices.end(), 0);
+    interior_.frame_indices.clear();
+  }
+  boundary_.patches = has_interior_frames() ? region.exchanged_patches : region.patches;
+  interior_.patches = region.interior_patches;
+  (has_interior_frames() ? interior_ : boundary_).probe_merge_item_count = kProbeMergeItemCount;
+}
+
+void GradientPass::accumulate_boundary_frames(const ProbeSums& probe_sums, bool refines_positions) {
+  if (refines_positions && is_computing_rank()) position_refiner_.emplace(*state_, *kernel_);
+  accumulate_group(boundary_, probe_sums);
+}
+
+void GradientPass::accumulate_interior_frames(const ProbeSums& probe_sums) {
+  accumulate_group(interior_, probe_sums);
+  if (has_interior_frames()) finished_ranks_->finish_and_wait(pass_index_, accumulators_.size(), 1);
+  position_refiner_.reset();
   ++pass_index_;
 }
 
-size_t GradientPass::process_frames(size_t accumulator_index, const ProbeSums& probe_sums) {
-  const Accumulator& accumulator = accumulators_[accumulator_index];
-  const bool is_private = accumulator_index > 0;
+void GradientPass::accumulate_group(const FrameGroup& group, const ProbeSums& probe_sums) {
+  if (group.frame_indices.empty()) return;
+  const size_t processed_count = process_frames(group, probe_sums);
+  if (accumulators_.size() == 1) return;
+  // A rank without a frame waits too, because the next group's merge reads this group's terms.
+  group.completion->finish_and_wait(pass_index_, group.frame_indices.size(), processed_count);
+  merge_accumulators(group, probe_sums);
+}
+
+size_t GradientPass::process_frames(const FrameGroup& group, const ProbeSums& probe_sums) {
+  const Accumulator& accumulator = accumulators_[accumulator_index_];
+  const bool is_private = accumulator_index_ > 0;
   const std::span<int32_t> object_sums = is_private ? accumulator.object_sums : state_->object_sums;
   const std::span<SumBlock> probe_gradient = is_private ? accumulator.probe_sums : probe_sums.get_gradient();
   size_t processed_count = 0;
   int64_t error_sum = 0;
   for (size_t offset = 0; offset < accumulators_.size(); ++offset) {
-    const size_t part_index = (accumulator_index + offset) % accumulators_.size();
-    const IndexRange part = get_equal_part(state_->frames.positions.size(), part_index, accumulators_.size());
-    while (const auto item = accumulators_[part_index].frame_counter->claim_item(pass_index_, part.size())) {
-      if (is_private) mark_changed(accumulator, part.begin + *item);
-      const float error = process_frame(part.begin + *item, object_sums, probe_gradient);
+    const size_t part_index = (accumulator_index_ + offset) % accumulators_.size();
+    const IndexRange part = get_equal_part(group.frame_indices.size(), part_index, accumulators_.size());
+    while (const auto item = group.frame_counters[part_index].claim_item(pass_index_, part.size())) {
+      const size_t frame_index = group.frame_indices[part.begin + *item];
+      if (is_private) mark_changed(accumulator, frame_index);
+      const float error = process_frame(frame_index, object_sums, probe_gradient);
       error_sum += ProbeSums::quantize_error(error / state_->frames.scan.mean_frame_intensity);
       ++processed_count;
     }
@@ -128,31 +173,32 @@ float GradientPass::process_shifted_frame(Position shift, FrameOperands operands
   return error;
 }
 
+std::span<bool> GradientPass::get_changed_tiles(const Accumulator& accumulator, const Rectangle& tiles,
+                                                int64_t row) const {
+  return accumulator.changed_tiles.subspan(
+      (tiles.row + row - node_tiles_.row) * node_tiles_.column_count + tiles.column - node_tiles_.column,
+      tiles.column_count);
+}
+
 void GradientPass::mark_changed(const Accumulator& accumulator, size_t frame_index) const {
-  if (std::exchange(*accumulator.used_pass_count, pass_index_ + 1) != pass_index_ + 1) {
-    std::ranges::fill(accumulator.changed_columns, ColumnRange{state_->region.bounds.end_column(), 0});
-  }
-  const Rectangle area = get_frame_area(state_->get_position(frame_index), state_->frames.scan.frame_shape);
-  const int64_t tile_height = state_->region.tiling.get_tile_height();
-  const int64_t first_row = area.row - state_->region.bounds.row;
-  for (int64_t row = first_row / tile_height; row * tile_height < first_row + area.row_count; ++row) {
-    ColumnRange& range = accumulator.changed_columns[row];
-    range = {std::min(range.begin, area.column), std::max(range.end, area.end_column())};
+  const Rectangle tiles = state_->region.tiling.get_touched_tiles(
+      get_frame_area(state_->get_position(frame_index), state_->frames.scan.frame_shape));
+  for (int64_t row = 0; row < tiles.row_count; ++row) {
+    std::ranges::fill(get_changed_tiles(accumulator, tiles, row), true);
   }
 }
 
-void GradientPass::merge_accumulators(const ProbeSums& probe_sums) const {
-  const std::vector<Rectangle>& patches = state_->region.patches;
+void GradientPass::merge_accumulators(const FrameGroup& group, const ProbeSums& probe_sums) const {
+  const size_t probe_item_count = group.probe_merge_item_count;
   while (const auto item =
-             counters_->merge_items.claim_item(pass_index_, kProbeMergeItemCount + patches.size())) {
+             group.merge_items->claim_item(pass_index_, probe_item_count + group.patches.size())) {
     for (const Accumulator& accumulator : std::span(accumulators_).subspan(1)) {
-      if (*accumulator.used_pass_count != pass_index_ + 1) continue;
-      if (*item >= kProbeMergeItemCount) {
-        merge_patch(accumulator, patches[*item - kProbeMergeItemCount]);
+      if (*item >= probe_item_count) {
+        merge_patch(accumulator, group.patches[*item - probe_item_count]);
         continue;
       }
       const std::span<int32_t> source = get_block_values(accumulator.probe_sums);
-      const IndexRange part = get_equal_part(source.size(), *item, kProbeMergeItemCount);
+      const IndexRange part = get_equal_part(source.size(), *item, probe_item_count);
       move_sums(&source[part.begin], &probe_sums.get_values()[part.begin], part.size());
     }
   }
@@ -160,10 +206,14 @@ void GradientPass::merge_accumulators(const ProbeSums& probe_sums) const {
 
 void GradientPass::merge_patch(const Accumulator& accumulator, const Rectangle& patch) const {
   const ObjectRegion& region = state_->region;
-  const ColumnRange range =
-      accumulator.changed_columns[(patch.row - region.bounds.row) / region.tiling.get_tile_height()];
-  const Rectangle area = patch.intersect({patch.row, range.begin, patch.row_count, range.end - range.begin});
-  if (area.is_empty()) return;
+  const Rectangle tiles = region.tiling.get_touched_tiles(patch);
+  const std::span<bool> is_changed = get_changed_tiles(accumulator, tiles, 0);
+  const auto begin = std::ranges::find(is_changed, true);
+  if (begin == is_changed.end()) return;
+  const auto end = std::find(is_changed.rbegin(), is_changed.rend(), true).base();
+  std::fill(begin, end, false);
+  const Rectangle area = patch.intersect(region.tiling.get_tile_pixels(
+      {tiles.row, tiles.column + (begin - is_changed.begin()), 1, end - begin}));
   int32_t* source = region.get_view(accumulator.object_sums, area).data;
   int32_t* destination = region.get_view(state_->object_sums, area).data;
   for (int64_t row = 0; row < 2 * area.row_count; ++row) {

@@ -43,7 +43,8 @@ void CompletionLatch::finish_and_wait(uint64_t pass_index, size_t item_count, si
   const auto target = static_cast<uint32_t>((pass_index + 1) * item_count);
   uint32_t observed = finished_count_ += static_cast<uint32_t>(finished_count);
   if (observed == target && finished_count > 0) syscall(SYS_futex, &finished_count_, FUTEX_WAKE, INT_MAX);
-  for (; observed != target; observed = finished_count_) {
+  // Other ranks may have finished items of the next pass before this rank wakes.
+  for (; static_cast<int32_t>(observed - target) < 0; observed = finished_count_) {
     syscall(SYS_futex, &finished_count_, FUTEX_WAIT, observed, nullptr);
   }
 }

@@ -41,7 +41,8 @@ class NodeArrayAllocator {
 Result<std::vector<size_t>> compute_node_offsets(Communicator& communicator, size_t size);
 
 /// Hands each of a pass's items to one rank. It lives in a node buffer. All ranks number the passes alike
-/// from 0, and a pass begins only after every rank has left the previous one, so the counter needs no reset.
+/// from 0, and a pass begins only after all items of the previous one are claimed, so the counter needs no
+/// reset.
 class alignas(64) WorkCounter {
  public:
   /// Returns an unclaimed index below `item_count`, which is the same in every pass.

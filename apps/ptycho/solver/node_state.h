@@ -15,7 +15,6 @@ struct ReplicatedScalars {
   float residual_amplitude =
       0;                      ///< The RMS over all pixels, from the latest known error; 0 before the first.
   uint32_t weight_round = 0;  ///< The latest round that starts with new preconditioners.
-  uint32_t slowest_rank = 0;
 };
 
 struct NodeState {

@@ -15,14 +15,6 @@ ObjectTiling select_tiling(const Rectangle& object) {
   }
 }
 
-/// Returns the pixels that a frame with an uncorrected position from `first` to `last` can cover.
-Rectangle get_reachable_area(Position first, Position last, const ScanSummary& scan) {
-  const Rectangle begin =
-      get_frame_area({first.row - scan.margin, first.column - scan.margin}, scan.frame_shape);
-  const Rectangle end = get_frame_area({last.row + scan.margin, last.column + scan.margin}, scan.frame_shape);
-  return {begin.row, begin.column, end.end_row() - begin.row, end.end_column() - begin.column};
-}
-
 Rectangle get_bounding_area(const NodeFrames& frames) {
   if (frames.positions.empty()) return {};
   const auto [top, bottom] = std::ranges::minmax(frames.positions, {}, &Position::row);
@@ -91,6 +83,13 @@ Rectangle ObjectTiling::get_tile_pixels(const Rectangle& tiles) const {
           tiles.column_count * tile_width};
 }
 
+Rectangle get_reachable_area(Position first, Position last, const ScanSummary& scan) {
+  const Rectangle begin =
+      get_frame_area({first.row - scan.margin, first.column - scan.margin}, scan.frame_shape);
+  const Rectangle end = get_frame_area({last.row + scan.margin, last.column + scan.margin}, scan.frame_shape);
+  return {begin.row, begin.column, end.end_row() - begin.row, end.end_column() - begin.column};
+}
+
 Result<ObjectRegion> plan_object_region(Communicator& communicator, const NodeFrames& frames,
                                         AllreduceMode mode) {
   const Rectangle object{0, 0, frames.scan.object_shape.height, frames.scan.object_shape.width};
@@ -115,6 +114,14 @@ Result<ObjectRegion> plan_object_region(Communicator& communicator, const NodeFr
            maps.claims[row * maps.column_count + column] % communicator.node_count() ==
                communicator.node_index();
   };
+  const auto is_interior = [&](int64_t row, int64_t column) {
+    const size_t index = row * maps.column_count + column;
+    return is_touched(row, column) && mode == AllreduceMode::kRegion &&
+           maps.node_frame_counts[index] == maps.scan_frame_counts[index];
+  };
+  const auto is_exchanged = [&](int64_t row, int64_t column) {
+    return is_touched(row, column) && !is_interior(row, column);
+  };
   const Rectangle node_tiles = tiling.get_touched_tiles(get_bounding_area(frames));
   const Rectangle bounds =
       mode == AllreduceMode::kDense ? object : object.intersect(tiling.get_tile_pixels(node_tiles));
@@ -123,6 +130,8 @@ Result<ObjectRegion> plan_object_region(Communicator& communicator, const NodeFr
                       .stride = get_planar_stride(bounds.column_count),
                       .patches = find_tile_runs(tiling, node_tiles, object, is_touched),
                       .owned_patches = find_tile_runs(tiling, node_tiles, object, is_owned),
+                      .exchanged_patches = find_tile_runs(tiling, node_tiles, object, is_exchanged),
+                      .interior_patches = find_tile_runs(tiling, node_tiles, object, is_interior),
                       .maximum_overlap = static_cast<uint32_t>(std::ranges::max(maps.scan_frame_counts))};
 }
 

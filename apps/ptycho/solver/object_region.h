@@ -23,7 +23,10 @@ struct ObjectRegion {
   size_t stride = 0;                     ///< PlanarView::stride of those arrays.
   std::vector<Rectangle> patches;        ///< The tiles that the node's frames touch.
   std::vector<Rectangle> owned_patches;  ///< Those that this node stores. Each touched tile has one owner.
-  uint32_t maximum_overlap = 0;          ///< The most frames of the scan that touch one tile.
+  /// `patches`, divided into the tiles that the object's allreduce accesses and the others.
+  std::vector<Rectangle> exchanged_patches;
+  std::vector<Rectangle> interior_patches;
+  uint32_t maximum_overlap = 0;  ///< The most frames of the scan that touch one tile.
 
   /// The size of one of the node's complex arrays.
   size_t get_element_count() const { return 2 * bounds.row_count * stride; }
@@ -52,6 +55,9 @@ inline Rectangle get_frame_area(Position position, FrameShape shape) {
   return {static_cast<int64_t>(position.row), static_cast<int64_t>(position.column), shape.height,
           shape.width};
 }
+
+/// Returns the pixels that a frame with an uncorrected position from `first` to `last` can cover.
+Rectangle get_reachable_area(Position first, Position last, const ScanSummary& scan);
 
 /// Collective. In dense mode the bounds are the whole object.
 Result<ObjectRegion> plan_object_region(Communicator& communicator, const NodeFrames& frames,

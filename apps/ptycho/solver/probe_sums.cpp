@@ -42,15 +42,9 @@ void ProbeSums::record_compute_time(const Communicator& communicator, Duration d
   }
 }
 
-uint32_t ProbeSums::find_slowest_rank(const Communicator& communicator) const {
-  const std::span<const uint32_t> rank_counts = communicator.node_rank_counts();
-  std::pair<uint32_t, uint32_t> slowest;
-  uint32_t first_rank = 0;
-  for (size_t node = 0; node < rank_counts.size(); first_rank += rank_counts[node++]) {
-    const auto entry = static_cast<uint32_t>(get_node_times()[node]);
-    slowest = std::max(slowest, {entry / rank_counts[node], first_rank + entry % rank_counts[node]});
-  }
-  return slowest.second;
+std::pair<Duration, uint32_t> ProbeSums::get_compute_time(size_t node, uint32_t rank_count) const {
+  const auto entry = static_cast<uint32_t>(get_node_times()[node]);
+  return {std::chrono::microseconds(entry / rank_count), entry % rank_count};
 }
 
 }  // namespace lockstep::ptycho

@@ -30,7 +30,9 @@ class ProbeSums {
 
   /// Ranks may call it concurrently.
   void record_compute_time(const Communicator& communicator, Duration duration) const;
-  uint32_t find_slowest_rank(const Communicator& communicator) const;
+  /// Returns the greatest recorded time of `node`, which has `rank_count` ranks, and the local rank that took
+  /// it.
+  std::pair<Duration, uint32_t> get_compute_time(size_t node, uint32_t rank_count) const;
 
  private:
   static constexpr size_t kBlockValueCount = 2 * kBlockSize;

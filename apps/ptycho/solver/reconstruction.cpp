@@ -24,6 +24,7 @@ Result<Reconstruction> Reconstruction::create(Gang& gang, const NodeState& state
   Reconstruction reconstruction(gang, state, std::move(gradient_pass));
   NodeArrayAllocator allocator;
   allocator.add_value(reconstruction.counters_);
+  allocator.add_array(reconstruction.node_frame_times_, gang.communicator().node_count());
   LOCKSTEP_ASSIGN_OR_RETURN(reconstruction.buffer_, allocator.allocate_arrays(gang.communicator()));
   return reconstruction;
 }
@@ -34,6 +35,8 @@ Status Reconstruction::start_from_probe(const Probe& probe, FrameUsage frame_usa
   if (communicator_->local_rank() == 0) {
     std::ranges::fill(state_->replicated_buffer.as_span<int32_t>(), 0);
     std::ranges::fill(state_->object_sums, 0);
+    std::ranges::fill(node_frame_times_, Duration());
+    counters_->statistics = {};
     for (const ProbeSums& sums : state_->probe_sums) std::ranges::fill(sums.get_values(), 0);
     for (const Rectangle& patch : state_->region.patches) reset_object_patch(*state_, patch);
   }
@@ -70,6 +73,7 @@ Status Reconstruction::restore_checkpoint() {
 }
 
 Status Reconstruction::save_checkpoint() {
+  LOCKSTEP_RETURN_IF_ERROR(wait_for_sums());
   LOCKSTEP_RETURN_IF_ERROR(save_position_corrections(*communicator_, *state_));
   if (communicator_->rank() == 0) {
     std::ranges::copy(state_->get_probe_sums(round_ - 1).get_values().first(state_->saved_probe_sums.size()),
@@ -97,37 +101,58 @@ Status Reconstruction::compute_gradients() {
   if (state_->scalars->weight_round == round_) {
     LOCKSTEP_RETURN_IF_ERROR(compute_step_sizes(*communicator_, *state_, probe_sums));
   }
+  // A rank needs its background thread only if it processes frames during an allreduce that it executes.
+  communicator_->set_background_progress(
+      gradient_pass_.is_computing_rank() &&
+      (communicator_->local_rank() == 0 || gradient_pass_.has_interior_frames()));
   const TimePoint start = Clock::now();
   object_scale_ = state_->get_object_quantization().scale;
-  gradient_pass_.accumulate_frames(probe_sums,
-                                   !state_->corrections.empty() && round_ >= kFirstPositionRefinementRound);
-  const TimePoint arrival = Clock::now();
-  probe_sums.record_compute_time(*communicator_, arrival - start);
-  std::atomic<TimePoint>& last_arrival = counters_->last_arrival_times[round_ % 2];
-  last_arrival = arrival;
-
-  Request object_request = state_->start_object_allreduce(*communicator_);
-  Request probe_request = communicator_->start_node_allreduce(probe_sums.get_values());
-  LOCKSTEP_RETURN_IF_ERROR(object_request.wait());
-  LOCKSTEP_RETURN_IF_ERROR(previous_probe_request_.wait());
-  previous_probe_request_ = std::move(probe_request);
-  collective_time_ += Clock::now() - last_arrival.load();
+  gradient_pass_.accumulate_boundary_frames(
+      probe_sums, !state_->corrections.empty() && round_ >= kFirstPositionRefinementRound);
+  object_request_ = state_->start_object_allreduce(*communicator_);
+  gradient_pass_.accumulate_interior_frames(probe_sums);
+  if (gradient_pass_.is_computing_rank()) {
+    const TimePoint arrival = Clock::now();
+    probe_sums.record_compute_time(*communicator_, arrival - start);
+    counters_->last_arrival_times[round_ % 2] = arrival;
+  }
+  previous_probe_request_ =
+      std::exchange(probe_request_, communicator_->start_node_allreduce(probe_sums.get_values()));
   return {};
 }
 
-Status Reconstruction::apply_gradients() {
-  const std::vector<Rectangle>& patches = state_->region.patches;
-  const size_t item_count = 1 + patches.size();
+Status Reconstruction::wait_for_sums() {
+  if (!object_request_) return {};
+  LOCKSTEP_RETURN_IF_ERROR(std::exchange(object_request_, std::nullopt)->wait());
+  const TimePoint object_end = Clock::now();
+  LOCKSTEP_RETURN_IF_ERROR(previous_probe_request_.wait());
+  if (communicator_->local_rank() != communicator_->local_rank_count() - 1) return {};
+  counters_->statistics.object_wait += object_end - counters_->last_arrival_times[round_ % 2].load();
+  counters_->statistics.probe_wait += Clock::now() - object_end;
+  return {};
+}
+
+size_t Reconstruction::apply_update_items(size_t item_count) const {
   size_t finished_count = 0;
   for (; const auto item = counters_->update_items.claim_item(update_index_, item_count); ++finished_count) {
     if (*item == 0) {
       apply_probe_gradient();
       std::ranges::copy(state_->next_corrections, state_->corrections.begin());
     } else {
-      update_object_patch(*state_, patches[*item - 1], object_scale_);
+      update_object_patch(*state_, state_->region.patches[*item - 1], object_scale_);
     }
   }
+  return finished_count;
+}
+
+Status Reconstruction::apply_gradients() {
+  const size_t item_count = 1 + state_->region.patches.size();
+  // A rank that neither computes nor executes the probe's allreduce sleeps once a round, on the latch.
+  const bool is_computing = gradient_pass_.is_computing_rank();
+  if (is_computing || communicator_->local_rank() == 0) LOCKSTEP_RETURN_IF_ERROR(wait_for_sums());
+  const size_t finished_count = is_computing ? apply_update_items(item_count) : 0;
   counters_->update_completion.finish_and_wait(update_index_++, item_count, finished_count);
+  LOCKSTEP_RETURN_IF_ERROR(wait_for_sums());
   ++round_;
   if (!std::isnormal(state_->scalars->peak_intensity)) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -144,10 +169,12 @@ Status Reconstruction::apply_gradients() {
 
 Result<double> Reconstruction::compute_final_error() {
   const ProbeSums& probe_sums = state_->get_probe_sums(round_);
-  gradient_pass_.accumulate_frames(probe_sums, /*refines_positions=*/false);
-  Request probe_request = communicator_->start_node_allreduce(probe_sums.get_values());
-  LOCKSTEP_RETURN_IF_ERROR(previous_probe_request_.wait());
-  LOCKSTEP_RETURN_IF_ERROR(probe_request.wait());
+  communicator_->set_background_progress(true);
+  gradient_pass_.accumulate_boundary_frames(probe_sums, /*refines_positions=*/false);
+  gradient_pass_.accumulate_interior_frames(probe_sums);
+  Request final_request = communicator_->start_node_allreduce(probe_sums.get_values());
+  LOCKSTEP_RETURN_IF_ERROR(probe_request_.wait());
+  LOCKSTEP_RETURN_IF_ERROR(final_request.wait());
   if (communicator_->local_rank() == 0) record_previous_error();
   const double error = get_error(round_);
   LOCKSTEP_RETURN_IF_ERROR(communicator_->node_barrier());
@@ -170,7 +197,9 @@ void Reconstruction::apply_probe_gradient() const {
   const ScanSummary& scan = state_->frames.scan;
   scalars.residual_amplitude = static_cast<float>(
       std::sqrt(get_error(round_ - 1) * scan.mean_frame_intensity / scan.frame_shape.pixel_count()));
-  scalars.slowest_rank = sums.find_slowest_rank(*communicator_);
+  if (communicator_->node_index() == 0) {
+    counters_->statistics.add_frame_times(*communicator_, sums, node_frame_times_);
+  }
   if (round_ > kFirstProbeGradientRound) update_probe(*state_, sums.get_gradient(), scale);
   std::ranges::fill(sums.get_values(), 0);
   analyze_probe(*state_, round_ + 1);

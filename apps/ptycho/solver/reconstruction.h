@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ptycho/solver/gradient_pass.h"
+#include "ptycho/solver/round_statistics.h"
 
 namespace lockstep::ptycho {
 
@@ -17,7 +18,7 @@ class Reconstruction {
   Status start_from_probe(const Probe& probe, FrameUsage frame_usage);
   Status restore_checkpoint();
 
-  /// Sums this round's object gradient. The sum of its probe gradient continues in the background.
+  /// Processes the frames and starts the allreduces of this round's gradients.
   Status compute_gradients();
   /// Saves the state after get_round() rounds.
   Status save_checkpoint();
@@ -29,18 +30,22 @@ class Reconstruction {
 
   /// The number of completed rounds.
   uint32_t get_round() const { return round_; }
-  /// The time from the last arrival of this node's ranks at an allreduce to its end, summed over the rounds.
-  Duration get_collective_time() const { return collective_time_; }
+  /// Since the start or the restore. Only node 0 has the times of the frames.
+  const RoundStatistics& get_statistics() const { return counters_->statistics; }
 
  private:
   struct NodeCounters {
     WorkCounter update_items;
     CompletionLatch update_completion;
-    std::atomic<TimePoint> last_arrival_times[2];  ///< By the round's parity.
+    std::atomic<TimePoint> last_arrival_times[2];  ///< The end of the node's frames, by the round's parity.
+    RoundStatistics statistics;
   };
 
   Reconstruction(Gang& gang, const NodeState& state, GradientPass gradient_pass);
 
+  Status wait_for_sums();
+  /// Returns the number of items that this rank applied.
+  size_t apply_update_items(size_t item_count) const;
   double get_error(uint32_t round) const;
   void record_previous_error() const;
   void apply_probe_gradient() const;
@@ -51,11 +56,13 @@ class Reconstruction {
   GradientPass gradient_pass_;
   SharedBuffer buffer_;
   NodeCounters* counters_ = nullptr;
+  std::span<Duration> node_frame_times_;
   uint64_t update_index_ = 0;
   uint32_t round_ = 0;
   float object_scale_ = 0;  ///< Of this round's sums. A copy, because the probe's update changes its source.
+  std::optional<Request> object_request_;  ///< Until wait_for_sums.
+  Request probe_request_;
   Request previous_probe_request_;
-  Duration collective_time_{};
 };
 
 }  // namespace lockstep::ptycho

@@ -24,11 +24,11 @@ class PhaseTimer {
   std::map<std::string, double> seconds_{{"checkpoint", 0}};
 };
 
-void report_progress(Gang& gang, const NodeState& state, uint32_t round, double error) {
-  gang.report_progress({.completed_count = round,
+void report_progress(Gang& gang, const NodeState& state, const Reconstruction& reconstruction, double error) {
+  gang.report_progress({.completed_count = reconstruction.get_round(),
                         .total_count = state.parameters.round_count,
                         .metrics = {{"error", error},
-                                    {"slowest_rank", state.scalars->slowest_rank},
+                                    {"slowest_rank", reconstruction.get_statistics().slowest_rank},
                                     {"used_frame_count", state.frames.scan.frame_count},
                                     {"rejected_frame_count", state.frames.scan.rejection_count},
                                     {"duplicate_frame_count", state.frames.scan.duplicate_count}}});
@@ -42,7 +42,8 @@ Result<double> run_rounds(Gang& gang, const NodeState& state, Reconstruction& re
   const uint32_t checkpoint_interval = state.parameters.checkpoint_interval;
   for (uint32_t round = reconstruction.get_round(); round < round_count; ++round) {
     // A round's error is known when its probe gradient has been applied.
-    if (gang.rank() == 0 && round >= 2) report_progress(gang, state, round, state.error_history[round - 2]);
+    if (gang.rank() == 0 && round >= 2)
+      report_progress(gang, state, reconstruction, state.error_history[round - 2]);
     if (round > 0 && round % kPreviewInterval == 0) LOCKSTEP_RETURN_IF_ERROR(previews.update_previews());
     LOCKSTEP_RETURN_IF_ERROR(reconstruction.compute_gradients());
     if (checkpoint_interval > 0 && round % checkpoint_interval == 0 && round > gang.restored_round()) {
@@ -55,7 +56,7 @@ Result<double> run_rounds(Gang& gang, const NodeState& state, Reconstruction& re
   LOCKSTEP_RETURN_IF_ERROR(previews.update_previews());
   LOCKSTEP_ASSIGN_OR_RETURN(const double error, reconstruction.compute_final_error());
   LOCKSTEP_RETURN_IF_ERROR(previews.publish_pending_previews());
-  if (gang.rank() == 0) report_progress(gang, state, round_count, error);
+  if (gang.rank() == 0) report_progress(gang, state, reconstruction, error);
   timer.end_phase("compute");
   return error;
 }
@@ -115,7 +116,6 @@ Status run_solver(Gang& gang) {
                                                                        std::move(frames), mode_count));
   LOCKSTEP_ASSIGN_OR_RETURN(Reconstruction reconstruction, Reconstruction::create(gang, state));
   LOCKSTEP_RETURN_IF_ERROR(initialize_reconstruction(gang, state, given, reconstruction));
-  const Duration setup_collective_time = reconstruction.get_collective_time();
   timer.end_phase("setup");
 
   LOCKSTEP_ASSIGN_OR_RETURN(const double error, run_rounds(gang, state, reconstruction, timer));
@@ -128,7 +128,9 @@ Status run_solver(Gang& gang) {
                        .error = error,
                        .error_history = {state.error_history.begin(), state.error_history.end()},
                        .phase_seconds = timer.get_seconds()};
-  const double collective_seconds = to_seconds(reconstruction.get_collective_time() - setup_collective_time);
+  const RoundStatistics& statistics = reconstruction.get_statistics();
+  summary.phase_seconds.merge(statistics.get_seconds());
+  const double collective_seconds = to_seconds(statistics.object_wait + statistics.probe_wait);
   summary.phase_seconds["collectives"] = collective_seconds;
   summary.phase_seconds["compute"] -= collective_seconds;
   return gang.write_record(to_bytes(encode_summary_record(summary)));

@@ -3,6 +3,8 @@
 #include <bit>
 #include <numeric>
 
+#include "lockstep/vector_clones.h"
+
 namespace lockstep::ptycho {
 namespace {
 
@@ -34,7 +36,7 @@ void add_steps_with_momentum(float* __restrict values, float* __restrict velocit
 }
 
 /// Computes `probe_intensity` and returns its maximum.
-float compute_probe_intensity(const NodeState& state) {
+LOCKSTEP_VECTOR_CLONES float compute_probe_intensity(const NodeState& state) {
   const size_t block_count = state.get_probe_layout().get_block_count();
   LaneValues maxima{};
   for (size_t block = 0; block < block_count; ++block) {
@@ -72,7 +74,7 @@ void visit_illumination(const NodeState& state, Visitor visit) {
   }
 }
 
-bool has_illumination_changed(const NodeState& state) {
+LOCKSTEP_VECTOR_CLONES bool has_illumination_changed(const NodeState& state) {
   const Quantization rounding{state.scalars->illumination_scale, 0x1p22f};
   LaneValues changes{};
   LaneValues totals{};
@@ -98,7 +100,7 @@ void reset_object_patch(const NodeState& state, const Rectangle& patch) {
   if (!state.object_velocity.empty()) fill_patch(state.object_velocity, 0);
 }
 
-void update_object_patch(const NodeState& state, const Rectangle& patch, float scale) {
+LOCKSTEP_VECTOR_CLONES void update_object_patch(const NodeState& state, const Rectangle& patch, float scale) {
   const size_t first_index = state.region.get_view(state.object, patch).data - state.object.data();
   const auto momentum = static_cast<float>(state.parameters.momentum);
   for (int64_t row = 0; row < 2 * patch.row_count; ++row) {
@@ -115,7 +117,8 @@ void update_object_patch(const NodeState& state, const Rectangle& patch, float s
   }
 }
 
-void update_probe(const NodeState& state, std::span<const SumBlock> gradient, float scale) {
+LOCKSTEP_VECTOR_CLONES void update_probe(const NodeState& state, std::span<const SumBlock> gradient,
+                                         float scale) {
   const size_t block_count = state.get_probe_layout().get_block_count();
   for (size_t first_block = 0; first_block < gradient.size(); first_block += block_count) {
     for (size_t block = 0; block < block_count; ++block) {
