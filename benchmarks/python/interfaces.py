@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Times each feature through Python, C++ and the CLI, on small and large inputs, and prints a Markdown table.
 
-It starts its own cluster. `lockstep` and the `word_count` example must be in PATH.
+It starts its own cluster. `lockstep`, `bench-storage` and the `word_count` example must be in PATH.
 """
 import json
 import operator
@@ -21,6 +21,7 @@ import numpy as np
 import lockstep
 
 REPEAT_COUNT = 3
+CHECKPOINT_COUNT = 9
 # Returns its own measurement in seconds, or None if the whole call is to be timed.
 Workload = Callable[[lockstep.Client, int], float | None]
 
@@ -96,16 +97,30 @@ def count_words_in_cpp(_: lockstep.Client, word_count: int) -> None:
     assert set(output.splitlines()) == {f"{word} {count}/{word_count}" for word, count in expected.items()}
 
 
+def run_storage_benchmark(command: str, size_option: str, client: lockstep.Client, size: int) -> float:
+    arguments = [command, f"{size_option}={size}", f"--cluster={client.cluster_file}"]
+    return float(subprocess.check_output(["bench-storage", *arguments]))
+
+
 def measure_checkpoint(client: lockstep.Client, size_bytes: int) -> float:
     def measure_rank(gang: lockstep.Gang) -> float:
         state = np.random.default_rng(1).random(size_bytes // 8)
-        gang.barrier()
-        start_time = time.perf_counter()
-        gang.save_checkpoint(1, state)
+        restored = gang.restore_checkpoint()
+        if restored.round_number > CHECKPOINT_COUNT:
+            assert np.array_equal(restored.shared_state, state)
+            return float(restored.rank_state)
+        samples = []
+        for round_number in range(1, CHECKPOINT_COUNT + 1):
+            gang.barrier()
+            start_time = time.perf_counter()
+            gang.save_checkpoint(round_number, state)
+            gang.wait_for_checkpoint()
+            samples.append(time.perf_counter() - start_time)
+        gang.save_checkpoint(CHECKPOINT_COUNT + 1, state, statistics.median(samples))
         gang.wait_for_checkpoint()
-        return time.perf_counter() - start_time
+        raise RuntimeError("the next attempt verifies the checkpoint")
 
-    return float(max(run_gang(client, measure_rank, 8)))
+    return float(run_gang(client, measure_rank, 8)[0])
 
 
 def measure_stream(times_export: bool, client: lockstep.Client, record_count: int) -> float:
@@ -127,6 +142,8 @@ def measure_stream(times_export: bool, client: lockstep.Client, record_count: in
     return export_seconds if times_export else seal_time - start_time
 
 
+measure_cpp_checkpoint = partial(run_storage_benchmark, "checkpoint", "--record-bytes")
+measure_cpp_stream = partial(run_storage_benchmark, "seal", "--records")
 CASES: list[tuple[str, Workload, tuple[int, int]]] = [
     ("Allreduce, shared buffers (bytes) | C++", partial(measure_cpp_allreduce, "shared"), (8, 64_000_000)),
     ("Allreduce, shared buffers (bytes) | Python", partial(measure_python_allreduce, True), (8, 64_000_000)),
@@ -138,7 +155,9 @@ CASES: list[tuple[str, Workload, tuple[int, int]]] = [
     ("Map and collect (records) | Python", map_records, (100, 10_000_000)),
     ("Word count (words) | C++", count_words_in_cpp, (100, 10_000_000)),
     ("Word count (words) | Python", count_words_in_python, (100, 10_000_000)),
+    ("Acknowledged checkpoint (bytes) | C++", measure_cpp_checkpoint, (8, 64_000_000)),
     ("Acknowledged checkpoint (bytes) | Python", measure_checkpoint, (8, 64_000_000)),
+    ("Write and seal a stream (128 KiB records) | C++", measure_cpp_stream, (1, 4000)),
     ("Write and seal a stream (128 KiB records) | Python", partial(measure_stream, False), (1, 4000)),
     ("Export a stream (128 KiB records) | CLI", partial(measure_stream, True), (1, 4000)),
 ]

@@ -32,7 +32,11 @@ struct GangBenchmarkOptions {
 Status run_stream_benchmark(const ClientOptions& client_options, const StreamBenchmarkOptions& options);
 Status run_shuffle_benchmark(const ClientOptions& client_options, const ShuffleBenchmarkOptions& options);
 Status run_gang_benchmark(const ClientOptions& client_options, const GangBenchmarkOptions& options);
+// These two print only a time in seconds.
+Status run_checkpoint_benchmark(const ClientOptions& client_options, size_t size_bytes);
+Status run_seal_benchmark(const ClientOptions& client_options, uint64_t record_count);
 
+void register_interface_functions(FunctionRegistry& registry);
 void register_stream_functions(FunctionRegistry& registry);
 void register_shuffle_functions(FunctionRegistry& registry);
 void register_gang_functions(FunctionRegistry& registry);

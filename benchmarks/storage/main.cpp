@@ -36,6 +36,11 @@ class CommandLine {
     gang.add_option("--checkpoints", gang_.checkpoint_count)->check(CLI::PositiveNumber);
     add_record_size_option(gang, gang_.frame_size_bytes);
     add_fault_option(gang, gang_.fault_signal);
+
+    add_record_size_option(*app_.add_subcommand("checkpoint", "Seconds to save one record as shared state"),
+                           checkpoint_size_bytes_);
+    app_.add_subcommand("seal", "Seconds for one writer to create, fill and seal a stream")
+        ->add_option("--records", seal_record_count_, "Of 128 KiB each");
   }
 
   int run_command(int argument_count, char** arguments) {
@@ -67,6 +72,8 @@ class CommandLine {
     }
     if (app_.got_subcommand("stream")) return run_stream_benchmark(client_, stream_);
     if (app_.got_subcommand("shuffle")) return run_shuffle_benchmark(client_, shuffle_);
+    if (app_.got_subcommand("checkpoint")) return run_checkpoint_benchmark(client_, checkpoint_size_bytes_);
+    if (app_.got_subcommand("seal")) return run_seal_benchmark(client_, seal_record_count_);
     return run_gang_benchmark(client_, gang_);
   }
 
@@ -76,6 +83,8 @@ class CommandLine {
   StreamBenchmarkOptions stream_;
   ShuffleBenchmarkOptions shuffle_;
   GangBenchmarkOptions gang_;
+  size_t checkpoint_size_bytes_ = 64'000'000;
+  uint64_t seal_record_count_ = 4000;
 };
 
 }  // namespace
@@ -87,6 +96,7 @@ int main(int argument_count, char** arguments) {
   register_stream_functions(registry);
   register_shuffle_functions(registry);
   register_gang_functions(registry);
+  register_interface_functions(registry);
   lockstep::serve_functions(registry);
   return CommandLine().run_command(argument_count, arguments);
 }

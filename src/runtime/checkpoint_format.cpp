@@ -19,11 +19,11 @@ Result<T> pop_value(ByteSpan& content) {
 
 }  // namespace
 
-std::string encode_checkpoint_header(const CheckpointHeader& header) {
+std::string encode_checkpoint_header(std::span<const TileGrid> grids) {
   std::string content;
   append_record(content, encode_value(kFormatVersion));
-  append_record(content, header.shared_state);
-  for (const TileGrid& grid : header.grids) {
+  append_record(content, encode_value(uint64_t{grids.size()}));
+  for (const TileGrid& grid : grids) {
     append_record(content, encode_value(GridShape{grid.row_count, grid.column_count, grid.tile_size}));
     append_record(content, to_bytes(grid.fill_value));
   }
@@ -37,12 +37,13 @@ Result<CheckpointHeader> decode_checkpoint_header(ByteSpan content) {
                       version, kFormatVersion);
   }
   CheckpointHeader header;
-  LOCKSTEP_ASSIGN_OR_RETURN(header.shared_state, pop_record(content));
-  while (!content.empty()) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t array_count, pop_value<uint64_t>(content));
+  while (header.grids.size() < array_count) {
     LOCKSTEP_ASSIGN_OR_RETURN(const GridShape shape, pop_value<GridShape>(content));
     LOCKSTEP_ASSIGN_OR_RETURN(const ByteSpan fill_value, pop_record(content));
     header.grids.push_back({shape[0], shape[1], shape[2], std::string(to_string_view(fill_value))});
   }
+  header.shared_state = content;
   return header;
 }
 

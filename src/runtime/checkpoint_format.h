@@ -13,7 +13,8 @@ struct CheckpointHeader {
   std::vector<TileGrid> grids;
 };
 
-std::string encode_checkpoint_header(const CheckpointHeader& header);
+/// Returns the bytes that precede the shared state.
+std::string encode_checkpoint_header(std::span<const TileGrid> grids);
 /// The result's shared_state points into `content`.
 Result<CheckpointHeader> decode_checkpoint_header(ByteSpan content);
 

@@ -87,9 +87,10 @@ Status CheckpointWriter::reserve_buffer(size_t size_bytes) {
 }
 
 Result<proto::Write> CheckpointWriter::copy_sections(const CheckpointState& state) {
-  const std::string header =
-      communicator_.rank() == 0 ? encode_checkpoint_header({state.shared_state, layout_.grids}) : "";
-  size_t size_bytes = header.size() + state.rank_state.size();
+  const bool is_root = communicator_.rank() == 0;
+  const std::string header = is_root ? encode_checkpoint_header(layout_.grids) : "";
+  const size_t header_size_bytes = is_root ? header.size() + state.shared_state.size() : 0;
+  size_t size_bytes = header_size_bytes + state.rank_state.size();
   for (const OwnedTile& tile : owned_tiles_)
     size_bytes += layout_.grids[tile.array_index].get_tile_size_bytes(tile.tile_index);
   LOCKSTEP_RETURN_IF_ERROR(reserve_buffer(size_bytes));
@@ -104,11 +105,14 @@ Result<proto::Write> CheckpointWriter::copy_sections(const CheckpointState& stat
     section.set_crc32c(compute_crc32c({position, section_size_bytes}));
     position += section_size_bytes;
   };
-  for (const auto& [key, content] : {std::pair(kCheckpointHeaderKey, to_bytes(header)),
-                                     std::pair(get_rank_state_key(communicator_.rank()), state.rank_state)}) {
-    if (content.empty()) continue;
-    std::memcpy(position, content.data(), content.size());
-    finish_section(key, content.size());
+  if (is_root) {
+    std::ranges::copy(to_bytes(header), position);
+    std::ranges::copy(state.shared_state, position + header.size());
+    finish_section(kCheckpointHeaderKey, header_size_bytes);
+  }
+  if (!state.rank_state.empty()) {
+    std::ranges::copy(state.rank_state, position);
+    finish_section(get_rank_state_key(communicator_.rank()), state.rank_state.size());
   }
   for (const OwnedTile& tile : owned_tiles_) {
     const TileGrid& grid = layout_.grids[tile.array_index];

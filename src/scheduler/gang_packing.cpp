@@ -58,17 +58,21 @@ void reserve_task_slots(SlotLedger& ledger, WaitingGang& gang, const WorkerTier&
   reserve_from_ranking(gang, levels.at(priority), reserve);
 }
 
-/// Keeps each previous worker at its previous index where possible, so that its ranks find their blocks
-/// locally.
+/// Puts the new workers at the positions of the lost ones, so that the others keep their ranks and reuse
+/// their input.
 std::vector<WorkerSlots> order_workers(const WaitingGang& gang) {
   const std::vector<WorkerId>& previous_workers = gang.request.previous_workers;
   std::map<WorkerId, uint32_t> unordered;
   for (const auto& [count, worker_id] : gang.reservation.slots.get_entries()) unordered[worker_id] = count;
 
   std::vector<WorkerSlots> workers(unordered.size());
-  for (size_t index = 0; index < std::min(workers.size(), previous_workers.size()); ++index) {
-    if (const auto node = unordered.extract(previous_workers[index]))
-      workers[index] = {node.key(), node.mapped()};
+  const size_t common_count = std::min(workers.size(), previous_workers.size());
+  for (size_t index = 0, offset = 0; index < common_count; ++index) {
+    if (const auto node = unordered.extract(previous_workers[index])) {
+      workers[index + offset] = {node.key(), node.mapped()};
+    } else {
+      offset = workers.size() - common_count;
+    }
   }
   for (WorkerSlots& slots : workers) {
     if (slots.slot_count > 0) continue;

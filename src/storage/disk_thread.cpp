@@ -98,15 +98,18 @@ void DiskThread::execute_tasks() {
   const TimePoint deadline = Clock::now() + kTaskTimeSlice;
   do {
     std::unique_lock lock(mutex_);
-    if (tasks_.empty()) return;
+    if (tasks_.empty()) break;
     QueuedTask next = std::move(tasks_.front());
     tasks_.pop_front();
     lock.unlock();
 
     next.work(store_);
+    // Tasks without a callback, such as the deletions of one command, share one report.
+    if (!next.on_done) continue;
     post_report(store_.take_report());
-    if (next.on_done) loop_.post(std::move(next.on_done));
+    loop_.post(std::move(next.on_done));
   } while (Clock::now() < deadline);
+  post_report(store_.take_report());
 }
 
 void DiskThread::post_report(wire::WorkerStorageReport report) {

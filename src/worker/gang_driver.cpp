@@ -53,6 +53,12 @@ class GangDriver final : public GangHost {
   void start_ranks(proto::GangData data) override {
     end_phase("start_fence");
     data_.manifests = std::move(data);
+    input_identity_ = {.job_id = {machine_.launch().job_id()},
+                       .stage_index = machine_.launch().stage_index(),
+
+                       .rank_count = machine_.topology().local_rank_count(),
+                       .content = identify_content(data_.manifests.inputs())};
+    data_.input_cache = context_.retained_inputs.take_cache(*input_identity_);
     create_writer(data_.output);
     create_writer(data_.checkpoint);
     // This also lets the start message leave for the children first.
@@ -76,12 +82,18 @@ class GangDriver final : public GangHost {
 
   void stop_ranks(bool is_committed) override {
     const proto::LaunchGang& launch = machine_.launch();
-    log_info("gang {}: job_id={} stage_index={} attempt_number={}", is_committed ? "committed" : "aborted",
-             launch.job_id(), launch.stage_index(), launch.attempt_number());
+    const InputCache::Usage usage = data_.input_cache.take_usage();
+    log_info(
+        "gang {}: job_id={} stage_index={} attempt_number={} fetched_input_bytes={} reused_input_bytes={}",
+        is_committed ? "committed" : "aborted", launch.job_id(), launch.stage_index(),
+        launch.attempt_number(), usage.fetched_bytes, usage.reused_bytes);
     for (RankSession& rank : ranks_) {
       rank.process().kill_process();
       rank.release_resources();
     }
+    InputCache input_cache = std::exchange(data_.input_cache, InputCache());
+    if (!is_committed && input_identity_)
+      context_.retained_inputs.retain_cache(std::move(*input_identity_), std::move(input_cache));
     data_.output.reset();
     data_.checkpoint.reset();
     deferred_.post([this] {
@@ -221,6 +233,7 @@ class GangDriver final : public GangHost {
   NodeFiles node_files_;
   std::optional<StatusPage> status_page_;
   NodeData data_;
+  std::optional<InputIdentity> input_identity_;  ///< Set once the ranks have their manifests.
   std::optional<ProcessScope> scope_;
   RankSessions ranks_;
   std::unique_ptr<RankLauncher> launcher_;

@@ -34,7 +34,8 @@ RankSession::RankSession(WorkerContext& context, GangMachine& machine, NodeData&
       process_(context, make_assignment(std::move(on_exit)),
                machine.definition().program().uses_runtime() ? kRuntimeRankInspectionInterval
                                                              : kPlainRankInspectionInterval),
-      reads_(context.storage, process_, std::bind_front(&GangMachine::handle_failure, &machine)),
+      reads_(context.storage, process_, std::bind_front(&GangMachine::handle_failure, &machine),
+             &data.input_cache),
       needs_finish_(machine.definition().program().uses_runtime()) {}
 
 ProcessAssignment RankSession::make_assignment(std::function<void(ProcessExit)> on_exit) {

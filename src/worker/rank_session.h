@@ -12,6 +12,7 @@ namespace lockstep {
 /// What the ranks of one attempt on one node share.
 struct NodeData {
   proto::GangData manifests;
+  InputCache input_cache;
   std::optional<PartWriter> output;
   std::optional<PartWriter> checkpoint;  ///< Of the oldest checkpoint that is not acknowledged.
   Callback on_first_barrier;

@@ -33,6 +33,10 @@ void ReadServer::serve_read(uint64_t request_id, const proto::Read& read,
     *reply.mutable_error() = to_proto(status);
     return process_.send_reply(request_id, std::move(reply));
   }
+  InputCache* cache = read.is_checkpoint() ? nullptr : input_cache_;
+  if (auto page = cache != nullptr ? cache->find_page(read) : std::nullopt) {
+    return process_.send_reply(request_id, std::move(page->reply), std::move(page->memory_file));
+  }
   const proto::Manifest& manifest =
       read.is_checkpoint() ? *checkpoint : inputs[static_cast<int>(read.input_index())];
   const std::string source =
@@ -42,8 +46,10 @@ void ReadServer::serve_read(uint64_t request_id, const proto::Read& read,
   *operation = storage_.read_sections(manifest, keys, read.cursor(), [=, this](SectionPage page) {
     const PendingOperation finished_operation = std::move(*operation);
     operations_.erase(operation);
-    if (page.status.ok())
+    if (page.status.ok()) {
+      if (cache != nullptr) cache->add_page(read, page);
       return process_.send_reply(request_id, std::move(page.reply), std::move(page.memory_file));
+    }
     const Status status = page.status.with_context(fmt::format("{} cannot read {}", process_.name(), source));
     proto::Failure failure = process_.make_failure(status, /*is_user_failure=*/false);
     if (page.suspect_worker_id != 0) failure.set_suspect_worker_id(page.suspect_worker_id);

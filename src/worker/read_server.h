@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "worker/input_cache.h"
 #include "worker/user_process.h"
 
 namespace lockstep {
@@ -10,8 +11,9 @@ namespace lockstep {
 class ReadServer {
  public:
   /// `on_failure` gets the reason why a block cannot be read. It may destroy the server.
-  ReadServer(StorageService& storage, UserProcess& process, std::function<void(proto::Failure)> on_failure)
-      : storage_(storage), process_(process), on_failure_(std::move(on_failure)) {}
+  ReadServer(StorageService& storage, UserProcess& process, std::function<void(proto::Failure)> on_failure,
+             InputCache* input_cache = nullptr)
+      : storage_(storage), process_(process), on_failure_(std::move(on_failure)), input_cache_(input_cache) {}
 
   /// `checkpoint` is nullptr if the process has none.
   void serve_read(uint64_t request_id, const proto::Read& read,
@@ -23,6 +25,7 @@ class ReadServer {
   StorageService& storage_;
   UserProcess& process_;
   std::function<void(proto::Failure)> on_failure_;
+  InputCache* input_cache_;
   std::list<PendingOperation> operations_;
 };
 

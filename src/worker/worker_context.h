@@ -6,6 +6,7 @@ class EventLoop;
 class OutputForwarder;
 class ProcessSupervisor;
 class ProgramCache;
+class RetainedInputs;
 class SlotTable;
 class StorageService;
 struct WorkerConfiguration;
@@ -19,6 +20,7 @@ struct WorkerContext {
   ProgramCache& programs;
   SlotTable& slots;
   OutputForwarder& output;
+  RetainedInputs& retained_inputs;
 };
 
 }  // namespace lockstep

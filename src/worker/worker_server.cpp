@@ -12,6 +12,7 @@
 #include "worker/coordinator_link.h"
 #include "worker/gang_driver.h"
 #include "worker/gang_port.h"
+#include "worker/input_cache.h"
 #include "worker/output_forwarder.h"
 #include "worker/program_cache.h"
 #include "worker/task_driver.h"
@@ -73,8 +74,8 @@ class WorkerServer final : public WorkerHost {
                                           configuration_.coordinators.size()},
                      Clock::now());
     output_.emplace(*machine_, link_);
-    context_.emplace(
-        WorkerContext{loop_, configuration_, *storage_, supervisor_, *programs_, slots_, *output_});
+    context_.emplace(WorkerContext{loop_, configuration_, *storage_, supervisor_, *programs_, slots_,
+                                   *output_, retained_inputs_});
     machine_->start_connecting();
     set_tick_interval(machine_->get_tick_interval());
     return {};
@@ -132,7 +133,10 @@ class WorkerServer final : public WorkerHost {
 
   void kill_task(AttemptId attempt_id) override { tasks_.at(attempt_id).kill_task(); }
 
-  void release_job(JobId job_id) override { executors_.release_job(job_id); }
+  void release_job(JobId job_id) override {
+    executors_.release_job(job_id);
+    retained_inputs_.release_job(job_id);
+  }
 
  private:
   std::future<void> start_position_write() {
@@ -211,6 +215,7 @@ class WorkerServer final : public WorkerHost {
   std::unique_ptr<StorageService> storage_;
   GangPort gang_port_;
   SlotTable slots_;
+  RetainedInputs retained_inputs_{loop_, configuration_.slot_count};
   std::optional<ProgramCache> programs_;
   std::optional<OutputForwarder> output_;
   std::optional<WorkerContext> context_;

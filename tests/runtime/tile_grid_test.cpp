@@ -39,7 +39,7 @@ TEST(TileGridTest, RestoresStoredTileOverFillValue) {
 
 TEST(CheckpointFormatTest, HeaderRoundTripsAndChecksItsVersion) {
   const std::vector<TileGrid> grids(2, *TileGrid::create(make_array()));
-  std::string content = encode_checkpoint_header({to_bytes("state"), grids});
+  std::string content = encode_checkpoint_header(grids) + "state";
   const CheckpointHeader header = *decode_checkpoint_header(to_bytes(content));
   EXPECT_EQ(to_string_view(header.shared_state), "state");
   EXPECT_EQ(header.grids, grids);

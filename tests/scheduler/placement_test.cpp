@@ -63,6 +63,14 @@ TEST_F(PlacementTest, RetryReplacesOnlyItsSuspectWorker) {
   EXPECT_THAT(list_worker_ids(expect_gang_start(stage).workers), ElementsAre(6, 1, 4));
 }
 
+TEST_F(PlacementTest, KeepsTheRanksOfSurvivorsWhenTwoWorkersReplaceOne) {
+  add_workers({4, 4, 4, 2, 2});
+  scheduler_.set_worker_live({2}, false);
+  const StageKey stage =
+      submit_gang({.rank_count = 12, .is_retry = true, .previous_workers = {{1}, {2}, {3}}});
+  EXPECT_THAT(list_worker_ids(expect_gang_start(stage).workers), ElementsAre(1, 4, 5, 3));
+}
+
 TEST_F(PlacementTest, UsesSuspectWorkerThatGangCannotAvoid) {
   add_workers({4, 4});
   scheduler_.mark_worker_suspect({1}, now_);
