@@ -7,9 +7,8 @@ from support.cluster import REPOSITORY_DIRECTORY, make_environment, run_program
 SRUN = """#!/bin/bash
 while [[ $1 == --* || $1 =~ ^([0-9]+|none)$ ]]; do shift; done
 for index in 0 1 2; do
-  SLURM_NODEID=$index SLURMD_NODENAME=machine$index "${@/%\\/worker//worker$index}" &
+  SLURM_NODEID=$index SLURMD_NODENAME=machine$index "$@" <&0 &
 done
-trap 'kill $(jobs -p); wait' TERM
 wait
 """
 
@@ -27,8 +26,10 @@ def test_script_runs_a_command_on_all_nodes_and_removes_the_cluster(tmp_path):
         "LOCKSTEP_INTERFACE": "lo",
     }
     environment |= {"PATH": f"{tmp_path}:{environment['PATH']}", "TMPDIR": str(directory)}
-    command = "lockstep status | grep --count live; lockstep run --ranks 3 -- echo done"
+    command = "lockstep status | grep --count live;"
+    command += "lockstep run --ranks 3 -- sh -c 'echo done$SLURM_JOB_ID'"
     script = REPOSITORY_DIRECTORY / "deploy/slurm/run-with-cluster"
     result = run_program(script, "sh", "-c", command, env=environment, cwd=directory)
     assert result.stdout.split() == ["3", "done", "done", "done"]
+    assert "worker started" not in result.stderr
     assert not any(directory.iterdir())
