@@ -11,6 +11,7 @@
 
 #include "load/distributions.h"
 #include "load/sleep_jobs.h"
+#include "lockstep/interruption.h"
 
 namespace lockstep::load {
 namespace {
@@ -113,6 +114,7 @@ class LoadGenerator final : public BackgroundLoad {
   Status wait_for_occupancy() {
     const TimePoint deadline = Clock::now() + kStartTimeout;
     while (true) {
+      LOCKSTEP_RETURN_IF_ERROR(check_interruption());
       LOCKSTEP_RETURN_IF_ERROR(replace_ended_tasks());
       LOCKSTEP_ASSIGN_OR_RETURN(const double occupancy, measure_occupancy());
       if (occupancy >= options_.occupancy - kStartTolerance) {

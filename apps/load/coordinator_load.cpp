@@ -1,6 +1,7 @@
 #include "load/coordinator_load.h"
 
 #include "load/sleep_jobs.h"
+#include "lockstep/interruption.h"
 
 namespace lockstep::load {
 namespace {
@@ -55,7 +56,7 @@ Result<CoordinatorLoad> measure_empty_tasks(Client& client, uint32_t task_count)
 }
 
 Result<JobInfo> wait_for_success(Client& client, JobId job_id, Duration timeout) {
-  LOCKSTEP_ASSIGN_OR_RETURN(JobInfo job, client.wait_for_job(job_id, timeout));
+  LOCKSTEP_ASSIGN_OR_RETURN(JobInfo job, wait_for_job_or_interruption(client, job_id, timeout));
   if (job.state == JobState::kSucceeded) return job;
   if (job.has_ended()) return job.error.with_context(fmt::format("job {}", job_id));
   return make_error(ErrorCode::kDeadlineExceeded, "job {} is {} after {} s: {}", job_id, to_string(job.state),

@@ -84,6 +84,9 @@ struct LogChunk {
   uint32_t process_index = 0;
   bool is_standard_error = false;
   std::string text;
+
+  /// Whether `text` is Lockstep's report of missing output, instead of a process's output.
+  bool is_gap_notice() const { return attempt_number == 0; }
 };
 
 struct LogPage {
@@ -115,6 +118,7 @@ struct ClusterInfo {
   uint32_t replication_factor = 0;
   uint32_t stream_replication_factor = 0;
   std::string dashboard_url;  ///< With this user's token. Empty if the dashboard is disabled.
+  std::string metrics_token;  ///< For Prometheus. Only an administrator receives it.
   std::map<std::string, double> metrics;
 };
 

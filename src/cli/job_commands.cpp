@@ -5,6 +5,14 @@ namespace {
 
 constexpr Duration kLongPollTimeout = std::chrono::seconds(20);
 
+void print_log_chunk(const JobInfo& job, const LogChunk& chunk) {
+  const StageInfo& stage = job.stages.at(chunk.stage_index.value);
+  const std::string prefix =
+      fmt::format("[{}, attempt {}, {} {}] ", stage.name, chunk.attempt_number,
+                  stage.kind == StageKind::kGang ? "rank" : "task", chunk.process_index);
+  fmt::print("{}", prefix_lines(prefix, chunk.text));
+}
+
 }  // namespace
 
 Status list_jobs(Client& client, const GlobalOptions& global) {
@@ -45,15 +53,13 @@ Status show_logs(Client& client, const GlobalOptions& global, JobId job_id, bool
     LOCKSTEP_ASSIGN_OR_RETURN(
         page, client.read_logs(job_id, page.next_cursor, follows ? kLongPollTimeout : Duration()));
     for (const LogChunk& chunk : page.chunks) {
-      if (global.prints_json) {
-        json_chunks.push_back(chunk);
-        continue;
+      if (chunk.is_gap_notice()) {
+        std::fflush(stdout);
+        fmt::print(stderr, "{}", chunk.text);
+      } else if (!global.prints_json) {
+        print_log_chunk(job, chunk);
       }
-      const StageInfo& stage = job.stages.at(chunk.stage_index.value);
-      const std::string prefix =
-          fmt::format("[{}, attempt {}, {} {}] ", stage.name, chunk.attempt_number,
-                      stage.kind == StageKind::kGang ? "rank" : "task", chunk.process_index);
-      fmt::print("{}", prefix_lines(prefix, chunk.text));
+      if (global.prints_json) json_chunks.push_back(chunk);
     }
     std::fflush(stdout);
   } while (!page.is_complete && (follows || !page.chunks.empty()));

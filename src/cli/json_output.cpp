@@ -129,6 +129,7 @@ void print_json(const ClusterInfo& cluster) {
                   {"replication_factor", cluster.replication_factor},
                   {"stream_replication_factor", cluster.stream_replication_factor},
                   {"dashboard_url", cluster.dashboard_url},
+                  {"metrics_token", cluster.metrics_token},
                   {"metrics", cluster.metrics}});
 }
 

@@ -9,10 +9,11 @@ namespace {
 using Row = std::vector<std::string>;
 
 /// Keeps another user's text from controlling the terminal.
-std::string escape_control_characters(std::string_view text) {
+std::string escape_control_characters(std::string_view text, std::string_view permitted_characters = "") {
   std::string escaped;
   for (const char character : text) {
-    const bool is_control = std::iscntrl(static_cast<unsigned char>(character));
+    const bool is_control = std::iscntrl(static_cast<unsigned char>(character)) &&
+                            permitted_characters.find(character) == std::string_view::npos;
     escaped += is_control ? fmt::format("\\x{:02x}", character) : std::string(1, character);
   }
   return escaped;
@@ -48,7 +49,7 @@ void print_attempt(const AttemptInfo& attempt) {
   if (attempt.failed_rank) fmt::print(", failed rank {}", *attempt.failed_rank);
   if (attempt.failed_worker_id) fmt::print(", failed worker {}", *attempt.failed_worker_id);
   fmt::print("\n{}{}", prefix_lines("    cause: ", escape_control_characters(attempt.abort_reason)),
-             prefix_lines("    | ", attempt.log_tail));
+             prefix_lines("    | ", escape_control_characters(attempt.log_tail, "\n\t")));
 }
 
 void print_stage(const StageInfo& stage) {
@@ -112,7 +113,7 @@ void print_text(const JobInfo& job) {
              job.priority, format_time(job.submit_time));
   if (job.has_ended()) fmt::print(", ended after {:.2f} s", job.end_time - job.submit_time);
   fmt::print("\n{}{}", prefix_lines("waiting: ", escape_control_characters(job.wait_reason)),
-             prefix_lines("error: ", job.error.message()));
+             prefix_lines("error: ", escape_control_characters(job.error.message(), "\n\t")));
   for (const StageInfo& stage : job.stages) print_stage(stage);
 }
 

@@ -123,6 +123,7 @@ ClusterInfo from_proto(const proto::ClusterInfo& cluster) {
       .replication_factor = cluster.replication_factor(),
       .stream_replication_factor = cluster.stream_replication_factor(),
       .dashboard_url = cluster.dashboard_url(),
+      .metrics_token = cluster.metrics_token(),
       .metrics = convert_metrics(cluster.metrics()),
   };
 }

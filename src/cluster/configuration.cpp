@@ -12,6 +12,8 @@
 namespace lockstep {
 namespace {
 
+constexpr std::chrono::seconds kMaximumTokenLifetime = std::chrono::days(365);
+
 bool is_wildcard_address(const std::string& host) { return host == "0.0.0.0" || host == "::"; }
 
 std::string get_host_name() {
@@ -63,6 +65,9 @@ Result<CoordinatorConfiguration> load_coordinator_configuration(const std::files
                          coordinator.stream_replication_factor);
   const Endpoint dashboard_endpoint = reader.get_endpoint("dashboard_address", Endpoint());
   if (!dashboard_endpoint.host.empty()) coordinator.dashboard_endpoint = dashboard_endpoint;
+  coordinator.dashboard_token_lifetime = std::chrono::seconds(
+      reader.get_integer("dashboard_token_lifetime_seconds", 1, kMaximumTokenLifetime.count(),
+                         coordinator.dashboard_token_lifetime.count()));
   const std::filesystem::path data_key_file = reader.get_path("data_key_file");
   LOCKSTEP_RETURN_IF_ERROR(reader.finish());
   LOCKSTEP_ASSIGN_OR_RETURN(coordinator.data_key, read_data_key(data_key_file));

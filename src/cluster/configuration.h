@@ -2,6 +2,7 @@
 // A loaded configuration is validated and complete: paths are absolute and defaults are resolved.
 #pragma once
 
+#include <chrono>
 #include <vector>
 
 #include "net/endpoint.h"
@@ -21,6 +22,7 @@ struct CoordinatorConfiguration {
   uint32_t replication_factor = 3;             ///< Checkpoints and output.
   uint32_t stream_replication_factor = 2;      ///< Streams and gang input.
   std::optional<Endpoint> dashboard_endpoint;  ///< Absent if the dashboard is disabled.
+  std::chrono::seconds dashboard_token_lifetime = std::chrono::hours(12);
 };
 
 struct WorkerConfiguration {

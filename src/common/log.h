@@ -1,4 +1,5 @@
-// Logging to standard error. SPDLOG_LEVEL selects the level; the default is info.
+// Logs to standard error in logfmt (docs/operations.md). Write a message as "event name: key=value ...", and
+// quote a text value with {:?}.
 #pragma once
 
 #include <fmt/core.h>
@@ -6,6 +7,9 @@
 namespace lockstep {
 
 enum class LogLevel { kDebug, kInfo, kWarning, kError };
+
+/// Returns the logfmt fields of a message, whose event name becomes the field `message`.
+std::string format_log_fields(std::string_view text);
 
 void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments);
 

@@ -163,8 +163,12 @@ proto::ClusterInfo ClientService::describe_cluster(const Principal& principal) c
   proto::ClusterInfo info = jobs_.describe_cluster();
   for (const proto::CoordinatorInfo& coordinator : info.coordinators()) {
     if (!coordinator.is_leader() || coordinator.dashboard_address().empty()) continue;
-    info.set_dashboard_url(fmt::format("http://{}/#token={}", coordinator.dashboard_address(),
-                                       dashboard::issue_access_token(get_token_key(), principal)));
+    const double expiration_time =
+        context_.clock.get_unix_time() + to_seconds(context_.options.dashboard_token_lifetime);
+    info.set_dashboard_url(
+        fmt::format("http://{}/#token={}", coordinator.dashboard_address(),
+                    dashboard::issue_access_token(get_token_key(), principal, expiration_time)));
+    if (principal.is_administrator) info.set_metrics_token(dashboard::issue_metrics_token(get_token_key()));
   }
   return info;
 }

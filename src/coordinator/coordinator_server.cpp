@@ -101,7 +101,8 @@ class CoordinatorServer {
         .replication_factor = configuration_.replication_factor,
         .stream_replication_factor = configuration_.stream_replication_factor,
         .data_key = configuration_.data_key,
-        .initial_token_key = generate_random_bytes(kTokenKeySizeBytes)};
+        .initial_token_key = generate_random_bytes(kTokenKeySizeBytes),
+        .dashboard_token_lifetime = configuration_.dashboard_token_lifetime};
     Result<std::unique_ptr<CoordinatorCore>> core = CoordinatorCore::load(options, snapshot, Clock::now());
     if (!core.ok()) {
       exit_with(core.status());

@@ -32,6 +32,7 @@ struct CoordinatorOptions {
   std::string data_key;  ///< Sent to clients in SessionOpened.
   /// Random. It signs the dashboard's access tokens, unless an earlier leader has stored a key.
   std::string initial_token_key;
+  Duration dashboard_token_lifetime{};
 
   /// A worker that is silent for this long gets no new work.
   Duration worker_suspicion_timeout = std::chrono::milliseconds(1300);

@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kMaximumActiveJobCount = 50'000;
 // A larger rank table is kept only in memory, so that a new leader has less to load.
 constexpr int kMaximumStoredRankCount = 256;
+constexpr std::string_view kFailoverGapCause = "the leading coordinator changed or restarted";
 
 Status make_unknown_job_error(JobId job_id) {
   return make_error(ErrorCode::kNotFound, "job {} does not exist, or its retention has expired", job_id);
@@ -45,6 +46,7 @@ Status JobTable::load_records(const RecordSnapshot& snapshot) {
     proto::EndedJobRecord record;
     LOCKSTEP_RETURN_IF_ERROR(snapshot.parse_record(key, record));
     job_ids_by_submission_key_[{record.info().user(), record.submission_key()}] = {record.info().job_id()};
+    logs_.append_gap_notice({record.info().job_id()}, kFailoverGapCause);
     archive_.add_job(std::move(record));
   }
   for (const std::string& key : snapshot.list_keys(kJobKeyPrefix)) {
@@ -56,6 +58,7 @@ Status JobTable::load_records(const RecordSnapshot& snapshot) {
     }
     JobController& job = add_controller(std::move(record));
     LOCKSTEP_RETURN_IF_ERROR(job.restore_records(snapshot));
+    logs_.append_gap_notice(job.get_job_id(), kFailoverGapCause);
     job.start();
   }
   return {};

@@ -10,6 +10,13 @@ size_t get_memory_size(const proto::LogChunk& chunk) {
   return sizeof(chunk) + sizeof(std::string) + chunk.text().size();
 }
 
+proto::LogChunk make_gap_notice(std::string_view cause) {
+  proto::LogChunk notice;
+  notice.set_is_standard_error(true);
+  notice.set_text(fmt::format("lockstep: output may be missing here: {}\n", cause));
+  return notice;
+}
+
 }  // namespace
 
 LogStore::LogStore(Revision epoch, const LogLimits& limits)
@@ -23,6 +30,10 @@ void LogStore::append_chunk(JobId job_id, const proto::LogChunk& chunk) {
   while (total_size_bytes_ > limits_.total_size_bytes) drop_oldest_chunk(jobs_by_log_size_.rbegin()->second);
 }
 
+void LogStore::append_gap_notice(JobId job_id, std::string_view cause) {
+  append_chunk(job_id, make_gap_notice(cause));
+}
+
 proto::Logs LogStore::read_page(JobId job_id, uint64_t cursor) const {
   const bool is_own_cursor = cursor >> kChunkIndexBitCount == first_cursor_ >> kChunkIndexBitCount;
   uint64_t index = is_own_cursor ? cursor - first_cursor_ : 0;
@@ -31,11 +42,8 @@ proto::Logs LogStore::read_page(JobId job_id, uint64_t cursor) const {
   if (const auto entry = logs_.find(job_id); entry != logs_.end()) {
     const Log& log = entry->second;
     if (index < log.dropped_chunk_count) {
-      proto::LogChunk& notice = *page.add_chunks();
-      notice.set_is_standard_error(true);
-      notice.set_text(
-          fmt::format("lockstep: {} log chunks were dropped at the coordinator's log size limit\n",
-                      log.dropped_chunk_count - index));
+      *page.add_chunks() = make_gap_notice(fmt::format(
+          "{} log chunks were dropped at the coordinator's log size limit", log.dropped_chunk_count - index));
       index = log.dropped_chunk_count;
     }
     const uint64_t end_index = log.dropped_chunk_count + log.chunks.size();

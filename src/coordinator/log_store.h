@@ -23,6 +23,8 @@ class LogStore {
   explicit LogStore(Revision epoch, const LogLimits& limits = {});
 
   void append_chunk(JobId job_id, const proto::LogChunk& chunk);
+  /// Tells readers that output may be missing before this point of the log.
+  void append_gap_notice(JobId job_id, std::string_view cause);
   /// The page is_complete if no chunk follows it. A cursor of another leader reads from the beginning.
   proto::Logs read_page(JobId job_id, uint64_t cursor) const;
   /// Returns the last chunks, with about `size_bytes` in total.

@@ -39,6 +39,8 @@ class StageController {
   StageController(const StageController&) = delete;
   virtual ~StageController() = default;
 
+  JobId get_job_id() const { return key_.job_id; }
+
   /// Loads the stage's record, which an earlier leader wrote.
   virtual Status restore_record(const RecordSnapshot& snapshot) = 0;
   /// Reconciles the workers' reports. Producers are called before their consumers.

@@ -50,6 +50,7 @@ bool WorkerService::register_worker(WorkerConnection connection, const proto::Re
   }
   context_.membership.accept_worker(connection, registration);
   if (context_.is_recovering) awaited_workers_.insert(worker_id);
+  report_log_gaps(worker_id);
   reconcile_gangs(worker_id, registration);
   reconcile_tasks(worker_id, registration);
   reconcile_jobs(worker_id, registration);
@@ -216,10 +217,22 @@ void WorkerService::check_workers() {
   }
 }
 
+void WorkerService::report_log_gaps(WorkerId worker_id) {
+  if (context_.is_recovering) return;  // Each log already starts with the notice of the failover.
+  std::set<JobId> job_ids;
+  for (const AttemptId attempt_id : context_.attempts.list_attempts(worker_id))
+    job_ids.insert(context_.attempts.find_stage(attempt_id)->get_job_id());
+  for (const JobId job_id : job_ids) {
+    jobs_.get_log_store().append_gap_notice(job_id, fmt::format("worker {} was disconnected", worker_id));
+    context_.updated_jobs.insert(job_id);
+  }
+}
+
 void WorkerService::handle_worker_lost(WorkerId worker_id, std::string_view reason) {
   ++context_.counters.worker_loss_count;
   context_.outbox.add_log_line(fmt::format("worker lost: worker_id={} reason={:?}", worker_id, reason));
   context_.membership.mark_worker_lost(worker_id);
+  report_log_gaps(worker_id);
   const Status cause = make_error(ErrorCode::kUnavailable, "worker {} is lost: {}", worker_id, reason);
   for (const AttemptId attempt_id : context_.attempts.list_attempts(worker_id)) {
     context_.attempts.find_stage(attempt_id)->handle_attempt_lost(attempt_id, worker_id, cause);

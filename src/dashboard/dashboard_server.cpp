@@ -131,11 +131,14 @@ class HttpServer final : public DashboardServer {
     const std::string authorization = request.get_header_value("Authorization");
     const std::string token =
         authorization.starts_with(kBearerPrefix) ? authorization.substr(kBearerPrefix.size()) : "";
-    const std::optional<Principal> viewer = verify_access_token(*role.token_key, token);
-    if (!viewer) {
+    const bool is_monitoring_request =
+        handler == &HttpServer::serve_metrics && is_metrics_token(*role.token_key, token);
+    const double current_time = to_seconds(std::chrono::system_clock::now().time_since_epoch());
+    const Result<Principal> viewer =
+        is_monitoring_request ? Principal() : verify_access_token(*role.token_key, token, current_time);
+    if (!viewer.ok()) {
       response.set_header("WWW-Authenticate", "Bearer");
-      return set_error(response, 401,
-                       "a valid access token is required: open the URL that `lockstep status` prints");
+      return set_error(response, 401, viewer.status().message());
     }
     const Status status = (this->*handler)(*viewer, request, response);
     if (!status.ok()) set_error(response, get_http_status(status.code()), status.message());

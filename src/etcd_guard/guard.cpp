@@ -129,7 +129,7 @@ class Guard {
       const Status status = request_permission();
       if (status.ok()) return {};
       if (std::exchange(logged_reason, status.message()) != status.message()) {
-        log_info("waiting to start etcd: {}", status.message());
+        log_info("waiting to start etcd: reason={:?}", status.message());
       }
       LOCKSTEP_RETURN_IF_ERROR(wait_for_signal(kWaitingPollInterval));
     }
@@ -152,7 +152,8 @@ class Guard {
   }
 
   Status replace_member(const EtcdMember& server) {
-    log_warning("replacing member {} through {}", configuration_.get_own_member().name, server.name);
+    log_warning("replacing etcd member: member={} peer={}", configuration_.get_own_member().name,
+                server.name);
     LOCKSTEP_RETURN_IF_ERROR(discard_member_data(configuration_.data_directory));
     LOCKSTEP_ASSIGN_OR_RETURN(joined_cluster_, replace_own_member(configuration_, server));
     return remove_marker(configuration_, kReplacementMarkerName);
@@ -165,7 +166,7 @@ class Guard {
         LOCKSTEP_RETURN_IF_ERROR(remove_marker(configuration_, kBootstrapMarkerName));
         status_.is_bootstrapping = false;
         set_state(MemberState::kServing);
-        log_info("member {} is serving", configuration_.get_own_member().name);
+        log_info("etcd member is serving: member={}", configuration_.get_own_member().name);
       }
       LOCKSTEP_RETURN_IF_ERROR(
           wait_for_signal(is_serving(status_) ? kServingPollInterval : kStartingPollInterval));

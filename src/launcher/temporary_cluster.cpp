@@ -32,7 +32,8 @@ class OwnedCluster final : public TemporaryCluster {
 
   ~OwnedCluster() override {
     if (::getpid() != owner_pid_) return;  // A forked child has a copy of this object.
-    if (const Status status = delete_cluster(directory_); !status.ok()) log_warning("{}", status.message());
+    if (const Status status = delete_cluster(directory_); !status.ok())
+      log_warning("cluster deletion failed: reason={:?}", status.message());
     if (watchdog_) {
       watchdog_->send_signal(SIGKILL);
       watchdog_->reap();

@@ -192,7 +192,7 @@ class Acceptor final : public TcpListener {
     const auto body =
         verify_body(options.key, make_response_context(challenge.text), response, kNonceSizeBytes);
     if (!body.ok()) {
-      log_warning("rejected a data connection: {}", body.status().message());
+      log_warning("data connection rejected: reason={:?}", body.status().message());
       (void)challenge.socket.send_frame({});
       return;
     }

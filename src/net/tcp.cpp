@@ -96,7 +96,7 @@ class SocketListener final : public TcpListener {
 
   // The connection stays in the backlog, so an immediate retry would spin.
   void delay_accepting() {
-    log_warning("port {}: {}", port_, make_errno_error("accept").message());
+    log_warning("accept failed: port={} reason={:?}", port_, make_errno_error("accept").message());
     watcher_.watch_readable(nullptr);
     retry_timer_.start(kAcceptRetryDelay, [this] { start_accepting(); });
   }

@@ -173,7 +173,7 @@ Result<BlockScan> BlockStore::scan_replica(BlockKey key, Entry& entry, bool coun
     LOCKSTEP_RETURN_IF_ERROR(files[key].status);
     return scan;
   }
-  if (!entry.is_corrupt) log_warning("the replica of block {} is corrupt or missing", format_block_key(key));
+  if (!entry.is_corrupt) log_warning("replica corrupt or missing: block_id={}", format_block_key(key));
   header.written = header.synced = {};
   entry.is_corrupt = true;
   report_replica(key);
@@ -239,7 +239,7 @@ void BlockStore::fence_segment(const wire::FenceSegment& fence) {
   if (Entry* entry = find_value(entries_, key)) {
     const Result<BlockScan> scan = scan_replica(key, *entry, /*counts_records=*/true);
     // Without an answer, the catalog repeats the fence.
-    if (!scan.ok()) return log_warning("cannot recover a segment: {}", scan.status().message());
+    if (!scan.ok()) return log_warning("segment recovery failed: reason={:?}", scan.status().message());
     answer.set_is_corrupt(entry->is_corrupt);
     wire::SegmentPrefix& prefix = *answer.mutable_prefix();
     prefix.set_first_sequence_number(entry->header.first_sequence_number);
@@ -260,7 +260,7 @@ void BlockStore::scrub_replicas(uint64_t budget_bytes) {
     if (describe_replica(key).state() != wire::REPLICA_STATE_DURABLE) continue;
     cost_bytes += std::max(entry.charged_bytes, kMinimumScrubCostBytes);
     const Result<BlockScan> scan = scan_replica(key, entry, /*counts_records=*/false);
-    if (!scan.ok()) log_warning("cannot scrub a replica: {}", scan.status().message());
+    if (!scan.ok()) log_warning("replica scrub failed: reason={:?}", scan.status().message());
   }
 }
 

@@ -90,7 +90,8 @@ void ReplicaCopier::store_window(ActiveCopy& copy, uint64_t offset, Payload wind
 
 void ReplicaCopier::finish_copy(ActiveCopy& copy, const Status& status) {
   const BlockKey key = to_block_key(copy.command.block().id());
-  if (!status.ok()) log_info("cannot copy block {}: {}", format_block_key(key), status.message());
+  if (!status.ok())
+    log_info("replica copy failed: block_id={} reason={:?}", format_block_key(key), status.message());
   wire::WorkerStorageReport report;
   wire::CopyResult& result = *report.add_copy_results();
   *result.mutable_id() = to_block_id(key);

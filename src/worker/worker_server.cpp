@@ -63,8 +63,8 @@ class WorkerServer final : public WorkerHost {
         const uint16_t gang_port,
         gang_port_.start_listening({configuration_.listen_host, configuration_.gang_port}));
     description.mutable_address()->set_gang_port(gang_port);
-    log_info("worker {} started: slot_count={} gang_port={} storage_port={}", configuration_.worker_id,
-             configuration_.slot_count, gang_port, storage_->get_port());
+    log_info("worker started: worker_id={} slot_count={} gang_port={} storage_port={}",
+             configuration_.worker_id, configuration_.slot_count, gang_port, storage_->get_port());
 
     programs_.emplace(
         loop_, *storage_,
@@ -89,7 +89,7 @@ class WorkerServer final : public WorkerHost {
   void send_to_coordinator(const proto::WorkerMessage& message) override { link_.send_message(message); }
 
   void handle_registration_changed(bool is_registered) override {
-    log_info("{} coordinator {}", is_registered ? "registered with" : "disconnected from",
+    log_info("{} coordinator: address={}", is_registered ? "registered with" : "disconnected from",
              configuration_.coordinators[coordinator_index_].to_string());
     if (!is_registered) return storage_->handle_coordinator_disconnected();
     storage_->handle_coordinator_connected();
@@ -170,8 +170,8 @@ class WorkerServer final : public WorkerHost {
   void log_connection_error(const Status& error) {
     if (std::exchange(last_connection_errors_[coordinator_index_], error.message()) == error.message())
       return;
-    log_warning("coordinator {}: {}", configuration_.coordinators[coordinator_index_].to_string(),
-                error.message());
+    log_warning("coordinator connection failed: address={} reason={:?}",
+                configuration_.coordinators[coordinator_index_].to_string(), error.message());
   }
 
   Status start_storage() {

@@ -7,6 +7,7 @@ import signal
 import pytest
 
 from support.cluster import (
+    DEFAULT_TIMEOUT_SECONDS,
     LOCKSTEP,
     get_gang_stage,
     is_process_running,
@@ -79,6 +80,28 @@ def test_failed_job_names_the_rank_and_keeps_its_log(shared_cluster):
     assert shared_cluster.run_json("job", "logs", job["job_id"])["logs"][0]["text"] == "bad \ufffd input\n"
 
 
+def test_failure_cause_survives_a_failover_and_the_log_reports_its_gaps(cluster):
+    script = 'if [ "$LOCKSTEP_ATTEMPT_NUMBER" = 1 ]; then printf "bad\\033 input\\n"; exit 7; fi; sleep 600'
+    ended_job_id, running_job_id = (
+        cluster.submit_program("--ranks", 1, "--max-attempts", attempt_count, "--", "sh", "-c", script)
+        for attempt_count in (1, 2)
+    )
+    cluster.wait_for_job(ended_job_id)
+    cluster.wait_for_running_attempt(running_job_id, attempt_number=2)
+    assert cluster.run("job", "logs", ended_job_id).stderr == ""
+    cluster.restart_node("coordinator-1")
+    for job_id in (ended_job_id, running_job_id):
+        description = cluster.run("job", "show", job_id).stdout
+        assert "rank 0 exited with status 7" in description and "| bad\\x1b input" in description
+        assert "missing here: the leading coordinator changed" in cluster.run("job", "logs", job_id).stderr
+
+    job_id = cluster.submit_program("--ranks", 1, "--max-attempts", 1, "--", "sleep", 600)
+    worker_id = cluster.wait_for_running_attempt(job_id)["ranks"][0]["worker_id"]
+    cluster.kill_node(f"worker-{worker_id}")
+    notice = cluster.run("job", "logs", job_id, "--follow").stderr
+    assert notice == f"lockstep: output may be missing here: worker {worker_id} was disconnected\n"
+
+
 def test_wait_times_out_and_cancel_ends_the_ranks(shared_cluster):
     job_id = shared_cluster.submit_program("--ranks", 10, "--", "sleep", 600)
     ranks = shared_cluster.wait_for_running_attempt(job_id)["ranks"]
@@ -98,13 +121,20 @@ def test_interrupt_cancels_the_job(shared_cluster):
     assert shared_cluster.get_job(job_id)["state"] == "cancelled"
 
 
-def test_interrupt_cancels_a_collective_benchmark(shared_cluster):
-    process = shared_cluster.start_command("bench", "collectives", "--ranks", 1, "--repeats", 10**6)
-    expected = {"name": "collective benchmark", "state": "running"}
-    [job] = wait_until(lambda: [job for job in shared_cluster.list_jobs() if expected.items() <= job.items()])
+@pytest.mark.parametrize(
+    "arguments, job_name",
+    [
+        (["collectives", "--ranks", 1, "--repeats", 10**6], "collective benchmark"),
+        (["schedule", "--seconds", 300, "--mean-process-seconds", 1, "--users", 3], "sleep"),
+        (["schedule", "--seconds", 0.1, "--load", 0.01, "--users", 1, "--empty-tasks", 10**5], "empty tasks"),
+    ],
+)
+def test_interrupt_cancels_a_benchmark(cluster, arguments, job_name):
+    process = cluster.start_command("bench", *arguments)
+    wait_until(lambda: any(job["name"] == job_name for job in cluster.list_jobs()))
     process.send_signal(signal.SIGINT)
-    assert process.wait() == 1
-    assert shared_cluster.wait_for_job(job["job_id"])["state"] == "cancelled"
+    assert process.wait(DEFAULT_TIMEOUT_SECONDS) == 1
+    assert {job["state"] for job in cluster.list_jobs()} <= {"succeeded", "cancelled"}
 
 
 def test_command_reports_a_stopped_cluster_while_it_retries(cluster):

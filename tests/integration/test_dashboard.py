@@ -38,6 +38,10 @@ def wait_for_texts(browser, *texts):
     wait_until(lambda: all(text in get_page_text(browser) for text in texts), description=str(texts))
 
 
+def replace_token(dashboard_url, token):
+    return f"{dashboard_url.partition('#')[0]}#token={token}"
+
+
 def fetch_resource(dashboard_url, path):
     """Return the HTTP status and the body."""
     address, _, token = dashboard_url.partition("#token=")
@@ -98,14 +102,29 @@ def test_token_gives_access_only_to_its_users_logs(cluster):
         assert fetch_resource(owner_url[:-2], path)[0] == 401
 
 
-def test_metrics_have_prometheus_format_and_the_token_survives_a_failover(start_cluster):
+def test_access_token_expires_and_metrics_token_reads_only_metrics(cluster):
+    with open(cluster.directory / "nodes/coordinator-1.toml", "a") as file:
+        file.write("\ndashboard_token_lifetime_seconds = 1\n")
+    cluster.restart_node("coordinator-1")
+    status = cluster.get_status()
+    wait_until(lambda: "has expired" in fetch_resource(status["dashboard_url"], "api/overview")[1])
+    assert fetch_resource(status["dashboard_url"], "metrics")[0] == 401
+    metrics_url = replace_token(status["dashboard_url"], status["metrics_token"])
+    wait_until(lambda: fetch_resource(metrics_url, "metrics")[0] == 200)
+    assert fetch_resource(metrics_url, "api/overview")[0] == 401
+
+
+def test_metrics_have_prometheus_format_and_tokens_survive_a_failover(start_cluster):
     cluster = start_cluster(coordinator_count=3)
-    first_url = cluster.get_status()["dashboard_url"]
+    first_status = cluster.get_status()
     cluster.kill_node(cluster.get_leader_name())
     cluster.run("run", "--ranks", 1, "--", "true")
-    second_url = cluster.get_status()["dashboard_url"]
-    assert second_url != first_url and second_url.partition("#")[2] == first_url.partition("#")[2]
-    lines = fetch_resource(second_url, "metrics")[1].splitlines()
+    second_status = cluster.get_status()
+    assert second_status["metrics_token"] == first_status["metrics_token"]
+    first_token = first_status["dashboard_url"].partition("#token=")[2]
+    url = replace_token(second_status["dashboard_url"], first_token)
+    assert url != first_status["dashboard_url"]
+    lines = fetch_resource(url, "metrics")[1].splitlines()
     assert {"lockstep_leader 1", "lockstep_workers 4", "lockstep_gang_commits_total 1"} <= set(lines)
     for line in lines:
         assert re.fullmatch(r"# TYPE [a-z_]+ (counter|gauge)|[a-z_]+ [0-9.e+-]+", line)

@@ -4,6 +4,7 @@
 
 #include "load/bench_schedule/trace_replay.h"
 #include "load/sleep_jobs.h"
+#include "lockstep/interruption.h"
 
 namespace lockstep::load {
 namespace {
@@ -120,6 +121,7 @@ int main(int argument_count, char** arguments) {
     return application.exit(error) == 0 ? EXIT_SUCCESS : kSyntaxErrorExitStatus;
   }
 
+  lockstep::install_interruption_handler();
   const lockstep::Result<Report> report = run_benchmark(options);
   if (!report.ok()) {
     fmt::print(stderr, "lockstep: {}\n", report.status().message());

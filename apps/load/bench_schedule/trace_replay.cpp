@@ -3,12 +3,19 @@
 #include <thread>
 
 #include "load/sleep_jobs.h"
+#include "lockstep/interruption.h"
 
 namespace lockstep::load {
 namespace {
 
 constexpr Duration kSampleInterval = std::chrono::milliseconds(500);
 constexpr Duration kQueueTimeout = std::chrono::minutes(10);
+
+Status sleep_until_or_interruption(TimePoint deadline) {
+  while (check_interruption().ok() && Clock::now() < deadline)
+    std::this_thread::sleep_until(std::min(deadline, Clock::now() + kSampleInterval));
+  return check_interruption();
+}
 
 struct Submission {
   Result<JobId> job_id = Status(ErrorCode::kCancelled, "an earlier submission of the user failed");
@@ -62,7 +69,7 @@ class TraceReplay {
       Job job = entry.rank_count > 0 ? make_sleeping_gang_job(entry.rank_count, entry.durations[0])
                                      : make_sleeping_task_job(entry.durations);
       job.queue_timeout = kQueueTimeout;
-      std::this_thread::sleep_until(start_time_ + entry.arrival_time);
+      if (!sleep_until_or_interruption(start_time_ + entry.arrival_time).ok()) return;
       submissions_[index].delay = Clock::now() - (start_time_ + entry.arrival_time);
       submissions_[index].job_id = users_[user_index]->submit_job(job);
       if (!submissions_[index].job_id.ok()) return;
@@ -72,7 +79,7 @@ class TraceReplay {
   Status sample_utilization(Duration duration) {
     const int64_t sample_count = std::max<int64_t>(duration / kSampleInterval, 1);
     for (int64_t index = 1; index <= sample_count; ++index) {
-      std::this_thread::sleep_until(start_time_ + duration * index / sample_count);
+      LOCKSTEP_RETURN_IF_ERROR(sleep_until_or_interruption(start_time_ + duration * index / sample_count));
       LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, get_client().get_cluster());
       LOCKSTEP_ASSIGN_OR_RETURN(const double slot_count, get_metric(cluster, "lockstep_slots"));
       LOCKSTEP_ASSIGN_OR_RETURN(const double free_slot_count, get_metric(cluster, "lockstep_free_slots"));
@@ -84,6 +91,7 @@ class TraceReplay {
   /// Returns the job's queue time in seconds. kQueueTimeout bounds the wait.
   Result<double> wait_for_start(JobId job_id) const {
     for (Duration timeout{};; timeout = kSampleInterval) {
+      LOCKSTEP_RETURN_IF_ERROR(check_interruption());
       LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, get_client().wait_for_job(job_id, timeout));
       LOCKSTEP_RETURN_IF_ERROR(job.error.with_context(fmt::format("job {}", job_id)));
       if (const double start_time = job.stages.at(0).start_time; start_time > 0)

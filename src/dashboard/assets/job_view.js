@@ -97,6 +97,8 @@ async function loadLiveSection(job, stage, stageIndex) {
 }
 
 function createLogChunk(job, chunk) {
+  const isGapNotice = chunk.attempt_number === 0;
+  if (isGapNotice) return [createElement("span", {class: "failure"}, chunk.text)];
   const prefix = `[${job.stages[chunk.stage_index]?.name} ${chunk.process_index}, attempt ${chunk.attempt_number}] `;
   return chunk.text.replace(/\n$/, "").split("\n").map((line) => [
     createElement("span", {class: chunk.is_standard_error ? "failure" : "muted"}, prefix), `${line}\n`]);
