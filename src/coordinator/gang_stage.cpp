@@ -47,23 +47,6 @@ proto::AttemptRecord& GangStage::get_attempt(AttemptId attempt_id) {
 }
 
 void GangStage::plan_work() {
-  if (awaits_input_ && has_active_attempt()) {
-    inputs_.request_partitions(kAllPartitions);
-    if (!inputs_.are_readable(kAllPartitions) || !can_commit_producers()) return;
-    awaits_input_ = false;
-    proto::AttemptRecord& attempt = get_last_attempt();
-    attempt.set_input_fingerprint(inputs_.compute_fingerprint(kAllPartitions).value());
-    attempt.mutable_info()->set_ready_time(context_.clock.get_unix_time());
-    attempt.mutable_info()->set_allocation_time(context_.clock.get_unix_time());
-    proto::Command command;
-    command.mutable_launch_gang()->set_attempt_id(attempt.attempt_id());
-    inputs_.add_manifests(kAllPartitions, *context_.catalog,
-                          *command.mutable_launch_gang()->mutable_data()->mutable_inputs());
-    write_record();
-    context_.writer.call_when_durable([this, root = WorkerId{attempt.node_worker_ids(0)}, command] {
-      context_.membership.send_command(root, command);
-    });
-  }
   if (is_committed_ || has_active_attempt()) return;
   if (Status status = check_failure_limits(); !status.ok()) {
     owner_.fail_job(std::move(status));
@@ -83,7 +66,6 @@ void GangStage::request_slots() {
                       .reserves_slots = (spec_.reserves_slots() && !owner_.is_waiting_for_lost_data()) ||
                                         (is_retry && is_readable),
                       .is_retry = is_retry};
-  if (spec_.reserves_slots() && !is_retry && std::getenv("LOCKSTEP_EARLY_LAUNCH")) request.is_ready = true;
   if (is_retry) {
     for (const uint32_t worker_id : get_last_attempt().node_worker_ids())
       request.previous_workers.push_back({worker_id});
@@ -117,8 +99,7 @@ void GangStage::launch_attempt(const GangPlacement& placement) {
   const AttemptId attempt_id = context_.generate_attempt_id();
   proto::AttemptRecord& attempt = *history_.add_attempts();
   attempt.set_attempt_id(attempt_id.value);
-  awaits_input_ = !inputs_.are_readable(kAllPartitions);
-  if (!awaits_input_) attempt.set_input_fingerprint(inputs_.compute_fingerprint(kAllPartitions).value());
+  attempt.set_input_fingerprint(inputs_.compute_fingerprint(kAllPartitions).value());
   for (const WorkerSlots& node : placement.workers) {
     attempt.add_node_worker_ids(node.worker_id.value);
     attempt.add_node_rank_counts(node.slot_count);
@@ -131,7 +112,7 @@ void GangStage::launch_attempt(const GangPlacement& placement) {
   register_attempt(attempt, /*has_processes=*/true);
 
   proto::GangData data;
-  if (!awaits_input_) inputs_.add_manifests(kAllPartitions, *context_.catalog, *data.mutable_inputs());
+  inputs_.add_manifests(kAllPartitions, *context_.catalog, *data.mutable_inputs());
   if (last_commit_) {
     *data.mutable_checkpoint() = last_commit_->get_manifest();
     context_.catalog->fill_locations(*data.mutable_checkpoint());
@@ -147,7 +128,6 @@ void GangStage::send_launches(proto::GangData data) {
   const proto::AttemptRecord& attempt = get_last_attempt();
   proto::Command shared_command;
   proto::LaunchGang& launch = *shared_command.mutable_launch_gang();
-  launch.set_awaits_data(awaits_input_);
   launch.set_job_id(key_.job_id.value);
   launch.set_stage_index(key_.stage_index);
   launch.set_attempt_id(attempt.attempt_id());

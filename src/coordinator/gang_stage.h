@@ -87,7 +87,6 @@ class GangStage final : public StageController {
   WorkerId last_suspect_;  ///< Of the last infrastructure failure.
   WorkerId last_reporter_;
   double ready_time_ = 0;
-  bool awaits_input_ = false;
   proto::Progress progress_;
   /// A first commit that arrived during recovery, before its input could be verified.
   std::optional<std::pair<WorkerId, proto::CommitGang>> deferred_commit_;

@@ -62,7 +62,7 @@ void GangStage::handle_launch_timeout() {
 }
 
 void GangStage::discard_stale_work() {
-  if (!has_active_attempt() || awaits_input_ ||
+  if (!has_active_attempt() ||
       inputs_.compute_fingerprint(kAllPartitions) == get_last_attempt().input_fingerprint()) {
     return;
   }

@@ -25,20 +25,12 @@ void GangMachine::start_launch() {
   proto::PeerMessage message;
   if (topology_.is_root()) {
     message.mutable_data()->Swap(launch_.mutable_data());
-    if (!launch_.awaits_data()) distribute_data(message);
+    distribute_data(message);
   } else {
     message.mutable_ping();
     send_to_peer(topology_.parent(), message);
   }
   host_->launch_ranks();
-}
-
-void GangMachine::handle_late_data(const proto::GangData& data) {
-  if (state_ != State::kLaunching || !topology_.is_root() || data_) return;
-  proto::PeerMessage message;
-  *message.mutable_data() = data;
-  distribute_data(message);
-  advance_start_fence();
 }
 
 void GangMachine::handle_ranks_launched(const std::vector<uint32_t>& pids,
@@ -127,7 +119,7 @@ void GangMachine::record_phase(const std::string& name, double seconds) {
 
 void GangMachine::advance_start_fence() {
   if (launched_subtrees_.size() <= topology_.children().size()) return;
-  if (topology_.is_root()) return data_ ? pass_start_fence() : void();
+  if (topology_.is_root()) return pass_start_fence();
   proto::PeerMessage message;
   *message.mutable_subtree_launched()->mutable_phase_seconds() = wire_up_report_.phase_seconds();
   send_to_peer(topology_.parent(), message);

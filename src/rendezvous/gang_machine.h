@@ -35,7 +35,6 @@ class GangMachine {
 
   /// Creates the host, connects to the parent and launches the local ranks.
   void start_launch();
-  void handle_late_data(const proto::GangData& data);
   /// Call every kGangTickInterval.
   void handle_tick(TimePoint now);
 

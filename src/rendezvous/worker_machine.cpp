@@ -112,7 +112,7 @@ void WorkerMachine::release_job(JobId job_id) {
 
 void WorkerMachine::launch_gang(proto::LaunchGang launch, TimePoint now) {
   const AttemptId attempt_id{launch.attempt_id()};
-  if (GangMachine* gang = find_gang(attempt_id)) return gang->handle_late_data(launch.data());
+  if (gangs_.contains(attempt_id)) return;
   if (!remember_attempt(attempt_id)) return report_gang_released(attempt_id);
   auto definition = find_stage({launch.job_id()}, launch.stage_index());
   if (!definition.ok()) return refuse_gang(attempt_id, definition.status());

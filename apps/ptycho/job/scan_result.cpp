@@ -35,22 +35,12 @@ PhaseSeconds compute_phase_seconds(const ScanResult& result, const StageInfo& so
 
 Result<ScanResult> read_scan_result(Client& client, const SubmittedScan& scan, const JobInfo& job) {
   const StageIndex solver_index{static_cast<uint32_t>(job.stages.size() - 1)};
-  const double open_time = get_unix_time();
   LOCKSTEP_ASSIGN_OR_RETURN(const auto reader, client.open_output(job.job_id, solver_index));
   ScanResult result{.scan = scan, .attempt_count = job.stages.back().attempts.back().attempt_number};
   LOCKSTEP_ASSIGN_OR_RETURN(result.solution, read_solver_result(*reader, scan.expected_frame_count));
   const double read_time = get_unix_time();
   result.scan_to_result_seconds = read_time - scan.end_time;
   result.phase_seconds = compute_phase_seconds(result, job.stages.back(), read_time);
-  if (std::getenv("LOCKSTEP_PHASE_DETAILS")) {
-    const AttemptInfo& attempt = job.stages.back().attempts.back();
-    std::string text = fmt::format("details: job_end {:.2f}", open_time - attempt.end_time);
-    for (const auto& [name, seconds] : attempt.wire_up_phase_seconds)
-      text += fmt::format(" {} {:.2f}", name, seconds);
-    for (const char* name : {"links", "first_read", "second_read"})
-      text += fmt::format(" {} {:.2f}", name, result.solution.phase_seconds[name]);
-    fmt::print(stderr, "{}\n", text);
-  }
   return result;
 }
 

@@ -1,7 +1,6 @@
 #include "ptycho/solver/solver.h"
 
 #include "ptycho/solver/previews.h"
-#include "ptycho/solver/rank_input.h"
 #include "ptycho/solver/starting_point.h"
 
 namespace lockstep::ptycho {
@@ -107,20 +106,6 @@ Status write_through_first_rank(Gang& gang, std::string_view record) {
 Status run_solver(Gang& gang) {
   PhaseTimer timer;
   LOCKSTEP_ASSIGN_OR_RETURN(const SolverParameters parameters, decode_solver_parameters(gang.parameters()));
-  if (std::getenv("LOCKSTEP_PRELOAD")) {
-    // Measures what a gang that runs during the scan could have finished: its links and one read.
-    LOCKSTEP_RETURN_IF_ERROR(
-        gang.communicator().allreduce<double>(std::span(&std::array<double, 1>{}.at(0), 1), Reduction::kSum));
-    timer.end_phase("links");
-    LOCKSTEP_RETURN_IF_ERROR(read_rank_input(gang).status());
-    LOCKSTEP_RETURN_IF_ERROR(
-        gang.communicator().allreduce<double>(std::span(&std::array<double, 1>{}.at(0), 1), Reduction::kSum));
-    timer.end_phase("first_read");
-    LOCKSTEP_RETURN_IF_ERROR(read_rank_input(gang).status());
-    LOCKSTEP_RETURN_IF_ERROR(
-        gang.communicator().allreduce<double>(std::span(&std::array<double, 1>{}.at(0), 1), Reduction::kSum));
-    timer.end_phase("second_read");
-  }
   LOCKSTEP_ASSIGN_OR_RETURN(NodeFrames frames, load_node_frames(gang, parameters.resolve_position_mode()));
   LOCKSTEP_ASSIGN_OR_RETURN(const GivenProbe given, read_given_probe(gang, frames.scan.frame_shape));
   timer.end_phase("input");
