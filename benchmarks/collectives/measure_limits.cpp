@@ -149,7 +149,6 @@ class Probe {
     if (peer_count_ == 0) return {};
     LOCKSTEP_RETURN_IF_ERROR(links_.connect_peers(gang_, options_, peer_count_));
     for (int index = 0; index < kShortSampleCount; ++index) {
-      LOCKSTEP_RETURN_IF_ERROR(measure_transfers("latency", peer_count_, peer_count_, kLatencyStepCount));
       LOCKSTEP_RETURN_IF_ERROR(measure_transfers("pair", 1, kPairSizeBytes));
     }
     LOCKSTEP_RETURN_IF_ERROR(measure_exchanges_and_allreduces());
@@ -212,6 +211,7 @@ class Probe {
     LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer output,
                               communicator_.allocate_node_buffer(kBufferSizeBytes));
     for (uint32_t index = 0; index <= options_.repeat_count; ++index) {
+      LOCKSTEP_RETURN_IF_ERROR(measure_transfers("latency", peer_count_, peer_count_, kLatencyStepCount));
       if (index > 0)
         LOCKSTEP_RETURN_IF_ERROR(measure_transfers("exchange", peer_count_, 2 * kBufferSizeBytes));
       LOCKSTEP_RETURN_IF_ERROR(measure_allreduce(index, input.as_span<float>(), output.as_span<float>()));

@@ -33,7 +33,7 @@ Result<Job> make_job(const WireUpOptions& options) {
   if (program.executable.empty()) {
     LOCKSTEP_ASSIGN_OR_RETURN(program.executable, find_program("lockstep-ptycho-solver"));
   }
-  Job job{.name = "wire-up", .queue_timeout = kRunTimeout / 2};
+  Job job{.name = "wire-up", .required_labels = options.required_labels, .queue_timeout = kRunTimeout / 2};
   job.add_stage({.kind = StageKind::kGang,
                  .program = std::move(program),
                  .function = options.function,
@@ -65,8 +65,9 @@ Result<WireUpReport> measure_wire_up(const WireUpOptions& options) {
   std::unique_ptr<load::BackgroundLoad> background_load;
   if (options.background_occupancy > 0) {
     LOCKSTEP_ASSIGN_OR_RETURN(background_load,
-                              load::BackgroundLoad::start(
-                                  {.cluster_file = cluster_file, .occupancy = options.background_occupancy}));
+                              load::BackgroundLoad::start({.cluster_file = cluster_file,
+                                                           .occupancy = options.background_occupancy,
+                                                           .required_labels = options.background_labels}));
   }
 
   WireUpReport report{.worker_count = cluster_info.workers.size()};

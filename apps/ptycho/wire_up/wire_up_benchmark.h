@@ -18,7 +18,9 @@ struct WireUpOptions {
   uint32_t repeat_count = 5;
   uint32_t worker_count =
       0;  ///< Of the temporary cluster. 0 selects the fewest that hold the gang and the load.
-  double background_occupancy = 0;    ///< The fraction of the slots that other users' tasks hold.
+  double background_occupancy = 0;  ///< The fraction of the slots that other users' tasks hold.
+  std::vector<std::string> required_labels;
+  std::vector<std::string> background_labels;
   Program program{.executable = {}};  ///< Defaults to the solver's executable.
   std::string function = kWireUpFunctionName;
 };

@@ -63,6 +63,9 @@ void add_wire_up_options(CLI::App& command, WireUpOptions& options) {
       .add_option("--background-load", options.background_occupancy,
                   "The fraction of the slots that other users' tasks hold")
       ->check(CLI::Range(0.0, 0.95));
+  command.add_option("--labels", options.required_labels, "The labels of the gang's workers")->delimiter(',');
+  command.add_option("--background-labels", options.background_labels, "The labels of the tasks' workers")
+      ->delimiter(',');
   command
       .add_option("--program", options.program.executable,
                   "The gang's executable; the default is the solver's")
