@@ -76,7 +76,8 @@ def measure_variant(variant: Variant, arguments: argparse.Namespace) -> list[dic
     if not operations or variant.library not in arguments.libraries:
         return []
     # SIGINT makes the command cancel its job.
-    command = ["timeout", "--signal=INT", arguments.timeout, *make_command(variant, operations, arguments)]
+    command = ["timeout", "--foreground", "--signal=INT", arguments.timeout]
+    command += make_command(variant, operations, arguments)
     process = subprocess.run(command, capture_output=True, text=True)
     if process.returncode != 0:
         print(f"{variant.library} exited with {process.returncode}: {process.stderr[-300:]}", file=sys.stderr)

@@ -140,7 +140,7 @@ class AllToAll {
   }
 
   ByteSpan get_piece(uint32_t local_rank, Direction direction, uint32_t remote_rank) const {
-    std::byte* buffer = memory_.get_address(context_.local.announcements()[local_rank].parameter);
+    std::byte* buffer = memory_.get_address(context_.local.get_announcement(local_rank).parameter);
     const Piece& piece = get_table(buffer, direction)[remote_rank];
     return {memory_.get_address(piece.offset), piece.size_bytes};
   }

@@ -31,7 +31,7 @@ class GangCommunicator final : public RuntimeCommunicator {
                       &RankControl::node_barrier_step),
         node_calls_(context_),
         engine_(context_.topology, *context_.memory, context_.poller, context_.executor, context_.messenger,
-                options.host_rank_count) {}
+                options) {}
 
   Status open_descriptors() { return context_.poller.open_descriptors(); }
 
@@ -177,7 +177,10 @@ class GangCommunicator final : public RuntimeCommunicator {
   }
 
   Task start_task(const Operation& operation, bool is_deferred) {
-    if (!is_point_to_point(operation)) return execute_in_order(operation, is_deferred, nullptr);
+    if (!is_point_to_point(operation)) {
+      const bool is_only_collective = !is_deferred && completed_collective_count_ == started_collective_count_;
+      return is_only_collective ? execute_collective(context_, operation) : execute_in_order(operation, is_deferred, nullptr);
+    }
     const Envelope envelope{&operation.record, operation.root, operation.tag};
     return operation.kind == CollectiveKind::kSend
                ? context_.messenger.send_message(envelope, BufferList(operation.input))
@@ -240,6 +243,7 @@ class GangCommunicator final : public RuntimeCommunicator {
           ErrorCode::kDeadlineExceeded, "collective timeout: rank {} made no progress for {:g} s in {}",
           rank(), to_seconds(timeout_), describe_wait(operation)));
     }
+    if (!context_.executor.status().ok()) context_.local.abandon_operation();
     log_.end_wait(operation ? operation->record.sequence_number : 0);
     return context_.executor.status();
   }

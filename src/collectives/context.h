@@ -12,7 +12,8 @@ struct Context {
         memory(std::move(node_memory)),
         poller(*memory, topology),
         messenger(topology, *memory, poller, executor, options.attempt_id, std::move(options.link_provider)),
-        local(topology, *memory, poller, executor) {}
+        ring(topology, *memory, poller, executor),
+ local(topology, *memory, poller, executor, ring) {}
 
   Group make_group(const OperationRecord& record, uint64_t tag = 0) {
     return Group::span_nodes(messenger, topology, record, tag);
@@ -29,8 +30,11 @@ struct Context {
   Executor executor;
   Poller poller;
   Messenger messenger;
+  AnnouncementRing ring;
   LocalGroup local;
-  SharedBuffer all_to_all_buffer;  ///< Kept between calls, so that its pages stay committed.
+  // These are kept between calls, so that their pages stay committed.
+  SharedBuffer all_to_all_buffer;
+  std::vector<std::byte> operand_buffer;
 };
 
 }  // namespace lockstep::collectives

@@ -1,13 +1,12 @@
 // The cores on which a rank runs.
 #pragma once
 
-#include "collectives/node_memory.h"
+#include <cstdint>
 
 namespace lockstep::collectives {
 
-/// Moves the calling thread to a core without a local rank if another local rank last yielded on its core.
-/// The kernel can leave two polling ranks on one core for a second while another core is idle. The thread's
+/// Moves the calling thread to core `index`, modulo their number, of the cores that it may use. The thread's
 /// affinity is unchanged afterwards, because other jobs share the machine.
-void leave_shared_core(const Topology& topology, const NodeMemory& memory);
+void move_to_core(uint64_t index);
 
 }  // namespace lockstep::collectives

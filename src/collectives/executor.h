@@ -5,8 +5,12 @@
 
 #include "collectives/task.h"
 #include "lockstep/status.h"
+#include "lockstep/types.h"
 
 namespace lockstep::collectives {
+
+/// A rank that cannot be reached has usually failed, which the workers report with its cause in this time.
+inline constexpr Duration kFailureReportDelay = std::chrono::seconds(3);
 
 /// Resumes the tasks of one rank when the conditions that they wait for hold, until the first error.
 class Executor {

@@ -1,19 +1,23 @@
 #include "collectives/local_exchange.h"
 
+#include "collectives/non_temporal_copy.h"
+
 namespace lockstep::collectives {
 namespace {
 
 using enum CollectiveKind;
 
-constexpr size_t kRoundSizeBytes = 256 * kKibibyte;
+/// From this mean size of a block, a system call costs less than the copy to a staging slot.
+constexpr size_t kMinimumProcessReadSizeBytes = 12 * kKibibyte;
+/// An output of this size does not stay in a core's share of the caches.
+constexpr size_t kMinimumNonTemporalSizeBytes = 4 * kMebibyte;
 
-/// Each rank copies the blocks that it receives: directly from a large shared input, and otherwise from the
+/// Each rank copies the blocks that it receives: directly from a large input that it can read, and otherwise from the
 /// sender's staging slot, which holds one piece of each block per round.
 class LocalExchange {
  public:
   LocalExchange(Context& context, const Operation& operation)
-      : context_(context),
-        local_(context.local),
+      :         memory_(*context.memory), local_(context.local),
         operation_(operation),
         own_rank_(context.topology.local_rank),
         rank_count_(context.topology.local_rank_count),
@@ -24,25 +28,28 @@ class LocalExchange {
         table_size_bytes_(operation.kind == kAllToAllV
                               ? round_up((rank_count_ + 1) * sizeof(size_t), kCacheLineSizeBytes)
                               : 0),
-        piece_size_bytes_(kRoundSizeBytes / std::max(block_count_, 2U) / kCacheLineSizeBytes *
+        piece_size_bytes_(LocalGroup::kRoundSizeBytes / std::max(block_count_, 2U) / kCacheLineSizeBytes *
                           kCacheLineSizeBytes) {
     for (uint32_t index = 0; index < block_count_; ++index) {
       staged_size_bytes_ = std::max(staged_size_bytes_, get_source(index).size());
     }
-    if (staged_size_bytes_ > LocalGroup::kMaximumEagerSizeBytes &&
-        context.memory->contains(operation.input.data())) {
+    // Staging is faster if all ranks would pin the same pages, or if the root of a gather would pin all pages.
+    const bool exposes_input = is_personalized_ && operation.input.size() / context.topology.rank_count >= kMinimumProcessReadSizeBytes;
+    own_ = local_.make_announcement(operation, exposes_input);
+    if (staged_size_bytes_ > LocalGroup::kMaximumEagerSizeBytes && own_.input_offset != Announcement::kPrivate) {
       staged_size_bytes_ = kDirect;
     }
+    own_.parameter = staged_size_bytes_;
   }
 
-  /// Stages the first round, and returns the parameter to announce.
-  uint64_t begin_exchange() {
+  /// Stages the first round, and announces it.
+  Task begin_exchange() {
     stage_pieces(0);
     if (table_size_bytes_ > 0) {
       copy_bytes(std::as_bytes(std::span(operation_.input_offsets).subspan(first_rank_, rank_count_ + 1)),
                  local_.get_slot(own_rank_));
     }
-    return staged_size_bytes_;
+    return local_.exchange_announcements(own_);
   }
 
   /// Verifies that each block of an all-to-all has the size that this rank expects.
@@ -79,20 +86,35 @@ class LocalExchange {
     }
   }
 
+  /// Copies the whole blocks of the ranks that stage nothing.
+  Task read_direct_blocks() const {
+    for (uint32_t distance = 0; distance < rank_count_; ++distance) {
+      const uint32_t sender = (own_rank_ + distance) % rank_count_;
+      const MutableByteSpan destination = get_destination(sender);
+      const Announcement& announcement = local_.get_announcement(sender);
+      if (announcement.parameter != kDirect || destination.empty()) continue;
+      if (sender == own_rank_) {
+        copy_block(get_source(own_rank_).data(), destination);
+      } else if (announcement.has_process_input()) {
+        co_await local_.read_process_input(sender, get_source_offset(sender), destination);
+      } else {
+        copy_block(memory_.get_address(announcement.input_offset + get_source_offset(sender)), destination);
+      }
+    }
+  }
+
   void collect_pieces(size_t position) const {
     for (uint32_t distance = 0; distance < rank_count_; ++distance) {
-      const uint32_t sender = own_rank_ + distance - (own_rank_ + distance < rank_count_ ? 0 : rank_count_);
-      const Announcement& announcement = local_.announcements()[sender];
-      const MutableByteSpan destination = get_destination(sender);
-      const MutableByteSpan piece = clip_span(destination, position, piece_size_bytes_);
-      if (announcement.parameter == kDirect) {
-        if (position == 0) copy_bytes({find_shared_block(sender), destination.size()}, destination.data());
-      } else if (sender == own_rank_) {
-        copy_bytes(clip_span(get_source(own_rank_), position, piece.size()), piece.data());
-      } else {
-        copy_bytes({get_staged_piece(sender, announcement.parameter, is_personalized_ ? own_rank_ : 0),
-                    piece.size()},
-                   piece.data());
+      const uint32_t sender = (own_rank_ + distance) % rank_count_;
+      const uint64_t staged_size_bytes = local_.get_announcement(sender).parameter;
+      if (staged_size_bytes == kDirect) continue;
+      const MutableByteSpan piece = clip_span(get_destination(sender), position, piece_size_bytes_);
+      const std::byte* source = sender == own_rank_ ? clip_span(get_source(own_rank_), position, 0).data()
+          : get_staged_piece(sender, staged_size_bytes, is_personalized_ ? own_rank_ : 0);
+      if (operation_.kind == kGather) {
+        copy_block(source, piece);
+      } else {  // Non-temporal stores are slower if all ranks copy from staging slots.
+        copy_bytes({source, piece.size()}, piece.data());
       }
     }
   }
@@ -103,6 +125,12 @@ class LocalExchange {
   static constexpr uint64_t kDirect = UINT64_MAX;
 
  private:
+  void copy_block(const std::byte* source, MutableByteSpan destination) const {
+    if (source == destination.data()) return;
+    const auto copy = operation_.output.size() >= kMinimumNonTemporalSizeBytes ? copy_non_temporally : copy_bytes;
+    copy({source, destination.size()}, destination.data());
+  }
+
   ByteSpan get_source(uint32_t receiver) const {
     return is_personalized_ ? operation_.get_input_block(first_rank_ + receiver) : operation_.input;
   }
@@ -123,14 +151,13 @@ class LocalExchange {
            index * std::min(staged_size_bytes, piece_size_bytes_);
   }
 
-  const std::byte* find_shared_block(uint32_t sender) const {
-    const std::byte* input = context_.memory->get_address(local_.announcements()[sender].input_offset);
-    if (!is_personalized_) return input;
-    return input + (table_size_bytes_ > 0 ? get_table(sender)[own_rank_]
-                                          : operation_.get_input_offset(first_rank_ + own_rank_));
+  /// Returns where this rank's block begins in the input of `sender`.
+  size_t get_source_offset(uint32_t sender) const {
+    if (!is_personalized_) return 0;
+    return table_size_bytes_ > 0 ? get_table(sender)[own_rank_] : operation_.get_input_offset(first_rank_ + own_rank_);
   }
 
-  Context& context_;
+  const NodeMemory& memory_;
   LocalGroup& local_;
   const Operation& operation_;
   uint32_t own_rank_;
@@ -141,6 +168,7 @@ class LocalExchange {
   size_t table_size_bytes_;
   size_t piece_size_bytes_;
   size_t staged_size_bytes_ = 0;
+  Announcement own_;
 };
 
 }  // namespace
@@ -148,7 +176,7 @@ class LocalExchange {
 Task exchange_within_node(Context& context, const Operation& operation) {
   LocalGroup& local = context.local;
   LocalExchange exchange(context, operation);
-  co_await local.announce_operation(operation, exchange.begin_exchange());
+  co_await exchange.begin_exchange();
   if (const Status status = exchange.check_block_sizes(); !status.ok())
     co_await context.executor.report_error(status);
   if (exchange.write_common_output()) {
@@ -157,13 +185,15 @@ Task exchange_within_node(Context& context, const Operation& operation) {
   }
   bool has_direct_access = false;
   size_t staged_size_bytes = 0;
-  for (const Announcement& announcement : local.announcements()) {
+  for (uint32_t local_rank = 0; local_rank < context.topology.local_rank_count; ++local_rank) {
+    const Announcement& announcement = local.get_announcement(local_rank);
     if (announcement.parameter == LocalExchange::kDirect) {
       has_direct_access = true;
     } else {
       staged_size_bytes = std::max(staged_size_bytes, announcement.parameter);
     }
   }
+  if (has_direct_access) co_await exchange.read_direct_blocks();
   exchange.collect_pieces(0);
   for (size_t position = exchange.piece_size_bytes(); position < staged_size_bytes;
        position += exchange.piece_size_bytes()) {

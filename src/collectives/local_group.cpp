@@ -1,14 +1,12 @@
 #include "collectives/local_group.h"
 
-#include "collectives/peer.h"
+#include <thread>
 
 namespace lockstep::collectives {
 namespace {
 
 constexpr size_t kMinimumScratchSizeBytes = kMebibyte;
 constexpr size_t kMaximumRetainedScratchSizeBytes = 512 * kMebibyte;
-
-static_assert(sizeof(Announcement) <= kCacheLineSizeBytes);
 
 uint64_t describe_buffer(const NodeMemory& memory, ByteSpan buffer) {
   if (buffer.empty()) return Announcement::kAbsent;
@@ -29,6 +27,11 @@ void StepBarrier::arrive(uint64_t step_count) {
   });
 }
 
+void StepBarrier::revoke_arrival() {
+  step_ = get_minimum_step();
+  (memory_.get_rank_control(topology_.local_rank).*counter_).store(step_);
+}
+
 uint64_t StepBarrier::get_minimum_step() const {
   uint64_t minimum_step = step_;
   for (uint32_t local_rank = 0; local_rank < topology_.local_rank_count; ++local_rank) {
@@ -37,23 +40,38 @@ uint64_t StepBarrier::get_minimum_step() const {
   return minimum_step;
 }
 
-Task LocalGroup::announce_operation(const Operation& operation, uint64_t parameter) {
-  const Announcement own{operation.record, describe_buffer(memory_, operation.input),
-                         describe_buffer(memory_, operation.output), parameter};
-  std::memcpy(memory_.get_staging_slot(topology_.local_rank, round_), &own, sizeof(own));
-  co_await synchronize();
-  for (uint32_t local_rank = 0; local_rank < topology_.local_rank_count; ++local_rank) {
-    Announcement& other = announcements_[local_rank];
-    std::memcpy(&other, memory_.get_staging_slot(local_rank, round_), sizeof(other));
-    if (other.record.hash == own.record.hash) continue;
-    co_await executor_.report_error(make_mismatch_error(
-        topology_.rank, own.record, topology_.get_first_local_rank() + local_rank, other.record));
+Announcement LocalGroup::make_announcement(const Operation& operation, bool exposes_input) const {
+  Announcement own{operation.record, describe_buffer(memory_, operation.input), describe_buffer(memory_, operation.output)};
+  if (exposes_input && own.input_offset == Announcement::kPrivate && reader_.is_permitted()) {
+    own.input_offset = reinterpret_cast<uintptr_t>(operation.input.data()) | Announcement::kProcessAddressFlag;
   }
+  return own;
+}
+
+Task LocalGroup::exchange_announcements(Announcement own) {
+  co_await ring_.publish_announcement(own, {});
+  co_await ring_.wait_for_all_ranks();
+  reader_.probe_permission();
+}
+
+Task LocalGroup::announce_operation(const Operation& operation, uint64_t parameter) {
+  Announcement own = make_announcement(operation);
+  own.parameter = parameter;
+  return exchange_announcements(own);
+}
+
+Task LocalGroup::read_process_input(uint32_t local_rank, size_t offset, MutableByteSpan destination) const {
+  const uint64_t address = get_announcement(local_rank).input_offset & ~Announcement::kProcessAddressFlag;
+  const Status status = reader_.read_bytes(local_rank, address + offset, destination);
+  if (status.ok()) co_return;
+  std::this_thread::sleep_for(kFailureReportDelay);
+  co_await executor_.report_error(status);
 }
 
 std::byte* LocalGroup::find_common_output() const {
   uint64_t offset = Announcement::kAbsent;
-  for (const Announcement& announcement : announcements_) {
+  for (uint32_t local_rank = 0; local_rank < topology_.local_rank_count; ++local_rank) {
+    const Announcement& announcement = get_announcement(local_rank);
     if (announcement.output_offset == Announcement::kAbsent) continue;
     if (offset != Announcement::kAbsent && offset != announcement.output_offset) return nullptr;
     offset = announcement.output_offset;

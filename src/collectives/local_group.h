@@ -1,9 +1,9 @@
 // Synchronization and staging between the ranks of one node.
 #pragma once
 
-#include "collectives/executor.h"
+#include "collectives/announcement_ring.h"
 #include "collectives/operation.h"
-#include "collectives/poller.h"
+#include "collectives/process_reader.h"
 
 namespace lockstep::collectives {
 
@@ -21,6 +21,9 @@ class StepBarrier {
     return executor_.wait_until([this] { return get_minimum_step() >= step_; });
   }
 
+  /// Revokes this rank's arrival at the barriers that have not completed. No barrier may follow.
+  void revoke_arrival();
+
  private:
   void arrive(uint64_t step_count);
   uint64_t get_minimum_step() const;
@@ -33,17 +36,6 @@ class StepBarrier {
   uint64_t step_ = 0;
 };
 
-/// What a rank tells its node at the start of a collective.
-struct Announcement {
-  static constexpr uint64_t kAbsent = 0;
-  static constexpr uint64_t kPrivate = 1;
-
-  OperationRecord record;
-  uint64_t input_offset;   ///< In the node's memory, or one of the constants.
-  uint64_t output_offset;  ///< In the node's memory, or one of the constants.
-  uint64_t parameter;      ///< Defined by the algorithm.
-};
-
 /// The state of the collectives that execute one at a time.
 ///
 /// Data that other ranks cannot address passes through staging slots, in rounds. In a round, each rank writes
@@ -51,16 +43,17 @@ struct Announcement {
 /// Consecutive rounds use different slots, so a round needs only one barrier.
 class LocalGroup {
  public:
-  static constexpr size_t kSlotCapacityBytes = kStagingSlotSizeBytes - kCacheLineSizeBytes;
+  /// The most that a rank stages in one round, apart from a table. journal/collectives-within-a-node.md compares sizes.
+  static constexpr size_t kRoundSizeBytes = kMebibyte;
   /// Up to this size, staging a shared buffer costs less than the barrier that must follow direct access.
   static constexpr size_t kMaximumEagerSizeBytes = 2 * kKibibyte;
 
-  LocalGroup(const Topology& topology, NodeMemory& memory, Poller& poller, Executor& executor)
+  LocalGroup(const Topology& topology, NodeMemory& memory, Poller& poller, Executor& executor, AnnouncementRing& ring)
       : topology_(topology),
         memory_(memory),
-        executor_(executor),
+        executor_(executor), ring_(ring),
         barrier_(topology, memory, poller, executor, &RankControl::collective_step),
-        announcements_(topology.local_rank_count) {}
+        reader_(topology, memory) {}
 
   auto synchronize(uint64_t step_count = 1) { return barrier_.synchronize(step_count); }
 
@@ -70,12 +63,17 @@ class LocalGroup {
     return get_slot(topology_.local_rank);
   }
   std::byte* get_slot(uint32_t local_rank) const {
-    return memory_.get_staging_slot(local_rank, round_) + kCacheLineSizeBytes;
+    return memory_.get_staging_slot(local_rank, round_);
   }
 
+  /// If `exposes_input`, a private input is announced by its address where other ranks are permitted to read it.
+  Announcement make_announcement(const Operation& operation, bool exposes_input = false) const;
   /// The barrier of a collective's first round. It verifies that all local ranks made the same call.
+  Task exchange_announcements(Announcement own);
   Task announce_operation(const Operation& operation, uint64_t parameter = 0);
-  std::span<const Announcement> announcements() const { return announcements_; }
+  const Announcement& get_announcement(uint32_t local_rank) const { return ring_.get_announcement(local_rank); }
+  /// Fills `destination` from `offset` of an input that is announced by its address. A barrier must follow.
+  Task read_process_input(uint32_t local_rank, size_t offset, MutableByteSpan destination) const;
   /// Returns the shared memory that is the output of every local rank that has an output, or null.
   std::byte* find_common_output() const;
 
@@ -85,13 +83,18 @@ class LocalGroup {
   /// Collective, without synchronization. Releases a scratch buffer that is too large to keep.
   void trim_scratch();
 
+  /// Call before an error returns this rank's buffers to the user. A rank that is still reading them then never
+  /// passes the barrier that follows, so it cannot return a result of modified inputs.
+  void abandon_operation() { barrier_.revoke_arrival(); }
+
  private:
   const Topology& topology_;
   NodeMemory& memory_;
   Executor& executor_;
+  AnnouncementRing& ring_;
   StepBarrier barrier_;
   uint64_t round_ = 0;
-  std::vector<Announcement> announcements_;
+  ProcessReader reader_;
   SharedBuffer scratch_;
 };
 

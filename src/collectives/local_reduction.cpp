@@ -3,15 +3,13 @@
 namespace lockstep::collectives {
 namespace {
 
-/// The input that a rank stages in one round. Two rounds of it stay in a core's second-level cache.
-constexpr size_t kRoundSizeBytes = 256 * kKibibyte;
 /// A result of this size is still in the first-level cache when it is copied to further outputs.
 constexpr size_t kResultBlockSizeBytes = 8 * kKibibyte;
 
 using InputArray = std::array<const std::byte*, kMaximumLocalRankCount>;
 
-/// Each rank reduces one slice of a range of the inputs. It reads shared inputs and its own directly. Ranks
-/// with private inputs stage one piece of every other rank's slice per round.
+/// Each rank reduces one slice of a range of the inputs, piece by piece. It reads shared inputs and its own
+/// directly. Ranks with private inputs stage one piece of every other rank's slice per round.
 class SlicedReduction {
  public:
   SlicedReduction(Context& context, const Operation& operation, size_t offset, size_t size_bytes,
@@ -23,8 +21,9 @@ class SlicedReduction {
         offset_(offset),
         size_bytes_(size_bytes),
         slice_size_bytes_(slice_size_bytes),
-        piece_size_bytes_(std::min(
-            slice_size_bytes, kRoundSizeBytes / rank_count_ / kCacheLineSizeBytes * kCacheLineSizeBytes)) {}
+        piece_size_bytes_(std::min(slice_size_bytes, LocalGroup::kRoundSizeBytes / rank_count_ / kCacheLineSizeBytes * kCacheLineSizeBytes)) {
+    for (uint32_t rank = 0; rank < rank_count_; ++rank) has_staged_input_ |= is_staged(rank);
+  }
 
   /// Adds memory that receives this rank's slice.
   void add_slice_output(std::byte* output) {
@@ -33,23 +32,27 @@ class SlicedReduction {
   /// Adds shared memory that receives the whole range.
   void add_output(std::byte* output) { add_slice_output(output + get_piece(own_rank_, 0).offset); }
 
-  /// If `has_private_output`, which is equal on all ranks, results also pass through the staging slots.
+  /// If `has_private_output`, which is equal on all ranks, results also pass through the staging slots. A round
+  /// carries the results of one piece and the inputs of the next, so it needs one barrier.
   Task reduce_slices(bool has_private_output) {
     LocalGroup& local = context_.local;
-    const Announcement& own = local.announcements()[own_rank_];
-    const bool has_rounds =
-        has_private_output ||
-        std::ranges::count(local.announcements(), Announcement::kPrivate, &Announcement::input_offset) > 0;
-    for (size_t position = 0; position < slice_size_bytes_; position += piece_size_bytes_) {
-      if (has_rounds) {
-        local.begin_round();
-        if (own.input_offset == Announcement::kPrivate) stage_pieces(position);
-        co_await local.synchronize();
-      }
-      reduce_piece(position, has_private_output);
-      if (!has_private_output) continue;
+    if (has_staged_input_) {
+      local.begin_round();
+      stage_pieces(0);
       co_await local.synchronize();
-      if (own.output_offset == Announcement::kPrivate) collect_results(position);
+    }
+    for (size_t position = 0; position < slice_size_bytes_; position += piece_size_bytes_) {
+      const size_t next_position = position + piece_size_bytes_;
+      const bool has_round = has_private_output || (has_staged_input_ && next_position < slice_size_bytes_);
+      locate_inputs(get_piece(own_rank_, position));
+      if (has_round) local.begin_round();
+      reduce_piece(position, has_private_output);
+      if (!has_round) continue;
+      if (next_position < slice_size_bytes_) stage_pieces(next_position);
+      co_await local.synchronize();
+      if (has_private_output && local.get_announcement(own_rank_).output_offset == Announcement::kPrivate) {
+        collect_results(position);
+      }
     }
   }
 
@@ -58,6 +61,9 @@ class SlicedReduction {
     size_t offset;  ///< In the range.
     size_t size_bytes;
   };
+
+  bool is_staged(uint32_t local_rank) const {
+ return context_.local.get_announcement(local_rank).input_offset == Announcement::kPrivate; }
 
   Piece get_piece(uint32_t local_rank, size_t position) const {
     const size_t offset = std::min(size_bytes_, local_rank * slice_size_bytes_ + position);
@@ -70,6 +76,7 @@ class SlicedReduction {
   }
 
   void stage_pieces(size_t position) const {
+    if (!is_staged(own_rank_)) return;
     for (uint32_t reducer = 0; reducer < rank_count_; ++reducer) {
       if (reducer == own_rank_) continue;
       const Piece piece = get_piece(reducer, position);
@@ -78,11 +85,14 @@ class SlicedReduction {
     }
   }
 
-  const std::byte* find_input(uint32_t local_rank, const Piece& piece) const {
-    if (local_rank == own_rank_) return operation_.input.data() + offset_ + piece.offset;
-    const uint64_t input_offset = context_.local.announcements()[local_rank].input_offset;
-    if (input_offset == Announcement::kPrivate) return get_staged_piece(local_rank, own_rank_);
-    return context_.memory->get_address(input_offset + offset_ + piece.offset);
+  /// Sets `inputs_` to the operands of `piece`. Staged ones are in the slots of the current round.
+  void locate_inputs(const Piece& piece) {
+    const size_t offset = offset_ + piece.offset;
+    for (uint32_t rank = 0; rank < rank_count_; ++rank) {
+      inputs_[rank] = is_staged(rank) ? get_staged_piece(rank, own_rank_)
+          : context_.memory->get_address(context_.local.get_announcement(rank).input_offset + offset);
+    }
+    inputs_[own_rank_] = operation_.input.data() + offset;
   }
 
   void reduce_piece(size_t position, bool stages_result) const {
@@ -90,7 +100,7 @@ class SlicedReduction {
     std::byte* staged_result = get_staged_piece(own_rank_, own_rank_);
     InputArray inputs;
     for (size_t offset = 0; offset < piece.size_bytes; offset += kResultBlockSizeBytes) {
-      for (uint32_t rank = 0; rank < rank_count_; ++rank) inputs[rank] = find_input(rank, piece) + offset;
+      for (uint32_t rank = 0; rank < rank_count_; ++rank) inputs[rank] = inputs_[rank] + offset;
       const MutableByteSpan result((stages_result ? staged_result : outputs_[0] + position) + offset,
                                    std::min(kResultBlockSizeBytes, piece.size_bytes - offset));
       operation_.kernel({inputs.data(), rank_count_}, result.data(), result.size());
@@ -99,7 +109,8 @@ class SlicedReduction {
   }
 
   void collect_results(size_t position) const {
-    for (uint32_t reducer = 0; reducer < rank_count_; ++reducer) {
+    for (uint32_t distance = 0; distance < rank_count_; ++distance) {
+      const uint32_t reducer = (own_rank_ + distance) % rank_count_;
       const Piece piece = get_piece(reducer, position);
       copy_bytes({get_staged_piece(reducer, reducer), piece.size_bytes},
                  operation_.output.data() + piece.offset);
@@ -114,6 +125,8 @@ class SlicedReduction {
   size_t size_bytes_;
   size_t slice_size_bytes_;
   size_t piece_size_bytes_;
+  bool has_staged_input_ = false;
+  std::vector<const std::byte*> inputs_ = std::vector<const std::byte*>(rank_count_);
   std::vector<std::byte*> outputs_;
 };
 
@@ -121,23 +134,10 @@ size_t get_slice_size(const Context& context, size_t size_bytes) {
   return round_up(divide_rounding_up(size_bytes, context.topology.local_rank_count), kCacheLineSizeBytes);
 }
 
-/// Every rank stages its input and computes its own output, which needs one barrier.
-Task reduce_eagerly(Context& context, const Operation& operation) {
-  LocalGroup& local = context.local;
-  copy_bytes(operation.input, local.begin_round());
-  co_await local.announce_operation(operation);
-  const bool is_output_common = operation.kind == CollectiveKind::kAllreduce && local.find_common_output();
-  if (!is_output_common || context.topology.local_rank == 0) {
-    const bool is_scattered = operation.kind == CollectiveKind::kReduceScatter;
-    reduce_slots(context, operation.kernel,
-                 is_scattered ? operation.get_input_offset(context.topology.rank) : 0, operation.output);
-  }
-  if (is_output_common) co_await local.synchronize();
-}
+}  // namespace
 
-Task reduce_in_slices(Context& context, const Operation& operation) {
+Task reduce_within_node(Context& context, const Operation& operation) {
   LocalGroup& local = context.local;
-  local.begin_round();
   co_await local.announce_operation(operation);
   const size_t size_bytes = operation.input.size();
   const bool is_scattered = operation.kind == CollectiveKind::kReduceScatter;
@@ -147,7 +147,8 @@ Task reduce_in_slices(Context& context, const Operation& operation) {
   if (is_scattered) {
     reduction.add_slice_output(operation.output.data());
   } else {
-    for (const Announcement& announcement : local.announcements()) {
+  for (uint32_t local_rank = 0; local_rank < context.topology.local_rank_count; ++local_rank) {
+    const Announcement& announcement = local.get_announcement(local_rank);
       has_private_output |= announcement.output_offset == Announcement::kPrivate;
       if (announcement.output_offset <= Announcement::kPrivate) continue;
       reduction.add_output(context.memory->get_address(announcement.output_offset));
@@ -157,19 +158,8 @@ Task reduce_in_slices(Context& context, const Operation& operation) {
   if (!has_private_output) co_await local.synchronize();
 }
 
-}  // namespace
-
-Task reduce_within_node(Context& context, const Operation& operation) {
-  const bool is_eager = operation.input.size() <= LocalGroup::kMaximumEagerSizeBytes;
-  return is_eager ? reduce_eagerly(context, operation) : reduce_in_slices(context, operation);
-}
-
 Task reduce_into_node_buffer(Context& context, const Operation& operation, size_t offset,
                              MutableByteSpan result) {
-  if (context.topology.local_rank_count == 1) {
-    copy_bytes(operation.input.subspan(offset, result.size()), result.data());
-    co_return;
-  }
   SlicedReduction reduction(context, operation, offset, result.size(),
                             get_slice_size(context, result.size()));
   reduction.add_output(result.data());

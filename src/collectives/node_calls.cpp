@@ -80,7 +80,7 @@ Task allocate_for_node(Context& context, StepBarrier& barrier, size_t size_bytes
   uint64_t& offset = memory.get_node_control().node_buffer_offset;
   memory.get_rank_control(topology.local_rank).requested_size_bytes = size_bytes;
   if (topology.local_rank == 0) {
-    result = memory.allocate_buffer(size_bytes);
+    result = memory.allocate_node_buffer(size_bytes);
     offset = result.ok() ? memory.get_offset(result->bytes().data()) : 0;
   }
   co_await barrier.synchronize();

@@ -78,22 +78,24 @@ NodeMemory::NodeMemory(MemoryMapping mapping, uint32_t local_rank_count)
   add_section(node_control_, 1);
   add_section(rank_controls_, local_rank_count);
   add_section(table_, 1);
+  add_section(announcement_slots_, kAnnouncementSlotCount * local_rank_count);
+  add_section(payload_slots_, kPayloadSlotCount * kPayloadSlotSizeBytes * local_rank_count);
   add_section(staging_slots_, 2 * kStagingSlotSizeBytes * local_rank_count);
   add_section(rings_, size_t{local_rank_count} * local_rank_count);
 }
 
-Result<SharedBuffer> NodeMemory::allocate_buffer(size_t size_bytes) {
+Result<SharedBuffer> NodeMemory::allocate_from(uint64_t minimum_offset, size_t size_bytes) {
   if (size_bytes == 0) return SharedBuffer();
   const std::lock_guard lock(table_->mutex);
-  uint64_t offset = heap_offset_;
+  uint64_t offset = minimum_offset;
   Allocation* next = table_->begin();
-  for (; next != table_->end() && next->offset - offset < size_bytes; ++next) {
-    offset = next->offset + round_up_to_pages(next->size_bytes);
+  for (; next != table_->end() && (next->offset < offset || next->offset - offset < size_bytes); ++next) {
+    offset = std::max(offset, next->offset + round_up_to_pages(next->size_bytes));
   }
   if (size_bytes > kNodeMemorySizeBytes - offset || table_->count == kMaximumAllocationCount) {
     return make_error(ErrorCode::kResourceExhausted,
                       "a shared buffer with size_bytes {} exceeds the node's limit of {} bytes in {} buffers",
-                      size_bytes, kNodeMemorySizeBytes - heap_offset_, kMaximumAllocationCount);
+                      size_bytes, kNodeMemorySizeBytes - minimum_offset, kMaximumAllocationCount);
   }
   std::copy_backward(next, table_->end(), table_->end() + 1);
   ++table_->count;

@@ -18,19 +18,18 @@ constexpr Duration kBusySpinDuration = 5us;
 constexpr Duration kSpinDuration = 2ms;
 constexpr int kPollsPerClockReading = 16;
 constexpr Duration kMaximumSleepDuration = 1s;
-/// A closed connection usually means a failed rank, which the workers report with its cause in this time.
-constexpr Duration kDisconnectionTimeout = 3s;
 
 }  // namespace
 
 ProgressEngine::ProgressEngine(const Topology& topology, NodeMemory& memory, Poller& poller,
-                               Executor& executor, Messenger& messenger, uint32_t host_rank_count)
+                               Executor& executor, Messenger& messenger, const CommunicatorOptions& options)
     : topology_(topology),
       memory_(memory),
       poller_(poller),
       executor_(executor),
       messenger_(messenger),
-      has_dedicated_core_(std::max(host_rank_count, topology.local_rank_count) <= count_usable_cores()) {}
+      preferred_core_index_(options.attempt_id.value + topology.rank),
+ has_dedicated_core_(std::max(options.host_rank_count, topology.local_rank_count) <= count_usable_cores()) {}
 
 ProgressEngine::~ProgressEngine() {
   if (!background_thread_.joinable()) return;
@@ -90,8 +89,9 @@ bool ProgressEngine::spin_until_progress(const std::function<bool()>& is_done) {
     if (!start_time) start_time = now;
     if (now - *start_time > kSpinDuration) return false;
     if (now - *start_time <= kBusySpinDuration) continue;
-    leave_shared_core(topology_, memory_);
     sched_yield();
+    // Another thread ran. The kernel can leave two polling ranks on one core for a second while another is idle.
+    if (Clock::now() - now > kBusySpinDuration) move_to_core(preferred_core_index_);
   }
 }
 
@@ -103,7 +103,7 @@ bool ProgressEngine::sleep_until_progress(const std::function<bool()>& is_done, 
   bool has_progress = false;
   for (Duration idle_time{}; idle_time < timeout; idle_time = Clock::now() - progress_time) {
     if (const auto rank =
-            idle_time >= kDisconnectionTimeout ? messenger_.find_disconnected_rank() : std::nullopt) {
+            idle_time >= kFailureReportDelay ? messenger_.find_disconnected_rank() : std::nullopt) {
       executor_.report_error(
           make_error(ErrorCode::kAborted, "rank {} lost its connection to rank {}", topology_.rank, *rank));
     }

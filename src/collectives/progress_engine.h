@@ -26,7 +26,7 @@ class ProgressEngine {
   };
 
   ProgressEngine(const Topology& topology, NodeMemory& memory, Poller& poller, Executor& executor,
-                 Messenger& messenger, uint32_t host_rank_count);
+                 Messenger& messenger, const CommunicatorOptions& options);
   ~ProgressEngine();
 
   /// Needs a CallerScope. Executes tasks until `is_done()` or an error of the executor. Returns false if the
@@ -55,6 +55,7 @@ class ProgressEngine {
   Poller& poller_;
   Executor& executor_;
   Messenger& messenger_;
+  uint64_t preferred_core_index_;  ///< Consecutive for the ranks of an attempt, from a random start.
   bool has_dedicated_core_;
   uint64_t pass_count_ = 0;
 

@@ -13,10 +13,15 @@ using ReductionKernel = void (*)(std::span<const std::byte* const> inputs, std::
 /// Returns the kernel for this processor's widest vectors, or null if `type` does not have `reduction`.
 ReductionKernel find_reduction_kernel(DataType type, Reduction reduction);
 
+/// Sets `result` to the reduction of `left` and `right`. If `result` is empty, `kernel` may be null.
+inline void reduce_pair(ReductionKernel kernel, const std::byte* left, const std::byte* right, MutableByteSpan result) {
+  const std::byte* const inputs[] = {left, right};
+  if (!result.empty()) kernel({inputs, 2}, result.data(), result.size());
+}
+
 /// Reduces `operand` into `accumulator`.
 inline void accumulate_bytes(ReductionKernel kernel, MutableByteSpan accumulator, const std::byte* operand) {
-  const std::byte* const inputs[] = {accumulator.data(), operand};
-  kernel({inputs, 2}, accumulator.data(), accumulator.size());
+  reduce_pair(kernel, accumulator.data(), operand, accumulator);
 }
 
 }  // namespace lockstep::collectives

@@ -27,7 +27,7 @@ Task gather_node_uses(Context& context, const Operation& operation, std::vector<
     co_return;
   }
   for (uint32_t local_rank = 0; local_rank < topology.local_rank; ++local_rank) {
-    const size_t count = context.local.announcements()[local_rank].parameter;
+    const size_t count = context.local.get_announcement(local_rank).parameter;
     if (count == 0) continue;
     uses.resize(uses.size() + count);
     envelope.peer_rank = topology.get_first_local_rank() + local_rank;

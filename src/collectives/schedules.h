@@ -52,7 +52,7 @@ struct Group {
   uint32_t first_node = 0;
   uint32_t node_stride = 1;
   bool uses_last_ranks = false;  ///< Whether the members are instead the last ranks of their nodes.
-  bool packs_integers = false;   ///< Only for an allreduce that sums a type for which is_packed_type holds.
+  bool packs_integers = false;   ///< Only for a sum in place of a type for which is_packed_type holds.
 };
 
 /// A buffer with one block for each member of a group.
@@ -66,24 +66,37 @@ struct Blocks {
   std::span<const size_t> offsets;  ///< Of each block and of the end. Empty for nearly equal blocks.
 };
 
+/// A member's terms of a reduction, and the memory that receives partial and final results. They have equal sizes,
+/// and are the same memory or do not overlap.
+struct Operands {
+  Operands(ByteSpan terms, MutableByteSpan results) : input(terms), output(results) {}
+  Operands(MutableByteSpan values) : input(values), output(values) {}
+
+  bool is_in_place() const { return input.data() == output.data(); }
+  /// Returns the part of `input` that corresponds to a part of `output`.
+  ByteSpan get_input(ByteSpan range) const { return input.subspan(range.data() - output.data(), range.size()); }
+
+  ByteSpan input;
+  MutableByteSpan output;
+};
+
 // The trees are k-nomial with k = Group::radix, so that they use only connections of the circulant schedules.
 
-Task reduce_over_tree(Group group, MutableByteSpan values, ReductionKernel kernel, uint32_t root);
 Task broadcast_over_tree(Group group, MutableByteSpan values, uint32_t root);
 Task gather_over_tree(Group group, Blocks blocks, uint32_t root);
 Task scatter_over_tree(Group group, Blocks blocks, uint32_t root);
 
-/// Leaves the reduction of block i at member i, and overwrites the other blocks.
-Task reduce_scatter_blocks(Group group, Blocks blocks, ReductionKernel kernel,
+/// Reduces block i of every `input` into block i of member i, and overwrites the other blocks.
+Task reduce_scatter_blocks(Group group, ByteSpan input, Blocks blocks, ReductionKernel kernel,
                            AllreduceSchedule schedule = AllreduceSchedule::kCirculant);
 /// Copies block i from member i to all members.
 Task allgather_blocks(Group group, Blocks blocks, AllreduceSchedule schedule = AllreduceSchedule::kCirculant);
 
 // These select a schedule by size and node count.
 
-Task allreduce_between_nodes(Group group, MutableByteSpan values, ReductionKernel kernel,
+Task allreduce_between_nodes(Group group, Operands operands, ReductionKernel kernel,
                              AllreduceSchedule schedule);
-Task reduce_between_nodes(Group group, MutableByteSpan values, ReductionKernel kernel, uint32_t root);
+Task reduce_between_nodes(Group group, Operands operands, ReductionKernel kernel, uint32_t root);
 Task broadcast_between_nodes(Group group, MutableByteSpan values, uint32_t root);
 
 }  // namespace lockstep::collectives

@@ -1,49 +1,15 @@
 #include "collectives/two_level.h"
 
 #include "collectives/all_to_all.h"
+#include "collectives/eager_collectives.h"
 #include "collectives/local_exchange.h"
 #include "collectives/local_reduction.h"
+#include "collectives/pipeline.h"
 
 namespace lockstep::collectives {
 namespace {
 
 using enum CollectiveKind;
-
-constexpr size_t kDefaultSegmentSizeBytes = 2 * kMebibyte;
-/// The segments that one rank has in the network at a time.
-constexpr size_t kSegmentsPerDriver = 4;
-constexpr uint32_t kDefaultConnectionCount = 4;
-
-/// Over loopback with a core per rank, memory bandwidth is the limit, so the segments must stay in the
-/// caches. Between machines, one peer gets 1 / radix of the segments in flight, and a burst of more than
-/// about 1 MB overflows the queues on its path (journal/dense-allreduce-between-machines.md).
-size_t select_segment_size(const Topology& topology, size_t size_bytes) {
-  if (topology.is_oversubscribed() || size_bytes <= kDefaultSegmentSizeBytes) return kDefaultSegmentSizeBytes;
-  if (!topology.is_single_host) return std::max(512 * kKibibyte, 48 * kKibibyte * select_radix(topology));
-  return std::min(kDefaultSegmentSizeBytes, 256 * kKibibyte * std::ranges::min(topology.node_rank_counts));
-}
-
-/// Divides a buffer into segments, which cross the network concurrently. The first local ranks, the drivers,
-/// take turns to transfer one, each through its own connections.
-struct Pipeline {
-  Pipeline(const Topology& topology, const CollectiveTuning& tuning, MutableByteSpan buffer)
-      : bytes(buffer),
-        segment_size_bytes(tuning.segment_size_bytes > 0
-                               ? round_up(tuning.segment_size_bytes, kCacheLineSizeBytes)
-                               : select_segment_size(topology, buffer.size())),
-        segment_count(std::max<size_t>(1, divide_rounding_up(bytes.size(), segment_size_bytes))),
-        driver_count(std::min(tuning.connection_count > 0 ? tuning.connection_count : kDefaultConnectionCount,
-                              std::ranges::min(topology.node_rank_counts))) {}
-
-  MutableByteSpan get_segment(size_t index) const {
-    return clip_span(bytes, index * segment_size_bytes, segment_size_bytes);
-  }
-
-  MutableByteSpan bytes;
-  size_t segment_size_bytes;
-  size_t segment_count;
-  uint32_t driver_count;
-};
 
 /// Runs one collective through the node buffer: the node's single copy of the values or of all ranks' blocks.
 class TwoLevelCollective {
@@ -56,34 +22,26 @@ class TwoLevelCollective {
         is_leader_(topology_.local_rank == 0),
         root_node_(topology_.find_node(operation.root)) {}
 
-  /// Runs a barrier, or an allreduce or reduce whose inputs the leader reduces alone.
-  Task reduce_eagerly() {
-    copy_bytes(operation_.input, local_.begin_round());
-    co_await select_node_buffer(operation_.input.size());
-    if (is_leader_) {
-      reduce_slots(context_, operation_.kernel, 0, buffer_);
-      co_await transfer_segment(buffer_, 0);
-    }
-    co_await local_.synchronize();
-    copy_to_output(buffer_);
-  }
-
   /// Runs an allreduce, reduce or broadcast. The node fills later segments of the node buffer and empties
   /// earlier ones while others are in the network.
   Task run_pipeline() {
-    local_.begin_round();
     co_await select_node_buffer(operation_.block_size_bytes);
-    const Pipeline pipeline(topology_, operation_.tuning, buffer_);
-    const size_t depth = std::min(pipeline.segment_count, kSegmentsPerDriver * pipeline.driver_count);
+    const Pipeline pipeline(topology_, operation_, buffer_);
+    const size_t depth = std::min(pipeline.segment_count, pipeline.segments_per_driver * pipeline.driver_count);
+    const bool is_driver = topology_.local_rank < std::min<size_t>(pipeline.driver_count, depth);
     std::vector<Task> transfers(depth);
+    uint64_t barrier_count = 0;
     for (size_t index = 0; index < pipeline.segment_count + depth; ++index) {
       const MutableByteSpan segment = pipeline.get_segment(index);
       if (!segment.empty()) co_await fill_segment(segment);
+      ++barrier_count;
+      const bool is_idle_until_next_barrier = !is_driver && index + 1 >= pipeline.segment_count && index < depth;
+      if (is_idle_until_next_barrier) continue;
       Task& transfer = transfers[index % depth];
       co_await transfer;
-      co_await local_.synchronize();
+      co_await local_.synchronize(std::exchange(barrier_count, 0));
       if (index < pipeline.segment_count && index % pipeline.driver_count == topology_.local_rank) {
-        transfer = transfer_segment(segment, index);
+        transfer = transfer_segment(segment, index, pipeline.schedule);
       }
       if (index >= depth) copy_to_output(pipeline.get_segment(index - depth));
     }
@@ -94,11 +52,10 @@ class TwoLevelCollective {
     std::vector<size_t> node_offsets;
     for (const uint32_t rank : topology_.first_ranks)
       node_offsets.push_back(operation_.get_output_offset(rank));
-    local_.begin_round();
     co_await select_node_buffer(node_offsets.back());
     const size_t own_offset = operation_.get_output_offset(topology_.rank);
     if (operation_.kind == kReduceScatter) {
-      co_await reduce_into_node_buffer(context_, operation_, 0, buffer_);
+      co_await fill_segment(buffer_);
     } else {
       copy_bytes(operation_.input, buffer_.data() + (is_scattered() ? 0 : own_offset));
     }
@@ -112,6 +69,8 @@ class TwoLevelCollective {
   }
 
  private:
+  /// Whether the input is already the node's reduction, which the schedule then reads without a copy.
+  bool is_input_reduced() const { return operation_.kernel && topology_.local_rank_count == 1; }
   bool is_scattered() const { return operation_.kind == kScatter || operation_.kind == kReduceScatter; }
 
   /// Announces the operation. The node buffer is the output if the node has only one, and otherwise scratch.
@@ -128,6 +87,7 @@ class TwoLevelCollective {
 
   Task fill_segment(MutableByteSpan segment) {
     const size_t offset = segment.data() - buffer_.data();
+    if (is_input_reduced()) return {};
     if (operation_.kind != kBroadcast) return reduce_into_node_buffer(context_, operation_, offset, segment);
     copy_bytes(clip_span(operation_.input, offset, segment.size()), segment.data());
     return {};
@@ -139,18 +99,18 @@ class TwoLevelCollective {
     copy_bytes(segment, operation_.output.data() + (segment.data() - buffer_.data()));
   }
 
-  Task transfer_segment(MutableByteSpan segment, size_t index) {
+  Task transfer_segment(MutableByteSpan segment, size_t index, AllreduceSchedule schedule) {
     const Group group = context_.make_group(operation_, index);
     if (operation_.kind == kBroadcast) return broadcast_between_nodes(group, segment, root_node_);
-    if (operation_.kind == kReduce)
-      return reduce_between_nodes(group, segment, operation_.kernel, root_node_);
-    return allreduce_between_nodes(group, segment, operation_.kernel, operation_.tuning.schedule);
+    const Operands operands{is_input_reduced() ? operation_.input.subspan(segment.data() - buffer_.data(), segment.size()) : segment, segment};
+    if (operation_.kind == kReduce) return reduce_between_nodes(group, operands, operation_.kernel, root_node_);
+    return allreduce_between_nodes(group, operands, operation_.kernel, schedule);
   }
 
   Task transfer_blocks(std::span<const size_t> node_offsets) {
     const Group group = context_.make_group(operation_);
     const Blocks blocks{buffer_, topology_.node_count, node_offsets};
-    if (operation_.kind == kReduceScatter) return reduce_scatter_blocks(group, blocks, operation_.kernel);
+    if (operation_.kind == kReduceScatter) return reduce_scatter_blocks(group, is_input_reduced() ? operation_.input : buffer_, blocks, operation_.kernel);
     if (operation_.kind == kGather) return gather_over_tree(group, blocks, root_node_);
     if (operation_.kind == kScatter) return scatter_over_tree(group, blocks, root_node_);
     return allgather_blocks(group, blocks);
@@ -167,11 +127,7 @@ class TwoLevelCollective {
 
 Task execute_between_nodes(Context& context, const Operation& operation) {
   TwoLevelCollective collective(context, operation);
-  const bool is_reduction =
-      operation.kind == kBarrier || operation.kind == kAllreduce || operation.kind == kReduce;
-  if (is_reduction && operation.input.size() <= LocalGroup::kMaximumEagerSizeBytes) {
-    co_await collective.reduce_eagerly();
-  } else if (is_reduction || operation.kind == kBroadcast) {
+  if (operation.kind == kAllreduce || operation.kind == kReduce || operation.kind == kBroadcast) {
     co_await collective.run_pipeline();
   } else {
     co_await collective.exchange_blocks();
@@ -182,18 +138,18 @@ Task execute_between_nodes(Context& context, const Operation& operation) {
 }  // namespace
 
 Task execute_collective(Context& context, const Operation& operation) {
+  if (is_eager(context.topology, operation)) return execute_eagerly(context, operation);
   if (context.topology.node_count > 1) {
     const bool is_all_to_all = operation.kind == kAllToAll || operation.kind == kAllToAllV;
     return is_all_to_all ? exchange_all_to_all(context, operation)
                          : execute_between_nodes(context, operation);
   }
-  const bool is_reduction = operation.kernel != nullptr || operation.kind == kBarrier;
-  return is_reduction ? reduce_within_node(context, operation) : exchange_within_node(context, operation);
+  return operation.kernel ? reduce_within_node(context, operation) : exchange_within_node(context, operation);
 }
 
 Task allreduce_node_values(Context& context, const Operation& operation) {
-  const Pipeline pipeline(context.topology, operation.tuning, operation.output);
-  std::vector<Task> transfers(kSegmentsPerDriver);
+  const Pipeline pipeline(context.topology, operation, operation.output);
+  std::vector<Task> transfers(pipeline.segments_per_driver);
   for (size_t index = 0; index < pipeline.segment_count; ++index) {
     Task& transfer = transfers[index % transfers.size()];
     co_await transfer;
@@ -201,7 +157,7 @@ Task allreduce_node_values(Context& context, const Operation& operation) {
     group.packs_integers = is_packed_type(DataType{operation.record.arguments.data_type}) &&
                            Reduction{operation.record.arguments.reduction} == Reduction::kSum;
     transfer = allreduce_between_nodes(group, pipeline.get_segment(index), operation.kernel,
-                                       operation.tuning.schedule);
+                                       pipeline.schedule);
   }
   for (const Task& transfer : transfers) co_await transfer;
 }

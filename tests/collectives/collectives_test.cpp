@@ -151,6 +151,19 @@ TEST_P(CollectivesTest, CompletesARequestWhileOtherRanksMakeNoCall) {
   }));
 }
 
+TEST(LargeBufferTest, ComputesEveryKindInSeveralRoundsAndRingSegments) {
+  for (const Placement& placement : {Placement{{2}}, Placement{{1, 2}, true}}) {
+    EXPECT_OK(run_gang(placement, [](Communicator& communicator) -> Status {
+      uint32_t seed = 0;
+      for (const CollectiveKind kind : list_collective_kinds()) {
+        // Two blocks exceed the output size from which copies are non-temporal, and the second is unaligned.
+        LOCKSTEP_RETURN_IF_ERROR(CheckedCollective(communicator, kind, 270'001, kMixed, ++seed).run_and_check());
+      }
+      return {};
+    }));
+  }
+}
+
 TEST(AllToAllTest, MovesSkewedBlocksInSeveralPasses) {
   EXPECT_OK(run_gang({{2, 1, 2}}, [](Communicator& communicator) {
     return CheckedCollective(communicator, kAllToAllV, 200'003, kMixed, 1).run_and_check();

@@ -76,8 +76,8 @@ void shorten_timeout(CommunicatorOptions& options) { options.timeout = std::chro
 
 enum class Fault : uint8_t { kAbsentRank, kClosedLinks };
 
-/// Repeats `path` until it fails. The fault strikes the second node while the first is in the second call.
-void expect_failure_on_every_rank(const RankFunction& path, Fault fault) {
+/// Repeats `path` until it fails. The fault affects the last ranks while the first are in the second call.
+void expect_failure_on_every_rank(const Placement& placement, const RankFunction& path, Fault fault) {
   std::vector<std::vector<FileDescriptor>> sockets(4);
   const auto run_rank = [&](Communicator& communicator) -> Status {
     LOCKSTEP_RETURN_IF_ERROR(run_region_allreduce(communicator, 100));
@@ -95,15 +95,17 @@ void expect_failure_on_every_rank(const RankFunction& path, Fault fault) {
     record_links(sockets)(options);
     shorten_timeout(options);
   };
-  EXPECT_THAT(run_failing_gang({{2, 2}, true}, run_rank, adjust_options),
+  EXPECT_THAT(run_failing_gang(placement, run_rank, adjust_options),
               Each(testing::AnyOf(HasErrorCode(kDeadlineExceeded), HasErrorCode(kAborted))));
 }
 
 TEST(FaultTest, GivesAnErrorAndNoWrongResultInEveryPath) {
-  for (const Fault fault : {Fault::kAbsentRank, Fault::kClosedLinks}) {
+  const std::pair<Placement, Fault> cases[] = {
+      {{{4}}, Fault::kAbsentRank}, {{{2, 2}, true}, Fault::kAbsentRank}, {{{2, 1, 1}, true}, Fault::kClosedLinks}};
+  for (const auto& [placement, fault] : cases) {
     std::vector<std::future<void>> gangs;
     for (const RankFunction& path : list_paths()) {
-      gangs.push_back(std::async(std::launch::async, expect_failure_on_every_rank, path, fault));
+      gangs.push_back(std::async(std::launch::async, expect_failure_on_every_rank, placement, path, fault));
     }
   }
 }
