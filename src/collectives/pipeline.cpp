@@ -1,5 +1,7 @@
 #include "collectives/pipeline.h"
 
+#include "collectives/schedules.h"
+
 namespace lockstep::collectives {
 namespace {
 
@@ -23,20 +25,25 @@ size_t select_segment_size(const Topology& topology, size_t size_bytes) {
 
 /// Gives every driver the same number of nearly equal segments, because a short one takes as many steps.
 size_t select_ring_segment_size(const Topology& topology, size_t size_bytes, uint32_t driver_count) {
-  const size_t segment_count = round_up(divide_rounding_up(size_bytes, topology.node_count * kMaximumRingBlockSizeBytes), driver_count);
+  const size_t segment_count = round_up(
+      divide_rounding_up(size_bytes, topology.node_count * kMaximumRingBlockSizeBytes), driver_count);
   return divide_rounding_up(size_bytes, segment_count);
 }
 
 }  // namespace
 
 Pipeline::Pipeline(const Topology& topology, const Operation& operation, MutableByteSpan buffer)
-    : bytes(buffer), schedule(operation.tuning.schedule), segments_per_driver(kDefaultSegmentsPerDriver),
+    : bytes(buffer),
+      schedule(operation.tuning.schedule),
+      segments_per_driver(kDefaultSegmentsPerDriver),
       segment_size_bytes(select_segment_size(topology, buffer.size())) {
   const CollectiveTuning& tuning = operation.tuning;
   driver_count = std::min(tuning.connection_count > 0 ? tuning.connection_count : kDefaultConnectionCount,
                           std::ranges::min(topology.node_rank_counts));
-  // A node allreduce has another kind in its record. Its messages are packed, so their size is not known here.
-  const bool is_allreduce = operation.record.arguments.kind == static_cast<OperationKind>(CollectiveKind::kAllreduce);
+  // A node allreduce has another kind in its record. Its messages are packed, so their size is not known
+  // here.
+  const bool is_allreduce =
+      operation.record.arguments.kind == static_cast<OperationKind>(CollectiveKind::kAllreduce);
   if (is_allreduce && schedule == AllreduceSchedule::kAutomatic && topology.is_single_host &&
       bytes.size() / driver_count / topology.node_count >= kMinimumRingBlockSizeBytes) {
     schedule = AllreduceSchedule::kRing;
