@@ -72,13 +72,16 @@ Status Reconstruction::restore_checkpoint() {
   return compute_object_step_sizes(*communicator_, *state_);
 }
 
-Status Reconstruction::save_checkpoint() {
-  LOCKSTEP_RETURN_IF_ERROR(wait_for_sums());
+Status Reconstruction::prepare_checkpoint() {
   LOCKSTEP_RETURN_IF_ERROR(save_position_corrections(*communicator_, *state_));
-  if (communicator_->rank() == 0) {
-    std::ranges::copy(state_->get_probe_sums(round_ - 1).get_values().first(state_->saved_probe_sums.size()),
-                      state_->saved_probe_sums.begin());
-  }
+  if (communicator_->rank() != 0) return {};
+  LOCKSTEP_RETURN_IF_ERROR(wait_for_sums());
+  std::ranges::copy(state_->get_probe_sums(round_ - 1).get_values().first(state_->saved_probe_sums.size()),
+                    state_->saved_probe_sums.begin());
+  return {};
+}
+
+Status Reconstruction::save_checkpoint() {
   // No frame touches a tile without an owner, so no restore reads the fill value.
   static constexpr float kFillValue = 0;
   const FrameShape shape = state_->frames.scan.object_shape;
@@ -92,8 +95,9 @@ Status Reconstruction::save_checkpoint() {
     }
   }
   LOCKSTEP_RETURN_IF_ERROR(gang_->save_checkpoint(round_, checkpoint));
-  // The state must not change until local rank 0 has copied it.
-  return communicator_->node_barrier();
+  if (communicator_->local_rank() == 0) counters_->checkpoint_copy.finish_and_wait(checkpoint_count_, 1, 1);
+  ++checkpoint_count_;
+  return {};
 }
 
 Status Reconstruction::compute_gradients() {
@@ -150,6 +154,9 @@ Status Reconstruction::apply_gradients() {
   // A rank that neither computes nor executes the probe's allreduce sleeps once a round, on the latch.
   const bool is_computing = gradient_pass_.is_computing_rank();
   if (is_computing || communicator_->local_rank() == 0) LOCKSTEP_RETURN_IF_ERROR(wait_for_sums());
+  // The state must not change until local rank 0 has copied it to the latest checkpoint.
+  if (is_computing && checkpoint_count_ > 0)
+    counters_->checkpoint_copy.finish_and_wait(checkpoint_count_ - 1, 1, 0);
   const size_t finished_count = is_computing ? apply_update_items(item_count) : 0;
   counters_->update_completion.finish_and_wait(update_index_++, item_count, finished_count);
   LOCKSTEP_RETURN_IF_ERROR(wait_for_sums());

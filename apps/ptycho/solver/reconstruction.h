@@ -20,7 +20,9 @@ class Reconstruction {
 
   /// Processes the frames and starts the allreduces of this round's gradients.
   Status compute_gradients();
-  /// Saves the state after get_round() rounds.
+  /// Completes rank 0's shared state, for which it waits for the sums.
+  Status prepare_checkpoint();
+  /// Follows prepare_checkpoint, and saves the state after get_round() rounds.
   Status save_checkpoint();
   /// Applies this round's object gradient and the previous round's probe gradient.
   Status apply_gradients();
@@ -37,6 +39,7 @@ class Reconstruction {
   struct NodeCounters {
     WorkCounter update_items;
     CompletionLatch update_completion;
+    CompletionLatch checkpoint_copy;
     std::atomic<TimePoint> last_arrival_times[2];  ///< The end of the node's frames, by the round's parity.
     RoundStatistics statistics;
   };
@@ -58,6 +61,7 @@ class Reconstruction {
   NodeCounters* counters_ = nullptr;
   std::span<Duration> node_frame_times_;
   uint64_t update_index_ = 0;
+  uint64_t checkpoint_count_ = 0;
   uint32_t round_ = 0;
   float object_scale_ = 0;  ///< Of this round's sums. A copy, because the probe's update changes its source.
   std::optional<Request> object_request_;  ///< Until wait_for_sums.

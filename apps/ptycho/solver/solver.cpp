@@ -47,6 +47,7 @@ Result<double> run_rounds(Gang& gang, const NodeState& state, Reconstruction& re
     if (round > 0 && round % kPreviewInterval == 0) LOCKSTEP_RETURN_IF_ERROR(previews.update_previews());
     LOCKSTEP_RETURN_IF_ERROR(reconstruction.compute_gradients());
     if (checkpoint_interval > 0 && round % checkpoint_interval == 0 && round > gang.restored_round()) {
+      LOCKSTEP_RETURN_IF_ERROR(reconstruction.prepare_checkpoint());
       timer.end_phase("compute");
       LOCKSTEP_RETURN_IF_ERROR(reconstruction.save_checkpoint());
       timer.end_phase("checkpoint");
