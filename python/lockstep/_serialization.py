@@ -23,9 +23,12 @@ class ValuePickler(cloudpickle.CloudPickler):  # type: ignore[misc]
         return reduction
 
 
-def serialize_value(value: object) -> bytes:
-    content = io.BytesIO()
+def serialize_value(value: object, reused_buffer: io.BytesIO | None = None) -> bytes:
+    """With `reused_buffer`, a large value takes no page faults once the previous result is released."""
+    content = reused_buffer or io.BytesIO()
+    content.seek(0)
     ValuePickler(content, pickle.HIGHEST_PROTOCOL).dump(value)
+    content.truncate()
     return content.getvalue()
 
 

@@ -1,4 +1,5 @@
 """One rank's view of a gang attempt."""
+import io
 import pickle
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
@@ -41,6 +42,8 @@ class Gang(Collectives[Array]):
         self._handles: tuple[_native.Gang, _native.Communicator] | None = (context, communicator)
         self._pending_requests: set[Request] = set()
         self._planned_patches: list[object] = []
+        self._shared_state_buffer = io.BytesIO()
+        self._rank_state_buffer = io.BytesIO()
 
     def __enter__(self) -> "Gang":
         return self
@@ -105,8 +108,8 @@ class Gang(Collectives[Array]):
         """
         self._context.save_checkpoint(
             round_number,
-            serialize_value(shared_state) if self.rank == 0 else b"",
-            b"" if rank_state is None else serialize_value(rank_state),
+            serialize_value(shared_state, self._shared_state_buffer) if self.rank == 0 else b"",
+            b"" if rank_state is None else serialize_value(rank_state, self._rank_state_buffer),
         )
 
     def wait_for_checkpoint(self) -> None:
