@@ -30,7 +30,9 @@ install(EXPORT LockstepLibraries NAMESPACE Lockstep:: DESTINATION ${config_direc
 install(FILES cmake/LockstepConfig.cmake ${PROJECT_BINARY_DIR}/LockstepConfigVersion.cmake
         DESTINATION ${config_directory} COMPONENT development)
 install(DIRECTORY deploy docs examples DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/lockstep
-        COMPONENT documentation PATTERN __pycache__ EXCLUDE)
+        USE_SOURCE_PERMISSIONS COMPONENT documentation PATTERN __pycache__ EXCLUDE PATTERN systemd EXCLUDE)
+install(FILES CHANGELOG.md README.md DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/lockstep COMPONENT documentation)
+install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system COMPONENT services)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "Lockstep maintainers")

@@ -12,6 +12,7 @@
 #include "load/background_load.h"
 #include "lockstep/collectives.h"
 #include "lockstep/program.h"
+#include "lockstep/unix_time.h"
 
 namespace lockstep {
 namespace {
@@ -42,8 +43,6 @@ Status compute_and_reduce(Gang& gang) {
     LOCKSTEP_CHECK(sum == gang.rank_count());
   }
 }
-
-double get_unix_time() { return to_seconds(std::chrono::system_clock::now().time_since_epoch()); }
 
 /// Returns the attempts once the last has completed its first barrier. Fails if that is not `attempt_number`.
 Result<std::vector<AttemptInfo>> wait_for_attempt(Client& client, JobId job_id, uint32_t attempt_number) {

@@ -1,10 +1,6 @@
-#include <fcntl.h>
-#include <unistd.h>
-
 #include "cli/output.h"
 #include "common/file.h"
 #include "common/file_descriptor.h"
-#include "common/random.h"
 #include "common/record_format.h"
 
 namespace lockstep::cli {
@@ -12,7 +8,7 @@ namespace {
 
 constexpr size_t kWriteSizeBytes = size_t{1} << 20;
 
-Status write_records(RecordReader& reader, std::string_view format, const FileDescriptor& file) {
+Status write_records(RecordReader& reader, std::string_view format, int descriptor) {
   std::string buffer;
   LOCKSTEP_RETURN_IF_ERROR(reader.visit_records([&](ByteSpan record) -> Status {
     if (format == "records") {
@@ -21,9 +17,9 @@ Status write_records(RecordReader& reader, std::string_view format, const FileDe
       buffer.append(to_string_view(record)).append(format == "lines" ? "\n" : "");
     }
     if (buffer.size() < kWriteSizeBytes) return {};
-    return write_all(file.get(), to_bytes(std::exchange(buffer, {})));
+    return write_all(descriptor, to_bytes(std::exchange(buffer, {})));
   }));
-  return write_all(file.get(), to_bytes(buffer));
+  return write_all(descriptor, to_bytes(buffer));
 }
 
 }  // namespace
@@ -35,20 +31,14 @@ Status list_datasets(Client& client, const GlobalOptions& global, const std::str
 Status export_records(RecordReader& reader, const ExportOptions& options) {
   const std::filesystem::path path = options.output_file;
   std::error_code error;
-  if (exists(path, error) && !is_regular_file(symlink_status(path, error))) {
-    return make_error(ErrorCode::kInvalidArgument, "--output {} exists and is not a regular file",
-                      path.string());
+  const std::filesystem::file_status existing = symlink_status(path, error);
+  // An empty file, as from mktemp, holds nothing to lose.
+  if (exists(existing) && !(is_regular_file(existing) && is_empty(path, error))) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "--output {} already exists; delete it or choose another path", path.string());
   }
-  const std::string temporary_path = fmt::format("{}.{:x}.tmp", path.string(), generate_random_id());
-  const FileDescriptor file(::open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
-  if (!file.is_valid()) return make_errno_error("cannot create " + path.string());
-  Status status = write_records(reader, options.format, file);
-  if (status.ok() && (::fsync(file.get()) != 0 || ::rename(temporary_path.c_str(), path.c_str()) != 0)) {
-    status = make_errno_error("cannot write " + path.string());
-  }
-  if (status.ok()) return sync_directory(absolute(path).parent_path());
-  ::unlink(temporary_path.c_str());
-  return status;
+  return produce_file_atomically(
+      path, 0666, [&](int descriptor) { return write_records(reader, options.format, descriptor); });
 }
 
 Status export_job_output(Client& client, JobId job_id, const std::string& stage_name,

@@ -8,6 +8,7 @@
 #include "cluster/credentials.h"
 #include "cluster/limits.h"
 #include "cluster/toml_file.h"
+#include "common/file.h"
 #include "common/random.h"
 
 namespace lockstep {

@@ -14,8 +14,6 @@ namespace {
 
 constexpr std::chrono::seconds kMaximumTokenLifetime = std::chrono::days(365);
 
-bool is_wildcard_address(const std::string& host) { return host == "0.0.0.0" || host == "::"; }
-
 std::string get_host_name() {
   char name[HOST_NAME_MAX + 1] = {};
   LOCKSTEP_CHECK(::gethostname(name, HOST_NAME_MAX) == 0);
@@ -47,6 +45,8 @@ void read_worker_addresses(TomlReader& reader, const WorkerOverrides& overrides,
 }
 
 }  // namespace
+
+bool is_wildcard_address(std::string_view host) { return host == "0.0.0.0" || host == "::"; }
 
 Result<CoordinatorConfiguration> load_coordinator_configuration(const std::filesystem::path& path) {
   LOCKSTEP_ASSIGN_OR_RETURN(TomlReader reader, TomlReader::open(path));

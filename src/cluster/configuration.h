@@ -61,6 +61,9 @@ struct WorkerOverrides {
   std::vector<std::string> labels;  ///< Added to those of the file.
 };
 
+/// Whether a listener on `host` accepts connections on all interfaces.
+bool is_wildcard_address(std::string_view host);
+
 Result<CoordinatorConfiguration> load_coordinator_configuration(const std::filesystem::path& path);
 Result<WorkerConfiguration> load_worker_configuration(const std::filesystem::path& path,
                                                       const WorkerOverrides& overrides = {});

@@ -3,7 +3,6 @@
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
-#include <sys/stat.h>
 
 #include "common/file.h"
 #include "common/random.h"
@@ -130,18 +129,6 @@ TlsCredentials get_credential_paths(const std::filesystem::path& credentials_dir
   return {.ca_file = credentials_directory / "ca.pem",
           .certificate_file = credentials_directory / "certificate.pem",
           .private_key_file = credentials_directory / "private_key.pem"};
-}
-
-Status create_private_directory(const std::filesystem::path& directory) {
-  std::error_code error;
-  if (std::filesystem::is_directory(directory, error)) return {};
-  const std::filesystem::path parent = directory.has_parent_path() ? directory.parent_path() : ".";
-  if (parent != directory) LOCKSTEP_RETURN_IF_ERROR(create_private_directory(parent));
-  if (::mkdir(directory.c_str(), 0700) != 0) {
-    const Status status = make_errno_error("cannot create the directory " + directory.string());
-    if (!std::filesystem::is_directory(directory, error)) return status;
-  }
-  return sync_directory(parent);
 }
 
 Status create_authority(const std::filesystem::path& authority_directory, const std::string& name) {

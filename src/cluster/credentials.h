@@ -9,9 +9,6 @@ namespace lockstep {
 
 TlsCredentials get_credential_paths(const std::filesystem::path& credentials_directory);
 
-/// Creates `directory` and its missing parents, durably and accessible only to this user.
-Status create_private_directory(const std::filesystem::path& directory);
-
 /// Writes the credentials of a new, self-signed certificate authority.
 Status create_authority(const std::filesystem::path& authority_directory, const std::string& name);
 

@@ -12,10 +12,10 @@
 namespace lockstep {
 namespace {
 
-Status write_new_file(const std::string& path, std::string_view content, mode_t mode) {
+Status write_new_file(const std::string& path, mode_t mode, const std::function<Status(int)>& write_content) {
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode));
   if (!file.is_valid()) return make_errno_error("create");
-  LOCKSTEP_RETURN_IF_ERROR(write_all(file.get(), to_bytes(content)));
+  LOCKSTEP_RETURN_IF_ERROR(write_content(file.get()));
   return fsync(file.get()) == 0 ? Status() : make_errno_error("fsync");
 }
 
@@ -41,14 +41,32 @@ Result<std::string> read_file(const std::filesystem::path& path, size_t maximum_
 }
 
 Status write_file_atomically(const std::filesystem::path& path, std::string_view content, mode_t mode) {
+  return produce_file_atomically(path, mode,
+                                 [&](int descriptor) { return write_all(descriptor, to_bytes(content)); });
+}
+
+Status produce_file_atomically(const std::filesystem::path& path, mode_t mode,
+                               const std::function<Status(int descriptor)>& write_content) {
   const std::string temporary_path = fmt::format("{}.{:x}.tmp", path.native(), generate_random_id());
-  Status status = write_new_file(temporary_path, content, mode);
+  Status status = write_new_file(temporary_path, mode, write_content);
   if (status.ok() && rename(temporary_path.c_str(), path.c_str()) != 0) status = make_errno_error("rename");
   if (!status.ok()) {
     unlink(temporary_path.c_str());
     return status.with_context(path.native());
   }
   return sync_directory(path.has_parent_path() ? path.parent_path() : ".");
+}
+
+Status create_private_directory(const std::filesystem::path& directory) {
+  std::error_code error;
+  if (std::filesystem::is_directory(directory, error)) return {};
+  const std::filesystem::path parent = directory.has_parent_path() ? directory.parent_path() : ".";
+  if (parent != directory) LOCKSTEP_RETURN_IF_ERROR(create_private_directory(parent));
+  if (::mkdir(directory.c_str(), 0700) != 0) {
+    const Status status = make_errno_error("cannot create the directory " + directory.string());
+    if (!std::filesystem::is_directory(directory, error)) return status;
+  }
+  return sync_directory(parent);
 }
 
 Status sync_directory(const std::filesystem::path& directory) {

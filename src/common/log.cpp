@@ -31,8 +31,7 @@ std::string format_log_fields(std::string_view text) {
 }
 
 void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments) {
-  static constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
-                                         spdlog::level::err};
+  static constexpr std::array kLevels = {spdlog::level::info, spdlog::level::warn, spdlog::level::err};
   static const std::shared_ptr<spdlog::logger> logger = create_logger();
   const spdlog::level::level_enum spdlog_level = kLevels[static_cast<size_t>(level)];
   if (logger->should_log(spdlog_level))

@@ -6,17 +6,12 @@
 
 namespace lockstep {
 
-enum class LogLevel { kDebug, kInfo, kWarning, kError };
+enum class LogLevel { kInfo, kWarning, kError };
 
 /// Returns the logfmt fields of a message, whose event name becomes the field `message`.
 std::string format_log_fields(std::string_view text);
 
 void write_log(LogLevel level, fmt::string_view format, fmt::format_args arguments);
-
-template <typename... Arguments>
-void log_debug(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  write_log(LogLevel::kDebug, format, fmt::make_format_args(arguments...));
-}
 
 template <typename... Arguments>
 void log_info(fmt::format_string<Arguments...> format, Arguments&&... arguments) {

@@ -28,8 +28,10 @@ void CoordinatorDirectory::describe_coordinators(proto::ClusterInfo& info) const
 
 std::string CoordinatorDirectory::find_dashboard_address(const std::string& address) const {
   const auto entry = entries_.find(address);
-  return entry == entries_.end() || address == own_info_.address() ? ""
-                                                                   : entry->second.info.dashboard_address();
+  if (entry == entries_.end()) return "";
+  // With the same loopback address on two machines, a redirection would lead back to this coordinator.
+  const std::string& dashboard_address = entry->second.info.dashboard_address();
+  return dashboard_address == own_info_.dashboard_address() ? "" : dashboard_address;
 }
 
 void CoordinatorDirectory::refresh_entries() {

@@ -8,10 +8,12 @@
 
 #include "common/log.h"
 #include "common/random.h"
+#include "common/signal_file.h"
 #include "coordinator/coordinator_directory.h"
 #include "coordinator/core_driver.h"
 #include "coordinator/election_driver.h"
 #include "dashboard/dashboard_server.h"
+#include "lockstep/unix_time.h"
 #include "metadata/etcd_store.h"
 #include "net/tcp.h"
 
@@ -21,18 +23,6 @@ namespace {
 
 constexpr Duration kDriverInfoInterval = std::chrono::milliseconds(50);
 constexpr size_t kTokenKeySizeBytes = 32;
-
-// Threads that start later inherit the signal mask.
-Result<FileDescriptor> open_termination_signals() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGTERM);
-  sigaddset(&signals, SIGINT);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  FileDescriptor descriptor(signalfd(-1, &signals, SFD_CLOEXEC));
-  if (!descriptor.is_valid()) return make_errno_error("signalfd");
-  return descriptor;
-}
 
 EtcdOptions make_etcd_options(const CoordinatorConfiguration& configuration) {
   EtcdOptions options{.authority_file = configuration.etcd_credentials.ca_file,
@@ -56,9 +46,9 @@ proto::CoordinatorInfo make_coordinator_info(const CoordinatorConfiguration& con
   info.set_address(configuration.advertised_endpoint.to_string());
   info.set_pid(getpid());
   if (const auto& dashboard = configuration.dashboard_endpoint) {
-    const bool is_wildcard = dashboard->host == "0.0.0.0" || dashboard->host == "::";
-    const Endpoint advertised{is_wildcard ? configuration.advertised_endpoint.host : dashboard->host,
-                              dashboard->port};
+    const Endpoint advertised{
+        is_wildcard_address(dashboard->host) ? configuration.advertised_endpoint.host : dashboard->host,
+        dashboard->port};
     info.set_dashboard_address(advertised.to_string());
   }
   return info;
@@ -94,15 +84,14 @@ class CoordinatorServer {
 
  private:
   void start_leading(Revision epoch, const MetadataSnapshot& snapshot) {
-    const CoordinatorOptions options{
-        .epoch = epoch,
-        .seed = generate_random_id(),
-        .unix_time_seconds = to_seconds(std::chrono::system_clock::now().time_since_epoch()),
-        .replication_factor = configuration_.replication_factor,
-        .stream_replication_factor = configuration_.stream_replication_factor,
-        .data_key = configuration_.data_key,
-        .initial_token_key = generate_random_bytes(kTokenKeySizeBytes),
-        .dashboard_token_lifetime = configuration_.dashboard_token_lifetime};
+    const CoordinatorOptions options{.epoch = epoch,
+                                     .seed = generate_random_id(),
+                                     .unix_time_seconds = get_unix_time(),
+                                     .replication_factor = configuration_.replication_factor,
+                                     .stream_replication_factor = configuration_.stream_replication_factor,
+                                     .data_key = configuration_.data_key,
+                                     .initial_token_key = generate_random_bytes(kTokenKeySizeBytes),
+                                     .dashboard_token_lifetime = configuration_.dashboard_token_lifetime};
     Result<std::unique_ptr<CoordinatorCore>> core = CoordinatorCore::load(options, snapshot, Clock::now());
     if (!core.ok()) {
       exit_with(core.status());
@@ -157,7 +146,7 @@ class CoordinatorServer {
 
 Status run_coordinator(const CoordinatorConfiguration& configuration) {
   std::signal(SIGPIPE, SIG_IGN);
-  LOCKSTEP_ASSIGN_OR_RETURN(const FileDescriptor signals, coordinator::open_termination_signals());
+  LOCKSTEP_ASSIGN_OR_RETURN(const FileDescriptor signals, create_signal_file({SIGTERM, SIGINT}));
   LOCKSTEP_ASSIGN_OR_RETURN(TlsContext tls_context, TlsContext::load(configuration.credentials));
   EventLoop loop;
   DescriptorWatcher signal_watcher(loop, signals.get());

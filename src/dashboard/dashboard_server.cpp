@@ -8,6 +8,7 @@
 #include "dashboard/assets.h"
 #include "dashboard/documents.h"
 #include "dashboard/view_reader.h"
+#include "lockstep/unix_time.h"
 
 namespace lockstep::dashboard {
 namespace {
@@ -126,16 +127,15 @@ class HttpServer final : public DashboardServer {
     }
     if (!role.token_key) {
       if (!role.leader_address.empty()) response.set_header("X-Leader-Address", role.leader_address);
-      return set_error(response, 503, "this coordinator is not the leader");
+      return set_error(response, 503, "this coordinator is not the leader, which `lockstep status` names");
     }
     const std::string authorization = request.get_header_value("Authorization");
     const std::string token =
         authorization.starts_with(kBearerPrefix) ? authorization.substr(kBearerPrefix.size()) : "";
     const bool is_monitoring_request =
         handler == &HttpServer::serve_metrics && is_metrics_token(*role.token_key, token);
-    const double current_time = to_seconds(std::chrono::system_clock::now().time_since_epoch());
     const Result<Principal> viewer =
-        is_monitoring_request ? Principal() : verify_access_token(*role.token_key, token, current_time);
+        is_monitoring_request ? Principal() : verify_access_token(*role.token_key, token, get_unix_time());
     if (!viewer.ok()) {
       response.set_header("WWW-Authenticate", "Bearer");
       return set_error(response, 401, viewer.status().message());

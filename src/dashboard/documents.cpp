@@ -2,13 +2,15 @@
 
 #include <nlohmann/json.hpp>
 
+#include "lockstep/unix_time.h"
+
 namespace lockstep::dashboard {
 namespace {
 
 using Json = nlohmann::json;
 
 std::string serialize_document(Json document) {
-  document["time"] = to_seconds(std::chrono::system_clock::now().time_since_epoch());
+  document["time"] = get_unix_time();
   return document.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 

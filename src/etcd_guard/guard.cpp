@@ -4,7 +4,6 @@
 
 #include <csignal>
 
-#include "cluster/credentials.h"
 #include "cluster/subprocess.h"
 #include "common/file.h"
 #include "common/log.h"

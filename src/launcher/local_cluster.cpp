@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "cluster/cluster_directory.h"
-#include "cluster/credentials.h"
+#include "common/file.h"
 #include "etcd_guard/status_service.h"
 #include "launcher/local_nodes.h"
 #include "launcher/node_processes.h"

@@ -32,24 +32,12 @@ struct SystemCallArgument {
 /// Returns the result, or the negated error number.
 int invoke_system_call(intptr_t number, SystemCallArgument first = {}, SystemCallArgument second = {},
                        SystemCallArgument third = {}, SystemCallArgument fourth = {}) {
-#if defined(__x86_64__)
   register intptr_t r10 asm("r10") = fourth.value;
   asm volatile("syscall"
                : "+a"(number)
                : "D"(first.value), "S"(second.value), "d"(third.value), "r"(r10)
                : "rcx", "r11", "memory");
   return static_cast<int>(number);
-#elif defined(__aarch64__)
-  register intptr_t x0 asm("x0") = first.value;
-  register intptr_t x1 asm("x1") = second.value;
-  register intptr_t x2 asm("x2") = third.value;
-  register intptr_t x3 asm("x3") = fourth.value;
-  register intptr_t x8 asm("x8") = number;
-  asm volatile("svc 0" : "+r"(x0) : "r"(x1), "r"(x2), "r"(x3), "r"(x8) : "memory");
-  return static_cast<int>(x0);
-#else
-#error "invoke_system_call supports only x86-64 and AArch64"
-#endif
 }
 
 [[noreturn]] void exit_child() {

@@ -8,6 +8,8 @@
 #include <csignal>
 #include <cstring>
 
+#include "common/signal_file.h"
+
 namespace lockstep {
 namespace {
 
@@ -15,16 +17,6 @@ constexpr char kScopeVariable[] = "LOCKSTEP_PROCESS_SCOPE";
 constexpr Duration kMaximumTickInterval = std::chrono::milliseconds(600);
 
 }  // namespace
-
-Result<FileDescriptor> create_signal_file(std::initializer_list<int> signal_numbers) {
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int signal_number : signal_numbers) sigaddset(&signals, signal_number);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  FileDescriptor file(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
-  if (!file.is_valid()) return make_errno_error("create signalfd");
-  return file;
-}
 
 std::string ProcessExit::to_string() const {
   if (signal_number == 0) return fmt::format("exited with status {}", exit_status);

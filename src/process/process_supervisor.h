@@ -115,7 +115,4 @@ class ProcessSupervisor {
   uint64_t last_scope_id_ = 0;
 };
 
-/// Blocks `signal_numbers` in the calling thread, and returns a signalfd for them.
-Result<FileDescriptor> create_signal_file(std::initializer_list<int> signal_numbers);
-
 }  // namespace lockstep

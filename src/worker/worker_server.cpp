@@ -8,6 +8,7 @@
 #include "common/error_message.h"
 #include "common/log.h"
 #include "common/random.h"
+#include "common/signal_file.h"
 #include "rendezvous/worker_machine.h"
 #include "worker/coordinator_link.h"
 #include "worker/gang_driver.h"
@@ -144,7 +145,7 @@ class WorkerServer final : public WorkerHost {
     storage_->run_on_disk_thread(
         [directory = configuration_.data_directory, position = write_position_, completion] {
           const Status status = store_write_position(directory, position);
-          if (!status.ok()) log_warning("cannot store the write position: {}", status.message());
+          if (!status.ok()) log_warning("write position update failed: reason={:?}", status.message());
           completion->set_value();
         });
     return completion->get_future();

@@ -112,13 +112,21 @@ def test_wait_times_out_and_cancel_ends_the_ranks(shared_cluster):
 
 
 def test_interrupt_cancels_the_job(shared_cluster):
-    process = shared_cluster.start_command(
-        "run", "--ranks", 1, "--", "sh", "-c", "echo $LOCKSTEP_JOB_ID; sleep 600"
-    )
+    command = ["run", "--ranks", 1, "--", "sh", "-c", "echo $LOCKSTEP_JOB_ID; sleep 600"]
+    # timeout(1) forwards the signal twice: to the process and to its group.
+    process = shared_cluster.start_command(600, LOCKSTEP, *command, program="timeout")
     job_id = int(process.stdout.readline())
     process.send_signal(signal.SIGINT)
     assert process.wait() == 1
     assert shared_cluster.get_job(job_id)["state"] == "cancelled"
+
+
+def test_repeated_interrupt_ends_a_command_whose_cluster_is_unreachable(cluster):
+    process = cluster.start_command("run", "--ranks", 1, "--", "sh", "-c", "echo started; sleep 600")
+    process.stdout.readline()
+    cluster.kill_node("coordinator-1")
+    wait_until(lambda: process.send_signal(signal.SIGINT) or process.poll() is not None)
+    assert process.returncode == -signal.SIGINT
 
 
 @pytest.mark.parametrize(

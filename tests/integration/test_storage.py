@@ -107,7 +107,9 @@ class Storage:
 
     def export_records(self, name="scan"):
         self.run_export(name)
-        return self.export_file.read_bytes().splitlines()
+        records = self.export_file.read_bytes().splitlines()
+        self.export_file.unlink()
+        return records
 
     def get_worker_state(self, worker_name):
         return self.cluster.get_status()["workers"][WORKER_NAMES.index(worker_name)]["state"]
@@ -272,6 +274,7 @@ def test_cli_lists_exports_and_deletes_data(storage):
     assert storage.export_records("results/1") == [record.upper() for record in records]
     storage.cluster.run("data", "export", "scans/1", "--output", storage.export_file)
     expected_content = b"".join(len(record).to_bytes(4, "little") + record for record in records)
+    assert "already exists" in storage.run_export("results/1", check=False).stderr
     assert storage.export_file.read_bytes() == expected_content
 
     for name in ("scans/1", "results/1"):
