@@ -333,7 +333,8 @@ def test_open_segment_on_old_disks_is_recovered_or_reported_lost(start_cluster, 
     if old_disk_count == STREAM_REPLICA_COUNT and result.returncode != 0:
         assert "records of writer 'receiver' from sequence number" in result.stderr
     else:  # A writer that found a replica slow may have repeated its records on other workers.
-        assert storage.export_records() == CRASHING_WRITER_RECORDS
+        assert result.returncode == 0, result.stderr
+        assert storage.export_file.read_bytes().splitlines() == CRASHING_WRITER_RECORDS
 
 
 def test_full_disk_is_reported_and_the_job_continues_after_a_deletion(start_cluster, tmp_path):
