@@ -1,6 +1,7 @@
 """Connections between a detector and its receivers that stall without closing."""
 
 import contextlib
+import select
 import socket
 import threading
 import time
@@ -21,6 +22,7 @@ class StallingProxy:
         self._sockets = [self._listener]
         self.address = f"tcp://127.0.0.1:{self._listener.getsockname()[1]}"
         self.stall_lock = threading.Lock()
+        self._has_forwarded_ping = False
 
     def close(self):
         for entry in self._sockets:
@@ -34,16 +36,25 @@ class StallingProxy:
             sender = socket.create_connection(("127.0.0.1", int(self._detector.address.rsplit(":", 1)[1])))
             self._sockets += [receiver, sender]
             self.stall_lock = threading.Lock()
-            for arguments in (receiver, sender, threading.Lock()), (sender, receiver, self.stall_lock):
-                threading.Thread(target=forward_bytes, args=arguments, daemon=True).start()
+            for arguments in (receiver, sender, self.stall_lock), (sender, receiver, self.stall_lock):
+                threading.Thread(target=self._forward_bytes, args=arguments, daemon=True).start()
             self._detector.wait_for_connections(1)
 
+    def wait_for_ping(self):
+        wait_until(lambda: self._has_forwarded_ping)
 
-def forward_bytes(source, target, lock):
-    with contextlib.suppress(OSError):
-        while data := source.recv(1 << 16):
-            with lock:
-                target.sendall(data)
+    def wait_for_closure_by_detector(self):
+        poller = select.poll()
+        poller.register(self._sockets[-1], select.POLLRDHUP)
+        wait_until(lambda: poller.poll(0))
+
+    def _forward_bytes(self, source, target, lock):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                with lock:
+                    target.sendall(data)
+                if target is self._sockets[-1] and b"PING" in data:
+                    self._has_forwarded_ping = True
 
 
 @pytest.fixture
@@ -108,4 +119,17 @@ def test_frames_after_the_seal_complete_the_stored_scan(
     late_scan = pipeline.cluster.run_json("pipeline", "stop", pipeline.name)["scans"][1]
     assert f"lockstep reconstruct {' '.join(names)}" in late_scan["warning"]
     wait_for_report(start_reconstruction(*names))
+    assert read_image(result_path) == expected_image
+
+
+def test_detector_closes_the_connection_of_a_lost_idle_receiver(
+    start_reconstruction, detector, proxy, expected_image, result_path
+):
+    process = start_reconstruction(proxy.address, receivers=2)
+    proxy.accept_connections(2)
+    proxy.wait_for_ping()
+    with proxy.stall_lock:
+        proxy.wait_for_closure_by_detector()
+        detector.send_series(1)
+        wait_for_report(process)
     assert read_image(result_path) == expected_image

@@ -1,6 +1,7 @@
 #include <future>
 #include <zmq_addon.hpp>
 
+#include "ptycho/pipeline/idle_heartbeat.h"
 #include "ptycho/pipeline/message_socket.h"
 #include "ptycho/pipeline/series_table.h"
 #include "ptycho/pipeline/services.h"
@@ -25,7 +26,11 @@ class SocketReader {
   Status read_messages() {
     return call_zmq("cannot receive from " + address_, [&]() -> Status {
       zmq::context_t context;
-      zmq::socket_t socket = connect_socket(context);
+      zmq::socket_t socket = create_socket(context);
+      std::optional<IdleHeartbeat> heartbeat;
+      if (options_.receiver.socket_type == DetectorSocketType::kPush)
+        heartbeat.emplace(context, socket, idle_duration_);
+      socket.connect(address_);
       while (!is_stop_requested_) LOCKSTEP_RETURN_IF_ERROR(read_message(socket));
       return read_queued_messages(socket);
     });
@@ -35,7 +40,7 @@ class SocketReader {
   uint64_t get_message_count() const { return message_count_; }
 
  private:
-  zmq::socket_t connect_socket(zmq::context_t& context) const {
+  zmq::socket_t create_socket(zmq::context_t& context) const {
     const bool subscribes = options_.receiver.socket_type == DetectorSocketType::kPublish;
     zmq::socket_t socket(context, subscribes ? zmq::socket_type::sub : zmq::socket_type::pull);
     if (subscribes) socket.set(zmq::sockopt::subscribe, "");
@@ -43,11 +48,11 @@ class SocketReader {
     socket.set(zmq::sockopt::rcvtimeo, static_cast<int>(kReceiveTimeout.count()));
     socket.set(zmq::sockopt::maxmsgsize, kMaximumDetectorMessageSizeBytes);
     socket.set(zmq::sockopt::linger, 0);
-    // The receiver never sends, so only keepalive probes reveal a detector that has lost power.
+    // Unanswered keepalive probes or pings reveal a detector that has lost power.
+    socket.set(zmq::sockopt::tcp_maxrt, 50'000);
     socket.set(zmq::sockopt::tcp_keepalive, 1);
     socket.set(zmq::sockopt::tcp_keepalive_idle, 5);
     socket.set(zmq::sockopt::tcp_keepalive_intvl, 5);
-    socket.connect(address_);
     return socket;
   }
 
@@ -68,6 +73,7 @@ class SocketReader {
     } catch (const zmq::error_t& error) {
       if (error.num() != EINTR) throw;
     }
+    idle_duration_ = parts.empty() ? idle_duration_.load() + kReceiveTimeout : Duration();
     if (!parts.empty()) {
       ++message_count_;
       const Status status = handle_message(parts);
@@ -102,6 +108,7 @@ class SocketReader {
   FrameCropper cropper_;
   std::string record_;
   std::atomic<bool> is_stop_requested_ = false;
+  std::atomic<Duration> idle_duration_ = Duration();
   std::atomic<uint64_t> message_count_ = 0;
 };
 
