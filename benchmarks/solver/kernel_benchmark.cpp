@@ -110,4 +110,7 @@ void measure_kernels(uint32_t frame_size, uint64_t frame_count, uint32_t object_
 int main() {
   lockstep::ptycho::measure_kernels(128, 48, 263);
   lockstep::ptycho::measure_kernels(256, 375, 385);
+  for (const uint32_t frame_size : {96, 100, 160, 192, 200}) {
+    lockstep::ptycho::measure_kernels(frame_size, 48, frame_size + 135);
+  }
 }

@@ -148,7 +148,18 @@ TEST(GeneralKernelTest, MatchesTheDefinitionForAnyShape) {
 }
 
 TEST(TiledKernelTest, MatchesTheGeneralKernelWithTheSameBitsOnEachInstructionSet) {
-  for (const FrameShape shape : {FrameShape{32, 512}, {512, 32}, {64, 256}, {256, 64}, {128, 128}}) {
+  for (const FrameShape shape : {FrameShape{32, 512},
+                                 {512, 32},
+                                 {64, 256},
+                                 {256, 64},
+                                 {128, 128},
+                                 {48, 384},
+                                 {384, 48},
+                                 {80, 320},
+                                 {320, 80},
+                                 {96, 160},
+                                 {160, 192},
+                                 {192, 96}}) {
     if (!is_kernel_supported(KernelKind::kTiledAvx2, shape)) GTEST_SKIP() << "the CPU lacks AVX2";
     for (const uint32_t mode_count : {1, 2}) {
       const FrameProblem problem(shape, mode_count);

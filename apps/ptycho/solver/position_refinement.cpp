@@ -1,7 +1,5 @@
 #include "ptycho/solver/position_refinement.h"
 
-#include <numeric>
-
 namespace lockstep::ptycho {
 namespace {
 
@@ -28,19 +26,6 @@ std::vector<ComplexBlock> differentiate_probe(const NodeState& state, FrameKerne
   std::ranges::transform(values, get_block_values(std::span(subtrahend)), values.begin(),
                          [](float left, float right) { return (left - right) / kDifferencePixels; });
   return derivative;
-}
-
-/// Returns the real part of the inner product.
-double compute_inner_product(std::span<const ComplexBlock> left, std::span<const ComplexBlock> right) {
-  std::array<float, kBlockSize> sums{};
-  for (size_t block = 0; block < left.size(); ++block) {
-#pragma omp simd
-    for (size_t lane = 0; lane < kBlockSize; ++lane) {
-      sums[lane] += left[block].real[lane] * right[block].real[lane] +
-                    left[block].imaginary[lane] * right[block].imaginary[lane];
-    }
-  }
-  return std::accumulate(sums.begin(), sums.end(), 0.0);
 }
 
 /// Estimates the sum of |probe|^2 |gradient of the object|^2 over `area`.

@@ -1,7 +1,8 @@
 #include "ptycho/solver/kernel/frame_kernel.h"
 
-#include <bit>
+#include <array>
 #include <numbers>
+#include <numeric>
 
 #include "lockstep/status.h"
 #include "ptycho/solver/fft/fourier_transform.h"
@@ -12,8 +13,7 @@ namespace lockstep::ptycho {
 namespace {
 
 bool is_tiled_side(uint32_t side) {
-  return std::has_single_bit(side) && side >= kMinimumRadix * kBlockSize &&
-         side <= kMaximumRadix * kBlockSize;
+  return side % kBlockSize == 0 && std::ranges::binary_search(kRadices, side / kBlockSize);
 }
 
 }  // namespace
@@ -66,6 +66,18 @@ Probe convert_to_probe(std::span<const ComplexBlock> blocks, FrameShape shape) {
     }
   }
   return probe;
+}
+
+double compute_inner_product(std::span<const ComplexBlock> left, std::span<const ComplexBlock> right) {
+  std::array<float, kBlockSize> sums{};
+  for (size_t block = 0; block < left.size(); ++block) {
+#pragma omp simd
+    for (size_t lane = 0; lane < kBlockSize; ++lane) {
+      sums[lane] += left[block].real[lane] * right[block].real[lane] +
+                    left[block].imaginary[lane] * right[block].imaginary[lane];
+    }
+  }
+  return std::accumulate(sums.begin(), sums.end(), 0.0);
 }
 
 std::vector<Complex> make_shift_ramp(uint32_t size, double shift) {

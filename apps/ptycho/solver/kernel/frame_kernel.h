@@ -12,7 +12,7 @@ namespace lockstep::ptycho {
 
 enum class KernelKind {
   kGeneral,      ///< FFTW. Any shape and CPU.
-  kTiledAvx2,    ///< Sides of 32, 64, 128, 256 or 512.
+  kTiledAvx2,    ///< Sides of kBlockSize times one of kRadices.
   kTiledAvx512,  ///< The same shapes, and the same bits, as kTiledAvx2.
 };
 
@@ -63,6 +63,9 @@ inline float get_pixel_intensity(const void* pixels, PixelType type, size_t inde
 /// Converts between row-major modes and consecutive modes in ProbeLayout.
 std::vector<ComplexBlock> convert_to_blocks(const Probe& probe);
 Probe convert_to_probe(std::span<const ComplexBlock> blocks, FrameShape shape);
+
+/// Returns the real part of the inner product. The order of the additions is the same on every CPU.
+double compute_inner_product(std::span<const ComplexBlock> left, std::span<const ComplexBlock> right);
 
 /// Returns the factor for each index of a transform of `size` that translates its input by `shift`.
 std::vector<Complex> make_shift_ramp(uint32_t size, double shift);

@@ -1,7 +1,9 @@
 #include "ptycho/solver/kernel/general_kernel.h"
 
 #include <deque>
+#include <numeric>
 
+#include "lockstep/vector_clones.h"
 #include "ptycho/solver/fft/fourier_transform.h"
 
 namespace lockstep::ptycho {
@@ -16,7 +18,8 @@ class GeneralKernel final : public FrameKernel {
       : shape_(shape),
         layout_(shape.height, shape.width),
         normalization_(1 / static_cast<float>(shape.pixel_count())),
-        row_values_(shape.width) {
+        row_values_(shape.width),
+        column_errors_(shape.width) {
     for (uint32_t mode = 0; mode < mode_count; ++mode) waves_.emplace_back(shape);
   }
 
@@ -36,13 +39,13 @@ class GeneralKernel final : public FrameKernel {
       compute_exit_wave(operands, mode);
       waves_[mode].transform_forward();
     }
-    float error = 0;
-    for (size_t row = 0; row < shape_.height; ++row) error += replace_row_with_residual(operands, row);
+    std::ranges::fill(column_errors_, 0.0f);
+    for (size_t row = 0; row < shape_.height; ++row) replace_row_with_residual(operands, row);
     for (size_t mode = 0; mode < waves_.size(); ++mode) {
       waves_[mode].transform_backward();
       add_terms(operands, mode);
     }
-    return error;
+    return std::accumulate(column_errors_.begin(), column_errors_.end(), 0.0f);
   }
 
   void shift_mode(Position shift, ComplexBlock* mode) override {
@@ -80,7 +83,7 @@ class GeneralKernel final : public FrameKernel {
     }
   }
 
-  void compute_exit_wave(const FrameOperands& operands, size_t mode) {
+  LOCKSTEP_VECTOR_CLONES void compute_exit_wave(const FrameOperands& operands, size_t mode) {
     const ComplexBlock* probe = operands.probe + mode * layout_.get_block_count();
     const PlanarView<const float> object = operands.object;
     visit_pixels(waves_[mode], [=](Complex& value, size_t row, size_t column, size_t block, size_t lane) {
@@ -92,31 +95,44 @@ class GeneralKernel final : public FrameKernel {
     });
   }
 
-  /// Returns the row's error.
-  float replace_row_with_residual(const FrameOperands& operands, size_t row) {
+  /// Also adds to `column_errors_`.
+  LOCKSTEP_VECTOR_CLONES void replace_row_with_residual(const FrameOperands& operands, size_t row) {
     std::ranges::fill(row_values_, 0.0f);
     for (FourierTransform& wave : waves_) {
       const std::span<const Complex> values = wave.get_row(row);
       for (size_t column = 0; column < values.size(); ++column)
-        row_values_[column] += std::norm(values[column]);
+        row_values_[column] +=
+            values[column].real() * values[column].real() + values[column].imag() * values[column].imag();
     }
-    float error = 0;
-    for (size_t column = 0; column < shape_.width; ++column) {
-      const float intensity =
-          get_pixel_intensity(operands.pixels, operands.pixel_type, row * shape_.width + column);
-      const float model = std::sqrt(row_values_[column] * normalization_) + kMinimumAmplitude;
-      const float difference = intensity < 0 ? 0 : std::sqrt(intensity) - model;
-      error += difference * difference;
-      row_values_[column] = normalization_ * difference / model;
+    if (operands.pixel_type == PixelType::kCount) {
+      compute_row_factors<PixelType::kCount>(operands.pixels, row);
+    } else {
+      compute_row_factors<PixelType::kIntensity>(operands.pixels, row);
     }
     for (FourierTransform& wave : waves_) {
       const std::span<Complex> values = wave.get_row(row);
       for (size_t column = 0; column < values.size(); ++column) values[column] *= row_values_[column];
     }
-    return error;
   }
 
-  void add_terms(const FrameOperands& operands, size_t mode) {
+  /// Replaces the powers in `row_values_` with the factors that turn the spectra into residuals.
+  template <PixelType kPixelType>
+  void compute_row_factors(const void* pixels, size_t row) {
+    float* __restrict values = row_values_.data();
+    float* __restrict errors = column_errors_.data();
+    const size_t width = shape_.width;
+    const float normalization = normalization_;
+#pragma omp simd
+    for (size_t column = 0; column < width; ++column) {
+      const float intensity = get_pixel_intensity(pixels, kPixelType, row * width + column);
+      const float model = std::sqrt(values[column] * normalization) + kMinimumAmplitude;
+      const float difference = intensity < 0 ? 0 : std::sqrt(intensity) - model;
+      errors[column] += difference * difference;
+      values[column] = normalization * difference / model;
+    }
+  }
+
+  LOCKSTEP_VECTOR_CLONES void add_terms(const FrameOperands& operands, size_t mode) {
     const ComplexBlock* probe = operands.probe + mode * layout_.get_block_count();
     SumBlock* probe_sums = operands.probe_sums + mode * layout_.get_block_count();
     visit_pixels(
@@ -141,6 +157,7 @@ class GeneralKernel final : public FrameKernel {
   float normalization_;  ///< Of a forward and a backward transform together.
   std::deque<FourierTransform> waves_;
   std::vector<float> row_values_;
+  std::vector<float> column_errors_;
 };
 
 }  // namespace

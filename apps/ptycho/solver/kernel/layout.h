@@ -19,25 +19,23 @@ struct alignas(64) Block {
 using ComplexBlock = Block<float>;
 using SumBlock = Block<int32_t>;
 
-/// The order of a probe mode's blocks, in which the tiled kernel reads them sequentially. A mode is padded
-/// with zeros to multiples of kBlockSize in both dimensions.
+/// A probe mode is a row-major array of blocks. Each row is padded with zeros to whole blocks.
 struct ProbeLayout {
   ProbeLayout(size_t height, size_t width)
-      : row_group_count((height + kBlockSize - 1) / kBlockSize),
-        column_group_count((width + kBlockSize - 1) / kBlockSize) {}
+      : row_count(height), row_block_count((width + kBlockSize - 1) / kBlockSize) {}
 
-  size_t get_block_count() const { return kBlockSize * row_group_count * column_group_count; }
+  size_t get_block_count() const { return row_count * row_block_count; }
   /// The pixel is element `column` % kBlockSize of this block.
   size_t get_block_index(size_t row, size_t column) const {
-    return (row % kBlockSize * column_group_count + column / kBlockSize) * row_group_count + row / kBlockSize;
+    return row * row_block_count + column / kBlockSize;
   }
   /// The index in a real array that has kBlockSize values per block.
   size_t get_pixel_index(size_t row, size_t column) const {
     return get_block_index(row, column) * kBlockSize + column % kBlockSize;
   }
 
-  size_t row_group_count;
-  size_t column_group_count;
+  size_t row_count;
+  size_t row_block_count;
 };
 
 /// A complex image in which each row of real parts is followed by its row of imaginary parts.
@@ -50,9 +48,11 @@ struct PlanarView {
   [[gnu::always_inline]] Value* get_imaginary_row(size_t row) const { return data + (2 * row + 1) * stride; }
 };
 
-/// Returns a PlanarView::stride for `width` pixels with which rows that are kBlockSize apart, the inputs of
-/// one butterfly, use different cache sets.
-constexpr size_t get_planar_stride(size_t width) { return (width + 31) / 32 * 32 + 2; }
+/// Returns a PlanarView::stride for `width` pixels: an odd number of cache lines, so that the rows of a tile
+/// are aligned and use all cache sets.
+constexpr size_t get_planar_stride(size_t width) {
+  return ((width + kBlockSize - 1) / kBlockSize | 1) * kBlockSize;
+}
 
 /// A term becomes the integer nearest to clamp(term * scale, -limit, limit).
 struct Quantization {

@@ -45,11 +45,50 @@ struct ArrayStore {
   ComplexVector* values;
 };
 
+/// Evaluates the transform's sums directly. Outputs k and kSize - k share their cosine and sine terms.
+template <Direction kDirection, size_t kSize, typename Load, typename Store>
+void transform_odd_size(Load load, Store store) {
+  constexpr size_t kPairCount = kSize / 2;
+  const ComplexVector first = load(0);
+  ComplexVector total = first;
+  ComplexVector sums[kPairCount];
+  ComplexVector differences[kPairCount];
+  unroll_loop<kPairCount>([&](size_t pair) {
+    const ComplexVector lower = load(pair + 1);
+    const ComplexVector upper = load(kSize - 1 - pair);
+    sums[pair] = {lower.real + upper.real, lower.imaginary + upper.imaginary};
+    differences[pair] = {lower.real - upper.real, lower.imaginary - upper.imaginary};
+    total = {total.real + sums[pair].real, total.imaginary + sums[pair].imaginary};
+  });
+  store(0, total);
+  unroll_loop<kPairCount>([&](auto output_pair) {
+    constexpr size_t kIndex = decltype(output_pair)::value + 1;
+    constexpr double kAngle = int{kDirection} * 2 * std::numbers::pi * kIndex / kSize;
+    ComplexVector cosines = first;
+    ComplexVector sines{};
+    unroll_loop<kPairCount>([&](size_t pair) {
+      const auto add_term = [](const ComplexVector& value, double factor, ComplexVector& sum) {
+        const FloatVector factors = broadcast_value(static_cast<float>(factor));
+        sum = {multiply_add(value.real, factors, sum.real),
+               multiply_add(value.imaginary, factors, sum.imaginary)};
+      };
+      const double angle = kAngle * static_cast<double>(pair + 1);
+      add_term(sums[pair], __builtin_cos(angle), cosines);
+      add_term(differences[pair], __builtin_sin(angle), sines);
+    });
+    store(kIndex, {cosines.real - sines.imaginary, cosines.imaginary + sines.real});
+    store(kSize - kIndex, {cosines.real + sines.imaginary, cosines.imaginary - sines.real});
+  });
+}
+
 /// Transforms the values `load(index)` and calls `store(index, value)`, after the last load.
 template <Direction kDirection, size_t kSize, size_t kStride = 1, typename Load, typename Store>
 void transform_values(Load load, Store store, size_t first_index = 0) {
   if constexpr (kSize == 2) {
     compute_butterfly<kDirection, 2, 0>(load(first_index), load(first_index + kStride), store);
+  } else if constexpr (kSize % 2 == 1) {
+    transform_odd_size<kDirection, kSize>([&](size_t index) { return load(first_index + index * kStride); },
+                                          store);
   } else {
     ComplexVector even[kSize / 2];
     ComplexVector odd[kSize / 2];

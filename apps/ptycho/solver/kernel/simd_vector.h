@@ -48,6 +48,9 @@ inline IntegerVector load_counts(const uint16_t* counts) {
   return IntegerVector(
       _mm512_maskz_cvtepu16_epi32(0xFFFF, _mm256_loadu_si256(reinterpret_cast<const __m256i*>(counts))));
 }
+inline bool are_all_below(FloatVector values, float limit) {
+  return _mm512_cmp_ps_mask(values, broadcast_value(limit), _CMP_NLT_UQ) == 0;
+}
 #else
 inline FloatVector broadcast_value(float value) { return _mm256_set1_ps(value); }
 inline FloatVector multiply_add(FloatVector left, FloatVector right, FloatVector addend) {
@@ -58,6 +61,9 @@ inline IntegerVector round_clamped(FloatVector values, FloatVector limit) {
 }
 inline IntegerVector load_counts(const uint16_t* counts) {
   return IntegerVector(_mm256_cvtepu16_epi32(_mm_loadu_si128(reinterpret_cast<const __m128i*>(counts))));
+}
+inline bool are_all_below(FloatVector values, float limit) {
+  return _mm256_movemask_ps(_mm256_cmp_ps(values, broadcast_value(limit), _CMP_NLT_UQ)) == 0;
 }
 #endif
 

@@ -6,7 +6,7 @@
 //   2. The horizontal pass combines a band's columns that are 16 apart. It leaves independent 16 x 16 tiles.
 //   3. Each tile is transformed, modified and transformed back, and steps 2 and 1 are reversed.
 // A band stays in the L1 cache from step 2 to its reversal, only step 3 moves data between SIMD lanes, the
-// spectrum is never sorted, and all pointwise work is fused into the loads and stores of these passes.
+// spectrum is never sorted, and all pointwise work is done while its operands are in the cache.
 #pragma once
 
 #include "ptycho/solver/kernel/simd_transform.h"
@@ -20,57 +20,49 @@ constexpr float kMinimumPower = 1e-12f;
 constexpr size_t kPrefetchDistancePixels = 2 * kBlockSize * kBlockSize;
 
 /// Calls `function` with `radix` as a std::integral_constant.
-template <size_t kRadix = kMinimumRadix, typename Function>
+template <size_t kIndex = 0, typename Function>
 void dispatch_radix(size_t radix, Function function) {
-  if (radix == kRadix) return function(std::integral_constant<size_t, kRadix>());
-  if constexpr (kRadix < kMaximumRadix) dispatch_radix<2 * kRadix>(radix, function);
+  if (radix == kRadices[kIndex]) return function(std::integral_constant<size_t, kRadices[kIndex]>());
+  if constexpr (kIndex + 1 < std::extent_v<decltype(kRadices)>) dispatch_radix<kIndex + 1>(radix, function);
 }
 
-/// Identifies kLaneCount consecutive pixels of a frame.
-struct PixelGroup {
-  size_t row;
-  size_t column;
-  size_t block_index;  ///< In ProbeLayout.
-  size_t first_lane;
-};
-
-/// Forward, transforms the values `access(pixels)` into `wave`. Backward, transforms `wave` and calls
-/// `access(pixels, values)`.
-template <Direction kDirection, size_t kRadix, typename Access>
-[[gnu::flatten, gnu::noinline]] void run_vertical_pass(const TiledPlan plan, ComplexBlock* wave,
-                                                       Access access) {
-  for (size_t row = 0; row < kBlockSize; ++row) {
-    for (size_t column = 0; column < plan.horizontal_radix * kBlockSize; column += kLaneCount) {
-      const size_t lane = column % kBlockSize;
-      const size_t first_block = (row * plan.horizontal_radix + column / kBlockSize) * kRadix;
-      ComplexBlock* blocks = wave + row * plan.row_stride + column / kBlockSize;
-      const auto get_pixels = [&](size_t index) {
-        return PixelGroup{row + index * kBlockSize, column, first_block + index, lane};
-      };
-      const auto get_twiddle = [&](size_t band) { return broadcast_lane(plan.vertical_twiddles[band], row); };
-      if constexpr (kDirection == kForward) {
-        transform_values<kForward, kRadix>([&](size_t index) { return access(get_pixels(index)); },
-                                           [&](size_t band, const ComplexVector& value) {
-                                             store_lanes(band == 0 ? value : value * get_twiddle(band),
-                                                         blocks[band * plan.band_stride], lane);
-                                           });
-      } else {
-        transform_values<kBackward, kRadix>(
-            [&](size_t band) {
-              const ComplexVector value = load_lanes(blocks[band * plan.band_stride], lane);
-              return band == 0 ? value : multiply_conjugate(value, get_twiddle(band));
-            },
-            [&](size_t index, const ComplexVector& value) { access(get_pixels(index), value); });
-      }
-    }
+/// Transforms row `row` of all bands in place.
+template <Direction kDirection, size_t kRadix>
+[[gnu::flatten, gnu::noinline]] void run_vertical_pass(const TiledPlan plan, ComplexBlock* wave, size_t row) {
+  const auto get_twiddle = [&](size_t band) { return broadcast_lane(plan.vertical_twiddles[band], row); };
+  ComplexBlock* const first_block = wave + row * plan.row_stride;
+  for (size_t column = 0; column < plan.horizontal_radix * kBlockSize; column += kLaneCount) {
+    ComplexBlock* blocks = first_block + column / kBlockSize;
+    const size_t lane = column % kBlockSize;
+    transform_values<kDirection, kRadix>(
+        [&](size_t band) {
+          const ComplexVector value = load_lanes(blocks[band * plan.band_stride], lane);
+          return kDirection == kForward || band == 0 ? value : multiply_conjugate(value, get_twiddle(band));
+        },
+        [&](size_t band, const ComplexVector& value) {
+          const bool has_twiddle = kDirection == kForward && band != 0;
+          store_lanes(has_twiddle ? value * get_twiddle(band) : value, blocks[band * plan.band_stride], lane);
+        });
   }
 }
 
-template <Direction kDirection, typename Access>
-void transform_vertically(const TiledPlan& plan, size_t mode, Access access) {
-  dispatch_radix(plan.vertical_radix, [&](auto radix) {
-    run_vertical_pass<kDirection, decltype(radix)::value>(plan, plan.waves + mode * plan.mode_stride, access);
-  });
+/// Calls `access_row(row, blocks)` for each row of the frame: forward to fill it before the transform, and
+/// backward to read it afterwards. Whole rows make few memory streams, which the CPU can prefetch.
+template <Direction kDirection, typename AccessRow>
+void transform_vertically(const TiledPlan& plan, size_t mode, AccessRow access_row) {
+  ComplexBlock* wave = plan.waves + mode * plan.mode_stride;
+  for (size_t row = 0; row < kBlockSize; ++row) {
+    const auto access_rows = [&] {
+      for (size_t band = 0; band < plan.vertical_radix; ++band) {
+        access_row(band * kBlockSize + row, wave + band * plan.band_stride + row * plan.row_stride);
+      }
+    };
+    if constexpr (kDirection == kForward) access_rows();
+    dispatch_radix(plan.vertical_radix, [&](auto radix) {
+      run_vertical_pass<kDirection, decltype(radix)::value>(plan, wave, row);
+    });
+    if constexpr (kDirection == kBackward) access_rows();
+  }
 }
 
 template <Direction kDirection, size_t kRadix>
@@ -188,9 +180,18 @@ class ModulusProjection {
   float measurement_factor_;
 };
 
-inline ComplexVector load_pixels(PlanarView<const float> image, const PixelGroup& pixels) {
-  return {load_vector<FloatVector>(image.get_real_row(pixels.row) + pixels.column),
-          load_vector<FloatVector>(image.get_imaginary_row(pixels.row) + pixels.column)};
+/// Calls `visit(block_index, first_lane, column)` for each vector of a row.
+template <typename Visitor>
+void visit_row_vectors(size_t block_count, Visitor visit) {
+  for (size_t block = 0; block < block_count; ++block) {
+    unroll_loop<kBlockSize / kLaneCount>(
+        [&](size_t index) { visit(block, index * kLaneCount, block * kBlockSize + index * kLaneCount); });
+  }
+}
+
+inline ComplexVector load_pixels(PlanarView<const float> image, size_t row, size_t column) {
+  return {load_vector<FloatVector>(image.get_real_row(row) + column),
+          load_vector<FloatVector>(image.get_imaginary_row(row) + column)};
 }
 
 inline void add_quantized(const ComplexVector& terms, float limit, int32_t* real_sums,
@@ -201,32 +202,46 @@ inline void add_quantized(const ComplexVector& terms, float limit, int32_t* real
                imaginary_sums);
 }
 
+/// The first pass.
+[[gnu::flatten, gnu::noinline]] inline void load_exit_wave(const TiledPlan plan,
+                                                           PlanarView<const float> object, size_t mode,
+                                                           const ComplexBlock* probe) {
+  transform_vertically<kForward>(plan, mode, [&](size_t row, ComplexBlock* wave) {
+    const ComplexBlock* probe_row = probe + row * plan.horizontal_radix;
+    visit_row_vectors(plan.horizontal_radix, [&](size_t block, size_t lane, size_t column) {
+      store_lanes(load_pixels(object, row, column) * load_lanes(probe_row[block], lane), wave[block], lane);
+    });
+  });
+}
+
 /// The last pass. The residuals in plan.waves already have the probe's quantization scale.
-inline void add_mode_terms(const TiledPlan& plan, const FrameOperands& operands, size_t mode,
-                           size_t first_block) {
-  const float object_scale = operands.object_quantization.scale / operands.probe_quantization.scale;
-  const ComplexBlock* probe = operands.probe + first_block;
-  SumBlock* probe_sums = operands.probe_sums + first_block;
-  transform_vertically<kBackward>(plan, mode, [=](const PixelGroup& pixels, const ComplexVector& residual) {
-    const size_t lane = pixels.first_lane;
-    SumBlock& sums = probe_sums[pixels.block_index];
-    add_quantized(multiply_conjugate(residual, load_pixels(operands.object, pixels)),
-                  operands.probe_quantization.limit, sums.real + lane, sums.imaginary + lane);
-    add_quantized(multiply_conjugate(residual * broadcast_value(object_scale),
-                                     load_lanes(probe[pixels.block_index], lane)),
-                  operands.object_quantization.limit,
-                  operands.object_sums.get_real_row(pixels.row) + pixels.column,
-                  operands.object_sums.get_imaginary_row(pixels.row) + pixels.column);
+[[gnu::flatten, gnu::noinline]] inline void add_mode_terms(const TiledPlan plan, const FrameOperands operands,
+                                                           size_t mode, size_t first_block) {
+  const FloatVector object_scale =
+      broadcast_value(operands.object_quantization.scale / operands.probe_quantization.scale);
+  transform_vertically<kBackward>(plan, mode, [&](size_t row, const ComplexBlock* residuals) {
+    const ComplexBlock* probe = operands.probe + first_block + row * plan.horizontal_radix;
+    SumBlock* probe_sums = operands.probe_sums + first_block + row * plan.horizontal_radix;
+    visit_row_vectors(plan.horizontal_radix, [&](size_t block, size_t lane, size_t column) {
+      const ComplexVector residual = load_lanes(residuals[block], lane);
+      add_quantized(multiply_conjugate(residual, load_pixels(operands.object, row, column)),
+                    operands.probe_quantization.limit, probe_sums[block].real + lane,
+                    probe_sums[block].imaginary + lane);
+      const ComplexVector terms = multiply_conjugate(residual * object_scale, load_lanes(probe[block], lane));
+      // Outside the beam, which is most of a large frame, the terms round to 0 and the sums need no access.
+      if (are_all_below(multiply_add(terms.real, terms.real, terms.imaginary * terms.imaginary), 0.25f))
+        return;
+      add_quantized(terms, operands.object_quantization.limit,
+                    operands.object_sums.get_real_row(row) + column,
+                    operands.object_sums.get_imaginary_row(row) + column);
+    });
   });
 }
 
 inline float accumulate_gradients(const TiledPlan& plan, const FrameOperands& operands) {
   const size_t block_count = plan.vertical_radix * plan.horizontal_radix * kBlockSize;
   for (size_t mode = 0; mode < plan.mode_count; ++mode) {
-    const ComplexBlock* probe = operands.probe + mode * block_count;
-    transform_vertically<kForward>(plan, mode, [probe, object = operands.object](const PixelGroup& pixels) {
-      return load_pixels(object, pixels) * load_lanes(probe[pixels.block_index], pixels.first_lane);
-    });
+    load_exit_wave(plan, operands.object, mode, operands.probe + mode * block_count);
   }
   ModulusProjection projection(static_cast<float>(block_count * kBlockSize),
                                operands.probe_quantization.scale);
@@ -250,16 +265,17 @@ inline float accumulate_gradients(const TiledPlan& plan, const FrameOperands& op
 
 inline void filter_mode(const TiledPlan& plan, const ComplexBlock* vertical_filter,
                         const ComplexBlock* horizontal_filter, ComplexBlock* mode) {
-  transform_vertically<kForward>(plan, 0, [=](const PixelGroup& pixels) {
-    return load_lanes(mode[pixels.block_index], pixels.first_lane);
+  const size_t block_count = plan.horizontal_radix;
+  transform_vertically<kForward>(plan, 0, [=](size_t row, ComplexBlock* wave) {
+    __builtin_memcpy(wave, mode + row * block_count, block_count * sizeof(ComplexBlock));
   });
   multiply_spectra(
       plan, 1, [](size_t, size_t) {},
       [=](size_t band, size_t tile, size_t row, size_t lane) {
         return load_lanes(vertical_filter[band], lane) * broadcast_lane(horizontal_filter[tile], row);
       });
-  transform_vertically<kBackward>(plan, 0, [=](const PixelGroup& pixels, const ComplexVector& values) {
-    store_lanes(values, mode[pixels.block_index], pixels.first_lane);
+  transform_vertically<kBackward>(plan, 0, [=](size_t row, const ComplexBlock* wave) {
+    __builtin_memcpy(mode + row * block_count, wave, block_count * sizeof(ComplexBlock));
   });
 }
 

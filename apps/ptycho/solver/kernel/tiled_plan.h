@@ -6,9 +6,8 @@
 
 namespace lockstep::ptycho {
 
-/// A frame's side is kBlockSize times a power of two in this range.
-inline constexpr size_t kMinimumRadix = 2;
-inline constexpr size_t kMaximumRadix = 32;
+/// A frame's side is kBlockSize times one of these. Each adds its own unrolled passes to the program.
+inline constexpr size_t kRadices[] = {2, 3, 4, 5, 6, 8, 10, 12, 16, 20, 24, 32};
 
 /// kBlockSize x kBlockSize complex values.
 struct Tile {
