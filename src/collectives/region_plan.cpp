@@ -87,27 +87,57 @@ Task allgather_runs(Group group, std::vector<TileRun>& runs) {
 class TileRouter {
  public:
   TileRouter(const Topology& topology, RegionPlan& plan)
-      : topology_(topology), plan_(plan), transfer_counts_(topology.node_count) {}
+      : topology_(topology), plan_(plan), contributors_(topology.node_count) {}
 
   void route_tiles(std::vector<TileRun>& runs) {
+    for (const TileRun& run : runs) add_contribution(run);
     std::ranges::stable_sort(runs, {}, &TileRun::first_tile_index);
     auto next_run = runs.begin();
     for (uint32_t index = 0; next_run != runs.end() || !users_.empty();) {
       if (users_.empty()) index = next_run->first_tile_index;
       for (; next_run != runs.end() && next_run->first_tile_index == index; ++next_run)
         users_.push_back(*next_run);
-      route_tile();
+      route_tile(index);
       ++index;
       std::erase_if(users_, [&](const TileRun& run) { return run.end_tile_index == index; });
     }
   }
 
  private:
-  /// The owner is a contributor. On one host it is the lowest, so that two nodes exchange one message in each
-  /// direction. Between hosts it is the one with the fewest transfers so far, which balances the links.
-  std::optional<uint32_t> select_owner() const {
-    const auto get_cost = [this](uint32_t node) {
-      return std::pair(topology_.is_single_host ? 0 : transfer_counts_[node], node);
+  struct Contributor {
+    uint64_t tile_count = 0;
+    uint64_t row_sum = 0;  ///< Of the contributed tiles' locations, like `column_sum`.
+    uint64_t column_sum = 0;
+    uint64_t transfer_count = 0;  ///< For the tiles that it owns so far.
+
+    int64_t get_squared_distance(TileLocation location) const {
+      const auto rows = static_cast<int64_t>(row_sum / tile_count - location.row);
+      const auto columns = static_cast<int64_t>(column_sum / tile_count - location.column);
+      return rows * rows + columns * columns;
+    }
+  };
+
+  void add_contribution(const TileRun& run) {
+    Contributor& contributor = contributors_[run.node];
+    for (uint32_t index = run.first_tile_index; run.is_contributed && index < run.end_tile_index; ++index) {
+      const TileLocation location = plan_.regions.grid.locate_tile(index);
+      ++contributor.tile_count;
+      contributor.row_sum += location.row;
+      contributor.column_sum += location.column;
+    }
+  }
+
+  /// The owner is a contributor. On one host it is the lowest, which needs the fewest messages. Between hosts
+  /// the busiest link matters too. There it is the one with the nearest centroid, so that a node has few
+  /// peers, unless its transfers exceed its contributed tiles by a quarter. See journal/region-owners.md.
+  std::optional<uint32_t> select_owner(uint32_t tile_index) const {
+    const TileLocation location = plan_.regions.grid.locate_tile(tile_index);
+    const auto get_cost = [&](uint32_t node) -> std::tuple<uint64_t, int64_t, uint32_t> {
+      if (topology_.is_single_host) return {0, 0, node};
+      const Contributor& contributor = contributors_[node];
+      const bool is_overloaded = 4 * contributor.transfer_count > 5 * contributor.tile_count;
+      return {is_overloaded ? contributor.transfer_count : 0, contributor.get_squared_distance(location),
+              node};
     };
     std::optional<uint32_t> owner;
     for (const TileRun& user : users_) {
@@ -116,13 +146,13 @@ class TileRouter {
     return owner;
   }
 
-  void route_tile() {
+  void route_tile(uint32_t tile_index) {
     const uint32_t own_node = topology_.node_index;
     const bool is_used = std::ranges::find(users_, own_node, &TileRun::node) != users_.end();
     NodeTile* tile = is_used ? &plan_.tiles[next_tile_index_++] : nullptr;
     if (std::ranges::none_of(users_, &TileRun::is_needed)) return;
-    const std::optional<uint32_t> owner = select_owner();
-    if (owner) transfer_counts_[*owner] += users_.size() - 1;
+    const std::optional<uint32_t> owner = select_owner(tile_index);
+    if (owner) contributors_[*owner].transfer_count += users_.size() - 1;
     if (!tile) return;
     if (owner && owner != own_node) {
       if (!tile->contributed.empty()) plan_.outgoing_terms[*owner].push_back(tile);
@@ -141,7 +171,7 @@ class TileRouter {
 
   const Topology& topology_;
   RegionPlan& plan_;
-  std::vector<uint64_t> transfer_counts_;  ///< For each node, over the tiles that it owns.
+  std::vector<Contributor> contributors_;  ///< For each node.
   std::vector<TileRun> users_;             ///< The runs that contain the current tile.
   size_t next_tile_index_ = 0;             ///< In `plan_.tiles`.
 };

@@ -113,12 +113,18 @@ uint32_t TileGrid::get_tile_index(size_t array_index, int64_t row, int64_t colum
                                column / array.tile_size);
 }
 
-TileShape TileGrid::get_shape(uint32_t tile_index) const {
+TileLocation TileGrid::locate_tile(uint32_t tile_index) const {
   const auto first_index = std::ranges::upper_bound(first_tile_indices_, tile_index) - 1;
-  const RegionDeclaration& array = arrays_[first_index - first_tile_indices_.begin()];
+  const size_t array_index = first_index - first_tile_indices_.begin();
+  const RegionDeclaration& array = arrays_[array_index];
+  return {array_index, (tile_index - *first_index) / get_tile_column_count(array) * array.tile_size,
+          (tile_index - *first_index) % get_tile_column_count(array) * array.tile_size};
+}
+
+TileShape TileGrid::get_shape(uint32_t tile_index) const {
+  const auto [array_index, row, column] = locate_tile(tile_index);
+  const RegionDeclaration& array = arrays_[array_index];
   const size_t tile_size = array.tile_size;
-  const size_t row = (tile_index - *first_index) / get_tile_column_count(array) * tile_size;
-  const size_t column = (tile_index - *first_index) % get_tile_column_count(array) * tile_size;
   return {
       std::min(tile_size, array.row_count - row),
       std::min(tile_size, array.column_count - column) * get_element_size(array.type) * array.channel_count,

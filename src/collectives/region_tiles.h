@@ -14,6 +14,13 @@ struct TileShape {
   DataType type;
 };
 
+/// A tile's first element.
+struct TileLocation {
+  size_t array_index;
+  size_t row;
+  size_t column;
+};
+
 /// Numbers the tiles of a plan's arrays: array by array, and row by row.
 class TileGrid {
  public:
@@ -22,6 +29,7 @@ class TileGrid {
   uint64_t get_digest() const;
   uint32_t get_tile_index(size_t array_index, int64_t row, int64_t column) const;
   TileShape get_shape(uint32_t tile_index) const;
+  TileLocation locate_tile(uint32_t tile_index) const;
 
  private:
   std::vector<RegionDeclaration> arrays_;  ///< Without patches.

@@ -131,6 +131,23 @@ TEST_P(RegionAllreduceTest, CountsANodeBufferOnceAndRepeatsInCallOrder) {
   }));
 }
 
+TEST_P(RegionAllreduceTest, CompletesWhileBackgroundProgressIsSwitchedOffAndOn) {
+  EXPECT_OK(run_gang(GetParam(), [](Communicator& communicator) -> Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer,
+                              communicator.allocate_node_buffer(4 * sizeof(uint32_t)));
+    for (size_t round = 0; round < 4; ++round) {
+      const std::span<uint32_t> values = buffer.as_span<uint32_t>().subspan(round, 1);
+      if (communicator.local_rank() == 0) values[0] = 1;
+      communicator.set_background_progress(round % 2 == 1);
+      Request request = communicator.start_node_allreduce(values);
+      communicator.set_background_progress(round / 2 == 1);
+      LOCKSTEP_RETURN_IF_ERROR(request.wait());
+      EXPECT_EQ(values[0], communicator.node_count());
+    }
+    return {};
+  }));
+}
+
 TEST_P(RegionAllreduceTest, OverlapsTheMostNodeAllreducesWithACollective) {
   EXPECT_OK(run_gang(GetParam(), [](Communicator& communicator) -> Status {
     for (int round = 0; round < 3; ++round) {
