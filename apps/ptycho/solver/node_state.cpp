@@ -13,6 +13,11 @@ constexpr float kMaximumRelativeTerm = 2;
 /// rounding errors of a sum stay at a tenth of its noise. See journal/integer-packing.md.
 constexpr float kRelativeStep = 0.25f;
 
+/// The modes share the residual, and each one's terms are rounded separately.
+float get_residual_step(const NodeState& state) {
+  return kRelativeStep * state.scalars->residual_amplitude / std::sqrt(static_cast<float>(state.mode_count));
+}
+
 }  // namespace
 
 Quantization make_quantization(float maximum_term, uint64_t term_count, float minimum_step) {
@@ -26,12 +31,12 @@ Quantization NodeState::get_object_quantization() const {
       static_cast<float>(std::sqrt(frames.scan.mean_frame_intensity / frames.scan.frame_shape.pixel_count()));
   return make_quantization(kMaximumRelativeTerm * scalars->peak_intensity,
                            uint64_t{region.maximum_overlap} * mode_count,
-                           kRelativeStep * scalars->residual_amplitude * probe_amplitude);
+                           get_residual_step(*this) * probe_amplitude);
 }
 
 Quantization NodeState::get_probe_quantization() const {
   return make_quantization(kMaximumRelativeTerm * std::sqrt(scalars->peak_intensity), frames.scan.frame_count,
-                           kRelativeStep * scalars->residual_amplitude);
+                           get_residual_step(*this));
 }
 
 Request NodeState::start_object_allreduce(Communicator& communicator) const {

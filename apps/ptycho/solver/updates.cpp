@@ -10,6 +10,9 @@ namespace {
 
 /// The preconditioners are replaced when this fraction of the probe's intensity has changed.
 constexpr float kMaximumIlluminationChange = 0.1;
+/// Where a frame is dark, every mode has curvature 1, and a step that is one round late diverges above
+/// about 2.2.
+constexpr double kMaximumModeStepFactor = 2;
 constexpr float kProbeMomentum = 0.95f;
 /// The fraction of each step that also enters the velocity. With the whole step, as in the heavy-ball method,
 /// the object and the probe oscillate against each other (journal/solver-step-rule.md).
@@ -56,6 +59,24 @@ LOCKSTEP_VECTOR_CLONES float compute_probe_intensity(const NodeState& state) {
     std::ranges::copy(intensities, &state.probe_intensity[block * kBlockSize]);
   }
   return std::ranges::max(maxima);
+}
+
+/// The error's curvature for a mode is proportional to its share of the intensity, so a weak mode needs a
+/// longer step. Where its far field dominates, the curvature is higher, which the square root allows for.
+std::vector<float> compute_mode_step_factors(const NodeState& state) {
+  if (state.mode_count == 1) return {1};
+  const size_t block_count = state.get_probe_layout().get_block_count();
+  std::vector<double> intensities;
+  for (size_t mode = 0; mode < state.mode_count; ++mode) {
+    const std::span<const ComplexBlock> blocks = state.probe.subspan(mode * block_count, block_count);
+    intensities.push_back(compute_inner_product(blocks, blocks));
+  }
+  const double maximum = std::ranges::max(intensities);
+  std::vector<float> factors(intensities.size());
+  std::ranges::transform(intensities, factors.begin(), [&](double intensity) {
+    return static_cast<float>(std::fmin(kMaximumModeStepFactor, std::sqrt(maximum / intensity)));
+  });
+  return factors;
 }
 
 /// Calls `visit(intensity, illumination, lane)` for each pixel of the probe.
@@ -120,16 +141,19 @@ LOCKSTEP_VECTOR_CLONES void update_object_patch(const NodeState& state, const Re
 LOCKSTEP_VECTOR_CLONES void update_probe(const NodeState& state, std::span<const SumBlock> gradient,
                                          float scale) {
   const size_t block_count = state.get_probe_layout().get_block_count();
-  for (size_t first_block = 0; first_block < gradient.size(); first_block += block_count) {
+  const std::vector<float> factors = compute_mode_step_factors(state);
+  for (size_t mode = 0; mode < state.mode_count; ++mode) {
+    const size_t first_block = mode * block_count;
+    const float inverse_scale = factors[mode] / scale;
     for (size_t block = 0; block < block_count; ++block) {
       const float* step_sizes = &state.probe_step_sizes[block * kBlockSize];
       ComplexBlock& values = state.probe[first_block + block];
       ComplexBlock& velocities = state.probe_velocity[first_block + block];
       const SumBlock& sums = gradient[first_block + block];
-      add_steps_with_momentum(values.real, velocities.real, kProbeMomentum, sums.real, step_sizes, 1 / scale,
-                              kBlockSize);
+      add_steps_with_momentum(values.real, velocities.real, kProbeMomentum, sums.real, step_sizes,
+                              inverse_scale, kBlockSize);
       add_steps_with_momentum(values.imaginary, velocities.imaginary, kProbeMomentum, sums.imaginary,
-                              step_sizes, 1 / scale, kBlockSize);
+                              step_sizes, inverse_scale, kBlockSize);
     }
   }
 }
