@@ -71,6 +71,12 @@ TEST_F(SolverTest, ConvergesFasterWithMomentum) {
             0.8 * get_image_error(run_gang({2}, {.round_count = 80}).value()));
 }
 
+TEST_F(SolverTest, StaysStableWithMoreProbeModesThanTheBeamHas) {
+  simulate_scan(120, 32, 110);
+  const double single_mode_error = run_gang({1}, {}).value().error;
+  EXPECT_LT(run_gang({1}, {.probe_mode_count = 3}).value().error, 1.05 * single_mode_error);
+}
+
 TEST_F(SolverTest, CorrectsAWrongPosition) {
   simulate_scan(64, 128, 230);
   constexpr uint64_t kFrameIndex = 27;
@@ -97,6 +103,16 @@ TEST_F(SolverTest, AcceptsNodesAndRanksWithoutFrames) {
     const SolverResult expected = run_gang({1}, parameters).value();
     EXPECT_LT(expected.error, 1e-6);
     EXPECT_TRUE(are_identical(run_gang({2, 1, 3, 1, 2}, parameters).value(), expected));
+  }
+}
+
+TEST_F(SolverTest, GivesTheSameBitsWhenInteriorFramesOverlapTheAllreduce) {
+  simulate_scan(1200, 32, 320);
+  const SolverParameters parameters{.round_count = 25, .checkpoint_interval = 4};
+  const SolverResult expected = run_gang({1}, parameters).value();
+  for (const Placement& placement : {Placement{3, 3}, {1, 2, 1}}) {
+    EXPECT_TRUE(are_identical(run_gang(placement, parameters).value(), expected))
+        << placement.size() << " nodes";
   }
 }
 

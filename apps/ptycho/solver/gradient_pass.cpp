@@ -2,8 +2,8 @@
 
 #include <numeric>
 
-#include "lockstep/core_count.h"
 #include "lockstep/vector_clones.h"
+#include "ptycho/solver/node_cores.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -21,13 +21,6 @@ LOCKSTEP_VECTOR_CLONES void move_sums(int32_t* __restrict source, int32_t* __res
 bool is_validation_frame(const Rectangle& area) {
   constexpr uint64_t kHashFactor = 0x9E37'79B9'7F4A'7C15;
   return (area.row * kHashFactor + area.column) * kHashFactor >> 62 == 0;
-}
-
-/// Collective over the node. Returns its share of the cores that its ranks may use, rounded up.
-Result<size_t> compute_node_core_count(Communicator& communicator) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<size_t> offsets,
-                            compute_node_offsets(communicator, count_usable_cores()));
-  return (offsets.back() + communicator.host_rank_count() - 1) / communicator.host_rank_count();
 }
 
 }  // namespace

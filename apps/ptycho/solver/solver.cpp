@@ -1,5 +1,6 @@
 #include "ptycho/solver/solver.h"
 
+#include "ptycho/solver/node_cores.h"
 #include "ptycho/solver/previews.h"
 #include "ptycho/solver/starting_point.h"
 
@@ -7,6 +8,9 @@ namespace lockstep::ptycho {
 namespace {
 
 constexpr uint32_t kPreviewInterval = 25;
+/// The rounds that a preview's allreduce overlaps. A round starts up to 5 allreduces, and the engine allows
+/// 64 after one that has not been waited for.
+constexpr uint32_t kPreviewDelay = 5;
 
 /// Attributes all elapsed time to named phases.
 class PhaseTimer {
@@ -45,6 +49,8 @@ Result<double> run_rounds(Gang& gang, const NodeState& state, Reconstruction& re
     if (gang.rank() == 0 && round >= 2)
       report_progress(gang, state, reconstruction, state.error_history[round - 2]);
     if (round > 0 && round % kPreviewInterval == 0) LOCKSTEP_RETURN_IF_ERROR(previews.update_previews());
+    if (round % kPreviewInterval == kPreviewDelay)
+      LOCKSTEP_RETURN_IF_ERROR(previews.publish_pending_previews());
     LOCKSTEP_RETURN_IF_ERROR(reconstruction.compute_gradients());
     if (checkpoint_interval > 0 && round % checkpoint_interval == 0 && round > gang.restored_round()) {
       LOCKSTEP_RETURN_IF_ERROR(reconstruction.prepare_checkpoint());
@@ -117,6 +123,7 @@ Status run_solver(Gang& gang) {
                                                                        std::move(frames), mode_count));
   LOCKSTEP_ASSIGN_OR_RETURN(Reconstruction reconstruction, Reconstruction::create(gang, state));
   LOCKSTEP_RETURN_IF_ERROR(initialize_reconstruction(gang, state, given, reconstruction));
+  bind_to_node_core(gang.communicator());
   timer.end_phase("setup");
 
   LOCKSTEP_ASSIGN_OR_RETURN(const double error, run_rounds(gang, state, reconstruction, timer));
