@@ -44,7 +44,8 @@ struct CoordinatorOptions {
   /// Replaces worker_timeout and minimum_recovery_duration in that case.
   Duration correlated_worker_timeout = std::chrono::seconds(8);
   /// A leader that hears none of its workers for this long resigns, because a standby may reach them.
-  Duration isolation_timeout = std::chrono::seconds(4);
+  /// By then, the workers have left it.
+  Duration isolation_timeout = std::chrono::milliseconds(3700);
   /// A new leader schedules once all known workers have reported. If some are missing, it waits at least the
   /// minimum, and up to the maximum while registrations keep arriving.
   Duration minimum_recovery_duration = std::chrono::seconds(3);

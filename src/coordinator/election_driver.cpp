@@ -36,6 +36,8 @@ ElectionDriver::ElectionDriver(EventLoop& loop, MetadataStore& store, std::strin
 
 void ElectionDriver::resign(std::string_view reason) {
   ++resignation_count_;
+  if (const std::optional<Revision> epoch = election_.get_epoch())
+    store_.execute_transaction(make_resignation(*epoch), [](const TransactionResult&) {});
   election_ = LeaderElection(options_);
   if (poll_count_without_answer_ * kPollInterval <= kStoreTimeout)
     abstention_end_time_ =

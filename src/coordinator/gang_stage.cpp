@@ -19,7 +19,8 @@ uint32_t get_output_partition_count(const proto::Stage& spec) {
 GangStage::GangStage(const StageDefinition& definition)
     : StageController(definition, get_output_partition_count(definition.spec)),
       launch_timeout_(context_.clock),
-      retry_delay_(context_.clock) {
+      retry_delay_(context_.clock),
+      release_wait_(context_.clock) {
   output_.set_fragment_count(1, /*is_final=*/true);
 }
 
@@ -62,7 +63,7 @@ void GangStage::request_slots() {
                            (!last_commit_ || last_commit_->is_readable());
   if (!is_readable || ready_time_ == 0) ready_time_ = is_readable ? context_.clock.get_unix_time() : 0;
   GangRequest request{.rank_count = spec_.process_count(),
-                      .is_ready = is_readable && !retry_delay_.is_pending(),
+                      .is_ready = is_readable && !retry_delay_.is_pending() && !release_wait_.is_pending(),
                       .reserves_slots = (spec_.reserves_slots() && !owner_.is_waiting_for_lost_data()) ||
                                         (is_retry && is_readable),
                       .is_retry = is_retry};
@@ -227,6 +228,7 @@ void GangStage::handle_released(AttemptId attempt_id, WorkerId worker_id) {
         make_infrastructure_failure({ErrorCode::kAborted, "all ranks ended without an output commit"}));
   }
   processes.release_time = context_.clock.get_unix_time();
+  if (attempt_id.value == get_last_attempt().attempt_id()) release_wait_.cancel();
   request_plan();
 }
 

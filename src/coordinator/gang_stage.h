@@ -82,6 +82,7 @@ class GangStage final : public StageController {
   AllocationId allocation_id_;
   ScheduledCall launch_timeout_;
   ScheduledCall retry_delay_;
+  ScheduledCall release_wait_;  ///< Pending while a retry waits for the exit of the previous ranks.
   uint32_t failure_count_since_commit_ = 0;
   ErrorCode last_failure_code_ = ErrorCode::kAborted;
   WorkerId last_suspect_;  ///< Of the last infrastructure failure.

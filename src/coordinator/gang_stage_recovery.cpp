@@ -5,6 +5,9 @@
 namespace lockstep::coordinator {
 namespace {
 
+// Exiting ranks have a low priority, so launching their successors would delay the release of their memory.
+constexpr Duration kMaximumReleaseWait = std::chrono::milliseconds(250);
+
 std::optional<uint32_t> find_first_rank(const proto::AttemptRecord& attempt, uint32_t worker_id) {
   uint32_t rank = 0;
   for (int index = 0; index < attempt.node_worker_ids_size(); ++index) {
@@ -73,6 +76,7 @@ void GangStage::discard_stale_work() {
 void GangStage::stop_processes(const Status& cause) {
   if (has_active_attempt()) fence_attempt(truncate_failure(make_infrastructure_failure(cause)));
   retry_delay_.cancel();
+  release_wait_.cancel();
 }
 
 void GangStage::fail_attempt(const proto::Failure& failure) {
@@ -88,6 +92,9 @@ void GangStage::fail_attempt(const proto::Failure& failure) {
   last_failure_code_ = to_status(failure.error()).code();
   fence_attempt(failure);
   retry_delay_.start(compute_retry_delay(++failure_count_since_commit_), [this] { request_plan(); });
+  if (!failure.has_suspect_worker_id() &&
+      !processes_.at({get_last_attempt().attempt_id()}).unreleased_workers.empty())
+    release_wait_.start(kMaximumReleaseWait, [this] { request_plan(); });
   request_plan();
 }
 
@@ -115,6 +122,7 @@ void GangStage::mark_suspects(const proto::Failure& failure) {
   const TimePoint now = context_.clock.get_time();
   const bool has_suspect = context_.membership.is_known(suspect);
   if (has_suspect) context_.scheduler.mark_worker_suspect(suspect, now);
+  if (has_suspect && suspect == reporter) context_.membership.mark_worker_isolated(suspect);
   // If the leader still hears both workers, either may be the one that is cut off from its peers.
   const bool is_link_failure = has_suspect && context_.membership.is_live(suspect);
   const bool is_repetition = reporter == last_reporter_ || reporter == last_suspect_;

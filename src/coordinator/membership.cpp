@@ -6,6 +6,7 @@ namespace lockstep::coordinator {
 namespace {
 
 constexpr Duration kMinimumAnswerInterval = std::chrono::milliseconds(700);
+constexpr Duration kIsolationDuration = std::chrono::seconds(10);
 constexpr Duration kCongestionDuration = std::chrono::seconds(60);
 constexpr size_t kPositionHolderCount = 3;
 constexpr uint32_t kMaximumSlotCount = 65'536;
@@ -116,12 +117,22 @@ void Membership::mark_worker_lost(WorkerId worker_id) {
   writer_.put_record(make_worker_key(worker_id), worker.record);
 }
 
+void Membership::mark_worker_isolated(WorkerId worker_id) {
+  Worker& worker = workers_.at(worker_id);
+  worker.isolation_end_time = clock_.get_active_time() + kIsolationDuration;
+  update_catalog_suspicion(worker_id, worker);
+}
+
 std::vector<WorkerId> Membership::check_workers() {
   std::vector<WorkerId> suspects;
   bool has_live_worker = false;
   for (auto& [worker_id, worker] : workers_) {
     if (worker.state == State::kLost) continue;
     update_draining(worker_id, worker);
+    if (worker.isolation_end_time && clock_.get_active_time() >= *worker.isolation_end_time) {
+      worker.isolation_end_time.reset();
+      update_catalog_suspicion(worker_id, worker);
+    }
     const Duration silence = clock_.get_active_time() - worker.last_activity_time;
     if (silence >= options_.worker_suspicion_timeout) {
       set_state(worker_id, worker, State::kSuspect);
@@ -222,7 +233,11 @@ void Membership::describe_workers(proto::ClusterInfo& info) const {
 void Membership::set_state(WorkerId worker_id, Worker& worker, State state) {
   if (std::exchange(worker.state, state) == state) return;
   scheduler_.set_worker_live(worker_id, state == State::kLive);
-  catalog_.set_worker_suspect(worker_id, state != State::kLive);
+  update_catalog_suspicion(worker_id, worker);
+}
+
+void Membership::update_catalog_suspicion(WorkerId worker_id, const Worker& worker) {
+  catalog_.set_worker_suspect(worker_id, worker.state != State::kLive || worker.isolation_end_time);
 }
 
 void Membership::update_resources(WorkerId worker_id, Worker& worker) {

@@ -37,6 +37,8 @@ class Membership {
   /// Closes the worker's connection. The worker is suspect until it registers again or times out.
   void disconnect_worker(WorkerId worker_id);
   void mark_worker_lost(WorkerId worker_id);
+  /// The worker reports that it reaches no peer. For a while, readers and writers use other replicas.
+  void mark_worker_isolated(WorkerId worker_id);
   /// Updates suspicion and draining. Returns the workers that have timed out and are not yet marked lost.
   std::vector<WorkerId> check_workers();
   /// Whether all workers, or correlated_suspect_count of them, were silent within the last worker_timeout.
@@ -73,11 +75,13 @@ class Membership {
     Duration last_activity_time{};
     Duration last_answer_time{};
     Duration congestion_end_time{};  ///< Until then, a late heartbeat doubles the worker's timeout.
+    std::optional<Duration> isolation_end_time;
     bool is_draining = false;
   };
 
   bool has_timed_out(const Worker& worker) const;
   void set_state(WorkerId worker_id, Worker& worker, State state);
+  void update_catalog_suspicion(WorkerId worker_id, const Worker& worker);
   void update_resources(WorkerId worker_id, Worker& worker);
   void update_draining(WorkerId worker_id, Worker& worker);
   void close_connection(Worker& worker);

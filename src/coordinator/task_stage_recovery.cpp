@@ -81,6 +81,7 @@ void TaskStage::handle_read_failure(const Attempt& attempt, const proto::Failure
   const WorkerId suspect{failure.suspect_worker_id()};
   if (context_.membership.is_known(suspect)) {
     context_.scheduler.mark_worker_suspect(suspect, context_.clock.get_time());
+    if (suspect == attempt.worker_id) context_.membership.mark_worker_isolated(suspect);
     owner_.discard_recomputable_output(suspect);
   }
   if (++task.read_failure_count < kReadFailureLimit) return;

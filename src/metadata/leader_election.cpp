@@ -5,7 +5,7 @@
 namespace lockstep {
 namespace {
 
-// Written only by a takeover, so its revision is the epoch.
+// Written by a takeover, whose revision is the epoch, and emptied by a resignation.
 constexpr char kLeaderKey[] = "election/leader";
 constexpr char kLeaderHeartbeatKey[] = "election/heartbeat";
 // Never read. Writing it shows that the store would also have accepted the leader's heartbeat.
@@ -16,6 +16,10 @@ Revision get_revision(const std::optional<MetadataEntry>& entry) { return entry 
 }  // namespace
 
 Comparison compare_leader_epoch(Revision epoch) { return compare_revision(kLeaderKey, epoch); }
+
+Transaction make_resignation(Revision epoch) {
+  return {.comparisons = {compare_leader_epoch(epoch)}, .puts = {{kLeaderKey, ""}}, .is_urgent = true};
+}
 
 std::optional<Transaction> LeaderElection::poll_transaction(TimePoint now) {
   if (request_in_flight_ != Request::kNone) return std::nullopt;
@@ -39,7 +43,6 @@ void LeaderElection::handle_result(const TransactionResult& result) {
   const Revision heartbeat_revision = get_revision(result.reads.at(1));
   missed_heartbeat_count_ = heartbeat_revision == heartbeat_revision_ ? missed_heartbeat_count_ + 1 : 0;
   leader_name_ = result.reads[0] ? result.reads[0]->value : "";
-  leader_revision_ = leader_revision;
   heartbeat_revision_ = heartbeat_revision;
 
   if (request == Request::kTakeover && result.outcome == TransactionOutcome::kApplied) {
@@ -51,7 +54,7 @@ void LeaderElection::handle_result(const TransactionResult& result) {
 
 bool LeaderElection::should_take_over() const {
   if (epoch_ || !has_observation_) return false;
-  return leader_revision_ == 0 || leader_name_ == options_.candidate_name ||
+  return leader_name_.empty() || leader_name_ == options_.candidate_name ||
          missed_heartbeat_count_ >= options_.missed_heartbeat_limit;
 }
 

@@ -12,9 +12,12 @@ inline constexpr std::string_view kElectionKeyPrefix = "election/";
 /// Holds while the leader of `epoch` has no successor. Every write of a leader must include it.
 Comparison compare_leader_epoch(Revision epoch);
 
+/// Returns a transaction that lets a standby take over at once from the leader of `epoch`.
+Transaction make_resignation(Revision epoch);
+
 struct ElectionOptions {
-  /// Unique among the candidates and stable across restarts, such as the listening address. A candidate
-  /// that finds the leadership held by its own earlier process takes over at once.
+  /// Nonempty, unique among the candidates and stable across restarts, such as the listening address. A
+  /// candidate that finds the leadership held by its own earlier process takes over at once.
   std::string candidate_name;
   Duration heartbeat_interval = std::chrono::milliseconds(250);
   /// A standby takes over after this many of its own heartbeats have committed without one of the leader.
@@ -51,7 +54,6 @@ class LeaderElection {
   std::optional<Revision> epoch_;
   bool has_observation_ = false;
   std::string leader_name_;
-  Revision leader_revision_ = 0;
   Revision heartbeat_revision_ = 0;
   uint32_t missed_heartbeat_count_ = 0;
 };

@@ -200,6 +200,10 @@ Result<std::unique_ptr<TcpListener>> TcpListener::listen(EventLoop& loop, const 
   return std::make_unique<SocketListener>(loop, std::move(socket), address.port(), std::move(on_accepted));
 }
 
+void limit_unsent_bytes(const FileDescriptor& socket, size_t size_bytes) {
+  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(size_bytes));
+}
+
 PendingOperation connect_tcp(EventLoop& loop, const Endpoint& endpoint, Duration timeout,
                              SocketCallback on_connected) {
   return std::make_unique<ConnectOperation>(loop, endpoint, timeout, std::move(on_connected));

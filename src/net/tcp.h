@@ -21,6 +21,9 @@ class TcpListener {
   virtual uint16_t get_port() const = 0;
 };
 
+/// Bounds the unsent bytes in the kernel's buffer, so that a later urgent frame does not wait behind them.
+void limit_unsent_bytes(const FileDescriptor& socket, size_t size_bytes);
+
 /// Fails with kUnavailable, also after `timeout`.
 [[nodiscard]] PendingOperation connect_tcp(EventLoop& loop, const Endpoint& endpoint, Duration timeout,
                                            SocketCallback on_connected);

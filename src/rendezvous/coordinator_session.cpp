@@ -7,9 +7,9 @@ constexpr Duration kMinimumReconnectDelay = std::chrono::milliseconds(20);
 constexpr Duration kMaximumReconnectDelay = std::chrono::milliseconds(500);
 /// The registration timeout doubles up to this bound, so that an overloaded leader can work off its queue.
 constexpr Duration kMaximumRegistrationTimeout = std::chrono::seconds(6);
-/// A paused leader still accepts TCP connections. Skipping it for this long lets the worker reach its
-/// successor as soon as that is elected.
-constexpr Duration kSilentLeaderSkipDuration = std::chrono::seconds(1);
+/// A connection to a paused or unreachable leader fails only by timeout. Skipping it for this long lets the
+/// worker reach its successor as soon as that is elected.
+constexpr Duration kSilentLeaderSkipDuration = std::chrono::seconds(3);
 /// Ticks are not exact, and a heartbeat that is almost due must not wait for the next one.
 constexpr Duration kHeartbeatTolerance = std::chrono::milliseconds(100);
 constexpr int64_t kJitterStepCount = 256;

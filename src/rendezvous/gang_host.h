@@ -13,6 +13,8 @@ class GangHost {
   /// Queues `message` on the ordered connection to a node. The first message to a lower index connects;
   /// messages to a higher index wait for its connection. An error leads to handle_peer_disconnected.
   virtual void send_to_peer(uint32_t node_index, const proto::PeerMessage& message) = 0;
+  /// Sends a packet that the node's kernel answers. Leads to handle_probe_answered unless either is lost.
+  virtual void probe_path(uint32_t node_index) = 0;
 
   /// Creates the local ranks, which do not yet enter user code. Leads to handle_ranks_launched.
   virtual void launch_ranks() = 0;

@@ -13,7 +13,9 @@ GangMachine::GangMachine(proto::LaunchGang launch, std::shared_ptr<const proto::
       clock_(now, 2 * kGangTickInterval),
       exchange_(topology_),
       votes_(topology_),
-      peer_monitor_(topology_, launch_.attempt_number()),
+      path_monitor_(launch_),
+      peer_monitor_(topology_, path_monitor_),
+      lease_(topology_, now),
       rank_activities_(topology_.local_rank_count()),
       child_stall_reports_(topology_.children().size()) {
   launch_report_.set_attempt_id(launch_.attempt_id());
@@ -22,13 +24,12 @@ GangMachine::GangMachine(proto::LaunchGang launch, std::shared_ptr<const proto::
 
 void GangMachine::start_launch() {
   host_ = callbacks_.create_host(*this);
-  proto::PeerMessage message;
   if (topology_.is_root()) {
+    proto::PeerMessage message;
     message.mutable_data()->Swap(launch_.mutable_data());
     distribute_data(message);
   } else {
-    message.mutable_ping();
-    send_to_peer(topology_.parent(), message);
+    send_tree_ping(topology_.parent(), {});
   }
   host_->launch_ranks();
 }
@@ -65,7 +66,8 @@ void GangMachine::handle_peer_message(uint32_t node_index, proto::PeerMessage me
   peer_monitor_.record_message(node_index, message, clock_.get_active_time());
   if (message.has_abort()) return handle_failure(message.abort());
   if (message.has_commit_acknowledged()) return handle_acknowledgement(message.commit_acknowledged());
-  if (message.has_ping()) {
+  if (message.has_ping()) lease_.record_ping(node_index, message.ping());
+  if (message.has_ping() && !peer_monitor_.is_tree_neighbour(node_index)) {
     proto::PeerMessage reply;
     reply.mutable_pong();
     send_to_peer(node_index, reply);
@@ -132,7 +134,7 @@ void GangMachine::pass_start_fence() {
   message.mutable_start_ranks()->set_master_port(master_port_);
   send_to_children(message);
   if (topology_.is_root()) report_wire_up();
-  if (!definition_->program().uses_runtime()) peer_monitor_.add_all_links(launch_);
+  if (!definition_->program().uses_runtime()) peer_monitor_.add_all_links();
   host_->start_ranks(std::move(*data_));
 }
 
@@ -214,7 +216,7 @@ void GangMachine::repeat_reports() {
 
 void GangMachine::send_to_peer(uint32_t node_index, proto::PeerMessage& message) {
   message.set_attempt_id(launch_.attempt_id());
-  peer_monitor_.annotate_message(node_index, message, clock_.get_active_time());
+  peer_monitor_.annotate_message(message);
   host_->send_to_peer(node_index, message);
 }
 

@@ -5,6 +5,7 @@
 #include "common/active_clock.h"
 #include "common/identifiers.h"
 #include "rendezvous/gang_host.h"
+#include "rendezvous/gang_lease.h"
 #include "rendezvous/key_value_exchange.h"
 #include "rendezvous/peer_monitor.h"
 #include "rendezvous/stall_diagnosis.h"
@@ -54,12 +55,22 @@ class GangMachine {
   void handle_rank_finished(uint32_t local_rank, std::optional<uint64_t> collective_hash);
   /// Rank 0 has completed its first barrier.
   void handle_first_barrier(const std::map<std::string, double>& phase_seconds);
+  /// The worker has begun to connect a local rank to a rank of `node_index`.
+  void handle_link_requested(uint32_t node_index) {
+    path_monitor_.await_answer(node_index, clock_.get_active_time());
+  }
   /// A local rank has a connection to a rank of `node_index`.
-  void handle_link_opened(uint32_t node_index) { peer_monitor_.add_link(node_index); }
+  void handle_link_opened(uint32_t node_index) {
+    peer_monitor_.add_link(node_index);
+    handle_probe_answered(node_index);
+  }
   std::optional<std::string_view> find_value(std::string_view key) { return exchange_.find_value(key); }
 
   // Events from other nodes.
   void handle_peer_message(uint32_t node_index, proto::PeerMessage message);
+  void handle_probe_answered(uint32_t node_index) {
+    peer_monitor_.record_path_answer(node_index, clock_.get_active_time());
+  }
   /// `reason` has the code kAborted if the peer refused the connection because the attempt has ended.
   void handle_peer_disconnected(uint32_t node_index, const Status& reason);
 
@@ -114,11 +125,13 @@ class GangMachine {
   void handle_acknowledgement(const proto::CommitAcknowledged& acknowledgement);
 
   // gang_machine_detection.cpp
+  std::optional<proto::Failure> detect_silence() const;
   std::optional<proto::Failure> detect_failure(const StallReport& report) const;
   proto::Failure make_peer_failure(uint32_t node_index, std::string_view reason) const;
   StallReport collect_local_stalls();
   proto::RankState get_rank_state(uint32_t local_rank) const;
   void send_pings(StallReport report, bool is_node_blocked);
+  void send_tree_ping(uint32_t node_index, StallReport report);
 
   proto::LaunchGang launch_;
   std::shared_ptr<const proto::DefineStage> definition_;
@@ -138,7 +151,9 @@ class GangMachine {
   Duration commit_request_time_{};
   std::optional<Duration> vote_mismatch_time_;
 
+  PathMonitor path_monitor_;
   PeerMonitor peer_monitor_;
+  GangLease lease_;
   std::vector<RankActivity> rank_activities_;
   std::vector<StallReport> child_stall_reports_;
   std::optional<proto::Failure> failure_;  ///< Absent if the coordinator ordered the abort.

@@ -21,6 +21,7 @@ bool is_waiting_for_data(const proto::StalledRanks& group) {
 void GangMachine::handle_tick(TimePoint now) {
   if (!is_active()) return;
   clock_.advance_to(now);
+  lease_.advance_to(now);
   StallReport report = collect_local_stalls();
   const bool is_node_blocked = std::ranges::any_of(report, is_waiting_for_data);
   for (const StallReport& child_report : child_stall_reports_) {
@@ -28,6 +29,8 @@ void GangMachine::handle_tick(TimePoint now) {
   }
   if (auto failure = detect_failure(report)) return handle_failure(std::move(*failure));
   send_pings(std::move(report), is_node_blocked);
+  for (const uint32_t node_index : path_monitor_.select_paths_to_probe(clock_.get_active_time()))
+    host_->probe_path(node_index);
   if (topology_.is_root() && votes_.is_awaiting_acknowledgement() &&
       clock_.get_active_time() - commit_request_time_ >= kCommitRepeatInterval) {
     send_vote();
@@ -40,11 +43,24 @@ void GangMachine::handle_peer_disconnected(uint32_t node_index, const Status& re
   handle_failure(std::move(failure));
 }
 
-std::optional<proto::Failure> GangMachine::detect_failure(const StallReport& report) const {
-  const Duration active_time = clock_.get_active_time();
-  if (const auto node_index = peer_monitor_.find_silent_peer(active_time)) {
-    return make_peer_failure(*node_index, "heartbeat timeout");
+std::optional<proto::Failure> GangMachine::detect_silence() const {
+  if (const auto node_index = path_monitor_.find_cut_path(clock_.get_active_time())) {
+    proto::Failure failure = make_peer_failure(*node_index, "its host answers no packet");
+    if (path_monitor_.is_isolated(clock_.get_active_time()))
+      failure.set_suspect_worker_id(launch_.nodes(topology_.node_index()).address().worker_id());
+    return failure;
   }
+  if (const auto node_index = peer_monitor_.find_silent_peer(clock_.get_active_time()))
+    return make_peer_failure(*node_index, "heartbeat timeout");
+  if (!lease_.has_expired()) return std::nullopt;
+  return make_infrastructure_failure(make_error(ErrorCode::kUnavailable,
+                                                "a worker of the gang has been unreachable for {} s",
+                                                to_seconds(kGangLeaseDuration)));
+}
+
+std::optional<proto::Failure> GangMachine::detect_failure(const StallReport& report) const {
+  if (auto failure = detect_silence()) return failure;
+  const Duration active_time = clock_.get_active_time();
   // A node whose own ranks exist waits longer, so that the failure names the node that is late.
   const bool has_launched = launched_subtrees_.contains(topology_.node_index());
   if (state_ == State::kLaunching &&
@@ -108,14 +124,21 @@ proto::RankState GangMachine::get_rank_state(uint32_t local_rank) const {
 
 void GangMachine::send_pings(StallReport report, bool is_node_blocked) {
   proto::PeerMessage message;
-  proto::Ping& ping = *message.mutable_ping();
+  message.mutable_ping();
   for (const uint32_t node_index :
        peer_monitor_.select_links_to_ping(is_node_blocked, clock_.get_active_time())) {
     send_to_peer(node_index, message);
   }
-  if (topology_.is_root()) return;
+  for (const uint32_t child : topology_.children()) send_tree_ping(child, {});
+  if (!topology_.is_root()) send_tree_ping(topology_.parent(), std::move(report));
+}
+
+void GangMachine::send_tree_ping(uint32_t node_index, StallReport report) {
+  proto::PeerMessage message;
+  proto::Ping& ping = *message.mutable_ping();
   ping.mutable_stalled_ranks()->Swap(&report);
-  send_to_peer(topology_.parent(), message);
+  lease_.annotate_ping(node_index, peer_monitor_.get_link_silence(clock_.get_active_time()), ping);
+  send_to_peer(node_index, message);
 }
 
 }  // namespace lockstep

@@ -223,6 +223,12 @@ GangMachine* WorkerMachine::find_gang(AttemptId attempt_id) {
   return gang == gangs_.end() ? nullptr : &gang->second;
 }
 
+bool WorkerMachine::has_gang_peers() const {
+  return std::ranges::any_of(gangs_, [](const auto& entry) {
+    return entry.second.is_active() && entry.second.topology().node_count() > 1;
+  });
+}
+
 bool WorkerMachine::has_attempt_ended(AttemptId attempt_id) const {
   const auto gang = gangs_.find(attempt_id);
   return gang == gangs_.end() ? known_attempts_.contains(attempt_id) : !gang->second.is_active();

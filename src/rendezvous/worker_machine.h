@@ -45,6 +45,8 @@ class WorkerMachine {
 
   /// Returns nullptr for an unknown attempt. The result is valid until the tick after its release.
   GangMachine* find_gang(AttemptId attempt_id);
+  /// Whether an active gang of this worker has other nodes.
+  bool has_gang_peers() const;
   /// Whether the attempt has ended here or was aborted before its launch.
   bool has_attempt_ended(AttemptId attempt_id) const;
 

@@ -9,6 +9,7 @@ namespace {
 
 /// The peer's network thread answers a ping, which distinguishes a slow disk from a stopped worker.
 constexpr Duration kPingDelay = 3 * kStallCheckInterval;
+constexpr Duration kProbeInterval = 2 * kStallCheckInterval;
 constexpr Duration kSilenceTimeout = std::chrono::seconds(20);
 constexpr Duration kConnectTimeout = std::chrono::seconds(60);
 constexpr Duration kIdleCheckInterval = std::chrono::seconds(5);
@@ -16,6 +17,10 @@ constexpr Duration kIdleTimeout = std::chrono::seconds(20);
 
 Status add_worker_context(const Status& status, uint32_t worker_id) {
   return status.ok() ? status : status.with_context(fmt::format("worker {}", worker_id));
+}
+
+Endpoint make_endpoint(const proto::WorkerAddress& address) {
+  return {address.host(), static_cast<uint16_t>(address.storage_port())};
 }
 
 wire::TransferRequest make_ping() {
@@ -73,6 +78,17 @@ void PeerPool::prepare_connection(const proto::WorkerAddress& address) {
   send_request(address, make_ping(), {}, [](const TransferResult&) {});
 }
 
+Duration PeerPool::probe_path(const proto::WorkerAddress& address) {
+  if (is_local(address)) return {};
+  Peer& peer = peers_[make_key(address)];
+  if (peer.callbacks.empty()) send_request(address, make_ping(), {}, [](const TransferResult&) {});
+  if (!peer.path_probe) {
+    peer.path_probe.emplace(loop_, make_endpoint(address), [&peer] { peer.path_silence = {}; });
+    peer.path_silence = {};
+  }
+  return peer.path_silence;
+}
+
 void PeerPool::connect_peer(Peer& peer, const proto::WorkerAddress& address) {
   peer.worker_id = address.worker_id();
   auto on_connected = [this, &peer](Result<FileDescriptor> socket) {
@@ -90,9 +106,9 @@ void PeerPool::connect_peer(Peer& peer, const proto::WorkerAddress& address) {
     }
     peer.connecting.reset();
   };
-  peer.connecting = connect_authenticated(
-      loop_, {address.host(), static_cast<uint16_t>(address.storage_port())}, data_key_,
-      make_transfer_hello(address.worker_id()), kConnectTimeout, std::move(on_connected));
+  peer.connecting = connect_authenticated(loop_, make_endpoint(address), data_key_,
+                                          make_transfer_hello(address.worker_id()), kConnectTimeout,
+                                          std::move(on_connected));
 }
 
 void PeerPool::enqueue_request(Peer& peer, wire::TransferRequest request, Payload payload,
@@ -105,6 +121,7 @@ void PeerPool::enqueue_request(Peer& peer, wire::TransferRequest request, Payloa
 
 void PeerPool::handle_response(Peer& peer, const wire::TransferResponse& response, Payload payload) {
   peer.silence = {};
+  peer.path_probe.reset();
   if (const auto callback = peer.callbacks.extract(response.request_id())) {
     callback.mapped()({add_worker_context(to_status(response.error()), peer.worker_id),
                        to_vector(response.missing_range_indexes()), std::move(payload)});
@@ -115,6 +132,7 @@ void PeerPool::fail_peer(Peer& peer, const Status& cause) {
   const Status error = add_worker_context({ErrorCode::kUnavailable, cause.message()}, peer.worker_id);
   peer.connecting.reset();
   peer.channel.reset();
+  peer.path_probe.reset();
   peer.unsent_requests.clear();
   peer.silence = {};
   peer.has_failed = true;
@@ -127,6 +145,8 @@ void PeerPool::check_silence() {
     if (peer.callbacks.empty()) continue;
     has_pending_requests = true;
     peer.silence += kStallCheckInterval;
+    peer.path_silence += kStallCheckInterval;
+    if (peer.path_probe && peer.silence % kProbeInterval == Duration()) peer.path_probe->send_probe();
     if (peer.silence >= kSilenceTimeout) {
       fail_peer(peer, make_error(ErrorCode::kUnavailable, "no answer for {:g} s", to_seconds(peer.silence)));
     } else if (peer.silence == kPingDelay) {

@@ -4,6 +4,7 @@
 #include <map>
 #include <tuple>
 
+#include "net/path_probe.h"
 #include "storage/guarded_callback.h"
 #include "storage/transfer_channel.h"
 
@@ -34,6 +35,9 @@ class PeerPool {
   /// Connects to a worker before its first request, or keeps an unused connection open.
   void prepare_connection(const proto::WorkerAddress& address);
 
+  /// Probes the network path to a worker until the worker answers. Returns how long no probe was answered.
+  Duration probe_path(const proto::WorkerAddress& address);
+
   /// Whether the worker is connected and not suspect.
   bool is_responsive(const proto::WorkerAddress& address) const;
   /// Returns how long the worker has answered neither its pending requests nor a ping.
@@ -51,6 +55,8 @@ class PeerPool {
     std::vector<std::pair<wire::TransferRequest, Payload>> unsent_requests;
     std::map<uint64_t, TransferCallback> callbacks;
     Duration silence{};
+    std::optional<PathProbe> path_probe;
+    Duration path_silence{};  ///< Valid with `path_probe`.
     Duration idle_duration{};
     bool has_failed = false;
   };

@@ -19,6 +19,9 @@ constexpr size_t kMaximumRequestCount = 32;
 constexpr Duration kLookupInterval = 3 * kStallCheckInterval;
 /// Replaces TransferContext::read_timeout, because the failure of the read starts the recomputation.
 constexpr Duration kRecomputableReadTimeout = std::chrono::seconds(3);
+/// A read fails when the hosts of all holders answer no probe for this long, so that another worker repeats
+/// it.
+constexpr Duration kCutTimeout = std::chrono::seconds(2);
 
 class RangeFetch final : public Operation {
  public:
@@ -230,9 +233,27 @@ class RangeFetch final : public Operation {
       block.last_failed_holder_id = block.holder_id;
       block.last_error = make_error(ErrorCode::kUnavailable, "worker {} has not answered for {:g} s",
                                     block.holder_id, to_seconds(silence));
+      if (const size_t cut_count = count_cut_holders(index); cut_count > 0) {
+        if (cut_count > 1) block.last_failed_holder_id = context_.peers.get_local_worker_id();
+        return fail_fetch(index);
+      }
       if (!replace_silent_holder(index) && silence >= timeout) return fail_fetch(index);
     }
     advance_fetch();
+  }
+
+  /// Returns 0 unless the paths to all remaining holders are cut. Several cuts make this worker the suspect.
+  size_t count_cut_holders(size_t block_index) {
+    if (!context_.may_be_cut_off || !context_.may_be_cut_off()) return 0;
+    size_t holder_count = 0;
+    size_t cut_count = 0;
+    for (const uint32_t holder_id : plan_.blocks[block_index].worker_ids()) {
+      const proto::WorkerAddress* address = find_value(plan_.workers, holder_id);
+      if (address == nullptr || contains_value(blocks_[block_index].failed_holder_ids, holder_id)) continue;
+      ++holder_count;
+      if (context_.peers.probe_path(*address) >= kCutTimeout) ++cut_count;
+    }
+    return cut_count == holder_count ? cut_count : 0;
   }
 
   /// Keeps the silent holder until another is connected, because every first connection may be slow.

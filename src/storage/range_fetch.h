@@ -28,7 +28,8 @@ struct FetchPlan {
 
 struct FetchResult {
   Status status;
-  proto::WorkerAddress last_holder;  ///< The worker that served or failed last.
+  /// The worker that served or failed last, or the reader if it is cut off from several holders.
+  proto::WorkerAddress last_holder;
 };
 
 /// Each range comes from one holder. It moves to another if that one fails, is silent or has corrupt bytes,

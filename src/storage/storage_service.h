@@ -20,6 +20,8 @@ struct StorageServiceOptions {
   uint64_t quota_bytes = 0;  ///< 0: limited only by the file system.
   /// Sends a report to the coordinator, in call order. Called only while the coordinator is connected.
   std::function<void(proto::StorageReport)> send_report;
+  /// Optional and thread-safe. While it returns true, a read fails after 3 s if no holder's host answers.
+  std::function<bool()> may_be_cut_off;
 };
 
 struct BlockWrite {

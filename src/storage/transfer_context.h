@@ -17,6 +17,7 @@ struct TransferContext {
   Duration read_timeout{};
   /// A read fails as soon as the catalog knows no holder, because the coordinator can recompute the data.
   bool fails_without_holder = false;
+  std::function<bool()> may_be_cut_off;  ///< See StorageServiceOptions.
 
   struct CachedTargets {
     wire::TargetList targets;

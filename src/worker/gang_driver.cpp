@@ -37,6 +37,8 @@ class GangDriver final : public GangHost {
     network_->send_to_peer(node_index, message);
   }
 
+  void probe_path(uint32_t node_index) override { network_->probe_path(node_index); }
+
   void launch_ranks() override {
     const GangTopology& topology = machine_.topology();
     const proto::WorkerAddress* parent =

@@ -9,6 +9,8 @@ namespace {
 
 /// A fragment crosses a link of 1 Mbit/s that eight children share within the shortest heartbeat timeout.
 constexpr size_t kFragmentSizeBytes = size_t{16} << 10;
+/// Bounds the bytes that precede a ping, in the send queue and again in the socket.
+constexpr size_t kMaximumUnsentSizeBytes = 2 * kFragmentSizeBytes;
 constexpr size_t kMaximumPeerMessageSizeBytes = size_t{256} << 20;
 constexpr size_t kMaximumLinkRequestSizeBytes = 64;
 
@@ -56,6 +58,9 @@ void GangNetwork::handle_accepted(const proto::GangHello& hello, FileDescriptor 
 
 void GangNetwork::send_to_peer(uint32_t node_index, const proto::PeerMessage& message) {
   std::string bytes = message.SerializeAsString();
+  const std::unique_ptr<Connection>& connection = peers_[node_index].connection;
+  if (connection && bytes.size() <= kFragmentSizeBytes && (message.has_ping() || message.has_abort()))
+    return connection->send(std::move(bytes));
   if (bytes.size() <= kFragmentSizeBytes) return send_frame(node_index, std::move(bytes));
   proto::PeerMessage envelope;
   envelope.set_attempt_id(message.attempt_id());
@@ -68,8 +73,8 @@ void GangNetwork::send_to_peer(uint32_t node_index, const proto::PeerMessage& me
 
 void GangNetwork::send_frame(uint32_t node_index, std::string frame) {
   Peer& peer = peers_[node_index];
-  if (peer.connection) return peer.connection->send(std::move(frame));
   peer.unsent_frames.push_back(std::move(frame));
+  if (peer.connection) return send_queued_frames(peer);
   if (peer.connect_operation || node_index > machine_.topology().node_index()) return;
   peer.connect_operation = port_.connect_to_peer(
       machine_.launch().nodes(node_index).address(), make_hello(node_index), machine_.get_connect_timeout(),
@@ -77,6 +82,23 @@ void GangNetwork::send_frame(uint32_t node_index, std::string frame) {
         if (!socket.ok()) return machine_.handle_peer_disconnected(node_index, socket.status());
         attach_peer(node_index, std::move(*socket));
       });
+}
+
+void GangNetwork::send_queued_frames(Peer& peer) {
+  while (!peer.unsent_frames.empty() && peer.connection->get_queued_size_bytes() < kMaximumUnsentSizeBytes) {
+    peer.connection->send(std::move(peer.unsent_frames.front()));
+    peer.unsent_frames.pop_front();
+  }
+}
+
+void GangNetwork::probe_path(uint32_t node_index) {
+  std::optional<PathProbe>& probe = peers_[node_index].path_probe;
+  if (!probe) {
+    const proto::WorkerAddress& address = machine_.launch().nodes(node_index).address();
+    probe.emplace(loop_, Endpoint{address.host(), static_cast<uint16_t>(address.gang_port())},
+                  [this, node_index] { machine_.handle_probe_answered(node_index); });
+  }
+  probe->send_probe();
 }
 
 void GangNetwork::attach_peer(uint32_t node_index, FileDescriptor socket) {
@@ -88,9 +110,11 @@ void GangNetwork::attach_peer(uint32_t node_index, FileDescriptor socket) {
     // arrives over the tree, and a failed peer is left to the heartbeat timeout.
     if (peer.has_sent_message) machine_.handle_peer_disconnected(node_index, reason);
   };
+  callbacks.on_drained = [&peer] { send_queued_frames(peer); };
+  limit_unsent_bytes(socket, kMaximumUnsentSizeBytes);
   peer.connection = Connection::create(loop_, std::move(socket), std::move(callbacks),
                                        {.maximum_frame_size_bytes = 2 * kFragmentSizeBytes});
-  for (std::string& frame : std::exchange(peer.unsent_frames, {})) peer.connection->send(std::move(frame));
+  send_queued_frames(peer);
 }
 
 void GangNetwork::handle_peer_frame(uint32_t node_index, const Frame& frame) {
@@ -134,6 +158,7 @@ void GangNetwork::open_rank_link(uint32_t local_rank, const Frame& frame) {
   hello.mutable_rank_link()->set_source_rank(rank);
   hello.mutable_rank_link()->set_target_rank(request.peer_rank());
   hello.mutable_rank_link()->set_channel(request.channel());
+  machine_.handle_link_requested(node_index);
   const auto operation = link_operations_.emplace(link_operations_.end());
   *operation = port_.connect_to_peer(
       machine_.launch().nodes(node_index).address(), std::move(hello), machine_.get_connect_timeout(),

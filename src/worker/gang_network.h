@@ -1,6 +1,7 @@
 #pragma once
 
 #include "net/connection.h"
+#include "net/path_probe.h"
 #include "proto/runtime.pb.h"
 #include "worker/gang_port.h"
 
@@ -16,8 +17,10 @@ class GangNetwork {
   GangNetwork(const GangNetwork&) = delete;
   ~GangNetwork();
 
-  /// Implements GangHost::send_to_peer.
+  /// Implements GangHost::send_to_peer. Pings and aborts overtake the fragments of a large message.
   void send_to_peer(uint32_t node_index, const proto::PeerMessage& message);
+  /// Implements GangHost::probe_path.
+  void probe_path(uint32_t node_index);
 
   /// Returns the next local rank's end of its link socket. Links that arrive earlier wait for it.
   Result<FileDescriptor> create_link_socket();
@@ -26,7 +29,8 @@ class GangNetwork {
   struct Peer {
     PendingOperation connect_operation;
     std::unique_ptr<Connection> connection;
-    std::vector<std::string> unsent_frames;
+    std::optional<PathProbe> path_probe;
+    std::deque<std::string> unsent_frames;
     std::string received_fragments;
     bool has_sent_message = false;
   };
@@ -41,6 +45,7 @@ class GangNetwork {
   void handle_accepted(const proto::GangHello& hello, FileDescriptor socket);
 
   void send_frame(uint32_t node_index, std::string frame);
+  static void send_queued_frames(Peer& peer);
   void attach_peer(uint32_t node_index, FileDescriptor socket);
   void handle_peer_frame(uint32_t node_index, const Frame& frame);
 

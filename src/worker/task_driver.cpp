@@ -133,8 +133,14 @@ void TaskDriver::handle_exit(ProcessExit exit) {
 }
 
 void TaskDriver::handle_output_stored(Result<std::vector<proto::Part>> parts) {
-  if (!parts.ok())
-    return fail_task(make_infrastructure_failure(parts.status().with_context("store the task's output")));
+  if (!parts.ok()) {
+    proto::Failure failure =
+        make_infrastructure_failure(parts.status().with_context("store the task's output"));
+    // No other worker answers, so they cannot read this worker's earlier output either.
+    if (parts.status().code() == ErrorCode::kUnavailable)
+      failure.set_suspect_worker_id(context_.configuration.worker_id);
+    return fail_task(std::move(failure));
+  }
   state_ = State::kFinished;
   for (proto::Part& part : *parts) outcome_.mutable_parts()->Add(std::move(part));
   report_outcome();

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
 #include <future>
 
@@ -183,6 +184,9 @@ class WorkerServer final : public WorkerHost {
                                   .port = configuration_.storage_port,
                                   .data_key = configuration_.data_key,
                                   .quota_bytes = configuration_.storage_quota_bytes};
+    // A cut would end the gang. While it runs, silent holders more likely mean that its nodes' many first
+    // connections are slow.
+    options.may_be_cut_off = [this] { return !has_gang_peers_; };
     options.send_report = [this](proto::StorageReport report) {
       proto::WorkerEvent event;
       *event.mutable_storage() = std::move(report);
@@ -200,6 +204,7 @@ class WorkerServer final : public WorkerHost {
   void handle_tick() {
     const TimePoint now = Clock::now();
     machine_->handle_tick(now);
+    has_gang_peers_ = machine_->has_gang_peers();
     supervisor_.handle_tick(now);
     executors_.kill_expired_executors(now);
     gang_port_.close_expired_connections(now);
@@ -213,6 +218,7 @@ class WorkerServer final : public WorkerHost {
   size_t coordinator_index_ = 0;
   std::map<size_t, std::string> last_connection_errors_;
   proto::WritePosition write_position_;
+  std::atomic<bool> has_gang_peers_ = false;
   std::unique_ptr<StorageService> storage_;
   GangPort gang_port_;
   SlotTable slots_;

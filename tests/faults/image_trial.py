@@ -7,7 +7,6 @@ import time
 from faults.fault_injector import FaultInjector
 from faults.network import CLIENT_MACHINE
 from support.cluster import DEFAULT_TIMEOUT_SECONDS, LOCKSTEP, get_gang_stage, run_lockstep, run_program
-from support.scans import wait_for_report
 
 SOURCES = ("file", "stored_scan", "zeromq")
 FRAME_COUNT = 300
@@ -83,10 +82,10 @@ class ImageTrials:
     def _reconstruct_without_start_message(self, name, errors):
         """Return the frame counts and the violations of the stored scan with explicit geometry."""
         scan = self._find_largest_scan(name)
-        command = self._start_reconstruction(
+        report = self._run_to_completion(
             scan["name"], "--positions", self._positions_file, *GEOMETRY_ARGUMENTS
         )
-        frame_counts = wait_for_report(command)["frame_counts"]
+        frame_counts = report["frame_counts"]
         expected_texts = [scan["name"], *GEOMETRY_ARGUMENTS[::2]]
         error = errors.splitlines()[-1]
         violations = [f"the error does not name {text}" for text in expected_texts if text not in error]
@@ -157,10 +156,14 @@ class ImageTrials:
             *("--allreduce", self._runner.generator.choice(["region", "dense"])),
         )
 
-    def _reconstruct(self, *arguments):
+    def _run_to_completion(self, *arguments):
         command = self._start_reconstruction(*arguments)
-        errors = command.communicate(timeout=DEFAULT_TIMEOUT_SECONDS)[1]
+        output, errors = command.communicate(timeout=DEFAULT_TIMEOUT_SECONDS)
         assert command.returncode == 0, errors
+        return json.loads(output)
+
+    def _reconstruct(self, *arguments):
+        self._run_to_completion(*arguments)
         return self._read_image()
 
     def _read_image(self):

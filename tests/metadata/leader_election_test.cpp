@@ -66,6 +66,16 @@ TEST_F(LeaderElectionTest, TakeoverFencesPausedLeader) {
   EXPECT_FALSE(first_.get_epoch());
 }
 
+TEST_F(LeaderElectionTest, StandbyTakesOverAtOnceAfterAResignation) {
+  const Revision stale_epoch = first_.get_epoch().value();
+  database_.execute_transaction(make_resignation(stale_epoch));
+  EXPECT_FALSE(can_write(stale_epoch));
+  run_candidates({&second_, &third_}, 350ms);
+  database_.execute_transaction(make_resignation(stale_epoch));
+  EXPECT_TRUE(can_write(second_.get_epoch().value()));
+  EXPECT_FALSE(third_.get_epoch());
+}
+
 TEST_F(LeaderElectionTest, RestartedLeaderTakesOverAtOnceWithNewEpoch) {
   LeaderElection restarted({"first"});
   run_candidates({&restarted}, 100ms);

@@ -47,7 +47,7 @@ void enter_collective(RecordingGangHost& host, uint64_t hash, const std::string&
 TEST(FirstContactTest, TimeoutGrowsWithTheNodeCount) {
   for (const auto& [node_count, tolerated_delay] : {std::pair(2, 4000ms), std::pair(400, 7750ms)}) {
     InMemoryGang gang(node_count, 1);
-    gang.cut_links = {{0, 1}, {1, 0}};
+    gang.stalled_links = {{0, 1}, {1, 0}};
     gang.advance_time(tolerated_delay);
     EXPECT_FALSE(gang.find_first_failure());
     gang.advance_time(kGangTickInterval);
@@ -186,7 +186,8 @@ TEST_F(RunningGangTest, DetectsACutOnlyBetweenNodesWhoseRanksAreConnected) {
   EXPECT_FALSE(gang_.find_first_failure());
   gang_.nodes[19].handle_link_opened(4);
   gang_.advance_time(kPeerTimeout + kGangTickInterval);
-  EXPECT_EQ(gang_.get_failure_message(), "worker 5 is unreachable from worker 20: heartbeat timeout");
+  EXPECT_EQ(gang_.get_failure_message(),
+            "worker 5 is unreachable from worker 20: its host answers no packet");
 }
 
 TEST_F(RunningGangTest, ProbesAllLinksAtOnceWhileARankIsBlocked) {
@@ -202,7 +203,7 @@ TEST_F(RunningGangTest, OneLateHeartbeatExtendsTheTimeoutOfEveryLink) {
   gang_.advance_time(500ms);
   gang_.cut_links.clear();
   gang_.advance_time(1s);
-  gang_.cut_links.emplace(19, gang_.nodes[19].topology().parent());
+  gang_.stalled_links.emplace(19, gang_.nodes[19].topology().parent());
   gang_.advance_time(6250ms);
   EXPECT_FALSE(gang_.find_first_failure());
   gang_.advance_time(kGangTickInterval);
@@ -212,11 +213,11 @@ TEST_F(RunningGangTest, OneLateHeartbeatExtendsTheTimeoutOfEveryLink) {
 TEST_F(RunningGangTest, AbortsInTimeIfTheParentOfAFailedNodeFailsBeforeItsTimeout) {
   const auto isolate_node = [this](uint32_t node_index) {
     for (uint32_t other = 0; other < kNodeCount; ++other)
-      gang_.cut_links.insert({{node_index, other}, {other, node_index}});
+      gang_.stalled_links.insert({{node_index, other}, {other, node_index}});
   };
   isolate_node(1);
   gang_.advance_time(500ms);
-  gang_.cut_links.clear();
+  gang_.stalled_links.clear();
   gang_.advance_time(1s);
   isolate_node(19);
   gang_.advance_time(6250ms);
@@ -225,12 +226,84 @@ TEST_F(RunningGangTest, AbortsInTimeIfTheParentOfAFailedNodeFailsBeforeItsTimeou
   EXPECT_EQ(gang_.count_stopped_nodes(), kNodeCount);
 }
 
+/// Nodes 0, 1, 2 and 3 form a branch of the tree.
+class LargeGangTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kNodeCount = 400;
+
+  LargeGangTest() {
+    gang_.launch_all_ranks();
+    gang_.advance_time(3s);
+  }
+
+  void pause_node(uint32_t node_index) {
+    for (uint32_t other = 0; other < kNodeCount; ++other)
+      gang_.stalled_links.insert({{node_index, other}, {other, node_index}});
+  }
+
+  InMemoryGang gang_{kNodeCount, 1};
+};
+
+TEST_F(LargeGangTest, DetectsACutWithinThreeSecondsEvenAfterLateHeartbeats) {
+  pause_node(2);
+  gang_.advance_time(6s);
+  gang_.stalled_links.clear();
+  gang_.advance_time(5s);
+  EXPECT_FALSE(gang_.find_first_failure());
+
+  gang_.nodes[300].handle_link_opened(7);
+  enter_collective(*gang_.hosts[300], 1, "barrier()");
+  gang_.cut_links.emplace(7, 300);
+  gang_.advance_time(2500ms);
+  EXPECT_EQ(gang_.count_stopped_nodes(), kNodeCount);
+  EXPECT_EQ(gang_.find_first_failure().value().suspect_worker_id(), 8);
+}
+
+TEST_F(LargeGangTest, OnePathThatRecoversLateExtendsTheTimeoutOfEveryPath) {
+  gang_.cut_links.emplace(3, 2);
+  gang_.advance_time(1500ms);
+  gang_.cut_links.clear();
+  gang_.advance_time(2s);
+  gang_.cut_links.emplace(399, gang_.nodes[399].topology().parent());
+  gang_.advance_time(6250ms);
+  EXPECT_FALSE(gang_.find_first_failure());
+  gang_.advance_time(kGangTickInterval);
+  EXPECT_EQ(gang_.count_stopped_nodes(), kNodeCount);
+}
+
+TEST_F(LargeGangTest, AbortsInTimeIfEachNodeOfABranchFailsBeforeItsTimeout) {
+  for (const auto& [node_index, interval] : {std::pair(3, 6250ms), {2, 1500ms}, {1, 1250ms}, {0, 750ms}}) {
+    pause_node(node_index);
+    gang_.advance_time(interval);
+  }
+  EXPECT_EQ(gang_.count_stopped_nodes(), kNodeCount);
+}
+
+TEST(FirstContactTest, AbortsInTimeIfTheParentOfAnAbsentNodeFailsBeforeItsTimeout) {
+  InMemoryGang gang(400, 1);
+  gang.stalled_links = {{3, 2}, {2, 3}};
+  gang.advance_time(7750ms);
+  gang.stalled_links.insert({{2, 1}, {1, 2}});
+  gang.advance_time(1750ms);
+  EXPECT_EQ(gang.count_stopped_nodes(), 400);
+}
+
+TEST(FirstContactTest, DetectsThatARequestedLinkIsAlreadyCut) {
+  InMemoryGang gang(8, 1);
+  gang.launch_all_ranks();
+  gang.cut_links = {{5, 2}};
+  gang.nodes[2].handle_link_requested(5);
+  gang.advance_time(2250ms);
+  EXPECT_EQ(gang.find_first_failure().value().suspect_worker_id(), 6);
+}
+
 TEST(PeerMonitorTest, ProbesAllPairsOnlyBetweenHosts) {
   proto::LaunchGang launch = make_test_launch({1, 1, 1, 1, 1}, 4);
-  launch.mutable_nodes(2)->mutable_address()->set_host("other-host");
+  for (const int index : {0, 1, 3, 4}) launch.mutable_nodes(index)->mutable_address()->set_host("own-host");
   const GangTopology topology(launch);
-  PeerMonitor monitor(topology, /*attempt_number=*/1);
-  monitor.add_all_links(launch);
+  PathMonitor paths(launch);
+  PeerMonitor monitor(topology, paths);
+  monitor.add_all_links();
   EXPECT_THAT(monitor.select_links_to_ping(/*is_node_blocked=*/true, {}), testing::ElementsAre(2));
 }
 

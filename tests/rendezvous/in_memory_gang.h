@@ -18,6 +18,7 @@ inline proto::LaunchGang make_test_launch(const std::vector<uint32_t>& rank_coun
     proto::GangNode& node = *launch.add_nodes();
     node.set_rank_count(rank_count);
     node.mutable_address()->set_worker_id(launch.nodes_size());
+    node.mutable_address()->set_host("host-" + std::to_string(launch.nodes_size()));
   }
   if (node_index == 0) launch.mutable_data()->set_restored_round(40);
   return launch;
@@ -28,6 +29,7 @@ struct RecordingGangHost : GangHost {
   void send_to_peer(uint32_t node_index, const proto::PeerMessage& message) override {
     outbox.emplace_back(node_index, message);
   }
+  void probe_path(uint32_t node_index) override { probed_nodes.push_back(node_index); }
   void launch_ranks() override {}
   void start_ranks(proto::GangData gang_data) override { data = std::move(gang_data); }
   void complete_fence() override { ++completed_fence_count; }
@@ -40,6 +42,7 @@ struct RecordingGangHost : GangHost {
   }
 
   std::deque<std::pair<uint32_t, proto::PeerMessage>> outbox;
+  std::vector<uint32_t> probed_nodes;
   std::optional<proto::GangData> data;
   int completed_fence_count = 0;
   int store_count = 0;
@@ -81,10 +84,19 @@ class InMemoryGang {
     while (std::ranges::any_of(hosts, [](const RecordingGangHost* host) { return !host->outbox.empty(); })) {
       for (uint32_t source = 0; source < nodes.size(); ++source) {
         for (const auto& [target, message] : std::exchange(hosts[source]->outbox, {})) {
-          if (cut_links.contains({source, target})) continue;
+          if (cut_links.contains({source, target}) || stalled_links.contains({source, target})) continue;
           nodes[target].handle_peer_message(source, message);
           nodes[target].handle_peer_message(source, message);
         }
+      }
+    }
+  }
+
+  void answer_probes() {
+    for (uint32_t source = 0; source < nodes.size(); ++source) {
+      for (const uint32_t target : std::exchange(hosts[source]->probed_nodes, {})) {
+        if (!cut_links.contains({source, target}) && !cut_links.contains({target, source}))
+          nodes[source].handle_probe_answered(target);
       }
     }
   }
@@ -93,6 +105,7 @@ class InMemoryGang {
     for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
       now_ += tick_interval;
       for (GangMachine& node : nodes) node.handle_tick(now_);
+      answer_probes();
       deliver_messages();
     }
   }
@@ -113,7 +126,8 @@ class InMemoryGang {
   std::deque<GangMachine> nodes;
   std::vector<RecordingGangHost*> hosts;
   std::vector<proto::WorkerEvent> events;
-  std::set<std::pair<uint32_t, uint32_t>> cut_links;  ///< Source and target.
+  std::set<std::pair<uint32_t, uint32_t>> cut_links;      ///< Source and target.
+  std::set<std::pair<uint32_t, uint32_t>> stalled_links;  ///< They pass probes but no messages.
 
  private:
   TimePoint now_;

@@ -31,7 +31,7 @@ MUTATIONS = [
     Mutation("peer message has this attempt's identifier", "rendezvous/gang_machine.cpp",
              "message.attempt_id() != launch_.attempt_id()", "false"),
     Mutation("worker aborts when a peer is silent", "rendezvous/gang_machine_detection.cpp",
-             'return make_peer_failure(*node_index, "heartbeat timeout");', "std::ignore = node_index;"),
+             "if (auto failure = detect_silence()) return failure;", ""),
     Mutation("attempt is durable before its launch", "coordinator/gang_stage.cpp",
              "context_.writer.call_when_durable([this, attempt_id,", "std::invoke([this, attempt_id,"),
     Mutation("commit is durable before its acknowledgement", "coordinator/gang_stage_commit.cpp",

@@ -157,6 +157,8 @@ void SimulatedCoordinator::apply_effects() {
   world_.kernel.check_invariant(effects.stop_reason.code() == ErrorCode::kUnavailable,
                                 "the leader stopped: {}", effects.stop_reason.message());
   stop_leading();
+  if (const std::optional<Revision> epoch = election_.get_epoch())
+    execute_transaction(make_resignation(*epoch), [](const TransactionResult&) {});
   election_ = LeaderElection({std::to_string(machine_.value)});
   ++resignation_count_;
 }

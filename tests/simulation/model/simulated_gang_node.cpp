@@ -60,6 +60,12 @@ void SimulatedGangNode::send_to_peer(uint32_t node_index, const proto::PeerMessa
   }
 }
 
+void SimulatedGangNode::probe_path(uint32_t node_index) {
+  const MachineId target = get_worker_machine({machine_.launch().nodes(node_index).address().worker_id()});
+  if (world_.network.can_exchange(get_worker_machine(worker_id_), target))
+    schedule_step(3ms, [this, node_index] { machine_.handle_probe_answered(node_index); });
+}
+
 void SimulatedGangNode::crash_rank() {
   world_.checker.record_node_end(attempt_id_, worker_id_);
   schedule_step(10ms, [this] {

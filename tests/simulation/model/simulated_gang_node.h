@@ -23,6 +23,7 @@ class SimulatedGangNode final : public GangHost {
   void deliver_foreign_message();
 
   void send_to_peer(uint32_t node_index, const proto::PeerMessage& message) override;
+  void probe_path(uint32_t node_index) override;
   void launch_ranks() override;
   void start_ranks(proto::GangData data) override;
   void complete_fence() override;
