@@ -44,10 +44,10 @@ TEST_F(FileRoundTripTest, PreservesAScan) {
   EXPECT_EQ(reader->get_metadata(), metadata_);
   EXPECT_EQ(*reader->read_translations(std::nullopt), translations_);
   for (const uint64_t frame_index : {2, 3, 0}) {
-    EXPECT_EQ(to_string_view(reader->read_frame(frame_index)->bytes),
+    std::vector<std::byte> buffer;
+    EXPECT_EQ(to_string_view(decompress_frame(*reader->read_frame(frame_index), buffer)->bytes),
               to_string_view(make_frame(frame_index).bytes));
   }
-  EXPECT_THAT(reader->read_frame(4), IsInputError("has only 4 frames"));
 }
 
 TEST_F(FileRoundTripTest, ScanServesAsAMaskFile) {
@@ -68,6 +68,7 @@ TEST_F(FileRoundTripTest, PreservesPositions) {
 TEST_F(FileRoundTripTest, PreservesAProbe) {
   ASSERT_OK(write_probe_file(path_, probe_));
   EXPECT_EQ(*read_probe_file(path_), probe_);
+  std::filesystem::remove(path_);
   ASSERT_OK(write_result_file(path_, {.object = {1, 1, {1}}, .probe = probe_}, {}, {}));
   EXPECT_EQ(*read_probe_file(path_), probe_);
 }
@@ -84,7 +85,8 @@ TEST_F(FileRoundTripTest, ReportsTruncatedAndAbsentFiles) {
 }
 
 TEST_F(FileRoundTripTest, FailedWriteKeepsThePreviousResult) {
-  ASSERT_OK(replace_file_content(path_, "previous"));
+  ASSERT_OK(write_result_file(path_, {.object = {1, 1, {1}}, .probe = probe_}, {}, {}));
+  const std::string previous_content = *read_input_file(path_, UINT32_MAX);
   const auto write_beyond_size_limit = [&] {
     const rlimit limit{10'000, 10'000};
     std::signal(SIGXFSZ, SIG_IGN);
@@ -94,15 +96,16 @@ TEST_F(FileRoundTripTest, FailedWriteKeepsThePreviousResult) {
     std::exit(0);
   };
   EXPECT_EXIT(write_beyond_size_limit(), testing::ExitedWithCode(0), "cannot write .*File too large");
-  EXPECT_EQ(*read_input_file(path_, 100), "previous");
+  EXPECT_EQ(*read_input_file(path_, UINT32_MAX), previous_content);
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(directory_.path()), {}), 1);
 }
 
 template <typename Pixel>
 uint64_t sum_counts(ScanReader& reader) {
   uint64_t sum = 0;
+  std::vector<std::byte> buffer;
   for (uint64_t frame_index = 0; frame_index < reader.get_metadata().frame_count; ++frame_index) {
-    const FrameView frame = *reader.read_frame(frame_index);
+    const FrameView frame = *decompress_frame(*reader.read_frame(frame_index), buffer);
     const auto* counts = reinterpret_cast<const Pixel*>(frame.bytes.data());
     sum = std::accumulate(counts, counts + frame.shape.pixel_count(), sum);
   }

@@ -1,11 +1,15 @@
 """Every spelling of one scan gives the same image, and a malformed one gives an error with the cause."""
 
+import shutil
+import struct
+
 import h5py
 import numpy as np
 import pytest
 
 from ptycho_formats import scan_files as scan
 from ptycho_formats.scan_files import DETECTOR, FRAMES, MASK, SOURCE, TRANSLATION, TRANSLATIONS
+from support.cluster import run_lockstep
 
 DARK_FRAME = (np.arange(scan.HEIGHT * scan.WIDTH).reshape(MASK.shape) % 7 + 1).astype("u2")
 RASTER_SHAPE = (3, 4)
@@ -135,12 +139,59 @@ def test_eiger_master_needs_every_data_file(is_virtual, tmp_path, reconstruct, a
     assert "scan_data_000002.h5" in reconstruct(*arguments, expects_failure=True)
 
 
-def test_result_never_replaces_detector_frames(tmp_path, shared_cluster):
-    arguments = [write_eiger_files(tmp_path, is_virtual=False), "--positions", scan.write_positions(tmp_path)]
-    for output in (tmp_path / "scan_data_000001.h5", scan.write_cxi(tmp_path)):
-        content = output.read_bytes()
+@pytest.mark.parametrize("halves", [(np.s_[6:], np.s_[:6]), (np.s_[::2], np.s_[1::2]), (np.s_[:, :9], np.s_[:, 9:])])
+def test_virtual_dataset_with_any_mapping(halves, tmp_path, reconstruct, assert_reference_image):
+    layout = h5py.VirtualLayout(FRAMES.shape, FRAMES.dtype)
+    for number, indices in enumerate(halves):
+        path = scan.write_hdf5(tmp_path / f"{number}.h5", {"frames": FRAMES[indices]})
+        layout[indices] = h5py.VirtualSource(path.name, "frames", FRAMES[indices].shape)
+    assert_reference_image(reconstruct(scan.write_cxi(tmp_path, {DETECTOR + "data": layout})))
+
+
+def test_batches_of_a_large_file_keep_their_order(tmp_path):
+    frames = np.arange(700, dtype="u4")[:, None, None] * np.ones((160, 160), "u4")
+    changes = {DETECTOR + "data": {"data": frames, "chunks": (9, 80, 80), "compression": 1}}
+    source = scan.write_cxi(tmp_path, changes | {DETECTOR + "mask": None, TRANSLATION: np.zeros((700, 3))})
+    run_lockstep("simulate", "--replay", source, "--write-scan", tmp_path / "copy.cxi")
+    with h5py.File(tmp_path / "copy.cxi") as copy:
+        assert np.array_equal(copy[DETECTOR + "data"], frames)
+
+
+# In HDF5 1.10, these sizes of the global heap's free space and first string cause a loop and a crash.
+@pytest.mark.parametrize("heap_offset, size", [(48, 0), (24, 1 << 61)])
+def test_corrupt_hdf5_metadata_names_the_file(heap_offset, size, tmp_path, reconstruct):
+    path = scan.write_cxi(tmp_path, {DETECTOR + "distance": (scan.DISTANCE, "m")})
+    content = bytearray(path.read_bytes())
+    struct.pack_into("<Q", content, content.index(b"GCOL") + heap_offset, size)
+    path.write_bytes(content)
+    assert f"{path}: the file is probably corrupt" in reconstruct(path, expects_failure=True)
+
+
+def test_result_replaces_only_a_result(tmp_path, shared_cluster, reference_result):
+    positions, photograph = scan.write_positions(tmp_path), tmp_path / "sample.png"
+    photograph.write_bytes(b"\x89PNG of a microscope")
+    arguments = [write_eiger_files(tmp_path, is_virtual=False), "--positions", positions, "--rounds", 1]
+    for path in (tmp_path / "scan_data_000001.h5", scan.write_cxi(tmp_path), positions, photograph):
+        content = path.read_bytes()
+        output = path.with_suffix(".h5") if path == photograph else path
         process = shared_cluster.run("reconstruct", *arguments, "--output", output, check=False)
-        assert "would replace the scan file" in process.stderr and output.read_bytes() == content
+        assert f"would replace {path}" in process.stderr and path.read_bytes() == content
+    result = shutil.copytree(reference_result.parent, tmp_path / "earlier") / reference_result.name
+    shared_cluster.run("reconstruct", *arguments, "--probe", result, "--output", result)
+
+
+@pytest.mark.parametrize("option", ["--write-scan", "--write-positions", "--write-probe"])
+def test_simulator_never_replaces_a_file(option, tmp_path):
+    path = scan.write_cxi(tmp_path)
+    content = path.read_bytes()
+    assert "already exists" in run_lockstep("simulate", option, path, check=False).stderr
+    assert path.read_bytes() == content
+
+
+def test_simulator_refuses_two_outputs_with_one_path(tmp_path):
+    outputs = ["--write-scan", tmp_path / "scan", "--write-probe", f"{tmp_path}/./scan"]
+    assert "two outputs" in run_lockstep("simulate", *outputs, check=False).stderr
+    assert not list(tmp_path.iterdir())
 
 
 def test_position_file_from_a_spreadsheet(tmp_path, reconstruct, assert_reference_image):

@@ -116,7 +116,7 @@ def test_invalid_input_leaves_the_cluster_working(shared_cluster, small_scan, ex
     assert "slots" in get_error(ranks=33)
     assert "is 64 x 64, but a cropped frame is 32 x 32" in get_error(crop=32)
     assert "absent" in get_error(output=result_path.parent / "absent/result.h5")
-    assert "would replace the scan file" in get_error(output=small_scan.scan_path)
+    assert "is not a readable result" in get_error(output=small_scan.scan_path)
     assert shared_cluster.run_json("data", "list", "file-")["datasets"] == []
     shared_cluster.run("reconstruct", small_scan.scan_path, *small_scan.get_arguments(output=result_path))
     assert read_image(result_path) == expected_image

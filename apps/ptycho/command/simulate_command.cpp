@@ -1,6 +1,8 @@
 #include <numeric>
+#include <set>
 
 #include "ptycho/command/report.h"
+#include "ptycho/formats/files/file_io.h"
 #include "ptycho/formats/files/position_file.h"
 #include "ptycho/formats/files/probe_file.h"
 #include "ptycho/formats/files/scan_reader.h"
@@ -53,6 +55,24 @@ Status replay_file(const GlobalOptions& global, const SimulateOptions& options) 
   return emit_series(global, options, series, reader->read_translations(std::nullopt));
 }
 
+/// An existing file can be measured data, which looks the same as simulated data.
+Status check_output_paths(const SimulateOptions& options) {
+  std::set<std::filesystem::path> paths;
+  for (const auto* path : {&options.scan_output, &options.positions_output, &options.probe_output}) {
+    if (path->empty()) continue;
+    LOCKSTEP_RETURN_IF_ERROR(check_output_path(*path));
+    if (has_content(*path)) {
+      return make_error(ErrorCode::kAlreadyExists, "{} already exists; delete it or choose another path",
+                        path->string());
+    }
+    std::error_code error;
+    if (!paths.insert(std::filesystem::weakly_canonical(std::filesystem::absolute(*path), error)).second) {
+      return make_input_error("two outputs have the path {}", path->string());
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Status run_simulate_command(const GlobalOptions& global, const SimulateOptions& options) {
@@ -60,6 +80,7 @@ Status run_simulate_command(const GlobalOptions& global, const SimulateOptions& 
       options.probe_output.empty()) {
     return make_input_error("simulate needs --bind, --write-scan, --write-positions or --write-probe");
   }
+  LOCKSTEP_RETURN_IF_ERROR(check_output_paths(options));
   if (!options.replay_path.empty()) return replay_file(global, options);
   LOCKSTEP_ASSIGN_OR_RETURN(const auto simulator, ScanSimulator::create(options.simulation));
   if (!options.probe_output.empty())

@@ -52,6 +52,11 @@ Status check_output_path(const fs::path& path) {
   return {};
 }
 
+bool has_content(const fs::path& path) {
+  std::error_code error;
+  return fs::exists(path, error) && !fs::is_empty(path, error);
+}
+
 Result<std::string> read_input_file(const fs::path& path, uint64_t maximum_size_bytes) {
   LOCKSTEP_RETURN_IF_ERROR(check_input_path(path));
   std::ifstream file(path, std::ios::binary | std::ios::ate);

@@ -14,6 +14,9 @@ Status check_input_path(const std::filesystem::path& path);
 /// Returns an error unless a file can be created at `path`. Call it before a long computation.
 Status check_output_path(const std::filesystem::path& path);
 
+/// Returns whether replacing the file at `path` would lose anything.
+bool has_content(const std::filesystem::path& path);
+
 Result<std::string> read_input_file(const std::filesystem::path& path, uint64_t maximum_size_bytes);
 
 /// Calls `write_file` with a temporary path, then syncs that file and renames it to `path`.

@@ -18,6 +18,10 @@ class FrameDataset {
   uint64_t get_frame_count() const { return dataset_.get_shape().front() * frames_per_row_; }
   FrameShape get_frame_shape() const { return shape_; }
   PixelType get_pixel_type() const { return pixel_type_; }
+  /// Returns the number of frames in the fewest chunks that exceed `size_bytes` without compression.
+  uint64_t count_frames_in_whole_chunks(size_t size_bytes) const {
+    return (1 + size_bytes / (frames_per_batch_ * frame_size_bytes_)) * frames_per_batch_;
+  }
 
   /// The result lasts until the next call.
   Result<FrameView> read_frame(uint64_t frame_index);

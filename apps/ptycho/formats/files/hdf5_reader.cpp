@@ -4,6 +4,7 @@
 #include <climits>
 
 #include "ptycho/formats/files/array_shape.h"
+#include "ptycho/formats/files/reader_process.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -18,6 +19,12 @@ std::string read_name(Function function, Arguments... arguments) {
   std::array<char, PATH_MAX> name{};
   function(arguments..., name.data(), name.size() - 1);
   return name.data();
+}
+
+void allow_time_for_path(const std::filesystem::path& path) {
+  std::error_code error;
+  const uint64_t size_bytes = std::filesystem::file_size(path, error);
+  allow_time_for_file(error ? 0 : size_bytes);
 }
 
 }  // namespace
@@ -60,6 +67,29 @@ std::string Hdf5Dataset::read_text_attribute(const char* name) const {
   return text;
 }
 
+std::vector<VirtualSource> Hdf5Dataset::list_virtual_sources() const {
+  const Hdf5Handle properties(H5Dget_create_plist(get_id()));
+  size_t source_count = 0;
+  if (H5Pget_layout(properties.get()) == H5D_VIRTUAL) H5Pget_virtual_count(properties.get(), &source_count);
+  const std::filesystem::path own_path = read_name(H5Fget_name, get_id());
+  std::vector<VirtualSource> sources;
+  for (size_t index = 0; index < source_count; ++index) {
+    restart_processor_time_limit();
+    const std::filesystem::path name = read_name(H5Pget_virtual_filename, properties.get(), index);
+    VirtualSource source{name == "." ? own_path : own_path.parent_path() / name,
+                         read_name(H5Pget_virtual_dsetname, properties.get(), index),
+                         std::vector<hsize_t>(H5S_MAX_RANK), std::vector<hsize_t>(H5S_MAX_RANK)};
+    if ((name.string() + source.dataset_path).find("%b") != std::string::npos) continue;
+    if (!Hdf5Reader::is_hdf5_file(source.file_path))
+      source.file_path = own_path.parent_path() / name.filename();
+    const Hdf5Handle space(H5Pget_virtual_vspace(properties.get(), index));
+    H5Sget_select_bounds(space.get(), source.first_coordinates.data(), source.last_coordinates.data());
+    source.element_count = H5Sget_select_npoints(space.get());
+    sources.push_back(std::move(source));
+  }
+  return sources;
+}
+
 Result<size_t> Hdf5Dataset::count_elements(uint64_t maximum_count) const {
   const Result<uint64_t> count = count_array_elements(shape_, maximum_count);
   if (!count.ok()) return count.status().with_context(path_);
@@ -68,6 +98,8 @@ Result<size_t> Hdf5Dataset::count_elements(uint64_t maximum_count) const {
 
 Status Hdf5Dataset::read_selection(const Hdf5Handle& type, hid_t memory_space, hid_t file_space,
                                    void* values) const {
+  const Hdf5Handle space(memory_space == H5S_ALL ? H5Dget_space(get_id()) : H5Scopy(memory_space));
+  restart_processor_time_limit(H5Sget_simple_extent_npoints(space.get()) * H5Tget_size(type.get()));
   if (H5Dread(get_id(), type.get(), memory_space, file_space, H5P_DEFAULT, values) < 0)
     return make_read_error(path_);
   return {};
@@ -80,6 +112,7 @@ bool Hdf5Reader::is_hdf5_file(const std::filesystem::path& path) {
 
 Result<Hdf5Reader> Hdf5Reader::open(const std::filesystem::path& path) {
   initialize_hdf5();
+  allow_time_for_path(path);
   Hdf5Handle file(H5Fopen(path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT));
   if (!file.is_valid()) return make_read_error("the file as HDF5");
   return Hdf5Reader(std::move(file));
@@ -100,6 +133,7 @@ Result<Hdf5Dataset> Hdf5Reader::open_dataset(const std::string& path) const {
   Hdf5Handle handle(H5Dopen2(file_.get(), path.c_str(), H5P_DEFAULT));
   if (!handle.is_valid()) return make_read_error(path);
   Hdf5Dataset dataset(path, std::move(handle));
+  allow_time_for_path(read_name(H5Fget_name, dataset.get_id()));  // An external link leads to another file.
   LOCKSTEP_RETURN_IF_ERROR(check_virtual_sources(dataset));
   return dataset;
 }
@@ -115,24 +149,13 @@ Result<std::optional<Hdf5Dataset>> Hdf5Reader::find_dataset(const std::vector<st
 }
 
 // HDF5 reads an absent source as fill values and reports no error.
-Status Hdf5Reader::check_virtual_sources(const Hdf5Dataset& dataset) const {
-  const Hdf5Handle properties(H5Dget_create_plist(dataset.get_id()));
-  if (H5Pget_layout(properties.get()) != H5D_VIRTUAL) return {};
-  size_t source_count = 0;
-  H5Pget_virtual_count(properties.get(), &source_count);
-  const std::filesystem::path own_path = read_name(H5Fget_name, dataset.get_id());
-  for (size_t index = 0; index < source_count; ++index) {
-    const std::filesystem::path name = read_name(H5Pget_virtual_filename, properties.get(), index);
-    const std::string source_dataset = read_name(H5Pget_virtual_dsetname, properties.get(), index);
-    // "%b" numbers the sources of an unlimited dataset, which ends at the last one that exists.
-    if ((name.string() + source_dataset).find("%b") != std::string::npos) continue;
-    std::filesystem::path source_path = name == "." ? own_path : own_path.parent_path() / name;
-    if (!is_hdf5_file(source_path)) source_path = own_path.parent_path() / name.filename();
-    const Result<Hdf5Reader> source = open(source_path);
-    if (!source.ok() ||
-        !Hdf5Handle(H5Dopen2(source->file_.get(), source_dataset.c_str(), H5P_DEFAULT)).is_valid()) {
-      return make_read_error(
-          fmt::format("{} in {}, a source of {}", source_dataset, source_path.string(), dataset.get_path()));
+Status Hdf5Reader::check_virtual_sources(const Hdf5Dataset& dataset) {
+  for (const VirtualSource& source : dataset.list_virtual_sources()) {
+    const Result<Hdf5Reader> file = open(source.file_path);
+    if (!file.ok() ||
+        !Hdf5Handle(H5Dopen2(file->file_.get(), source.dataset_path.c_str(), H5P_DEFAULT)).is_valid()) {
+      return make_read_error(fmt::format("{} in {}, a source of {}", source.dataset_path,
+                                         source.file_path.string(), dataset.get_path()));
     }
   }
   return {};

@@ -7,6 +7,15 @@
 
 namespace lockstep::ptycho {
 
+/// One mapping of a virtual dataset.
+struct VirtualSource {
+  std::filesystem::path file_path;
+  std::string dataset_path;
+  std::vector<hsize_t> first_coordinates;  ///< Of the bounding box in the virtual dataset.
+  std::vector<hsize_t> last_coordinates;
+  uint64_t element_count = 0;
+};
+
 class Hdf5Dataset {
  public:
   Hdf5Dataset(std::string path, Hdf5Handle handle);
@@ -29,6 +38,9 @@ class Hdf5Dataset {
 
   /// Returns "" unless the attribute is one string.
   std::string read_text_attribute(const char* name) const;
+
+  /// Omits the numbered sources of an unlimited dataset, which ends at the last one that exists.
+  std::vector<VirtualSource> list_virtual_sources() const;
 
  private:
   Result<size_t> count_elements(uint64_t maximum_count) const;
@@ -56,7 +68,7 @@ class Hdf5Reader {
  private:
   explicit Hdf5Reader(Hdf5Handle file) : file_(std::move(file)) {}
 
-  Status check_virtual_sources(const Hdf5Dataset& dataset) const;
+  static Status check_virtual_sources(const Hdf5Dataset& dataset);
 
   Hdf5Handle file_;
 };

@@ -3,6 +3,7 @@
 #include "ptycho/formats/files/file_io.h"
 #include "ptycho/formats/files/mask_array.h"
 #include "ptycho/formats/files/npy_array.h"
+#include "ptycho/formats/files/reader_process.h"
 #include "ptycho/formats/files/scan_layout.h"
 
 namespace lockstep::ptycho {
@@ -18,9 +19,20 @@ Status apply_hdf5_mask(const std::filesystem::path& path, ScanMetadata& metadata
   return make_input_error("the file has no mask at /mask, /pixel_mask, /data or {}", layout.mask.front());
 }
 
+Status apply_hdf5_mask_in_child(const std::filesystem::path& path, ScanMetadata& metadata) {
+  const Result<std::string> record = ReaderProcess::run_function([&]() -> Result<std::string> {
+    LOCKSTEP_RETURN_IF_ERROR(apply_hdf5_mask(path, metadata));
+    return encode_scan_metadata(metadata);
+  });
+  LOCKSTEP_RETURN_IF_ERROR(record.status());
+  LOCKSTEP_ASSIGN_OR_RETURN(metadata, decode_scan_metadata(to_bytes(*record)));
+  return {};
+}
+
 Status read_masked_pixels(const std::filesystem::path& path, ScanMetadata& metadata) {
   LOCKSTEP_RETURN_IF_ERROR(check_input_path(path));
-  if (Hdf5Reader::is_hdf5_file(path)) return apply_hdf5_mask(path, metadata).with_context(path.string());
+  if (Hdf5Reader::is_hdf5_file(path))
+    return apply_hdf5_mask_in_child(path, metadata).with_context(path.string());
   LOCKSTEP_ASSIGN_OR_RETURN(const NpyArray mask, NpyArray::read_file(path));
   return apply_mask_array(mask, UINT32_MAX, metadata).with_context(path.string());
 }

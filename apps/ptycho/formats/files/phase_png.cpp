@@ -3,10 +3,12 @@
 #include <png.h>
 
 #include <algorithm>
+#include <fstream>
 #include <numeric>
 
 #include "lockstep/statistics.h"
 #include "ptycho/formats/files/file_io.h"
+#include "ptycho/formats/input_error.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -55,22 +57,39 @@ std::vector<uint8_t> convert_phase_to_grey(std::span<const Complex> values) {
   return pixels;
 }
 
+/// The signature and the IHDR chunk.
+constexpr size_t kPngHeaderSizeBytes = 33;
+/// The chunk that marks a picture as replaceable: its length, type, keyword, text and CRC.
+constexpr std::string_view kSoftwareChunk{"\0\0\0\x11tEXtSoftware\0Lockstep\x29\x0b\x2d\x71", 29};
+
 }  // namespace
+
+Status check_picture_path(const std::filesystem::path& path) {
+  LOCKSTEP_RETURN_IF_ERROR(check_output_path(path));
+  std::string prefix(kPngHeaderSizeBytes + kSoftwareChunk.size(), '\0');
+  std::ifstream(path, std::ios::binary).read(prefix.data(), std::ssize(prefix));
+  if (!has_content(path) || prefix.ends_with(kSoftwareChunk)) return {};
+  return make_input_error("the picture of the result would replace {}, which Lockstep did not write",
+                          path.string());
+}
 
 Status write_phase_png(const std::filesystem::path& path, const SolverResult& result) {
   LOCKSTEP_CHECK(!result.object.values.empty());
   const ComplexImage area = crop_scanned_area(result);
   const std::vector<uint8_t> pixels = convert_phase_to_grey(area.values);
-  return replace_file(path, [&](const std::filesystem::path& temporary_path) {
-    png_image image{.version = PNG_IMAGE_VERSION,
-                    .width = area.width,
-                    .height = area.height,
-                    .format = PNG_FORMAT_GRAY,
-                    .flags = PNG_IMAGE_FLAG_FAST};
-    if (png_image_write_to_file(&image, temporary_path.c_str(), 0, pixels.data(), 0, nullptr) != 0)
-      return Status();
-    return Status(ErrorCode::kInternal, image.message);
-  });
+  png_image image{.version = PNG_IMAGE_VERSION,
+                  .width = area.width,
+                  .height = area.height,
+                  .format = PNG_FORMAT_GRAY,
+                  .flags = PNG_IMAGE_FLAG_FAST};
+  std::string content(PNG_IMAGE_PNG_SIZE_MAX(image), '\0');
+  size_t size_bytes = content.size();
+  if (png_image_write_to_memory(&image, content.data(), &size_bytes, 0, pixels.data(), 0, nullptr) == 0) {
+    return {ErrorCode::kInternal, image.message};
+  }
+  content.resize(size_bytes);
+  LOCKSTEP_RETURN_IF_ERROR(check_picture_path(path));
+  return replace_file_content(path, content.insert(kPngHeaderSizeBytes, kSoftwareChunk));
 }
 
 }  // namespace lockstep::ptycho

@@ -6,6 +6,8 @@
 #include "ptycho/formats/files/file_io.h"
 #include "ptycho/formats/files/hdf5_reader.h"
 #include "ptycho/formats/files/npy_array.h"
+#include "ptycho/formats/files/reader_process.h"
+#include "ptycho/solver/records/serialization.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -40,11 +42,28 @@ Result<Probe> read_hdf5_probe(const std::filesystem::path& path) {
   return read_probe_array(*dataset);
 }
 
+Result<Probe> read_hdf5_probe_in_child(const std::filesystem::path& path) {
+  const Result<std::string> record = ReaderProcess::run_function([&]() -> Result<std::string> {
+    LOCKSTEP_ASSIGN_OR_RETURN(const Probe probe, read_hdf5_probe(path));
+    std::string fields;
+    FieldWriter writer(fields);
+    writer.write_values(probe.shape, probe.mode_count);
+    writer.write_array(probe.values);
+    return fields;
+  });
+  LOCKSTEP_RETURN_IF_ERROR(record.status());
+  Probe probe;
+  FieldReader reader(to_bytes(*record));
+  reader.read_values(probe.shape, probe.mode_count);
+  reader.read_array(probe.values);
+  return probe;
+}
+
 }  // namespace
 
 Result<Probe> read_probe_file(const std::filesystem::path& path) {
   LOCKSTEP_RETURN_IF_ERROR(check_input_path(path));
-  if (Hdf5Reader::is_hdf5_file(path)) return add_path_to_error(path, read_hdf5_probe(path));
+  if (Hdf5Reader::is_hdf5_file(path)) return add_path_to_error(path, read_hdf5_probe_in_child(path));
   LOCKSTEP_ASSIGN_OR_RETURN(const NpyArray array, NpyArray::read_file(path));
   return add_path_to_error(path, read_probe_array(array));
 }

@@ -4,6 +4,7 @@
 
 #include "ptycho/formats/files/file_io.h"
 #include "ptycho/formats/files/hdf5_writer.h"
+#include "ptycho/formats/files/reader_process.h"
 #include "ptycho/formats/files/scan_layout.h"
 #include "ptycho/formats/input_error.h"
 
@@ -90,11 +91,16 @@ void write_object_maps(const std::string& group_path, const SolverResult& result
   write_map("/mask", illumination, [&](float value) { return uint8_t{value > threshold}; });
 }
 
-bool has_detector_frames(const std::filesystem::path& path) {
-  const Result<Hdf5Reader> file = Hdf5Reader::open(path);
-  if (!file.ok()) return false;
-  const Result<ScanLayout> layout = detect_scan_layout(*file);
-  return layout.ok() && list_frame_datasets(*file, *layout).ok();
+/// A user may have added frames to a result.
+bool is_result_file(const std::filesystem::path& path) {
+  const auto check_content = [&]() -> Result<std::string> {
+    LOCKSTEP_ASSIGN_OR_RETURN(const Hdf5Reader file, Hdf5Reader::open(path));
+    LOCKSTEP_RETURN_IF_ERROR(file.open_dataset("/entry_1/frames/duplicate_count").status());
+    LOCKSTEP_ASSIGN_OR_RETURN(const ScanLayout layout, detect_scan_layout(file));
+    if (list_frame_datasets(file, layout).ok()) return make_input_error("the file has frames");
+    return std::string();
+  };
+  return ReaderProcess::run_function(check_content).ok();
 }
 
 void write_frame_group(const SolverResult& result, Hdf5Writer& writer) {
@@ -130,8 +136,9 @@ void write_process_group(const SolverResult& result, const ResultProvenance& pro
 
 Status check_result_path(const std::filesystem::path& path) {
   LOCKSTEP_RETURN_IF_ERROR(check_output_path(path));
-  if (!has_detector_frames(path)) return {};
-  return make_input_error("the result would replace the scan file {}", path.string());
+  if (!has_content(path) || is_result_file(path)) return {};
+  return make_input_error("the result would replace {}, which is not a readable result of Lockstep",
+                          path.string());
 }
 
 Status write_result_file(const std::filesystem::path& path, const SolverResult& result,

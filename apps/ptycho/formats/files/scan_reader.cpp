@@ -1,119 +1,134 @@
 #include "ptycho/formats/files/scan_reader.h"
 
 #include <algorithm>
-#include <cmath>
 
-#include "ptycho/formats/files/array_shape.h"
+#include "lockstep/core_count.h"
 #include "ptycho/formats/files/file_io.h"
-#include "ptycho/formats/files/metadata_reader.h"
+#include "ptycho/formats/files/hdf5_scan_file.h"
+#include "ptycho/formats/files/reader_process.h"
+#include "ptycho/formats/input_error.h"
+#include "ptycho/solver/records/serialization.h"
 
 namespace lockstep::ptycho {
 namespace {
 
-/// Accepts 2 or 3 coordinates along the last axis, or else along the first.
-Result<std::vector<Translation>> read_translation_dataset(const Hdf5Dataset& dataset, uint64_t frame_count,
-                                                          double metres_per_unit) {
-  const std::vector<uint64_t>& shape = dataset.get_shape();
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto values, dataset.read_values<double>(3 * kMaximumScanFrameCount));
-  const auto count_positions = [&](uint64_t axis_size) {
-    return axis_size == 2 || axis_size == 3 ? values.size() / axis_size : 0;
-  };
-  if (shape.size() < 2 || count_positions(shape.front()) + count_positions(shape.back()) == 0) {
-    return make_input_error("{} has the shape {}, expected ({}, 3)", dataset.get_path(), format_shape(shape),
-                            frame_count);
-  }
-  const bool is_transposed = count_positions(shape.back()) != frame_count;
-  if (is_transposed && count_positions(shape.front()) != frame_count) {
-    return make_input_error("the scan has {} frames, but {} has {} positions", frame_count,
-                            dataset.get_path(),
-                            std::max(count_positions(shape.front()), count_positions(shape.back())));
-  }
-  std::vector<Translation> translations;
-  for (size_t index = 0; index < frame_count; ++index) {
-    const double x = values[is_transposed ? index : index * shape.back()];
-    const double y = values[is_transposed ? index + frame_count : index * shape.back() + 1];
-    if (!std::isfinite(x) || !std::isfinite(y)) {
-      return make_input_error("position {} in {} is ({}, {})", index, dataset.get_path(), x, y);
-    }
-    translations.push_back({x * metres_per_unit, y * metres_per_unit});
-  }
-  return translations;
-}
+constexpr size_t kMaximumProcessCount = 16;
+constexpr size_t kMaximumTotalBatchSizeBytes = size_t{2} << 30;
 
-class Hdf5ScanReader final : public ScanReader {
+/// Each process decompresses and compresses every n-th batch, one batch ahead of the caller.
+class ParallelScanReader final : public ScanReader {
  public:
-  Hdf5ScanReader(std::filesystem::path path, Hdf5Reader file)
-      : path_(std::move(path)), file_(std::move(file)) {}
+  explicit ParallelScanReader(std::filesystem::path path) : path_(std::move(path)) {}
 
   Status read_metadata(const GeometryOptions& options) {
-    LOCKSTEP_ASSIGN_OR_RETURN(layout_, detect_scan_layout(file_));
-    LOCKSTEP_ASSIGN_OR_RETURN(dataset_paths_, list_frame_datasets(file_, layout_));
-    for (size_t index = 0; index < dataset_paths_.size(); ++index) {
-      LOCKSTEP_RETURN_IF_ERROR(select_dataset(index));
-      const FrameShape shape = dataset_->get_frame_shape();
-      if (index > 0 && shape != metadata_.detector_shape) {
-        return make_input_error("the frames of {} are {} x {}, unlike the earlier ones",
-                                dataset_paths_[index], shape.height, shape.width);
-      }
-      metadata_.detector_shape = shape;
-      metadata_.pixel_type = dataset_->get_pixel_type();
-      first_frame_indices_.push_back(metadata_.frame_count);
-      metadata_.frame_count += dataset_->get_frame_count();
-    }
-    LOCKSTEP_RETURN_IF_ERROR(read_scan_metadata(file_, layout_, options, metadata_));
-    return validate_scan_metadata(metadata_);
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const std::string record, read_record([&](Hdf5ScanFile& file, FieldWriter writer) -> Status {
+          LOCKSTEP_ASSIGN_OR_RETURN(const ScanMetadata metadata, file.read_metadata(options));
+          writer.write_array(file.get_batch_indices());
+          writer.write_array(encode_scan_metadata(metadata));
+          return {};
+        }));
+    FieldReader reader(to_bytes(record));
+    reader.read_array(batch_indices_);
+    LOCKSTEP_ASSIGN_OR_RETURN(metadata_, decode_scan_metadata(reader.read_array_bytes(1)));
+    batch_indices_.push_back(metadata_.frame_count);
+    return {};
   }
 
   const ScanMetadata& get_metadata() const override { return metadata_; }
 
   Result<std::vector<Translation>> read_translations(std::optional<double> metres_per_unit) override {
-    initialize_hdf5();
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto dataset,
-                              add_path_to_error(path_, file_.find_dataset(layout_.translations)));
-    if (!dataset) return make_error(ErrorCode::kNotFound, "{} has no positions", path_.string());
-    if (!metres_per_unit) {
-      LOCKSTEP_ASSIGN_OR_RETURN(metres_per_unit, add_path_to_error(path_, read_length_unit(*dataset)));
-    }
-    return add_path_to_error(path_,
-                             read_translation_dataset(*dataset, metadata_.frame_count, *metres_per_unit));
+    const Result<std::string> record = read_record([&](Hdf5ScanFile& file, FieldWriter writer) {
+      const Result<std::vector<Translation>> translations = file.read_translations(metres_per_unit);
+      if (translations.ok()) writer.write_array(*translations);
+      return translations.status();
+    });
+    LOCKSTEP_RETURN_IF_ERROR(record.status().with_context(path_.string()));
+    std::vector<Translation> translations;
+    FieldReader(to_bytes(*record)).read_array(translations);
+    return translations;
   }
 
   Result<FrameView> read_frame(uint64_t frame_index) override {
-    initialize_hdf5();
-    Result<FrameView> frame = read_frame_from_dataset(frame_index);
-    if (!frame.ok())
-      return frame.status().with_context(fmt::format("{}: frame {}", path_.string(), frame_index));
-    return frame;
+    LOCKSTEP_CHECK(frame_index < metadata_.frame_count);
+    const size_t batch_index =
+        std::ranges::upper_bound(batch_indices_, frame_index) - batch_indices_.begin() - 1;
+    if (frames_.empty() || batch_index != batch_index_) {
+      LOCKSTEP_RETURN_IF_ERROR(receive_batch(batch_index).with_context(path_.string()));
+    }
+    return add_path_to_error(path_,
+                             parse_compressed_frame(frames_[frame_index - batch_indices_[batch_index]]));
   }
 
  private:
-  /// Only one dataset is open, because a scan can have more data files than a process has descriptors.
-  Status select_dataset(size_t index) {
-    if (dataset_ && dataset_index_ == index) return {};
-    LOCKSTEP_ASSIGN_OR_RETURN(Hdf5Dataset dataset, file_.open_dataset(dataset_paths_[index]));
-    LOCKSTEP_ASSIGN_OR_RETURN(dataset_, FrameDataset::create(std::move(dataset), layout_.second_axis));
-    dataset_index_ = index;
+  size_t get_batch_count() const { return batch_indices_.size() - 1; }
+
+  Result<std::string> read_record(
+      const std::function<Status(Hdf5ScanFile&, FieldWriter)>& write_fields) const {
+    return ReaderProcess::run_function([&]() -> Result<std::string> {
+      LOCKSTEP_ASSIGN_OR_RETURN(Hdf5ScanFile file, Hdf5ScanFile::open(path_));
+      std::string record;
+      LOCKSTEP_RETURN_IF_ERROR(write_fields(file, FieldWriter(record)));
+      return record;
+    });
+  }
+
+  /// Runs in a ReaderProcess.
+  Result<std::string> encode_batch(size_t batch_index) {
+    if (!child_file_) {
+      LOCKSTEP_ASSIGN_OR_RETURN(child_file_, Hdf5ScanFile::open(path_));
+    }
+    std::string record;
+    std::string compressed_frame;
+    FieldWriter writer(record);
+    for (uint64_t index = batch_indices_[batch_index]; index < batch_indices_[batch_index + 1]; ++index) {
+      const Result<FrameView> frame = child_file_->read_frame(index);
+      if (!frame.ok()) return frame.status().with_context(fmt::format("frame {}", index));
+      compressed_frame.clear();
+      append_compressed_frame(*frame, compressed_frame);
+      writer.write_array(compressed_frame);
+    }
+    return record;
+  }
+
+  Status start_processes(size_t batch_index) {
+    const size_t batch_size_bytes = batch_indices_[1] * metadata_.detector_shape.pixel_count() *
+                                    get_pixel_size_bytes(metadata_.pixel_type);
+    processes_.clear();
+    processes_.resize(
+        std::min<size_t>({kMaximumProcessCount, count_usable_cores(), get_batch_count() - batch_index,
+                          1 + kMaximumTotalBatchSizeBytes / batch_size_bytes}));
+    for (size_t index = batch_index; index < batch_index + processes_.size(); ++index) {
+      auto& process = processes_[index % processes_.size()];
+      LOCKSTEP_ASSIGN_OR_RETURN(process,
+                                ReaderProcess::start([this](uint64_t batch) { return encode_batch(batch); }));
+      process->send_request(index);
+    }
     return {};
   }
 
-  Result<FrameView> read_frame_from_dataset(uint64_t frame_index) {
-    const auto first_index = std::ranges::upper_bound(first_frame_indices_, frame_index) - 1;
-    LOCKSTEP_RETURN_IF_ERROR(select_dataset(first_index - first_frame_indices_.begin()));
-    if (frame_index - *first_index >= dataset_->get_frame_count()) {
-      return make_input_error("{} has only {} frames", dataset_paths_[dataset_index_],
-                              dataset_->get_frame_count());
-    }
-    return dataset_->read_frame(frame_index - *first_index);
+  Status receive_batch(size_t batch_index) {
+    const bool is_requested = !std::exchange(frames_, {}).empty() && batch_index == batch_index_ + 1;
+    if (!is_requested) LOCKSTEP_RETURN_IF_ERROR(start_processes(batch_index));
+    ReaderProcess& process = *processes_[batch_index % processes_.size()];
+    LOCKSTEP_ASSIGN_OR_RETURN(batch_, process.receive_response());
+    if (batch_index + processes_.size() < get_batch_count())
+      process.send_request(batch_index + processes_.size());
+    FieldReader reader(to_bytes(batch_));
+    frames_.resize(batch_indices_[batch_index + 1] - batch_indices_[batch_index]);
+    for (ByteSpan& frame : frames_) frame = reader.read_array_bytes(1);
+    batch_index_ = batch_index;
+    return {};
   }
 
   std::filesystem::path path_;
-  Hdf5Reader file_;
-  ScanLayout layout_;
   ScanMetadata metadata_;
-  std::vector<std::string> dataset_paths_;
-  std::vector<uint64_t> first_frame_indices_;  ///< Of each dataset.
-  std::optional<FrameDataset> dataset_;
-  size_t dataset_index_ = 0;
+  std::vector<uint64_t> batch_indices_;  ///< The first frame index of each batch, and then the frame count.
+  std::vector<std::unique_ptr<ReaderProcess>> processes_;
+  std::optional<Hdf5ScanFile> child_file_;
+  size_t batch_index_ = 0;
+  std::string batch_;
+  std::vector<ByteSpan> frames_;  ///< In `batch_`.
 };
 
 }  // namespace
@@ -121,8 +136,7 @@ class Hdf5ScanReader final : public ScanReader {
 Result<std::unique_ptr<ScanReader>> ScanReader::open(const std::filesystem::path& path,
                                                      const GeometryOptions& options) {
   LOCKSTEP_RETURN_IF_ERROR(check_input_path(path));
-  LOCKSTEP_ASSIGN_OR_RETURN(Hdf5Reader file, add_path_to_error(path, Hdf5Reader::open(path)));
-  auto reader = std::make_unique<Hdf5ScanReader>(path, std::move(file));
+  auto reader = std::make_unique<ParallelScanReader>(path);
   LOCKSTEP_RETURN_IF_ERROR(reader->read_metadata(options).with_context(path.string()));
   return reader;
 }

@@ -22,7 +22,7 @@ class ScanReader {
   /// if their count differs from the frame count. `metres_per_unit` overrides the unit in the file.
   virtual Result<std::vector<Translation>> read_translations(std::optional<double> metres_per_unit) = 0;
 
-  /// Returns a valid, possibly compressed frame, which lasts until the next call. Ascending order is fastest.
+  /// Returns a valid, compressed frame, which lasts until the next call. Ascending order is fastest.
   virtual Result<FrameView> read_frame(uint64_t frame_index) = 0;
 };
 
