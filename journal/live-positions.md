@@ -2,40 +2,56 @@
 
 ## Problem
 
-A position source cannot repeat a sample and shares no identifier with the detector. The first version kept acquisitions
-in the controller's memory and paired each series with the one that it overlapped most in time. A review found four
-defects, none of which the tests then covered:
+A position source cannot repeat a sample, and neither a PandABox nor the two JSON layouts name the detector's series. The
+first design gave each series the acquisition that overlapped it most. Three audits found scans that succeeded with another
+scan's positions (1 case, 2 of 34 and 3 of 20), and each fix added a preference: both ends closer, the first acquisition,
+adjacent series by order. Two cases remained, because a preference always selects something. The rule had to become a test
+that can fail.
 
-- A controller failure lost every position of the running scan.
-- A scan whose job was refused, for example for a wrong probe size, never stored its positions, so it could not be
-  reconstructed again.
-- If a subscriber lost a stop and the following start, the next scan's positions overwrote those of the last.
-- A wrong channel name gave only "no positions"; the cause was in a log.
-
-## Options
+## Keeping
 
 | Option | Result |
 |---|---|
-| Append to the open scan's description on arrival | Not built. Positions can precede the start message or follow the next one, so the pairing is known only after the scan |
-| One stream per pipeline | Not built. It grows without bound, and a new controller cannot tell which acquisitions were used |
-| One stream per acquisition, deleted once its scan has the positions (chosen) | What exists is exactly what is unused. It costs a stream's creation and deletion per scan |
+| The controller's memory | A controller failure lost the running scan's positions |
+| Append to the open scan's description | Not built. The pairing is known only after the scan |
+| One stream per pipeline | Not built. It grows without bound, and a new controller cannot tell what was used |
+| **One stream per acquisition, deleted once a scan has it** | What exists is exactly what is unused. `pipeline stop` and a limit of 64 once deleted the rest; now only a user does |
 
-An acquisition ends at a start or stop, at a falling index, and at a gap in the indices that lasts over 0.5 s. Two parts
-are joined only if their indices rise and the interruption lies within one series. An outage across two scans therefore
-gives frames without a position, never frames with another scan's position.
+Storing has its own thread. On the reading thread it blocked during coordinator outages and falsified the arrival times.
 
-The final audit found that a series whose positions were all lost took the acquisition of the next one if that began within
-5 s, and succeeded with it. The log now knows every unpaired series. Giving each acquisition to the series that it overlaps
-most was rejected, because positions that arrive just after their scan would go to the next; both ends must be closer to the
-other series. The audit also found that a scan without a start message never stored its positions.
+## Pairing
 
-A campaign with distinct positions for each series then gave 2 of 34 scans the next one's positions. A paused receiver had lost
-an end message and the whole next series, so one extent covered two acquisitions. A series now prefers its first acquisition,
-and joins no parts if its end message was lost.
+Frame i and sample i come from one trigger, so the rule compares their arrival times, not those of start and end messages,
+which can be lost and can precede the triggers by seconds. An arrival is a range: a reader that was paused, blocked or
+replaced widens it until its socket has been idle for 0.1 s. Each report of a receiver carries its time, which bounds the
+error of that clock. Delays in the network remain invisible, but a backlog arrives at once, so two streams that run
+together for over 1 s are both live. Anything weaker must also have no rival.
 
-Coordinator outages of up to 9 s, with a series every 2 s, permuted the positions of 3 of 20 scans: both readers blocked in
-`create_stream` and then timed their backlog. Positions are now stored by a second thread. A receiver cannot know when a
-message entered the detector's queue, so adjacent series with consecutive numbers are paired by order.
+`tests/ptycho_pipeline/acquisition_log_test.cpp` runs 10 scans per seed, with absent, extra and cancelled scans of equal
+length, clock errors, and up to three losses, stalls, pauses or restarts, a third of which last exactly one scan period.
+
+| Version | Seeds with a wrong position |
+|---|---|
+| n series and n acquisitions that time cannot separate are paired in order | 178 of 10,000 |
+| Such groups fail; clock errors no longer make a neighbour adjacent. The generator also stopped combining faults with a source that is always a period late | 30 of 30,000 |
+| Samples outside the received frames are dropped; any second candidate is an error. From here the undecidable case below is counted separately | 13 of 100,000 |
+| Parts are joined only inside a series; a fast clock is corrected; rivals get time to be reported | 8 of 100,000 |
+| A backlog at the start of an acquisition is inconclusive | 1 of 100,000 |
+| An acquisition with a gap must have no earlier series without positions | 0 of 100,000 |
+
+I expected order to be good evidence. It is not: one absent and one extra acquisition shift every pair between them and
+leave the counts equal. Dropping it costs scans that end less than 1.3 s apart and series that waited whole in a backlog;
+they now need `series_id`. I had also not expected that losing exactly one scan's messages leaves consecutive indices, so
+that the head of one acquisition and the tail of the next look like one.
+
+If nothing arrives of one scan's positions and of another's frames, and the remainders end together, the messages equal
+those of a correct scan.
+
+| Not built | Reason |
+|---|---|
+| Require `series_id` for short scans and for sources that send at the end | It would remove that case, but refuse every correct scan of such a source |
+| `arm_date` and `arm_time` | They would date a backlog, but Stream V1 and the three PandABox captures have none, and they add two unsynchronized clocks |
+| Judge by the solver's error | Two scans of one nominal pattern differ only by encoder noise |
 
 ## Also found
 

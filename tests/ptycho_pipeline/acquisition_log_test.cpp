@@ -1,124 +1,150 @@
-#include "ptycho/pipeline/acquisition_log.h"
+#include <gtest/gtest.h>
 
-#include <cmath>
+#include <random>
 
-#include "support/status_matchers.h"
+#include "ptycho_pipeline/beamline_model.h"
 
 namespace lockstep::ptycho {
 namespace {
 
-class AcquisitionLogTest : public testing::Test {
- protected:
-  /// Adds two translations whose x is `marker`.
-  void add_batch(double time, uint64_t first_frame_index, char marker) {
-    log_.add_event(
-        {.first_frame_index = first_frame_index, .translations = std::vector(2, Translation{1.0 * marker})},
-        time, {});
-  }
+using enum ModelFaultKind;
 
-  /// Returns the marker of each translation, or '-' for a lost one.
-  std::string claim_markers(const SeriesExtent& series, double now = 1000) {
-    const auto claim = log_.claim_translations(series, now);
-    if (!claim.ok()) return "none";
-    if (!*claim) return "pending";
-    std::string markers;
-    for (const Translation& translation : (*claim)->translations) {
-      markers += std::isnan(translation.x) ? '-' : static_cast<char>(translation.x);
+/// The first scan starts at 10 s.
+BeamlineModel make_regular_model(uint32_t scan_count, double duration, double period) {
+  BeamlineModel model;
+  for (uint32_t index = 0; index < scan_count; ++index)
+    model.scans.push_back({10 + index * period, duration});
+  return model;
+}
+
+TEST(AcquisitionLogTest, PairsBackToBackScans) {
+  for (const double duration : {0.02, 0.7, 1.2, 3.0, 20.0}) {
+    for (const double gap : {0.01, 0.3, 0.95, 1.1, 2.0, 8.0}) {
+      if (duration + gap < 1.3) continue;
+      for (const uint32_t batch_size : {1U, 7U, kModelFrameCount}) {
+        BeamlineModel model = make_regular_model(6, duration, duration + gap);
+        model.batch_size = batch_size;
+        model.receiver_clock_error = 0.2;
+        EXPECT_EQ(run_beamline_model(model), "++++++") << duration << ' ' << gap << ' ' << batch_size;
+      }
     }
-    return markers;
+  }
+}
+
+TEST(AcquisitionLogTest, AbsentExtraAndCancelledScansDoNotAffectTheOthers) {
+  BeamlineModel model = make_regular_model(7, 4, 5);
+  model.scans[1].has_acquisition = false;
+  model.scans[2].has_series = false;
+  model.scans[4].trigger_count = 25;
+  EXPECT_EQ(run_beamline_model(model), "+E.++++");
+}
+
+TEST(AcquisitionLogTest, SeriesWithoutPositionsDoesNotGetThoseOfTheNext) {
+  BeamlineModel model = make_regular_model(4, 0.02, 2);
+  model.scans[1].has_acquisition = false;
+  // The third acquisition could also be the second, delayed by 2 s.
+  EXPECT_EQ(run_beamline_model(model), "EEEE");
+  model.sends_series_id = true;
+  EXPECT_EQ(run_beamline_model(model), "+E++");
+}
+
+TEST(AcquisitionLogTest, SeriesFromABacklogNeedsASeriesId) {
+  BeamlineModel model = make_regular_model(5, 4, 6);
+  model.detector_faults = {{kPause, 15, 26.1}};
+  model.scans[1].has_acquisition = false;
+  model.scans[2].has_series = false;
+  EXPECT_EQ(run_beamline_model(model), "+E.++");
+  model.scans = make_regular_model(5, 4, 6).scans;
+  model.sends_series_id = true;
+  EXPECT_EQ(run_beamline_model(model), "+++++");
+}
+
+TEST(AcquisitionLogTest, SeriesSurvivesAnInterruptionWithinIt) {
+  for (const ModelFaultKind kind : {kLoss, kStall, kPause, kRestart}) {
+    BeamlineModel model = make_regular_model(2, 10, 12);
+    model.detector_faults = {{kind, 13, 17}};
+    EXPECT_EQ(run_beamline_model(model), "++");
+    model.position_faults = model.detector_faults;
+    EXPECT_EQ(run_beamline_model(model), kind == kLoss || kind == kRestart ? "~+" : "++");
+  }
+}
+
+TEST(AcquisitionLogTest, DoesNotJoinTheHeadOfOneAcquisitionWithTheTailOfTheNext) {
+  BeamlineModel model = make_regular_model(3, 4, 6);
+  model.position_faults = {{kLoss, 12.05, 18.05}};
+  EXPECT_EQ(run_beamline_model(model), "EE+");
+}
+
+TEST(AcquisitionLogTest, RefusesAnAcquisitionThatMissedATrigger) {
+  BeamlineModel model = make_regular_model(3, 4, 6);
+  model.scans[1].missed_trigger_count = 1;
+  EXPECT_EQ(run_beamline_model(model), "+E+");
+}
+
+TEST(AcquisitionLogTest, ClockErrorOrLatencyOfOnePeriodDoesNotShiftThePairs) {
+  for (const double duration : {0.02, 3.0}) {
+    BeamlineModel model = make_regular_model(5, duration, 4);
+    for (const double clock_error : {-4, 4}) {
+      model.receiver_clock_error = clock_error;
+      EXPECT_EQ(run_beamline_model(model), clock_error < 0 ? "EEEEE" : "+++++");
+    }
+    model.receiver_clock_error = 0;
+    model.position_latency = 4;
+    EXPECT_EQ(run_beamline_model(model), "EEEEE");
+  }
+}
+
+class ModelGenerator {
+ public:
+  explicit ModelGenerator(uint32_t seed) : generator_(seed) {}
+
+  BeamlineModel generate_model() {
+    const double duration = draw_value({0.02, 0.5, 1.5, 3.0, 8.0});
+    const double period = duration + draw_value({0.1, 0.6, 1.5, 2.5, 4.0, 7.0});
+    BeamlineModel model = make_regular_model(10, duration, period);
+    model.batch_size = draw_value({1U, 4U, 7U, kModelFrameCount});
+    model.sends_series_id = draw_boolean(0.2);
+    model.position_latency = draw_number(0.3);
+    if (draw_boolean(0.2)) model.receiver_clock_error = draw_value({-period, period, draw_number(6) - 3});
+    for (ModelScan& scan : model.scans) {
+      scan.has_series = !draw_boolean(0.07);
+      scan.has_acquisition = !draw_boolean(0.07);
+      if (draw_boolean(0.07)) scan.trigger_count = draw_value({1U, 12U, 20U, 39U});
+    }
+    for (uint32_t count = draw_value({0, 1, 2, 3}); count > 0; --count) {
+      const double start_time = 10 + draw_number(10 * period);
+      const ModelFault fault{
+          draw_value({kLoss, kStall, kPause, kRestart}), start_time,
+          start_time + std::min(9.0, draw_value({period, draw_number(1), draw_number(9)}))};
+      const int target = draw_value({1, 2, 3});
+      if (target != 1) model.detector_faults.push_back(fault);
+      if (target != 2) model.position_faults.push_back(fault);
+    }
+    return model;
   }
 
-  AcquisitionLog log_;
+ private:
+  double draw_number(double maximum) { return std::uniform_real_distribution<>(0, maximum)(generator_); }
+  bool draw_boolean(double probability) { return draw_number(1) < probability; }
+  template <typename Value>
+  Value draw_value(std::initializer_list<Value> values) {
+    return std::data(values)[generator_() % values.size()];
+  }
+
+  std::mt19937 generator_;
 };
 
-TEST_F(AcquisitionLogTest, LowerIndexStartsTheNextAcquisition) {
-  add_batch(10.1, 0, 'a');
-  add_batch(10.3, 0, 'b');
-  EXPECT_EQ(claim_markers({10.2, 10.4, 2}), "bb");
-  EXPECT_EQ(claim_markers({10, 10.2, 2}), "aa");
-  EXPECT_EQ(claim_markers({10.4, 11, 2}), "none");
-}
-
-TEST_F(AcquisitionLogTest, JoinsThePartsAroundAnInterruptionDuringTheSeries) {
-  add_batch(11, 0, 'a');
-  add_batch(15, 4, 'b');
-  add_batch(16, 6, 'b');
-  add_batch(19, 9, 'c');
-  EXPECT_EQ(claim_markers({10, 20, 11}), "aa--bbbb-cc");
-}
-
-TEST_F(AcquisitionLogTest, SeparatesThePartsAroundAnInterruptionBetweenTwoSeries) {
-  add_batch(11, 0, 'a');
-  add_batch(14, 4, 'b');
-  EXPECT_EQ(claim_markers({10, 12, 6}), "aa");
-  EXPECT_EQ(claim_markers({13, 15, 6}), "----bb");
-}
-
-TEST_F(AcquisitionLogTest, WaitsForPositionsThatArriveAfterTheSeries) {
-  EXPECT_EQ(claim_markers({10, 12, 4}, 12.5), "pending");
-  add_batch(13, 0, 'a');
-  EXPECT_EQ(claim_markers({10, 12, 4}, 13.5), "pending");
-  add_batch(14, 2, 'a');
-  EXPECT_EQ(claim_markers({10, 12, 4}, 14), "aaaa");
-}
-
-TEST_F(AcquisitionLogTest, SeriesWithoutPositionsDoesNotGetThoseOfTheNext) {
-  log_.update_series({13, 0, 4, "next"});
-  add_batch(13.1, 0, 'b');
-  add_batch(14.9, 2, 'b');
-  EXPECT_EQ(claim_markers({10, 12, 4}, 15), "pending");
-  log_.update_series({13, 15, 4, "next"});
-  EXPECT_EQ(claim_markers({10, 12, 4}), "none");
-  EXPECT_EQ(claim_markers({13, 15, 4, "next"}), "bbbb");
-}
-
-TEST_F(AcquisitionLogTest, SeriesGetsItsDelayedPositionsAfterTheNextHasStarted) {
-  log_.update_series({12.5, 0, 2, "next"});
-  add_batch(13, 0, 'a');
-  EXPECT_EQ(claim_markers({2, 12, 2}, 14.5), "aa");
-}
-
-TEST_F(AcquisitionLogTest, SeriesWithoutStartMessageNeedsAnOverlap) {
-  add_batch(13, 0, 'b');
-  EXPECT_EQ(claim_markers({.start_time = 10, .end_time = 12, .has_start_message = false}), "none");
-}
-
-TEST_F(AcquisitionLogTest, SeriesWithoutStartMessageGetsPositionsThatItsEndOvertook) {
-  add_batch(12.1, 0, 'a');
-  EXPECT_EQ(claim_markers({.start_time = 10, .end_time = 12, .has_start_message = false}), "aa");
-}
-
-TEST_F(AcquisitionLogTest, SeriesWithALostOrDelayedEndGetsItsFirstAcquisition) {
-  for (const bool has_end_message : {false, true}) {
-    const double start_time = has_end_message ? 100 : 10;
-    add_batch(start_time + 0.1, 0, 'a');
-    add_batch(start_time + (has_end_message ? 2 : 0.2), 2, 'a');
-    add_batch(start_time + 3, 0, 'b');
-    add_batch(start_time + 5, 2, 'b');
-    EXPECT_EQ(claim_markers(
-                  {.start_time = start_time, .end_time = start_time + 6, .has_end_message = has_end_message}),
-              "aaaa");
+// LOCKSTEP_SEED_COUNT selects a longer run.
+TEST(AcquisitionLogTest, EverySeriesGetsItsOwnPositionsOrAnError) {
+  const char* seed_count = std::getenv("LOCKSTEP_SEED_COUNT");
+  std::map<char, int> outcome_counts;
+  for (uint32_t seed = 0; seed < (seed_count == nullptr ? 3000 : std::stoul(seed_count)); ++seed) {
+    const std::string outcomes = run_beamline_model(ModelGenerator(seed).generate_model());
+    EXPECT_EQ(outcomes.find_first_of("W?"), std::string::npos) << "seed " << seed << ": " << outcomes;
+    for (const char outcome : outcomes) ++outcome_counts[outcome];
   }
-}
-
-TEST_F(AcquisitionLogTest, SeriesWithALostEndIsNotContinuedByTheTailOfALaterAcquisition) {
-  add_batch(11, 0, 'a');
-  add_batch(14, 4, 'b');
-  EXPECT_EQ(claim_markers({.start_time = 10, .end_time = 16, .has_end_message = false}), "aa");
-}
-
-TEST_F(AcquisitionLogTest, SeriesFromAReceiversBacklogArePairedInOrder) {
-  for (uint32_t index = 0; index < 3; ++index) {
-    log_.add_event({.translations = {Translation{1.0 * ('a' + index)}}}, 10.1 + 10 * index, {index + 1});
-    add_batch(18 + 10 * index, 1, static_cast<char>('a' + index));
-  }
-  const SeriesExtent first{.start_time = 10, .end_time = 39, .scan_name = "1", .series_number = 1};
-  const SeriesExtent second{.start_time = 39, .end_time = 39.1, .series_number = 2};
-  log_.update_series(first);
-  EXPECT_EQ(claim_markers(second), "pending");
-  EXPECT_EQ(claim_markers(first), "aaa");
-  EXPECT_EQ(claim_markers(second), "bbb");
-  EXPECT_EQ(claim_markers({.start_time = 39.1, .end_time = 39.2, .series_number = 3}), "ccc");
+  for (const auto& [outcome, count] : outcome_counts) std::cout << outcome << ' ' << count << '\n';
+  EXPECT_GT(outcome_counts['+'], outcome_counts['E']);
 }
 
 }  // namespace

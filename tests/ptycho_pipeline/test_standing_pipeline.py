@@ -3,36 +3,11 @@
 import shutil
 
 import pytest
-import zmq
 
 import lockstep
 from support.cluster import kill_process, run_lockstep, wait_until
-from support.scans import bind_socket, read_image
+from support.scans import read_image
 from support.standing_pipeline import Pipeline
-
-
-class PositionPublisher:
-    def __init__(self, translations):
-        self.socket, self.address = bind_socket(zmq.XPUB)
-        self.socket.xpub_verbose = True
-        self._x, self._y = translations.T.tolist()
-
-    def wait_for_subscription(self):
-        while self.socket.recv() != b"\x01":
-            continue
-
-    def send_batches(self, first_indices):
-        for index in first_indices:
-            batch = slice(index, index + 10)
-            channels = {"x": self._x[batch], "y": self._y[batch]}
-            self.socket.send_json({"message_type": "data", "frame_number": index} | channels)
-
-
-@pytest.fixture
-def publisher(small_scan):
-    publisher = PositionPublisher(small_scan.read_translations())
-    with publisher.socket:
-        yield publisher
 
 
 def test_handles_complete_short_and_empty_series(start_detector, start_pipeline, expected_image, result_path):
@@ -128,104 +103,18 @@ def test_waits_for_the_position_file_of_a_series(start_detector, start_pipeline,
     assert read_image(pipeline.output_directory / "12-test.h5") == expected_image
 
 
-def test_joins_live_positions_by_index(start_detector, publisher, start_pipeline, expected_image):
+def test_repeated_series_number_needs_a_new_position_file(start_detector, start_pipeline, small_scan, tmp_path):
+    shutil.copy(small_scan.positions_path, tmp_path / "scan-1.csv")
     detector = start_detector()
-    pipeline = start_pipeline(detector=detector.address, positions=publisher.address)
-    publisher.wait_for_subscription()
-    # The end of the first acquisition and the start of the second are lost, as is one batch.
-    for series_number, first_indices in enumerate([range(0, 100, 10), [*range(0, 80, 10), 90]], 1):
-        detector.send_start(series_number)
-        publisher.send_batches(first_indices)
-        detector.send_frames(series_number, range(100))
-        detector.send_end(series_number)
-        assert pipeline.wait_for_scans(series_number)[-1]["error"] == ""
-    assert read_image(pipeline.output_directory / "1-test.h5") == expected_image
-    assert pipeline.read_used_frames(2) == [*range(80), *range(90, 100)]
-
-
-def test_live_positions_survive_the_controller(start_detector, publisher, start_pipeline, expected_image):
-    detector = start_detector()
-    pipeline = start_pipeline(detector=detector.address, positions=publisher.address)
-
-    def send_half(first_index):
-        publisher.wait_for_subscription()
-        detector.wait_for_connections(1)
-        detector.send_frames(1, range(first_index, first_index + 50))
-        pipeline.wait_for_frames(first_index + 50)
-        publisher.send_batches(range(first_index, first_index + 50, 10))
-        counts = [5] * (1 + first_index // 50)
-        wait_until(lambda: [stream["record_count"] for stream in pipeline.list_position_streams()] == counts)
-
-    detector.send_start(1)
-    send_half(0)
-    pipeline.kill_services()
-    send_half(50)
-    detector.send_end(1)
+    pipeline = start_pipeline(detector=detector.address, positions="scan-{series}.csv")
+    detector.send_series(1)
     pipeline.wait_for_scans(1)
-    assert read_image(pipeline.output_directory / "1-test.h5") == expected_image
-    assert pipeline.list_position_streams() == []
-
-
-def test_scan_does_not_take_the_live_positions_of_the_next(
-    start_detector, publisher, start_pipeline, expected_image
-):
-    detector = start_detector()
-    pipeline = start_pipeline(detector=detector.address, positions=publisher.address)
-    publisher.wait_for_subscription()
     detector.send_series(1)
-    pipeline.wait_for_frames(100)
-    detector.send_start(2)
-    detector.send_frames(2, range(50))
-    pipeline.wait_for_frames(50)
-    publisher.send_batches(range(0, 90, 10))
-    detector.send_frames(2, range(50, 100))
-    pipeline.wait_for_frames(100)
-    publisher.send_batches([90])
-    detector.send_end(2)
-    first_scan, second_scan = pipeline.wait_for_scans(2)
-    assert "sent no positions" in first_scan["error"] and second_scan["error"] == ""
-    assert read_image(pipeline.output_directory / "2-test.h5") == expected_image
-
-
-def test_scan_without_a_start_message_keeps_its_live_positions(
-    start_detector, publisher, start_pipeline, small_scan, expected_image, result_path
-):
-    detector = start_detector()
-    pipeline = start_pipeline(detector=detector.address, positions=publisher.address)
-    publisher.wait_for_subscription()
-    detector.send_frames(1, range(100))
-    (scan,) = wait_until(lambda: pipeline.cluster.run_json("pipeline", "status", pipeline.name)["scans"])
-    publisher.send_batches(range(0, 100, 10))
-    detector.send_end(1)
-    wait_until(lambda: "stored" in pipeline.cluster.run("pipeline", "status", pipeline.name).stdout)
-    arguments = ["--crop", 64, "--rounds", 20, "--probe", small_scan.probe_path, "--output", result_path]
-    geometry = ["--energy", 10_000, "--distance", 2, "--pixel-size", 75e-6]
-    pipeline.cluster.run("reconstruct", scan["name"], *arguments, *geometry)
-    assert read_image(result_path) == expected_image
-
-
-def test_failed_scan_keeps_its_live_positions(
-    start_detector, publisher, start_pipeline, small_scan, expected_image, result_path
-):
-    detector = start_detector()
-    pipeline = start_pipeline(detector=detector.address, positions=publisher.address, crop=32)
-    publisher.wait_for_subscription()
-    detector.send_series(1)
-    publisher.send_batches(range(0, 100, 10))
-    (scan,) = pipeline.wait_for_scans(1)
-    assert "a cropped frame is 32 x 32" in scan["error"]
-    arguments = ["--crop", 64, "--rounds", 20, "--probe", small_scan.probe_path, "--output", result_path]
-    pipeline.cluster.run("reconstruct", scan["name"], *arguments)
-    assert read_image(result_path) == expected_image
-
-
-def test_wrong_channel_is_the_error_of_the_scan(start_detector, publisher, start_pipeline):
-    detector = start_detector()
-    pipeline = start_pipeline(detector=detector.address, positions=publisher.address, x_channel="z")
-    publisher.wait_for_subscription()
-    publisher.send_batches([0])
-    detector.send_series(1)
-    assert 'no channel "z"; the channels are ["x", "y"]' in pipeline.wait_for_scans(1)[0]["error"]
+    wait_until(lambda: "reconstructing" in pipeline.cluster.run("pipeline", "status", pipeline.name).stdout)
+    (tmp_path / "scan-1.csv").write_text(small_scan.positions_path.read_text().replace("x,y", "y,x"))
+    pipeline.wait_for_scans(2)
+    first_path, second_path = pipeline.output_directory.glob("*.h5")
+    assert read_image(first_path) != read_image(second_path)
 
 
 def test_stop_during_a_scan_reconstructs_its_frames(start_detector, start_pipeline):

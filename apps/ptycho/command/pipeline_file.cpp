@@ -13,11 +13,13 @@ namespace {
 
 constexpr uint64_t kMaximumFileSizeBytes = 1 << 20;
 
+/// `option` is empty for an element of an array.
 Status append_arguments(const std::string& option, const toml::node& node,
                         std::vector<std::string>& arguments) {
   if (const toml::array* array = node.as_array()) {
+    if (!array->empty() && !option.empty()) arguments.push_back(option);
     for (const toml::node& element : *array)
-      LOCKSTEP_RETURN_IF_ERROR(append_arguments(option, element, arguments));
+      LOCKSTEP_RETURN_IF_ERROR(append_arguments("", element, arguments));
     return {};
   }
   std::string text = node.value_or("");
@@ -25,7 +27,7 @@ Status append_arguments(const std::string& option, const toml::node& node,
   if (node.is_integer()) text = fmt::format("{}", node.ref<int64_t>());
   if (node.is_floating_point()) text = fmt::format("{}", node.ref<double>());
   if (text.empty()) return make_input_error("expected a nonempty string, a number, a boolean or an array");
-  arguments.push_back(option + "=" + text);
+  arguments.push_back(option.empty() ? text : option + "=" + text);
   return {};
 }
 

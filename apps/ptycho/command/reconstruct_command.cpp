@@ -3,11 +3,11 @@
 #include "lockstep/core_count.h"
 #include "ptycho/command/report.h"
 #include "ptycho/formats/files/position_file.h"
-#include "ptycho/formats/files/result_file.h"
 #include "ptycho/formats/input_error.h"
 #include "ptycho/job/cluster_session.h"
 #include "ptycho/job/scan_submission.h"
 #include "ptycho/pipeline/live_scan.h"
+#include "ptycho/pipeline/stored_acquisition.h"
 #include "ptycho/positions/position_source.h"
 #include "ptycho/stages/filter_stage.h"
 
@@ -78,11 +78,14 @@ Result<ScanResult> reconstruct_stored_scan(const GlobalOptions& global, const st
     return make_error(ErrorCode::kNotFound, "{}: no such file or stored scan", name);
   };
   if (global.cluster_file.empty()) return make_not_found_error(names.front());
-  LOCKSTEP_ASSIGN_OR_RETURN(auto translations, read_given_translations(options));
   LOCKSTEP_ASSIGN_OR_RETURN(const auto client, Client::connect({.cluster_file = global.cluster_file}));
   for (const std::string& name : names) {
     if (client->get_dataset(name).status().code() == ErrorCode::kNotFound) return make_not_found_error(name);
   }
+  LOCKSTEP_ASSIGN_OR_RETURN(auto translations,
+                            is_stored_acquisition_name(options.positions)
+                                ? read_stored_acquisition(*client, options.positions, names.front())
+                                : read_given_translations(options));
   const bool is_combined = names.size() > 1;
   const StoredScan scan(*client, is_combined ? generate_unique_name("combined") : names.front());
   ProgressLine progress;
@@ -147,7 +150,7 @@ Status reconstruct_live_scan(const GlobalOptions& global, ReconstructOptions& op
 }  // namespace
 
 Status run_reconstruct_command(const GlobalOptions& global, ReconstructOptions options) {
-  LOCKSTEP_RETURN_IF_ERROR(check_result_path(options.output_path));
+  LOCKSTEP_RETURN_IF_ERROR(check_result_paths(options.output_path));
   LOCKSTEP_ASSIGN_OR_RETURN(options.pipeline.reconstruction.solver_program, find_program(kSolverProgramName));
   const std::string& source = options.sources.front();
   if (source.find("://") != std::string::npos) return reconstruct_live_scan(global, options);

@@ -80,6 +80,11 @@ std::string encode_scan_metadata(const ScanMetadata& metadata) {
   });
   writer.write_array(metadata.masked_pixels);
   writer.write_array(metadata.mean_dark_frame);
+  writer.write_values(uint8_t{metadata.series.has_value()});
+  if (metadata.series) {
+    writer.write_values(metadata.series->number);
+    writer.write_array(metadata.series->unique_id);
+  }
   return record;
 }
 
@@ -96,6 +101,13 @@ Result<ScanMetadata> decode_scan_metadata(ByteSpan record) {
   });
   reader.read_array(metadata.masked_pixels);
   reader.read_array(metadata.mean_dark_frame);
+  uint8_t has_series = 0;
+  reader.read_values(has_series);
+  if (has_series != 0) {
+    SeriesId& series = metadata.series.emplace();
+    reader.read_values(series.number);
+    reader.read_array(series.unique_id);
+  }
   LOCKSTEP_RETURN_IF_ERROR(reader.get_status("scan metadata"));
   LOCKSTEP_RETURN_IF_ERROR(validate_scan_metadata(metadata));
   return metadata;

@@ -38,6 +38,13 @@ struct AxisMapping {
 /// Parses the new x and y in terms of the old ones: "x,y" (no change), "-x,y", "y,-x" and so on.
 Result<AxisMapping> parse_axis_mapping(std::string_view text);
 
+struct SeriesId {
+  uint64_t number = 0;    ///< Restarts when the detector is initialized.
+  std::string unique_id;  ///< Empty in Stream V1.
+
+  friend auto operator<=>(const SeriesId&, const SeriesId&) = default;
+};
+
 /// Lengths are in metres. A value that the source omits, or reports as 0, is empty.
 struct ScanMetadata {
   uint64_t frame_count = 0;                   ///< 0 if unknown.
@@ -52,6 +59,7 @@ struct ScanMetadata {
   AxisMapping detector_axes;  ///< Maps a translation to the frame's axes, as CXI's basis_vectors do.
   std::vector<uint32_t> masked_pixels;  ///< Row-major indices, in any order.
   std::vector<float> mean_dark_frame;   ///< Empty, or one value per detector pixel.
+  std::optional<SeriesId> series;       ///< Set by the receiver of a live scan.
 
   friend bool operator==(const ScanMetadata&, const ScanMetadata&) = default;
 };

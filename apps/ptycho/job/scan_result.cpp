@@ -44,6 +44,11 @@ Result<ScanResult> read_scan_result(Client& client, const SubmittedScan& scan, c
   return result;
 }
 
+Status check_result_paths(const std::filesystem::path& path) {
+  LOCKSTEP_RETURN_IF_ERROR(check_result_path(path));
+  return check_picture_path(get_picture_path(path));
+}
+
 Status write_result_files(const std::filesystem::path& path, const ScanResult& result,
                           const std::string& command) {
   ResultProvenance provenance{command,
@@ -51,6 +56,10 @@ Status write_result_files(const std::filesystem::path& path, const ScanResult& r
                                {"job_id", std::to_string(result.scan.job_id.value)},
                                {"round_count", std::to_string(result.solution.error_history.size())}}};
   if (!result.scan.warning.empty()) provenance.configuration["warning"] = result.scan.warning;
+  if (const std::optional<SeriesId>& series = result.scan.series) {
+    provenance.configuration["series_id"] = std::to_string(series->number);
+    if (!series->unique_id.empty()) provenance.configuration["series_unique_id"] = series->unique_id;
+  }
   if (result.attempt_count > 0)
     provenance.configuration["attempt_count"] = std::to_string(result.attempt_count);
   LOCKSTEP_RETURN_IF_ERROR(write_result_file(path, result.solution, result.scan.geometry, provenance));

@@ -10,6 +10,7 @@ namespace lockstep::ptycho {
 /// A submitted reconstruction. Times are in seconds since the Unix epoch.
 struct SubmittedScan {
   std::string source;
+  std::optional<SeriesId> series;
   JobId job_id;
   ScanGeometry geometry;
   uint64_t expected_frame_count = 0;
@@ -30,6 +31,9 @@ struct ScanResult {
 
 /// Reads the image of `job`, which has succeeded.
 Result<ScanResult> read_scan_result(Client& client, const SubmittedScan& scan, const JobInfo& job);
+
+/// Fails if write_result_files would refuse `path`. Call it before a long computation.
+Status check_result_paths(const std::filesystem::path& path);
 
 /// Writes the result file at `path`, and a picture of the phase at get_picture_path(path).
 Status write_result_files(const std::filesystem::path& path, const ScanResult& result,

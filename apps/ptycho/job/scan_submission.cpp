@@ -15,6 +15,7 @@ Result<SubmittedScan> submit_job(Client& client, const StoredScan& scan, const S
   const double submit_time = get_unix_time();
   LOCKSTEP_ASSIGN_OR_RETURN(const JobId job_id, client.submit_job(reconstruction.job));
   return SubmittedScan{.source = scan.get_name(),
+                       .series = description.metadata.series,
                        .job_id = job_id,
                        .geometry = reconstruction.geometry,
                        .expected_frame_count = description.get_frame_count(),

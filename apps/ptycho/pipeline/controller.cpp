@@ -29,17 +29,18 @@ class Controller {
       : context_{client, resolve_paths(options)}, store_(client, options.name) {}
 
   Status run_until_stopped() {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto scans, list_scans(context_.client, context_.options.name));
     if (is_position_url(context_.options.positions)) {
       LOCKSTEP_RETURN_IF_ERROR(
-          context_.live_positions.emplace(context_.client, context_.options).start_recording());
+          context_.live_positions.emplace(context_.client, context_.options).start_recording(scans));
     }
     context_.state = std::make_shared<const PipelineState>();
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto scans, list_scans(context_.client, context_.options.name));
     if (context_.options.reuses_probe) LOCKSTEP_RETURN_IF_ERROR(restore_latest_probe(scans));
     context_.has_started_scan = std::ranges::any_of(scans, &ScanStatus::is_selected);
     start_unfinished_scans(scans);
     LOCKSTEP_RETURN_IF_ERROR(wait_until([this] { return update_scans(); }));
-    return context_.live_positions ? context_.live_positions->stop_recording() : Status();
+    if (context_.live_positions) context_.live_positions->stop_recording();
+    return {};
   }
 
   bool has_scans() const { return !scans_.empty(); }

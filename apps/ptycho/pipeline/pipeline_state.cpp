@@ -6,12 +6,16 @@
 namespace lockstep::ptycho {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ConnectionTail, ordinals, is_empty)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TimeRange, earliest, latest)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SeriesTiming, first_frame_index, last_frame_index, first_frame_time,
+                                   last_frame_time, follows_idle_socket)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SeriesReport, start_time, end_time, is_superseded, is_repeated, is_drained,
-                                   tail, has_stored_indices)
+                                   tail, has_stored_indices, timing, timing_report_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReceiverReport, has_stopped, restart_count,
                                                 malformed_message_count, malformed_message_error, series)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanStatus, job_id.value, end_time, seal_time, error, warning,
-                                                is_drained_without_restart, is_finished)
+                                                is_drained_without_restart, timing, has_live_positions,
+                                                position_file_time, is_finished)
 
 namespace {
 
@@ -159,6 +163,7 @@ Result<SubmittedScan> read_submitted_scan(Client& client, const ScanStatus& stat
     return make_error(ErrorCode::kNotFound, "no pipeline has reconstructed the scan {}", status.name);
   }
   return SubmittedScan{.source = status.name,
+                       .series = description.metadata.series,
                        .job_id = status.job_id,
                        .geometry = *description.geometry,
                        .expected_frame_count = description.get_frame_count(),

@@ -7,6 +7,7 @@
 #include "ptycho/job/scan_result.h"
 #include "ptycho/job/stored_scan.h"
 #include "ptycho/pipeline/stall_detection.h"
+#include "ptycho/positions/arrival_clock.h"
 
 namespace lockstep::ptycho {
 
@@ -19,6 +20,8 @@ struct SeriesReport {
   bool is_drained = false;          ///< The series has ended on its socket, and all its frames are durable.
   ConnectionTail tail;              ///< Set only while it is drained.
   bool has_stored_indices = false;  ///< The description lists all its frames.
+  SeriesTiming timing;              ///< Set only with live positions.
+  double timing_report_time = 0;    ///< Lets the controller compare the two clocks.
 
   friend bool operator==(const SeriesReport&, const SeriesReport&) = default;
 };
@@ -77,10 +80,13 @@ struct ScanStatus {
   std::string warning;  ///< Says that frames which the detector sent may be absent from a result.
   /// All receivers drained the scan before any of them was restarted.
   bool is_drained_without_restart = false;
-  bool is_finished = false;  ///< The controller has nothing more to do.
-  uint64_t frame_count = 0;  ///< Including duplicates. Not stored.
-  uint64_t size_bytes = 0;   ///< Of one replica. Not stored.
-  bool is_sealed = false;    ///< Not stored.
+  SeriesTiming timing;  ///< Set at the seal, and only with live positions.
+  bool has_live_positions = false;
+  int64_t position_file_time = 0;  ///< Identifies the version of the series' own position file.
+  bool is_finished = false;        ///< The controller has nothing more to do.
+  uint64_t frame_count = 0;        ///< Including duplicates. Not stored.
+  uint64_t size_bytes = 0;         ///< Of one replica. Not stored.
+  bool is_sealed = false;          ///< Not stored.
 
   /// Returns whether the controller has tried to reconstruct the scan.
   bool is_selected() const { return job_id != JobId() || !error.empty(); }

@@ -17,10 +17,11 @@ constexpr Duration kDrainUpdateInterval = std::chrono::milliseconds(25);
 
 class SocketReader {
  public:
-  SocketReader(const PipelineOptions& options, uint32_t receiver_index, SeriesTable& table)
+  SocketReader(const PipelineOptions& options, uint32_t receiver_index, SeriesTable& table, bool is_restart)
       : options_(options),
         address_(options.detector_addresses[receiver_index / options.receiver.receivers_per_socket]),
-        table_(table) {}
+        table_(table),
+        clock_(is_restart ? 0 : get_unix_time()) {}
 
   /// Returns after request_stop, or with an error.
   Status read_messages() {
@@ -74,7 +75,10 @@ class SocketReader {
       if (error.num() != EINTR) throw;
     }
     idle_duration_ = parts.empty() ? idle_duration_.load() + kReceiveTimeout : Duration();
-    if (!parts.empty()) {
+    if (parts.empty()) {
+      clock_.record_timeout(get_unix_time());
+    } else {
+      clock_.record_message(get_unix_time());
       ++message_count_;
       const Status status = handle_message(parts);
       if (status.code() != ErrorCode::kInvalidArgument) LOCKSTEP_RETURN_IF_ERROR(status);
@@ -90,8 +94,10 @@ class SocketReader {
     spans.reserve(parts.size());
     for (const zmq::message_t& part : parts) spans.emplace_back(part.data<std::byte>(), part.size());
     LOCKSTEP_ASSIGN_OR_RETURN(DetectorMessage message, parse_detector_message(spans));
-    if (message.kind == DetectorMessageKind::kStart)
+    if (message.kind == DetectorMessageKind::kStart) {
+      message.metadata.series = message.series;
       return table_.handle_start(message.series, message.metadata);
+    }
     if (message.kind == DetectorMessageKind::kEnd) return table_.handle_end(message.series);
     StoredFrame stored{message.frame_index, message.frame};
     if (options_.receiver.retains_only_crop) {
@@ -99,12 +105,13 @@ class SocketReader {
                                 cropper_.crop_frame(stored, options_.reconstruction.parameters.geometry));
     }
     encode_stored_frame(stored, record_);
-    return table_.handle_frame(message.series, {message.frame_index, record_});
+    return table_.handle_frame(message.series, {message.frame_index, record_}, clock_);
   }
 
   const PipelineOptions& options_;
   const std::string address_;
   SeriesTable& table_;
+  ArrivalClock clock_;
   FrameCropper cropper_;
   std::string record_;
   std::atomic<bool> is_stop_requested_ = false;
@@ -164,7 +171,7 @@ Status run_receiver(Task& task) {
   // The report is stored before the socket connects, so every failure that can lose a message is counted.
   LOCKSTEP_RETURN_IF_ERROR(store.set_receiver_report(task.task_index(), report));
   SeriesTable table(*client, options, task.task_index(), report);
-  SocketReader reader(options, task.task_index(), table);
+  SocketReader reader(options, task.task_index(), table, is_restart);
   std::future<Status> reading = std::async(std::launch::async, [&] { return reader.read_messages(); });
   Status status = publish_reports(task, store, table, reader, reading);
   reader.request_stop();

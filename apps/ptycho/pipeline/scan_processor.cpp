@@ -23,16 +23,20 @@ class ScanProcessor {
     if (is_selected && !status_.is_selected()) LOCKSTEP_RETURN_IF_ERROR(record_step(submit_job()));
     if (is_job_active()) LOCKSTEP_RETURN_IF_ERROR(enter_solver_queue());
     LOCKSTEP_RETURN_IF_ERROR(seal_frames());
-    if (is_selected && options_.stops_after_first_scan) {
-      LOCKSTEP_RETURN_IF_ERROR(PipelineStore(client_, options_.name).request_stop());
-    }
+    // The pairing of live positions must see whether another series follows.
+    if (!context_.live_positions) LOCKSTEP_RETURN_IF_ERROR(stop_after_first_scan(is_selected));
     // Live positions cannot be read again, so they are stored even if the job has failed.
     if (is_job_active() || (is_selected && context_.live_positions)) {
       LOCKSTEP_RETURN_IF_ERROR(record_step(complete_description()));
-    } else if (!has_start_message_ && needs_live_positions() && is_first_generation(status_.name)) {
-      // A later generation may consist of the late frames of a scan that has its positions.
+    } else if (needs_live_positions()) {
       const Status status = wait_for_live_positions();
-      if (status.code() != ErrorCode::kNotFound) LOCKSTEP_RETURN_IF_ERROR(record_step(status));
+      const bool is_unpaired = status.code() == ErrorCode::kFailedPrecondition;
+      if (is_unpaired && status_.warning.empty()) status_.warning = status.message();
+      if (!is_unpaired) LOCKSTEP_RETURN_IF_ERROR(record_step(status));
+    }
+    if (context_.live_positions) {
+      context_.live_positions->abandon_series(status_.name);
+      LOCKSTEP_RETURN_IF_ERROR(stop_after_first_scan(is_selected));
     }
     LOCKSTEP_RETURN_IF_ERROR(scan_.seal_streams());
     if (is_job_active()) LOCKSTEP_RETURN_IF_ERROR(solve_scan());
@@ -52,16 +56,16 @@ class ScanProcessor {
 
   bool is_job_active() const { return status_.job_id != JobId() && status_.error.empty(); }
 
-  bool needs_live_positions() const { return context_.live_positions && description_.translations.empty(); }
+  Status stop_after_first_scan(bool is_selected) const {
+    return is_selected && options_.stops_after_first_scan
+               ? PipelineStore(client_, options_.name).request_stop()
+               : Status();
+  }
 
-  SeriesExtent get_extent() const {
-    return {start_time_ > 0 ? start_time_ : creation_time_,
-            status_.end_time,
-            description_.metadata.frame_count,
-            status_.name,
-            has_start_message_,
-            /*has_end_message=*/status_.end_time != status_.seal_time,
-            std::strtoull(std::string(get_series_number(status_.name)).c_str(), nullptr, 10)};
+  /// Without a start message, a later generation may consist of the late frames of a scan that has positions.
+  bool needs_live_positions() const {
+    return context_.live_positions && description_.translations.empty() &&
+           (has_start_message_ || start_time_ > 0 || is_first_generation(status_.name));
   }
 
   /// A step that could not reach the cluster is left to the next controller, on another worker.
@@ -87,10 +91,10 @@ class ScanProcessor {
     const SeriesReport report = state->combine_reports(status_.name, 0, options_.get_receiver_count());
     start_time_ = std::max(start_time_, report.start_time);
     status_.end_time = std::max(status_.end_time, report.end_time);
+    if (needs_live_positions()) context_.live_positions->update_series(status_.name, *state);
     LOCKSTEP_ASSIGN_OR_RETURN(const DatasetInfo stream, client_.get_dataset(status_.name));
     creation_time_ = stream.creation_time;
     status_.frame_count = stream.record_count;
-    if (needs_live_positions()) context_.live_positions->update_series(get_extent());
     status_.is_drained_without_restart |= report.is_drained && state->count_receiver_restarts() == 0;
     // No receiver drains an unreported scan, and the stream's own idle_timeout requires a record.
     if (state->list_open_scans().contains(status_.name)) last_report_time_ = Clock::now();
@@ -134,8 +138,25 @@ class ScanProcessor {
     return {};
   }
 
+  /// A restarted detector repeats its series numbers, so the file of an earlier series may still exist.
+  Result<int64_t> get_unused_position_file_time() const {
+    std::error_code error;  // read_position_file reports an absent file.
+    const int64_t time =
+        std::filesystem::last_write_time(get_position_path(), error).time_since_epoch().count();
+    if (error || options_.positions.find(kSeriesPlaceholder) == std::string::npos) return 0;
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<ScanStatus> scans, list_scans(client_, options_.name));
+    for (const ScanStatus& scan : scans) {
+      if (scan.position_file_time != time || get_series_number(scan.name) != get_series_number(status_.name))
+        continue;
+      return make_error(ErrorCode::kInvalidArgument, "{} has not changed since the scan {} used it",
+                        get_position_path().string(), scan.name);
+    }
+    return time;
+  }
+
   /// The file of an aborted scan may end early, if it has at least `minimum_count` rows.
   Status load_position_file(uint64_t minimum_count) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const int64_t file_time, get_unused_position_file_time());
     ScanDescription loaded{{.frame_count = description_.metadata.frame_count}};
     LOCKSTEP_ASSIGN_OR_RETURN(
         loaded.translations,
@@ -143,7 +164,9 @@ class ScanProcessor {
     const size_t count = loaded.translations.size();
     if (count < minimum_count || count > loaded.get_frame_count())
       LOCKSTEP_RETURN_IF_ERROR(check_position_count(loaded));
-    return store_translations(std::move(loaded.translations));
+    LOCKSTEP_RETURN_IF_ERROR(store_translations(std::move(loaded.translations)));
+    status_.position_file_time = file_time;
+    return file_time == 0 ? Status() : write_scan_status(client_, status_);
   }
 
   Status submit_job() {
@@ -219,6 +242,7 @@ class ScanProcessor {
     LOCKSTEP_RETURN_IF_ERROR(client_.seal_stream(status_.name));
     status_.seal_time = get_unix_time();
     LOCKSTEP_RETURN_IF_ERROR(refresh_scan().status());
+    if (needs_live_positions()) status_.timing = context_.live_positions->end_series(status_.name);
     status_.warning = make_warning();
     if (!status_.warning.empty()) fmt::print(stderr, "{}: {}\n", status_.name, status_.warning);
     if (status_.end_time == 0) status_.end_time = status_.seal_time;
@@ -226,12 +250,12 @@ class ScanProcessor {
   }
 
   Status wait_for_live_positions() {
-    LOCKSTEP_RETURN_IF_ERROR(context_.live_positions->transfer_translations(
-        get_extent(), [this](std::vector<Translation> translations) {
-          return store_translations(std::move(translations));
-        }));
-    const bool has_surplus = description_.translations.size() > description_.get_frame_count();
-    return has_surplus ? check_position_count(description_) : Status();
+    return context_.live_positions->transfer_translations(
+        status_.name, description_.metadata.frame_count, [this](std::vector<Translation> translations) {
+          LOCKSTEP_RETURN_IF_ERROR(store_translations(std::move(translations)));
+          status_.has_live_positions = true;
+          return write_scan_status(client_, status_);
+        });
   }
 
   Status complete_description() {
@@ -268,7 +292,9 @@ class ScanProcessor {
     const std::string stem = status_.name.substr(options_.name.size() + 1);
     std::filesystem::path path = options_.output_directory / (stem + ".h5");
     std::error_code error;
-    for (uint32_t number = 2; std::filesystem::exists(path, error); ++number) {
+    for (uint32_t number = 2;
+         std::filesystem::exists(path, error) || std::filesystem::exists(get_picture_path(path), error);
+         ++number) {
       path.replace_filename(fmt::format("{}.{}.h5", stem, number));
     }
     return path;
@@ -294,7 +320,7 @@ Status process_scan(ControllerContext& context, const std::string& scan_name) {
   Result<ScanStatus> status = read_scan_status(context.client, scan_name);
   if (status.ok() && status->is_finished) return {};
   Status outcome = status.ok() ? ScanProcessor(context, std::move(*status)).process_scan() : status.status();
-  if (context.live_positions) context.live_positions->remove_series(scan_name);
+  if (context.live_positions) context.live_positions->abandon_series(scan_name);
   return outcome.code() == ErrorCode::kNotFound ? Status() : outcome;  // A user has deleted the scan.
 }
 

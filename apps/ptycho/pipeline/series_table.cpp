@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "ptycho/positions/position_source.h"
+
 namespace lockstep::ptycho {
 namespace {
 
 constexpr size_t kMaximumOpenSeriesCount = 256;
 /// The last frames of an ended series become durable and are filtered during the drain timeout.
 constexpr Duration kCloseDelay = std::chrono::milliseconds(30);
+constexpr double kTimingReportIntervalSeconds = 1;
 
 bool is_stream_closed(const Status& status) {
   return status.code() == ErrorCode::kFailedPrecondition || status.code() == ErrorCode::kNotFound;
@@ -22,7 +25,10 @@ SeriesTable::SeriesTable(Client& client, const PipelineOptions& options, uint32_
       socket_index_(receiver_index / options.receiver.receivers_per_socket),
       report_(previous_report) {
   for (const auto& [name, report] : std::exchange(report_.series, {})) {
-    series_[name] = {.report = report, .has_started = report.start_time > 0, .tail = {.is_empty = true}};
+    series_[name] = {.report = report,
+                     .timing = report.timing,
+                     .has_started = report.start_time > 0,
+                     .tail = {.is_empty = true}};
   }
 }
 
@@ -90,10 +96,13 @@ Status SeriesTable::append_frames(const SeriesId& id, std::deque<FrameRecord> fr
   return {};
 }
 
-Status SeriesTable::handle_frame(const SeriesId& id, FrameRecord frame) {
+Status SeriesTable::handle_frame(const SeriesId& id, FrameRecord frame, ArrivalClock& clock) {
+  const double now = get_unix_time();
+  const std::lock_guard lock(mutex_);
+  LOCKSTEP_ASSIGN_OR_RETURN(Series* const series, open_series(id));
+  series->timing.add_frame(frame.frame_index, clock, now);
   std::deque<FrameRecord> frames;
   frames.push_back(std::move(frame));
-  const std::lock_guard lock(mutex_);
   return append_frames(id, std::move(frames));
 }
 
@@ -224,7 +233,14 @@ Result<ReceiverReport> SeriesTable::update_series(const PipelineState& state) {
   lock.lock();
   ReceiverReport report = report_;
   report.has_stopped = state.is_stopping;
-  for (const auto& [name, series] : series_) {
+  const double now = get_unix_time();
+  for (auto& [name, series] : series_) {
+    const bool is_timing_due = now > series.report.timing_report_time + kTimingReportIntervalSeconds ||
+                               (!series.writer && series.report.timing != series.timing);
+    if (is_timing_due && is_position_url(options_.positions)) {
+      series.report.timing = series.timing;
+      series.report.timing_report_time = now;
+    }
     report.series[name] = series.report;
     if (series.report.is_drained) report.series[name].tail = series.tail;
   }

@@ -18,7 +18,7 @@ class SeriesTable {
               const ReceiverReport& previous_report);
 
   Status handle_start(const SeriesId& id, const ScanMetadata& metadata);
-  Status handle_frame(const SeriesId& id, FrameRecord frame);
+  Status handle_frame(const SeriesId& id, FrameRecord frame, ArrivalClock& clock);
   Status handle_end(const SeriesId& id);
   void handle_malformed_message(const Status& error);
   /// Adds to the time for which the socket has delivered no frame of each series.
@@ -34,6 +34,7 @@ class SeriesTable {
   struct Series {
     std::optional<SeriesId> id;  ///< Empty while only other receivers have had its messages.
     SeriesReport report;
+    SeriesTiming timing;       ///< Newer than that of `report`.
     bool has_started = false;  ///< A receiver of this socket has had its start message.
     bool has_ended = false;    ///< A receiver of this socket has had its end message or a later start.
     std::unique_ptr<FrameWriter> writer;

@@ -153,6 +153,8 @@ class PandaboxSource final : public SocketSource {
 
 bool is_position_url(std::string_view text) { return text.find(kSchemeSeparator) != std::string_view::npos; }
 
+bool queues_messages(std::string_view url) { return url.starts_with("pull+"); }
+
 Result<std::unique_ptr<PositionSource>> PositionSource::connect(std::string_view url,
                                                                 const PositionStreamOptions& options) {
   LOCKSTEP_RETURN_IF_ERROR(validate_position_stream_options(options));
@@ -171,7 +173,7 @@ Result<std::unique_ptr<PositionSource>> PositionSource::connect(std::string_view
       return std::make_unique<PandaboxSource>(endpoint, options);
     }
     LOCKSTEP_ASSIGN_OR_RETURN(auto parser, make_json_position_parser(options));
-    return std::make_unique<JsonSource>(scheme == "pull+tcp" ? zmq::socket_type::pull : zmq::socket_type::sub,
+    return std::make_unique<JsonSource>(queues_messages(url) ? zmq::socket_type::pull : zmq::socket_type::sub,
                                         endpoint, std::move(parser));
   } catch (const zmq::error_t& error) {
     return make_input_error("cannot connect to the position source {}: {}", quote_input(url), error.what());

@@ -8,6 +8,9 @@ namespace lockstep::ptycho {
 /// Returns whether `text` is a URL instead of a file's path.
 bool is_position_url(std::string_view text);
 
+/// Returns whether the source at `url` keeps the messages that it cannot deliver.
+bool queues_messages(std::string_view url);
+
 /// Connects and reconnects in the background. Not thread-safe.
 class PositionSource {
  public:

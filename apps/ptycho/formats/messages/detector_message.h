@@ -10,13 +10,6 @@ inline constexpr int64_t kMaximumDetectorMessageSizeBytes = int64_t{1} << 30;
 
 enum class DetectorMessageKind { kStart, kImage, kEnd };
 
-struct SeriesId {
-  uint64_t number = 0;    ///< Restarts when the detector is initialized.
-  std::string unique_id;  ///< Empty in Stream V1.
-
-  friend auto operator<=>(const SeriesId&, const SeriesId&) = default;
-};
-
 struct DetectorMessage {
   DetectorMessageKind kind = DetectorMessageKind::kEnd;
   SeriesId series;

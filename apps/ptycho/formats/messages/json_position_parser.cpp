@@ -68,12 +68,17 @@ class JsonPositionParser final : public PositionParser {
       return make_input_error("x has {} samples from index {}, but y has {} from index {}", x.samples.size(),
                               x.first_sample_index, y.samples.size(), y.first_sample_index);
     }
+    std::optional<uint64_t> series_number;
+    if (message.contains("series_id")) {
+      LOCKSTEP_ASSIGN_OR_RETURN(series_number, get_json_unsigned(message, "series_id"));
+    }
     const double factor = options_.metres_per_unit.value_or(1);
     for (size_t index = 0; index < x.samples.size(); ++index) {
       const Translation sample{x.samples[index].get<double>() * factor,
                                y.samples[index].get<double>() * factor};
       LOCKSTEP_RETURN_IF_ERROR(averager_.add_sample(x.first_sample_index + index, sample, events));
     }
+    for (PositionEvent& event : events) event.series_number = series_number;
     return {};
   }
 

@@ -55,7 +55,9 @@ class PandaboxParser final : public PositionParser {
     LOCKSTEP_ASSIGN_OR_RETURN(header_, parse_pandabox_header(xml, options_));
     next_sample_index_ = header_->missed_sample_count;
     averager_.discard_partial_frame();
-    events_.push_back({.kind = PositionEventKind::kStart});
+    const uint64_t missed_frame_count =
+        (next_sample_index_ + options_.samples_per_frame - 1) / options_.samples_per_frame;
+    events_.push_back({.kind = PositionEventKind::kStart, .first_frame_index = missed_frame_count});
     return xml.size();
   }
 

@@ -22,9 +22,12 @@ enum class PositionEventKind { kStart, kData, kEnd };
 
 struct PositionEvent {
   PositionEventKind kind = PositionEventKind::kData;
-  uint64_t first_frame_index = 0;         ///< Of kData. A lost message leaves a gap in the indices.
+  /// Of kData, where a lost message leaves a gap. Of kStart, nonzero if the capture began before the
+  /// connection.
+  uint64_t first_frame_index = 0;
   std::vector<Translation> translations;  ///< Of kData: consecutive frames.
   Status end_status;                      ///< Of kEnd: an error if the source has aborted the capture.
+  std::optional<uint64_t> series_number;  ///< Of kData: the detector's series, if the source names it.
 };
 
 /// Performs no I/O. Not thread-safe.

@@ -1,0 +1,163 @@
+"""Live positions in a pipeline. acquisition_log_test.cpp tests the pairing in simulated time."""
+
+import socket
+import struct
+import time
+
+import h5py
+import pytest
+import zmq
+
+from support.cluster import DEFAULT_TIMEOUT_SECONDS, wait_until
+from support.scans import bind_socket, read_image, wait_for_report
+
+ALL_BATCHES = range(0, 100, 10)
+PANDABOX_HEADER = b"""<header>
+<data missed="0" process="Scaled" format="Framed" sample_bytes="16" />
+<fields>
+<field name="INENC1.VAL" type="double" capture="Mean" scale="1" offset="0" units="m" />
+<field name="INENC2.VAL" type="double" capture="Mean" scale="1" offset="0" units="m" />
+</fields>
+</header>
+
+"""
+
+
+class PositionPublisher:
+    def __init__(self, translations):
+        self.socket, self.address = bind_socket(zmq.XPUB)
+        self.socket.xpub_verbose = True
+        self.translations = translations
+
+    def wait_for_subscription(self):
+        while self.socket.recv() != b"\x01":
+            continue
+
+    def send_batches(self, first_indices, scale=1, **fields):
+        for index in first_indices:
+            x, y = (scale * self.translations[index:index + 10]).T.tolist()
+            self.socket.send_json({"message_type": "data", "frame_number": index, "x": x, "y": y} | fields)
+
+
+@pytest.fixture
+def publisher(small_scan):
+    publisher = PositionPublisher(small_scan.read_translations())
+    with publisher.socket:
+        yield publisher
+
+
+@pytest.fixture
+def start_beamline(start_detector, publisher, start_pipeline):
+    def start_detector_and_pipeline(**settings):
+        detector = start_detector()
+        pipeline = start_pipeline(detector=detector.address, positions=publisher.address, **settings)
+        publisher.wait_for_subscription()
+        detector.wait_for_connections(1)
+        return detector, pipeline
+
+    return start_detector_and_pipeline
+
+
+@pytest.fixture
+def reconstruct_again(shared_cluster, small_scan, result_path):
+    def reconstruct_image(scan, *options):
+        arguments = ["--crop", 64, "--rounds", 20, "--probe", small_scan.probe_path, "--output", result_path]
+        shared_cluster.run("reconstruct", scan["name"], *arguments, *options)
+        return read_image(result_path)
+
+    return reconstruct_image
+
+
+def test_pairs_a_pandabox_by_time(start_detector, start_reconstruction, small_scan, expected_image, result_path):
+    detector = start_detector()
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        channels = {"x_channel": "INENC1.VAL.Mean", "y_channel": "INENC2.VAL.Mean"}
+        url = f"pandabox://127.0.0.1:{server.getsockname()[1]}"
+        process = start_reconstruction(detector.address, positions=url, **channels)
+        server.settimeout(DEFAULT_TIMEOUT_SECONDS)
+        with server.accept()[0] as connection:
+            assert connection.makefile().readline() == "XML FRAMED SCALED\n"
+            connection.sendall(b"OK\n" + PANDABOX_HEADER)
+            detector.send_start(1)
+            for index, translation in enumerate(small_scan.read_translations()):
+                time.sleep(0.06)  # The exposure time.
+                detector.send_frames(1, [index])
+                connection.sendall(b"BIN " + struct.pack("<I2d", 24, *translation))
+            connection.sendall(b"END 100 Ok\n")
+            detector.send_end(1)
+            wait_for_report(process)
+    assert read_image(result_path) == expected_image
+    with h5py.File(result_path) as result:
+        configuration = result["entry_1/process_1/configuration"]
+        assert (configuration["series_id"][()], configuration["series_unique_id"][()]) == (b"1", b"test")
+
+
+def test_pairs_by_series_id_in_any_order(start_beamline, publisher, expected_image):
+    detector, pipeline = start_beamline(beam_center=[40, 48])
+    publisher.send_batches([*range(0, 80, 10), 90], series_id=2)
+    publisher.send_batches(ALL_BATCHES, series_id=1)
+    detector.send_series(1)
+    publisher.send_batches(ALL_BATCHES, scale=-1, series_id=7)
+    detector.send_series(2)
+    assert [scan["error"] for scan in pipeline.wait_for_scans(2)] == ["", ""]
+    assert read_image(pipeline.output_directory / "1-test.h5") == expected_image
+    assert pipeline.read_used_frames(2) == [*range(80), *range(90, 100)]
+
+
+def test_ambiguous_positions_are_kept(start_beamline, publisher, reconstruct_again, expected_image):
+    detector, pipeline = start_beamline()
+    detector.send_series(1)
+    publisher.send_batches(ALL_BATCHES)
+    detector.send_series(2)
+    scans = pipeline.wait_for_scans(2)
+    name = f"{pipeline.name}/positions/1"
+    assert all(f"kept as {name}" in scan["error"] for scan in scans)
+    pipeline.cluster.run("pipeline", "stop", pipeline.name)
+    assert reconstruct_again(scans[1], "--positions", name) == expected_image
+
+
+def test_positions_survive_the_controller(start_beamline, publisher, expected_image):
+    def send_half(first_index):
+        detector.send_frames(1, range(first_index, first_index + 50))
+        pipeline.wait_for_frames(first_index + 50)
+        publisher.send_batches(range(first_index, first_index + 50, 10), series_id=1)
+        counts = [5] * (1 + first_index // 50)
+        wait_until(lambda: [stream["record_count"] for stream in pipeline.list_position_streams()] == counts)
+
+    detector, pipeline = start_beamline()
+    detector.send_start(1)
+    send_half(0)
+    pipeline.kill_services()
+    publisher.wait_for_subscription()
+    detector.wait_for_connections(1)
+    send_half(50)
+    detector.send_end(1)
+    assert pipeline.wait_for_scans(1)[0]["error"] == ""
+    assert read_image(pipeline.output_directory / "1-test.h5") == expected_image
+    wait_until(lambda: pipeline.list_position_streams() == [])
+
+
+def test_scan_without_a_start_keeps_its_positions(start_beamline, publisher, reconstruct_again, expected_image):
+    detector, pipeline = start_beamline()
+    detector.send_frames(1, range(100))
+    publisher.send_batches(ALL_BATCHES, series_id=1)
+    detector.send_end(1)
+    wait_until(lambda: "stored" in pipeline.cluster.run("pipeline", "status", pipeline.name).stdout)
+    geometry = ["--energy", 10_000, "--distance", 2, "--pixel-size", 75e-6]
+    assert reconstruct_again({"name": f"{pipeline.name}/1-test"}, *geometry) == expected_image
+
+
+def test_failed_scan_keeps_its_positions(start_beamline, publisher, reconstruct_again, expected_image):
+    detector, pipeline = start_beamline(crop=32)
+    detector.send_series(1)
+    publisher.send_batches(ALL_BATCHES, series_id=1)
+    (scan,) = pipeline.wait_for_scans(1)
+    assert "a cropped frame is 32 x 32" in scan["error"]
+    assert reconstruct_again(scan) == expected_image
+
+
+def test_wrong_channel_is_the_error_of_the_scan(start_beamline, publisher):
+    detector, pipeline = start_beamline(x_channel="z")
+    publisher.send_batches([0])
+    detector.send_series(1)
+    assert 'no channel "z"; the channels are ["x", "y"]' in pipeline.wait_for_scans(1)[0]["error"]
