@@ -132,8 +132,11 @@ void compact_reservation(SlotLedger& ledger, Reservation& reservation,
                                        [&](const auto& entry) { return entry.second != target; });
       if (source == entries.end()) break;
       const uint32_t slot_count = std::min(source->first, free_slots.get_count(target));
-      // Each exchange increases the sum of the squared slot counts, so exchanges cannot cycle.
-      if (reservation.slots.get_count(target) + slot_count <= source->first) break;
+      // An exchange increases the sum of the squared slot counts, or else keeps it and moves the slots to a
+      // worker with room for more. So exchanges cannot cycle.
+      const std::pair target_counts(reservation.slots.get_count(target) + slot_count,
+                                    free_slots.get_count(target) - slot_count);
+      if (target_counts <= std::pair(source->first, free_slots.get_count(source->second))) break;
       ledger.unreserve_slots(reservation, {source->second, slot_count});
       ledger.reserve_free_slots(reservation, {target, slot_count});
     }

@@ -101,6 +101,17 @@ TEST_F(ReservationTest, UsesWholeWorkersOfBusyCluster) {
   EXPECT_EQ(expect_gang_start(scan).workers.size(), 400U);
 }
 
+TEST_F(ReservationTest, MovesToTheWholeWorkersOfAnEndedGang) {
+  add_workers({4, 2, 1, 1});
+  const GangPlacement first = expect_gang_start(submit_gang({.rank_count = 4}));
+  const StageKey second = submit_scan(4);
+  make_decisions();
+  scheduler_.release_allocation(first.allocation_id);
+  make_decisions();
+  scheduler_.request_gang(second, {.rank_count = 4, .reserves_slots = true});
+  EXPECT_THAT(list_worker_ids(expect_gang_start(second).workers), ElementsAre(1));
+}
+
 TEST_F(ReservationTest, ConcentratesOnFragmentedClusterAsTasksEnd) {
   add_workers(std::vector<uint32_t>(1400, 8));
   submit_tasks(11'200);

@@ -50,13 +50,15 @@ SimulationOptions scale_scan(SimulationOptions scan, double factor) {
 std::vector<ScheduledScan> schedule_scans(const SimulationOptions& first, double frames_per_second,
                                           const WorkloadOptions& options) {
   std::vector<ScheduledScan> scans;
-  double start_seconds = 0;
+  double end_seconds = 0;
   for (const double size : kPipelineScanSizes) {
     SimulationOptions simulation = scans.empty() ? first : scale_scan(first, size);
     simulation.seed += scans.size();
     const double duration_seconds = static_cast<double>(simulation.frame_count) / frames_per_second;
-    scans.push_back({simulation, start_seconds, start_seconds + duration_seconds});
-    start_seconds += std::max(duration_seconds, size * to_seconds(options.scan_period));
+    end_seconds = std::max(end_seconds, (scans.empty() ? 0 : scans.back().end_seconds) + duration_seconds);
+    scans.push_back({simulation, end_seconds - duration_seconds, end_seconds});
+    // About half of a scan's solver time is independent of its size.
+    end_seconds += to_seconds(options.scan_period) * (1 + size) / 2;
     if (options.kind != BenchmarkKind::kPipeline) break;
   }
   return scans;

@@ -25,7 +25,8 @@ struct WorkloadOptions {
   std::optional<double> gigabytes_per_second;
   double background_count = SimulationOptions().background_count;
   Duration ingest_duration = std::chrono::seconds(60);
-  /// Of kPipeline: the time from the start of a scan to the next is this times the scan's relative size.
+  /// Of kPipeline: the time from the end of a scan of relative size s to the next end is this times (1 + s)
+  /// / 2.
   Duration scan_period = std::chrono::seconds(12);
   ReconstructionOptions reconstruction;
 };

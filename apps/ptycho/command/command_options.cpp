@@ -121,7 +121,7 @@ void add_benchmark_options(CLI::App& command, BenchmarkKind kind, BenchmarkOptio
   } else if (kind == BenchmarkKind::kPipeline) {
     workload = {.kind = kind, .preset = Preset::kHost, .scale = 0.25, .gigabytes_per_second = 2};
     add_seconds_option(command, "--period", workload.scan_period,
-                       "Seconds from the start of a scan of size 1 to the next; proportional to the size");
+                       "Seconds from the end of a scan of size 1 to the end of the next");
     add_concurrent_scans_option(command, options.run.concurrent_scan_count);
   }
   add_workload_options(command, workload);

@@ -18,7 +18,7 @@ PhaseSeconds compute_phase_seconds(const ScanResult& result, const StageInfo& so
   const AttemptInfo& first = solver.attempts.front();
   const AttemptInfo& last = solver.attempts.back();
   end_phase("drain", result.scan.seal_time);
-  end_phase("filter", first.ready_time);
+  end_phase("filter", result.scan.is_queued ? 0 : first.ready_time);
   end_phase("queue", first.allocation_time);
   end_phase("failed_attempts", last.allocation_time);
   end_phase("wire_up", last.allocation_time + last.wire_up_seconds);

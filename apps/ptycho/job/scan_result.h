@@ -14,9 +14,10 @@ struct SubmittedScan {
   JobId job_id;
   ScanGeometry geometry;
   uint64_t expected_frame_count = 0;
-  double end_time = 0;   ///< The source had sent its last frame.
-  double seal_time = 0;  ///< Every frame was durable, and the stream was sealed.
-  std::string warning;   ///< As in ScanStatus.
+  double end_time = 0;     ///< The source had sent its last frame.
+  double seal_time = 0;    ///< Every frame was durable, and the stream was sealed.
+  std::string warning;     ///< As in ScanStatus.
+  bool is_queued = false;  ///< As in ScanStatus.
 };
 
 using PhaseSeconds = std::vector<std::pair<std::string, double>>;

@@ -15,7 +15,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReceiverReport, has_stopped, res
                                                 malformed_message_count, malformed_message_error, series)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanStatus, job_id.value, end_time, seal_time, error, warning,
                                                 is_drained_without_restart, timing, has_live_positions,
-                                                position_file_time, is_finished)
+                                                position_file_time, is_queued, is_finished)
 
 namespace {
 
@@ -169,7 +169,8 @@ Result<SubmittedScan> read_submitted_scan(Client& client, const ScanStatus& stat
                        .expected_frame_count = description.get_frame_count(),
                        .end_time = status.end_time,
                        .seal_time = status.seal_time,
-                       .warning = status.warning};
+                       .warning = status.warning,
+                       .is_queued = status.is_queued};
 }
 
 std::string make_scan_name(std::string_view pipeline_name, const SeriesId& series, uint32_t generation) {

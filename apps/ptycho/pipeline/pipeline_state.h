@@ -83,6 +83,7 @@ struct ScanStatus {
   SeriesTiming timing;  ///< Set at the seal, and only with live positions.
   bool has_live_positions = false;
   int64_t position_file_time = 0;  ///< Identifies the version of the series' own position file.
+  bool is_queued = false;          ///< At the seal, earlier scans still needed the solver.
   bool is_finished = false;        ///< The controller has nothing more to do.
   uint64_t frame_count = 0;        ///< Including duplicates. Not stored.
   uint64_t size_bytes = 0;         ///< Of one replica. Not stored.

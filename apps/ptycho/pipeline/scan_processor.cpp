@@ -243,6 +243,7 @@ class ScanProcessor {
     status_.seal_time = get_unix_time();
     LOCKSTEP_RETURN_IF_ERROR(refresh_scan().status());
     if (needs_live_positions()) status_.timing = context_.live_positions->end_series(status_.name);
+    status_.is_queued = queue_entry_ && queue_entry_->may_wait();
     status_.warning = make_warning();
     if (!status_.warning.empty()) fmt::print(stderr, "{}: {}\n", status_.name, status_.warning);
     if (status_.end_time == 0) status_.end_time = status_.seal_time;
