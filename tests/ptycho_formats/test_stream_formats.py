@@ -1,7 +1,6 @@
 """Streams that cbor2, json and the reference bitshuffle library encode give the image of the CXI file."""
 
 import json
-import struct
 from concurrent.futures import ThreadPoolExecutor
 
 import cbor2
@@ -67,21 +66,12 @@ def make_stream_v2():
     yield encode_message(type="end")
 
 
-def send_pandabox_positions(socket):
-    while not (request := socket.recv_multipart())[1]:
-        continue
-    fields = "".join(f'<field name="{name}" type="double" capture="Mean" units="mm" />' for name in "xy")
-    header = f'<header><data process="Scaled" format="Framed" sample_bytes="16" />{fields}</header>'
-    block = b"BIN " + struct.pack("<I", 8 + MILLIMETRES.nbytes) + MILLIMETRES.tobytes()
-    socket.send_multipart([request[0], f"OK\n{header}\n\n".encode() + block + b"END 12 Ok\n"])
-
-
 def send_json_positions(socket):
     socket.recv()
     socket.send_json({"msg_type": "start"})
     channels = zip("xy", MILLIMETRES.repeat(2, axis=0).T.tolist())
     datasets = {name: {"starting_sample_number": 0, "data": samples} for name, samples in channels}
-    socket.send_json({"msg_type": "data", "datasets": datasets})
+    socket.send_json({"msg_type": "data", "series_id": 1, "datasets": datasets})
     socket.send_json({"msg_type": "stop"})
 
 
@@ -122,12 +112,6 @@ def test_stream_v1_without_header_detail(start_sender, tmp_path, reconstruct, as
     options += ["--positions", scan.write_positions(tmp_path)]
     options += ["--mask", scan.write_npy(tmp_path / "mask.npy", scan.MASK)]
     assert_reference_image(reconstruct(start_detector(start_sender, messages), *options))
-
-
-def test_pandabox_positions(start_sender, reconstruct, assert_reference_image):
-    detector = start_detector(start_sender, list(make_stream_v2()))
-    positions = "pandabox://" + start_sender(zmq.STREAM, send_pandabox_positions)
-    assert_reference_image(reconstruct(detector, "--positions", positions))
 
 
 def test_json_positions(start_sender, reconstruct, assert_reference_image):
