@@ -12,7 +12,8 @@ and with Debian's `127.0.1.1` entry for its own name. They shared only `/home`. 
 submitted by an account without privileges. Slurm was Debian's 22.05 with `proctrack/linuxproc`; its cgroup plugins were not tried.
 
 `apt install` lacked no dependency, with or without the recommended packages, and the set-up of `docs/operations.md` gave a working
-cluster at the first attempt. The defects came afterwards.
+cluster at the first attempt. The units recovered from a killed worker and from the loss of all containers, Prometheus scraped
+all coordinators, and the procedures for one and two lost etcd disks and for new credentials kept a saved dataset.
 
 ## Defects
 
