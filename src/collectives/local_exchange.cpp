@@ -8,16 +8,17 @@ namespace {
 using enum CollectiveKind;
 
 /// From this mean size of a block, a system call costs less than the copy to a staging slot.
-constexpr size_t kMinimumProcessReadSizeBytes = 12 * kKibibyte;
+constexpr size_t kMinimumProcessReadSizeBytes = 32 * kKibibyte;
 /// An output of this size does not stay in a core's share of the caches.
 constexpr size_t kMinimumNonTemporalSizeBytes = 4 * kMebibyte;
 
-/// Each rank copies the blocks that it receives: directly from a large input that it can read, and otherwise from the
-/// sender's staging slot, which holds one piece of each block per round.
+/// Each rank copies the blocks that it receives: directly from a large input that it can read, and otherwise
+/// from the sender's staging slot, which holds one piece of each block per round.
 class LocalExchange {
  public:
   LocalExchange(Context& context, const Operation& operation)
-      :         memory_(*context.memory), local_(context.local),
+      : memory_(*context.memory),
+        local_(context.local),
         operation_(operation),
         own_rank_(context.topology.local_rank),
         rank_count_(context.topology.local_rank_count),
@@ -33,10 +34,13 @@ class LocalExchange {
     for (uint32_t index = 0; index < block_count_; ++index) {
       staged_size_bytes_ = std::max(staged_size_bytes_, get_source(index).size());
     }
-    // Staging is faster if all ranks would pin the same pages, or if the root of a gather would pin all pages.
-    const bool exposes_input = is_personalized_ && operation.input.size() / context.topology.rank_count >= kMinimumProcessReadSizeBytes;
+    // Staging is faster if all ranks would pin the same pages, or if the root of a gather would pin all
+    // pages.
+    const bool exposes_input = is_personalized_ && operation.input.size() / context.topology.rank_count >=
+                                                       kMinimumProcessReadSizeBytes;
     own_ = local_.make_announcement(operation, exposes_input);
-    if (staged_size_bytes_ > LocalGroup::kMaximumEagerSizeBytes && own_.input_offset != Announcement::kPrivate) {
+    if (staged_size_bytes_ > LocalGroup::kMaximumEagerSizeBytes &&
+        own_.input_offset != Announcement::kPrivate) {
       staged_size_bytes_ = kDirect;
     }
     own_.parameter = staged_size_bytes_;
@@ -81,8 +85,8 @@ class LocalExchange {
     if (operation_.kind == kGather && operation_.root == own_rank_) return;
     for (uint32_t index = 0; index < block_count_; ++index) {
       if (is_personalized_ && index == own_rank_) continue;
-      copy_bytes(clip_span(get_source(index), position, piece_size_bytes_),
-                 get_staged_piece(own_rank_, staged_size_bytes_, index));
+      copy_to_staging_slot(clip_span(get_source(index), position, piece_size_bytes_),
+                           get_staged_piece(own_rank_, staged_size_bytes_, index), operation_.input.size());
     }
   }
 
@@ -109,8 +113,9 @@ class LocalExchange {
       const uint64_t staged_size_bytes = local_.get_announcement(sender).parameter;
       if (staged_size_bytes == kDirect) continue;
       const MutableByteSpan piece = clip_span(get_destination(sender), position, piece_size_bytes_);
-      const std::byte* source = sender == own_rank_ ? clip_span(get_source(own_rank_), position, 0).data()
-          : get_staged_piece(sender, staged_size_bytes, is_personalized_ ? own_rank_ : 0);
+      const std::byte* source =
+          sender == own_rank_ ? clip_span(get_source(own_rank_), position, 0).data()
+                              : get_staged_piece(sender, staged_size_bytes, is_personalized_ ? own_rank_ : 0);
       if (operation_.kind == kGather) {
         copy_block(source, piece);
       } else {  // Non-temporal stores are slower if all ranks copy from staging slots.
@@ -127,7 +132,8 @@ class LocalExchange {
  private:
   void copy_block(const std::byte* source, MutableByteSpan destination) const {
     if (source == destination.data()) return;
-    const auto copy = operation_.output.size() >= kMinimumNonTemporalSizeBytes ? copy_non_temporally : copy_bytes;
+    const auto copy =
+        operation_.output.size() >= kMinimumNonTemporalSizeBytes ? copy_non_temporally : copy_bytes;
     copy({source, destination.size()}, destination.data());
   }
 
@@ -154,7 +160,8 @@ class LocalExchange {
   /// Returns where this rank's block begins in the input of `sender`.
   size_t get_source_offset(uint32_t sender) const {
     if (!is_personalized_) return 0;
-    return table_size_bytes_ > 0 ? get_table(sender)[own_rank_] : operation_.get_input_offset(first_rank_ + own_rank_);
+    return table_size_bytes_ > 0 ? get_table(sender)[own_rank_]
+                                 : operation_.get_input_offset(first_rank_ + own_rank_);
   }
 
   const NodeMemory& memory_;

@@ -1,5 +1,7 @@
 #include "collectives/local_reduction.h"
 
+#include "collectives/non_temporal_copy.h"
+
 namespace lockstep::collectives {
 namespace {
 
@@ -21,7 +23,8 @@ class SlicedReduction {
         offset_(offset),
         size_bytes_(size_bytes),
         slice_size_bytes_(slice_size_bytes),
-        piece_size_bytes_(std::min(slice_size_bytes, LocalGroup::kRoundSizeBytes / rank_count_ / kCacheLineSizeBytes * kCacheLineSizeBytes)) {
+        piece_size_bytes_(std::min(slice_size_bytes, LocalGroup::kRoundSizeBytes / rank_count_ /
+                                                         kCacheLineSizeBytes * kCacheLineSizeBytes)) {
     for (uint32_t rank = 0; rank < rank_count_; ++rank) has_staged_input_ |= is_staged(rank);
   }
 
@@ -32,8 +35,8 @@ class SlicedReduction {
   /// Adds shared memory that receives the whole range.
   void add_output(std::byte* output) { add_slice_output(output + get_piece(own_rank_, 0).offset); }
 
-  /// If `has_private_output`, which is equal on all ranks, results also pass through the staging slots. A round
-  /// carries the results of one piece and the inputs of the next, so it needs one barrier.
+  /// If `has_private_output`, which is equal on all ranks, results also pass through the staging slots. A
+  /// round carries the results of one piece and the inputs of the next, so it needs one barrier.
   Task reduce_slices(bool has_private_output) {
     LocalGroup& local = context_.local;
     if (has_staged_input_) {
@@ -63,7 +66,8 @@ class SlicedReduction {
   };
 
   bool is_staged(uint32_t local_rank) const {
- return context_.local.get_announcement(local_rank).input_offset == Announcement::kPrivate; }
+    return context_.local.get_announcement(local_rank).input_offset == Announcement::kPrivate;
+  }
 
   Piece get_piece(uint32_t local_rank, size_t position) const {
     const size_t offset = std::min(size_bytes_, local_rank * slice_size_bytes_ + position);
@@ -80,8 +84,8 @@ class SlicedReduction {
     for (uint32_t reducer = 0; reducer < rank_count_; ++reducer) {
       if (reducer == own_rank_) continue;
       const Piece piece = get_piece(reducer, position);
-      copy_bytes(operation_.input.subspan(offset_ + piece.offset, piece.size_bytes),
-                 get_staged_piece(own_rank_, reducer));
+      copy_to_staging_slot(operation_.input.subspan(offset_ + piece.offset, piece.size_bytes),
+                           get_staged_piece(own_rank_, reducer), operation_.input.size());
     }
   }
 
@@ -89,8 +93,10 @@ class SlicedReduction {
   void locate_inputs(const Piece& piece) {
     const size_t offset = offset_ + piece.offset;
     for (uint32_t rank = 0; rank < rank_count_; ++rank) {
-      inputs_[rank] = is_staged(rank) ? get_staged_piece(rank, own_rank_)
-          : context_.memory->get_address(context_.local.get_announcement(rank).input_offset + offset);
+      inputs_[rank] =
+          is_staged(rank)
+              ? get_staged_piece(rank, own_rank_)
+              : context_.memory->get_address(context_.local.get_announcement(rank).input_offset + offset);
     }
     inputs_[own_rank_] = operation_.input.data() + offset;
   }
@@ -147,8 +153,8 @@ Task reduce_within_node(Context& context, const Operation& operation) {
   if (is_scattered) {
     reduction.add_slice_output(operation.output.data());
   } else {
-  for (uint32_t local_rank = 0; local_rank < context.topology.local_rank_count; ++local_rank) {
-    const Announcement& announcement = local.get_announcement(local_rank);
+    for (uint32_t local_rank = 0; local_rank < context.topology.local_rank_count; ++local_rank) {
+      const Announcement& announcement = local.get_announcement(local_rank);
       has_private_output |= announcement.output_offset == Announcement::kPrivate;
       if (announcement.output_offset <= Announcement::kPrivate) continue;
       reduction.add_output(context.memory->get_address(announcement.output_offset));

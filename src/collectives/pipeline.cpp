@@ -10,7 +10,7 @@ constexpr size_t kDefaultSegmentsPerDriver = 4;
 constexpr uint32_t kDefaultConnectionCount = 4;
 
 /// On one host, the ring has the least memory traffic. Below this message size, its many messages cost more.
-constexpr size_t kMinimumRingBlockSizeBytes = 48 * kKibibyte;
+constexpr size_t kMinimumRingBlockSizeBytes = 32 * kKibibyte;
 /// Two blocks of this size stay in a core's cache.
 constexpr size_t kMaximumRingBlockSizeBytes = 256 * kKibibyte;
 

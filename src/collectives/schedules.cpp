@@ -61,13 +61,14 @@ std::vector<std::vector<Exchange>> plan_steps(AllreduceSchedule schedule, const 
   return steps;
 }
 
-/// Receives a term and reduces it with this member's into `accumulators`, which are parts of `operands.output`.
-/// It reduces after `previous`, which fixes the order and must be done unless `operands` is in place.
-Task receive_and_reduce(Group group, uint32_t member, Operands operands, Ranges accumulators, ReductionKernel kernel,
-                        Task previous) {
+/// Receives a term and reduces it with this member's into `accumulators`, which are parts of
+/// `operands.output`. It reduces after `previous`, which fixes the order and must be done unless `operands`
+/// is in place.
+Task receive_and_reduce(Group group, uint32_t member, Operands operands, Ranges accumulators,
+                        ReductionKernel kernel, Task previous) {
   if (group.packs_integers) {  // The order of integer additions has no effect.
-    const Task receive =
-        receive_packed(*group.messenger, group.make_envelope(member), make_payload(accumulators), UnpackMode::kAdd);
+    const Task receive = receive_packed(*group.messenger, group.make_envelope(member),
+                                        make_payload(accumulators), UnpackMode::kAdd);
     co_await receive;
     co_await previous;
     co_return;
@@ -82,7 +83,8 @@ Task receive_and_reduce(Group group, uint32_t member, Operands operands, Ranges 
   co_await receive;
   co_await previous;
   for (size_t index = 0; index < terms.size(); ++index) {
-    reduce_pair(kernel, operands.get_input(accumulators[index]).data(), terms[index].data(), accumulators[index]);
+    reduce_pair(kernel, operands.get_input(accumulators[index]).data(), terms[index].data(),
+                accumulators[index]);
   }
 }
 
@@ -98,13 +100,14 @@ Task reduce_over_tree(Group group, Operands operands, ReductionKernel kernel, ui
   co_await send;
 }
 
-/// In each step, a member sends the block that it received in the step before. Partial results alternate between
-/// two buffers that stay in the cache, so the input is read once and the output is written once.
+/// In each step, a member sends the block that it received in the step before. Partial results alternate
+/// between two buffers that stay in the cache, so the input is read once and the output is written once.
 Task allreduce_over_ring(Group group, Operands operands, ReductionKernel kernel) {
   const auto get_block = [&](uint32_t step) {
     return get_slice(operands.output, (group.index + 2 * group.size - step) % group.size, group.size);
   };
-  const size_t capacity_bytes = round_up(divide_rounding_up(operands.output.size(), group.size), kCacheLineSizeBytes);
+  const size_t capacity_bytes =
+      round_up(divide_rounding_up(operands.output.size(), group.size), kCacheLineSizeBytes);
   const auto buffers = std::make_unique_for_overwrite<std::byte[]>(2 * capacity_bytes);
   ByteSpan outgoing = operands.get_input(get_block(0));
   for (uint32_t step = 1; step < 2 * group.size - 1; ++step) {
@@ -112,7 +115,8 @@ Task allreduce_over_ring(Group group, Operands operands, ReductionKernel kernel)
     const MutableByteSpan buffer(buffers.get() + step % 2 * capacity_bytes, block.size());
     const bool is_partial = step < group.size;
     const Task send = group.send_to(group.index + 1, BufferList(outgoing));
-    const Task receive = group.receive_from(group.index + group.size - 1, BufferList(is_partial ? buffer : block));
+    const Task receive =
+        group.receive_from(group.index + group.size - 1, BufferList(is_partial ? buffer : block));
     co_await receive;
     const MutableByteSpan result = step + 1 < group.size ? buffer : block;
     if (is_partial) reduce_pair(kernel, buffer.data(), operands.get_input(block).data(), result);
@@ -137,8 +141,8 @@ Task allreduce_by_allgather(Group group, Operands operands, ReductionKernel kern
   if (size_bytes > 0) kernel(inputs, operands.output.data(), size_bytes);
 }
 
-/// Pairs of members exchange all their values, so each TCP acknowledgement travels with data. The members beyond
-/// the largest power of two send their terms before these steps, and receive the result after them.
+/// Pairs of members exchange all their values, so each TCP acknowledgement travels with data. The members
+/// beyond the largest power of two send their terms before these steps, and receive the result after them.
 Task allreduce_by_recursive_doubling(Group group, Operands operands, ReductionKernel kernel) {
   const uint32_t paired_count = std::bit_floor(group.size);
   const uint32_t surplus_partner = group.index ^ paired_count;
@@ -161,9 +165,11 @@ Task allreduce_by_recursive_doubling(Group group, Operands operands, ReductionKe
     co_await send;
     // Both partners use one order, because a minimum of zeros and a sum of NaNs depend on it.
     const bool is_first = group.index < partner;
-    reduce_pair(kernel, is_first ? values.data() : terms.get(), is_first ? terms.get() : values.data(), values);
+    reduce_pair(kernel, is_first ? values.data() : terms.get(), is_first ? terms.get() : values.data(),
+                values);
   }
-  const Task send = surplus_partner < group.size ? group.send_to(surplus_partner, BufferList(values)) : Task();
+  const Task send =
+      surplus_partner < group.size ? group.send_to(surplus_partner, BufferList(values)) : Task();
   co_await send;
 }
 
@@ -186,7 +192,8 @@ Task allreduce_over_grid(Group group, Operands operands, ReductionKernel kernel)
   const Blocks row_blocks{operands.output, row.size};
   const Blocks column_blocks{get_slice(operands.output, row.index, row.size), column.size};
   co_await reduce_scatter_blocks(row, operands.input, row_blocks, kernel, kSchedule);
-  co_await reduce_scatter_blocks(column, width > 1 ? column_blocks.bytes : operands.input, column_blocks, kernel, kSchedule);
+  co_await reduce_scatter_blocks(column, width > 1 ? column_blocks.bytes : operands.input, column_blocks,
+                                 kernel, kSchedule);
   co_await allgather_blocks(column, column_blocks, kSchedule);
   co_await allgather_blocks(row, row_blocks, kSchedule);
 }
@@ -196,6 +203,13 @@ Task allreduce_over_grid(Group group, Operands operands, ReductionKernel kernel)
 bool is_tree_faster(const Group& group, size_t size_bytes) {
   return size_bytes * (group.radix - 1) <=
          kHopSizeBytes * (group.topology->is_oversubscribed() ? group.size : 1);
+}
+
+/// Recursive doubling has the fewest hops, but every member sends all values in each of them.
+bool is_recursive_doubling_faster(const Group& group, size_t size_bytes) {
+  const size_t step_count = std::bit_width(group.size) - 1;
+  return group.topology->is_single_host && !group.topology->is_oversubscribed() &&
+         size_bytes <= kHopSizeBytes && size_bytes * step_count <= 4 * kHopSizeBytes;
 }
 
 uint32_t count_steps(uint32_t node_count, uint32_t radix) {
@@ -263,7 +277,8 @@ Task scatter_over_tree(Group group, Blocks blocks, uint32_t root) {
   for (const Task& send : sends) co_await send;
 }
 
-Task reduce_scatter_blocks(Group group, ByteSpan input, Blocks blocks, ReductionKernel kernel, AllreduceSchedule schedule) {
+Task reduce_scatter_blocks(Group group, ByteSpan input, Blocks blocks, ReductionKernel kernel,
+                           AllreduceSchedule schedule) {
   const auto steps = plan_steps(schedule, group);
   const Operands in_place(blocks.bytes);
   for (auto step = steps.rbegin(); step != steps.rend(); ++step) {
@@ -278,14 +293,16 @@ Task reduce_scatter_blocks(Group group, ByteSpan input, Blocks blocks, Reduction
     }
     // The first exchange initializes the blocks that it reduces. The other blocks that stay here are copied.
     const auto [kept_count, reduced_count] = step->front();
-    for (const MutableByteSpan range : blocks.get_ranges(group.index + reduced_count, kept_count - reduced_count)) {
+    for (const MutableByteSpan range :
+         blocks.get_ranges(group.index + reduced_count, kept_count - reduced_count)) {
       copy_bytes(operands.get_input(range), range.data());
     }
     Task reduction;
     for (const Exchange& exchange : *step) {
       reduction = receive_and_reduce(group, group.index + group.size - exchange.distance,
                                      &exchange == &step->front() ? operands : in_place,
-                                     blocks.get_ranges(group.index, exchange.block_count), kernel, std::move(reduction));
+                                     blocks.get_ranges(group.index, exchange.block_count), kernel,
+                                     std::move(reduction));
     }
     co_await reduction;
     for (const Task& send : sends) co_await send;
@@ -298,8 +315,7 @@ Task allgather_blocks(Group group, Blocks blocks, AllreduceSchedule schedule) {
     std::vector<Task> transfers;
     for (const Exchange& exchange : step) {
       const uint32_t destination = group.index + group.size - exchange.distance;
-      transfers.push_back(group.send_to(
-          destination, blocks.get_payload(group.index, exchange.block_count)));
+      transfers.push_back(group.send_to(destination, blocks.get_payload(group.index, exchange.block_count)));
       transfers.push_back(
           group.receive_from(group.index + exchange.distance,
                              blocks.get_payload(group.index + exchange.distance, exchange.block_count)));
@@ -308,15 +324,15 @@ Task allgather_blocks(Group group, Blocks blocks, AllreduceSchedule schedule) {
   }
 }
 
-Task allreduce_between_nodes(Group group, Operands operands, ReductionKernel kernel, AllreduceSchedule schedule) {
+Task allreduce_between_nodes(Group group, Operands operands, ReductionKernel kernel,
+                             AllreduceSchedule schedule) {
   const MutableByteSpan values = operands.output;
   if (schedule == AllreduceSchedule::kAutomatic) {
-    const Topology& topology = *group.topology;
-    if (topology.is_single_host && !topology.is_oversubscribed() && values.size() <= kHopSizeBytes) {
+    if (is_recursive_doubling_faster(group, values.size())) {
       co_await allreduce_by_recursive_doubling(group, operands, kernel);
       co_return;
     }
-    if (!topology.is_single_host && values.size() * group.size <= kHopSizeBytes) {
+    if (!group.topology->is_single_host && values.size() * group.size <= kHopSizeBytes) {
       co_await allreduce_by_allgather(group, operands, kernel);
       co_return;
     }

@@ -11,6 +11,10 @@ namespace {
 
 using enum CollectiveKind;
 
+/// From this size of a node's block, relaying it over a tree costs one host more than the root's extra
+/// messages.
+constexpr size_t kMinimumUnrelayedBlockSizeBytes = 16 * kKibibyte;
+
 /// Runs one collective through the node buffer: the node's single copy of the values or of all ranks' blocks.
 class TwoLevelCollective {
  public:
@@ -27,7 +31,8 @@ class TwoLevelCollective {
   Task run_pipeline() {
     co_await select_node_buffer(operation_.block_size_bytes);
     const Pipeline pipeline(topology_, operation_, buffer_);
-    const size_t depth = std::min(pipeline.segment_count, pipeline.segments_per_driver * pipeline.driver_count);
+    const size_t depth =
+        std::min(pipeline.segment_count, pipeline.segments_per_driver * pipeline.driver_count);
     const bool is_driver = topology_.local_rank < std::min<size_t>(pipeline.driver_count, depth);
     std::vector<Task> transfers(depth);
     uint64_t barrier_count = 0;
@@ -35,7 +40,8 @@ class TwoLevelCollective {
       const MutableByteSpan segment = pipeline.get_segment(index);
       if (!segment.empty()) co_await fill_segment(segment);
       ++barrier_count;
-      const bool is_idle_until_next_barrier = !is_driver && index + 1 >= pipeline.segment_count && index < depth;
+      const bool is_idle_until_next_barrier =
+          !is_driver && index + 1 >= pipeline.segment_count && index < depth;
       if (is_idle_until_next_barrier) continue;
       Task& transfer = transfers[index % depth];
       co_await transfer;
@@ -56,6 +62,9 @@ class TwoLevelCollective {
     const size_t own_offset = operation_.get_output_offset(topology_.rank);
     if (operation_.kind == kReduceScatter) {
       co_await fill_segment(buffer_);
+    } else if (is_input_sent_directly()) {
+      const size_t end_offset = node_offsets[topology_.node_index + 1];
+      copy_bytes(operation_.input.subspan(own_offset, end_offset - own_offset), buffer_.data() + own_offset);
     } else {
       copy_bytes(operation_.input, buffer_.data() + (is_scattered() ? 0 : own_offset));
     }
@@ -71,6 +80,9 @@ class TwoLevelCollective {
  private:
   /// Whether the input is already the node's reduction, which the schedule then reads without a copy.
   bool is_input_reduced() const { return operation_.kernel && topology_.local_rank_count == 1; }
+  bool is_input_sent_directly() const {
+    return operation_.kind == kScatter && operation_.root == topology_.rank && is_leader_;
+  }
   bool is_scattered() const { return operation_.kind == kScatter || operation_.kind == kReduceScatter; }
 
   /// Announces the operation. The node buffer is the output if the node has only one, and otherwise scratch.
@@ -102,18 +114,29 @@ class TwoLevelCollective {
   Task transfer_segment(MutableByteSpan segment, size_t index, AllreduceSchedule schedule) {
     const Group group = context_.make_group(operation_, index);
     if (operation_.kind == kBroadcast) return broadcast_between_nodes(group, segment, root_node_);
-    const Operands operands{is_input_reduced() ? operation_.input.subspan(segment.data() - buffer_.data(), segment.size()) : segment, segment};
-    if (operation_.kind == kReduce) return reduce_between_nodes(group, operands, operation_.kernel, root_node_);
+    const Operands operands{is_input_reduced()
+                                ? operation_.input.subspan(segment.data() - buffer_.data(), segment.size())
+                                : segment,
+                            segment};
+    if (operation_.kind == kReduce)
+      return reduce_between_nodes(group, operands, operation_.kernel, root_node_);
     return allreduce_between_nodes(group, operands, operation_.kernel, schedule);
   }
 
   Task transfer_blocks(std::span<const size_t> node_offsets) {
-    const Group group = context_.make_group(operation_);
-    const Blocks blocks{buffer_, topology_.node_count, node_offsets};
-    if (operation_.kind == kReduceScatter) return reduce_scatter_blocks(group, is_input_reduced() ? operation_.input : buffer_, blocks, operation_.kernel);
+    Group group = context_.make_group(operation_);
+    Blocks blocks{buffer_, topology_.node_count, node_offsets};
+    if (operation_.kind == kReduceScatter)
+      return reduce_scatter_blocks(group, is_input_reduced() ? operation_.input : buffer_, blocks,
+                                   operation_.kernel);
+    if (operation_.kind != kGather && operation_.kind != kScatter) return allgather_blocks(group, blocks);
+    if (topology_.is_single_host && buffer_.size() / group.size >= kMinimumUnrelayedBlockSizeBytes)
+      group.radix = group.size;
     if (operation_.kind == kGather) return gather_over_tree(group, blocks, root_node_);
-    if (operation_.kind == kScatter) return scatter_over_tree(group, blocks, root_node_);
-    return allgather_blocks(group, blocks);
+    // The root of a scatter only reads its blocks.
+    if (is_input_sent_directly())
+      blocks.bytes = {const_cast<std::byte*>(operation_.input.data()), buffer_.size()};
+    return scatter_over_tree(group, blocks, root_node_);
   }
 
   Context& context_;
@@ -156,8 +179,8 @@ Task allreduce_node_values(Context& context, const Operation& operation) {
     Group group = context.make_group(operation, index);
     group.packs_integers = is_packed_type(DataType{operation.record.arguments.data_type}) &&
                            Reduction{operation.record.arguments.reduction} == Reduction::kSum;
-    transfer = allreduce_between_nodes(group, pipeline.get_segment(index), operation.kernel,
-                                       pipeline.schedule);
+    transfer =
+        allreduce_between_nodes(group, pipeline.get_segment(index), operation.kernel, pipeline.schedule);
   }
   for (const Task& transfer : transfers) co_await transfer;
 }
