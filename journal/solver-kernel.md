@@ -31,3 +31,32 @@ is the largest known waste.
 
 Compiler options did not remove it. `-fno-ivopts` without invariant motion, `-mtune=znver3` and `-fno-tree-ter` were within 4%
 of the default, and `-fschedule-insns -fsched-pressure` was 5% to 35% slower.
+
+## Whole rows
+
+In the `host` scan the two vertical passes took 59% of the kernel's time for about a third of its arithmetic. With the pointwise
+work fused into their butterflies they read 32 or 64 short streams at once. The alternative does the pointwise work on whole
+rows and transforms 8 or 16 such rows in place, at the price of one more store and load in the cache.
+
+Median microseconds of CPU time per frame in two runs, with cold data on the busy Zen 5 machine. The variants alternate.
+
+| Change (cumulative) | 128, AVX-512 | 128, AVX2 | 256, AVX-512 | 256, AVX2 |
+|---|---|---|---|---|
+| Fused | 54, 70 | 81, 106 | 318, 316 | 503, 562 |
+| **Whole rows** | 51, 62 | 81, 91 | 282, 264 | 432, 430 |
+| **No access to the object's sums where a vector's terms round to 0** | 52, 62 | 77, 92 | 250, 245 | 440, 432 |
+| Prefetch the object's next row | 51, 64 | 78, 93 | 238, 249 | 411, 455 |
+
+Fusing less was faster, against my expectation, and the image has the same bits. The probe is now plainly row-major.
+Pages of 2 MiB for the shared memory (`MADV_COLLAPSE`) gave 1% to 10% in four pairs, mostly about 4%. They need aligned mappings
+in the engine and were not built.
+
+In the projection, masking an invalid pixel once instead of three times gained 2% to 4% with AVX-512 and about 1% with AVX2
+(10th percentiles). Peeling the first mode off its loop, and the hardware's division and square root, added at most 3%.
+
+## Other sides
+
+A side is 16 times a radix, and nothing but the unrolled transform required a power of two. A direct transform of odd
+size at the bottom of its recursion adds the radices 3, 5, 6, 10, 12, 20 and 24. The vertical pass no longer exists once per
+pointwise operation, so the program grew by only about 0.1 MB. For the remaining sides, the general kernel's projection was scalar
+because of one running sum; it now keeps a sum per column, and its loops use AVX2.

@@ -39,3 +39,29 @@ gradients stale at step 0.5 the linear model has a root at 1.05, and the simulat
 A stable rule with the same image quality needs the object's velocity, and a checkpoint would then hold three
 object-sized arrays instead of one. On one host the cores are the limit, so overlap gains little there. Only its
 convergence was tested, by delaying the sums in one process; it was not timed between machines.
+
+## Weak probe modes
+
+With three modes the star ended at 0.00806 against a goal of 0.008. Two things treated a weak mode like a strong one.
+
+- Each mode's terms were rounded with the step for the whole residual, so the rounding noise grew with the mode count. The
+  step is now divided by its square root.
+- The error's curvature for a mode is its share of the intensity, so a mode with 5% converged many times more slowly. Its step
+  is now multiplied by the square root of the intensity ratio, up to a limit.
+
+| Rounding step | Limit of the factor | Star, 3 modes | Simulated 32 x 32, 3 modes: error, `image_error` | 128 x 128 |
+|---|---|---|---|---|
+| Old | 1 | 0.00806 | | |
+| New | 1 | 0.00803 | 0.00236, 0.066 | 0.00215, 0.087 |
+| New | 1.5 | 0.00799 | 0.00230, 0.061 | 0.00215, 0.085 |
+| **New** | **2** | 0.00795 | 0.00227, 0.056 | 0.00215, 0.083 |
+| New | 4 | 0.00793 | diverges | diverges |
+| Old | 4 | 0.00796 | | |
+
+I first chose 4 from the star alone, and a test on simulated data failed. Where a frame is dark, the residual is the whole
+model, so every mode has curvature 1 there, and a step that is one round late must stay below about 0.8. That gives the limit of 2. The
+star is the only measured far-field scan available, so the other checks are simulations, with 2, 3 and 8 modes. One got worse:
+32 x 32 frames with 2 modes and `--momentum 0.9` already had bursts of the error up to 0.0026, and they now reach 0.0036.
+
+The divergence also exposed a defect. A quickly changing probe recomputes the weights in every round, and with a preview's
+allreduce pending for 25 rounds the job failed at the engine's limit of 64 operations. A preview is now awaited after 5 rounds.

@@ -122,13 +122,18 @@ void multiply_spectra(const TiledPlan& plan, size_t mode_count, Prepare prepare,
   }
 }
 
-/// An invalid pixel is negative.
-inline FloatVector load_intensities(const float* intensities) {
-  return load_vector<FloatVector>(intensities);
+struct MeasuredPixels {
+  FloatVector intensities;  ///< Finite and not negative, also where a pixel is invalid.
+  IntegerVector is_invalid;
+};
+
+inline MeasuredPixels load_measured_pixels(const float* intensities) {
+  const auto bits = load_vector<IntegerVector>(intensities);
+  return {FloatVector(bits & INT32_MAX), FloatVector(bits) < 0};
 }
-inline FloatVector load_intensities(const uint16_t* counts) {
+inline MeasuredPixels load_measured_pixels(const uint16_t* counts) {
   const IntegerVector values = load_counts(counts);
-  return __builtin_convertvector(values == UINT16_MAX ? -1 : values, FloatVector);
+  return {__builtin_convertvector(values, FloatVector), values == UINT16_MAX};
 }
 
 /// The real factors that turn a tile's spectra into residuals, and the error of the tiles so far.
@@ -152,10 +157,9 @@ class ModulusProjection {
           power = multiply_add(value.real, value.real, multiply_add(value.imaginary, value.imaginary, power));
         }
         __builtin_prefetch(pixels + kPrefetchDistancePixels + row * kBlockSize);
-        const FloatVector intensity = load_intensities(pixels + row * kBlockSize + lane);
-        const FloatVector ratio =
-            intensity * compute_reciprocal_square_root(intensity < 0 ? power : intensity * power);
-        const FloatVector factor = intensity < 0 ? 0 : multiply_add(ratio, measurement_factor, -model_factor);
+        const auto [intensity, is_invalid] = load_measured_pixels(pixels + row * kBlockSize + lane);
+        const FloatVector ratio = intensity * compute_reciprocal_square_root(intensity * power);
+        const FloatVector factor = is_invalid ? 0 : multiply_add(ratio, measurement_factor, -model_factor);
         errors = multiply_add(factor * power, factor, errors);
         store_vector(factor, factors_[row] + lane);
       }

@@ -1,0 +1,33 @@
+# Which node sums a shared tile
+
+## Problem
+
+A region allreduce sends each tile's terms to one owner and the sum back. Between machines, the owner was the
+contributor with the fewest transfers so far. That balances bytes, but it scatters a node's tiles over all its
+neighbours. On `facility` a node's region is three times as wide as its share of the positions, so it has dozens of them,
+and a round waits for the slowest of their messages twice.
+
+## Options
+
+These are counts from a NumPy model of the tile grid: 400 nodes on a Hilbert curve over a regular raster. They are not
+timings. "Awaited nodes" are those whose frames a node's sums wait for, directly or through an owner.
+
+| Scan | Owner | Messages sent per node and round, mean (maximum) | Tile transfers of the busiest owner | Awaited nodes |
+|---|---|---|---|---|
+| `facility` (mean 309 transfers) | Lowest index | 21 (39) | 1,320 | 51 |
+| | Fewest transfers | 49 (69) | 523 | 78 |
+| | **Nearest centroid** | 30 (43) | 470 | 49 |
+| `host` (mean 119) | **Lowest index** | 11 (17) | 386 | 20 |
+| | Fewest transfers | 19 (28) | 174 | 30 |
+| | Nearest centroid | 16 (22) | 205 | 26 |
+
+The nearest centroid is better than the old rule in every column, even in the balance that the old rule aimed at: its
+greedy pass in tile order cannot correct its early choices. On one host only the total counts, so the lowest index stays.
+
+Nodes with equal regions have equal centroids, and one of them would own everything. A contributor is therefore passed
+over once its transfers exceed 1.25 times its tile count. That bound never applies in the two scans above.
+
+## One hop instead of two
+
+Every contributor could send its terms straight to every node that needs them. A tile of `facility` has about 9 users, so this
+sends about 4.5 times the tiles to save one hop of 3 to 5 ms, and at 165 MB/s the extra bytes take as long. It was not built.
