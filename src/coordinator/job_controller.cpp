@@ -123,6 +123,11 @@ void JobController::update_streams() {
   for (auto& [index, stage] : task_stages_) stage.update_task_count();
 }
 
+void JobController::prepare_workers(const GangPlacement& reservation) {
+  for (const WorkerSlots& slots : reservation.workers)
+    define_stage(slots.worker_id, reservation.stage.stage_index);
+}
+
 void JobController::finish_recovery() {
   if (!is_running()) return;
   for (StageController* stage : stages_) stage->finish_recovery();

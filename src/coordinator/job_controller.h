@@ -25,6 +25,8 @@ class JobController final : private StageOwner {
   void fail_job(Status error) override;
   void cancel_job(const std::string& user);
   void update_streams();
+  /// Makes the reserved workers fetch the gang's program.
+  void prepare_workers(const GangPlacement& reservation);
   void handle_save_result(uint32_t stage_index, const Status& status);
   void add_worker(WorkerId worker_id) { distributor_.add_worker(worker_id); }
 

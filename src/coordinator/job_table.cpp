@@ -180,6 +180,8 @@ void JobTable::apply_decisions(const SchedulingDecisions& decisions) {
         ->find_task_stage(placement.stage.stage_index)
         ->launch_task(placement);
   }
+  for (const GangPlacement& reservation : decisions.reservations)
+    controllers_.at(reservation.stage.job_id)->prepare_workers(reservation);
   for (const QueueTimeout& timeout : decisions.timeouts) {
     JobController& job = *controllers_.at(timeout.stage.job_id);
     const proto::JobSpec& spec = job.get_record().spec();

@@ -23,6 +23,8 @@ class WorkerHost {
   /// Stores RegisterWorker.write_position for later incarnations, in the background.
   virtual void persist_write_position(const proto::WritePosition& position) = 0;
 
+  /// Fetches the stage's program in the background, and keeps it until release_job.
+  virtual void prefetch_program(const proto::DefineStage& /*definition*/) {}
   /// `gang` owns the result.
   virtual std::unique_ptr<GangHost> create_gang_host(GangMachine& gang) = 0;
   /// Leads to handle_task_finished, usually after handle_task_started.

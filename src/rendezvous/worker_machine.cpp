@@ -95,6 +95,7 @@ void WorkerMachine::execute_command(proto::Command& command, TimePoint now) {
 void WorkerMachine::define_stage(proto::DefineStage definition) {
   auto& stage = jobs_[{definition.job_id()}].stages[definition.stage_index()];
   stage = std::make_shared<const proto::DefineStage>(std::move(definition));
+  if (stage->stage().reserves_slots()) host_.prefetch_program(*stage);
 }
 
 void WorkerMachine::release_job(JobId job_id) {

@@ -141,6 +141,9 @@ class SchedulingPass {
     if (held_slots && !gang.request.is_retry) compact_reservation(ledger_, gang.reservation, freed_workers_);
     if (!gang.request.is_ready) {
       gang.blocked_time.reset();
+      if (gang.state != GangWaitState::kReserved)
+        decisions_.reservations.push_back(
+            {{}, gang.reservation.stage, gang.reservation.slots.list_descending()});
       admit_gang(gang, GangWaitState::kReserved);
       return;
     }

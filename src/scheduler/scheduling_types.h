@@ -86,6 +86,8 @@ struct SchedulingDecisions {
   /// the stage's demand again, and does not count a failure.
   std::vector<ProcessPlacement> evictions;
   std::vector<GangPlacement> gangs;
+  /// Reservations that have just become complete. They have no allocation_id, and can still move.
+  std::vector<GangPlacement> reservations;
   std::vector<ProcessPlacement> processes;
   /// Stages that waited for JobPolicy::queue_timeout while their job ran nothing. Their demand is withdrawn.
   std::vector<QueueTimeout> timeouts;

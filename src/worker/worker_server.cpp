@@ -114,6 +114,8 @@ class WorkerServer final : public WorkerHost {
   }
 
   std::unique_ptr<GangHost> create_gang_host(GangMachine& gang) override {
+    // The prefetch may be waiting for the worker that failed the previous attempt.
+    if (gang.launch().attempt_number() > 1) prefetches_.erase(JobId{gang.launch().job_id()});
     executors_.free_slots(gang.topology().local_rank_count());
     set_tick_interval(machine_->get_tick_interval());
     return create_gang_driver(*context_, gang_port_, gang);
@@ -135,7 +137,14 @@ class WorkerServer final : public WorkerHost {
 
   void kill_task(AttemptId attempt_id) override { tasks_.at(attempt_id).kill_task(); }
 
+  void prefetch_program(const proto::DefineStage& definition) override {
+    // After an error, the launch fetches the program again.
+    prefetches_.emplace(JobId{definition.job_id()},
+                        programs_->acquire_program(definition, nullptr, [](const auto&) {}));
+  }
+
   void release_job(JobId job_id) override {
+    prefetches_.erase(job_id);
     executors_.release_job(job_id);
     retained_inputs_.release_job(job_id);
   }
@@ -228,6 +237,7 @@ class WorkerServer final : public WorkerHost {
   std::optional<WorkerContext> context_;
   // These own processes and operations, which must be destroyed before the services above.
   ExecutorPool executors_;
+  std::multimap<JobId, PendingOperation> prefetches_;
   std::map<AttemptId, TaskDriver> tasks_;
   std::optional<WorkerMachine> machine_;
   Duration tick_interval_{};

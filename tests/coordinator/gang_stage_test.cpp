@@ -47,6 +47,21 @@ class GangStageTest : public testing::Test {
   uint64_t job_id_ = 0;
 };
 
+TEST_F(GangStageTest, ReservedWorkersGetTheStageBeforeItsInputExists) {
+  proto::JobSpec spec = make_job(
+      {{.process_count = 1}, {.kind = proto::STAGE_KIND_GANG, .process_count = 8, .input_stages = {0}}});
+  spec.mutable_stages(1)->set_reserves_slots(true);
+  job_id_ = *cluster_.submit_job(spec);
+  EXPECT_FALSE(cluster_.find_gang());
+  const auto defines_gang = [](const proto::Command& command) {
+    return command.define_stage().stage_index() == 1;
+  };
+  int64_t worker_count = 0;
+  for (uint32_t worker_id = 1; worker_id <= 6; ++worker_id)
+    worker_count += std::ranges::count_if(cluster_.get_worker(worker_id).commands, defines_gang);
+  EXPECT_EQ(worker_count, 4);
+}
+
 TEST_F(GangStageTest, AbortsWithoutStoreButLaunchesOnlyDurableAttempt) {
   const proto::LaunchGang gang = start_gang();
   cluster_.hold_transactions(true);
