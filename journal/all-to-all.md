@@ -43,8 +43,13 @@ With 4 nodes of 8 ranks, 768 MB take 62 ms when spread evenly and 86 ms when one
   five copies of 12.8 GB (input, output, two staging areas and the relays), which is the host's memory; that is the likely cause.
   With the bound per host, available memory fell by 35 GB, of which 25.6 GB are the callers' buffers.
 
-## Not solved
+## Skew
 
-- A pass visits every rank pair, about 75 ms at 3,200 ranks on 32 cores. The skewed 1 GB case has 60 passes, so it takes five
-  times as long as about the same bytes spread evenly. Sizing passes by a node's total, not a rank's, would need up to 8 times fewer.
-- The grid was not measured between separate machines.
+A pass visits every rank pair, about 75 ms at 3,200 ranks on 32 cores. With 16 MiB per rank and pass, the skewed 1 GB case had 60
+passes and took 4.6 s, five times as long as about the same bytes spread evenly. Since commit b2546d3, skew causes at most 8 passes
+until the busiest rank's share of a pass reaches 128 MiB; the mean rank still stages at most 16 MiB. The case then took 1.00 s,
+against 0.86 s for 3.2 GB spread evenly.
+
+## Not measured
+
+The grid was not measured between separate machines. [Collectives within a node](collectives-within-a-node.md) has the local part.

@@ -178,8 +178,10 @@ class GangCommunicator final : public RuntimeCommunicator {
 
   Task start_task(const Operation& operation, bool is_deferred) {
     if (!is_point_to_point(operation)) {
-      const bool is_only_collective = !is_deferred && completed_collective_count_ == started_collective_count_;
-      return is_only_collective ? execute_collective(context_, operation) : execute_in_order(operation, is_deferred, nullptr);
+      const bool is_only_collective =
+          !is_deferred && completed_collective_count_ == started_collective_count_;
+      return is_only_collective ? execute_collective(context_, operation)
+                                : execute_in_order(operation, is_deferred, nullptr);
     }
     const Envelope envelope{&operation.record, operation.root, operation.tag};
     return operation.kind == CollectiveKind::kSend
@@ -231,6 +233,10 @@ class GangCommunicator final : public RuntimeCommunicator {
   }
 
   Status wait_for_task(const Task& task, const Operation* operation) {
+    if (operation && task.is_done() && context_.executor.status().ok()) {
+      log_.end_wait(operation->record.sequence_number);
+      return {};
+    }
     return wait_until([&task] { return task.is_done(); }, operation);
   }
 
