@@ -22,7 +22,8 @@ constexpr uint64_t kPrefetchDistance = 2;
 void prefetch_for_write(const void* data, size_t size_bytes) {
   for (size_t offset = 0; offset < size_bytes; offset += kCacheLineSizeBytes) {
     __builtin_prefetch(static_cast<const std::byte*>(data) + offset, /*rw=*/1);
-    std::atomic_signal_fence(std::memory_order_seq_cst);  // g++ removes calls of a function that only prefetches.
+    std::atomic_signal_fence(
+        std::memory_order_seq_cst);  // g++ removes calls of a function that only prefetches.
   }
 }
 
@@ -34,11 +35,14 @@ Task AnnouncementRing::publish_announcement(const Announcement& announcement, By
   slot.announcement = announcement;
   slot.index.store(index_);
   wake_waiting_ranks();
-  // The next calls probably have the same size, and their slots are still in the caches of their last readers.
-  AnnouncementSlot& later_slot = memory_.get_announcement_slot(topology_.local_rank, index_ + kPrefetchDistance);
+  // The next calls probably have the same size, and their slots are still in the caches of their last
+  // readers.
+  AnnouncementSlot& later_slot =
+      memory_.get_announcement_slot(topology_.local_rank, index_ + kPrefetchDistance);
   prefetch_for_write(&later_slot, sizeof(later_slot));
   if (payload.size() > slot.payload.size()) {
-    prefetch_for_write(memory_.get_payload_slot(topology_.local_rank, index_ + kPrefetchDistance), std::min(payload.size(), kKibibyte));
+    prefetch_for_write(memory_.get_payload_slot(topology_.local_rank, index_ + kPrefetchDistance),
+                       std::min(payload.size(), kKibibyte));
   }
   return index_ - verified_index_ < kMaximumLead ? Task() : verify_all_ranks(index_ - kMaximumLead / 2);
 }
@@ -65,12 +69,13 @@ Task AnnouncementRing::wait_for_ranks(Selection selection) {
 }
 
 Task AnnouncementRing::suspend_until_published(Selection selection) {
-    RankControl& control = memory_.get_rank_control(topology_.local_rank);
-    const bool is_single_rank = selection.end_rank == selection.first_rank + 1;
-    // Poller::announce_sleep orders these stores before the state that makes another rank read them.
-    control.awaited_local_rank.store(is_single_rank ? selection.first_rank : kAllRanks, std::memory_order_relaxed);
-    control.awaited_announcement_index.store(selection.index, std::memory_order_relaxed);
-    co_await executor_.wait_until([this, &selection] { return is_published(selection); });
+  RankControl& control = memory_.get_rank_control(topology_.local_rank);
+  const bool is_single_rank = selection.end_rank == selection.first_rank + 1;
+  // Poller::announce_sleep orders these stores before the state that makes another rank read them.
+  control.awaited_local_rank.store(is_single_rank ? selection.first_rank : kAllRanks,
+                                   std::memory_order_relaxed);
+  control.awaited_announcement_index.store(selection.index, std::memory_order_relaxed);
+  co_await executor_.wait_until([this, &selection] { return is_published(selection); });
   if (const std::optional<uint32_t> local_rank = find_mismatched_rank(selection)) {
     const Status error = describe_mismatch(*local_rank, selection.index);
     co_await executor_.report_error(error);

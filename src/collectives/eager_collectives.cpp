@@ -23,13 +23,15 @@ size_t get_input_size(const Topology& topology, const Operation& operation) {
 void write_output(const Context& context, const Operation& operation) {
   const Topology& topology = context.topology;
   const size_t input_size_bytes = get_input_size(topology, operation);
-  const size_t offset = has_block_per_receiver(operation.kind) ? operation.get_input_offset(topology.rank) : 0;
+  const size_t offset =
+      has_block_per_receiver(operation.kind) ? operation.get_input_offset(topology.rank) : 0;
   const auto get_block = [&](uint32_t sender) {
     return ByteSpan(context.ring.get_payload(sender, input_size_bytes) + offset, operation.block_size_bytes);
   };
   if (operation.kernel) {
     std::array<const std::byte*, kMaximumLocalRankCount> inputs;
-    for (uint32_t sender = 0; sender < topology.rank_count; ++sender) inputs[sender] = get_block(sender).data();
+    for (uint32_t sender = 0; sender < topology.rank_count; ++sender)
+      inputs[sender] = get_block(sender).data();
     operation.kernel({inputs.data(), topology.rank_count}, operation.output.data(), operation.output.size());
   } else if (operation.kind == kBroadcast || operation.kind == kScatter) {
     copy_bytes(get_block(operation.root), operation.output.data());
@@ -49,7 +51,8 @@ Task execute_within_node(Context& context, const Operation& operation) {
     if (!is_root) co_await ring.wait_for_rank(operation.root);
     const bool is_node_output = NodeMemory::may_be_node_buffer(own.output_offset);
     if (operation.kind == kBroadcast &&
-        (is_root || (is_node_output && ring.get_announcement(operation.root).output_offset == own.output_offset))) {
+        (is_root ||
+         (is_node_output && ring.get_announcement(operation.root).output_offset == own.output_offset))) {
       co_return;
     }
     // A rank that has not entered the collective may still read a node buffer.
@@ -59,7 +62,8 @@ Task execute_within_node(Context& context, const Operation& operation) {
     co_await ring.wait_for_all_ranks();
   } else {
     co_await ring.wait_for_all_ranks();
-    if ((operation.kind == kAllreduce || operation.kind == kAllgather) && context.local.find_common_output()) {
+    if ((operation.kind == kAllreduce || operation.kind == kAllgather) &&
+        context.local.find_common_output()) {
       if (context.topology.rank == 0) write_output(context, operation);
       co_await ring.publish_announcement(own, {});
       co_await ring.wait_for_rank(0);
@@ -84,7 +88,8 @@ Task reduce_through_first_rank(Context& context, const Operation& operation) {
     const Group group = context.make_group(operation);
     const Task transfer =
         operation.kind == kReduce
-            ? reduce_between_nodes(group, result, operation.kernel, context.topology.find_node(operation.root))
+            ? reduce_between_nodes(group, result, operation.kernel,
+                                   context.topology.find_node(operation.root))
             : allreduce_between_nodes(group, result, operation.kernel, operation.tuning.schedule);
     co_await transfer;
     std::byte* common_output = local.find_common_output();
@@ -105,7 +110,8 @@ bool is_eager(const Topology& topology, const Operation& operation) {
   const bool is_small = input_size_bytes <= LocalGroup::kMaximumEagerSizeBytes;
   if (topology.node_count > 1) return is_small && (kind == kBarrier || kind == kAllreduce || kind == kReduce);
   if (kind == kReduce || kind == kBroadcast || kind == kGather || kind == kScatter) {
-    return operation.block_size_bytes <= kMaximumRootedBlockSizeBytes && input_size_bytes <= kPayloadSlotSizeBytes;
+    return operation.block_size_bytes <= kMaximumRootedBlockSizeBytes &&
+           input_size_bytes <= kPayloadSlotSizeBytes;
   }
   return is_small && kind != kAllgatherV && kind != kAllToAllV;
 }

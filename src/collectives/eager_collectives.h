@@ -1,4 +1,5 @@
-// Collectives whose inputs are so small that a rank copies its whole input before it knows the others' buffers.
+// Collectives whose inputs are so small that a rank copies its whole input before it knows the others'
+// buffers.
 #pragma once
 
 #include "collectives/context.h"

@@ -41,9 +41,11 @@ uint64_t StepBarrier::get_minimum_step() const {
 }
 
 Announcement LocalGroup::make_announcement(const Operation& operation, bool exposes_input) const {
-  Announcement own{operation.record, describe_buffer(memory_, operation.input), describe_buffer(memory_, operation.output)};
+  Announcement own{operation.record, describe_buffer(memory_, operation.input),
+                   describe_buffer(memory_, operation.output)};
   if (exposes_input && own.input_offset == Announcement::kPrivate && reader_.is_permitted()) {
-    own.input_offset = reinterpret_cast<uintptr_t>(operation.input.data()) | Announcement::kProcessAddressFlag;
+    own.input_offset =
+        reinterpret_cast<uintptr_t>(operation.input.data()) | Announcement::kProcessAddressFlag;
   }
   return own;
 }

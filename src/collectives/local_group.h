@@ -43,15 +43,18 @@ class StepBarrier {
 /// Consecutive rounds use different slots, so a round needs only one barrier.
 class LocalGroup {
  public:
-  /// The most that a rank stages in one round, apart from a table. journal/collectives-within-a-node.md compares sizes.
+  /// The most that a rank stages in one round, apart from a table. journal/collectives-within-a-node.md
+  /// compares sizes.
   static constexpr size_t kRoundSizeBytes = kMebibyte;
   /// Up to this size, staging a shared buffer costs less than the barrier that must follow direct access.
   static constexpr size_t kMaximumEagerSizeBytes = 2 * kKibibyte;
 
-  LocalGroup(const Topology& topology, NodeMemory& memory, Poller& poller, Executor& executor, AnnouncementRing& ring)
+  LocalGroup(const Topology& topology, NodeMemory& memory, Poller& poller, Executor& executor,
+             AnnouncementRing& ring)
       : topology_(topology),
         memory_(memory),
-        executor_(executor), ring_(ring),
+        executor_(executor),
+        ring_(ring),
         barrier_(topology, memory, poller, executor, &RankControl::collective_step),
         reader_(topology, memory) {}
 
@@ -62,16 +65,17 @@ class LocalGroup {
     ++round_;
     return get_slot(topology_.local_rank);
   }
-  std::byte* get_slot(uint32_t local_rank) const {
-    return memory_.get_staging_slot(local_rank, round_);
-  }
+  std::byte* get_slot(uint32_t local_rank) const { return memory_.get_staging_slot(local_rank, round_); }
 
-  /// If `exposes_input`, a private input is announced by its address where other ranks are permitted to read it.
+  /// If `exposes_input`, a private input is announced by its address where other ranks are permitted to read
+  /// it.
   Announcement make_announcement(const Operation& operation, bool exposes_input = false) const;
   /// The barrier of a collective's first round. It verifies that all local ranks made the same call.
   Task exchange_announcements(Announcement own);
   Task announce_operation(const Operation& operation, uint64_t parameter = 0);
-  const Announcement& get_announcement(uint32_t local_rank) const { return ring_.get_announcement(local_rank); }
+  const Announcement& get_announcement(uint32_t local_rank) const {
+    return ring_.get_announcement(local_rank);
+  }
   /// Fills `destination` from `offset` of an input that is announced by its address. A barrier must follow.
   Task read_process_input(uint32_t local_rank, size_t offset, MutableByteSpan destination) const;
   /// Returns the shared memory that is the output of every local rank that has an output, or null.
@@ -83,8 +87,8 @@ class LocalGroup {
   /// Collective, without synchronization. Releases a scratch buffer that is too large to keep.
   void trim_scratch();
 
-  /// Call before an error returns this rank's buffers to the user. A rank that is still reading them then never
-  /// passes the barrier that follows, so it cannot return a result of modified inputs.
+  /// Call before an error returns this rank's buffers to the user. A rank that is still reading them then
+  /// never passes the barrier that follows, so it cannot return a result of modified inputs.
   void abandon_operation() { barrier_.revoke_arrival(); }
 
  private:

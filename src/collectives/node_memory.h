@@ -103,7 +103,8 @@ class NodeMemory : public std::enable_shared_from_this<NodeMemory> {
     return announcement_slots_[local_rank * kAnnouncementSlotCount + index % kAnnouncementSlotCount];
   }
   std::byte* get_payload_slot(uint32_t local_rank, uint64_t index) const {
-    return payload_slots_ + (local_rank * kPayloadSlotCount + index % kPayloadSlotCount) * kPayloadSlotSizeBytes;
+    return payload_slots_ +
+           (local_rank * kPayloadSlotCount + index % kPayloadSlotCount) * kPayloadSlotSizeBytes;
   }
   SharedRing& get_ring(uint32_t writer, uint32_t reader) const {
     return rings_[writer * local_rank_count_ + reader];
@@ -112,7 +113,9 @@ class NodeMemory : public std::enable_shared_from_this<NodeMemory> {
   /// Returns zeroed memory, which is released when no rank has a SharedBuffer for it.
   Result<SharedBuffer> allocate_buffer(size_t size_bytes) { return allocate_from(heap_offset_, size_bytes); }
   /// The same, for memory that the user's code accesses from several ranks.
-  Result<SharedBuffer> allocate_node_buffer(size_t size_bytes) { return allocate_from(kNodeBufferOffset, size_bytes); }
+  Result<SharedBuffer> allocate_node_buffer(size_t size_bytes) {
+    return allocate_from(std::max(heap_offset_, kNodeBufferOffset), size_bytes);
+  }
   /// False if only one rank's user code has access to the memory at `offset`.
   static bool may_be_node_buffer(uint64_t offset) { return offset >= kNodeBufferOffset; }
   /// Returns another reference to the whole allocation that contains `bytes`, if there is one.

@@ -18,8 +18,11 @@ iovec make_remote_buffer(uint64_t address, size_t size_bytes) {
 }  // namespace
 
 ProcessReader::ProcessReader(const Topology& topology, NodeMemory& memory)
-    : topology_(topology), memory_(memory), token_(extend_hash(getpid(), Clock::now().time_since_epoch().count())) {
-  memory.get_rank_control(topology.local_rank).process = {getpid(), reinterpret_cast<uintptr_t>(&token_), token_};
+    : topology_(topology),
+      memory_(memory),
+      token_(extend_hash(getpid(), Clock::now().time_since_epoch().count())) {
+  memory.get_rank_control(topology.local_rank).process = {getpid(), reinterpret_cast<uintptr_t>(&token_),
+                                                          token_};
 }
 
 void ProcessReader::probe_permission() {
@@ -43,9 +46,11 @@ Status ProcessReader::read_bytes(uint32_t local_rank, uint64_t address, MutableB
                                     make_remote_buffer(process.token_address, sizeof(token))};
     const ssize_t result = process_vm_readv(process.pid, local_buffers, 2, remote_buffers, 2, 0);
     if (token == process.token) continue;
-    const int error_number = result < 0 ? errno : (static_cast<size_t>(result) < piece.size() ? EFAULT : ESRCH);
-    return make_error(ErrorCode::kAborted, "rank {} cannot read the input of rank {} with process_vm_readv: {}",
-                      topology_.rank, topology_.get_first_local_rank() + local_rank,
+    const int error_number =
+        result < 0 ? errno : (static_cast<size_t>(result) < piece.size() ? EFAULT : ESRCH);
+    return make_error(ErrorCode::kAborted,
+                      "rank {} cannot read the input of rank {} with process_vm_readv: {}", topology_.rank,
+                      topology_.get_first_local_rank() + local_rank,
                       std::generic_category().message(error_number));
   }
   return {};

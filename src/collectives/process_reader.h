@@ -16,7 +16,9 @@ class ProcessReader {
   /// Tests once whether this rank can read all local ranks, each of which must have made an announcement.
   void probe_permission();
   /// Becomes true when the probes of all local ranks have succeeded.
-  bool is_permitted() const { return memory_.get_node_control().permitted_reader_count == topology_.local_rank_count; }
+  bool is_permitted() const {
+    return memory_.get_node_control().permitted_reader_count == topology_.local_rank_count;
+  }
 
   /// Fills `destination` from `address` in the process of `local_rank`.
   Status read_bytes(uint32_t local_rank, uint64_t address, MutableByteSpan destination) const;

@@ -29,7 +29,8 @@ ProgressEngine::ProgressEngine(const Topology& topology, NodeMemory& memory, Pol
       executor_(executor),
       messenger_(messenger),
       preferred_core_index_(options.attempt_id.value + topology.rank),
- has_dedicated_core_(std::max(options.host_rank_count, topology.local_rank_count) <= count_usable_cores()) {}
+      has_dedicated_core_(std::max(options.host_rank_count, topology.local_rank_count) <=
+                          count_usable_cores()) {}
 
 ProgressEngine::~ProgressEngine() {
   if (!background_thread_.joinable()) return;
@@ -90,7 +91,8 @@ bool ProgressEngine::spin_until_progress(const std::function<bool()>& is_done) {
     if (now - *start_time > kSpinDuration) return false;
     if (now - *start_time <= kBusySpinDuration) continue;
     sched_yield();
-    // Another thread ran. The kernel can leave two polling ranks on one core for a second while another is idle.
+    // Another thread ran. The kernel can leave two polling ranks on one core for a second while another is
+    // idle.
     if (Clock::now() - now > kBusySpinDuration) move_to_core(preferred_core_index_);
   }
 }

@@ -66,15 +66,17 @@ struct Blocks {
   std::span<const size_t> offsets;  ///< Of each block and of the end. Empty for nearly equal blocks.
 };
 
-/// A member's terms of a reduction, and the memory that receives partial and final results. They have equal sizes,
-/// and are the same memory or do not overlap.
+/// A member's terms of a reduction, and the memory that receives partial and final results. They have equal
+/// sizes, and are the same memory or do not overlap.
 struct Operands {
   Operands(ByteSpan terms, MutableByteSpan results) : input(terms), output(results) {}
   Operands(MutableByteSpan values) : input(values), output(values) {}
 
   bool is_in_place() const { return input.data() == output.data(); }
   /// Returns the part of `input` that corresponds to a part of `output`.
-  ByteSpan get_input(ByteSpan range) const { return input.subspan(range.data() - output.data(), range.size()); }
+  ByteSpan get_input(ByteSpan range) const {
+    return input.subspan(range.data() - output.data(), range.size());
+  }
 
   ByteSpan input;
   MutableByteSpan output;

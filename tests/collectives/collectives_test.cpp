@@ -1,6 +1,7 @@
 #include <cmath>
 #include <random>
 
+#include "collectives/node_memory.h"
 #include "collectives/test_gang.h"
 
 namespace lockstep::collectives {
@@ -157,7 +158,8 @@ TEST(LargeBufferTest, ComputesEveryKindInSeveralRoundsAndRingSegments) {
       uint32_t seed = 0;
       for (const CollectiveKind kind : list_collective_kinds()) {
         // Two blocks exceed the output size from which copies are non-temporal, and the second is unaligned.
-        LOCKSTEP_RETURN_IF_ERROR(CheckedCollective(communicator, kind, 270'001, kMixed, ++seed).run_and_check());
+        LOCKSTEP_RETURN_IF_ERROR(
+            CheckedCollective(communicator, kind, 270'001, kMixed, ++seed).run_and_check());
       }
       return {};
     }));
@@ -203,6 +205,14 @@ TEST(SharedBufferTest, IsZeroWhenItsMemoryIsReused) {
     EXPECT_THAT(communicator.allocate_node_buffer(SIZE_MAX), HasErrorCode(ErrorCode::kResourceExhausted));
     return communicator.barrier();
   }));
+}
+
+TEST(SharedBufferTest, NodeBufferFollowsTheRingsOfALargeNode) {
+  const auto rank_count = static_cast<uint32_t>(std::sqrt(0.5 * kNodeMemorySizeBytes / sizeof(SharedRing)));
+  const NodeFiles files = create_node_files(rank_count).value();
+  const auto memory = NodeMemory::map_file(files.memory.get(), rank_count).value();
+  EXPECT_GE(memory->get_offset(memory->allocate_node_buffer(1).value().bytes().data()),
+            memory->get_offset(&memory->get_ring(rank_count - 1, rank_count - 1) + 1));
 }
 
 // Needs 11 GB of memory. Run it with --gtest_also_run_disabled_tests.
