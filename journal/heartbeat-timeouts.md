@@ -1,5 +1,7 @@
 # Heartbeat timeouts between workers
 
+[Path probes and the gang lease](path-probes.md) later replaced these timeouts for cut links and chained failures.
+
 ## Problem
 
 A cut link must abort a gang within 10 s, with a goal of 3 s, and a slow link must abort nothing. Over TCP, both are silence.

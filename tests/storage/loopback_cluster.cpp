@@ -1,5 +1,8 @@
 #include "storage/loopback_cluster.h"
 
+#include <netinet/in.h>
+
+#include <array>
 #include <random>
 
 #include "common/random.h"
@@ -44,6 +47,7 @@ void LoopbackCluster::start_worker(uint32_t worker_id) {
       catalog_->handle_report({worker_id}, report);
       apply_effects();
     };
+    options.may_be_cut_off = [] { return true; };
     auto service = StorageService::start(loop_, std::move(options)).value();
     connect_worker(
         workers_[worker_id] = {make_worker_address(worker_id, service->get_port()), std::move(service)});
@@ -78,6 +82,24 @@ void LoopbackCluster::silence_worker(uint32_t worker_id) {
                             {worker.address.host(), static_cast<uint16_t>(worker.address.storage_port())},
                             [sockets](FileDescriptor socket) { sockets->push_back(std::move(socket)); })
             .value();
+  });
+}
+
+void LoopbackCluster::cut_off_worker(uint32_t worker_id) {
+  stop_worker(worker_id, /*notifies_catalog=*/false);
+  run_on_loop(loop_, [&] {
+    Worker& worker = workers_.at(worker_id);
+    const sockaddr_in endpoint{AF_INET, htons(worker.address.storage_port()), {htonl(INADDR_LOOPBACK)}, {}};
+    const auto* address = reinterpret_cast<const sockaddr*>(&endpoint);
+    const auto sockets = std::make_shared<std::array<FileDescriptor, 2>>();
+    for (FileDescriptor& entry : *sockets) entry = FileDescriptor(socket(AF_INET, SOCK_STREAM, 0));
+    const int listener = sockets->front().get();
+    const int is_enabled = 1;
+    setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
+    LOCKSTEP_CHECK(bind(listener, address, sizeof(endpoint)) == 0 && listen(listener, 0) == 0);
+    // One connection fills the backlog.
+    LOCKSTEP_CHECK(connect(sockets->back().get(), address, sizeof(endpoint)) == 0);
+    worker.silent_listener = sockets;
   });
 }
 

@@ -23,6 +23,8 @@ class LoopbackCluster {
   void stop_worker(uint32_t worker_id, bool notifies_catalog = true);
   /// Replaces the worker by a port that accepts connections and never answers, like a paused process.
   void silence_worker(uint32_t worker_id);
+  /// Replaces the worker by a port that drops each connection's first packet, like a cut link.
+  void cut_off_worker(uint32_t worker_id);
   void fail_over_catalog();
 
   std::unique_ptr<StorageClient> create_client(const std::string& user = "alice");

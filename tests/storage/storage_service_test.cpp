@@ -133,6 +133,14 @@ TEST_F(StorageServiceTest, ReadSkipsDeadAndSilentHolders) {
   EXPECT_EQ(read_content(cluster_.read_sections(5, manifest_)).size(), 8 * content.size());
 }
 
+TEST_F(StorageServiceTest, ReaderThatIsCutOffFromAllHoldersSuspectsItself) {
+  write_part(1, {{0, "abc"}}, 2);
+  for (const uint32_t worker_id : {1, 2, 3, 4}) cluster_.cut_off_worker(worker_id);
+  const SectionPage page = cluster_.read_sections(5, manifest_);
+  EXPECT_THAT(page.status, HasError(ErrorCode::kUnavailable, "has not answered"));
+  EXPECT_EQ(page.suspect_worker_id, 5);
+}
+
 TEST_F(StorageServiceTest, ReadFindsReplicasThatTheManifestDoesNotName) {
   write_part(1, {{0, "abc"}}, 2);
   manifest_.mutable_parts(0)->mutable_block()->clear_worker_ids();
