@@ -29,7 +29,7 @@ def verify_input(gang, records):
 def list_committed_input_sizes(cluster):
     """Return the fetched and the reused bytes of each node, in units of one rank's input."""
     logs = "".join(map(cluster.read_log, WORKER_NAMES))
-    nodes = re.findall(r"gang committed: .* fetched_input_bytes=(\d+) reused_input_bytes=(\d+)\n", logs)
+    nodes = re.findall(r"gang committed.* fetched_input_bytes=(\d+) reused_input_bytes=(\d+)\n", logs)
     return sorted(tuple(round(int(size) / RANK_INPUT_BYTES, 3) for size in sizes) for sizes in nodes)
 
 
