@@ -45,7 +45,12 @@ they now need `series_id`. I had also not expected that losing exactly one scan'
 that the head of one acquisition and the tail of the next look like one.
 
 If nothing arrives of one scan's positions and of another's frames, and the remainders end together, the messages equal
-those of a correct scan.
+those of a correct scan. In the last run that happened to 7 of 904,422 series; 508,571 got their own positions and 395,844
+an error.
+
+On real processes with a simulated PandABox and distinct positions, 30 of 30 scans of 2 s with gaps of 0.05 s were paired,
+and 30 of 30 that were sent at once every 2 s. Of 50 scans of 3 s with 16 pauses or kills of a receiver, the controller or
+the leader, 44 had the right positions, 5 failed and 1 lost its start message.
 
 | Not built | Reason |
 |---|---|

@@ -110,7 +110,7 @@ def measure_files(arguments: argparse.Namespace, directory: Path, frame_count: i
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="LOCKSTEP_CLUSTER selects the cluster.")
     parser.add_argument("--lockstep", default="build/release/bin/lockstep")
-    parser.add_argument("--frames", type=int, nargs="+", default=[500, 20_000], help="multiples of 100")
+    parser.add_argument("--frames", type=int, nargs="+", default=[500, 10_000], help="multiples of 100")
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
     for frame_count in arguments.frames:

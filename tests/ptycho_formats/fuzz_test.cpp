@@ -185,14 +185,16 @@ TEST(FuzzTest, Pandabox) {
 }
 
 TEST(FuzzTest, JsonPositions) {
-  fuzz_parser({{R"({"message_type":"data","frame_number":10,"x":[1.5,20],"y":[300,4e-3]})"},
+  fuzz_parser({{R"({"message_type":"data","series_id":7,"frame_number":10,"x":[1.5,20],"y":[300,4e-3]})"},
                {R"({"msg_type":"data","datasets":{"x":{"starting_sample_number":2,"data":[1.25]},)"
                 R"("y":{"starting_sample_number":2,"data":[1000]}}})"}},
               [](auto parts) { return parse_positions(**make_json_position_parser({}), parts); });
 }
 
 TEST(FuzzTest, PositionTable) {
-  fuzz_parser({{"title\r\nx [um];\"y\";z\r\nmm;nm\r\n1,5;-2e3;a\r\n"}, {"# x (mm) pos_y\n1.5 +2\n\n3 4\n"}},
+  fuzz_parser({{"title\r\nx [um];\"y\";z\r\nmm;nm\r\n1,5;-2e3;a\r\n"},
+               {"frame,x,y\n1,2,3\n2,4,5\n"},
+               {"# x (mm) pos_y\n1.5 +2\n\n3 4\n"}},
               [](auto parts) {
                 const auto translations = parse_position_table(to_string_view(parts.front()));
                 if (translations.ok()) expect_finite(*translations);

@@ -19,6 +19,7 @@ TEST(PositionFileTest, ReadsTablesAsUsersSaveThem) {
            "sep=;\nScan 12: x and y of the stage\n\nx [mm];y [mm];note\n1,5;-2;\"a;b\"\n;;\n3;4;\n\n",
            "# x (um)  y (um)\n  1500\t-2000\n# second row\n  3000  4000\n",
            "pos_x_nm\tx_error\tY position / \u00B5m\n1500000\t1\t-2000\n3000000\t1\t4000\n",
+           "frame_index;x;y\n999;0,0015;-0,002\n1.000;0,003;0,004\n",
            "x|y\nmm|[Microns]\n1.5|-2000\nx|y\n3|4000\n",
            ",x,y\n0,\"0,0015\",\"-0,002\"\n1,\"0,003\",\"0,004\"\n",
        }) {
@@ -36,6 +37,7 @@ TEST(PositionFileTest, NamesTheCauseOfAnError) {
       {"", "no line names the columns x and y"},
       {"1,2\n3,4\n", "no line names the columns x and y"},
       {"x (in),y (in)\n1,2\n", "no line names the columns x and y"},
+      {"Frame,x,y\n1,0,0\n3,1,1\n", "line 3: frame is 3, expected 2"},
       {"x,y\n", "no positions"},
       {"x,y,x_um\n1,2,3\n", "more than one x column"},
       {"x,y\n1,2\n3\n", R"(line 3: y is "")"},

@@ -144,6 +144,7 @@ TEST(AcquisitionLogTest, EverySeriesGetsItsOwnPositionsOrAnError) {
     for (const char outcome : outcomes) ++outcome_counts[outcome];
   }
   for (const auto& [outcome, count] : outcome_counts) std::cout << outcome << ' ' << count << '\n';
+  EXPECT_LT(outcome_counts['U'], outcome_counts['+'] / 5000);
   EXPECT_GT(outcome_counts['+'], outcome_counts['E']);
 }
 

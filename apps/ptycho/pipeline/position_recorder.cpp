@@ -106,7 +106,7 @@ Status PositionRecorder::restore_history(const std::vector<ScanStatus>& scans, b
     last_id_ = id;
   }
   for (const ScanStatus& scan : scans) {
-    if (scan.seal_time == 0 || (scan.is_finished && !is_restart)) continue;
+    if (!scan.timing.has_frames() || (scan.is_finished && !is_restart)) continue;
     const SeriesState state = scan.has_live_positions ? SeriesState::kPaired
                               : scan.is_finished      ? SeriesState::kUnpaired
                                                       : SeriesState::kEnded;

@@ -239,10 +239,14 @@ class ScanProcessor {
   Status seal_frames() {
     if (status_.seal_time > 0) return {};
     LOCKSTEP_RETURN_IF_ERROR(wait_until([&] { return refresh_scan(); }));
+    if (needs_live_positions()) {
+      // The receivers forget a sealed scan.
+      status_.timing = context_.live_positions->end_series(status_.name);
+      LOCKSTEP_RETURN_IF_ERROR(write_scan_status(client_, status_));
+    }
     LOCKSTEP_RETURN_IF_ERROR(client_.seal_stream(status_.name));
     status_.seal_time = get_unix_time();
     LOCKSTEP_RETURN_IF_ERROR(refresh_scan().status());
-    if (needs_live_positions()) status_.timing = context_.live_positions->end_series(status_.name);
     status_.is_queued = queue_entry_ && queue_entry_->may_wait();
     status_.warning = make_warning();
     if (!status_.warning.empty()) fmt::print(stderr, "{}: {}\n", status_.name, status_.warning);

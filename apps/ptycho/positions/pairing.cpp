@@ -134,8 +134,7 @@ class Pairing {
     if (!is_concurrent && (may_have_unreported_rival || now_ < get_end_time() + kEvidenceWaitSeconds))
       return std::nullopt;
     if (evidence == TimeEvidence::kDisjoint) {
-      return make_pairing_error("the position source sent no positions within {} s of their frames",
-                                kArrivalToleranceSeconds);
+      return make_pairing_error("the position source sent no positions that match the times of the frames");
     }
     const Acquisition& acquisition = acquisitions_[index];
     if (has_silent_interval(acquisition) && may_have_unreported_rival) return std::nullopt;

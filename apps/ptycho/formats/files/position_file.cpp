@@ -123,8 +123,22 @@ class PositionTableParser {
     if (translations_.size() == kMaximumScanFrameCount) {
       return make_input_error("the table has more than {} positions", kMaximumScanFrameCount);
     }
-    if (unit_count == 0) translations_.push_back({values[0], values[1]});
-    return {};
+    if (unit_count > 0) return {};
+    translations_.push_back({values[0], values[1]});
+    const size_t frame_column_index = header_->frame_column_index.value_or(fields.size());
+    return frame_column_index < fields.size() ? check_frame_number(fields[frame_column_index]) : Status();
+  }
+
+  /// A table that was sorted or filtered would give frames the positions of others.
+  Status check_frame_number(std::string_view field) {
+    const std::optional<double> number = NumberParser().parse_number(field);
+    if (translations_.size() == 1) first_frame_number_ = number;
+    if (!number || !first_frame_number_) return {};
+    const double expected = *first_frame_number_ + static_cast<double>(translations_.size() - 1);
+    // A number with a thousands separator parses as a fraction.
+    if (*number == expected || *number == expected / 1000) return {};
+    return make_input_error("frame is {}, expected {}; the table needs one row per frame, in order", *number,
+                            expected);
   }
 
   /// A spreadsheet's error value, such as #N/A or #REF!, is not a comment.
@@ -137,6 +151,7 @@ class PositionTableParser {
   std::optional<PositionTableHeader> header_;
   std::string_view header_line_;
   NumberParser numbers_;
+  std::optional<double> first_frame_number_;
   std::vector<Translation> translations_;
 };
 

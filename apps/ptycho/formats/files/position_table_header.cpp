@@ -33,6 +33,15 @@ std::vector<PositionColumn> find_columns(const std::vector<std::string_view>& na
   return columns;
 }
 
+std::optional<size_t> find_frame_column(const std::vector<std::string_view>& names) {
+  for (size_t index = 0; index < names.size(); ++index) {
+    std::vector<std::string> words = split_column_name(names[index]);
+    if (words.size() == 2 && (words[1] == "index" || words[1] == "number")) words.pop_back();
+    if (words.size() == 1 && words[0] == "frame") return index;
+  }
+  return std::nullopt;
+}
+
 /// Makes one name of "x" and "(um)", which a space has separated.
 std::vector<std::string_view> attach_units(const std::vector<std::string_view>& fields) {
   std::vector<std::string_view> names;
@@ -78,7 +87,8 @@ Result<std::optional<PositionTableHeader>> parse_position_table_header(std::stri
       return make_input_error("the header {} has more than one {} column", quote_input(line),
                               x_columns.size() > 1 ? 'x' : 'y');
     }
-    return PositionTableHeader{separator, names.size(), {x_columns.front(), y_columns.front()}};
+    return PositionTableHeader{
+        separator, names.size(), {x_columns.front(), y_columns.front()}, find_frame_column(names)};
   }
   return std::nullopt;
 }

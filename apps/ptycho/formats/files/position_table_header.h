@@ -17,6 +17,7 @@ struct PositionTableHeader {
   char separator = ',';  ///< A space stands for any run of spaces and tabs.
   size_t field_count = 0;
   std::array<PositionColumn, 2> columns;  ///< x and y.
+  std::optional<size_t> frame_column_index;
 };
 
 /// Returns the fields of `line` without surrounding spaces and quotes. Empty fields at the end are omitted.
