@@ -3,6 +3,7 @@
 
 #include "lockstep/client.h"
 #include "lockstep/program.h"
+#include "lockstep/unix_time.h"
 
 namespace lockstep::storage_benchmark {
 
@@ -18,7 +19,6 @@ Status check_equal(std::string_view name, uint64_t actual, uint64_t expected);
 std::string describe_durations(const std::vector<double>& seconds);
 inline double get_seconds_since(TimePoint start_time) { return to_seconds(Clock::now() - start_time); }
 /// For times that are compared between machines.
-inline double get_unix_time() { return to_seconds(std::chrono::system_clock::now().time_since_epoch()); }
 
 template <typename Options>
 std::string encode_options(const Options& options) {

@@ -26,8 +26,6 @@ class ProcessHandle {
   static Result<ProcessHandle> open(pid_t pid);
 
   pid_t get_pid() const { return pid_; }
-  /// Becomes readable when the process has exited.
-  int get_descriptor() const { return descriptor_.get(); }
   void send_signal(int signal_number) const;
   /// Returns whether the process has exited within `timeout`.
   bool wait_for_exit(Duration timeout) const;

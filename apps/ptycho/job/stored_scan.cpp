@@ -90,6 +90,4 @@ std::string generate_unique_name(std::string_view prefix) {
                      std::random_device()());
 }
 
-double get_unix_time() { return to_seconds(std::chrono::system_clock::now().time_since_epoch()); }
-
 }  // namespace lockstep::ptycho

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lockstep/client.h"
+#include "lockstep/unix_time.h"
 #include "ptycho/solver/records/image.h"
 #include "ptycho/stages/scan_records.h"
 
@@ -42,8 +43,5 @@ class StoredScan {
 
 /// Returns "`prefix`-DATE-TIME-RANDOM".
 std::string generate_unique_name(std::string_view prefix);
-
-/// Returns the seconds since the Unix epoch.
-double get_unix_time();
 
 }  // namespace lockstep::ptycho
