@@ -233,27 +233,36 @@ class RangeFetch final : public Operation {
       block.last_failed_holder_id = block.holder_id;
       block.last_error = make_error(ErrorCode::kUnavailable, "worker {} has not answered for {:g} s",
                                     block.holder_id, to_seconds(silence));
-      if (const size_t cut_count = count_cut_holders(index); cut_count > 0) {
-        if (cut_count > 1) block.last_failed_holder_id = context_.peers.get_local_worker_id();
-        return fail_fetch(index);
-      }
-      if (!replace_silent_holder(index) && silence >= timeout) return fail_fetch(index);
+      if (are_all_holders_cut_off(index) || (!replace_silent_holder(index) && silence >= timeout))
+        return fail_after_silence(index);
     }
     advance_fetch();
   }
 
-  /// Returns 0 unless the paths to all remaining holders are cut. Several cuts make this worker the suspect.
-  size_t count_cut_holders(size_t block_index) {
-    if (!context_.may_be_cut_off || !context_.may_be_cut_off()) return 0;
-    size_t holder_count = 0;
-    size_t cut_count = 0;
+  std::vector<const proto::WorkerAddress*> list_remaining_holders(size_t block_index) const {
+    std::vector<const proto::WorkerAddress*> holders;
     for (const uint32_t holder_id : plan_.blocks[block_index].worker_ids()) {
       const proto::WorkerAddress* address = find_value(plan_.workers, holder_id);
-      if (address == nullptr || contains_value(blocks_[block_index].failed_holder_ids, holder_id)) continue;
-      ++holder_count;
-      if (context_.peers.probe_path(*address) >= kCutTimeout) ++cut_count;
+      if (address != nullptr && !contains_value(blocks_[block_index].failed_holder_ids, holder_id))
+        holders.push_back(address);
     }
-    return cut_count == holder_count ? cut_count : 0;
+    return holders;
+  }
+
+  bool are_all_holders_cut_off(size_t block_index) {
+    if (!context_.may_be_cut_off || !context_.may_be_cut_off()) return false;
+    const auto holders = list_remaining_holders(block_index);
+    bool are_all_cut_off = !holders.empty();
+    for (const auto* holder : holders) are_all_cut_off &= context_.peers.probe_path(*holder) >= kCutTimeout;
+    return are_all_cut_off;
+  }
+
+  /// Several silent holders make this worker the suspect.
+  void fail_after_silence(size_t block_index) {
+    const auto is_silent = [this](const auto* holder) { return context_.peers.is_suspect(*holder); };
+    if (std::ranges::count_if(list_remaining_holders(block_index), is_silent) > 1)
+      blocks_[block_index].last_failed_holder_id = context_.peers.get_local_worker_id();
+    fail_fetch(block_index);
   }
 
   /// Keeps the silent holder until another is connected, because every first connection may be slow.
