@@ -93,8 +93,9 @@ void add_scan_benchmark_options(CLI::App& command, BenchmarkOptions& options) {
 
 void add_reconstruct_options(CLI::App& command, ReconstructOptions& options) {
   command
-      .add_option("source", options.sources,
-                  "A file, a stored scan, or tcp://HOST:PORT of each detector socket")
+      .add_option(
+          "source", options.sources,
+          "A file, stored scans whose frames are combined, or tcp://HOST:PORT of each detector socket")
       ->required();
   command.add_option("--output", options.output_path, "The result file; a PNG is written beside it")
       ->required();
