@@ -121,13 +121,16 @@ void GangStage::mark_suspects(const proto::Failure& failure) {
   const WorkerId reporter{failure.reporting_worker_id()};
   const TimePoint now = context_.clock.get_time();
   const bool has_suspect = context_.membership.is_known(suspect);
-  if (has_suspect) context_.scheduler.mark_worker_suspect(suspect, now);
+  const bool has_reporter = context_.membership.is_known(reporter);
   if (has_suspect && suspect == reporter) context_.membership.mark_worker_isolated(suspect);
   // If the leader still hears both workers, either may be the one that is cut off from its peers.
-  const bool is_link_failure = has_suspect && context_.membership.is_live(suspect);
-  const bool is_repetition = reporter == last_reporter_ || reporter == last_suspect_;
-  if (context_.membership.is_known(reporter) && (is_link_failure || is_repetition))
-    context_.scheduler.mark_worker_suspect(reporter, now, Suspicion::kReportedPeer);
+  if (has_reporter && has_suspect && context_.membership.is_live(suspect)) {
+    context_.scheduler.mark_link_suspect(reporter, suspect, now);
+  } else {
+    if (has_suspect) context_.scheduler.mark_worker_suspect(suspect, now);
+    const bool is_repetition = reporter == last_reporter_ || reporter == last_suspect_;
+    if (has_reporter && is_repetition) context_.scheduler.mark_worker_suspect(reporter, now);
+  }
   last_suspect_ = suspect;
   last_reporter_ = reporter;
 }

@@ -11,6 +11,11 @@ using scheduling::WaitingGang;
 using scheduling::WaitingStage;
 using scheduling::WorkerEntry;
 
+// How strongly one failure implicates a worker. The weights add up while the worker stays suspect, so that a
+// worker that reports two different peers ranks after each of them.
+constexpr uint32_t kReporterWeight = 2;
+constexpr uint32_t kFailureWeight = 3;
+
 // Time alone changes decisions through timeouts, suspicions and the decay of usage.
 constexpr Duration kTimerInterval = std::chrono::milliseconds(100);
 
@@ -75,8 +80,20 @@ struct Scheduler::State {
     if (worker.suspicion_deadline) suspicion_deadlines.erase({*worker.suspicion_deadline, worker_id});
     if (deadline) suspicion_deadlines.emplace(*deadline, worker_id);
     worker.suspicion_deadline = deadline;
-    if (!deadline) worker.suspicion_weight = 0;
+    if (!deadline) {
+      worker.suspicion_weight = 0;
+      worker.has_suspect_link = false;
+    }
     apply_worker_change(worker, !deadline);
+  }
+
+  void add_suspicion(WorkerId worker_id, TimePoint now, uint32_t weight, bool is_link_failure) {
+    WorkerEntry& worker = workers.get_or_add_worker(worker_id);
+    worker.suspicion_weight += weight;
+    const bool is_repeated = is_link_failure && std::exchange(worker.has_suspect_link, true);
+    const TimePoint deadline =
+        now + (is_repeated ? options.repeated_link_suspicion_duration : options.suspicion_duration);
+    set_suspicion_deadline(worker_id, std::max(deadline, worker.suspicion_deadline.value_or(deadline)));
   }
 
   void expire_suspicions(TimePoint now) {
@@ -127,9 +144,13 @@ void Scheduler::set_worker_draining(WorkerId worker_id, bool is_draining) {
   state_->apply_worker_change(worker, worker.accepts_work());
 }
 
-void Scheduler::mark_worker_suspect(WorkerId worker_id, TimePoint now, Suspicion suspicion) {
-  state_->workers.get_or_add_worker(worker_id).suspicion_weight += static_cast<uint32_t>(suspicion);
-  state_->set_suspicion_deadline(worker_id, now + state_->options.suspicion_duration);
+void Scheduler::mark_worker_suspect(WorkerId worker_id, TimePoint now) {
+  state_->add_suspicion(worker_id, now, kFailureWeight, /*is_link_failure=*/false);
+}
+
+void Scheduler::mark_link_suspect(WorkerId reporter, WorkerId peer, TimePoint now) {
+  state_->add_suspicion(peer, now, kFailureWeight, /*is_link_failure=*/true);
+  state_->add_suspicion(reporter, now, kReporterWeight, /*is_link_failure=*/reporter != peer);
 }
 
 void Scheduler::clear_worker_suspicion(WorkerId worker_id) {

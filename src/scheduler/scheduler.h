@@ -21,7 +21,9 @@ class Scheduler {
   void set_worker_draining(WorkerId worker_id, bool is_draining);
   /// A stage uses a suspect worker only if the other live workers have too few slots in total, or after it
   /// has waited for suspect_avoidance_timeout. A gang then takes the least suspect workers first.
-  void mark_worker_suspect(WorkerId worker_id, TimePoint now, Suspicion suspicion = Suspicion::kFailed);
+  void mark_worker_suspect(WorkerId worker_id, TimePoint now);
+  /// Marks both ends of a link that `reporter` found broken.
+  void mark_link_suspect(WorkerId reporter, WorkerId peer, TimePoint now);
   void clear_worker_suspicion(WorkerId worker_id);
   bool is_worker_suspect(WorkerId worker_id) const;
   /// Returns the slots that run nothing, reserved ones included.

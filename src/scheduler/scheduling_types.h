@@ -11,6 +11,9 @@ namespace lockstep {
 struct SchedulerOptions {
   /// How long Scheduler::mark_worker_suspect lasts.
   Duration suspicion_duration = std::chrono::seconds(30);
+  /// Replaces it from a suspect worker's second link failure on, because each one costs a gang several
+  /// seconds.
+  Duration repeated_link_suspicion_duration = std::chrono::minutes(10);
   /// How long a stage waits for other slots before it accepts those of suspect workers.
   Duration suspect_avoidance_timeout = std::chrono::seconds(3);
   /// The half-life of past usage in a user's share.
@@ -19,10 +22,6 @@ struct SchedulerOptions {
   /// rank_count. journal/gang-backfill.md compares values.
   double backfill_fraction = 1;
 };
-
-/// How strongly one failure implicates a worker. The values are weights, which add up while the worker stays
-/// suspect, so that a worker that reports two different peers ranks after each of them.
-enum class Suspicion : uint32_t { kReportedPeer = 2, kFailed = 3 };
 
 struct StageKey {
   JobId job_id;

@@ -44,6 +44,7 @@ struct WorkerEntry {
   bool is_draining = false;
   std::optional<TimePoint> suspicion_deadline;
   uint32_t suspicion_weight = 0;
+  bool has_suspect_link = false;
 
   uint32_t gang_slot_count = 0;
   uint32_t reserved_slot_count = 0;

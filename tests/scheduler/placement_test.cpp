@@ -89,11 +89,20 @@ TEST_F(PlacementTest, AcceptsSuspectWorkerAfterAvoidanceTimeout) {
 
 TEST_F(PlacementTest, LeavesOutWorkerThatReportedSeveralPeers) {
   add_workers({4, 4, 4});
-  for (const uint32_t peer_id : {2, 3}) {
-    scheduler_.mark_worker_suspect({peer_id}, now_);
-    scheduler_.mark_worker_suspect({1}, now_, Suspicion::kReportedPeer);
-  }
+  for (const uint32_t peer_id : {2, 3}) scheduler_.mark_link_suspect({1}, {peer_id}, now_);
   EXPECT_THAT(list_worker_ids(expect_gang_start(submit_gang({8})).workers), ElementsAre(2, 3));
+}
+
+TEST_F(PlacementTest, LaterGangAvoidsWorkerWithRepeatedLinkFailures) {
+  add_workers({4, 4, 4});
+  scheduler_.mark_link_suspect({1}, {2}, now_);
+  scheduler_.mark_link_suspect({3}, {1}, now_);
+  scheduler_.mark_worker_suspect({1}, now_);
+  make_decisions(599s);
+  EXPECT_FALSE(scheduler_.is_worker_suspect({2}));
+  EXPECT_THAT(list_worker_ids(expect_gang_start(submit_gang({8})).workers), ElementsAre(2, 3));
+  make_decisions(1s);
+  EXPECT_FALSE(scheduler_.is_worker_suspect({1}));
 }
 
 TEST_F(PlacementTest, SuspicionExpires) {
