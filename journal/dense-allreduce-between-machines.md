@@ -23,3 +23,39 @@ in several samples most machines finished in 0.6 s and the last in 1.6 s.
 The radix is now the least that needs no more steps than 32 (10 at 100 machines, 20 at 400), and a segment is 48 KiB times the
 radix, at least 512 KiB. On 25 machines, segments of 8 MiB took 2.4 s instead of 0.6 to 1.0 s. CUBIC instead of the machines'
 BBR changed neither the plain TCP rates nor the stalls.
+
+After the change, the seven samples of a run lie within 13% of each other at 25 and 100 machines. On 400 machines the median fell
+from 3.48 s to 1.39 s, on another cluster; the radix and the segment size were not timed apart there. Radix 20 gives a node 57
+peers instead of about 40, which costs more on a network where a new peer is slow to reach.
+
+## Three link probes
+
+| Probe | Result | Defect |
+|---|---|---|
+| A ring of streams | 33 MB/s, a fifth of the allreduce | It measured one pair |
+| 24 peers, 4 connections each, default socket buffers | 128 MB in 0.8 s for the first sample, then in 2.1 to 3.5 s | Once the windows had grown, it overflowed the same queues and timed retransmissions |
+| 24 peers, 2 connections, `SO_SNDBUF` of 200 kB | 0.66 to 0.82 s on machines with half the cores | Chosen; 1 connection took 0.81 s, and 4 with 60 kB 0.73 s |
+
+I ran the second on 100 machines although its second sample at 25 had already been slow in both trials, which I took for noise.
+The fit therefore uses a later run on two-core machines. The probe is a native job, because workers probe all pairs of a
+`lockstep run` job.
+
+## The model
+
+The first model had a link rate and a rate of a network that all machines share, both fitted to allreduce times. It predicted
+5.36 s for 400 machines, against 3.48 s measured. Its shared 10 GB/s did not exist: 100 machines stream 35 GB/s together. It had fitted the
+packet losses above.
+
+The second takes its rates from the probe on the same machines, and fits one factor. One choice was made with the data of 25 and 100
+machines: with the median of three latency samples the residuals were -21% to +19%, because one pause multiplies such a short
+sample; with the minimum they are within 6%. It predicted 1.17 s for 400 machines, against 1.39 s. It counts an idle network's
+latency for each step, which probably explains the sign. It shows that the allreduce follows its network's limits; it does not
+predict the limits of a larger network from a smaller one.
+
+## Distance from the limit
+
+At 400 machines, the model assigns 0.99 s of the 1.39 s to the slowest machine's link, 0.14 s to latency and 0.03 s to memory.
+The median machine finishes the plain exchange in 0.61 s. Giving slow machines smaller blocks was not tried.
+
+An earlier comparison with 8 ranks on each of 25 eight-core machines had one pass of the peers: 0.74 to 0.80 s, against 2.95 s for
+Open MPI and 3.75 s for Gloo.

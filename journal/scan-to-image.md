@@ -61,14 +61,6 @@ reservation takes slots from the background load and two gangs share the cores; 
 A period of 14 s ran on a slower machine, where the first scan took 14.1 s, so it repeated the mistake: latency reached 102 s.
 Still to try: a period derived from a first scan on the same machine, and a pipeline that solves one scan at a time.
 
-## The dense model
-
-A model with only a link rate predicts the same time for 25 and 100 machines, but the measurements were 0.65 s and
-1.6 s. I added a term for a network that all machines share, and committed its prediction for 400 machines before the
-run: 5.36 s. The measurement was 3.48 s. The two clusters' total rates, 8 GB/s at 100 machines and 15 GB/s at 400, show
-that the shared capacity is not a constant. The two medians at 100 machines also differ by 43%, so no fit to them could
-have been trusted to 20%.
-
 ## A roofline that was no limit
 
 The first `compute` roofline timed an FFTW plan made without measurement. At 256 x 256 it gave 16 s where the solver

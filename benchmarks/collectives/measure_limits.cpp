@@ -13,6 +13,7 @@
 #include "lockstep/collectives.h"
 #include "lockstep/interruption.h"
 #include "lockstep/program.h"
+#include "lockstep/statistics.h"
 #include "net/endpoint.h"
 
 namespace lockstep {
@@ -167,7 +168,7 @@ class Probe {
     std::ranges::sort(values);
     report["node_count"] = values.size();
     report[unit] = {
-        {"minimum", values.front()}, {"median", values[values.size() / 2]}, {"maximum", values.back()}};
+        {"minimum", values.front()}, {"median", compute_median(values)}, {"maximum", values.back()}};
     fmt::print("{}\n", report.dump());
     std::fflush(stdout);
     return {};
