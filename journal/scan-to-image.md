@@ -31,13 +31,29 @@ storing differences has not been tried.
 
 ## Launching the gang early
 
-Not built. Filter tasks run during the scan and the slots are reserved at its start, which leaves `filter` and `queue`
-at 0 to 0.2 s. A gang that started before the seal could hide `wire_up`: 0.3 to 0.5 s on one host and 0.1 to 0.4 s
-on 400 machines. It could not finish `input`, because a node's share depends on the final counts. That is at most
-about 1% of the total, in exchange for attempts that run on input that can still change.
+Filter tasks run during the scan and the slots are reserved at its start, which leaves `filter` and `queue` at 0.
+Commit `e51b3bf` also launches the ranks at the start of the scan and holds them at the start fence. `host` with 5
+rounds, three alternating pairs, in seconds:
 
-A retry reads all of its input again. That takes 0.3 to 0.4 s on one host and usually 0.5 to 0.7 s on 400 machines
-(5 s once, on a slow network), so reloading only the lost part was not built either.
+| Variant | `wire_up` | `input` | `setup` | Sum |
+|---|---|---|---|---|
+| Launch after the seal | 0.48, 0.32, 0.35 | 0.40, 0.36, 0.18 | 0.46, 0.25, 0.22 | 1.34, 0.93, 0.75 |
+| Launch during the scan | 0.01, 0.01, 0.01 | 0.39, 0.39, 0.41 | 0.22, 0.22, 0.24 | 0.62, 0.62, 0.66 |
+
+It gains about 0.3 s, under 1% of the scan, and was not kept. Waiting ranks occupy the reserved slots, on which the
+filter tasks run, so in a full cluster the gang would block its own input. Other users could not borrow the slots
+during a scan of minutes either.
+
+The same runs showed that the slowest worker spent 0.23 to 0.39 s of `wire_up` on fetching the program. That needs
+no slot, so reserved workers now fetch it during the scan. At a quarter of `host`, `wire_up` fell from 0.11 to 0.15 s to
+0.05 to 0.07 s (on different hosts).
+
+Loading frames early was bounded, not built. The prototype timed the parts of `input` in one run: 0.08 s for the
+first collective, 0.19 s for the first read of the frames, and 0.04 s for a second read over the connections that the first
+had opened. So the frames themselves cost 0.04 s, and preloading could gain at most 0.2 s. A node's share also depends on
+the final frame counts. A retry does [reuse its input](input-reuse.md).
+
+`drain` fell from 0.59 s to 0.27 s once [stalls were detected without a timer](series-coordination.md).
 
 ## Receivers per sender
 
@@ -49,17 +65,8 @@ On 428 machines each of 21 senders sends 95 MB/s.
 | 8 | 6 | 0.004 to 0.030 s |
 
 Four had been enough on 107 machines at the same rate per sender (0.015 s), so the rehearsal did not predict this.
-PUSH skips a full connection, so spare receivers absorb a slow path.
-
-## Consecutive scans
-
-The first schedule paused for 2.5 times each scan's duration, a mean period of 8.8 s. It overloaded the host and was
-stopped after 90 s. The second took the time of one scan, 11.4 s, and rounded it up to a fixed 12 s. Latency still
-grew from 12 s to 52 s. Overlap on every scan and constant latency leave a window of about 2 s for the period, and I
-chose its lower edge without counting the CPU time of the next scan's ingest. Once a backlog exists, the next gang's
-reservation takes slots from the background load and two gangs share the cores; a result then came only every 16 s.
-A period of 14 s ran on a slower machine, where the first scan took 14.1 s, so it repeated the mistake: latency reached 102 s.
-Still to try: a period derived from a first scan on the same machine, and a pipeline that solves one scan at a time.
+PUSH skips a full connection, so spare receivers absorb a slow path. The default is therefore one receiver per machine,
+up to 8 for each socket. On one host, one receiver for each sender of 0.67 GB/s kept the lag under 0.08 s in all runs.
 
 ## A roofline that was no limit
 

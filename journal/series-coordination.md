@@ -27,7 +27,7 @@ being dropped.
 
 ## Cost
 
-The `drain` phase, with a `drain_timeout` of 0.5 s:
+The `drain` phase, with the first `drain_timeout` of 0.5 s:
 
 | Receivers | Machines | Scan end to seal |
 |---|---|---|
@@ -37,7 +37,46 @@ The `drain` phase, with a `drain_timeout` of 0.5 s:
 | 20 | 107 | 0.66 s |
 
 The protocol itself costs 0.06 to 0.16 s. The last filter tasks run during that time, so the `filter` phase was 0
-in all of these runs. The timeout stays above TCP's minimum retransmission timeout of 0.2 s, taken twice.
+in all of these runs. That timeout had to cover two TCP retransmissions. With the stall detection below it only covers
+frames that a sender emits after its end message, so it is 0.2 s, and `drain` takes 0.23 to 0.30 s on one host.
+
+## Stalled connections
+
+Silence does not prove that a connection is empty. On 428 machines one scan lacked 18 sent frames.
+
+| Option | Outcome |
+|---|---|
+| Wait 10 s if a receiver is six turns behind the end message | The first guard. It missed a stall in the last six turns, and its timeout was silent |
+| Wait whenever a frame above a receiver's highest index is missing | Not built. With 168 receivers and 1% of frames never sent, 81% of scans would wait |
+| Two PING round trips without a frame between them | Not built. It would be a proof, but libzmq does not report a PONG |
+| **Round-robin order, then the exact missing indices** | Chosen |
+
+If the last n messages of a socket arrived on n different connections, none holds a frame, and the scan is sealed at
+once. Otherwise the receivers store their frame indices. A connection is a suspect only if a frame of its socket above
+its highest index is missing. The controller waits 30 s if that frame was due in the connection's next turn and 3 s if
+not, and then seals with a warning. A skipped connection and an unsent frame look the same as a stall, so no finite wait
+is exact.
+
+A seeded model of 20,000 series found one gap, a series shorter than one round. With real TCP in a network
+namespace, 8 receivers and a scan of 3 s, every sent frame was stored in all 21 runs:
+
+| Fault on one connection | Runs | Seal, after the scan's start |
+|---|---|---|
+| No packets from 1 s to 6 s | 7 | 6.7 to 10.1 s |
+| No packets from 2.93 s to 6 s | 7 | 6.6 to 6.7 s; 3.3 s once |
+| 1 MB/s, a fifth of its share | 7 | 5.3 to 8.4 s |
+
+The longer times include the 3 s wait for frames that the simulator never sent.
+
+## The connection of a lost machine
+
+A stall was probably the wrong explanation for those 18 frames. That scan followed one in which a machine had been
+destroyed, and a later rehearsal lost a start message in the same sequence. A PUSH socket keeps an idle half-open connection
+and gives it messages until it is full. Only the detector can close it, and a ZMTP PING with a time to live asks it to.
+
+`ZMQ_HEARTBEAT_IVL` sends such pings all the time. Then a stall longer than the time to live would discard frames, and a
+ping that reaches a sender which has just closed would reset the connection with unsent data. So the receiver writes the
+9 bytes itself while it is idle, and cancels the time to live when frames arrive.
 
 ## One code path
 
@@ -58,10 +97,6 @@ it cannot record. Its replacement repeats the steps; a submission key keeps that
   own. A partition test showed it. Timeouts now end the controller, and its worker is avoided.
 - **Two series with one number became one scan** if the detector restarted within the idle timeout. I had judged
   that too unlikely to handle; the audit reproduced it with Stream V1, which has no unique identifier.
-- **Silence did not prove that a connection was empty.** On 428 machines, one of the six scans with 168 receivers
-  was sealed without 18 of its 150,007 sent frames, during a period in which the network was slow. Eighteen frames
-  are about what one connection buffers, so a stalled connection is the probable cause; the benchmark had deleted
-  the streams before I could confirm it. Round-robin delivery gives a test without clocks: a receiver whose highest
-  frame index is more than six of its own strides below that of the end message's receiver waits 20 drain timeouts.
-  It did not trigger in any of 21 later scans on one host. It cannot help the only receiver of a socket, which needs
-  no help, because the end message is behind its frames; and it misses a stall in the last six frames.
+- **A seal discarded unacknowledged frames.** Found by reading: when an idle timeout or the controller sealed a scan
+  while a receiver was appending, only the frame of the failed call moved to the next generation. The receiver now
+  keeps every frame until it is durable.

@@ -68,7 +68,9 @@ def reconstruct_again(shared_cluster, small_scan, result_path):
     return reconstruct_image
 
 
-def test_pairs_a_pandabox_by_time(start_detector, start_reconstruction, small_scan, expected_image, result_path):
+def test_pairs_a_pandabox_by_time(
+    start_detector, start_reconstruction, small_scan, expected_image, result_path
+):
     detector = start_detector()
     with socket.create_server(("127.0.0.1", 0)) as server:
         channels = {"x_channel": "INENC1.VAL.Mean", "y_channel": "INENC2.VAL.Mean"}
@@ -137,7 +139,9 @@ def test_positions_survive_the_controller(start_beamline, publisher, expected_im
     wait_until(lambda: pipeline.list_position_streams() == [])
 
 
-def test_scan_without_a_start_keeps_its_positions(start_beamline, publisher, reconstruct_again, expected_image):
+def test_scan_without_a_start_keeps_its_positions(
+    start_beamline, publisher, reconstruct_again, expected_image
+):
     detector, pipeline = start_beamline()
     detector.send_frames(1, range(100))
     publisher.send_batches(ALL_BATCHES, series_id=1)

@@ -103,7 +103,9 @@ def test_waits_for_the_position_file_of_a_series(start_detector, start_pipeline,
     assert read_image(pipeline.output_directory / "12-test.h5") == expected_image
 
 
-def test_repeated_series_number_needs_a_new_position_file(start_detector, start_pipeline, small_scan, tmp_path):
+def test_repeated_series_number_needs_a_new_position_file(
+    start_detector, start_pipeline, small_scan, tmp_path
+):
     shutil.copy(small_scan.positions_path, tmp_path / "scan-1.csv")
     detector = start_detector()
     pipeline = start_pipeline(detector=detector.address, positions="scan-{series}.csv")

@@ -49,9 +49,9 @@ Report summarize_pipeline(const std::vector<ScanMeasurement>& scans, std::vector
     if (index > 0) reports[index]["overlap_seconds"] = compute_overlap_seconds(scans[index - 1], scan);
   }
   return {{"scans", reports},
-{"latency_trend_seconds_per_scan", compute_latency_trend(scans)},
-{"median_seconds", compute_median(latencies)},
-{"maximum_seconds", std::ranges::max(latencies)}};
+          {"latency_trend_seconds_per_scan", compute_latency_trend(scans)},
+          {"median_seconds", compute_median(latencies)},
+          {"maximum_seconds", std::ranges::max(latencies)}};
 }
 
 void add_cluster_figures(const Workload& workload, const RunMeasurement& run, Report& report) {
