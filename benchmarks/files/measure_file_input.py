@@ -16,6 +16,8 @@ from typing import Any
 import h5py
 
 FRAMES = "entry_1/instrument_1/detector_1/data"
+WAVELENGTH = "entry_1/instrument_1/source_1/wavelength"
+EIGER_DETECTOR = "entry/instrument/detector/"
 FRAMES_PER_FILE = 1000
 RASTER_WIDTH = 100
 BITSHUFFLE_LZ4 = {"compression": 32008, "compression_opts": (0, 2)}
@@ -57,20 +59,21 @@ def write_eiger(source: Any, directory: Path) -> dict[str, Path]:
         layout[start:start + len(data), 0] = h5py.VirtualSource(name, "entry/data/data", data.shape)
     virtual.create_virtual_dataset("entry/data/data", layout)
     for master in (links, virtual):
-        source.copy("entry_1/instrument_1/source_1/wavelength", master, "entry/instrument/beam/incident_wavelength")
+        source.copy(WAVELENGTH, master, "entry/instrument/beam/incident_wavelength")
         for name in set(frames.parent) - {"data"}:
-            frames.parent.copy(name, master, "entry/instrument/detector/" + name.replace("mask", "pixel_mask"))
+            frames.parent.copy(name, master, EIGER_DETECTOR + name.replace("mask", "pixel_mask"))
         master.close()
     return paths
 
 
 def write_files(raw_path: Path) -> dict[str, Path]:
+    directory = raw_path.parent
     with h5py.File(raw_path) as source:
         shape = source[FRAMES].shape[1:]
-        gzip_path = write_cxi(source, raw_path.with_name("gzip.cxi"), False, chunks=(10, *shape), compression=1)
-        raster_path = write_cxi(source, raw_path.with_name("raster.nxs"), True, chunks=(1, 1, *shape))
+        gzip_path = write_cxi(source, directory / "gzip.cxi", False, chunks=(10, *shape), compression=1)
+        raster_path = write_cxi(source, directory / "raster.nxs", True, chunks=(1, 1, *shape))
         paths = {"CXI": raw_path, "CXI, gzip": gzip_path, "NXcxi raster": raster_path}
-        return paths | write_eiger(source, raw_path.parent)
+        return paths | write_eiger(source, directory)
 
 
 def measure_h5py_seconds(path: Path) -> float:
@@ -84,7 +87,7 @@ def measure_h5py_seconds(path: Path) -> float:
 
 
 def measure_files(arguments: argparse.Namespace, directory: Path, frame_count: int) -> None:
-    scan, positions, probe, result = (directory / name for name in ("scan.cxi", "xy.csv", "probe.npy", "out.h5"))
+    scan, positions, probe, result = map(directory.joinpath, ("scan.cxi", "xy.csv", "probe.npy", "out.h5"))
     sizes = ["--frames", frame_count, "--object-size", 128 + round(17 * frame_count**0.5)]
     outputs = ["--write-scan", scan, "--write-positions", positions, "--write-probe", probe]
     run_command(arguments.lockstep, "simulate", *sizes, *outputs)

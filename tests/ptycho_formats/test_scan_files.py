@@ -139,7 +139,9 @@ def test_eiger_master_needs_every_data_file(is_virtual, tmp_path, reconstruct, a
     assert "scan_data_000002.h5" in reconstruct(*arguments, expects_failure=True)
 
 
-@pytest.mark.parametrize("halves", [(np.s_[6:], np.s_[:6]), (np.s_[::2], np.s_[1::2]), (np.s_[:, :9], np.s_[:, 9:])])
+@pytest.mark.parametrize(
+    "halves", [(np.s_[6:], np.s_[:6]), (np.s_[::2], np.s_[1::2]), (np.s_[:, :9], np.s_[:, 9:])]
+)
 def test_virtual_dataset_with_any_mapping(halves, tmp_path, reconstruct, assert_reference_image):
     layout = h5py.VirtualLayout(FRAMES.shape, FRAMES.dtype)
     for number, indices in enumerate(halves):

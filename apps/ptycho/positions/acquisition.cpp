@@ -14,7 +14,8 @@ bool overlaps(TimeRange first, TimeRange second) {
 /// A source sends a batch once it has the batch's last sample.
 TimeRange get_sample_time(const Acquisition& acquisition, uint64_t index) {
   const auto& batches = acquisition.batches;
-  const auto [own, next] = std::ranges::equal_range(batches, index, {}, &Acquisition::Batch::last_index);
+  const auto own = std::ranges::lower_bound(batches, index, {}, &Acquisition::Batch::last_index);
+  const auto next = std::ranges::upper_bound(batches, index, {}, &Acquisition::Batch::last_index);
   return {next == batches.begin() ? -HUGE_VAL : std::prev(next)->time.earliest,
           (own == batches.end() ? batches.back() : *own).time.latest};
 }

@@ -85,7 +85,8 @@ void AcquisitionLog::update_series(const std::string& scan_name, uint64_t series
   LiveSeries& series = history_.series[scan_name];
   if (series.state != SeriesState::kOpen) return;
   auto& receivers = receiver_timings_[scan_name];
-  ReceiverTiming& updated = receivers.try_emplace(receiver_index, timing, HUGE_VAL).first->second;
+  ReceiverTiming& updated =
+      receivers.try_emplace(receiver_index, ReceiverTiming{timing, HUGE_VAL}).first->second;
   updated = {timing, std::min(updated.minimum_report_delay, now - report_time)};
   series = {.number = series_number};
   for (auto [index, receiver] : receivers) {

@@ -60,7 +60,7 @@ bool receive_bytes(int socket, void* data, size_t size) {
   for (uint64_t request = 0; receive_bytes(STDIN_FILENO, &request, sizeof(request));) {
     restart_processor_time_limit();
     const Result<std::string> result = handler(request);
-    const Status status = result.status();
+    const Status& status = result.status();
     const std::string_view body = result.ok() ? *result : status.message();
     const ResponseHeader header{static_cast<uint64_t>(status.code()), body.size()};
     if (!send_bytes(STDIN_FILENO, &header, sizeof(header)) ||
