@@ -28,6 +28,7 @@ def test_ingest_deletes_its_data(shared_cluster):
 def test_pipeline_reconstructs_ten_different_scans_and_checks_their_overlap(shared_cluster):
     arguments = [*WORKLOAD_ARGUMENTS, "--frames", 30, "--rounds", 5, "--background-load", 0]
     result = shared_cluster.run("bench", "pipeline", "--period", 0.01, *arguments, "--json", check=False)
+    # The command checks the overlap last, so this error shows that every scan has passed its own checks.
     assert result.returncode == 1 and "scan 2 was sent before the gang of scan 1 ran" in result.stderr
     report = json.loads(result.stdout)
     assert len({scan["image_hash"] for scan in report["scans"]}) == 10
