@@ -99,3 +99,11 @@ probes), and a persistent mapping of each rank's buffer (0.1%).
 - We took the storage threads' 3.3% of the samples as a bound on the gain. The loss was 15%: a delayed node delays its
   neighbours, and the cores idle. A benchmark of checkpoints without rounds cannot show that.
 - We suspected new connections to replica targets. A worker's targets are its successors by identifier, so they are stable.
+
+## Torn overwrites
+
+The audit found a wrong result that reuse had introduced. A power loss can keep the new header and the previous block's pages.
+CRC-32C normally detects that, but all states that end with their own CRC-32C have the same one, and a gang restored round 2 with
+the state of round 1. Zeroing a spare, or syncing the content before the header, would double the writes or the syncs; the second
+also leaves the old header on new content. A pooled header now has a CRC-64 too, which a starting worker checks before anything can
+read the file. It continues from one append to the next without a state, unlike XXH3. The cost is one read of all checkpoint files at start.

@@ -1,6 +1,7 @@
 #include "common/checksum.h"
 
 #include <isa-l/crc.h>
+#include <isa-l/crc64.h>
 
 #include <algorithm>
 
@@ -14,6 +15,10 @@ uint32_t compute_crc32c(ByteSpan bytes, uint32_t preceding_crc32c) {
     state = crc32_iscsi(chunk, static_cast<int>(std::min(kChunkSizeBytes, bytes.size() - offset)), state);
   }
   return ~state;
+}
+
+uint64_t compute_crc64(ByteSpan bytes, uint64_t preceding_crc64) {
+  return crc64_ecma_refl(preceding_crc64, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
 }
 
 }  // namespace lockstep

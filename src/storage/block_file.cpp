@@ -8,7 +8,8 @@
 namespace lockstep::storage {
 namespace {
 
-constexpr uint64_t kMagicNumber = 0x4b4c42504554534c;  // "LSTEPBLK"
+constexpr uint64_t kMagicNumber = 0x4b4c42504554534c;        // "LSTEPBLK"
+constexpr uint64_t kPooledMagicNumber = 0x4c4f50504554534c;  // "LSTEPPOL"
 constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kIdDigitCount = 16;
 constexpr size_t kScanBufferSizeBytes = size_t{64} << 10;
@@ -18,7 +19,7 @@ struct EncodedHeader {
   uint32_t format_version = kFormatVersion;
   uint32_t header_crc32c = 0;
   BlockKey key;
-  uint64_t first_sequence_number = 0;
+  uint64_t sequence_number_or_crc64 = 0;
   uint64_t written_size_bytes = 0;
   uint64_t synced_size_bytes = 0;
   uint32_t written_crc32c = 0;
@@ -34,7 +35,8 @@ uint32_t compute_header_crc32c(EncodedHeader header) {
 Result<EncodedHeader> read_encoded_header(DiskFile& file) {
   EncodedHeader encoded;
   LOCKSTEP_RETURN_IF_ERROR(file.read_range(0, std::as_writable_bytes(std::span(&encoded, 1))));
-  if (encoded.magic_number != kMagicNumber || encoded.header_crc32c != compute_header_crc32c(encoded)) {
+  if ((encoded.magic_number != kMagicNumber && encoded.magic_number != kPooledMagicNumber) ||
+      encoded.header_crc32c != compute_header_crc32c(encoded)) {
     return make_error(ErrorCode::kDataLoss, "the block header is corrupt");
   }
   if (encoded.format_version != kFormatVersion) {
@@ -42,6 +44,17 @@ Result<EncodedHeader> read_encoded_header(DiskFile& file) {
                       format_block_key(encoded.key), encoded.format_version, kFormatVersion);
   }
   return encoded;
+}
+
+template <typename Consumer>
+Status read_pieces(DiskFile& file, uint64_t size_bytes, Consumer consume_piece) {
+  std::vector<std::byte> buffer(std::min(size_bytes, kScanBufferSizeBytes));
+  for (uint64_t offset = 0; offset < size_bytes; offset += buffer.size()) {
+    const MutableByteSpan bytes = std::span(buffer).first(std::min(buffer.size(), size_bytes - offset));
+    LOCKSTEP_RETURN_IF_ERROR(file.read_range(kBlockHeaderSizeBytes + offset, bytes));
+    consume_piece(bytes);
+  }
+  return {};
 }
 
 /// Follows the record boundaries through the consecutive pieces of a block.
@@ -88,8 +101,9 @@ std::optional<BlockKey> parse_block_file_name(std::string_view name) {
 }
 
 Status write_block_header(DiskFile& file, BlockKey key, const BlockHeader& header) {
-  EncodedHeader encoded{.key = key,
-                        .first_sequence_number = header.first_sequence_number,
+  EncodedHeader encoded{.magic_number = header.crc64 ? kPooledMagicNumber : kMagicNumber,
+                        .key = key,
+                        .sequence_number_or_crc64 = header.crc64.value_or(header.first_sequence_number),
                         .written_size_bytes = header.written.size_bytes,
                         .synced_size_bytes = header.synced.size_bytes,
                         .written_crc32c = header.written.crc32c,
@@ -104,9 +118,14 @@ Result<BlockHeader> read_block_header(DiskFile& file, BlockKey key) {
     return make_error(ErrorCode::kDataLoss, "the header of block {} names block {}", format_block_key(key),
                       format_block_key(encoded.key));
   }
-  return BlockHeader{.written = {encoded.written_size_bytes, encoded.written_crc32c},
-                     .synced = {encoded.synced_size_bytes, encoded.synced_crc32c},
-                     .first_sequence_number = encoded.first_sequence_number};
+  BlockHeader header{.written = {encoded.written_size_bytes, encoded.written_crc32c},
+                     .synced = {encoded.synced_size_bytes, encoded.synced_crc32c}};
+  if (encoded.magic_number == kPooledMagicNumber) {
+    header.crc64 = encoded.sequence_number_or_crc64;
+  } else {
+    header.first_sequence_number = encoded.sequence_number_or_crc64;
+  }
+  return header;
 }
 
 Result<BlockKey> read_block_key(DiskFile& file) {
@@ -117,17 +136,23 @@ Result<BlockKey> read_block_key(DiskFile& file) {
 Result<BlockScan> scan_block(DiskFile& file, uint64_t size_bytes, bool counts_records) {
   BlockScan scan;
   RecordScanner records;
-  std::vector<std::byte> buffer(std::min(size_bytes, kScanBufferSizeBytes));
-  for (uint64_t offset = 0; offset < size_bytes; offset += buffer.size()) {
-    const MutableByteSpan bytes = std::span(buffer).first(std::min(buffer.size(), size_bytes - offset));
-    LOCKSTEP_RETURN_IF_ERROR(file.read_range(kBlockHeaderSizeBytes + offset, bytes));
+  LOCKSTEP_RETURN_IF_ERROR(read_pieces(file, size_bytes, [&](ByteSpan bytes) {
     if (counts_records) {
       records.consume_bytes(bytes, scan);
     } else {
       scan.crc32c = compute_crc32c(bytes, scan.crc32c);
     }
-  }
+  }));
   return scan;
+}
+
+Status verify_pooled_block(DiskFile& file, BlockKey key) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const BlockHeader header, read_block_header(file, key));
+  uint64_t crc64 = 0;
+  LOCKSTEP_RETURN_IF_ERROR(read_pieces(file, header.written.size_bytes,
+                                       [&](ByteSpan bytes) { crc64 = compute_crc64(bytes, crc64); }));
+  if (header.crc64 == crc64) return {};
+  return make_error(ErrorCode::kDataLoss, "block {} fails its CRC-64", format_block_key(key));
 }
 
 }  // namespace lockstep::storage

@@ -22,6 +22,9 @@ struct BlockHeader {
   BlockPrefix written;
   BlockPrefix synced;                  ///< It was durable before this header was written.
   uint64_t first_sequence_number = 0;  ///< Of a stream segment.
+  /// Of `written`, in a pooled file only. CRC-32C cannot tell its content from that of the file's previous
+  /// block if both include their own CRC-32C.
+  std::optional<uint64_t> crc64;
 };
 
 /// The outcome of reading a block from its start.
@@ -44,5 +47,7 @@ Result<BlockKey> read_block_key(DiskFile& file);
 
 /// Reads the first `size_bytes` of the block, with bounded memory.
 Result<BlockScan> scan_block(DiskFile& file, uint64_t size_bytes, bool counts_records);
+/// Returns kDataLoss unless the content of the pooled `file` of `key` matches BlockHeader::crc64.
+Status verify_pooled_block(DiskFile& file, BlockKey key);
 
 }  // namespace lockstep::storage

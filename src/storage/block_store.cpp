@@ -11,6 +11,15 @@ constexpr int kInventoryPageReplicaCount = 20'000;
 /// A scrub counts a smaller replica with this size, for the cost of opening and syncing it.
 constexpr uint64_t kMinimumScrubCostBytes = uint64_t{1} << 20;
 
+/// A pooled replica has no CRC-64 of a shorter prefix, so it becomes empty instead.
+void shorten_replica(BlockHeader& header, BlockPrefix prefix) {
+  if (header.crc64 && prefix != header.written) {
+    header = {.crc64 = 0};
+  } else {
+    header.written = prefix;
+  }
+}
+
 }  // namespace
 
 Result<BlockStore> BlockStore::open(Disk& disk, const BlockStoreOptions& options) {
@@ -32,7 +41,7 @@ Status BlockStore::load_replica(BlockKey key) {
   Entry& entry = entries_[key];
   if (header.ok()) entry.header = *header;
   if (file_size_bytes < kBlockHeaderSizeBytes + entry.header.written.size_bytes) {
-    entry.header.written = entry.header.synced;
+    shorten_replica(entry.header, entry.header.synced);
   }
   set_charge(entry, file_size_bytes);
   return {};
@@ -102,6 +111,7 @@ Result<std::unique_ptr<DiskFile>> BlockStore::create_replica(const wire::Append&
   entry = {.header = {.first_sequence_number = request.first_sequence_number()},
            .is_verified = true,
            .has_durable_name = created.has_durable_name};
+  if (files_->has_pooled_file(key)) entry.header.crc64 = 0;
   return std::move(created.file);
 }
 
@@ -125,6 +135,7 @@ Status BlockStore::write_append(const wire::Append& request, ByteSpan payload, D
   set_charge(entry, kBlockHeaderSizeBytes + end_offset);
   LOCKSTEP_RETURN_IF_ERROR(dirty.file->write_range(kBlockHeaderSizeBytes + request.offset(), payload));
   entry.header.written = {end_offset, request.crc32c()};
+  if (entry.header.crc64) entry.header.crc64 = compute_crc64(payload, *entry.header.crc64);
   return {};
 }
 
@@ -145,7 +156,7 @@ void BlockStore::commit_files(DirtyFiles& files) {
     if (dirty.needs_sync && dirty.status.ok()) dirty.status = name_status;
     if (!dirty.status.ok()) {
       // After a failed sync, a later one can succeed without writing these bytes.
-      entry.header.written = entry.header.synced;
+      shorten_replica(entry.header, entry.header.synced);
     } else if (dirty.needs_sync) {
       entry.header.synced = entry.header.written;
       entry.has_durable_name = true;
@@ -165,7 +176,7 @@ Result<BlockScan> BlockStore::scan_replica(BlockKey key, Entry& entry, bool coun
     if (!scan.ok() || scan->crc32c != prefix.crc32c) continue;
     // The header of a corrupt replica is left unchanged, so that the corruption is detected after a restart.
     if (was_durable || entry.is_corrupt) return scan;
-    header.written = prefix;
+    shorten_replica(header, prefix);
     entry.is_verified = true;
     DirtyFiles files;
     files[key] = {.file = std::move(*file), .needs_sync = true, .needs_report = true};

@@ -43,11 +43,12 @@ Status ReplicaFiles::load_pooled_file(const std::string& name, std::set<BlockKey
   LOCKSTEP_ASSIGN_OR_RETURN(const auto file, disk_.open_file(name, OpenMode::kRead));
   LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t size_bytes, file->get_size_bytes());
   const Result<BlockKey> key = read_block_key(*file);
-  if (key.status().code() == ErrorCode::kFailedPrecondition) return key.status();
-  if (key.status().code() == ErrorCode::kDataLoss) return disk_.remove_file(name);
-  if (!key.ok()) {
+  Status status = key.ok() ? verify_pooled_block(*file, *key) : key.status();
+  if (status.code() == ErrorCode::kFailedPrecondition) return status;
+  if (status.code() == ErrorCode::kDataLoss) return disk_.remove_file(name);
+  if (!status.ok()) {
     // The error may be transient, so the file stays for the next start.
-    log_warning("unreadable file ignored: reason={:?}", key.status().message());
+    log_warning("unreadable file ignored: reason={:?}", status.message());
     return {};
   }
   // A deletion is not durable, so a block that was deleted and stored again can have two files.
@@ -70,6 +71,11 @@ Result<std::unique_ptr<DiskFile>> ReplicaFiles::open_file(BlockKey key, OpenMode
   const std::string name = pooled != nullptr ? pooled->name : get_block_file_name(key);
   lock.unlock();
   return disk_.open_file(name, mode);
+}
+
+bool ReplicaFiles::has_pooled_file(BlockKey key) const {
+  const std::lock_guard lock(mutex_);
+  return assigned_files_.contains(key);
 }
 
 Result<ReplicaFiles::NewFile> ReplicaFiles::acquire_pooled_file(BlockKey key, uint64_t block_size_bytes) {

@@ -24,9 +24,11 @@ class ReplicaFiles {
   explicit ReplicaFiles(Disk& disk) : disk_(disk) {}
 
   /// Returns the keys of all replicas. They include the deleted ones whose spare files remain.
+  /// Reads every pooled file, and removes those that were partly overwritten.
   Result<std::set<BlockKey>> load_directory();
 
   Result<std::unique_ptr<DiskFile>> open_file(BlockKey key, OpenMode mode) const;
+  bool has_pooled_file(BlockKey key) const;
   /// `key` has no file yet.
   Result<NewFile> acquire_pooled_file(BlockKey key, uint64_t block_size_bytes);
   /// Replaces any file of `key` by the file of `temporary_key`, which is not pooled.

@@ -120,6 +120,35 @@ TEST_F(ReplicaFilesTest, RestartRemovesAFileWithACorruptHeader) {
   EXPECT_THAT(list_files(), IsEmpty());
 }
 
+TEST_F(ReplicaFilesTest, RestartRemovesAPartlyOverwrittenFileWhoseBlocksHaveOneCrc32c) {
+  const auto write_self_checked_block = [&](uint64_t id) {
+    std::string content = generate_content(kBlockSizeBytes, id);
+    const uint32_t crc32c = compute_crc32c(to_bytes(content));
+    content += to_string_view(std::as_bytes(std::span(&crc32c, 1)));
+    EXPECT_OK(write_content({kWriterId, id}, content, /*is_checkpoint=*/true));
+    return disk_.get_content(list_files().at(0));
+  };
+  for (const bool keeps_new_header : {true, false}) {
+    const std::string old_file = write_self_checked_block(1);
+    delete_block(1);
+    const std::string new_file = write_self_checked_block(2);
+    disk_.get_content(list_files().at(0)) =
+        (keeps_new_header ? new_file : old_file).substr(0, kBlockHeaderSizeBytes) +
+        (keeps_new_header ? old_file : new_file).substr(kBlockHeaderSizeBytes);
+    restart_store();
+    EXPECT_THAT(list_files(), IsEmpty());
+  }
+}
+
+TEST_F(ReplicaFilesTest, BlockThatIsRepeatedAfterAFailedSyncSurvivesARestart) {
+  disk_.fails_syncs = true;
+  ASSERT_FALSE(write_block(1).ok());
+  disk_.fails_syncs = false;
+  ASSERT_OK(write_block(1));
+  restart_store();
+  EXPECT_OK(verify_block(1));
+}
+
 TEST_F(ReplicaFilesTest, KeepsAcknowledgedBlocksThroughRandomReuseAndPowerLosses) {
   std::mt19937_64 random_engine(1);
   std::set<uint64_t> acknowledged_ids;
