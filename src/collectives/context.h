@@ -13,7 +13,7 @@ struct Context {
         poller(*memory, topology),
         messenger(topology, *memory, poller, executor, options.attempt_id, std::move(options.link_provider)),
         ring(topology, *memory, poller, executor),
- local(topology, *memory, poller, executor, ring) {}
+        local(topology, *memory, poller, executor, ring) {}
 
   Group make_group(const OperationRecord& record, uint64_t tag = 0) {
     return Group::span_nodes(messenger, topology, record, tag);

@@ -14,7 +14,8 @@ using ReductionKernel = void (*)(std::span<const std::byte* const> inputs, std::
 ReductionKernel find_reduction_kernel(DataType type, Reduction reduction);
 
 /// Sets `result` to the reduction of `left` and `right`. If `result` is empty, `kernel` may be null.
-inline void reduce_pair(ReductionKernel kernel, const std::byte* left, const std::byte* right, MutableByteSpan result) {
+inline void reduce_pair(ReductionKernel kernel, const std::byte* left, const std::byte* right,
+                        MutableByteSpan result) {
   const std::byte* const inputs[] = {left, right};
   if (!result.empty()) kernel({inputs, 2}, result.data(), result.size());
 }
