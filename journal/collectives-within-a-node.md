@@ -81,3 +81,20 @@ yields. The first remedy published each rank's core in shared memory, which cann
 `sched_yield` took more than 5 us moves to a core that follows from its rank and the attempt, and restores its affinity; permanent
 binding would collide with other jobs. On host B the first case, an 8 B allreduce, took 1.0 to 1.7 us in six of seven jobs and 6.7 us
 in one. Without any move it took 10 us in one of two jobs. [Between workers](collective-schedules.md) the gain is larger.
+
+## The goals that are still missed
+
+In the published run, `memcpy` on 8 cores read and wrote 50 GB/s. The limit below is that rate applied to one read of each input and
+one write of each output. It is not a strict bound: the shared all-to-all, with non-temporal stores, took 16.1 ms at 64 MB.
+
+| 64 MB, heap | Lockstep | Best Open MPI | Limit | Share of the limit | Profile (host B, before non-temporal staging) |
+|---|---|---|---|---|---|
+| Allreduce | 38.6 ms | 73.0 ms | 20.3 ms | 53% | The copies to and from staging take over 2.7 times as long as the reduction |
+| Broadcast | 17.3 ms | 25.3 ms | 10.2 ms | 59% | `memcpy` is the largest symbol |
+| Allgather | 19.8 ms | 30.1 ms | 11.4 ms | 58% | Not profiled; it runs the broadcast's code |
+| All-to-all | 29.6 ms | 20.7 ms | 20.3 ms | 69% | Of the copying, 74% is the kernel's copy, 16% pinning and 10% the rank's own block |
+
+The first three copy every byte twice, and the single copy above was slower. Open MPI's all-to-all is at the limit, so the goal there
+is parity. Ours took 20 against 23 ms and 32 against 31 ms on host B, but 29.6 against 26.8 (4.1) and 20.7 ms (5.0) in the published
+run, and 109 against 80 ms at 256 MB. We did not find the cause. At 1 MB, scatter and all-to-all are level with Open MPI, not twice as
+fast. The shared 1 kB allreduce took 7.4 us in the published run and 2.6 to 2.8 us in three earlier ones; it is among a job's first cases.

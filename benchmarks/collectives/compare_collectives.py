@@ -68,6 +68,9 @@ def make_command(variant: Variant, operations: list[str], arguments: argparse.Na
     options = [ranks, "--max-attempts=1", *(f"--env={setting}" for setting in variant.environment)]
     if variant.library == "openmpi5":
         options.append(f"--env=LD_LIBRARY_PATH={arguments.openmpi5_prefix}/lib")
+    if variant.library == "mpich" and arguments.loopback:
+        # UCX would otherwise use shared memory between the workers of one host.
+        options += ["--env=UCX_TLS=tcp,self", "--env=UCX_NET_DEVICES=lo"]
     return ["lockstep", "run", *options, "--", shutil.which(name) or name, " ".join(plan)]
 
 
@@ -124,6 +127,7 @@ def main() -> None:
     parser.add_argument("--passes", type=int, default=3)
     parser.add_argument("--timeout", default="120", help="seconds for one variant in one pass")
     parser.add_argument("--openmpi5-prefix", help="an installation of Open MPI 5; otherwise it is omitted")
+    parser.add_argument("--loopback", action="store_true", help="for workers of one slot on one host")
     parser.add_argument("--output", type=Path, help="a JSON file for all results")
     arguments = parser.parse_args()
     if not arguments.openmpi5_prefix:

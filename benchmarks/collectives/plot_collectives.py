@@ -23,8 +23,9 @@ def main() -> None:
             if name == operation
         }
         for kind in BUFFER_KINDS:
-            ratios = [seconds / rows[operation, size][kind] for size, seconds in peer_seconds.items()]
-            axes.loglog(list(peer_seconds), ratios, marker="o", label=f"{kind} buffers")
+            sizes = [size for size in peer_seconds if kind in rows[operation, size]]
+            ratios = [peer_seconds[size] / rows[operation, size][kind] for size in sizes]
+            axes.loglog(sizes, ratios, marker="o", label=f"{kind} buffers" if sizes else None)
         if operation == "allreduce":
             if arguments.limit_rate:
                 sizes = [size for size in peer_seconds if size >= 16_000_000]  # Beyond the caches.

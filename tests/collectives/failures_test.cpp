@@ -102,6 +102,7 @@ void expect_failure_on_every_rank(const Placement& placement, const RankFunction
 TEST(FaultTest, GivesAnErrorAndNoWrongResultInEveryPath) {
   const std::pair<Placement, Fault> cases[] = {{{{4}}, Fault::kAbsentRank},
                                                {{{2, 2}, true}, Fault::kAbsentRank},
+                                               {{{2, 2}, true}, Fault::kClosedLinks},
                                                {{{2, 1, 1}, true}, Fault::kClosedLinks}};
   for (const auto& [placement, fault] : cases) {
     std::vector<std::future<void>> gangs;
