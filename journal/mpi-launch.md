@@ -40,6 +40,29 @@ of 5 alternating runs, `lockstep run` against `mpirun`:
 | 8 | 0.59 s, 0.41 s | 0.49 s, 0.47 s | 0.78 s, 0.77 s |
 | 32 | 1.19 s, 1.45 s | 0.70 s, 1.79 s | 1.27 s, 1.22 s |
 
+## The stall in MPI_Finalize
+
+`strace` of an Open MPI rank showed 37 ms of silence after its last message to the PMIx server, and a similar gap under `mpirun`. The client
+sends several messages without a reply, Nagle's algorithm holds the later ones, and the server's kernel delays its acknowledgement.
+libpmix exposes neither its sockets nor an option, so the server interposes `writev` and sets `TCP_QUICKACK` after each reply. The time
+from the last message to the rank's exit fell from 47 to 5 ms.
+
+Each change alone, on 32 idle cores at commit e1a57ad (seconds, medians of 5 alternating runs):
+
+| Variant | Open MPI 4.1, 8 ranks | 32 ranks | MPICH 4.0, 8 ranks | 32 ranks |
+|---|---|---|---|---|
+| Default | 0.103 | 0.188 | 0.090 | 0.148 |
+| With hwloc's x86 and I/O discovery | 0.180 | 0.531 | | |
+| Without `TCP_QUICKACK` | 0.150 | 0.204 | | |
+| `--no-upload` | 0.099 | 0.160 | | |
+| A synthetic topology: no discovery at all | 0.119 | 0.138 | 0.079 | 0.120 |
+| `UCX_TLS=^tcp` | | | 0.091 | 0.139 |
+
+`lockstep run -- true` takes 0.038 and 0.042 s, of which a client's start and connection take about 0.018 s. On the same machine,
+Open MPI's `mpirun` took 0.202 and 0.353 s. So with device discovery, as on a machine with a GPU, 32 ranks would still start more slowly
+than under `mpirun`. Sharing one topology per worker is the remedy for that, and elsewhere would gain at most the 50 ms of the synthetic one. It is
+not built.
+
 ## A defect that the benchmark found
 
 The PMIx server answered `client_finalized` with `PMIX_OPERATION_SUCCEEDED` and later also called the completion callback. libpmix
