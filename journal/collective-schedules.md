@@ -89,6 +89,9 @@ median of 3 samples in milliseconds:
 An intermediate version compared the rank count with each rank's CPU affinity. Ranks with different affinities would have
 chosen different schedules, so the threshold is a constant.
 
+MPICH first seemed faster with 8 workers. Its 8 B allreduce between two workers took 1.5 us, which showed that UCX used shared memory
+between them. The comparison now restricts it to TCP.
+
 ### Still slower than Open MPI
 
 These were first measured in the published run, in one pass. They were neither profiled nor tuned, so the causes are from reading the code.
@@ -99,3 +102,4 @@ These were first measured in the published run, in one pass. They were neither p
 | The same, 400 workers | 27 ms | 10 ms | The grid sends 57 messages per rank, where Bruck needs 9 |
 | Reduce-scatter of 4 B blocks, 400 workers | 9.8 ms | 4.7 ms | 9 messages per rank, where two trees need 2 |
 | Allgather, 64 MB, 32 workers | 137 ms | 110 ms | It has no segments, so forwarded blocks come from memory, not the cache |
+| Scatter, 16 MB, 400 workers | 9.3 ms | 4.8 ms | The root sends 399 messages on one core. The 16 KiB threshold for that was not measured |
