@@ -167,13 +167,13 @@ class Pairing {
     const bool has_gap = acquisition.translations.size() <= acquisition.get_last_index();
     is_concurrent &= !has_gap;
     if (is_concurrent && is_latency_known) return Status();
+    const double delay_limit_seconds = is_concurrent ? kEvidenceWaitSeconds : kMaximumStallSeconds;
     for (const LiveSeries* other : all_series_) {
       const double end_time = other->timing.last_frame_time.latest;
       const bool is_earlier = precedes_series(*other);
       const bool is_near =
-          is_earlier
-              ? get_end_time() - end_time < (is_concurrent ? kEvidenceWaitSeconds : kMaximumStallSeconds)
-              : !is_concurrent && get_gap_seconds(*other, acquisition) < kEvidenceWaitSeconds;
+          is_earlier ? get_end_time() - end_time < delay_limit_seconds
+                     : !is_concurrent && get_gap_seconds(*other, acquisition) < kEvidenceWaitSeconds;
       if (other == &series_ || other->state == SeriesState::kPaired || !is_near) continue;
       if (!has_gap && !check_counts(*other, acquisition).ok()) continue;
       const auto fits_other = [&](const Acquisition& candidate) { return is_candidate(*other, candidate); };
@@ -182,8 +182,10 @@ class Pairing {
                                 ? other->state == SeriesState::kUnpaired
                                 : other->state != SeriesState::kOpen && now_ > end_time + kReportWaitSeconds;
       if (!is_final) return std::nullopt;
-      return make_pairing_error("the positions that arrived with this series may be those of series {}",
-                                other->number);
+      return make_pairing_error(
+          "the positions that arrived with this series may be those of series {}; if this repeats, wait {} s "
+          "before the next scan",
+          other->number, delay_limit_seconds);
     }
     return Status();
   }

@@ -114,6 +114,9 @@ Status ReaderProcess::describe_exit() const {
   if (exit_info.si_status == SIGPROF) {
     return make_input_error("the file is probably corrupt: the HDF5 library stopped making progress");
   }
+  if (exit_info.si_code == CLD_KILLED && exit_info.si_status == SIGKILL) {
+    return make_input_error("the process that read the file was killed, possibly for lack of memory");
+  }
   return make_input_error("the file is probably corrupt: the HDF5 library crashed ({})",
                           exit_info.si_code == CLD_EXITED ? "exit" : strsignal(exit_info.si_status));
 }
