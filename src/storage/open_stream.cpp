@@ -45,9 +45,11 @@ Status OpenStream::check_open_request(const wire::OpenWriter& request) const {
     return make_error(ErrorCode::kResourceExhausted, "stream '{}' has reached the limit of {} writer names",
                       stream_name, kMaximumWriterNameCount);
   }
-  if (writer != nullptr && request.previous_stream_writer_id() != 0 &&
-      writer->record.stream_writer_id() != request.previous_stream_writer_id() &&
-      writer->record.stream_writer_id() != request.stream_writer_id()) {
+  if (writer == nullptr || request.previous_stream_writer_id() == 0) return {};
+  // The fence for a waiting replacement makes a live predecessor resume, which must not displace it.
+  const uint64_t owner_id =
+      writer->successor ? writer->successor->first.stream_writer_id() : writer->record.stream_writer_id();
+  if (owner_id != request.previous_stream_writer_id() && owner_id != request.stream_writer_id()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "another writer with writer_name '{}' has replaced this writer of stream '{}'",
                       request.writer_name(), stream_name);

@@ -93,6 +93,17 @@ TEST_F(StorageClientTest, ReplacementWriterRepeatsRecordsWithoutDuplicates) {
               HasError(ErrorCode::kFailedPrecondition, "replaced"));
 }
 
+TEST_F(StorageClientTest, ReplacementWriterPrevailsOverABusyPredecessor) {
+  for (int trial = 0; trial < 10; ++trial) {
+    const StreamWriterOptions options{.writer_name = std::to_string(trial)};
+    const auto predecessor = open_writer(options);
+    append_records(*predecessor, Records(100, std::string(100'000, 'x')));
+    const auto replacement = client_->open_stream_writer("scan", options);
+    ASSERT_OK(replacement.status());
+    EXPECT_OK((*replacement)->close());
+  }
+}
+
 TEST_F(StorageClientTest, RejectsAGapInSequenceNumbers) {
   const auto writer = open_writer({.writer_name = "receiver"});
   append_records(*writer, Records{"a"});
