@@ -105,10 +105,9 @@ Duration PeerMonitor::get_first_contact_timeout() const {
 }
 
 Duration PeerMonitor::get_timeout(uint32_t node_index) const {
-  const bool is_first_contact = !heard_peers_.contains(node_index);
-  if (is_first_contact && is_tree_neighbour(node_index)) return get_first_contact_timeout();
-  // With has_all_links_, a ping may be the first packet between the two machines.
-  if (has_seen_delay_ || (is_first_contact && has_all_links_)) return kMaximumPeerTimeout;
+  if (!heard_peers_.contains(node_index) && is_tree_neighbour(node_index)) return get_first_contact_timeout();
+  // A connection between hosts can be in backoff. Probes detect a cut sooner, and the coordinator a pause.
+  if (has_seen_delay_ || paths_.is_remote(node_index)) return kMaximumPeerTimeout;
   return std::min(kMinimumPeerTimeout + topology_.node_count() * kTimeoutPerNode, kMaximumPeerTimeout);
 }
 

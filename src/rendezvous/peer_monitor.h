@@ -12,7 +12,7 @@ namespace lockstep {
 
 /// Decides which nodes to ping, and detects silent ones. Of two nodes, the one with the higher index connects
 /// and, outside the tree, pings. All times are those of an ActiveClock. journal/heartbeat-timeouts.md
-/// explains the timeouts.md explains the timeouts.
+/// explains the timeouts.
 class PeerMonitor {
  public:
   /// Tells `paths` of each wait and each message.

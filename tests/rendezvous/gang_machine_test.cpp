@@ -198,11 +198,23 @@ TEST_F(RunningGangTest, ProbesAllLinksAtOnceWhileARankIsBlocked) {
   EXPECT_EQ(gang_.find_first_failure().value().suspect_worker_id(), 10);
 }
 
-TEST_F(RunningGangTest, OneLateHeartbeatExtendsTheTimeoutOfEveryLink) {
-  gang_.cut_links.emplace(1, 0);
-  gang_.advance_time(500ms);
-  gang_.cut_links.clear();
-  gang_.advance_time(1s);
+TEST(OneHostTest, OneLateHeartbeatExtendsTheTimeoutOfEveryLink) {
+  for (const auto& [delay, timeout] : {std::pair(0ms, 3000ms), {500ms, 6500ms}}) {
+    InMemoryGang gang(20, 1, /*has_one_host=*/true);
+    gang.launch_all_ranks();
+    gang.stalled_links.emplace(1, 0);
+    gang.advance_time(delay);
+    gang.stalled_links.clear();
+    gang.advance_time(1s);
+    gang.stalled_links.emplace(19, gang.nodes[19].topology().parent());
+    gang.advance_time(timeout - kGangTickInterval);
+    EXPECT_FALSE(gang.find_first_failure());
+    gang.advance_time(kGangTickInterval);
+    EXPECT_THAT(gang.get_failure_message(), HasSubstr("heartbeat timeout"));
+  }
+}
+
+TEST_F(RunningGangTest, ToleratesTheBackoffOfAConnectionWhileProbesAreAnswered) {
   gang_.stalled_links.emplace(19, gang_.nodes[19].topology().parent());
   gang_.advance_time(6250ms);
   EXPECT_FALSE(gang_.find_first_failure());

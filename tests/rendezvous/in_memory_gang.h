@@ -9,7 +9,8 @@ namespace lockstep {
 inline constexpr uint64_t kTestAttemptId = 77;
 
 /// Node i runs on worker i + 1.
-inline proto::LaunchGang make_test_launch(const std::vector<uint32_t>& rank_counts, uint32_t node_index) {
+inline proto::LaunchGang make_test_launch(const std::vector<uint32_t>& rank_counts, uint32_t node_index,
+                                          bool has_one_host = false) {
   proto::LaunchGang launch;
   launch.set_job_id(1);
   launch.set_attempt_id(kTestAttemptId);
@@ -18,7 +19,7 @@ inline proto::LaunchGang make_test_launch(const std::vector<uint32_t>& rank_coun
     proto::GangNode& node = *launch.add_nodes();
     node.set_rank_count(rank_count);
     node.mutable_address()->set_worker_id(launch.nodes_size());
-    node.mutable_address()->set_host("host-" + std::to_string(launch.nodes_size()));
+    node.mutable_address()->set_host("host-" + std::to_string(has_one_host ? 1 : launch.nodes_size()));
   }
   if (node_index == 0) launch.mutable_data()->set_restored_round(40);
   return launch;
@@ -55,7 +56,7 @@ struct RecordingGangHost : GangHost {
 /// The machines of all nodes of one attempt, connected by queues.
 class InMemoryGang {
  public:
-  InMemoryGang(uint32_t node_count, uint32_t ranks_per_node) {
+  InMemoryGang(uint32_t node_count, uint32_t ranks_per_node, bool has_one_host = false) {
     auto definition = std::make_shared<proto::DefineStage>();
     definition->mutable_program()->set_uses_runtime(true);
     definition->mutable_stage()->set_collective_timeout_seconds(20);
@@ -68,8 +69,8 @@ class InMemoryGang {
         .record_commit = [](const proto::WritePosition&) {}};
     for (uint32_t node_index = 0; node_index < node_count; ++node_index) {
       nodes
-          .emplace_back(make_test_launch(std::vector(node_count, ranks_per_node), node_index), definition,
-                        callbacks, now_)
+          .emplace_back(make_test_launch(std::vector(node_count, ranks_per_node), node_index, has_one_host),
+                        definition, callbacks, now_)
           .start_launch();
     }
   }
