@@ -50,6 +50,8 @@ named for the idle timeout. The stream's own idle timeout does not apply to an e
   left half-open by partitions and added TCP keepalive; the count did not fall. The cause was the bounded pool of
   etcd connections, which opens on demand and holds two descriptors for each. The check now counts the pool against
   its exact bound. Keepalive stays, because nothing else releases the connection of a client that lost power.
+- **A baseline without connections.** On an overloaded machine, the pauses in which the set-up copies the disks caused a
+  failover. The leak check then reported exactly the 8 workers' connections as leaked. The set-up now waits for all nodes again.
 - **Checks that passed on missing events.** On separate machines we once collected the workers' histories too early.
   Three jobs failed the check, but the later ones, with no rank events at all, passed. A committed attempt now needs
   every rank's events. A review found three similar gaps: stream order, attempts allocated during a fault, and

@@ -16,9 +16,13 @@ Over one TCP connection, a cut link, a retransmission backoff and an overloaded 
 | New TCP handshakes to the existing port | Chosen. Each is an independent packet, the kernel answers it, and none is sent while heartbeats are punctual |
 
 Only the last was built. Seven handshakes in 1.75 s must all fail, in addition to the connection's own retransmissions.
-CPU overload cannot cause that, and workers of one host are not probed. The old timeouts remain for a peer whose host
-answers. A network with queues of seconds would defeat the probes, so one path that recovers after 1.25 s disables the rule for
+CPU overload cannot cause that, and workers of one host are not probed. A network with queues of seconds would defeat the probes, so one path that recovers after 1.25 s disables the rule for
 the attempt.
+
+We first kept the heartbeat timeout of 2 s plus 50 ms per node beside the probes. On 12 machines it then aborted a healthy gang
+of 5 nodes over a link of 10 Mbit/s, although the probes had found no cut. Between hosts it is now always 6.5 s. The cost is
+that the coordinator detects a paused worker, after 2.5 s instead of 2.2 s. A probe that also waits for the process's
+challenge would recover that difference, and was not built.
 
 A path that was never used is different: among several hundred machines, its first packet can take seconds, and nothing
 distinguishes that from a cut. Its timeout therefore still grows with the gang and exceeds 3 s from 67 nodes. For the

@@ -63,6 +63,8 @@ class NamespaceCluster(ClusterClient):
         for node in self.etcd_members + self.workers:
             with pause_processes(self.list_node_pids(node)):
                 run_program("cp", "--archive", self.get_data_directory(node), directory / "old-data")
+        # A slow copy can cause a failover, during which a descriptor count lacks the workers' connections.
+        self.wait_until_healthy()
 
     def start_node(self, node):
         kind, number = node.split("-")
