@@ -41,6 +41,10 @@ tasks, which is the probable reason why the background load had varied from 43% 
 Submitting the job late would have moved the filter behind the wait. Instead the gang reads its initial probe from a
 stream, which the controller seals at the scan's turn. That needed no change to the engine.
 
+The first version let every scan reserve slots and enter the queue from its own thread. In a cluster with room for one
+gang, a later scan could hold the slots while an earlier one had the turn: a deadlock. After a controller restart the
+order was lost too. Scans now enter the queue in order of creation, and one that may wait reserves nothing.
+
 ## The schedule
 
 Each scan must arrive while the previous gang runs, and no backlog may grow. So the time between the ends of two

@@ -76,7 +76,8 @@ and gives it messages until it is full. Only the detector can close it, and a ZM
 
 `ZMQ_HEARTBEAT_IVL` sends such pings all the time. Then a stall longer than the time to live would discard frames, and a
 ping that reaches a sender which has just closed would reset the connection with unsent data. So the receiver writes the
-9 bytes itself while it is idle, and cancels the time to live when frames arrive.
+9 bytes itself while no series is open, and cancels the time to live when one opens. The first version cancelled it
+up to 2 s later, and a stall of 8 s that began in that time lost 374 of 400 frames.
 
 ## One code path
 

@@ -22,7 +22,7 @@ class StallingProxy:
         self._sockets = [self._listener]
         self.address = f"tcp://127.0.0.1:{self._listener.getsockname()[1]}"
         self.stall_lock = threading.Lock()
-        self._has_forwarded_ping = False
+        self._time_to_live_deciseconds = None
 
     def close(self):
         for entry in self._sockets:
@@ -40,8 +40,8 @@ class StallingProxy:
                 threading.Thread(target=self._forward_bytes, args=arguments, daemon=True).start()
             self._detector.wait_for_connections(1)
 
-    def wait_for_ping(self):
-        wait_until(lambda: self._has_forwarded_ping)
+    def wait_for_time_to_live(self, seconds):
+        wait_until(lambda: self._time_to_live_deciseconds == 10 * seconds)
 
     def wait_for_closure_by_detector(self):
         poller = select.poll()
@@ -54,7 +54,7 @@ class StallingProxy:
                 with lock:
                     target.sendall(data)
                 if target is self._sockets[-1] and b"PING" in data:
-                    self._has_forwarded_ping = True
+                    self._time_to_live_deciseconds = data[-1]
 
 
 @pytest.fixture
@@ -84,7 +84,9 @@ def test_seal_waits_for_a_stalled_connection(
     name = f"stall-{first_stalled_index}"
     process = start_reconstruction(proxy.address, receivers=4, name=name)
     proxy.accept_connections(4)
+    proxy.wait_for_time_to_live(6)
     detector.send_start(1)
+    proxy.wait_for_time_to_live(0)  # Otherwise the detector would close the connection in a longer stall.
     detector.send_frames(1, range(first_stalled_index))
     wait_for_stored_frames(shared_cluster, f"{name}/1-test", first_stalled_index)
     with proxy.stall_lock:
@@ -127,7 +129,7 @@ def test_detector_closes_the_connection_of_a_lost_idle_receiver(
 ):
     process = start_reconstruction(proxy.address, receivers=2)
     proxy.accept_connections(2)
-    proxy.wait_for_ping()
+    proxy.wait_for_time_to_live(6)
     with proxy.stall_lock:
         proxy.wait_for_closure_by_detector()
         detector.send_series(1)

@@ -42,6 +42,17 @@ def test_repeated_series_uses_the_previous_probe(start_detector, start_pipeline,
     assert read_image(pipeline.output_directory / "1-test_2.h5") == read_image(result_path)
 
 
+def test_backlog_is_solved_in_order_with_slots_for_one_gang(start_detector, start_pipeline):
+    detector = start_detector()
+    pipeline = start_pipeline(detector=detector.address, ranks=17, rounds=2)
+    for series_number in range(8, 13):
+        detector.send_series(series_number)
+    jobs = [pipeline.cluster.get_job(scan["job_id"]) for scan in pipeline.wait_for_scans(5)]
+    attempts = [job["stages"][-1]["attempts"][-1] for job in jobs]
+    times = [attempt[key] for attempt in attempts for key in ("allocation_time", "end_time")]
+    assert times == sorted(times)
+
+
 def test_second_start_message_begins_another_scan(start_detector, start_pipeline, expected_image):
     detector = start_detector()
     pipeline = start_pipeline(detector=detector.address)

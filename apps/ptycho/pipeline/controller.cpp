@@ -58,14 +58,27 @@ class Controller {
     return {};
   }
 
-  void start_scan(const std::string& name) {
-    if (scans_.contains(name)) return;
-    scans_[name] = std::async(std::launch::async, [this, name] { return process_scan(context_, name); });
+  /// The scan enters the solver queue before the thread of a later scan starts.
+  void start_scan(const ScanStatus& scan) {
+    if (scans_.contains(scan.name)) return;
+    auto entry =
+        std::make_unique<SolverQueue::Entry>(context_.solver_queue, scan.creation_time, scan.is_sealed);
+    scans_[scan.name] =
+        std::async(std::launch::async, process_scan, std::ref(context_), scan.name, std::move(entry));
+  }
+
+  Status start_reported_scans(const std::set<std::string>& names) {
+    if (std::ranges::all_of(names, [&](const std::string& name) { return scans_.contains(name); })) return {};
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto scans, list_scans(context_.client, context_.options.name));
+    for (const ScanStatus& scan : scans) {
+      if (!scan.is_finished || names.contains(scan.name)) start_scan(scan);
+    }
+    return {};
   }
 
   void start_unfinished_scans(const std::vector<ScanStatus>& scans) {
     for (const ScanStatus& scan : scans) {
-      if (!scan.is_finished) start_scan(scan.name);
+      if (!scan.is_finished) start_scan(scan);
     }
   }
 
@@ -76,7 +89,7 @@ class Controller {
     const bool is_ready = !context_.live_positions || context_.live_positions->is_connected();
     if (is_ready && !state.is_controller_ready) LOCKSTEP_RETURN_IF_ERROR(store_.set_controller_ready());
     const std::set<std::string> open_names = state.list_open_scans();
-    for (const std::string& name : open_names) start_scan(name);
+    LOCKSTEP_RETURN_IF_ERROR(start_reported_scans(open_names));
     const auto has_stopped = [](const auto& entry) { return entry.second.has_stopped; };
     const bool have_receivers_stopped =
         state.is_stopping && std::ranges::all_of(state.receivers, has_stopped);

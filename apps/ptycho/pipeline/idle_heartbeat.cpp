@@ -11,9 +11,8 @@ namespace lockstep::ptycho {
 namespace {
 
 constexpr char kMonitorAddress[] = "inproc://monitor";
-constexpr int kEventTimeoutMilliseconds = 50;
+constexpr int kEventTimeoutMilliseconds = 20;
 constexpr Duration kPingInterval = std::chrono::seconds(1);
-constexpr Duration kSuspensionDelay = std::chrono::seconds(2);
 constexpr uint8_t kTimeToLiveDeciseconds = 60;
 
 bool is_connected_to(int descriptor, std::string_view address) {
@@ -25,9 +24,8 @@ bool is_connected_to(int descriptor, std::string_view address) {
 
 }  // namespace
 
-IdleHeartbeat::IdleHeartbeat(zmq::context_t& context, zmq::socket_t& socket,
-                             const std::atomic<Duration>& idle_duration)
-    : socket_(socket), monitor_(context, zmq::socket_type::pair), idle_duration_(idle_duration) {
+IdleHeartbeat::IdleHeartbeat(zmq::context_t& context, zmq::socket_t& socket, const std::atomic<bool>& is_idle)
+    : socket_(socket), monitor_(context, zmq::socket_type::pair), is_idle_(is_idle) {
   constexpr int kEvents = ZMQ_EVENT_CONNECTED | ZMQ_EVENT_HANDSHAKE_SUCCEEDED | ZMQ_EVENT_DISCONNECTED;
   LOCKSTEP_CHECK(zmq_socket_monitor(socket_.handle(), kMonitorAddress, kEvents) == 0);
   monitor_.set(zmq::sockopt::rcvtimeo, kEventTimeoutMilliseconds);
@@ -39,7 +37,7 @@ IdleHeartbeat::IdleHeartbeat(zmq::context_t& context, zmq::socket_t& socket,
         read_connection_event();
         return Status();
       });
-      if (has_completed_handshake_) send_due_ping();
+      if (has_completed_handshake_ && Clock::now() >= first_ping_time_) send_due_ping();
     }
   });
 }
@@ -55,7 +53,9 @@ void IdleHeartbeat::read_connection_event() {
   if (!message.recv(monitor_)) return;
   const uint16_t event = *message.front().data<uint16_t>();
   has_completed_handshake_ = event == ZMQ_EVENT_HANDSHAKE_SUCCEEDED && descriptor_ >= 0;
-  ping_time_ = Clock::now();
+  has_time_to_live_ = false;
+  // ZeroMQ reports the handshake before it has written its last command.
+  first_ping_time_ = Clock::now() + kPingInterval;
   if (has_completed_handshake_) return;
   close_connection();
   if (event != ZMQ_EVENT_CONNECTED) return;
@@ -72,9 +72,8 @@ void IdleHeartbeat::close_connection() {
 
 void IdleHeartbeat::send_due_ping() {
   const TimePoint now = Clock::now();
-  const bool is_idle = idle_duration_.load() >= kPingInterval;
-  if (now - ping_time_ < (is_idle ? kPingInterval : kSuspensionDelay) || !(is_idle || has_time_to_live_))
-    return;
+  const bool is_idle = is_idle_;
+  if (is_idle == has_time_to_live_ && !(is_idle && now - ping_time_ >= kPingInterval)) return;
   // A command frame of 7 bytes. A time to live of 0 cancels the previous one.
   const uint8_t ping[] = {0x04, 7, 4, 'P', 'I', 'N', 'G', 0, is_idle ? kTimeToLiveDeciseconds : uint8_t{0}};
   // ZeroMQ reports a failed connection.

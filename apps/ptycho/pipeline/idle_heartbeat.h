@@ -9,15 +9,14 @@
 
 namespace lockstep::ptycho {
 
-/// Sends ZMTP PING commands (ZeroMQ RFC 37) with a time to live, but only while no messages arrive.
+/// Sends ZMTP PING commands (ZeroMQ RFC 37) with a time to live, but only while no series is open.
 /// ZMQ_HEARTBEAT_IVL cannot be suspended: during a series its time to live would discard the frames of a
 /// stalled connection, and a PING to a sender that has just closed would discard its unsent bytes.
 class IdleHeartbeat {
  public:
   /// `socket` is a PULL socket, to whose connection ZeroMQ writes nothing after the handshake. It must not be
-  /// connected yet. `idle_duration` is the time for which it has had no message. Both must outlive this
-  /// object.
-  IdleHeartbeat(zmq::context_t& context, zmq::socket_t& socket, const std::atomic<Duration>& idle_duration);
+  /// connected yet. It and `is_idle` must outlive this object.
+  IdleHeartbeat(zmq::context_t& context, zmq::socket_t& socket, const std::atomic<bool>& is_idle);
   ~IdleHeartbeat();
 
  private:
@@ -27,10 +26,11 @@ class IdleHeartbeat {
 
   zmq::socket_t& socket_;
   zmq::socket_t monitor_;
-  const std::atomic<Duration>& idle_duration_;
+  const std::atomic<bool>& is_idle_;
   int descriptor_ = -1;  ///< A duplicate of the connection's.
   bool has_completed_handshake_ = false;
   bool has_time_to_live_ = false;
+  TimePoint first_ping_time_;
   TimePoint ping_time_;
   std::jthread thread_;
 };

@@ -47,6 +47,7 @@ Result<ScanStatus> convert_to_scan_status(const DatasetInfo& stream) {
   ScanStatus status{.name = stream.name,
                     .frame_count = stream.record_count,
                     .size_bytes = stream.size_bytes,
+                    .creation_time = stream.creation_time,
                     .is_sealed = stream.is_sealed};
   LOCKSTEP_RETURN_IF_ERROR(read_attribute(stream, kScanStatusKey, status));
   return status;

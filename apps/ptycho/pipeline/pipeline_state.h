@@ -87,6 +87,7 @@ struct ScanStatus {
   bool is_finished = false;        ///< The controller has nothing more to do.
   uint64_t frame_count = 0;        ///< Including duplicates. Not stored.
   uint64_t size_bytes = 0;         ///< Of one replica. Not stored.
+  double creation_time = 0;        ///< Not stored.
   bool is_sealed = false;          ///< Not stored.
 
   /// Returns whether the controller has tried to reconstruct the scan.

@@ -30,7 +30,7 @@ class SocketReader {
       zmq::socket_t socket = create_socket(context);
       std::optional<IdleHeartbeat> heartbeat;
       if (options_.receiver.socket_type == DetectorSocketType::kPush)
-        heartbeat.emplace(context, socket, idle_duration_);
+        heartbeat.emplace(context, socket, is_idle_);
       socket.connect(address_);
       while (!is_stop_requested_) LOCKSTEP_RETURN_IF_ERROR(read_message(socket));
       return read_queued_messages(socket);
@@ -74,7 +74,7 @@ class SocketReader {
     } catch (const zmq::error_t& error) {
       if (error.num() != EINTR) throw;
     }
-    idle_duration_ = parts.empty() ? idle_duration_.load() + kReceiveTimeout : Duration();
+    is_idle_ = parts.empty() && !table_.has_open_series();
     if (parts.empty()) {
       clock_.record_timeout(get_unix_time());
     } else {
@@ -115,7 +115,7 @@ class SocketReader {
   FrameCropper cropper_;
   std::string record_;
   std::atomic<bool> is_stop_requested_ = false;
-  std::atomic<Duration> idle_duration_ = Duration();
+  std::atomic<bool> is_idle_ = false;
   std::atomic<uint64_t> message_count_ = 0;
 };
 

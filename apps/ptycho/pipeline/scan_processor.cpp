@@ -10,18 +10,21 @@ namespace {
 
 class ScanProcessor {
  public:
-  ScanProcessor(ControllerContext& context, ScanStatus status)
+  ScanProcessor(ControllerContext& context, ScanStatus status,
+                std::unique_ptr<SolverQueue::Entry> queue_entry)
       : context_(context),
         client_(context.client),
         options_(context.options),
         scan_(client_, status.name),
+        queue_entry_(std::move(queue_entry)),
         status_(std::move(status)) {}
 
   Status process_scan() {
     LOCKSTEP_RETURN_IF_ERROR(wait_for_metadata());
     const bool is_selected = status_.is_selected() || select_scan();
     if (is_selected && !status_.is_selected()) LOCKSTEP_RETURN_IF_ERROR(record_step(submit_job()));
-    if (is_job_active()) LOCKSTEP_RETURN_IF_ERROR(enter_solver_queue());
+    if (!is_job_active()) queue_entry_.reset();
+    if (queue_entry_ && !queue_entry_->may_wait()) LOCKSTEP_RETURN_IF_ERROR(seal_initial_probe());
     LOCKSTEP_RETURN_IF_ERROR(seal_frames());
     // The pairing of live positions must see whether another series follows.
     if (!context_.live_positions) LOCKSTEP_RETURN_IF_ERROR(stop_after_first_scan(is_selected));
@@ -192,16 +195,13 @@ class ScanProcessor {
     LOCKSTEP_RETURN_IF_ERROR(
         scan_.store_initial_probe(reconstruction.initial_probe, options_.reconstruction.labels));
     Stage& solver = reconstruction.job.stages.back();
+    // A reservation that waits for its turn could hold the slots that the earlier scan needs.
+    solver.reserves_slots = !queue_entry_->may_wait();
     solver.saved_name = scan_.get_result_name();
     solver.inputs = {solver.inputs.front(),
                      {.source = StreamSource{scan_.get_probe_name()}, .is_broadcast = true}};
     LOCKSTEP_ASSIGN_OR_RETURN(status_.job_id, client_.submit_job(reconstruction.job));
     return write_scan_status(client_, status_);
-  }
-
-  Status enter_solver_queue() {
-    const bool may_wait = queue_entry_.emplace(context_.solver_queue, creation_time_).may_wait();
-    return may_wait ? Status() : seal_initial_probe();
   }
 
   /// The gang starts once this stream and its other input are complete.
@@ -215,7 +215,7 @@ class ScanProcessor {
   }
 
   Status solve_scan() {
-    queue_entry_.value().wait_for_turn();
+    queue_entry_->wait_for_turn();
     LOCKSTEP_RETURN_IF_ERROR(seal_initial_probe());
     const Result<JobInfo> job = wait_for_success(client_, status_.job_id);
     if (!options_.reuses_probe) queue_entry_.reset();
@@ -310,7 +310,7 @@ class ScanProcessor {
   const PipelineOptions& options_;
   const StoredScan scan_;
   DrainMonitor drain_monitor_{scan_, options_};
-  std::optional<SolverQueue::Entry> queue_entry_;
+  std::unique_ptr<SolverQueue::Entry> queue_entry_;
   ScanStatus status_;
   ScanDescription description_;
   bool has_start_message_ = false;
@@ -321,10 +321,13 @@ class ScanProcessor {
 
 }  // namespace
 
-Status process_scan(ControllerContext& context, const std::string& scan_name) {
+Status process_scan(ControllerContext& context, const std::string& scan_name,
+                    std::unique_ptr<SolverQueue::Entry> queue_entry) {
   Result<ScanStatus> status = read_scan_status(context.client, scan_name);
   if (status.ok() && status->is_finished) return {};
-  Status outcome = status.ok() ? ScanProcessor(context, std::move(*status)).process_scan() : status.status();
+  Status outcome = status.ok()
+                       ? ScanProcessor(context, std::move(*status), std::move(queue_entry)).process_scan()
+                       : status.status();
   if (context.live_positions) context.live_positions->abandon_series(scan_name);
   return outcome.code() == ErrorCode::kNotFound ? Status() : outcome;  // A user has deleted the scan.
 }

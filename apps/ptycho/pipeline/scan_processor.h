@@ -24,6 +24,7 @@ struct ControllerContext {
 
 /// Records a failure of the scan in its ScanStatus, and returns an error only if it cannot. Every step can be
 /// repeated, so a controller that replaces a failed one calls it for each unfinished scan.
-Status process_scan(ControllerContext& context, const std::string& scan_name);
+Status process_scan(ControllerContext& context, const std::string& scan_name,
+                    std::unique_ptr<SolverQueue::Entry> queue_entry);
 
 }  // namespace lockstep::ptycho

@@ -128,6 +128,11 @@ void SeriesTable::handle_elapsed_time(Duration duration) {
   for (auto& [name, series] : series_) series.idle_duration += duration;
 }
 
+bool SeriesTable::has_open_series() {
+  const std::lock_guard lock(mutex_);
+  return !series_.empty();
+}
+
 bool SeriesTable::needs_update() {
   const std::lock_guard lock(mutex_);
   return std::ranges::any_of(series_, [&](const auto& entry) {

@@ -23,6 +23,7 @@ class SeriesTable {
   void handle_malformed_message(const Status& error);
   /// Adds to the time for which the socket has delivered no frame of each series.
   void handle_elapsed_time(Duration duration);
+  bool has_open_series();
 
   /// Returns whether a call of update_series may shorten the end of a scan.
   bool needs_update();

@@ -15,9 +15,9 @@ class SolverQueue {
   /// One scan whose job has not ended.
   class Entry {
    public:
-    Entry(SolverQueue& queue, double creation_time) : queue_(queue) {
+    Entry(SolverQueue& queue, double creation_time, bool is_input_complete) : queue_(queue) {
       const std::lock_guard lock(queue_.mutex_);
-      position_ = queue_.is_input_complete_.emplace(creation_time, false);
+      position_ = queue_.is_input_complete_.emplace(creation_time, is_input_complete);
     }
 
     Entry(const Entry&) = delete;
@@ -31,13 +31,14 @@ class SolverQueue {
     /// Returns whether wait_for_turn can block.
     bool may_wait() const {
       const std::lock_guard lock(queue_.mutex_);
-      return std::distance(queue_.is_input_complete_.begin(), position_) >= queue_.concurrent_scan_count_;
+      return is_behind_other_scans();
     }
 
-    /// Call it once the scan's input is complete. Until then the scan delays no other.
+    /// Call it once the scan's input is complete. It overtakes a scan whose input stays incomplete.
     void wait_for_turn() {
       std::unique_lock lock(queue_.mutex_);
       position_->second = true;
+      queue_.entry_removed_.wait_for(lock, kIncompleteInputTimeout, [&] { return !is_behind_other_scans(); });
       queue_.entry_removed_.wait(lock, [&] {
         return std::count_if(queue_.is_input_complete_.begin(), position_,
                              [](const auto& entry) { return entry.second; }) < queue_.concurrent_scan_count_;
@@ -45,6 +46,12 @@ class SolverQueue {
     }
 
    private:
+    static constexpr std::chrono::seconds kIncompleteInputTimeout{5};
+
+    bool is_behind_other_scans() const {
+      return std::distance(queue_.is_input_complete_.begin(), position_) >= queue_.concurrent_scan_count_;
+    }
+
     SolverQueue& queue_;
     std::multimap<double, bool>::iterator position_;
   };
