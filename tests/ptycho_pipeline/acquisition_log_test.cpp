@@ -94,6 +94,13 @@ TEST(AcquisitionLogTest, ClockErrorOrLatencyOfOnePeriodDoesNotShiftThePairs) {
   }
 }
 
+TEST(AcquisitionLogTest, FirstScanWaitsForLatePositionsWithASeriesId) {
+  BeamlineModel model = make_regular_model(1, 2, 4);
+  model.sends_series_id = true;
+  model.position_latency = 20;
+  EXPECT_EQ(run_beamline_model(model), "+");
+}
+
 class ModelGenerator {
  public:
   explicit ModelGenerator(uint32_t seed) : generator_(seed) {}

@@ -129,6 +129,7 @@ void PositionRecorder::receive_events(PositionSource& source, ArrivalClock& cloc
   const TimePoint start_time = Clock::now();
   const Result<std::vector<PositionEvent>> events = source.read_events(kReadTimeout);
   report_error(events.status());
+  if (!events.ok()) log_.add_source_error();
   is_connected_ = source.is_connected();
   may_have_queue_ |= is_connected_ && queues_messages(options_.positions);
   const double now = get_unix_time();

@@ -73,6 +73,11 @@ std::optional<AcquisitionId> AcquisitionLog::add_event(const PositionEvent& even
   return acquisitions.back().is_paired ? std::nullopt : std::optional(acquisitions.back().ids.back());
 }
 
+void AcquisitionLog::add_source_error() {
+  const std::lock_guard lock(mutex_);
+  history_.has_source_error = true;
+}
+
 void AcquisitionLog::add_interruption() {
   const std::lock_guard lock(mutex_);
   is_interrupted_ = true;

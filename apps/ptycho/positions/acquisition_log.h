@@ -25,6 +25,8 @@ class AcquisitionLog {
   std::optional<AcquisitionId> add_event(const PositionEvent& event, TimeRange time, AcquisitionId new_id);
   /// Records that events may be missing before the next one.
   void add_interruption();
+  /// Records that the source has sent a message that could not be used.
+  void add_source_error();
 
   /// Adds what a receiver published at `report_time` on its own clock. `now` bounds the error of that clock.
   void update_series(const std::string& scan_name, uint64_t series_number, uint32_t receiver_index,

@@ -56,7 +56,10 @@ Status check_counts(const LiveSeries& series, const Acquisition& acquisition) {
 class Pairing {
  public:
   Pairing(const PairingHistory& history, const LiveSeries& series, double now)
-      : acquisitions_(history.acquisitions), series_(series), now_(now) {
+      : acquisitions_(history.acquisitions),
+        series_(series),
+        now_(now),
+        is_source_silent_(history.acquisitions.empty() && !history.has_source_error) {
     for (const LiveSeries& other : history.decided_series) all_series_.push_back(&other);
     for (const auto& [name, other] : history.series) {
       if (other.timing.has_frames()) all_series_.push_back(&other);
@@ -66,6 +69,8 @@ class Pairing {
   Verdict select_acquisition(size_t& index) const {
     if (!series_.timing.has_frames())
       return make_pairing_error("a failure has lost the frames' arrival times");
+    // A source that has sent nothing yet may still send positions with this series' number.
+    if (is_source_silent_ && now_ < get_end_time() + kMaximumStallSeconds) return std::nullopt;
     const auto names_series = [&](const Acquisition& acquisition) {
       return is_named_by(series_, acquisition);
     };
@@ -213,7 +218,9 @@ class Pairing {
       }
       if (now_ < other.get_last_time().latest + kReportWaitSeconds) return std::nullopt;
       return make_pairing_error(
-          "a second acquisition, which no series has taken, may also be that of this series");
+          "a second acquisition, which no series has taken, may also be that of this series; if this "
+          "repeats, "
+          "leave a longer gap before the next scan");
     }
     return Status();
   }
@@ -221,6 +228,7 @@ class Pairing {
   const std::deque<Acquisition>& acquisitions_;
   const LiveSeries& series_;
   const double now_;
+  const bool is_source_silent_;
   std::vector<const LiveSeries*> all_series_;
 };
 

@@ -22,6 +22,7 @@ struct PairingHistory {
   std::deque<Acquisition> acquisitions;      ///< In the order of arrival.
   std::map<std::string, LiveSeries> series;  ///< Those that are open or have ended, by scan name.
   std::deque<LiveSeries> decided_series;
+  bool has_source_error = false;
 };
 
 /// Returns whether `acquisition` has the number of `series`, and is not from an earlier use of that number.
