@@ -19,6 +19,16 @@ GEOMETRY_ARGUMENTS = ["--energy", 10_000, "--distance", 2, "--pixel-size", 75e-6
 LOST_START_ERROR = "a receiver failed before the detector's start message was durable"
 
 
+def read_image(result_file):
+    dump_file = result_file.with_suffix(".bin")
+    contents = []
+    for dataset in COMPARED_DATASETS:
+        run_program("h5dump", "-d", f"/entry_1/{dataset}", "-b", "NATIVE", "-o", dump_file, result_file)
+        contents.append(dump_file.read_bytes())
+    assert all(contents)
+    return contents
+
+
 class ImageTrials:
     """The stored scan is written once through the stream API, and must survive all trials."""
 
@@ -99,7 +109,7 @@ class ImageTrials:
         return max(datasets, key=lambda dataset: dataset["record_count"])
 
     def _check_result(self, source, name, frame_counts):
-        image = self._read_image()
+        image = read_image(self._result_file)
         missing_count = frame_counts["missing"]
         if frame_counts["used"] + missing_count != FRAME_COUNT or (missing_count > 0 and source != "zeromq"):
             yield f"the frame counts of {FRAME_COUNT} sent frames are {frame_counts}"
@@ -164,15 +174,4 @@ class ImageTrials:
 
     def _reconstruct(self, *arguments):
         self._run_to_completion(*arguments)
-        return self._read_image()
-
-    def _read_image(self):
-        dump_file = self._result_file.with_suffix(".bin")
-        contents = []
-        for dataset in COMPARED_DATASETS:
-            run_program(
-                "h5dump", "-d", f"/entry_1/{dataset}", "-b", "NATIVE", "-o", dump_file, self._result_file
-            )
-            contents.append(dump_file.read_bytes())
-        assert all(contents)
-        return contents
+        return read_image(self._result_file)
