@@ -94,12 +94,4 @@ between them. The comparison now restricts it to TCP.
 
 ### Still slower than Open MPI
 
-These were first measured in the published run, in one pass. They were neither profiled nor tuned, so the causes are from reading the code.
-
-| Case | Lockstep | Open MPI | Probable cause |
-|---|---|---|---|
-| All-to-all, 4 B per pair, 32 workers | 0.47 ms | 0.15 ms | 31 messages per rank, where a Bruck schedule needs 5 |
-| The same, 400 workers | 27 ms | 10 ms | The grid sends 57 messages per rank, where Bruck needs 9 |
-| Reduce-scatter of 4 B blocks, 400 workers | 9.8 ms | 4.7 ms | 9 messages per rank, where two trees need 2 |
-| Allgather, 64 MB, 32 workers | 137 ms | 110 ms | It has no segments, so forwarded blocks come from memory, not the cache |
-| Scatter, 16 MB, 400 workers | 9.3 ms | 4.8 ms | The root sends 399 messages on one core. The 16 KiB threshold for that was not measured |
+[Profiles of the slower collectives](collective-profiles.md) covers the other operations that lost in the published run.

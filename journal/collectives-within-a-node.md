@@ -96,5 +96,6 @@ one write of each output. It is not a strict bound: the shared all-to-all, with 
 
 The first three copy every byte twice, and the single copy above was slower. Open MPI's all-to-all is at the limit, so the goal there
 is parity. Ours took 20 against 23 ms and 32 against 31 ms on host B, but 29.6 against 26.8 (4.1) and 20.7 ms (5.0) in the published
-run, and 109 against 80 ms at 256 MB. We did not find the cause. At 1 MB, scatter and all-to-all are level with Open MPI, not twice as
+run, and 109 against 80 ms at 256 MB. [A later profile](collective-profiles.md#heap-all-to-all-within-a-node) explains the distance from the limit, but not that difference.
+At 1 MB, scatter and all-to-all are level with Open MPI, not twice as
 fast. The shared 1 kB allreduce took 7.4 us in the published run and 2.6 to 2.8 us in three earlier ones; it is among a job's first cases.

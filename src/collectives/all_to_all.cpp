@@ -22,6 +22,28 @@ constexpr size_t kMaximumRelayedBlockSizeBytes = 8 * kKibibyte;
 /// The most that all ranks send in one pass if they share one host's memory and socket buffers.
 constexpr size_t kHostPassSizeBytes = 1024 * kMebibyte;
 
+/// Bruck's schedule forwards a block up to log2(rank_count) times (journal/collective-profiles.md).
+constexpr size_t kMaximumBruckBlockSizeBytes = 256;
+/// The allreduce of the buffer sizes has tag 0.
+constexpr uint64_t kFirstPassTag = 1;
+
+struct BufferSizes {
+  uint64_t largest_size_bytes;  ///< Of any input or output.
+  uint64_t total_size_bytes;    ///< Of the inputs.
+};
+
+/// A ReductionKernel for one BufferSizes, which no schedule divides because it is smaller than a cache line.
+void reduce_buffer_sizes(std::span<const std::byte* const> inputs, std::byte* output, size_t /*size_bytes*/) {
+  BufferSizes result{};
+  for (const std::byte* input : inputs) {
+    BufferSizes sizes{};
+    std::memcpy(&sizes, input, sizeof(sizes));
+    result.largest_size_bytes = std::max(result.largest_size_bytes, sizes.largest_size_bytes);
+    result.total_size_bytes += sizes.total_size_bytes;
+  }
+  std::memcpy(output, &result, sizeof(result));
+}
+
 enum Direction : uint8_t { kOutgoing, kIncoming };
 
 /// The part of a block that moves in the current pass.
@@ -50,13 +72,13 @@ class AllToAll {
   }
 
   Task plan_passes() {
-    uint64_t largest_size_bytes = std::max(operation_.input.size(), operation_.output.size());
-    uint64_t total_size_bytes = operation_.input.size();
+    BufferSizes sizes{std::max(operation_.input.size(), operation_.output.size()), operation_.input.size()};
     if (operation_.kind == CollectiveKind::kAllToAllV) {
-      co_await allreduce_sizes(largest_size_bytes, total_size_bytes);
+      co_await allreduce_sizes(sizes);
     } else {
-      total_size_bytes *= topology_.rank_count;
+      sizes.total_size_bytes *= topology_.rank_count;
     }
+    const auto [largest_size_bytes, total_size_bytes] = sizes;
     pass_count_ = std::max(
         {std::clamp<size_t>(divide_rounding_up(largest_size_bytes, kPassSizeBytes), 1, kSkewPassCount),
          divide_rounding_up(largest_size_bytes, kLargestPassSizeBytes),
@@ -84,29 +106,20 @@ class AllToAll {
   }
 
  private:
-  /// Replaces this rank's sizes by their maximum and their sum over all ranks.
-  Task allreduce_sizes(uint64_t& largest_size_bytes, uint64_t& total_size_bytes) {
+  /// Replaces this rank's sizes by those of the gang.
+  Task allreduce_sizes(BufferSizes& sizes) {
     LocalGroup& local = context_.local;
-    std::array<uint64_t, 2> sizes{largest_size_bytes, total_size_bytes};
-    std::memcpy(local.begin_round(), sizes.data(), sizeof(sizes));
+    std::memcpy(local.begin_round(), &sizes, sizeof(sizes));
     co_await local.announce_operation(operation_);
     if (topology_.local_rank == 0) {
-      const Task maximum = allreduce_staged_value(0, Reduction::kMaximum);
-      co_await allreduce_staged_value(1, Reduction::kSum);
-      co_await maximum;
+      const MutableByteSpan slot(local.get_slot(0), sizeof(sizes));
+      reduce_slots(context_, reduce_buffer_sizes, 0, slot);
+      const Task allreduce = allreduce_between_nodes(context_.make_group(operation_.record), slot,
+                                                     reduce_buffer_sizes, AllreduceSchedule::kAutomatic);
+      co_await allreduce;
     }
     co_await local.synchronize();
-    std::memcpy(sizes.data(), local.get_slot(0), sizeof(sizes));
-    largest_size_bytes = sizes[0];
-    total_size_bytes = sizes[1];
-  }
-
-  Task allreduce_staged_value(size_t index, Reduction reduction) {
-    const ReductionKernel kernel = find_reduction_kernel(DataType::kUint64, reduction);
-    const MutableByteSpan value(context_.local.get_slot(0) + index * sizeof(uint64_t), sizeof(uint64_t));
-    reduce_slots(context_, kernel, index * sizeof(uint64_t), value);
-    return allreduce_between_nodes(context_.make_group(operation_.record, index), value, kernel,
-                                   AllreduceSchedule::kAutomatic);
+    std::memcpy(&sizes, local.get_slot(0), sizeof(sizes));
   }
 
   std::byte* get_own_buffer() const { return context_.all_to_all_buffer.bytes().data(); }
@@ -152,7 +165,7 @@ class AllToAll {
 
   std::vector<Task> start_transfers() const {
     Messenger& messenger = context_.messenger;
-    const uint64_t tag = 2 + pass_index_;
+    const uint64_t tag = kFirstPassTag + pass_index_;
     std::vector<Task> transfers;
     if (uses_grid_) {
       if (topology_.local_rank != 0) return transfers;
@@ -205,15 +218,52 @@ class AllToAll {
   bool uses_grid_ = false;
 };
 
-}  // namespace
+/// Requires one rank per node. A block advances by each power of two in the distance from its sender to its
+/// receiver. Between steps it is stored in the output, where the final block of the same distance belongs.
+Task exchange_by_bruck(Context& context, const Operation& operation) {
+  co_await context.local.announce_operation(operation);
+  const Group group = context.make_group(operation.record, kFirstPassTag);
+  const auto get_block = [&](uint32_t distance) {
+    return operation.get_output_block((group.index + group.size - distance) % group.size);
+  };
+  for (uint32_t distance = 0; distance < group.size; ++distance) {
+    copy_bytes(operation.get_input_block((group.index + distance) % group.size), get_block(distance).data());
+  }
+  for (uint32_t stride = 1; stride < group.size; stride *= 2) {
+    NodeBlock incoming;
+    std::vector<std::byte> outgoing;
+    for (uint32_t distance = stride; distance < group.size; ++distance) {
+      if ((distance & stride) == 0) continue;
+      const ByteSpan block = get_block(distance);
+      outgoing.insert(outgoing.end(), block.begin(), block.end());
+      incoming.append_piece(block);
+    }
+    const Task send = send_block(context.messenger, group.make_envelope(group.index + stride),
+                                 {{ByteSpan(outgoing)}, outgoing.size(), incoming.digest});
+    const Task receive = receive_block(
+        context.messenger, group.make_envelope(group.index + group.size - stride), std::move(incoming));
+    co_await receive;
+    co_await send;
+  }
+}
 
-Task exchange_all_to_all(Context& context, const Operation& operation) {
+Task exchange_in_passes(Context& context, const Operation& operation) {
   AllToAll all_to_all(context, operation);
   if (const Status status = all_to_all.allocate_buffer(); !status.ok())
     co_await context.executor.report_error(status);
   co_await all_to_all.plan_passes();
   co_await all_to_all.run_passes();
   co_await exchange_within_node(context, operation);
+}
+
+}  // namespace
+
+Task exchange_all_to_all(Context& context, const Operation& operation) {
+  const Topology& topology = context.topology;
+  const bool uses_bruck = operation.kind == CollectiveKind::kAllToAll && topology.is_single_host &&
+                          topology.node_count == topology.rank_count &&
+                          operation.block_size_bytes <= kMaximumBruckBlockSizeBytes;
+  return uses_bruck ? exchange_by_bruck(context, operation) : exchange_in_passes(context, operation);
 }
 
 }  // namespace lockstep::collectives

@@ -14,6 +14,15 @@ using enum CollectiveKind;
 /// From this size of a node's block, relaying it over a tree costs one host more than the root's extra
 /// messages.
 constexpr size_t kMinimumUnrelayedBlockSizeBytes = 16 * kKibibyte;
+/// Up to this size of a reduce-scatter's input, the message count determines an oversubscribed host's work.
+constexpr size_t kMaximumTreeReduceScatterSizeBytes = 16 * kKibibyte;
+
+/// Sends two messages per member instead of log2(size), but takes twice as many hops.
+Task reduce_scatter_over_trees(Group group, ByteSpan input, Blocks blocks, ReductionKernel kernel) {
+  const Operands operands(input, blocks.bytes);
+  co_await reduce_between_nodes(group, operands, kernel, 0);
+  co_await scatter_over_tree(group, blocks, 0);
+}
 
 /// Runs one collective through the node buffer: the node's single copy of the values or of all ranks' blocks.
 class TwoLevelCollective {
@@ -126,9 +135,12 @@ class TwoLevelCollective {
   Task transfer_blocks(std::span<const size_t> node_offsets) {
     Group group = context_.make_group(operation_);
     Blocks blocks{buffer_, topology_.node_count, node_offsets};
-    if (operation_.kind == kReduceScatter)
-      return reduce_scatter_blocks(group, is_input_reduced() ? operation_.input : buffer_, blocks,
-                                   operation_.kernel);
+    if (operation_.kind == kReduceScatter) {
+      const ByteSpan input = is_input_reduced() ? operation_.input : buffer_;
+      return topology_.is_oversubscribed() && input.size() <= kMaximumTreeReduceScatterSizeBytes
+                 ? reduce_scatter_over_trees(group, input, blocks, operation_.kernel)
+                 : reduce_scatter_blocks(group, input, blocks, operation_.kernel);
+    }
     if (operation_.kind != kGather && operation_.kind != kScatter) return allgather_blocks(group, blocks);
     if (topology_.is_single_host && buffer_.size() / group.size >= kMinimumUnrelayedBlockSizeBytes)
       group.radix = group.size;

@@ -166,10 +166,42 @@ TEST(LargeBufferTest, ComputesEveryKindInSeveralRoundsAndRingSegments) {
   }
 }
 
+TEST(ReduceScatterTest, ComputesSmallAndLargeBlocksOnAnOversubscribedHost) {
+  EXPECT_OK(run_gang({{1, 16, 15, 1, 2}, true}, [](Communicator& communicator) -> Status {
+    for (const uint32_t count : {0, 1, 58, 59}) {
+      LOCKSTEP_RETURN_IF_ERROR(
+          CheckedCollective(communicator, kReduceScatter, count, kMixed, count).run_and_check());
+    }
+    return {};
+  }));
+}
+
 TEST(AllToAllTest, MovesSkewedBlocksInSeveralPasses) {
   EXPECT_OK(run_gang({{2, 1, 2}}, [](Communicator& communicator) {
     return CheckedCollective(communicator, kAllToAllV, 200'003, kMixed, 1).run_and_check();
   }));
+}
+
+TEST(AllToAllTest, ForwardsSmallBlocksBetweenNodesOfOneRank) {
+  for (const uint32_t node_count : {2, 4, 7, 35}) {
+    EXPECT_OK(run_gang({std::vector(node_count, 1U), true}, [](Communicator& communicator) -> Status {
+      for (const uint32_t count : {0, 1, 32, 33}) {
+        LOCKSTEP_RETURN_IF_ERROR(
+            CheckedCollective(communicator, kAllToAll, count, kMixed, count).run_and_check());
+      }
+      return {};
+    }));
+  }
+}
+
+TEST(AllToAllTest, DetectsCountsThatSelectDifferentSchedules) {
+  const auto outcomes = run_failing_gang({{1, 1, 1, 1}, true}, [](Communicator& communicator) {
+    const size_t count = communicator.rank() == 0 ? 33 : 32;
+    return communicator.run(
+        CheckedCollective(communicator, kAllToAll, count, kHeap, 1).describe_collective());
+  });
+  EXPECT_THAT(outcomes, testing::Contains(HasErrorCode(ErrorCode::kInvalidArgument)));
+  EXPECT_THAT(outcomes, testing::Each(testing::Not(IsOk())));
 }
 
 TEST(AllToAllTest, RelaysBlocksOverAnIncompleteGrid) {
