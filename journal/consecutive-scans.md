@@ -57,4 +57,4 @@ scans must exceed the first one's solver time, by less than the second one's dur
 | **Gaps between ends of period x (1 + size) / 2** | Chosen. The measured solver times follow this within 4% |
 
 Periods of 12.0 s and 11.6 s were too long: the benchmark failed them because scan 6 arrived after the previous gang had
-ended.
+ended. The time of one scan alone plus 0.4 s, 10.7 s, passed [three runs of three](../docs/performance/scan.md#consecutive-scans).

@@ -77,7 +77,9 @@ and gives it messages until it is full. Only the detector can close it, and a ZM
 `ZMQ_HEARTBEAT_IVL` sends such pings all the time. Then a stall longer than the time to live would discard frames, and a
 ping that reaches a sender which has just closed would reset the connection with unsent data. So the receiver writes the
 9 bytes itself while no series is open, and cancels the time to live when one opens. The first version cancelled it
-up to 2 s later, and a stall of 8 s that began in that time lost 374 of 400 frames.
+up to 2 s later, and a stall of 8 s that began in that time lost 374 of 400 frames. The second cancelled it at once, which
+reset senders that had sent a short series and closed: 10 of 24 such series lost frames. It is now cancelled once the
+connection has had no unread bytes for 0.1 s, and at the latest after 3 s.
 
 ## One code path
 

@@ -1,11 +1,13 @@
 """`lockstep pipeline`."""
 
+import os
 import shutil
+import signal
 
 import pytest
 
 import lockstep
-from support.cluster import kill_process, run_lockstep, wait_until
+from support.cluster import is_process_running, kill_process, run_lockstep, wait_until
 from support.scans import read_image
 from support.standing_pipeline import Pipeline
 
@@ -51,6 +53,26 @@ def test_backlog_is_solved_in_order_with_slots_for_one_gang(start_detector, star
     attempts = [job["stages"][-1]["attempts"][-1] for job in jobs]
     times = [attempt[key] for attempt in attempts for key in ("allocation_time", "end_time")]
     assert times == sorted(times)
+
+
+def test_replaced_controller_exits_while_its_worker_is_paused(
+    start_cluster, start_detector, small_scan, tmp_path
+):
+    cluster = start_cluster()
+    pipeline = Pipeline(cluster, tmp_path, small_scan.get_settings(detector=start_detector().address))
+
+    def find_controller():
+        tasks = cluster.get_job(pipeline.job_id)["stages"][1]["running_tasks"]
+        return next((task for task in tasks if task["pid"]), None)
+
+    controller = wait_until(find_controller)
+    workers = cluster.run_json("status")["workers"]
+    (worker_pid,) = (worker["pid"] for worker in workers if worker["worker_id"] == controller["worker_id"])
+    os.kill(worker_pid, signal.SIGSTOP)
+    try:
+        wait_until(lambda: not is_process_running(controller["pid"]))
+    finally:
+        os.kill(worker_pid, signal.SIGCONT)
 
 
 def test_second_start_message_begins_another_scan(start_detector, start_pipeline, expected_image):

@@ -27,7 +27,7 @@ struct WorkloadOptions {
   Duration ingest_duration = std::chrono::seconds(60);
   /// Of kPipeline: the time from the end of a scan of relative size s to the next end is this times (1 + s)
   /// / 2.
-  Duration scan_period = std::chrono::milliseconds(10'500);
+  Duration scan_period = std::chrono::milliseconds(10'700);
   ReconstructionOptions reconstruction;
 };
 

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <future>
+#include <random>
 
 #include "ptycho/job/job_monitor.h"
 #include "ptycho/pipeline/scan_processor.h"
@@ -29,6 +30,7 @@ class Controller {
       : context_{client, resolve_paths(options)}, store_(client, options.name) {}
 
   Status run_until_stopped() {
+    LOCKSTEP_RETURN_IF_ERROR(store_.set_controller_id(controller_id_));
     LOCKSTEP_ASSIGN_OR_RETURN(const auto scans, list_scans(context_.client, context_.options.name));
     if (is_position_url(context_.options.positions)) {
       LOCKSTEP_RETURN_IF_ERROR(
@@ -85,6 +87,9 @@ class Controller {
   /// Returns whether the pipeline has stopped.
   Result<bool> update_scans() {
     LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, store_.read_state());
+    // A paused worker cannot kill the controller that the coordinator has replaced.
+    if (state.controller_id != controller_id_)
+      return Status(ErrorCode::kAborted, "another controller has started");
     context_.state = std::make_shared<const PipelineState>(state);
     const bool is_ready = !context_.live_positions || context_.live_positions->is_connected();
     if (is_ready && !state.is_controller_ready) LOCKSTEP_RETURN_IF_ERROR(store_.set_controller_ready());
@@ -112,6 +117,7 @@ class Controller {
 
   ControllerContext context_;
   const PipelineStore store_;
+  const uint64_t controller_id_ = std::random_device()();
   std::map<std::string, std::shared_future<Status>> scans_;
   /// The restart count, and whether all receivers had stopped, when the scans were last listed.
   std::pair<uint32_t, bool> listed_receiver_state_;
@@ -124,7 +130,7 @@ Status run_controller(Task& task) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto client, Client::connect());
   Controller controller(*client, options);
   const Status status = controller.run_until_stopped();
-  if (status.ok() || !controller.has_scans()) return status;
+  if (status.ok() || (!controller.has_scans() && status.code() != ErrorCode::kAborted)) return status;
   // The threads of other scans may wait indefinitely. The instance that replaces this one resumes their work.
   fmt::print(stderr, "{}\n", status.message());
   std::_Exit(EXIT_FAILURE);

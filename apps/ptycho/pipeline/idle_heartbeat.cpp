@@ -1,6 +1,7 @@
 #include "ptycho/pipeline/idle_heartbeat.h"
 
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <zmq_addon.hpp>
@@ -13,6 +14,8 @@ namespace {
 constexpr char kMonitorAddress[] = "inproc://monitor";
 constexpr int kEventTimeoutMilliseconds = 20;
 constexpr Duration kPingInterval = std::chrono::seconds(1);
+constexpr Duration kMinimumCancelDelay = std::chrono::milliseconds(100);
+constexpr Duration kMaximumCancelDelay = std::chrono::seconds(3);
 constexpr uint8_t kTimeToLiveDeciseconds = 60;
 
 bool is_connected_to(int descriptor, std::string_view address) {
@@ -20,6 +23,11 @@ bool is_connected_to(int descriptor, std::string_view address) {
   socklen_t size_bytes = sizeof(peer);
   return ::getpeername(descriptor, reinterpret_cast<sockaddr*>(&peer), &size_bytes) == 0 &&
          peer.sin_family == AF_INET && address.ends_with(fmt::format(":{}", ntohs(peer.sin_port)));
+}
+
+bool has_unread_bytes(int descriptor) {
+  int byte_count = 0;
+  return ::ioctl(descriptor, FIONREAD, &byte_count) == 0 && byte_count > 0;
 }
 
 }  // namespace
@@ -73,7 +81,13 @@ void IdleHeartbeat::close_connection() {
 void IdleHeartbeat::send_due_ping() {
   const TimePoint now = Clock::now();
   const bool is_idle = is_idle_;
-  if (is_idle == has_time_to_live_ && !(is_idle && now - ping_time_ >= kPingInterval)) return;
+  // A sender that has closed with unsent bytes keeps the connection filled, and a PING would reset it.
+  if (is_idle) idle_time_ = now;
+  if (is_idle || has_unread_bytes(descriptor_)) cancel_time_ = now + kMinimumCancelDelay;
+  const bool is_due =
+      is_idle ? !has_time_to_live_ || now - ping_time_ >= kPingInterval
+              : has_time_to_live_ && now >= std::min(cancel_time_, idle_time_ + kMaximumCancelDelay);
+  if (!is_due) return;
   // A command frame of 7 bytes. A time to live of 0 cancels the previous one.
   const uint8_t ping[] = {0x04, 7, 4, 'P', 'I', 'N', 'G', 0, is_idle ? kTimeToLiveDeciseconds : uint8_t{0}};
   // ZeroMQ reports a failed connection.

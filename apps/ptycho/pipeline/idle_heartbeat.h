@@ -32,6 +32,8 @@ class IdleHeartbeat {
   bool has_time_to_live_ = false;
   TimePoint first_ping_time_;
   TimePoint ping_time_;
+  TimePoint idle_time_;  ///< The latest at which no series was open.
+  TimePoint cancel_time_;
   std::jthread thread_;
 };
 

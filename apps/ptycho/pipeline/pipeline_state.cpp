@@ -20,6 +20,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanStatus, job_id.value, end_ti
 namespace {
 
 constexpr char kJobIdKey[] = "job_id";
+constexpr char kControllerIdKey[] = "controller_id";
 constexpr char kControllerKey[] = "is_controller_ready";
 constexpr std::string_view kReceiverKeyPrefix = "receiver/";
 constexpr char kScanStatusKey[] = "status/1";
@@ -114,6 +115,7 @@ Result<PipelineState> PipelineStore::read_state() const {
   LOCKSTEP_ASSIGN_OR_RETURN(const DatasetInfo stream, client_->get_dataset(name_));
   PipelineState state{.is_stopping = stream.is_sealed};
   LOCKSTEP_RETURN_IF_ERROR(read_attribute(stream, kJobIdKey, state.job_id.value));
+  LOCKSTEP_RETURN_IF_ERROR(read_attribute(stream, kControllerIdKey, state.controller_id));
   LOCKSTEP_RETURN_IF_ERROR(read_attribute(stream, kControllerKey, state.is_controller_ready));
   for (const auto& [key, value] : stream.attributes) {
     if (!key.starts_with(kReceiverKeyPrefix)) continue;
@@ -125,6 +127,10 @@ Result<PipelineState> PipelineStore::read_state() const {
 
 Status PipelineStore::set_job_id(JobId job_id) const {
   return write_attribute(*client_, name_, kJobIdKey, job_id.value);
+}
+
+Status PipelineStore::set_controller_id(uint64_t controller_id) const {
+  return write_attribute(*client_, name_, kControllerIdKey, controller_id);
 }
 
 Status PipelineStore::set_controller_ready() const {

@@ -37,7 +37,8 @@ struct ReceiverReport {
 };
 
 struct PipelineState {
-  JobId job_id;  ///< Of the services.
+  JobId job_id;                ///< Of the services.
+  uint64_t controller_id = 0;  ///< A random number of the controller that started last.
   bool is_controller_ready = false;
   bool is_stopping = false;
   std::map<uint32_t, ReceiverReport> receivers;  ///< By instance index.
@@ -61,6 +62,7 @@ class PipelineStore {
 
   Result<PipelineState> read_state() const;
   Status set_job_id(JobId job_id) const;
+  Status set_controller_id(uint64_t controller_id) const;
   Status set_controller_ready() const;
   Status set_receiver_report(uint32_t receiver_index, const ReceiverReport& report) const;
   Status request_stop() const;
