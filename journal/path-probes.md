@@ -53,3 +53,10 @@ kernel's queue short. Parents send their own pings instead of answers, because a
 after a pause and would then understate the age.
 
 With four workers on links of 8 Mbit/s, a fence of 7.2 MB took 30 s and completed in the first attempt.
+
+## The abort after a crash
+
+A killed rank of 3,200 was fenced within 0.03 s, but all ranks had exited only after 0.335, 0.300 and 0.134 s. The exiting
+ranks have a low priority and competed with the launch of their successors. A retry now waits up to 250 ms for their exit,
+unless a worker is suspect: 0.212, 0.127 and 0.167 s, on another host of the same type. The retry is wired up after 0.44 to
+0.52 s instead of 0.41 s. The remaining time was not profiled.
