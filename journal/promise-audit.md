@@ -2,7 +2,8 @@
 
 The fault suite and the simulator come from the engine's authors and share their assumptions. This audit used a
 separate recorder and checker, written by someone who had written none of the engine. It found nine violations, of
-which three gave a wrong result and two destroyed data. All nine are fixed. A [final audit](#final-audit) fixed five more.
+which three gave a wrong result and two destroyed data. All nine are fixed. A [final audit](#final-audit) fixed five more,
+and a [third audit](#third-audit) of the changes after it found two.
 
 ## Promises
 
@@ -150,3 +151,82 @@ no skew between the two connections, and its test failed under load.
 
 Reading the first audit's fixes for failovers showed no further defect. Not covered: MPI programs under partitions,
 PandABox sources under faults, and ZeroMQ input on separate machines.
+
+## Third audit
+
+A third auditor, who wrote none of the product and neither fix, audited the engine and the solver after `7053990`. The
+detector pipeline and the positions had an audit of their own. The first audit's recorder had not been committed, so
+this one wrote another: `tests/audit`. It shares the fault suite's cluster, faults and image comparison, but not its
+workload or history checker.
+
+| Source | Promise | Checked by |
+|---|---|---|
+| P1 | A gang starts whole | Each rank's start event against each completed fence |
+| P2, collectives | Every result is right and comes from one attempt; an input is free once its call returns | Random sequences of 11 collectives and send, on heap, shared and node buffers, blocking and asynchronous, with delayed ranks. Inputs derive from each process's nonce and are erased after the call. Every element is compared |
+| P3 | Abort within 10 s, and consecutive attempts | Rank heartbeats and the time of the fence, during faults of up to 14 s |
+| Fault model | Pauses of 0.5 s and slow links abort nothing; running gangs survive a failover; no job is submitted twice | Every fenced attempt needs a fault that explains it; the job list |
+| P4 | No acknowledged round is lost, and a restore or output is one attempt's | Digests of every saved and restored state. All states of a job have one size, so that they reuse files |
+| P5, gang input | Versions of a nondeterministic stage never mix, also with input that a worker kept | A gang and a task stage read one such stage. Directed: both replicas wiped before the first commit |
+| Streams | Acknowledged records are kept once and in order; a replacement may repeat them | Writers that replace a live one; reads after the seal and after all faults |
+| Streams | A loss beyond the replication factor is named | Directed: all workers' block files rolled back in place, with the writer and the leader killed |
+| etcd | A rollback is reported before anything is deleted | Directed: an old disk, and two further terms without the workers that knew the lost writes |
+| Images | The bits do not depend on ranks, mode or failures | `audit.solver_restores`: up to 12 kills per image and short pauses, with momentum, two modes and sub-pixel positions |
+
+### Runs
+
+"Results" are collective results at a rank, and "restores" are restored rank states.
+
+| Commit | Cluster | Faults | Gang jobs | Results | Restores | Stream records | Images | Violations |
+|---|---|---|---|---|---|---|---|---|
+| `0bae9ec` | Network namespaces | 43 | 41 | 157,974 | 92 | 61,555 | 32 | Finding 16, in 17 of 62 streams |
+| `0bae9ec` | 12 machines of 2 cores | 14 | 127 | 804,551 | 138 | 104,834 | 60 | Finding 16, in 4 of 80 streams |
+| `b88eae6` | Network namespaces | 44 | 41 | 135,533 | 103 | 71,855 | 22 | 0 |
+| `b88eae6` | 12 machines | 17 | 62 | 483,304 | 213 | 68,642 | 34 | 0 |
+| `5e34205` | One host, 24 workers of 1 slot | 17 | 15 | 45,511 | 49 | 38,910 | 7 | 0 |
+| `5e34205` | One host, 10 workers of 3 slots | 19 | 15 | 64,005 | 149 | 32,285 | 11 | 0 |
+| `5e34205` | 12 machines | 7 | 45 | 254,241 | 116 | 25,692 | 15 | 0; two reports, explained below |
+
+Each run on machines had power losses of all workers and of the whole cluster, one-way partitions, a partition between
+the workers and the coordinators, and a machine that was paused and then destroyed under a running gang. The first also
+had a link of 20 Mbit/s with 100 ms of delay, and the second 1% packet loss.
+
+- The checker reported P3 for two gangs of the last run. A worker was paused while no worker could reach a coordinator.
+  The other workers ended their ranks after 6.3 s, but the fence was recorded only when the partition ended, after 13 s.
+  The checker was left as strict as it was.
+- The slowest other abort took 7.5 s, with half of the links between workers cut in one direction.
+- The solver gave the fault-free bits in all 48 images, after 554 restores. At `b88eae6`, they covered 70 of 80 rounds.
+- At `5e34205`, gangs of 3, 8, 13, 33 and 35 ranks ran the new all-to-all and reduce-scatter schedules, with a killed
+  rank and no wrong result.
+- The three directed cases passed at `0bae9ec`.
+- The checker rejects each of 17 changes to a correct history (`test_audit_checker.py`). The comparison inside the ranks
+  fails when one rank uses a wrong nonce.
+
+### Findings
+
+| | Violation | Cause | Fix, verified with the reproduction |
+|---|---|---|---|
+| 15 | A gang restored round 2 with the state of round 1, without an error | A reused checkpoint file had its new first page and its old later pages, as a power loss can leave it. States that end with their own CRC-32C all have one CRC-32C, as in finding 1. The file was constructed, not produced by a power loss | `c2a0831`: a worker checks a CRC-64 of each such file at its start |
+| 16 | A replacement stream writer was refused in 37 of 40 tries | The fence made its live predecessor reopen, which displaced the waiting replacement | `e845c8d`: the predecessor is refused. 0 of 40 |
+
+Finding 15 came from asking again what a checksum is assumed to distinguish. The same argument applies to a state that
+embeds both its CRC-32C and this CRC-64 so that both are constant, which takes a deliberate construction.
+
+### Changes to existing tests
+
+| Change | Judgement |
+|---|---|
+| `FaultTest` closed the links of a node with one rank instead of two | **Weaker.** Both cases now run |
+| Three heartbeat tests stall messages but answer probes, instead of cutting the link | As strict for the heartbeat timeouts, and cuts have new tests. The product now tolerates less: a path that drops every packet for 2.25 s aborts a gang of any size |
+| The late heartbeat test moved to one host | Stricter: it also checks the short timeout |
+| The simulator's mutation removes all three silence detectors together | Necessary, because they overlap. It no longer tests the heartbeat timeout alone |
+| The recovery from old disks gained a failover; a repeated series no longer waits for the first; the stalled connection checks the time to live | Stricter |
+| A namespace cluster waits for health again after its set-up | As strict: no trial has begun |
+| The lost start message is never sent, instead of sent to a stopped receiver | Equivalent for the pipeline |
+| The `bench pipeline` test expects its overlap error | Acceptable, because that is its last check. No test sees the command exit with 0 |
+| An interrupted benchmark may leave succeeded as well as cancelled jobs | Slightly looser, but it covers three benchmarks instead of one |
+| The HDF5 round trip no longer reads a frame beyond the last | Slightly weaker |
+| The position pairing tests were replaced by a model with 3,000 seeds; their process tests mostly send a series identifier; the lagging receiver test was replaced by stalled connections | Not comparable, because the behavior changed: an ambiguous pairing now fails |
+
+Not repeated: full disks, deletion, cancellation, other users' requests and MPI programs. The workload reduces only sums
+of 64-bit integers, and uses the region allreduce only through the solver. No gang on separate hosts had more than 8
+nodes, so the gang lease was only read, not tested, for trees of several levels.
