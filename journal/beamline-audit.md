@@ -2,12 +2,12 @@
 
 This is the beamline's part of the [promise audit](promise-audit.md). Its author wrote neither the code nor the fixes. The
 first pass ran on `3fab8d6` and concentrated on `7e0d744` and the commits after `7053990`. The first fixes were checked on
-`4b140c0`.
+`4b140c0`, and the [second pass](#second-pass) ran on `d72d064`.
 
 ## Method
 
 Mock detectors (Stream V1 and V2), a mock PandABox and JSON sources ran on loopback. They share no code with the product. The
-host had 8 cores and a load average of 40 to 90. Every series had its own random frames, and its own positions unless one
+host had 8 cores and a load average that was mostly between 40 and 100. Every series had its own random frames, and its own positions unless one
 position file served all. For each result file of a mock's series, a NumPy checker tested three conditions:
 
 - The used, rejected and missing indices partition the announced frames.
@@ -46,15 +46,32 @@ dashboard's pages, the other commands and JSON fields, clock errors, and a real 
 | | Violation | Cause | Outcome |
 |---|---|---|---|
 | 1 | If the first series had no positions, all 20 correct scans after it failed. With gaps of 0.05 s, one extra acquisition failed 13 of the next 27 | Each refused scan is the next one's rival | Documented, not fixed: the messages equal those of a source that is one scan late. The pause that the error names ends the first case |
-| 2 | A stall of 8 s early in a series lost 374 of 400 frames | The idle heartbeat's time to live was cancelled only after 2 s | Fixed |
+| 2 | A stall of 8 s early in a series lost 374 of 400 frames | The idle heartbeat's time to live was cancelled only after 2 s | Fixed at 100 frames/s. The guide states the remaining interval, up to 3 s at a high data rate |
 | 3 | After a controller restart, 6 gangs ran at once, without their predecessors' probes | Racing threads rebuilt the queue | Fixed |
 | 4 | A pipeline deadlocked in 3 of 3 runs, one without any fault, when the cluster fitted one gang | A later scan held the reservation and waited for its turn; the earlier one had the turn and waited for slots | Fixed |
 | 5 | On such a cluster, a scan without its position file delays later scans by its idle timeout | It keeps its reservation | Documented |
 | 6 | A killed reader process made an intact file "probably corrupt" | Every signal counted as a crash | Fixed |
 | 7 | A receiver's pause of 3 s lost 123 of 400 frames | Its worker kills it as failed | Documented |
 | 8 | A pipeline's first scan failed when its positions with `series_id` were 8 s late | Without an acquisition, pairing used the 5 s wait of the time rule | Fixed |
-| 9 | While the controller's worker was paused, scans failed on a sealed stream and results were written twice | The replaced controller kept running | Open |
-| 10 | The first fix of 2 lost frames in 10 of 24 series whose sender closed at once, against 0 of 12 before | A PING to a closed socket resets the connection | Open |
+| 9 | While the controller's worker was paused, scans failed on a sealed stream and results were written twice | The replaced controller kept running | Fixed |
+| 10 | The first fix of 2 lost frames in 10 of 24 series whose sender closed at once, against 0 of 12 before | A PING to a closed socket resets the connection | Fixed, without a regression test |
+| 11 | `job show` gives pid 0 for running service tasks after a failover | Not examined | Open |
+
+## Second pass
+
+It found no new violation.
+
+| Case | Result |
+|---|---|
+| 85 series under 15 random faults; finding 11 prevented 11 more | 78 complete, 4 partial, 1 failed, 2 only stored; no wrong position or frame |
+| 42 ordinary scans; positions with `series_id` that are 8 s late | All paired |
+| 6 stalls, backpressure, and 24 series whose sender closes at once | No frame lost |
+| 4 backlogs, of which 3 had slots for one gang, with cancellations, restarts and failovers | Solved one at a time, in order |
+| 30 scans around pauses of the controller's worker | All complete, each written once |
+| Output paths, corrupt HDF5, tokens and logs | No violation |
+| 27 solver runs | The bits of the first pass |
+
+A `reconstruct` of a file that gets SIGKILL during its upload leaves a queued job and a temporary scan in the cluster.
 
 ## Changed tests
 
@@ -71,6 +88,6 @@ dashboard's pages, the other commands and JSON fields, clock errors, and a real 
 
 ## Lessons
 
-- Random faults found only finding 9. The others came from reading the changes or from directed cases.
+- Random faults found only findings 9 and 11. The others came from reading the changes or from directed cases.
 - Findings 4 and 5 need a gang that fills over half of the cluster. The same backlog passed with one rank.
 - The fix of finding 2 removed a delay whose reason was in a comment but in no test.
