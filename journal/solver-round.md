@@ -85,6 +85,10 @@ do not change. Splitting the pass exposed three races, all caught by the reprodu
 - The latch compared its count for equality. A slow rank missed its value once the others could enter the next pass.
 - A rank without a boundary frame could finish the interior and merge it while another rank was still in a boundary frame.
 
+With 4 ms added to each hop, the overlap alone shortened the rounds of `small` by 18% to 21% in three alternating pairs, and the
+wait for the object by 9 to 16 ms a round. Without added delay it gained 13% to 26%, because the host was contended and the
+interior frames also absorb the neighbours' jitter.
+
 By their geometry, about 40% of the frames of `small` are interior. A node of `host` or `facility` has none, so there only the
 probe's allreduce overlaps. `solver-step-rule.md` says why a stale object gradient is not used instead.
 
