@@ -3,7 +3,7 @@
 The fault suite and the simulator come from the engine's authors and share their assumptions. This audit used a
 separate recorder and checker, written by someone who had written none of the engine. It found nine violations, of
 which three gave a wrong result and two destroyed data. All nine are fixed. A [final audit](#final-audit) fixed five more,
-and a [third audit](#third-audit) of the changes after it found two.
+and a [third audit](#third-audit) of the changes after it found three, of which one remains.
 
 ## Promises
 
@@ -207,6 +207,12 @@ had a link of 20 Mbit/s with 100 ms of delay, and the second 1% packet loss.
 |---|---|---|---|
 | 15 | A gang restored round 2 with the state of round 1, without an error | A reused checkpoint file had its new first page and its old later pages, as a power loss can leave it. States that end with their own CRC-32C all have one CRC-32C, as in finding 1. The file was constructed, not produced by a power loss | `c2a0831`: a worker checks a CRC-64 of each such file at its start |
 | 16 | A replacement stream writer was refused in 37 of 40 tries | The fence made its live predecessor reopen, which displaced the waiting replacement | `e845c8d`: the predecessor is refused. 0 of 40 |
+| 17 | A slow link aborted two healthy attempts | Not diagnosed; probably heartbeats that were queued or dropped on the saturated link | **Not fixed** |
+
+Finding 17 occurred at `5e34205`, which has the longer heartbeat timeout of `95b111f`. The fault suite's workload ran on 12
+machines, while four workers in turn had 10 Mbit/s and 100 ms of delay for 36 s each. One attempt ended by the heartbeat
+timeout between workers. The coordinator declared two of the four workers lost, which ended the other. All 75 jobs and 16
+images were right. The suite's checker reported nothing, because it does not require a cause for an abort.
 
 Finding 15 came from asking again what a checksum is assumed to distinguish. The same argument applies to a state that
 embeds both its CRC-32C and this CRC-64 so that both are constant, which takes a deliberate construction.
