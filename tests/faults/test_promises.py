@@ -44,8 +44,10 @@ def run_plans(tmp_path_factory):
         command += ["--background-jobs", 1, "--plans", *plans.split()]
         run_program(*command, cwd=REPOSITORY_DIRECTORY / "tests", timeout_seconds=900)
         results = read_history(*directory.rglob(RESULTS_FILE_NAME)).events
+        fault_results = [result for result in results if result.get("faults")]
+        assert len(fault_results) == len(plans.split()), f"a trial in {directory} injected no fault"
         shutil.rmtree(directory)
-        return dict(zip(plans.split(), (result for result in results if result.get("faults")), strict=True))
+        return dict(zip(plans.split(), fault_results))
 
     return run_campaign
 

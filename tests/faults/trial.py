@@ -55,7 +55,9 @@ def start_job_until_trigger(job):
         listener.bind(str(job.socket_file))
         listener.listen()
         job.start_client()
-        readable = select.select([listener, job.client.stderr], [], [], JOB_TIMEOUT_SECONDS)[0]
+        client_descriptor = os.pidfd_open(job.client.pid)
+        readable = select.select([listener, client_descriptor], [], [], JOB_TIMEOUT_SECONDS)[0]
+        os.close(client_descriptor)
         job.socket_file.unlink()
         return listener.accept()[0] if listener in readable else None
 
