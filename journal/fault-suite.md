@@ -63,6 +63,10 @@ named for the idle timeout. The stream's own idle timeout does not apply to an e
 - **A wrong expectation.** A quick test required an abort when a worker loses only the coordinators. A short gang can
   commit through its other nodes before that worker times out, which is correct. The plan now also pauses a rank.
 
+Once, at a load average of 100, a listed trial injected no fault, and the test had already deleted its history. The wait for the
+trigger ended when the client's standard error became readable, which was meant to detect its exit. The client also writes there when
+an election takes long, which is the probable cause. The wait now uses a pidfd, and the test keeps the history until it has counted the faults.
+
 ## Configuration files
 
 48 variants of a client's and an etcd member's TOML file, as editors and people write them, gave 35 equal results and
