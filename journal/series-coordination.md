@@ -103,3 +103,10 @@ it cannot record. Its replacement repeats the steps; a submission key keeps that
 - **A seal discarded unacknowledged frames.** Found by reading: when an idle timeout or the controller sealed a scan
   while a receiver was appending, only the frame of the failed call moved to the next generation. The receiver now
   keeps every frame until it is durable.
+
+## A deleted scan that came back
+
+`test_result_file_of_a_deleted_scan_is_kept` hung in one of three runs of the whole suite. The series number had been repeated
+while the receiver still knew the deleted scan. The receiver created the stream again, found that the series had already started,
+and moved on to `SERIES_2`. Both images were right, but an empty scan stayed open. A receiver now creates a stream only for a
+name that it does not know.

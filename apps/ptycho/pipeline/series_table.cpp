@@ -46,8 +46,11 @@ Result<SeriesTable::Series*> SeriesTable::open_series(const SeriesId& id) {
   for (uint32_t generation = 1;; ++generation) {
     const std::string name = make_scan_name(options_.name, id, generation);
     if (series_.contains(name) && series_[name].report.is_repeated) continue;
-    LOCKSTEP_RETURN_IF_ERROR(client_.create_stream(name, {.required_labels = options_.reconstruction.labels,
-                                                          .idle_timeout = options_.receiver.idle_timeout}));
+    // The stream of a known series exists unless a user has deleted it, and must then stay deleted.
+    if (!series_.contains(name)) {
+      LOCKSTEP_RETURN_IF_ERROR(client_.create_stream(name, {.required_labels = options_.reconstruction.labels,
+                                                            .idle_timeout = options_.receiver.idle_timeout}));
+    }
     auto writer = client_.open_stream_writer(name);
     if (is_stream_closed(writer.status())) continue;
     LOCKSTEP_RETURN_IF_ERROR(writer.status());
