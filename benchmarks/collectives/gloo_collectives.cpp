@@ -6,7 +6,7 @@
 #include <gloo/transport/context.h>
 #include <gloo/transport/tcp/device.h>
 
-#include "collective_benchmark/harness.h"
+#include "collectives/harness/harness.h"
 #include "lockstep/program.h"
 
 namespace lockstep::collective_benchmark {

@@ -13,8 +13,8 @@
 #include "lockstep/collectives.h"
 #include "lockstep/interruption.h"
 #include "lockstep/program.h"
-#include "lockstep/statistics.h"
 #include "net/endpoint.h"
+#include "utilities/statistics.h"
 
 namespace lockstep {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <numeric>
 
-#include "collective_benchmark/harness.h"
+#include "collectives/harness/harness.h"
 
 namespace lockstep::collective_benchmark {
 namespace {

@@ -6,11 +6,11 @@
 #include <ctime>
 #include <functional>
 
-#include "lockstep/statistics.h"
 #include "ptycho/filter/frame_filter.h"
 #include "ptycho/formats/messages/stream_v2_encoder.h"
 #include "ptycho/formats/sparse_block.h"
 #include "ptycho/simulation/simulator.h"
+#include "utilities/statistics.h"
 
 namespace lockstep::ptycho {
 namespace {

@@ -12,7 +12,7 @@
 #include "load/background_load.h"
 #include "lockstep/collectives.h"
 #include "lockstep/program.h"
-#include "lockstep/unix_time.h"
+#include "utilities/unix_time.h"
 
 namespace lockstep {
 namespace {

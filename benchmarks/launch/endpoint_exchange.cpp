@@ -8,7 +8,7 @@
 
 #include "lockstep/collectives.h"
 #include "lockstep/program.h"
-#include "ptycho/wire_up/wire_up_command.h"
+#include "wire_up/wire_up_command.h"
 
 namespace lockstep::ptycho {
 namespace {

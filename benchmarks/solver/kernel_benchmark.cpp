@@ -4,10 +4,10 @@
 
 #include <functional>
 
-#include "lockstep/statistics.h"
 #include "lockstep/types.h"
 #include "ptycho/simulation/simulator.h"
 #include "ptycho/solver/kernel/frame_kernel.h"
+#include "utilities/statistics.h"
 
 namespace lockstep::ptycho {
 namespace {

@@ -1,7 +1,7 @@
 // The C++ side of the checkpoint and stream rows of benchmarks/python/interfaces.py.
 #include "benchmarks.h"
 #include "lockstep/collectives.h"
-#include "lockstep/statistics.h"
+#include "utilities/statistics.h"
 
 namespace lockstep::storage_benchmark {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <csignal>
 
-#include "lockstep/statistics.h"
+#include "utilities/statistics.h"
 
 namespace lockstep::storage_benchmark {
 namespace {

@@ -3,7 +3,7 @@
 
 #include "lockstep/client.h"
 #include "lockstep/program.h"
-#include "lockstep/unix_time.h"
+#include "utilities/unix_time.h"
 
 namespace lockstep::storage_benchmark {
 

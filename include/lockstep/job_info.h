@@ -122,4 +122,8 @@ struct ClusterInfo {
   std::map<std::string, double> metrics;
 };
 
+/// Counts the slots of the workers that accept work and have all `required_labels`.
+uint32_t count_live_slots(const ClusterInfo& cluster, const std::vector<std::string>& required_labels = {});
+bool is_usable_worker(const WorkerInfo& worker, const std::vector<std::string>& required_labels);
+
 }  // namespace lockstep

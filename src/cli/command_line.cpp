@@ -4,11 +4,11 @@
 #include "cli/commands.h"
 #include "cli/external_commands.h"
 #include "cluster/limits.h"
-#include "coordinator/coordinator_server.h"
+#include "coordinator/server/coordinator_server.h"
 #include "etcd_guard/guard.h"
 #include "launcher/node_processes.h"
 #include "launcher/temporary_cluster.h"
-#include "worker/worker_server.h"
+#include "worker/server/worker_server.h"
 
 namespace lockstep::cli {
 namespace {

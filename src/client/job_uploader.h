@@ -5,7 +5,7 @@
 
 #include "lockstep/job.h"
 #include "proto/job.pb.h"
-#include "storage/storage_client.h"
+#include "storage/client/storage_client.h"
 
 namespace lockstep {
 

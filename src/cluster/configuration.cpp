@@ -7,7 +7,7 @@
 #include "cluster/credentials.h"
 #include "cluster/limits.h"
 #include "cluster/toml_file.h"
-#include "lockstep/core_count.h"
+#include "utilities/core_count.h"
 
 namespace lockstep {
 namespace {

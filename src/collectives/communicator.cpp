@@ -1,10 +1,10 @@
 #include <deque>
 
+#include "collectives/algorithms/two_level.h"
 #include "collectives/node_calls.h"
 #include "collectives/operation_log.h"
 #include "collectives/progress_engine.h"
-#include "collectives/region_allreduce.h"
-#include "collectives/two_level.h"
+#include "collectives/region/region_allreduce.h"
 
 namespace lockstep::collectives {
 namespace {

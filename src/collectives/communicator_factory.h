@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "collectives/status_page.h"
+#include "collectives/shared_memory/status_page.h"
 #include "common/file_descriptor.h"
 #include "common/identifiers.h"
 #include "lockstep/collectives.h"

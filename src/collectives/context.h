@@ -1,7 +1,7 @@
 #pragma once
 
-#include "collectives/local_group.h"
-#include "collectives/schedules.h"
+#include "collectives/algorithms/schedules.h"
+#include "collectives/shared_memory/local_group.h"
 
 namespace lockstep::collectives {
 

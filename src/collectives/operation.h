@@ -1,8 +1,8 @@
 // The validation of a collective's arguments, and the form in which algorithms receive them.
 #pragma once
 
-#include "collectives/reduction_kernels.h"
-#include "collectives/status_page.h"
+#include "collectives/algorithms/reduction_kernels.h"
+#include "collectives/shared_memory/status_page.h"
 #include "collectives/topology.h"
 #include "lockstep/collectives.h"
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "collectives/status_page.h"
+#include "collectives/shared_memory/status_page.h"
 #include "collectives/topology.h"
 
 namespace lockstep::collectives {

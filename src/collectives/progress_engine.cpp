@@ -5,7 +5,7 @@
 #include <csignal>
 
 #include "collectives/cores.h"
-#include "lockstep/core_count.h"
+#include "utilities/core_count.h"
 
 namespace lockstep::collectives {
 namespace {

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <thread>
 
-#include "collectives/messenger.h"
+#include "collectives/transport/messenger.h"
 
 namespace lockstep::collectives {
 

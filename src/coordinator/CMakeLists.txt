@@ -1,2 +1,1 @@
-lockstep_add_library(lockstep_coordinator lockstep_cluster lockstep_dashboard lockstep_metadata lockstep_net
-                     lockstep_proto lockstep_scheduler lockstep_storage)
+lockstep_add_subdirectories(*)

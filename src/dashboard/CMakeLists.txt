@@ -12,6 +12,6 @@ foreach(asset_path IN LISTS asset_paths)
 endforeach()
 configure_file(assets.cpp.in assets.cpp @ONLY)
 
-lockstep_add_library(lockstep_dashboard lockstep_net lockstep_proto)
+lockstep_add_library(lockstep_dashboard lockstep_coordinator_core lockstep_net)
 target_sources(lockstep_dashboard PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/assets.cpp)
 target_link_libraries(lockstep_dashboard PRIVATE nlohmann_json::nlohmann_json PkgConfig::httplib OpenSSL::Crypto)

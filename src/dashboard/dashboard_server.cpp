@@ -4,11 +4,11 @@
 
 #include <future>
 
-#include "dashboard/access_token.h"
+#include "coordinator/core/access_token.h"
 #include "dashboard/assets.h"
 #include "dashboard/documents.h"
 #include "dashboard/view_reader.h"
-#include "lockstep/unix_time.h"
+#include "utilities/unix_time.h"
 
 namespace lockstep::dashboard {
 namespace {

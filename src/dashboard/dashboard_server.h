@@ -1,7 +1,7 @@
 // The HTTP server of the dashboard and of the Prometheus metrics (docs/dashboard.md).
 #pragma once
 
-#include "dashboard/cluster_view.h"
+#include "coordinator/core/cluster_view.h"
 #include "net/endpoint.h"
 #include "net/event_loop.h"
 

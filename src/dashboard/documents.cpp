@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "lockstep/unix_time.h"
+#include "utilities/unix_time.h"
 
 namespace lockstep::dashboard {
 namespace {

@@ -1,7 +1,7 @@
 // The response bodies of the dashboard's API (docs/dashboard.md). Invalid UTF-8 becomes U+FFFD.
 #pragma once
 
-#include "dashboard/cluster_view.h"
+#include "coordinator/core/cluster_view.h"
 
 namespace lockstep::dashboard {
 

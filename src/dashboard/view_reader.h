@@ -3,7 +3,7 @@
 
 #include <mutex>
 
-#include "dashboard/cluster_view.h"
+#include "coordinator/core/cluster_view.h"
 #include "net/event_loop.h"
 
 namespace lockstep::dashboard {

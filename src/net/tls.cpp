@@ -137,11 +137,6 @@ Status make_load_error(const std::filesystem::path& path) {
 
 }  // namespace
 
-std::string_view to_string(PeerRole role) {
-  constexpr std::string_view kNames[] = {"user", "administrator", "worker", "coordinator"};
-  return kNames[static_cast<size_t>(role)];
-}
-
 Result<TlsContext> TlsContext::load(const TlsCredentials& credentials) {
   // Without NO_ATEXIT, OpenSSL frees its state at exit while a client's thread may still use it.
   OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);

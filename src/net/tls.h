@@ -4,20 +4,12 @@
 #include <filesystem>
 #include <memory>
 
+#include "common/peer_identity.h"
 #include "lockstep/status.h"
 
 struct ssl_ctx_st;
 
 namespace lockstep {
-
-enum class PeerRole { kUser, kAdministrator, kWorker, kCoordinator };
-
-std::string_view to_string(PeerRole role);
-
-struct PeerIdentity {
-  std::string name;
-  PeerRole role = PeerRole::kUser;
-};
 
 /// Paths of PEM files.
 struct TlsCredentials {

@@ -1,1 +1,1 @@
-lockstep_add_library(lockstep_storage lockstep_common lockstep_metadata lockstep_net lockstep_proto)
+lockstep_add_subdirectories(*)

@@ -1,7 +1,7 @@
 #include <cmath>
 #include <random>
 
-#include "collectives/node_memory.h"
+#include "collectives/shared_memory/node_memory.h"
 #include "collectives/test_gang.h"
 
 namespace lockstep::collectives {

@@ -4,8 +4,8 @@
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
+#include "collectives/algorithms/two_level.h"
 #include "collectives/test_gang.h"
-#include "collectives/two_level.h"
 
 namespace lockstep::collectives {
 namespace {

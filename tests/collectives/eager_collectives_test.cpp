@@ -1,6 +1,6 @@
 #include <latch>
 
-#include "collectives/node_memory.h"
+#include "collectives/shared_memory/node_memory.h"
 #include "collectives/test_gang.h"
 
 namespace lockstep::collectives {

@@ -1,4 +1,4 @@
-#include "collectives/integer_packing.h"
+#include "collectives/transport/integer_packing.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "collectives/poller.h"
+#include "collectives/transport/poller.h"
 
 #include <future>
 

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "collectives/schedules.h"
+#include "collectives/algorithms/schedules.h"
 
 namespace lockstep::collectives {
 namespace {

@@ -1,4 +1,4 @@
-#include "collectives/reduction_kernels.h"
+#include "collectives/algorithms/reduction_kernels.h"
 
 #include <cmath>
 

@@ -1,4 +1,4 @@
-#include "lockstep/statistics.h"
+#include "utilities/statistics.h"
 
 #include <gtest/gtest.h>
 

@@ -1,1 +1,1 @@
-lockstep_add_test(coordinator_test lockstep_coordinator)
+lockstep_add_test(coordinator_test lockstep_coordinator_core)

@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "coordinator/coordinator_core.h"
+#include "coordinator/core/coordinator_core.h"
 #include "metadata/memory_store.h"
 
 namespace lockstep {

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "lockstep/core_count.h"
 #include "thread_gang/thread_gang.h"
+#include "utilities/core_count.h"
 
 namespace lockstep::ptycho {
 namespace {

@@ -1,4 +1,4 @@
-#include "storage/block_store.h"
+#include "storage/node/block_store.h"
 
 #include "common/checksum.h"
 #include "common/record_format.h"

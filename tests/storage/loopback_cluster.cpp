@@ -7,7 +7,7 @@
 
 #include "common/random.h"
 #include "net/tcp.h"
-#include "storage/client_session.h"
+#include "storage/client/client_session.h"
 
 namespace lockstep::storage {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <thread>
 
-#include "storage/storage_client.h"
-#include "storage/storage_service.h"
+#include "storage/client/storage_client.h"
+#include "storage/node/storage_service.h"
 #include "storage/test_catalog.h"
 #include "support/temporary_directory.h"
 

@@ -4,7 +4,7 @@
 #include <map>
 #include <random>
 
-#include "storage/disk.h"
+#include "storage/format/disk.h"
 
 namespace lockstep::storage {
 

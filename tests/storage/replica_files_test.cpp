@@ -1,8 +1,8 @@
 // The reuse of checkpoint files, through the BlockStore that decides when a file may be reused.
 #include "common/checksum.h"
-#include "storage/block_store.h"
 #include "storage/loopback_cluster.h"
 #include "storage/memory_disk.h"
+#include "storage/node/block_store.h"
 #include "support/status_matchers.h"
 
 namespace lockstep::storage {

@@ -1,4 +1,4 @@
-#include "storage/section_page.h"
+#include "storage/transfer/section_page.h"
 
 #include <gtest/gtest.h>
 

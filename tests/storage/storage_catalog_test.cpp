@@ -1,5 +1,5 @@
 #include "proto/storage_control.pb.h"
-#include "storage/block_key.h"
+#include "storage/format/block_key.h"
 #include "storage/test_catalog.h"
 #include "support/status_matchers.h"
 

@@ -3,9 +3,9 @@
 
 #include <random>
 
-#include "storage/block_store.h"
+#include "storage/client/segment_writer.h"
 #include "storage/memory_disk.h"
-#include "storage/segment_writer.h"
+#include "storage/node/block_store.h"
 #include "storage/test_catalog.h"
 
 namespace lockstep::storage {

@@ -3,7 +3,7 @@
 
 #include "metadata/leader_election.h"
 #include "metadata/memory_store.h"
-#include "storage/storage_catalog.h"
+#include "storage/catalog/storage_catalog.h"
 
 namespace lockstep::storage {
 

@@ -1,1 +1,1 @@
-lockstep_add_test(worker_test lockstep_worker)
+lockstep_add_subdirectories(*)

@@ -8,7 +8,5 @@ namespace lockstep::ptycho {
 
 void add_reconstruct_options(CLI::App& command, ReconstructOptions& options);
 void add_simulate_options(CLI::App& command, SimulateOptions& options);
-/// Also sets the defaults of `kind`.
-void add_benchmark_options(CLI::App& command, BenchmarkKind kind, BenchmarkOptions& options);
 
 }  // namespace lockstep::ptycho

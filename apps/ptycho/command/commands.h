@@ -1,7 +1,7 @@
 // The commands of lockstep-ptycho (docs/beamline.md). Each prints its result to standard output.
 #pragma once
 
-#include "ptycho/benchmark/roofline.h"
+#include "ptycho/detector/detector_socket.h"
 #include "ptycho/pipeline/pipeline_options.h"
 
 namespace lockstep::ptycho {
@@ -47,15 +47,5 @@ Status run_pipeline_status_command(const GlobalOptions& global, const PipelineCo
 Status run_pipeline_stop_command(const GlobalOptions& global, const PipelineCommandOptions& options);
 Status run_pipeline_export_command(const GlobalOptions& global, const PipelineCommandOptions& options);
 Status run_pipeline_delete_command(const GlobalOptions& global, const PipelineCommandOptions& options);
-
-struct BenchmarkOptions {
-  WorkloadOptions workload;
-  RunOptions run;
-  HardwareLimits limits;
-  std::optional<uint32_t> sender_index;  ///< Runs one of RunOptions::sender_hosts instead of the benchmark.
-  std::string sender_interface = "*";
-};
-
-Status run_benchmark_command(const GlobalOptions& global, BenchmarkOptions options);
 
 }  // namespace lockstep::ptycho

@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include "lockstep/core_count.h"
 #include "ptycho/command/report.h"
 #include "ptycho/formats/files/position_file.h"
 #include "ptycho/formats/input_error.h"
@@ -10,6 +9,7 @@
 #include "ptycho/pipeline/stored_acquisition.h"
 #include "ptycho/positions/position_source.h"
 #include "ptycho/stages/filter_stage.h"
+#include "utilities/core_count.h"
 
 namespace lockstep::ptycho {
 namespace {

@@ -3,8 +3,8 @@
 #include <atomic>
 #include <thread>
 
-#include "lockstep/core_count.h"
 #include "ptycho/stages/scan_records.h"
+#include "utilities/core_count.h"
 
 namespace lockstep::ptycho {
 namespace {

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "load/sleep_jobs.h"
 #include "ptycho/formats/files/mask_file.h"
 #include "ptycho/formats/files/probe_file.h"
 #include "ptycho/formats/input_error.h"
@@ -22,7 +21,7 @@ Result<uint32_t> select_rank_count(Client& client, const ReconstructionOptions& 
                                    uint64_t frame_count) {
   if (options.parameters.rank_count > 0) return options.parameters.rank_count;
   LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, client.get_cluster());
-  const uint32_t limit = std::max(1u, load::count_live_slots(cluster, options.labels) / 2);
+  const uint32_t limit = std::max(1u, count_live_slots(cluster, options.labels) / 2);
   if (frame_count == 0) return limit;
   return static_cast<uint32_t>(std::clamp<uint64_t>(frame_count / kDefaultFramesPerRank, 1, limit));
 }
@@ -85,7 +84,7 @@ StageIndex add_filter_stages(Job& job, const StoredScan& scan, const FilterPlan&
 
 Status check_rank_count(Client& client, const ReconstructionOptions& options) {
   LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, client.get_cluster());
-  const uint32_t slot_count = load::count_live_slots(cluster, options.labels);
+  const uint32_t slot_count = count_live_slots(cluster, options.labels);
   if (slot_count == 0 && !options.labels.empty())
     return make_input_error("no live worker with slots has the labels '{}'", fmt::join(options.labels, ","));
   if (options.parameters.rank_count <= slot_count) return {};

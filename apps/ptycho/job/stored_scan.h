@@ -2,9 +2,9 @@
 #pragma once
 
 #include "lockstep/client.h"
-#include "lockstep/unix_time.h"
 #include "ptycho/solver/records/image.h"
 #include "ptycho/stages/scan_records.h"
+#include "utilities/unix_time.h"
 
 namespace lockstep::ptycho {
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <charconv>
 
-#include "load/sleep_jobs.h"
 #include "lockstep/local_cluster.h"
 #include "ptycho/formats/files/file_io.h"
 #include "ptycho/formats/files/position_file.h"
@@ -67,7 +66,7 @@ Result<uint32_t> select_receivers_per_socket(Client& client, const PipelineOptio
   LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, client.get_cluster());
   std::set<std::string> hosts;
   for (const WorkerInfo& worker : cluster.workers) {
-    if (load::is_usable_worker(worker, options.reconstruction.labels)) hosts.insert(worker.host);
+    if (is_usable_worker(worker, options.reconstruction.labels)) hosts.insert(worker.host);
   }
   const uint32_t receiver_count = std::min(static_cast<uint32_t>(hosts.size()), kMaximumReceiverCount);
   return std::clamp(receiver_count / options.get_socket_count(), 1u, kMaximumDefaultReceiversPerSocket);

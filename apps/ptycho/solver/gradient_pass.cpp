@@ -2,8 +2,8 @@
 
 #include <numeric>
 
-#include "lockstep/vector_clones.h"
 #include "ptycho/solver/node_cores.h"
+#include "utilities/vector_clones.h"
 
 namespace lockstep::ptycho {
 namespace {

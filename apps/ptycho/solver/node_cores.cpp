@@ -2,8 +2,8 @@
 
 #include <sched.h>
 
-#include "lockstep/core_count.h"
 #include "ptycho/solver/node_memory.h"
+#include "utilities/core_count.h"
 
 namespace lockstep::ptycho {
 namespace {

@@ -3,7 +3,7 @@
 #include <bit>
 #include <numeric>
 
-#include "lockstep/vector_clones.h"
+#include "utilities/vector_clones.h"
 
 namespace lockstep::ptycho {
 namespace {

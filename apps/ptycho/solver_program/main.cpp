@@ -2,7 +2,7 @@
 #include "lockstep/program.h"
 #include "ptycho/solver/solver.h"
 #include "ptycho/stages/filter_stage.h"
-#include "ptycho/wire_up/wire_up_function.h"
+#include "ptycho/stages/wire_up_function.h"
 
 int main() {
   using namespace lockstep::ptycho;

@@ -1,7 +1,7 @@
 // One coordinator process: the production LeaderElection and CoordinatorCore with a simulated driver.
 #pragma once
 
-#include "coordinator/coordinator_core.h"
+#include "coordinator/core/coordinator_core.h"
 #include "metadata/leader_election.h"
 #include "simulation/model/world.h"
 

@@ -1,7 +1,7 @@
 #include "simulation/model/simulated_gang_node.h"
 
-#include "rendezvous/failure.h"
 #include "simulation/model/block_access.h"
+#include "worker/core/failure.h"
 
 namespace lockstep::simulation {
 

@@ -1,8 +1,8 @@
 // The ranks and peer connections of one production GangMachine.
 #pragma once
 
-#include "rendezvous/gang_machine.h"
 #include "simulation/model/world.h"
+#include "worker/core/gang_machine.h"
 
 namespace lockstep::simulation {
 

@@ -3,9 +3,9 @@
 
 #include <list>
 
-#include "rendezvous/worker_machine.h"
 #include "simulation/model/simulated_block_store.h"
 #include "simulation/model/simulated_gang_node.h"
+#include "worker/core/worker_machine.h"
 
 namespace lockstep::simulation {
 

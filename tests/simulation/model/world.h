@@ -5,7 +5,7 @@
 #include "simulation/model/network.h"
 #include "simulation/model/promise_checker.h"
 #include "simulation/model/values.h"
-#include "storage/block_key.h"
+#include "storage/format/block_key.h"
 
 namespace lockstep::simulation {
 

@@ -6,9 +6,9 @@
 #include <fstream>
 #include <numeric>
 
-#include "lockstep/statistics.h"
 #include "ptycho/formats/files/file_io.h"
 #include "ptycho/formats/input_error.h"
+#include "utilities/statistics.h"
 
 namespace lockstep::ptycho {
 namespace {

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
-#include "lockstep/core_count.h"
 #include "ptycho/formats/files/file_io.h"
 #include "ptycho/formats/files/hdf5_scan_file.h"
 #include "ptycho/formats/files/reader_process.h"
 #include "ptycho/formats/input_error.h"
 #include "ptycho/solver/records/serialization.h"
+#include "utilities/core_count.h"
 
 namespace lockstep::ptycho {
 namespace {

@@ -3,8 +3,8 @@
 #include <deque>
 #include <numeric>
 
-#include "lockstep/vector_clones.h"
 #include "ptycho/solver/fft/fourier_transform.h"
+#include "utilities/vector_clones.h"
 
 namespace lockstep::ptycho {
 namespace {

@@ -1,3 +1,0 @@
-lockstep_add_library(lockstep_collective_harness lockstep_api)
-target_include_directories(lockstep_collective_harness PUBLIC ${PROJECT_SOURCE_DIR}/apps)
-add_subdirectory(program)

@@ -1,0 +1,47 @@
+// The command line of lockstep-ptycho, to which `lockstep` forwards its ptychography commands.
+#include "lockstep/program.h"
+#include "ptycho/command/command_line.h"
+#include "ptycho/command/command_options.h"
+#include "ptycho/pipeline/services.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+void add_scan_commands(CommandLine& command_line) {
+  CLI::App& reconstruct = command_line.add_command("reconstruct", "Reconstruct an image from a scan");
+  add_reconstruct_options(
+      reconstruct, command_line.bind_command<ReconstructOptions>(reconstruct, run_reconstruct_command));
+  CLI::App& simulate = command_line.add_command("simulate", "Simulate a detector or replay a scan");
+  add_simulate_options(simulate, command_line.bind_command<SimulateOptions>(simulate, run_simulate_command));
+}
+
+void add_pipeline_commands(CommandLine& command_line) {
+  CLI::App& pipeline =
+      command_line.add_command("pipeline", "Turn each series of a detector into a reconstruction");
+  pipeline.require_subcommand(1);
+  const auto add_command = [&](const char* name, const char* target, auto function, const char* description) {
+    CLI::App& command = *pipeline.add_subcommand(name, description);
+    auto& options = command_line.bind_command<PipelineCommandOptions>(command, function);
+    command.add_option(target, options.target)->required();
+    if (function == run_pipeline_export_command)
+      command.add_option("--output", options.output_path)->required();
+  };
+  add_command("start", "file", run_pipeline_start_command, "Start the pipeline that a TOML file defines");
+  add_command("status", "name", run_pipeline_status_command, "List a pipeline's scans");
+  add_command("stop", "name", run_pipeline_stop_command, "Stop receiving, and finish the received scans");
+  add_command("export", "scan", run_pipeline_export_command, "Write the result file of a pipeline's scan");
+  add_command("delete", "scan", run_pipeline_delete_command, "Delete a stored scan and its result");
+}
+
+}  // namespace
+}  // namespace lockstep::ptycho
+
+int main(int argument_count, char** arguments) {
+  using namespace lockstep::ptycho;
+  lockstep::serve_functions(
+      {.task_functions = {{kReceiverFunctionName, run_receiver}, {kControllerFunctionName, run_controller}}});
+  CommandLine command_line;
+  add_scan_commands(command_line);
+  add_pipeline_commands(command_line);
+  return command_line.run_command(argument_count, arguments);
+}

@@ -1,0 +1,234 @@
+#include "scan/benchmark_run.h"
+
+#include <cmath>
+#include <csignal>
+#include <future>
+
+#include "ptycho/formats/files/probe_file.h"
+#include "ptycho/job/cluster_session.h"
+#include "ptycho/pipeline/pipeline_job.h"
+#include "scan/memory_monitor.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+constexpr double kBytesPerSecondPerSender = 0.7e9;
+constexpr double kTriggerDelaySeconds = 0.5;
+
+std::string format_position_table(std::span<const Translation> translations) {
+  std::string text = "x,y\n";
+  for (const Translation translation : translations)
+    text += fmt::format("{},{}\n", translation.x, translation.y);
+  return text;
+}
+
+Status destroy_gang_worker(Client& client, JobId job_id) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, client.get_job(job_id));
+  LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, client.get_cluster());
+  const std::vector<ProcessInfo>& ranks = job.stages.back().attempts.back().ranks;
+  for (const WorkerInfo& worker : cluster.workers) {
+    if (ranks.empty() || worker.worker_id != ranks[ranks.size() / 2].worker_id || worker.pid == 0) continue;
+    if (::kill(static_cast<int>(worker.pid), SIGKILL) != 0) return make_errno_error("cannot kill a worker");
+    std::error_code error;  // The worker's processes may create files until the signal arrives.
+    std::filesystem::remove_all(worker.data_directory, error);
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition, "job {} has no running worker to kill", job_id);
+}
+
+Result<size_t> count_gang_workers(Client& client, JobId job_id) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, client.get_job(job_id));
+  std::set<uint32_t> worker_ids;
+  for (const ProcessInfo& rank : job.stages.back().attempts.back().ranks) worker_ids.insert(rank.worker_id);
+  return worker_ids.size();
+}
+
+/// Moves the time by which the senders were late from the first phase to a phase of its own.
+void add_sender_lag(ScanMeasurement& scan) {
+  PhaseSeconds& phases = scan.result->phase_seconds;
+  const double lag_seconds =
+      std::clamp(scan.sent.report.end_time - scan.scheduled_end_time, 0.0, phases.front().second);
+  phases.front().second -= lag_seconds;
+  phases.insert(phases.begin(), {"sender_lag", lag_seconds});
+}
+
+class WorkloadRun {
+ public:
+  WorkloadRun(Client& client, const Workload& workload, const RunOptions& options)
+      : client_(client),
+        workload_(workload),
+        options_(options),
+        pipeline_{.name = generate_unique_name("bench"),
+                  .receiver = {.receivers_per_socket = options.receivers_per_socket},
+                  .reconstruction = workload.reconstruction,
+                  .concurrent_scan_count = options.concurrent_scan_count} {
+    for (uint32_t index = 0; index < options.sender_hosts.size(); ++index) {
+      pipeline_.detector_addresses.push_back(get_sender_address(options.sender_hosts[index], index));
+    }
+  }
+
+  /// Returns the number of receivers.
+  Result<uint32_t> start_pipeline(const Simulators& simulators) {
+    std::map<std::string, std::string> position_files;
+    for (size_t index = 0; workload_.reconstructs && index < simulators.size(); ++index) {
+      pipeline_.positions = fmt::format("{}.csv", kSeriesPlaceholder);
+      position_files[fmt::format("{}.csv", index + 1)] =
+          format_position_table(make_simulated_translations(*simulators[index]));
+    }
+    std::error_code error;  // write_probe_file reports an unusable directory.
+    const std::filesystem::path probe_path =
+        std::filesystem::temp_directory_path(error) / (pipeline_.name + ".npy");
+    LOCKSTEP_RETURN_IF_ERROR(write_probe_file(probe_path, simulators.front()->get_initial_probe()));
+    pipeline_.reconstruction.probe_path = probe_path;
+    const Result<JobId> job_id = submit_pipeline(client_, pipeline_, std::move(position_files));
+    std::filesystem::remove(probe_path, error);
+    LOCKSTEP_ASSIGN_OR_RETURN(job_id_, job_id);
+    ProgressLine progress;
+    LOCKSTEP_RETURN_IF_ERROR(wait_for_pipeline_start(client_, pipeline_, job_id_, progress));
+    progress.print_message("waiting for the senders to generate their frames");
+    LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, get_pipeline_job(client_, job_id_));
+    const uint32_t receiver_count = job.stages.front().process_count;
+    LOCKSTEP_RETURN_IF_ERROR(
+        arm_senders(options_.sender_hosts, receiver_count / pipeline_.get_socket_count()));
+    return receiver_count;
+  }
+
+  Result<std::vector<ScanMeasurement>> measure_scans() {
+    const double start_time = std::max(options_.start_time, get_unix_time() + kTriggerDelaySeconds);
+    auto sending =
+        std::async(std::launch::async, [&] { return trigger_senders(options_.sender_hosts, start_time); });
+    std::vector<std::future<Result<ScanMeasurement>>> receiving(workload_.scans.size());
+    for (size_t index = 0; index < receiving.size(); ++index) {
+      receiving[index] =
+          std::async(std::launch::async, [&, index] { return measure_scan(index, start_time); });
+    }
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<SentScan> sent_scans, sending.get());
+    std::vector<ScanMeasurement> scans(receiving.size());
+    for (size_t index = 0; index < scans.size(); ++index) {
+      LOCKSTEP_ASSIGN_OR_RETURN(scans[index], receiving[index].get());
+      scans[index].sent = sent_scans.at(index);
+      if (scans[index].result) add_sender_lag(scans[index]);
+    }
+    return scans;
+  }
+
+  Status delete_jobs_and_scans() {
+    if (job_id_ == JobId()) return {};
+    LOCKSTEP_RETURN_IF_ERROR(client_.cancel_job(job_id_));
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<ScanStatus> scans, list_scans(client_, pipeline_.name));
+    for (const ScanStatus& scan : scans) {
+      if (scan.job_id != JobId()) LOCKSTEP_RETURN_IF_ERROR(client_.cancel_job(scan.job_id));
+      LOCKSTEP_RETURN_IF_ERROR(StoredScan(client_, scan.name).delete_datasets());
+    }
+    return client_.delete_dataset(pipeline_.name);
+  }
+
+ private:
+  Result<ScanStatus> wait_for_seal(const std::string& scan_name) {
+    Result<ScanStatus> scan = ScanStatus();
+    LOCKSTEP_RETURN_IF_ERROR(wait_until([&]() -> Result<bool> {
+      LOCKSTEP_RETURN_IF_ERROR(get_pipeline_job(client_, job_id_).status());
+      scan = read_scan_status(client_, scan_name);
+      if (scan.status().code() == ErrorCode::kNotFound) return false;
+      LOCKSTEP_RETURN_IF_ERROR(scan.status());
+      if (!scan->error.empty()) return make_error(ErrorCode::kInternal, "{}: {}", scan_name, scan->error);
+      return scan->seal_time > 0;
+    }));
+    return scan;
+  }
+
+  Result<ScanResult> wait_for_image(const ScanMeasurement& scan) {
+    LOCKSTEP_ASSIGN_OR_RETURN(SubmittedScan submitted, read_submitted_scan(client_, scan.stored));
+    submitted.end_time = scan.scheduled_end_time;
+    ProgressLine progress;
+    const JobObserver show_progress = make_progress_observer(progress);
+    std::optional<uint32_t> kill_round = options_.kill_round;
+    const auto observe_job = [&](const JobInfo& job) -> Status {
+      if (!kill_round || job.stages.back().progress.completed_count < *kill_round) return show_progress(job);
+      kill_round.reset();
+      return destroy_gang_worker(client_, job.job_id);
+    };
+    LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, wait_for_success(client_, submitted.job_id, observe_job));
+    return read_scan_result(client_, submitted, job);
+  }
+
+  Result<ScanMeasurement> measure_scan(size_t scan_index, double start_time) {
+    ScanMeasurement scan{.scheduled_start_time = start_time + workload_.scans[scan_index].start_seconds,
+                         .scheduled_end_time = start_time + workload_.scans[scan_index].end_seconds};
+    LOCKSTEP_RETURN_IF_ERROR(wait_until([&] { return get_unix_time() >= scan.scheduled_end_time; }));
+    LOCKSTEP_ASSIGN_OR_RETURN(scan.stored,
+                              wait_for_seal(make_scan_name(pipeline_.name, {scan_index + 1}, 1)));
+    if (workload_.reconstructs) {
+      LOCKSTEP_ASSIGN_OR_RETURN(scan.result, wait_for_image(scan));
+      LOCKSTEP_ASSIGN_OR_RETURN(scan.gang_worker_count, count_gang_workers(client_, scan.stored.job_id));
+      return scan;
+    }
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto reader, client_.open_dataset(scan.stored.name));
+    LOCKSTEP_RETURN_IF_ERROR(reader->visit_records([&](ByteSpan record) {
+      scan.stored_checksum += hash_record(record);
+      return check_interruption();
+    }));
+    return scan;
+  }
+
+  Client& client_;
+  const Workload& workload_;
+  const RunOptions& options_;
+  PipelineOptions pipeline_;
+  JobId job_id_;
+};
+
+Result<RunMeasurement> measure_under_load(const ClusterSession& session, WorkloadRun& run,
+                                          const Simulators& simulators, const RunOptions& options) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, session.client->get_cluster());
+  std::set<std::string> hosts;
+  for (const WorkerInfo& worker : cluster.workers) hosts.insert(worker.host);
+  RunMeasurement measurement{.worker_count = cluster.workers.size(), .host_count = hosts.size()};
+  LOCKSTEP_ASSIGN_OR_RETURN(measurement.receiver_count, run.start_pipeline(simulators));
+  std::unique_ptr<load::BackgroundLoad> background;
+  if (options.occupancy > 0) {
+    fmt::print(stderr, "starting the background load\n");
+    LOCKSTEP_ASSIGN_OR_RETURN(background,
+                              load::BackgroundLoad::start({.cluster_file = session.cluster_file,
+                                                           .seed = simulators.front()->get_options().seed,
+                                                           .occupancy = options.occupancy,
+                                                           .required_labels = options.background_labels}));
+  }
+  fmt::print(stderr, "sending frames\n");
+  const MemoryMonitor memory;
+  LOCKSTEP_ASSIGN_OR_RETURN(measurement.scans, run.measure_scans());
+  measurement.peak_memory_bytes = memory.get_peak_bytes();
+  if (background) {
+    LOCKSTEP_ASSIGN_OR_RETURN(measurement.occupancy, background->stop());
+  }
+  return measurement;
+}
+
+}  // namespace
+
+Result<RunMeasurement> run_workload(const Workload& workload, const Simulators& simulators,
+                                    RunOptions options) {
+  if (options.kill_round && !options.cluster_file.empty()) {
+    return Status(ErrorCode::kInvalidArgument,
+                  "--kill-round destroys a worker, so it cannot be used with a given cluster");
+  }
+  std::unique_ptr<LocalSenders> senders;
+  if (options.sender_hosts.empty()) {
+    const auto sender_count =
+        static_cast<uint32_t>(std::ceil(workload.get_bytes_per_second() / kBytesPerSecondPerSender));
+    LOCKSTEP_ASSIGN_OR_RETURN(senders, LocalSenders::start(workload, simulators, sender_count));
+    options.sender_hosts = senders->get_hosts();
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const ClusterSession session,
+      ClusterSession::open(options.cluster_file,
+                           {.worker_count = workload.worker_count, .slot_count = workload.slots_per_worker}));
+  WorkloadRun run(*session.client, workload, options);
+  Result<RunMeasurement> measurement = measure_under_load(session, run, simulators, options);
+  if (const Status status = run.delete_jobs_and_scans(); !status.ok()) {
+    fmt::print(stderr, "cannot delete the benchmark's jobs and scans: {}\n", status.message());
+  }
+  return measurement;
+}
+
+}  // namespace lockstep::ptycho

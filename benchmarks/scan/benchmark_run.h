@@ -1,0 +1,46 @@
+// Sends a workload through a pipeline on a cluster that runs other users' jobs.
+#pragma once
+
+#include "load/background_load.h"
+#include "ptycho/pipeline/pipeline_state.h"
+#include "scan/senders.h"
+
+namespace lockstep::ptycho {
+
+struct RunOptions {
+  std::filesystem::path cluster_file;     ///< If it is empty, the run starts a temporary cluster.
+  std::vector<std::string> sender_hosts;  ///< If it is empty, the run starts local senders.
+  uint32_t receivers_per_socket = ReceiverOptions().receivers_per_socket;
+  uint32_t concurrent_scan_count = PipelineOptions().concurrent_scan_count;
+  double occupancy = load::BackgroundLoadOptions().occupancy;
+  std::vector<std::string> background_labels;
+  /// When the solver reaches this round, a worker of its gang is killed and its data is deleted.
+  std::optional<uint32_t> kill_round;
+  double start_time = 0;  ///< The earliest start of the schedule, in seconds since the Unix epoch.
+};
+
+struct ScanMeasurement {
+  double scheduled_start_time = 0;
+  double scheduled_end_time = 0;
+  SentScan sent;
+  ScanStatus stored;
+  std::optional<ScanResult> result;  ///< Its times start at scheduled_end_time.
+  size_t gang_worker_count = 0;      ///< Of the committed attempt.
+  uint64_t stored_checksum = 0;      ///< Without a result: as in pregenerate_frames, of the stored frames.
+};
+
+struct RunMeasurement {
+  std::vector<ScanMeasurement> scans;
+  size_t receiver_count = 0;
+  size_t worker_count = 0;
+  size_t host_count = 0;  ///< Of the workers.
+  std::optional<load::OccupancyReport> occupancy;
+  uint64_t peak_memory_bytes =
+      0;  ///< Of all processes and the kernel of this host, without reclaimable caches.
+};
+
+/// Call it while the process has one thread.
+Result<RunMeasurement> run_workload(const Workload& workload, const Simulators& simulators,
+                                    RunOptions options);
+
+}  // namespace lockstep::ptycho

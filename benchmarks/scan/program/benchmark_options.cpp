@@ -1,0 +1,72 @@
+#include "scan/program/benchmark_options.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+void add_workload_options(CLI::App& command, WorkloadOptions& options) {
+  add_choice_option(command, "--preset", options.preset,
+                    {{"small", Preset::kSmall}, {"host", Preset::kHost}, {"facility", Preset::kFacility}},
+                    "The sizes of the scan, the gang and the cluster");
+  command.add_option("--seed", options.seed, "Determines the scan and the background load");
+  command
+      .add_option("--scale", options.scale, "Multiplies the frames, image area, ranks, workers and data rate")
+      ->check(CLI::Range(0.001, 10.0));
+  command.add_option("--frames", options.frame_count, "Replaces the preset's frame count");
+  command.add_option("--object-size", options.object_size, "Replaces the side of the preset's image");
+  command.add_option("--rate", options.gigabytes_per_second, "Replaces the preset's data rate, in GB/s")
+      ->check(CLI::Range(0.001, 40.0));
+  command.add_option("--background", options.background_count, "The mean background count per pixel");
+}
+
+void add_run_options(CLI::App& command, BenchmarkOptions& options) {
+  RunOptions& run = options.run;
+  command.option_defaults()->group("Senders and background load");
+  add_receiver_count_option(command, run.receivers_per_socket);
+  command
+      .add_option("--sender-hosts", run.sender_hosts, "Use senders on these hosts instead of starting any")
+      ->delimiter(',');
+  command.add_option("--sender-index", options.sender_index,
+                     "Run as the sender on this entry of --sender-hosts");
+  command.add_option("--sender-interface", options.sender_interface,
+                     "The address or interface that this sender binds");
+  command.add_option("--start-time", run.start_time, "Send no frame before this Unix time");
+  command
+      .add_option("--background-load", run.occupancy,
+                  "The fraction of the slots that other users' tasks hold")
+      ->check(CLI::Range(0.0, 0.95));
+  command.add_option("--background-labels", run.background_labels, "The labels of those tasks' workers")
+      ->delimiter(',');
+}
+
+void add_scan_benchmark_options(CLI::App& command, BenchmarkOptions& options) {
+  command.add_option("--kill-round", options.run.kill_round, "Destroy one worker of the gang at this round")
+      ->check(CLI::Range(1u, kMaximumRoundCount));
+  command.option_defaults()->group("One host, for the rooflines");
+  command.add_option("--host-cores", options.limits.core_count, "The number of cores")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--host-network", options.limits.network_megabytes_per_second, "MB/s in each direction")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--host-disk", options.limits.disk_megabytes_per_second, "MB/s of durable writes")
+      ->check(CLI::PositiveNumber);
+}
+
+}  // namespace
+
+void add_benchmark_options(CLI::App& command, BenchmarkKind kind, BenchmarkOptions& options) {
+  WorkloadOptions& workload = options.workload;
+  if (kind == BenchmarkKind::kIngest) {
+    workload = {.kind = kind, .preset = Preset::kHost};
+    add_seconds_option(command, "--seconds", workload.ingest_duration, "The duration of the stream");
+  } else if (kind == BenchmarkKind::kPipeline) {
+    workload = {.kind = kind, .preset = Preset::kHost, .scale = 0.25, .gigabytes_per_second = 2};
+    add_seconds_option(command, "--period", workload.scan_period,
+                       "Seconds from the end of a scan of size 1 to the end of the next");
+    add_concurrent_scans_option(command, options.run.concurrent_scan_count);
+  }
+  add_workload_options(command, workload);
+  if (kind == BenchmarkKind::kScan) add_scan_benchmark_options(command, options);
+  add_run_options(command, options);
+  add_solver_options(command, workload.reconstruction);
+}
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,165 @@
+#include "scan/senders.h"
+
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <random>
+
+#include "ptycho/job/job_monitor.h"
+#include "ptycho/pipeline/message_socket.h"
+#include "ptycho/solver/records/serialization.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+constexpr uint32_t kFirstPort = 9900;
+constexpr Duration kReplyTimeout = std::chrono::minutes(20);
+constexpr int kLingerMilliseconds = 0;
+
+struct Trigger {
+  uint64_t receiver_count = 0;
+  double start_time = 0;  ///< 0 only waits for the receivers.
+};
+
+std::string get_trigger_address(std::string_view host, uint32_t sender_index) {
+  return fmt::format("tcp://{}:{}", host, kFirstPort + 2 * sender_index + 1);
+}
+
+Result<zmq::message_t> receive_message(zmq::socket_t& socket, TimePoint deadline = TimePoint::max()) {
+  zmq::message_t message;
+  LOCKSTEP_RETURN_IF_ERROR(wait_until([&]() -> Result<bool> {
+    if (Clock::now() < deadline) return socket.recv(message, zmq::recv_flags::dontwait).has_value();
+    return make_error(ErrorCode::kDeadlineExceeded, "the sender at {} does not reply",
+                      socket.get(zmq::sockopt::last_endpoint));
+  }));
+  return message;
+}
+
+class Sender {
+ public:
+  Sender(const Workload& workload, const Simulators& simulators, uint32_t sender_index, uint32_t sender_count)
+      : workload_(workload) {
+    for (const auto& simulator : simulators) {
+      series_.push_back(make_simulated_series(*simulator, sender_index, sender_count));
+      sent_scans_.push_back({.checksum = pregenerate_frames(*simulator, series_.back())});
+    }
+  }
+
+  Status serve_trigger(zmq::socket_t& trigger_socket, DetectorSocket& detector) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const zmq::message_t request, receive_message(trigger_socket));
+    LOCKSTEP_ASSIGN_OR_RETURN(const Trigger trigger,
+                              decode_value<Trigger>(to_bytes(request.to_string_view())));
+    LOCKSTEP_RETURN_IF_ERROR(detector.wait_for_receivers(trigger.receiver_count));
+    for (size_t index = 0; trigger.start_time > 0 && index < series_.size(); ++index) {
+      const SendOptions options{.frames_per_second = workload_.frames_per_second,
+                                .start_time = trigger.start_time + workload_.scans[index].start_seconds};
+      LOCKSTEP_ASSIGN_OR_RETURN(sent_scans_[index].report,
+                                detector.send_series({index + 1}, series_[index], options));
+    }
+    std::string reply;
+    FieldWriter(reply).write_array(sent_scans_);
+    trigger_socket.send(zmq::buffer(reply));
+    return {};
+  }
+
+ private:
+  const Workload& workload_;
+  std::vector<DetectorSeries> series_;
+  std::vector<SentScan> sent_scans_;
+};
+
+Status accumulate_reply(const zmq::message_t& reply, std::vector<SentScan>& totals) {
+  std::vector<SentScan> scans;
+  FieldReader reader(to_bytes(reply.to_string_view()));
+  reader.read_array(scans);
+  totals.resize(scans.size());
+  for (size_t index = 0; index < scans.size(); ++index) {
+    const SendReport& report = scans[index].report;
+    SendReport& total = totals[index].report;
+    total.sent_frame_count += report.sent_frame_count;
+    total.dropped_frame_count += report.dropped_frame_count;
+    total.maximum_lag_seconds = std::max(total.maximum_lag_seconds, report.maximum_lag_seconds);
+    total.end_time = std::max(total.end_time, report.end_time);
+    totals[index].checksum += scans[index].checksum;
+  }
+  return reader.get_status("sender's reply");
+}
+
+Result<std::vector<SentScan>> send_trigger(const std::vector<std::string>& hosts, const Trigger& trigger) {
+  return call_zmq("cannot trigger the senders", [&]() -> Result<std::vector<SentScan>> {
+    zmq::context_t context;
+    std::vector<zmq::socket_t> sockets;
+    for (uint32_t index = 0; index < hosts.size(); ++index) {
+      zmq::socket_t& socket = sockets.emplace_back(context, zmq::socket_type::req);
+      socket.set(zmq::sockopt::linger, kLingerMilliseconds);
+      socket.connect(get_trigger_address(hosts[index], index));
+      socket.send(zmq::buffer(&trigger, sizeof(trigger)));
+    }
+    std::vector<SentScan> totals;
+    for (zmq::socket_t& socket : sockets) {
+      LOCKSTEP_ASSIGN_OR_RETURN(const zmq::message_t reply,
+                                receive_message(socket, Clock::now() + kReplyTimeout));
+      LOCKSTEP_RETURN_IF_ERROR(accumulate_reply(reply, totals));
+    }
+    return totals;
+  });
+}
+
+}  // namespace
+
+std::string get_sender_address(std::string_view host, uint32_t sender_index) {
+  return fmt::format("tcp://{}:{}", host, kFirstPort + 2 * sender_index);
+}
+
+Status run_sender(const Workload& workload, const Simulators& simulators, std::string_view host,
+                  uint32_t sender_index, uint32_t sender_count) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto detector, DetectorSocket::bind(get_sender_address(host, sender_index),
+                                                                      DetectorSocketType::kPush));
+  const std::string address = get_trigger_address(host, sender_index);
+  return call_zmq("cannot receive triggers at " + address, [&]() -> Status {
+    zmq::context_t context;
+    zmq::socket_t trigger_socket(context, zmq::socket_type::rep);
+    trigger_socket.bind(address);
+    Sender sender(workload, simulators, sender_index, sender_count);
+    while (true) LOCKSTEP_RETURN_IF_ERROR(sender.serve_trigger(trigger_socket, *detector));
+  });
+}
+
+Result<std::unique_ptr<LocalSenders>> LocalSenders::start(const Workload& workload,
+                                                          const Simulators& simulators,
+                                                          uint32_t sender_count) {
+  auto senders = std::make_unique<LocalSenders>();
+  std::random_device random;
+  senders->host_ = fmt::format("127.{}.{}.{}", 1 + random() % 254, random() % 256, 1 + random() % 254);
+  for (uint32_t index = 0; index < sender_count; ++index) {
+    const int pid = ::fork();
+    if (pid < 0) return make_errno_error("cannot start a sender");
+    if (pid == 0) {
+      ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+      const Status status = run_sender(workload, simulators, senders->host_, index, sender_count);
+      if (check_interruption().ok()) fmt::print(stderr, "sender {}: {}\n", index, status.message());
+      std::_Exit(EXIT_FAILURE);
+    }
+    senders->pids_.push_back(pid);
+  }
+  return senders;
+}
+
+LocalSenders::~LocalSenders() {
+  for (const int pid : pids_) {
+    ::kill(pid, SIGKILL);
+    ::waitpid(pid, nullptr, 0);
+  }
+}
+
+Status arm_senders(const std::vector<std::string>& hosts, uint32_t receiver_count) {
+  return send_trigger(hosts, {.receiver_count = receiver_count}).status();
+}
+
+Result<std::vector<SentScan>> trigger_senders(const std::vector<std::string>& hosts, double start_time) {
+  return send_trigger(hosts, {.start_time = start_time});
+}
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,105 @@
+#include "scan/workload.h"
+
+#include <cmath>
+
+namespace lockstep::ptycho {
+namespace {
+
+struct PresetDefinition {
+  SimulationOptions simulation;
+  double bytes_per_second = 0;
+  uint32_t gang_worker_count = 0;
+  uint32_t worker_count = 0;
+  uint32_t slots_per_worker = 8;
+};
+
+constexpr double kPipelineScanSizes[] = {1.0, 0.7, 1.3, 0.8, 1.2, 0.6, 1.4, 0.9, 1.1, 1.05};
+constexpr uint32_t kMinimumWorkerCount = 7;
+
+PresetDefinition get_preset_definition(Preset preset) {
+  if (preset == Preset::kSmall) {
+    return {{.frame_count = 2'000, .detector_shape = {256, 256}, .probe_size = 128, .object_size = 900},
+            131.072e6,
+            4,
+            14,
+            4};
+  }
+  if (preset == Preset::kHost) {
+    return {{.frame_count = 19'000, .detector_shape = {512, 1028}, .probe_size = 128, .object_size = 2828},
+            2e9,
+            400,
+            1400};
+  }
+  return {{.frame_count = 150'000, .detector_shape = {256, 256}, .probe_size = 256, .object_size = 2828},
+          2e9,
+          400,
+          1400};
+}
+
+uint32_t scale_count(uint64_t count, double factor) {
+  return static_cast<uint32_t>(std::max(1.0, std::round(static_cast<double>(count) * factor)));
+}
+
+/// Keeps the distance between positions.
+SimulationOptions scale_scan(SimulationOptions scan, double factor) {
+  scan.frame_count = scale_count(scan.frame_count, factor);
+  scan.object_size = scan.probe_size + scale_count(scan.object_size - scan.probe_size, std::sqrt(factor));
+  return scan;
+}
+
+std::vector<ScheduledScan> schedule_scans(const SimulationOptions& first, double frames_per_second,
+                                          const WorkloadOptions& options) {
+  std::vector<ScheduledScan> scans;
+  double end_seconds = 0;
+  for (const double size : kPipelineScanSizes) {
+    SimulationOptions simulation = scans.empty() ? first : scale_scan(first, size);
+    simulation.seed += scans.size();
+    const double duration_seconds = static_cast<double>(simulation.frame_count) / frames_per_second;
+    end_seconds = std::max(end_seconds, (scans.empty() ? 0 : scans.back().end_seconds) + duration_seconds);
+    scans.push_back({simulation, end_seconds - duration_seconds, end_seconds});
+    // About half of a scan's solver time is independent of its size.
+    end_seconds += to_seconds(options.scan_period) * (1 + size) / 2;
+    if (options.kind != BenchmarkKind::kPipeline) break;
+  }
+  return scans;
+}
+
+}  // namespace
+
+Workload make_workload(const WorkloadOptions& options) {
+  const PresetDefinition preset = get_preset_definition(options.preset);
+  SimulationOptions simulation = scale_scan(preset.simulation, options.scale);
+  Workload workload{
+      .frame_size_bytes = simulation.detector_shape.pixel_count() * sizeof(uint16_t),
+      .worker_count = std::max(kMinimumWorkerCount, scale_count(preset.worker_count, options.scale)),
+      .slots_per_worker = preset.slots_per_worker,
+      .reconstructs = options.kind != BenchmarkKind::kIngest,
+      .reconstruction = options.reconstruction};
+  const double bytes_per_second = options.gigabytes_per_second ? *options.gigabytes_per_second * 1e9
+                                                               : preset.bytes_per_second * options.scale;
+  workload.frames_per_second = bytes_per_second / static_cast<double>(workload.frame_size_bytes);
+
+  if (!workload.reconstructs)
+    simulation.frame_count = std::ceil(workload.frames_per_second * to_seconds(options.ingest_duration));
+  simulation.seed = options.seed;
+  simulation.background_count = options.background_count;
+  simulation.frame_count = options.frame_count.value_or(simulation.frame_count);
+  simulation.object_size = options.object_size.value_or(simulation.object_size);
+  workload.scans = schedule_scans(simulation, workload.frames_per_second, options);
+
+  ReconstructionParameters& parameters = workload.reconstruction.parameters;
+  parameters.geometry.crop_size = simulation.probe_size;
+  if (parameters.rank_count == 0)
+    parameters.rank_count = scale_count(preset.gang_worker_count, options.scale) * preset.slots_per_worker;
+  return workload;
+}
+
+Result<Simulators> create_simulators(const Workload& workload) {
+  Simulators simulators;
+  for (const ScheduledScan& scan : workload.scans) {
+    LOCKSTEP_ASSIGN_OR_RETURN(simulators.emplace_back(), ScanSimulator::create(scan.simulation));
+  }
+  return simulators;
+}
+
+}  // namespace lockstep::ptycho

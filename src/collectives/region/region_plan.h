@@ -1,0 +1,43 @@
+// The planning of a region allreduce: which node sums each tile, and which tiles each pair of nodes
+// exchanges.
+#pragma once
+
+#include <map>
+
+#include "collectives/context.h"
+#include "collectives/region/region_tiles.h"
+
+namespace lockstep::collectives {
+
+/// Returns the rank that runs the region allreduces of `node`. The first rank runs the node allreduces.
+inline uint32_t get_region_driver(const Topology& topology, uint32_t node) {
+  return topology.first_ranks[node + 1] - 1;
+}
+
+/// A tile that this node contributes to or needs.
+struct NodeTile {
+  TileShape shape;
+  ReductionKernel kernel;
+  std::span<const TileUse> contributed;
+  std::span<const TileUse> needed;
+  bool is_shared = false;  ///< For a tile that this node owns: whether it exchanges it with other nodes.
+};
+
+/// For each peer node, the tiles of one message in order.
+using TileRoutes = std::map<uint32_t, std::vector<const NodeTile*>>;
+
+/// Only the node's driver fills the fields after `regions`.
+struct RegionPlan {
+  RankRegions regions;  ///< On the driver, `uses` are those of the whole node.
+  std::vector<NodeTile> tiles;
+  std::vector<const NodeTile*> owned_tiles;
+  TileRoutes outgoing_terms;
+  TileRoutes incoming_terms;
+  TileRoutes outgoing_sums;
+  TileRoutes incoming_sums;
+};
+
+/// A collective like those of execute_collective. Completes `plan` from every rank's `plan.regions`.
+Task build_region_plan(Context& context, const Operation& operation, RegionPlan& plan);
+
+}  // namespace lockstep::collectives

@@ -1,0 +1,135 @@
+#include "collectives/shared_memory/node_memory.h"
+
+#include <linux/futex.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <mutex>
+
+namespace lockstep::collectives {
+namespace {
+
+constexpr size_t kMaximumAllocationCount = 65536;
+
+size_t round_up_to_pages(size_t size_bytes) { return round_up(size_bytes, getpagesize()); }
+
+/// A mutex between processes that, unlike pthread_mutex_t, needs no initialization.
+class SharedMutex {
+ public:
+  void lock() {
+    if (uint32_t expected = kUnlocked; state_.compare_exchange_strong(expected, kLocked)) return;
+    while (state_.exchange(kContended) != kUnlocked)
+      syscall(SYS_futex, &state_, FUTEX_WAIT, kContended, nullptr);
+  }
+  void unlock() {
+    if (state_.exchange(kUnlocked) == kContended) syscall(SYS_futex, &state_, FUTEX_WAKE, 1);
+  }
+
+ private:
+  static constexpr uint32_t kUnlocked = 0;
+  static constexpr uint32_t kLocked = 1;
+  static constexpr uint32_t kContended = 2;
+
+  std::atomic<uint32_t> state_;
+};
+
+}  // namespace
+
+struct NodeMemory::Allocation {
+  uint64_t offset;
+  uint64_t size_bytes;
+  uint64_t reference_count;
+};
+
+struct NodeMemory::AllocationTable {
+  Allocation* begin() { return allocations.data(); }
+  Allocation* end() { return begin() + count; }
+  /// Returns the last allocation that begins at or before `offset`, or null.
+  Allocation* find_allocation(uint64_t offset) {
+    Allocation* next = std::ranges::upper_bound(begin(), end(), offset, {}, &Allocation::offset);
+    return next == begin() ? nullptr : next - 1;
+  }
+
+  SharedMutex mutex;
+  size_t count;
+  std::array<Allocation, kMaximumAllocationCount> allocations;  ///< Sorted by offset.
+};
+
+Result<std::shared_ptr<NodeMemory>> NodeMemory::map_file(int descriptor, uint32_t local_rank_count) {
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      MemoryMapping mapping,
+      MemoryMapping::map_range(descriptor, 0, kNodeMemorySizeBytes, MemoryMapping::Access::kReadWrite));
+  // A core dump would commit every page of the sparse file.
+  if (madvise(mapping.bytes().data(), kNodeMemorySizeBytes, MADV_DONTDUMP) != 0) {
+    return make_errno_error("exclude shared memory from core dumps");
+  }
+  return std::make_shared<NodeMemory>(std::move(mapping), local_rank_count);
+}
+
+NodeMemory::NodeMemory(MemoryMapping mapping, uint32_t local_rank_count)
+    : mapping_(std::move(mapping)),
+      base_(reinterpret_cast<uintptr_t>(mapping_.bytes().data())),
+      local_rank_count_(local_rank_count) {
+  const auto add_section = [this]<typename T>(T*& section, size_t count) {
+    section = reinterpret_cast<T*>(get_address(heap_offset_));
+    heap_offset_ += round_up_to_pages(count * sizeof(T));
+  };
+  add_section(node_control_, 1);
+  add_section(rank_controls_, local_rank_count);
+  add_section(table_, 1);
+  add_section(announcement_slots_, kAnnouncementSlotCount * local_rank_count);
+  add_section(payload_slots_, kPayloadSlotCount * kPayloadSlotSizeBytes * local_rank_count);
+  add_section(staging_slots_, 2 * kStagingSlotSizeBytes * local_rank_count);
+  add_section(rings_, size_t{local_rank_count} * local_rank_count);
+}
+
+Result<SharedBuffer> NodeMemory::allocate_from(uint64_t minimum_offset, size_t size_bytes) {
+  if (size_bytes == 0) return SharedBuffer();
+  const std::lock_guard lock(table_->mutex);
+  uint64_t offset = minimum_offset;
+  Allocation* next = table_->begin();
+  for (; next != table_->end() && (next->offset < offset || next->offset - offset < size_bytes); ++next) {
+    offset = std::max(offset, next->offset + round_up_to_pages(next->size_bytes));
+  }
+  if (size_bytes > kNodeMemorySizeBytes - offset || table_->count == kMaximumAllocationCount) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "a shared buffer with size_bytes {} exceeds the node's limit of {} bytes in {} buffers",
+                      size_bytes, kNodeMemorySizeBytes - minimum_offset, kMaximumAllocationCount);
+  }
+  std::copy_backward(next, table_->end(), table_->end() + 1);
+  ++table_->count;
+  *next = {offset, size_bytes, 1};
+  return make_buffer(*next);
+}
+
+std::optional<SharedBuffer> NodeMemory::retain_buffer(ByteSpan bytes) {
+  if (!contains(bytes.data()) || bytes.size() > kNodeMemorySizeBytes) return std::nullopt;
+  const uint64_t offset = get_offset(bytes.data());
+  const std::lock_guard lock(table_->mutex);
+  Allocation* allocation = table_->find_allocation(offset);
+  if (!allocation || offset + bytes.size() > allocation->offset + allocation->size_bytes) return std::nullopt;
+  ++allocation->reference_count;
+  return make_buffer(*allocation);
+}
+
+SharedBuffer NodeMemory::make_buffer(const Allocation& allocation) {
+  auto release = [self = shared_from_this(), owner_pid = getpid()](std::byte* data) {
+    // A process that the rank forked has copies of its buffers, but holds no references.
+    if (getpid() == owner_pid) self->release_buffer(self->get_offset(data));
+  };
+  return {std::shared_ptr<std::byte>(get_address(allocation.offset), std::move(release)),
+          allocation.size_bytes};
+}
+
+void NodeMemory::release_buffer(uint64_t offset) {
+  const std::lock_guard lock(table_->mutex);
+  Allocation* allocation = table_->find_allocation(offset);
+  LOCKSTEP_CHECK(allocation && allocation->offset == offset);
+  if (--allocation->reference_count > 0) return;
+  LOCKSTEP_CHECK(madvise(get_address(offset), round_up_to_pages(allocation->size_bytes), MADV_REMOVE) == 0);
+  std::copy(allocation + 1, table_->end(), allocation);
+  --table_->count;
+}
+
+}  // namespace lockstep::collectives

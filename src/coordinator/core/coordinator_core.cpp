@@ -1,0 +1,159 @@
+#include "coordinator/core/coordinator_core.h"
+
+#include "coordinator/core/client_service.h"
+#include "coordinator/core/worker_service.h"
+
+namespace lockstep {
+namespace coordinator {
+namespace {
+
+class LeaderCore final : public CoordinatorCore {
+ public:
+  LeaderCore(const CoordinatorOptions& options, const RecordSnapshot& snapshot,
+             std::unique_ptr<StorageCatalog> catalog, TimePoint now)
+      : context_(options, snapshot, std::move(catalog), now) {}
+
+  Status load_records(const RecordSnapshot& snapshot) {
+    LOCKSTEP_RETURN_IF_ERROR(context_.rollback_detector.start_term(snapshot));
+    LOCKSTEP_RETURN_IF_ERROR(context_.membership.load_records(snapshot));
+    LOCKSTEP_RETURN_IF_ERROR(clients_.load_token_key(snapshot));
+    workers_.start_recovery();
+    return jobs_.load_records(snapshot);
+  }
+
+  void handle_worker_message(ConnectionId connection_id, const proto::WorkerMessage& message,
+                             TimePoint now) override {
+    context_.clock.set_time(now);
+    workers_.handle_message(connection_id, message);
+  }
+
+  void handle_client_request(ConnectionId connection_id, const PeerIdentity& identity,
+                             const proto::ClientRequest& request, TimePoint now) override {
+    context_.clock.set_time(now);
+    clients_.handle_request(connection_id, identity, request);
+  }
+
+  void handle_connection_closed(ConnectionId connection_id, TimePoint now) override {
+    context_.clock.set_time(now);
+    workers_.handle_connection_closed(connection_id);
+    clients_.handle_connection_closed(connection_id);
+  }
+
+  void handle_transaction_result(TransactionSource source, const TransactionResult& result,
+                                 TimePoint now) override {
+    context_.clock.set_time(now);
+    if (source == TransactionSource::kStorage) {
+      context_.catalog->handle_transaction_result(result);
+    } else if (leadership_error_.ok()) {
+      leadership_error_ = context_.writer.handle_result(result);
+    }
+    if (context_.rollback_detector.is_term_durable())
+      context_.membership.distribute_position(context_.rollback_detector.get_durable_position());
+  }
+
+  void advance_time(TimePoint now) override {
+    context_.clock.set_time(now);
+    context_.clock.record_tick();
+    context_.catalog->advance_time(now);
+    workers_.check_workers();
+    if (context_.membership.is_leader_isolated())
+      leadership_error_ = {ErrorCode::kUnavailable, "no worker answers"};
+    jobs_.remove_expired_jobs();
+  }
+
+  CoordinatorEffects take_effects() override {
+    context_.clock.run_due_calls();
+    apply_catalog_effects();
+    workers_.check_recovery();
+    update_plans();
+    // Decisions are applied only to plans that are up to date.
+    if (!context_.is_recovering)
+      jobs_.apply_decisions(context_.scheduler.make_decisions(context_.clock.get_time()));
+    update_plans();
+    clients_.answer_waiting_requests();
+    if (auto transaction = context_.writer.take_transaction()) {
+      context_.outbox.add_transaction(TransactionSource::kJobs, std::move(*transaction));
+    }
+    CoordinatorEffects effects = context_.outbox.take_effects();
+    effects.stop_reason =
+        leadership_error_.ok() ? context_.rollback_detector.get_rollback_error() : leadership_error_;
+    return effects;
+  }
+
+  void set_driver_info(proto::ClusterInfo info) override { jobs_.set_driver_info(std::move(info)); }
+  const ClusterView& get_view() const override { return jobs_; }
+  const std::string& get_token_key() const override { return clients_.get_token_key(); }
+
+ private:
+  void update_plans() {
+    do {
+      context_.clock.run_due_calls();
+      jobs_.update_plans();
+      apply_catalog_effects();
+    } while (!context_.jobs_to_plan.empty());
+  }
+
+  void apply_catalog_effects() {
+    CatalogEffects effects = context_.catalog->take_effects();
+    if (effects.transaction) start_catalog_transaction(std::move(*effects.transaction));
+    send_catalog_messages(effects);
+    for (const RetentionId retention_id : effects.changed_retentions) {
+      const auto entry = context_.retained_manifests.find(retention_id);
+      if (entry != context_.retained_manifests.end()) entry->second->update_readability();
+    }
+    for (const std::string& name : effects.changed_datasets) jobs_.handle_dataset_changed(name);
+    for (const CatalogEffects::SaveResult& result : effects.save_results) {
+      const StageKey stage = to_stage_key(result.source_id);
+      if (JobController* job = jobs_.find_controller(stage.job_id))
+        job->handle_save_result(stage.stage_index, result.status);
+    }
+  }
+
+  void start_catalog_transaction(Transaction transaction) {
+    auto start = [this, transaction = std::move(transaction)]() mutable {
+      context_.outbox.add_transaction(TransactionSource::kStorage, std::move(transaction));
+    };
+    if (context_.rollback_detector.is_term_durable()) return start();
+    context_.writer.call_when_durable(std::move(start));
+  }
+
+  void send_catalog_messages(CatalogEffects& effects) {
+    for (CatalogEffects::Command& storage_command : effects.commands) {
+      proto::Command command;
+      *command.mutable_storage() = std::move(storage_command.command);
+      context_.membership.send_command(storage_command.worker_id, command);
+    }
+    for (CatalogEffects::Response& storage_response : effects.responses) {
+      proto::ClientResponse response;
+      response.set_request_id(storage_response.request_id);
+      *response.mutable_storage() = std::move(storage_response.response);
+      context_.outbox.send_response({storage_response.connection_id}, response);
+    }
+  }
+
+  CoreContext context_;
+  JobTable jobs_{context_};
+  WorkerService workers_{context_, jobs_};
+  ClientService clients_{context_, jobs_};
+  Status leadership_error_;
+};
+
+}  // namespace
+}  // namespace coordinator
+
+Result<std::unique_ptr<CoordinatorCore>> CoordinatorCore::load(const CoordinatorOptions& options,
+                                                               const MetadataSnapshot& snapshot,
+                                                               TimePoint now) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto records, coordinator::RecordSnapshot::decode(snapshot));
+  const CatalogOptions catalog_options{.epoch = options.epoch,
+                                       .seed = options.seed,
+                                       .unix_time_seconds = options.unix_time_seconds,
+                                       .replication_factor = options.replication_factor,
+                                       .stream_replication_factor = options.stream_replication_factor};
+  LOCKSTEP_ASSIGN_OR_RETURN(auto catalog, StorageCatalog::load(catalog_options, snapshot, now));
+  auto core = std::make_unique<coordinator::LeaderCore>(options, records, std::move(catalog), now);
+  LOCKSTEP_RETURN_IF_ERROR(core->load_records(records));
+  return core;
+}
+
+}  // namespace lockstep

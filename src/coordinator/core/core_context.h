@@ -1,0 +1,52 @@
+// The services and indices that the parts of one leader share.
+#pragma once
+
+#include <set>
+
+#include "coordinator/core/attempt_index.h"
+#include "coordinator/core/membership.h"
+#include "coordinator/core/rollback_detector.h"
+
+namespace lockstep::coordinator {
+
+class RetainedManifest;
+
+struct CoreCounters {
+  uint64_t task_start_count = 0;
+  uint64_t task_failure_count = 0;
+  uint64_t task_eviction_count = 0;
+  uint64_t gang_attempt_count = 0;
+  uint64_t gang_fence_count = 0;
+  uint64_t gang_commit_count = 0;
+  uint64_t worker_loss_count = 0;
+};
+
+struct CoreContext {
+  CoreContext(const CoordinatorOptions& coordinator_options, const RecordSnapshot& snapshot,
+              std::unique_ptr<StorageCatalog> storage_catalog, TimePoint now);
+
+  /// Returns a nonzero pseudorandom identifier that depends on options.seed.
+  AttemptId generate_attempt_id();
+
+  const CoordinatorOptions options;
+  LogicalClock clock;
+  RecordWriter writer;
+  Outbox outbox;
+  Scheduler scheduler;
+  std::unique_ptr<StorageCatalog> catalog;
+  RollbackDetector rollback_detector;
+  Membership membership;
+  AttemptIndex attempts;
+  std::unordered_map<RetentionId, RetainedManifest*> retained_manifests;
+  CoreCounters counters;
+  uint64_t generated_id_count = 0;
+
+  /// While a new leader collects the workers' reports, it starts no process and declares no worker lost.
+  bool is_recovering = true;
+  /// Jobs on which JobController::update_plan runs before the next scheduling decision.
+  std::set<JobId> jobs_to_plan;
+  /// Jobs that have ended or have new log output, for which clients may be waiting.
+  std::set<JobId> updated_jobs;
+};
+
+}  // namespace lockstep::coordinator

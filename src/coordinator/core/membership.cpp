@@ -1,0 +1,271 @@
+#include "coordinator/core/membership.h"
+
+#include "coordinator/core/record_keys.h"
+
+namespace lockstep::coordinator {
+namespace {
+
+constexpr Duration kMinimumAnswerInterval = std::chrono::milliseconds(700);
+constexpr Duration kIsolationDuration = std::chrono::seconds(10);
+constexpr Duration kCongestionDuration = std::chrono::seconds(60);
+constexpr size_t kPositionHolderCount = 3;
+constexpr uint32_t kMaximumSlotCount = 65'536;
+constexpr size_t kMaximumWorkerRecordSizeBytes = 16'384;
+
+proto::WorkerRecord make_worker_record(const proto::RegisterWorker& registration) {
+  proto::WorkerRecord record;
+  *record.mutable_address() = registration.address();
+  record.set_slot_count(registration.slot_count());
+  *record.mutable_labels() = registration.labels();
+  record.set_pid(registration.pid());
+  record.set_data_directory(registration.data_directory());
+  return record;
+}
+
+std::vector<std::string> get_labels(const proto::WorkerRecord& record) {
+  return {record.labels().begin(), record.labels().end()};
+}
+
+}  // namespace
+
+Status Membership::load_records(const RecordSnapshot& snapshot) {
+  for (const std::string& key : snapshot.list_keys(kWorkerKeyPrefix)) {
+    proto::WorkerRecord record;
+    LOCKSTEP_RETURN_IF_ERROR(snapshot.parse_record(key, record));
+    const WorkerId worker_id{record.address().worker_id()};
+    Worker& worker = workers_[worker_id];
+    worker.state = record.is_lost() ? State::kLost : State::kSuspect;
+    worker.record = std::move(record);
+    update_resources(worker_id, worker);
+  }
+  return {};
+}
+
+Status Membership::check_registration(const proto::RegisterWorker& registration, uint64_t incarnation) const {
+  const WorkerId worker_id{registration.address().worker_id()};
+  if (worker_id.value == 0) return make_error(ErrorCode::kInvalidArgument, "worker_id must be at least 1");
+  if (registration.slot_count() > kMaximumSlotCount) {
+    return make_error(ErrorCode::kInvalidArgument, "slot_count {} exceeds the limit of {}",
+                      registration.slot_count(), kMaximumSlotCount);
+  }
+  if (make_worker_record(registration).ByteSizeLong() > kMaximumWorkerRecordSizeBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "the address, labels and data_directory exceed {} bytes",
+                      kMaximumWorkerRecordSizeBytes);
+  }
+  const auto entry = workers_.find(worker_id);
+  if (entry == workers_.end()) return {};
+  const Worker& worker = entry->second;
+  if (!worker.connection || worker.connection->incarnation == incarnation) return {};
+  // The caller repeats its request, because the other process may be a predecessor that will time out.
+  return make_error(ErrorCode::kUnavailable, "worker_id {} is in use by process {} on {}", worker_id,
+                    worker.record.pid(), worker.record.address().host());
+}
+
+void Membership::accept_worker(WorkerConnection connection, const proto::RegisterWorker& registration) {
+  const WorkerId worker_id{registration.address().worker_id()};
+  Worker& worker = workers_[worker_id];
+  close_connection(worker);
+  worker.connection = connection;
+  worker_ids_by_connection_[connection.connection_id] = worker_id;
+
+  proto::WorkerRecord record = make_worker_record(registration);
+  if (record.SerializeAsString() != worker.record.SerializeAsString()) {
+    worker.record = std::move(record);
+    writer_.put_record(make_worker_key(worker_id), worker.record);
+    update_resources(worker_id, worker);
+  }
+  set_state(worker_id, worker, State::kLive);
+  record_activity(worker_id);
+  catalog_.connect_worker(worker.record.address(), get_labels(worker.record));
+
+  proto::Command command;
+  command.mutable_worker_accepted();
+  outbox_.send_command(connection, command);
+}
+
+void Membership::record_activity(WorkerId worker_id) {
+  Worker& worker = workers_.at(worker_id);
+  worker.last_activity_time = clock_.get_active_time();
+  last_activity_time_ = worker.last_activity_time;
+  if (worker.state == State::kSuspect)
+    worker.congestion_end_time = worker.last_activity_time + kCongestionDuration;
+  set_state(worker_id, worker, State::kLive);
+}
+
+void Membership::answer_heartbeat(WorkerId worker_id) {
+  Duration& last_answer_time = workers_.at(worker_id).last_answer_time;
+  if (clock_.get_active_time() - last_answer_time < kMinimumAnswerInterval) return;
+  last_answer_time = clock_.get_active_time();
+  proto::Command command;
+  command.mutable_heartbeat();
+  send_command(worker_id, command);
+}
+
+void Membership::disconnect_worker(WorkerId worker_id) {
+  Worker& worker = workers_.at(worker_id);
+  close_connection(worker);
+  worker.last_activity_time = clock_.get_active_time();
+  set_state(worker_id, worker, State::kSuspect);
+}
+
+void Membership::mark_worker_lost(WorkerId worker_id) {
+  Worker& worker = workers_.at(worker_id);
+  close_connection(worker);
+  set_state(worker_id, worker, State::kLost);
+  catalog_.disconnect_worker(worker_id);
+  worker.record.set_is_lost(true);
+  writer_.put_record(make_worker_key(worker_id), worker.record);
+}
+
+void Membership::mark_worker_isolated(WorkerId worker_id) {
+  Worker& worker = workers_.at(worker_id);
+  worker.isolation_end_time = clock_.get_active_time() + kIsolationDuration;
+  update_catalog_suspicion(worker_id, worker);
+}
+
+std::vector<WorkerId> Membership::check_workers() {
+  std::vector<WorkerId> suspects;
+  bool has_live_worker = false;
+  for (auto& [worker_id, worker] : workers_) {
+    if (worker.state == State::kLost) continue;
+    update_draining(worker_id, worker);
+    if (worker.isolation_end_time && clock_.get_active_time() >= *worker.isolation_end_time) {
+      worker.isolation_end_time.reset();
+      update_catalog_suspicion(worker_id, worker);
+    }
+    const Duration silence = clock_.get_active_time() - worker.last_activity_time;
+    if (silence >= options_.worker_suspicion_timeout) {
+      set_state(worker_id, worker, State::kSuspect);
+      suspects.push_back(worker_id);
+    }
+    has_live_worker |= worker.state == State::kLive;
+  }
+  if (suspects.size() >= (has_live_worker ? options_.correlated_suspect_count : 2))
+    correlated_silence_time_ = clock_.get_active_time();
+  std::erase_if(suspects, [this](WorkerId worker_id) { return !has_timed_out(workers_.at(worker_id)); });
+  return suspects;
+}
+
+bool Membership::has_recent_correlated_silence() const {
+  return correlated_silence_time_ &&
+         clock_.get_active_time() - *correlated_silence_time_ <= options_.worker_timeout;
+}
+
+bool Membership::is_leader_isolated() const {
+  return has_recent_correlated_silence() && last_activity_time_ &&
+         clock_.get_active_time() - *last_activity_time_ >= options_.isolation_timeout;
+}
+
+bool Membership::has_timed_out(const Worker& worker) const {
+  const bool is_correlated = worker.last_activity_time < correlated_silence_time_;
+  const int factor = worker.last_activity_time < worker.congestion_end_time ? 2 : 1;
+  return clock_.get_active_time() - worker.last_activity_time >=
+         (is_correlated ? options_.correlated_worker_timeout : factor * options_.worker_timeout);
+}
+
+std::optional<WorkerId> Membership::find_worker(ConnectionId connection_id) const {
+  const auto entry = worker_ids_by_connection_.find(connection_id);
+  if (entry == worker_ids_by_connection_.end()) return std::nullopt;
+  return entry->second;
+}
+
+ConnectionId Membership::get_connection_id(WorkerId worker_id) const {
+  return workers_.at(worker_id).connection.value_or(WorkerConnection{}).connection_id;
+}
+
+const proto::WorkerAddress& Membership::get_address(WorkerId worker_id) const {
+  return workers_.at(worker_id).record.address();
+}
+
+std::vector<WorkerId> Membership::list_suspect_workers() const {
+  std::vector<WorkerId> worker_ids;
+  for (const auto& [worker_id, worker] : workers_) {
+    if (worker.state == State::kSuspect) worker_ids.push_back(worker_id);
+  }
+  return worker_ids;
+}
+
+void Membership::send_command(WorkerId worker_id, const proto::Command& command,
+                              std::string_view shared_fields) {
+  const auto entry = workers_.find(worker_id);
+  if (entry == workers_.end() || !entry->second.connection) return;
+  outbox_.send_command(*entry->second.connection, command, shared_fields);
+}
+
+void Membership::distribute_position(const proto::WritePosition& position) {
+  const std::pair revisions{position.job_revision(), position.storage_revision()};
+  if (std::exchange(distributed_revisions_, revisions) == revisions) return;
+  proto::Command command;
+  *command.mutable_record_position() = position;
+  size_t holder_count = 0;
+  for (const auto& [worker_id, worker] : workers_) {
+    if (worker.state != State::kLive) continue;
+    send_command(worker_id, command);
+    if (++holder_count == kPositionHolderCount) break;
+  }
+}
+
+void Membership::describe_workers(proto::ClusterInfo& info) const {
+  double live_count = 0;
+  double slot_count = 0;
+  double free_slot_count = 0;
+  for (const auto& [worker_id, worker] : workers_) {
+    proto::WorkerInfo& worker_info = *info.add_workers();
+    *worker_info.mutable_address() = worker.record.address();
+    worker_info.set_pid(worker.record.pid());
+    worker_info.set_data_directory(worker.record.data_directory());
+    worker_info.set_slot_count(worker.record.slot_count());
+    *worker_info.mutable_labels() = worker.record.labels();
+    worker_info.set_state(get_state_name(worker_id, worker));
+    if (worker.state == State::kLost) continue;
+    worker_info.set_free_slot_count(scheduler_.get_free_slot_count(worker_id));
+    live_count += worker.state == State::kLive ? 1 : 0;
+    slot_count += worker_info.slot_count();
+    free_slot_count += worker_info.free_slot_count();
+  }
+  auto& metrics = *info.mutable_metrics();
+  metrics["lockstep_workers"] = static_cast<double>(workers_.size());
+  metrics["lockstep_live_workers"] = live_count;
+  metrics["lockstep_slots"] = slot_count;
+  metrics["lockstep_free_slots"] = free_slot_count;
+}
+
+void Membership::set_state(WorkerId worker_id, Worker& worker, State state) {
+  if (std::exchange(worker.state, state) == state) return;
+  scheduler_.set_worker_live(worker_id, state == State::kLive);
+  update_catalog_suspicion(worker_id, worker);
+}
+
+void Membership::update_catalog_suspicion(WorkerId worker_id, const Worker& worker) {
+  catalog_.set_worker_suspect(worker_id, worker.state != State::kLive || worker.isolation_end_time);
+}
+
+void Membership::update_resources(WorkerId worker_id, Worker& worker) {
+  scheduler_.set_worker(worker_id,
+                        {.slot_count = worker.record.slot_count(), .labels = get_labels(worker.record)});
+  update_draining(worker_id, worker);
+}
+
+void Membership::update_draining(WorkerId worker_id, Worker& worker) {
+  const bool is_draining = catalog_.get_drain_state(worker_id) != DrainState::kNone;
+  if (std::exchange(worker.is_draining, is_draining) != is_draining) {
+    scheduler_.set_worker_draining(worker_id, is_draining);
+  }
+}
+
+void Membership::close_connection(Worker& worker) {
+  if (!worker.connection) return;
+  worker_ids_by_connection_.erase(worker.connection->connection_id);
+  outbox_.close_connection(worker.connection->connection_id);
+  worker.connection.reset();
+}
+
+const char* Membership::get_state_name(WorkerId worker_id, const Worker& worker) const {
+  if (worker.state == State::kLost) return "lost";
+  if (worker.state == State::kSuspect) return "suspect";
+  const DrainState drain_state = catalog_.get_drain_state(worker_id);
+  if (drain_state == DrainState::kNone) return "live";
+  return drain_state == DrainState::kDraining ? "draining" : "drained";
+}
+
+}  // namespace lockstep::coordinator

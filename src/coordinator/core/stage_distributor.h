@@ -1,0 +1,37 @@
+// Sends the definitions of a job's stages to workers, and arranges their program downloads as a tree.
+#pragma once
+
+#include "coordinator/core/core_context.h"
+
+namespace lockstep::coordinator {
+
+class StageDistributor {
+ public:
+  /// `record` outlives this object.
+  StageDistributor(CoreContext& context, const proto::JobRecord& record)
+      : context_(context), record_(record) {}
+
+  /// Sends DefineStage unless the worker's current connection has received it.
+  void define_stage(WorkerId worker_id, uint32_t stage_index);
+  /// Records that the worker received the job from an earlier leader.
+  void add_worker(WorkerId worker_id) { workers_.try_emplace(worker_id); }
+  /// Sends ReleaseJob to every worker that has received the job.
+  void release_workers();
+
+ private:
+  struct WorkerState {
+    ConnectionId connection_id;
+    std::set<uint32_t> defined_stages;  ///< On that connection.
+    std::map<uint32_t, size_t>
+        download_indices;  ///< By program index: the worker's index in its download order.
+  };
+
+  void add_program_holders(WorkerId worker_id, uint32_t program_index, proto::DefineStage& definition);
+
+  CoreContext& context_;
+  const proto::JobRecord& record_;
+  std::map<WorkerId, WorkerState> workers_;
+  std::map<uint32_t, std::vector<WorkerId>> download_orders_;  ///< By program index.
+};
+
+}  // namespace lockstep::coordinator

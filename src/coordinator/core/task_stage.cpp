@@ -1,0 +1,281 @@
+// Planning, launch and acceptance of tasks. Failures and failover are in task_stage_recovery.cpp.
+#include "coordinator/core/task_stage.h"
+
+namespace lockstep::coordinator {
+namespace {
+
+std::optional<uint32_t> get_shuffle_partition_count(const proto::Stage& spec) {
+  if (spec.output_partition_count() == 0) return std::nullopt;
+  return spec.output_partition_count();
+}
+
+void accumulate_progress(const proto::Progress& progress, proto::Progress& total) {
+  total.set_completed_count(total.completed_count() + progress.completed_count());
+  total.set_total_count(total.total_count() + progress.total_count());
+  for (const auto& [name, value] : progress.metrics()) (*total.mutable_metrics())[name] += value;
+}
+
+}  // namespace
+
+TaskStage::TaskStage(const StageDefinition& definition)
+    : StageController(definition, get_shuffle_partition_count(definition.spec)),
+      divergence_timeout_(context_.clock) {}
+
+void TaskStage::update_task_count() {
+  if (output_.is_fragment_count_final()) return;
+  uint32_t task_count = spec_.process_count();
+  bool is_final = true;
+  for (const StageInput& input : inputs_.edges) {
+    if (input.is_broadcast) continue;
+    task_count = input.dataset->get_partition_count();
+    is_final = input.dataset->is_partition_count_final();
+  }
+  const uint32_t first_new_index = output_.get_fragment_count();
+  output_.set_fragment_count(task_count, is_final);
+  tasks_.resize(task_count);
+  if (context_.is_recovering) return;  // A worker may yet report these tasks.
+  for (uint32_t index = first_new_index; index < task_count; ++index) queue_task_if_ready(index);
+  update_demand();
+}
+
+void TaskStage::discard_stale_work() {
+  for (uint32_t index = 0; index < tasks_.size(); ++index) {
+    const Task& task = tasks_[index];
+    const std::optional<Fingerprint> input_fingerprint = inputs_.compute_fingerprint(index);
+    if (!is_committed_ && output_.get_fragment_fingerprint(index) &&
+        input_fingerprint != task.input_fingerprint) {
+      output_.reset_fragment(index, std::nullopt);
+    }
+    if (task.state != TaskState::kRunning) continue;
+    const std::optional<Fingerprint> launch_fingerprint = attempts_.at(task.attempt_id).input_fingerprint;
+    if (!input_fingerprint || (launch_fingerprint && launch_fingerprint != input_fingerprint)) {
+      kill_attempt(task.attempt_id);
+    }
+  }
+}
+
+void TaskStage::plan_work() {
+  for (const uint32_t index : std::exchange(queued_tasks_, {})) tasks_[index].state = TaskState::kIdle;
+  for (uint32_t index = 0; index < tasks_.size(); ++index) {
+    tasks_[index].is_needed = is_task_needed(index);
+    if (tasks_[index].is_needed) inputs_.request_partitions(index);
+    queue_task_if_ready(index);
+  }
+  // The seal of a stream or the end of a recovery can also complete the stage.
+  if (end_time_ == 0 && output_.get_fingerprint(kAllPartitions)) end_time_ = context_.clock.get_unix_time();
+  // The tasks that a stream will add need the broadcast inputs.
+  if (!output_.is_fragment_count_final()) inputs_.request_partitions(output_.get_fragment_count());
+  update_demand();
+}
+
+bool TaskStage::is_task_needed(uint32_t task_index) const {
+  if (output_.is_fragment_readable(task_index)) return false;
+  if (output_.is_fragment_requested(task_index)) return true;
+  return !is_committed_ && (spec_.is_output() || !output_.get_fragment_fingerprint(task_index));
+}
+
+void TaskStage::handle_partition_ready(uint32_t partition_index) {
+  if (partition_index >= tasks_.size()) return;
+  queue_task_if_ready(partition_index);
+  update_demand();
+}
+
+void TaskStage::queue_task_if_ready(uint32_t task_index) {
+  Task& task = tasks_[task_index];
+  if (task.state != TaskState::kIdle || !task.is_needed || !inputs_.are_readable(task_index)) return;
+  task.state = TaskState::kQueued;
+  // Retries go first, so that a task that always fails ends its job early.
+  queued_tasks_.insert(task.attempt_count > 0 ? queued_tasks_.begin() : queued_tasks_.end(), task_index);
+}
+
+void TaskStage::update_demand() {
+  const auto count = static_cast<uint32_t>(queued_tasks_.size());
+  if (is_service()) {
+    context_.scheduler.set_service_demand(key_, count);
+  } else {
+    context_.scheduler.set_task_demand(key_, count);
+  }
+}
+
+void TaskStage::launch_task(const ProcessPlacement& placement) {
+  LOCKSTEP_CHECK(!queued_tasks_.empty());
+  const uint32_t task_index = queued_tasks_.front();
+  queued_tasks_.pop_front();
+  update_demand();
+  const AttemptId attempt_id = context_.generate_attempt_id();
+  const Fingerprint input_fingerprint = inputs_.compute_fingerprint(task_index).value();
+  add_attempt(attempt_id, {task_index, placement.worker_id, placement.allocation_id, input_fingerprint});
+  const uint32_t attempt_number = ++tasks_[task_index].attempt_count;
+  if (attempt_number > 1) ++retried_task_count_;
+  ++context_.counters.task_start_count;
+
+  proto::Command command;
+  proto::LaunchTask& launch = *command.mutable_launch_task();
+  proto::TaskAttempt& attempt = *launch.mutable_attempt();
+  attempt.set_attempt_id(attempt_id.value);
+  attempt.set_job_id(key_.job_id.value);
+  attempt.set_stage_index(key_.stage_index);
+  attempt.set_task_index(task_index);
+  attempt.set_attempt_number(attempt_number);
+  inputs_.add_manifests(task_index, *context_.catalog, *launch.mutable_inputs());
+  launch.set_input_fingerprint(input_fingerprint);
+  launch.set_task_count(output_.is_fragment_count_final() ? output_.get_fragment_count() : 0);
+  launch.set_output_replication_factor(output_.get_policy().replication_factor);
+  owner_.define_stage(placement.worker_id, key_.stage_index);
+  context_.membership.send_command(placement.worker_id, command);
+}
+
+void TaskStage::evict_task(AllocationId allocation_id) {
+  const AttemptId attempt_id = attempt_ids_by_allocation_.at(allocation_id);
+  const uint32_t task_index = attempts_.at(attempt_id).task_index;
+  kill_attempt(attempt_id);
+  ++context_.counters.task_eviction_count;
+  handle_partition_ready(task_index);
+}
+
+void TaskStage::add_attempt(AttemptId attempt_id, Attempt attempt) {
+  record_start();
+  attempt.start_time = context_.clock.get_active_time();
+  tasks_[attempt.task_index].state = TaskState::kRunning;
+  tasks_[attempt.task_index].attempt_id = attempt_id;
+  attempt_ids_by_allocation_[attempt.allocation_id] = attempt_id;
+  attempts_[attempt_id] = attempt;
+  context_.attempts.add_attempt(attempt_id, *this);
+  context_.attempts.add_placement(attempt_id, attempt.worker_id);
+  context_.catalog->add_writer(attempt_id.value);
+}
+
+TaskStage::Attempt TaskStage::remove_attempt(AttemptId attempt_id) {
+  const Attempt attempt = attempts_.at(attempt_id);
+  attempts_.erase(attempt_id);
+  tasks_[attempt.task_index].state = TaskState::kIdle;
+  attempt_ids_by_allocation_.erase(attempt.allocation_id);
+  context_.attempts.remove_attempt(attempt_id);
+  context_.attempts.remove_placement(attempt_id, attempt.worker_id);
+  context_.scheduler.release_allocation(attempt.allocation_id);
+  return attempt;
+}
+
+void TaskStage::kill_attempt(AttemptId attempt_id) {
+  proto::Command command;
+  command.mutable_kill_task()->set_attempt_id(attempt_id.value);
+  context_.membership.send_command(remove_attempt(attempt_id).worker_id, command);
+  context_.catalog->remove_writer(attempt_id.value);
+}
+
+void TaskStage::handle_task_started(AttemptId attempt_id, uint32_t pid) {
+  attempts_.at(attempt_id).pid = pid;
+}
+
+void TaskStage::handle_progress(AttemptId attempt_id, const proto::Progress& progress) {
+  progress_by_task_[attempts_.at(attempt_id).task_index] = progress;
+}
+
+void TaskStage::handle_task_finished(const proto::TaskFinished& finished) {
+  const AttemptId attempt_id{finished.attempt().attempt_id()};
+  const Attempt attempt = remove_attempt(attempt_id);
+  if (finished.has_failure()) {
+    const proto::Failure failure = truncate_failure(finished.failure());
+    handle_read_failure(attempt, failure);
+    handle_failure(attempt, failure);
+  } else if (context_.is_recovering) {
+    add_reported_result(finished);
+    return;
+  } else if (Result<proto::Manifest> manifest = make_task_manifest(finished, attempt.task_index);
+             manifest.ok()) {
+    accept_output(attempt, finished.input_fingerprint(), std::move(*manifest));
+  } else {
+    owner_.fail_job(manifest.status());
+  }
+  context_.catalog->remove_writer(attempt_id.value);
+  handle_partition_ready(attempt.task_index);
+}
+
+Result<proto::Manifest> TaskStage::make_task_manifest(const proto::TaskFinished& finished,
+                                                      uint32_t task_index) const {
+  proto::Manifest manifest;
+  *manifest.mutable_parts() = finished.parts();
+  const Status status = output_.is_narrow()
+                            ? validate_dataset_manifest(manifest, task_index, task_index + 1)
+                            : validate_dataset_manifest(manifest, 0, output_.get_partition_count());
+  if (status.ok()) return manifest;
+  return status.with_context(fmt::format("the output of task {} of stage \"{}\"", task_index, spec_.name()));
+}
+
+bool TaskStage::is_result_current(uint32_t task_index, Fingerprint input_fingerprint) const {
+  return !output_.is_fragment_readable(task_index) &&
+         inputs_.compute_fingerprint(task_index) == input_fingerprint;
+}
+
+void TaskStage::accept_output(const Attempt& attempt, Fingerprint input_fingerprint,
+                              proto::Manifest manifest) {
+  const uint32_t task_index = attempt.task_index;
+  if (!is_result_current(task_index, input_fingerprint)) return;
+  const std::optional<Fingerprint> previous = output_.get_fragment_fingerprint(task_index);
+  const bool has_changed = previous && *previous != compute_fingerprint(manifest);
+  if (has_changed && is_committed_) {
+    handle_divergence(task_index);
+    return;
+  }
+  tasks_[task_index].input_fingerprint = input_fingerprint;
+  tasks_[task_index].is_needed = false;
+  // It must outlive write_record, which replaces the record that names it.
+  const std::unique_ptr<RetainedManifest> previous_data =
+      output_.set_fragment(task_index, std::move(manifest));
+  if (is_committed_ && output_.get_policy().replication_factor > 0) write_record();
+  if (!attempt.input_fingerprint) verify_adopted_output(task_index);
+
+  const bool is_complete = output_.get_fingerprint(kAllPartitions).has_value();
+  if (is_complete && !previous) end_time_ = context_.clock.get_unix_time();
+  if (has_changed || (is_complete && !previous) || output_.is_readable(kAllPartitions) ||
+      !output_.is_fragment_readable(task_index)) {
+    request_plan();
+  } else if (output_.is_narrow()) {
+    for (StageController* consumer : consumers_) consumer->handle_partition_ready(task_index);
+  }
+}
+
+void TaskStage::commit_output() {
+  if (is_committed_ || !output_.get_fingerprint(kAllPartitions)) return;
+  commit_producers();
+  write_record();
+  mark_committed();
+}
+
+void TaskStage::write_record() {
+  proto::TaskStageRecord record;
+  for (uint32_t index = 0; index < tasks_.size(); ++index) {
+    record.add_output_fingerprints(output_.get_fragment_fingerprint(index).value());
+    if (output_.get_policy().replication_factor == 0) continue;
+    const RetainedManifest* data = output_.get_fragment_data(index);
+    *record.add_outputs() = data == nullptr ? proto::Manifest() : data->get_manifest();
+  }
+  context_.writer.put_record(get_record_key(), record);
+}
+
+void TaskStage::stop_processes(const Status& /*cause*/) {
+  while (!attempts_.empty()) kill_attempt(attempts_.begin()->first);
+  clear_reported_results();
+  retry_calls_.clear();
+  divergence_timeout_.cancel();
+}
+
+void TaskStage::add_details(DescriptionOptions options, proto::StageInfo& info) const {
+  info.set_process_count(output_.get_fragment_count());
+  info.set_succeeded_task_count(output_.get_fingerprint_count());
+  info.set_retried_task_count(retried_task_count_);
+  if (!spec_.is_output() && output_.get_fingerprint(kAllPartitions))
+    info.set_state(proto::JOB_STATE_SUCCEEDED);
+  if (!attempts_.empty()) info.set_state(proto::JOB_STATE_RUNNING);
+  for (const auto& [task_index, progress] : progress_by_task_)
+    accumulate_progress(progress, *info.mutable_progress());
+  if (!options.includes_processes) return;
+  for (const auto& [attempt_id, attempt] : attempts_) {
+    proto::ProcessInfo& process = *info.add_running_tasks();
+    process.set_index(attempt.task_index);
+    process.set_worker_id(attempt.worker_id.value);
+    process.set_pid(attempt.pid);
+  }
+}
+
+}  // namespace lockstep::coordinator

@@ -1,0 +1,228 @@
+// The reactions of a TaskStage to failed attempts, lost data and a failover.
+#include <algorithm>
+
+#include "common/error_message.h"
+#include "coordinator/core/task_stage.h"
+
+namespace lockstep::coordinator {
+namespace {
+
+// After this many failed reads of one task, its unreplicated input counts as lost although its holders live.
+// One failure suffices if it names the holder.
+constexpr uint32_t kReadFailureLimit = 3;
+// A service instance that has run for this long starts again with no failures counted.
+constexpr Duration kServiceFailureResetDuration = std::chrono::seconds(60);
+// The time for the catalog to confirm or replace the replicas of an adopted attempt.
+constexpr Duration kVerificationTimeout = std::chrono::seconds(2);
+
+bool has_replica_on(const StorageCatalog& catalog, proto::Manifest manifest, uint32_t worker_id) {
+  catalog.fill_locations(manifest);
+  return std::ranges::any_of(manifest.workers(),
+                             [&](const auto& worker) { return worker.worker_id() == worker_id; });
+}
+
+}  // namespace
+
+void TaskStage::handle_attempt_lost(AttemptId attempt_id, WorkerId /*worker_id*/, const Status& cause) {
+  const Attempt attempt = remove_attempt(attempt_id);
+  context_.catalog->remove_writer(attempt_id.value);
+  handle_failure(attempt, make_infrastructure_failure(cause));
+}
+
+void TaskStage::handle_failure(const Attempt& attempt, const proto::Failure& failure) {
+  ++context_.counters.task_failure_count;
+  Task& task = tasks_[attempt.task_index];
+  if (is_service() && context_.clock.get_active_time() - attempt.start_time > kServiceFailureResetDuration) {
+    task.user_failure_count = task.infrastructure_failure_count = 0;
+  }
+  // A service uses the network itself, so its own error may mean that its worker is cut off.
+  if (is_service()) context_.scheduler.mark_worker_suspect(attempt.worker_id, context_.clock.get_time());
+  const bool is_user_failure = failure.is_user_failure();
+  const uint32_t failure_count =
+      is_user_failure ? ++task.user_failure_count : ++task.infrastructure_failure_count;
+  Status error = to_status(failure.error())
+                     .with_context(fmt::format("{} {} of stage \"{}\" failed in attempt {} on worker {}",
+                                               is_service() ? "instance" : "task", attempt.task_index,
+                                               spec_.name(), task.attempt_count, attempt.worker_id));
+  if (is_retry_allowed(task.user_failure_count, task.infrastructure_failure_count)) {
+    if (!is_user_failure && !is_service()) last_retried_failure_ = {attempt.task_index, error.message()};
+    retry_task_after(attempt.task_index, compute_retry_delay(failure_count));
+    return;
+  }
+  owner_.fail_job(std::move(error));
+}
+
+std::string TaskStage::describe_retry() const {
+  if (!last_retried_failure_ || !tasks_[last_retried_failure_->first].is_needed) return {};
+  return "retrying: " + last_retried_failure_->second;
+}
+
+void TaskStage::retry_task_after(uint32_t task_index, Duration delay) {
+  tasks_[task_index].state = TaskState::kDelayed;
+  retry_calls_.try_emplace(task_index, context_.clock).first->second.start(delay, [this, task_index] {
+    retry_calls_.erase(task_index);
+    tasks_[task_index].state = TaskState::kIdle;
+    handle_partition_ready(task_index);
+  });
+}
+
+void TaskStage::handle_read_failure(const Attempt& attempt, const proto::Failure& failure) {
+  if (failure.is_user_failure()) return;
+  context_.outbox.add_log_line(
+      fmt::format("task failed: job_id={} stage_index={} task_index={} worker_id={} reason={:?}", key_.job_id,
+                  key_.stage_index, attempt.task_index, attempt.worker_id, failure.error().message()));
+  Task& task = tasks_[attempt.task_index];
+  const ErrorCode code = to_status(failure.error()).code();
+  const bool is_read_failure = code == ErrorCode::kDataLoss || code == ErrorCode::kUnavailable;
+  if (is_read_failure || code == ErrorCode::kResourceExhausted || task.infrastructure_failure_count > 0) {
+    context_.scheduler.mark_worker_suspect(attempt.worker_id, context_.clock.get_time());
+  }
+  if (!is_read_failure) return;
+  const WorkerId suspect{failure.suspect_worker_id()};
+  if (context_.membership.is_known(suspect)) {
+    context_.scheduler.mark_worker_suspect(suspect, context_.clock.get_time());
+    if (suspect == attempt.worker_id) context_.membership.mark_worker_isolated(suspect);
+    owner_.discard_recomputable_output(suspect);
+  }
+  if (++task.read_failure_count < kReadFailureLimit) return;
+
+  for (Task& other_task : tasks_) other_task.read_failure_count = 0;
+  for (const StageInput& input : inputs_.edges) {
+    if (input.producer == nullptr || input.dataset->get_policy().replication_factor > 0) continue;
+    const auto [first, end] = input.dataset->get_fragment_range(input.select_partitions(attempt.task_index));
+    for (uint32_t index = first; index < end; ++index) {
+      const RetainedManifest* data = input.dataset->get_fragment_data(index);
+      if (data == nullptr) continue;
+      if (suspect.value != 0 && !has_replica_on(*context_.catalog, data->get_manifest(), suspect.value))
+        continue;
+      input.dataset->reset_fragment(index, input.dataset->get_fragment_fingerprint(index));
+      request_plan();
+    }
+  }
+}
+
+void TaskStage::discard_recomputable_output(WorkerId holder_id) {
+  // Discarding committed output would fail the job if the stage is nondeterministic.
+  if (is_committed_ || is_service() || output_.get_policy().replication_factor > 0) return;
+  for (uint32_t index = 0; index < tasks_.size(); ++index) {
+    const RetainedManifest* data = output_.get_fragment_data(index);
+    if (data == nullptr || !has_replica_on(*context_.catalog, data->get_manifest(), holder_id.value))
+      continue;
+    output_.reset_fragment(index, output_.get_fragment_fingerprint(index));
+    request_plan();
+  }
+}
+
+void TaskStage::handle_divergence(uint32_t task_index) {
+  tasks_[task_index].state = TaskState::kDiverged;
+  diverged_tasks_.push_back(task_index);
+  request_plan();
+  // Like all durable data, replicated output has the job's queue_timeout to become readable again.
+  const bool is_durable =
+      output_.get_policy().replication_factor > 0 && output_.get_fragment_data(task_index) != nullptr;
+  if (is_durable || divergence_timeout_.is_pending()) return;
+  // The holder of the committed output may only be restarting.
+  divergence_timeout_.start(context_.options.divergence_timeout, [this] {
+    if (std::string reason = describe_lost_data(); !reason.empty()) {
+      owner_.fail_job({ErrorCode::kDataLoss, std::move(reason)});
+    }
+    for (const uint32_t index : std::exchange(diverged_tasks_, {})) tasks_[index].state = TaskState::kIdle;
+    request_plan();
+  });
+}
+
+std::string TaskStage::describe_lost_data() const {
+  const auto index =
+      std::ranges::find_if(diverged_tasks_, [this](uint32_t task) { return is_task_needed(task); });
+  if (index == diverged_tasks_.end()) return {};
+  return fmt::format(
+      "stage \"{}\" is nondeterministic: the output of task {} is lost, an acknowledged commit depends on "
+      "it, "
+      "and its recomputation gave different content",
+      spec_.name(), *index);
+}
+
+Status TaskStage::restore_record(const RecordSnapshot& snapshot) {
+  proto::TaskStageRecord record;
+  LOCKSTEP_RETURN_IF_ERROR(snapshot.parse_record(get_record_key(), record));
+  const auto task_count = static_cast<uint32_t>(record.output_fingerprints_size());
+  tasks_.resize(task_count);
+  output_.set_fragment_count(task_count, /*is_final=*/true);
+  for (int index = 0; index < record.output_fingerprints_size(); ++index) {
+    const Fingerprint fingerprint = record.output_fingerprints(index);
+    if (index < record.outputs_size() && compute_fingerprint(record.outputs(index)) == fingerprint) {
+      output_.set_fragment(index, std::move(*record.mutable_outputs(index)));
+    } else {
+      output_.reset_fragment(index, fingerprint);
+    }
+  }
+  is_committed_ = is_commit_durable_ = true;
+  return {};
+}
+
+bool TaskStage::adopt_running_task(WorkerId worker_id, const proto::TaskAttempt& attempt) {
+  if (attempt.task_index() >= tasks_.size()) return false;
+  Task& task = tasks_[attempt.task_index()];
+  if (attempt.attempt_number() <= task.attempt_count) return false;
+  if (task.state == TaskState::kRunning) kill_attempt(task.attempt_id);
+  if (task.state != TaskState::kIdle) return false;
+  task.attempt_count = attempt.attempt_number();
+  const AllocationId allocation_id = is_service() ? context_.scheduler.adopt_service(key_, worker_id)
+                                                  : context_.scheduler.adopt_task(key_, worker_id);
+  add_attempt({attempt.attempt_id()}, {attempt.task_index(), worker_id, allocation_id});
+  return true;
+}
+
+void TaskStage::add_reported_result(const proto::TaskFinished& finished) {
+  if (finished.attempt().task_index() >= tasks_.size()) return;
+  record_start();
+  Task& task = tasks_[finished.attempt().task_index()];
+  task.attempt_count = std::max(task.attempt_count, finished.attempt().attempt_number());
+  if (finished.has_failure()) return;
+  context_.catalog->add_writer(finished.attempt().attempt_id());
+  reported_results_.push_back(finished);
+}
+
+void TaskStage::finish_recovery() {
+  // An earlier leader most likely accepted the latest attempt, so its consumers' results stay valid.
+  std::ranges::stable_sort(reported_results_, std::greater(), [](const proto::TaskFinished& finished) {
+    return finished.attempt().attempt_number();
+  });
+  for (const proto::TaskFinished& finished : reported_results_) accept_reported_result(finished);
+  clear_reported_results();
+}
+
+void TaskStage::accept_reported_result(const proto::TaskFinished& finished) {
+  const uint32_t index = finished.attempt().task_index();
+  const bool is_replicated = output_.get_policy().replication_factor > 0;
+  Result<proto::Manifest> manifest = make_task_manifest(finished, index);
+  if (!manifest.ok() || !is_result_current(index, finished.input_fingerprint())) return;
+  const Fingerprint fingerprint = compute_fingerprint(*manifest);
+  if (is_committed_ && (is_replicated || output_.get_fragment_fingerprint(index) != fingerprint)) return;
+
+  // An earlier leader may have discarded this attempt and deleted replicas, so only the inventories count.
+  clear_locations(*manifest);
+  output_.set_fragment(index, std::move(*manifest));
+  tasks_[index].input_fingerprint = finished.input_fingerprint();
+  // Repair restores the replicas of a gang's input. A job's output is published only with all of them.
+  const RetainedManifest& data = *output_.get_fragment_data(index);
+  if (!(spec_.is_output() ? data.is_durable() : data.is_readable())) {
+    output_.reset_fragment(index, fingerprint);
+  } else if (tasks_[index].state == TaskState::kRunning) {
+    kill_attempt(tasks_[index].attempt_id);
+  }
+}
+
+// An earlier leader may have abandoned the attempt, and deleted replicas that it had already written.
+void TaskStage::verify_adopted_output(uint32_t task_index) {
+  output_.get_fragment_data(task_index)->require_verified_replicas();
+  if (!output_.is_fragment_readable(task_index)) retry_task_after(task_index, kVerificationTimeout);
+}
+
+void TaskStage::clear_reported_results() {
+  for (const proto::TaskFinished& finished : std::exchange(reported_results_, {})) {
+    context_.catalog->remove_writer(finished.attempt().attempt_id());
+  }
+}
+
+}  // namespace lockstep::coordinator

@@ -1,0 +1,121 @@
+#include "coordinator/server/core_driver.h"
+
+#include "common/log.h"
+
+namespace lockstep::coordinator {
+namespace {
+
+constexpr Duration kTickInterval = std::chrono::milliseconds(50);
+
+// Services use a worker's credentials for client connections. Field 1 of a ClientRequest has another wire
+// type than the incarnation, and is therefore skipped.
+bool is_worker_message(const PeerIdentity& identity, const std::string& bytes) {
+  proto::WorkerMessage message;
+  return identity.role == PeerRole::kWorker && message.ParseFromString(bytes) && message.incarnation() != 0;
+}
+
+}  // namespace
+
+CoreDriver::CoreDriver(EventLoop& loop, TlsContext tls_context, MetadataStore& store,
+                       std::function<void(const Status&)> on_stopped)
+    : loop_(loop),
+      tls_context_(std::move(tls_context)),
+      store_(store),
+      on_stopped_(std::move(on_stopped)),
+      tick_timer_(loop) {}
+
+void CoreDriver::accept_connection(FileDescriptor socket) {
+  if (!core_) return;
+  const ConnectionId connection_id{++last_connection_id_.value};
+  peers_[connection_id].connection = Connection::create_tls_server(
+      loop_, std::move(socket), tls_context_,
+      {.on_frame = [this, connection_id](const Frame& frame) { handle_frame(connection_id, frame.bytes); },
+       .on_closed =
+           [this, connection_id](const Status& status) {
+             if (status.code() != ErrorCode::kUnavailable)
+               log_warning("connection rejected: reason={:?}", status.message());
+             close_connection(connection_id);
+           }});
+}
+
+void CoreDriver::start_core(std::unique_ptr<CoordinatorCore> core) {
+  core_ = std::move(core);
+  tick_timer_.start_periodic(kTickInterval, [this] {
+    core_->advance_time(Clock::now());
+    schedule_effects();
+  });
+  schedule_effects();
+}
+
+void CoreDriver::stop_core() {
+  ++stopped_core_count_;
+  tick_timer_.cancel();
+  peers_.clear();
+  core_.reset();
+}
+
+void CoreDriver::handle_frame(ConnectionId connection_id, const std::string& bytes) {
+  Peer& peer = peers_.at(connection_id);
+  const PeerIdentity& identity = peer.connection->get_peer_identity();
+  if (peer.protocol == Protocol::kUndetermined) {
+    peer.protocol = is_worker_message(identity, bytes) ? Protocol::kWorker : Protocol::kClient;
+  }
+  const bool is_accepted = peer.protocol == Protocol::kWorker
+                               ? handle_worker_frame(connection_id, bytes)
+                               : handle_client_frame(connection_id, identity, bytes);
+  if (!is_accepted) close_connection(connection_id);
+  schedule_effects();
+}
+
+bool CoreDriver::handle_worker_frame(ConnectionId connection_id, const std::string& bytes) {
+  proto::WorkerMessage message;
+  if (!message.ParseFromString(bytes)) return false;
+  core_->handle_worker_message(connection_id, message, Clock::now());
+  return true;
+}
+
+bool CoreDriver::handle_client_frame(ConnectionId connection_id, const PeerIdentity& identity,
+                                     const std::string& bytes) {
+  proto::ClientRequest request;
+  if (!request.ParseFromString(bytes)) return false;
+  core_->handle_client_request(connection_id, identity, request, Clock::now());
+  return true;
+}
+
+void CoreDriver::close_connection(ConnectionId connection_id) {
+  peers_.erase(connection_id);
+  core_->handle_connection_closed(connection_id, Clock::now());
+  schedule_effects();
+}
+
+void CoreDriver::schedule_effects() {
+  if (std::exchange(are_effects_scheduled_, true)) return;
+  loop_.post([this] {
+    are_effects_scheduled_ = false;
+    if (core_) apply_effects();
+  });
+}
+
+void CoreDriver::apply_effects() {
+  CoordinatorEffects effects = core_->take_effects();
+  for (auto& pending : effects.transactions) execute_transaction(std::move(pending));
+  for (auto& frame : effects.frames) {
+    const auto peer = peers_.find(frame.connection_id);
+    if (peer != peers_.end()) peer->second.connection->send(std::move(frame.bytes));
+  }
+  for (const ConnectionId connection_id : effects.closed_connections) peers_.erase(connection_id);
+  for (const std::string& line : effects.log_lines) log_info("{}", line);
+  if (!effects.stop_reason.ok()) on_stopped_(effects.stop_reason);
+}
+
+void CoreDriver::execute_transaction(CoordinatorEffects::PendingTransaction pending) {
+  const auto on_result = [this, source = pending.source,
+                          count = stopped_core_count_](const TransactionResult& result) {
+    if (count != stopped_core_count_) return;
+    core_->handle_transaction_result(source, result, Clock::now());
+    schedule_effects();
+  };
+  store_.execute_transaction(std::move(pending.transaction), on_result);
+}
+
+}  // namespace lockstep::coordinator

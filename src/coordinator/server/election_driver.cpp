@@ -1,0 +1,92 @@
+#include "coordinator/server/election_driver.h"
+
+#include <algorithm>
+#include <array>
+
+#include "common/log.h"
+#include "coordinator/core/coordinator_types.h"
+#include "storage/catalog/storage_catalog.h"
+
+namespace lockstep::coordinator {
+namespace {
+
+constexpr Duration kPollInterval = std::chrono::milliseconds(25);
+// A leader that is cut off from the store releases its workers and clients, so that they find its successor.
+constexpr Duration kStoreTimeout = std::chrono::seconds(4);
+constexpr std::array kSnapshotPrefixes = {kCoordinatorKeyPrefix, kStorageKeyPrefix};
+
+}  // namespace
+
+ElectionDriver::ElectionDriver(EventLoop& loop, MetadataStore& store, std::string candidate_name,
+                               ElectionCallbacks callbacks)
+    : store_(store),
+      options_{.candidate_name = std::move(candidate_name)},
+      callbacks_(std::move(callbacks)),
+      election_(options_),
+      poll_timer_(loop),
+      read_retry_timer_(loop) {
+  poll_timer_.start_periodic(kPollInterval, [this] {
+    ++poll_count_without_answer_;
+    if (election_.get_epoch() && poll_count_without_answer_ * kPollInterval > kStoreTimeout)
+      resign("etcd does not answer");
+    poll_election();
+  });
+  poll_election();
+}
+
+void ElectionDriver::resign(std::string_view reason) {
+  ++resignation_count_;
+  if (const std::optional<Revision> epoch = election_.get_epoch())
+    store_.execute_transaction(make_resignation(*epoch), [](const TransactionResult&) {});
+  election_ = LeaderElection(options_);
+  if (poll_count_without_answer_ * kPollInterval <= kStoreTimeout)
+    abstention_end_time_ =
+        Clock::now() + options_.heartbeat_interval * options_.missed_heartbeat_limit * 3 / 2;
+  callbacks_.on_deposed(reason);
+}
+
+void ElectionDriver::poll_election() {
+  if (Clock::now() < abstention_end_time_) return;
+  std::optional<Transaction> transaction = election_.poll_transaction(Clock::now());
+  if (!transaction) return;
+  store_.execute_transaction(std::move(*transaction),
+                             [this, count = resignation_count_](const TransactionResult& result) {
+                               if (count == resignation_count_) handle_result(result);
+                             });
+}
+
+void ElectionDriver::handle_result(const TransactionResult& result) {
+  if (result.outcome != TransactionOutcome::kUnknown) poll_count_without_answer_ = 0;
+  const std::optional<Revision> previous_epoch = election_.get_epoch();
+  election_.handle_result(result);
+  const std::optional<Revision> epoch = election_.get_epoch();
+  if (epoch != previous_epoch) {
+    if (previous_epoch) callbacks_.on_deposed("another coordinator was elected");
+    if (epoch) read_snapshot(*epoch, 0, {});
+  }
+  poll_election();
+}
+
+// The prefixes need no common revision, because only the leader of `epoch` can write to them.
+void ElectionDriver::read_snapshot(Revision epoch, size_t prefix_index, MetadataSnapshot snapshot) {
+  if (election_.get_epoch() != epoch) return;
+  if (prefix_index == kSnapshotPrefixes.size()) {
+    callbacks_.on_elected(epoch, snapshot);
+    return;
+  }
+  auto on_read = [this, epoch, prefix_index,
+                  snapshot = std::move(snapshot)](Result<MetadataSnapshot> part) mutable {
+    if (election_.get_epoch() != epoch) return;
+    if (!part.ok()) {
+      log_warning("metadata read failed: epoch={} reason={:?}", epoch, part.status().message());
+      read_retry_timer_.start(kPollInterval, [this, epoch] { read_snapshot(epoch, 0, {}); });
+      return;
+    }
+    std::ranges::move(part->entries, std::back_inserter(snapshot.entries));
+    snapshot.revision = part->revision;
+    read_snapshot(epoch, prefix_index + 1, std::move(snapshot));
+  };
+  store_.read_prefix(std::string(kSnapshotPrefixes[prefix_index]), std::move(on_read));
+}
+
+}  // namespace lockstep::coordinator

@@ -1,1 +1,0 @@
-lockstep_add_library(lockstep_rendezvous lockstep_common lockstep_proto)

@@ -1,0 +1,302 @@
+#include "storage/catalog/block_table.h"
+
+#include <fmt/format.h>
+
+#include "common/error_message.h"
+#include "storage/format/containers.h"
+
+namespace lockstep::storage {
+namespace {
+
+constexpr size_t kMaximumLastHolderCount = 5;
+
+void record_holder(BlockEntry& block, uint32_t worker_id) {
+  std::vector<uint32_t>& holder_ids = block.last_holder_ids;
+  if (contains_value(holder_ids, worker_id)) return;
+  if (holder_ids.size() == kMaximumLastHolderCount) holder_ids.erase(holder_ids.begin());
+  holder_ids.push_back(worker_id);
+}
+
+/// Moves one block into or out of `count`. Returns whether `count` has become or ceased to be zero.
+bool update_count(int64_t& count, bool was_counted, bool is_counted) {
+  const bool was_zero = count == 0;
+  count += static_cast<int>(is_counted) - static_cast<int>(was_counted);
+  return was_zero != (count == 0);
+}
+
+}  // namespace
+
+RetentionId BlockTable::retain_manifest(const proto::Manifest& manifest, const ReplicationPolicy& policy) {
+  const RetentionId retention_id{++last_retention_id_};
+  Retention& retention = retentions_[retention_id];
+  retention.policy = policy;
+  for (const proto::Part& part : manifest.parts()) add_block(retention_id, retention, part.block());
+  retention.is_urgent = context_.has_started && retention.underreplicated_block_count > 0;
+  return retention_id;
+}
+
+RetentionId BlockTable::retain_block(const proto::BlockRef& block, const ReplicationPolicy& policy) {
+  proto::Manifest manifest;
+  *manifest.add_parts()->mutable_block() = block;
+  return retain_manifest(manifest, policy);
+}
+
+void BlockTable::add_block(RetentionId retention_id, Retention& retention, const proto::BlockRef& reference) {
+  const BlockKey key = to_block_key(reference.id());
+  BlockEntry& block = blocks_[key];
+  if (block.retention_ids.empty()) {
+    block.size_bytes = reference.size_bytes();
+    block.crc32c = reference.crc32c();
+    // The table knows the locations of a block that is already retained better than the manifest does.
+    for (const uint32_t worker_id : reference.worker_ids()) assume_replica(key, block, {worker_id});
+  } else if (block.retention_ids.back() == retention_id) {
+    return;
+  }
+  block.was_retained = true;
+  block.retention_ids.push_back(retention_id);
+  retention.keys.push_back(key);
+  retention.unreadable_block_count += !block.is_readable;
+  retention.underreplicated_block_count += block.durable_domain_count < retention.policy.replication_factor;
+  refresh_block(key, block);
+}
+
+void BlockTable::assume_replica(BlockKey key, BlockEntry& block, WorkerId worker_id) {
+  if (context_.workers.find_worker(worker_id) == nullptr) return record_holder(block, worker_id.value);
+  const bool is_known = worker_blocks_[worker_id].keys.contains(key);
+  ReplicaEntry& replica = get_or_add_replica(key, block, worker_id);
+  if (replica.is_deleting || (is_known && block.is_complete(replica))) return;
+  replica = {.worker_id = worker_id, .size_bytes = block.size_bytes, .is_assumed = true};
+  *context_.workers.get_command(worker_id).add_probes() = to_block_id(key);
+}
+
+void BlockTable::release_retention(RetentionId retention_id) {
+  const auto node = retentions_.extract(retention_id);
+  LOCKSTEP_CHECK(!node.empty());
+  changed_retentions_.erase(retention_id);
+  for (const BlockKey key : node.mapped().keys) {
+    BlockEntry& block = blocks_.at(key);
+    std::erase(block.retention_ids, retention_id);
+    refresh_block(key, block);
+  }
+}
+
+bool BlockTable::is_readable(RetentionId retention_id) const {
+  return retentions_.at(retention_id).unreadable_block_count == 0;
+}
+
+bool BlockTable::is_durable(RetentionId retention_id) const {
+  return is_readable(retention_id) && retentions_.at(retention_id).underreplicated_block_count == 0;
+}
+
+std::string BlockTable::describe_unreadable_block(RetentionId retention_id) const {
+  for (const BlockKey key : retentions_.at(retention_id).keys) {
+    if (!blocks_.at(key).is_readable) return make_location_error(key).message();
+  }
+  return {};
+}
+
+wire::BlockCondition BlockTable::describe_condition(const proto::BlockRef& located_block) const {
+  const BlockKey key = to_block_key(located_block.id());
+  const BlockEntry* block = find_block(key);
+  wire::BlockCondition condition;
+  if (located_block.worker_ids().empty())
+    *condition.mutable_location_error() = to_proto(make_location_error(key));
+  condition.set_is_recomputable(block != nullptr && !block->retention_ids.empty() &&
+                                get_requirement(*block).policy.replication_factor == 0);
+  return condition;
+}
+
+Status BlockTable::make_location_error(BlockKey key) const {
+  const BlockEntry* block = find_block(key);
+  const std::vector<uint32_t> holder_ids = block ? block->last_holder_ids : std::vector<uint32_t>();
+  const auto has_returned = [&](uint32_t worker_id) {
+    const WorkerEntry* worker = context_.workers.find_worker({worker_id});
+    return worker != nullptr && worker->has_inventory;
+  };
+  // A new leader does not know all holders yet.
+  const bool is_lost = context_.uptime >= context_.options.repair_delay && !holder_ids.empty() &&
+                       std::ranges::all_of(holder_ids, has_returned);
+  return make_error(is_lost ? ErrorCode::kDataLoss : ErrorCode::kUnavailable,
+                    "block {} has no intact replica on a connected worker (last known workers: [{}])",
+                    format_block_key(key), fmt::join(holder_ids, ", "));
+}
+
+void BlockTable::fill_locations(proto::Manifest& manifest) const {
+  std::set<WorkerId> holder_ids;
+  for (proto::Part& part : *manifest.mutable_parts()) {
+    part.mutable_block()->clear_worker_ids();
+    const BlockEntry* block = find_block(to_block_key(part.block().id()));
+    if (block == nullptr) continue;
+    for (const bool selects_suspects : {false, true}) {
+      if (!part.block().worker_ids().empty()) break;
+      for (const ReplicaEntry& replica : block->replicas) {
+        if (replica.is_deleting || replica.size_bytes < part.block().size_bytes() ||
+            context_.workers.find_worker(replica.worker_id)->is_suspect != selects_suspects) {
+          continue;
+        }
+        part.mutable_block()->add_worker_ids(replica.worker_id.value);
+        holder_ids.insert(replica.worker_id);
+      }
+    }
+  }
+  manifest.clear_workers();
+  for (const WorkerId worker_id : holder_ids) {
+    *manifest.add_workers() = context_.workers.find_worker(worker_id)->address;
+  }
+}
+
+void BlockTable::set_open_segment(BlockKey key, bool is_open) {
+  BlockEntry& block = blocks_[key];
+  block.is_open_segment = is_open;
+  refresh_block(key, block);
+}
+
+void BlockTable::set_first_sequence_number(BlockKey key, uint64_t sequence_number) {
+  blocks_.at(key).first_sequence_number = sequence_number;
+}
+
+void BlockTable::begin_inventory(WorkerId worker_id) {
+  WorkerBlocks& worker = worker_blocks_[worker_id];
+  // The probes and deletions of the previous connection may have been lost.
+  for (const BlockKey key : to_vector(worker.keys)) {
+    ReplicaEntry& replica = get_or_add_replica(key, blocks_.at(key), worker_id);
+    replica.is_assumed = false;
+    if (replica.is_deleting) remove_replica(key, worker_id);
+  }
+  worker.unconfirmed_keys = worker.keys;
+}
+
+void BlockTable::apply_inventory_page(WorkerId worker_id, const wire::Inventory& page) {
+  WorkerBlocks& worker = worker_blocks_[worker_id];
+  for (const wire::Replica& replica : page.replicas()) {
+    worker.unconfirmed_keys.erase(to_block_key(replica.id()));
+    apply_replica(worker_id, replica, /*answers_probe=*/false);
+  }
+  if (page.has_more()) return;
+  for (const BlockKey key : std::exchange(worker.unconfirmed_keys, {})) remove_replica(key, worker_id);
+  changed_blocks_.insert(worker.keys.begin(), worker.keys.end());
+  context_.workers.complete_inventory(worker_id, page);
+}
+
+void BlockTable::apply_replica(WorkerId worker_id, const wire::Replica& replica, bool answers_probe) {
+  const BlockKey key = to_block_key(replica.id());
+  if (replica.state() == wire::REPLICA_STATE_ABSENT) return remove_replica(key, worker_id);
+  BlockEntry& block = blocks_[key];
+  ReplicaEntry& entry = get_or_add_replica(key, block, worker_id);
+  const bool is_short = replica.size_bytes() < block.size_bytes;
+  // The report of a replica's creation can arrive after the manifest that names the complete block.
+  if (entry.is_assumed && is_short && !answers_probe) return;
+  if (is_short) record_holder(block, worker_id.value);
+  entry.is_assumed = false;
+  entry.size_bytes = replica.size_bytes();
+  entry.is_durable = replica.state() == wire::REPLICA_STATE_DURABLE;
+  refresh_block(key, block);
+}
+
+void BlockTable::remove_worker(WorkerId worker_id) {
+  for (const BlockKey key : list_worker_blocks(worker_id)) remove_replica(key, worker_id);
+  worker_blocks_.erase(worker_id);
+}
+
+void BlockTable::delete_replica(BlockKey key, WorkerId worker_id) {
+  BlockEntry& block = blocks_.at(key);
+  if (std::exchange(get_or_add_replica(key, block, worker_id).is_deleting, true)) return;
+  *context_.workers.get_command(worker_id).add_deletions() = to_block_id(key);
+  refresh_block(key, block);
+}
+
+ReplicaEntry& BlockTable::get_or_add_replica(BlockKey key, BlockEntry& block, WorkerId worker_id) {
+  const auto replica = std::ranges::find(block.replicas, worker_id, &ReplicaEntry::worker_id);
+  if (replica != block.replicas.end()) return *replica;
+  worker_blocks_[worker_id].keys.insert(key);
+  return block.replicas.emplace_back(ReplicaEntry{.worker_id = worker_id});
+}
+
+void BlockTable::remove_replica(BlockKey key, WorkerId worker_id) {
+  if (worker_blocks_[worker_id].keys.erase(key) == 0) return;
+  BlockEntry& block = blocks_.at(key);
+  std::erase_if(block.replicas, [&](const ReplicaEntry& replica) { return replica.worker_id == worker_id; });
+  record_holder(block, worker_id.value);
+  refresh_block(key, block);
+}
+
+void BlockTable::refresh_block(BlockKey key, BlockEntry& block) {
+  changed_blocks_.insert(key);
+  if (block.replicas.empty() && block.retention_ids.empty() && !block.is_open_segment) {
+    blocks_.erase(key);
+    return;
+  }
+  bool is_readable = false;
+  std::set<std::string_view> durable_domains;
+  for (const ReplicaEntry& replica : block.replicas) {
+    if (!block.is_complete(replica)) continue;
+    is_readable = true;
+    if (!replica.is_durable) continue;
+    durable_domains.insert(context_.workers.find_worker(replica.worker_id)->address.failure_domain());
+  }
+  const bool was_readable = std::exchange(block.is_readable, is_readable);
+  const uint32_t previous_domain_count = std::exchange(block.durable_domain_count, durable_domains.size());
+  if (was_readable == is_readable && previous_domain_count == block.durable_domain_count) return;
+
+  for (const RetentionId retention_id : block.retention_ids) {
+    Retention& retention = retentions_.at(retention_id);
+    const uint32_t factor = retention.policy.replication_factor;
+    if (update_count(retention.unreadable_block_count, !was_readable, !is_readable)) {
+      changed_retentions_.insert(retention_id);
+    }
+    if (update_count(retention.underreplicated_block_count, previous_domain_count < factor,
+                     block.durable_domain_count < factor)) {
+      changed_retentions_.insert(retention_id);
+      retention.is_urgent = false;
+    }
+  }
+}
+
+const BlockEntry* BlockTable::find_block(BlockKey key) const { return find_value(blocks_, key); }
+
+BlockRequirement BlockTable::get_requirement(const BlockEntry& block) const {
+  BlockRequirement requirement;
+  for (const RetentionId retention_id : block.retention_ids) {
+    const Retention& retention = retentions_.at(retention_id);
+    const uint32_t factor = retention.policy.replication_factor;
+    if (factor > requirement.policy.replication_factor) requirement.policy = retention.policy;
+    requirement.is_urgent |= retention.is_urgent && block.durable_domain_count < factor;
+  }
+  return requirement;
+}
+
+std::vector<BlockKey> BlockTable::list_writer_blocks(uint64_t writer_id) const {
+  std::vector<BlockKey> keys;
+  for (auto entry = blocks_.lower_bound({writer_id, 0});
+       entry != blocks_.end() && entry->first.writer_id == writer_id; ++entry) {
+    keys.push_back(entry->first);
+  }
+  return keys;
+}
+
+std::vector<BlockKey> BlockTable::list_worker_blocks(WorkerId worker_id) const {
+  const WorkerBlocks* worker = find_value(worker_blocks_, worker_id);
+  return worker == nullptr ? std::vector<BlockKey>() : to_vector(worker->keys);
+}
+
+bool BlockTable::has_replicas(WorkerId worker_id) const {
+  const WorkerBlocks* worker = find_value(worker_blocks_, worker_id);
+  return worker != nullptr && !worker->keys.empty();
+}
+
+void BlockTable::add_metrics(std::map<std::string, double>& metrics) const {
+  double& replica_count = metrics["lockstep_storage_replicas"];
+  double& replica_bytes = metrics["lockstep_storage_replica_bytes"];
+  double& unreadable_count = metrics["lockstep_storage_unreadable_blocks"];
+  double& underreplicated_count = metrics["lockstep_storage_underreplicated_blocks"];
+  metrics["lockstep_storage_blocks"] = static_cast<double>(blocks_.size());
+  for (const auto& [key, block] : blocks_) {
+    replica_count += static_cast<double>(block.replicas.size());
+    for (const ReplicaEntry& replica : block.replicas)
+      replica_bytes += static_cast<double>(replica.size_bytes);
+    unreadable_count += !block.retention_ids.empty() && !block.is_readable;
+    underreplicated_count += block.durable_domain_count < get_requirement(block).policy.replication_factor;
+  }
+}
+
+}  // namespace lockstep::storage

@@ -1,0 +1,114 @@
+// The catalog's blocks: where their replicas are, and which manifests retain them.
+#pragma once
+
+#include <unordered_map>
+
+#include "storage/catalog/catalog_context.h"
+#include "storage/format/block_key.h"
+
+namespace lockstep::storage {
+
+/// A replica on a connected worker.
+struct ReplicaEntry {
+  WorkerId worker_id;
+  uint64_t size_bytes = 0;
+  bool is_durable = false;
+  bool is_assumed = false;   ///< A manifest names it, and the worker has not yet answered the probe.
+  bool is_deleting = false;  ///< Its deletion is ordered and not yet confirmed.
+};
+
+struct BlockEntry {
+  /// The size and checksum are known while the block is retained.
+  uint64_t size_bytes = 0;
+  uint32_t crc32c = 0;
+  uint64_t first_sequence_number = 0;  ///< Of a segment in recovery.
+  std::vector<ReplicaEntry> replicas;
+  std::vector<RetentionId> retention_ids;
+  std::vector<uint32_t> last_holder_ids;  ///< For error messages.
+  bool was_retained = false;
+  bool is_open_segment = false;
+  // Derived from `replicas`, and reflected in the counts of the block's retentions.
+  bool is_readable = false;
+  uint32_t durable_domain_count = 0;
+
+  bool is_complete(const ReplicaEntry& replica) const {
+    return !replica.is_deleting && replica.size_bytes >= size_bytes;
+  }
+};
+
+/// The strictest requirement among the retentions of one block.
+struct BlockRequirement {
+  ReplicationPolicy policy;
+  bool is_urgent = false;  ///< A new retention has not been durable yet, so its owner may be waiting.
+};
+
+/// StorageCatalog documents the functions that it forwards.
+class BlockTable {
+ public:
+  explicit BlockTable(CatalogContext& context) : context_(context) {}
+
+  RetentionId retain_manifest(const proto::Manifest& manifest, const ReplicationPolicy& policy);
+  RetentionId retain_block(const proto::BlockRef& block, const ReplicationPolicy& policy);
+  void release_retention(RetentionId retention_id);
+  bool is_readable(RetentionId retention_id) const;
+  bool is_durable(RetentionId retention_id) const;
+  std::string describe_unreadable_block(RetentionId retention_id) const;
+  void fill_locations(proto::Manifest& manifest) const;
+  /// `located_block` comes from fill_locations.
+  wire::BlockCondition describe_condition(const proto::BlockRef& located_block) const;
+
+  /// An open segment is protected from deletion, although it has no size yet.
+  void set_open_segment(BlockKey key, bool is_open);
+  void set_first_sequence_number(BlockKey key, uint64_t sequence_number);
+
+  /// The worker's known replicas remain until its new inventory is complete.
+  void begin_inventory(WorkerId worker_id);
+  void apply_inventory_page(WorkerId worker_id, const wire::Inventory& page);
+  void apply_replica(WorkerId worker_id, const wire::Replica& replica, bool answers_probe);
+  void remove_worker(WorkerId worker_id);
+  /// Orders the worker to delete its replica.
+  void delete_replica(BlockKey key, WorkerId worker_id);
+
+  const BlockEntry* find_block(BlockKey key) const;
+  BlockRequirement get_requirement(const BlockEntry& block) const;
+  std::vector<BlockKey> list_writer_blocks(uint64_t writer_id) const;
+  std::vector<BlockKey> list_worker_blocks(WorkerId worker_id) const;
+  bool has_replicas(WorkerId worker_id) const;
+  void add_metrics(std::map<std::string, double>& metrics) const;
+
+  /// Returns the blocks whose replicas or retentions have changed since the previous call.
+  std::set<BlockKey> take_changed_blocks() { return std::exchange(changed_blocks_, {}); }
+  std::set<RetentionId> take_changed_retentions() { return std::exchange(changed_retentions_, {}); }
+
+ private:
+  struct Retention {
+    ReplicationPolicy policy;
+    std::vector<BlockKey> keys;
+    int64_t unreadable_block_count = 0;
+    int64_t underreplicated_block_count = 0;
+    bool is_urgent = false;
+  };
+
+  struct WorkerBlocks {
+    std::set<BlockKey> keys;
+    std::set<BlockKey> unconfirmed_keys;  ///< Not yet listed by the inventory in progress.
+  };
+
+  Status make_location_error(BlockKey key) const;
+  void add_block(RetentionId retention_id, Retention& retention, const proto::BlockRef& reference);
+  void assume_replica(BlockKey key, BlockEntry& block, WorkerId worker_id);
+  ReplicaEntry& get_or_add_replica(BlockKey key, BlockEntry& block, WorkerId worker_id);
+  void remove_replica(BlockKey key, WorkerId worker_id);
+  /// Recomputes the derived state, and erases the block if nothing refers to it.
+  void refresh_block(BlockKey key, BlockEntry& block);
+
+  CatalogContext& context_;
+  std::map<BlockKey, BlockEntry> blocks_;
+  std::unordered_map<RetentionId, Retention> retentions_;
+  std::unordered_map<WorkerId, WorkerBlocks> worker_blocks_;
+  uint64_t last_retention_id_ = 0;
+  std::set<BlockKey> changed_blocks_;
+  std::set<RetentionId> changed_retentions_;
+};
+
+}  // namespace lockstep::storage

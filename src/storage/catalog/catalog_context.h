@@ -1,0 +1,30 @@
+// The state that all parts of the storage catalog share.
+#pragma once
+
+#include <random>
+
+#include "storage/catalog/metadata_log.h"
+#include "storage/catalog/storage_catalog.h"
+#include "storage/catalog/worker_table.h"
+
+namespace lockstep::storage {
+
+struct CatalogContext {
+  CatalogContext(const CatalogOptions& catalog_options, const MetadataSnapshot& snapshot)
+      : options(catalog_options), log(options.epoch, snapshot), random_engine(options.seed) {}
+
+  /// Returns a random nonzero identifier.
+  uint64_t generate_id() { return std::max<uint64_t>(random_engine(), 1); }
+
+  CatalogOptions options;
+  MetadataLog log;
+  std::mt19937_64 random_engine;
+  WorkerTable workers;
+  CatalogEffects effects;
+  /// The catalog's clock: the time since it was loaded, without the pauses of its own process.
+  Duration uptime{};
+  double unix_time_seconds = options.unix_time_seconds;
+  bool has_started = false;  ///< The owner has called advance_time, so it has restored its own records.
+};
+
+}  // namespace lockstep::storage

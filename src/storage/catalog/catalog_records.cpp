@@ -1,0 +1,60 @@
+#include "storage/catalog/catalog_records.h"
+
+#include "storage/catalog/storage_catalog.h"
+
+namespace lockstep::storage {
+namespace {
+
+constexpr uint32_t kRecordFormatVersion = 1;
+
+PutOperation make_put(std::string key, uint64_t dataset_id, wire::CatalogRecord& record) {
+  record.set_format_version(kRecordFormatVersion);
+  record.set_dataset_id(dataset_id);
+  return {std::move(key), record.SerializeAsString()};
+}
+
+}  // namespace
+
+std::string get_dataset_key_prefix(uint64_t dataset_id) {
+  return fmt::format("{}datasets/{:016x}/", kStorageKeyPrefix, dataset_id);
+}
+
+PutOperation make_dataset_put(uint64_t dataset_id, const wire::DatasetRecord& dataset) {
+  wire::CatalogRecord record;
+  *record.mutable_dataset() = dataset;
+  return make_put(get_dataset_key_prefix(dataset_id) + "dataset", dataset_id, record);
+}
+
+PutOperation make_parts_put(uint64_t dataset_id, uint64_t first_part_index, const wire::PartsRecord& parts) {
+  wire::CatalogRecord record;
+  *record.mutable_parts() = parts;
+  return make_put(fmt::format("{}parts/{:010}", get_dataset_key_prefix(dataset_id), first_part_index),
+                  dataset_id, record);
+}
+
+PutOperation make_writer_put(uint64_t dataset_id, const wire::WriterRecord& writer) {
+  wire::CatalogRecord record;
+  *record.mutable_writer() = writer;
+  return make_put(fmt::format("{}writers/{}", get_dataset_key_prefix(dataset_id), writer.index()), dataset_id,
+                  record);
+}
+
+PutOperation make_draining_put(uint32_t worker_id) {
+  wire::CatalogRecord record;
+  record.set_draining_worker_id(worker_id);
+  return make_put(fmt::format("{}draining/{}", kStorageKeyPrefix, worker_id), 0, record);
+}
+
+Result<wire::CatalogRecord> parse_catalog_record(const MetadataEntry& entry) {
+  wire::CatalogRecord record;
+  if (!record.ParseFromString(entry.value)) {
+    return make_error(ErrorCode::kDataLoss, "metadata key {} has a malformed value", entry.key);
+  }
+  if (record.format_version() != kRecordFormatVersion) {
+    return make_error(ErrorCode::kFailedPrecondition, "metadata key {} has format version {}, expected {}",
+                      entry.key, record.format_version(), kRecordFormatVersion);
+  }
+  return record;
+}
+
+}  // namespace lockstep::storage

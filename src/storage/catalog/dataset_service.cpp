@@ -1,0 +1,216 @@
+#include "storage/catalog/dataset_service.h"
+
+#include "storage/catalog/catalog_records.h"
+#include "storage/format/containers.h"
+
+namespace lockstep::storage {
+namespace {
+
+using Request = wire::CatalogRequest;
+
+constexpr size_t kMaximumStreamOptionsSizeBytes = 4096;
+constexpr double kMaximumIdleTimeoutSeconds = 365.0 * 24 * 3600;
+/// One part must fit into a metadata transaction.
+constexpr size_t kMaximumPartSizeBytes = 1'000'000;
+
+Status make_missing_dataset_error(std::string_view name) {
+  return make_error(ErrorCode::kNotFound, "dataset '{}' does not exist", name);
+}
+
+Status check_part_sizes(const proto::Manifest& manifest) {
+  for (const proto::Part& part : manifest.parts()) {
+    if (part.ByteSizeLong() <= kMaximumPartSizeBytes) continue;
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the manifest entry of a block with {} partitions exceeds the limit of {} bytes",
+                      part.section_keys_size(), kMaximumPartSizeBytes);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<wire::CatalogResponse> to_response(const Status& status) {
+  if (!status.ok()) return status;
+  return wire::CatalogResponse();
+}
+
+void DatasetService::restore_records(const std::vector<wire::CatalogRecord>& records) {
+  DatasetEntry* dataset = nullptr;
+  std::set<uint64_t> incomplete_dataset_ids;
+  for (const wire::CatalogRecord& record : records) {
+    if (record.has_dataset()) {
+      dataset = &datasets_.restore_dataset(record.dataset_id(), record.dataset());
+      if (dataset->record.state() == wire::DATASET_STATE_SEALED) continue;
+      open_streams_.try_emplace(dataset->id, context_, blocks_, datasets_, *dataset);
+    } else if (dataset == nullptr || dataset->id != record.dataset_id()) {
+      incomplete_dataset_ids.insert(record.dataset_id());
+    } else if (record.has_parts()) {
+      datasets_.restore_parts(*dataset, record.parts());
+    } else if (OpenStream* stream = find_value(open_streams_, dataset->id)) {
+      stream->restore_writer(record.writer());
+    }
+  }
+  // The previous leader failed while it was saving these.
+  for (const uint64_t dataset_id : incomplete_dataset_ids) {
+    context_.log.submit_mutation(
+        {.deletes = {{.key = get_dataset_key_prefix(dataset_id), .is_prefix = true}}});
+  }
+}
+
+void DatasetService::handle_request(const StorageCaller& caller, const Request& request, Responder respond) {
+  const std::string& name = request.dataset_name();
+  if (request.has_create_stream()) return respond(to_response(create_stream(caller, request)));
+  wire::CatalogResponse response;
+  if (request.has_list_datasets()) {
+    for (const DatasetEntry* entry : datasets_.list_entries(name)) {
+      *response.add_datasets() = summarize_dataset(*entry);
+    }
+    return respond(std::move(response));
+  }
+
+  DatasetEntry* dataset = datasets_.find_entry(name);
+  if (dataset == nullptr || (request.dataset_id() != 0 && request.dataset_id() != dataset->id)) {
+    return respond(make_missing_dataset_error(name));
+  }
+  if (request.has_open_dataset()) return open_dataset(name, std::move(respond));
+  if (request.has_get_dataset()) {
+    *response.add_datasets() = summarize_dataset(*dataset);
+    return respond(std::move(response));
+  }
+
+  if (caller.user != dataset->record.user() && !caller.is_administrator) {
+    return respond(make_error(ErrorCode::kPermissionDenied, "dataset '{}' belongs to user '{}', not to '{}'",
+                              name, dataset->record.user(), caller.user));
+  }
+  if (!request.has_delete_dataset()) return handle_stream_request(*dataset, request, std::move(respond));
+  respond(to_response(delete_dataset(*dataset)));
+}
+
+void DatasetService::handle_stream_request(DatasetEntry& dataset, const Request& request, Responder respond) {
+  const std::string& name = dataset.record.name();
+  if (!dataset.record.is_stream()) {
+    return respond(make_error(ErrorCode::kInvalidArgument, "'{}' is a saved dataset, not a stream", name));
+  }
+  if (request.has_set_attribute()) {
+    return respond(to_response(datasets_.set_attribute(dataset, request.set_attribute())));
+  }
+  OpenStream* stream = find_value(open_streams_, dataset.id);
+  if (stream == nullptr) {
+    return respond(to_response(request.has_seal_stream() ? Status() : make_sealed_stream_error(name)));
+  }
+  switch (request.request_case()) {
+    case Request::kUpdateWriter:
+      return respond(stream->update_writer(request.update_writer()));
+    case Request::kOpenWriter:
+      stream->open_writer(request.open_writer(), std::move(respond));
+      return advance_stream(dataset.id);
+    case Request::kSealStream:
+      stream->seal_stream(std::move(respond));
+      return advance_stream(dataset.id);
+    default:
+      return respond(make_error(ErrorCode::kInvalidArgument, "the storage request has an unknown type"));
+  }
+}
+
+Status DatasetService::create_stream(const StorageCaller& caller, const Request& request) {
+  const wire::CreateStream& options = request.create_stream();
+  if (!(options.idle_timeout_seconds() >= 0 &&
+        options.idle_timeout_seconds() <= kMaximumIdleTimeoutSeconds)) {
+    return make_error(ErrorCode::kInvalidArgument, "idle_timeout is {} s, but must be between 0 and {} s",
+                      options.idle_timeout_seconds(), kMaximumIdleTimeoutSeconds);
+  }
+  if (options.ByteSizeLong() > kMaximumStreamOptionsSizeBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "required_labels exceed the limit of {} bytes",
+                      kMaximumStreamOptionsSizeBytes);
+  }
+  const DatasetEntry* existing = datasets_.find_entry(request.dataset_name());
+  if (existing != nullptr && existing->record.is_stream() && existing->record.user() == caller.user)
+    return {};
+  LOCKSTEP_RETURN_IF_ERROR(datasets_.check_new_name(request.dataset_name()));
+
+  wire::DatasetRecord record;
+  record.set_name(request.dataset_name());
+  record.set_user(caller.user);
+  record.set_is_stream(true);
+  *record.mutable_required_labels() = options.required_labels();
+  record.set_idle_timeout_seconds(options.idle_timeout_seconds());
+  DatasetEntry& dataset = datasets_.create_dataset(std::move(record));
+  open_streams_.try_emplace(dataset.id, context_, blocks_, datasets_, dataset);
+  return {};
+}
+
+void DatasetService::save_dataset(wire::DatasetRecord record, const proto::Manifest& manifest) {
+  CatalogEffects::SaveResult result{.source_id = record.source_id()};
+  const DatasetEntry* existing = datasets_.find_entry(record.name());
+  if (existing == nullptr || existing->record.is_stream() ||
+      existing->record.source_id() != result.source_id) {
+    result.status = datasets_.check_new_name(record.name());
+    if (result.status.ok()) result.status = check_part_sizes(manifest);
+    record.set_state(wire::DATASET_STATE_SEALED);
+    if (result.status.ok()) datasets_.create_dataset(std::move(record), manifest);
+  }
+  context_.log.submit_barrier([this, result] { context_.effects.save_results.push_back(result); });
+}
+
+void DatasetService::open_dataset(const std::string& name, Responder respond) {
+  // After the barrier, the view includes everything that preceded the request.
+  context_.log.submit_barrier([this, name, respond = std::move(respond)] {
+    const DatasetView* view = datasets_.find_view(name);
+    if (view == nullptr) return respond(make_missing_dataset_error(name));
+    if (!view->error.ok()) return respond(view->error);
+    wire::CatalogResponse response;
+    blocks_.fill_locations(*response.mutable_manifest() = view->manifest);
+    collector_.lease_manifest(response.manifest());
+    respond(std::move(response));
+  });
+}
+
+void DatasetService::set_dataset_pinned(const std::string& name, JobId job_id, bool is_pinned) {
+  if (is_pinned) {
+    pins_.emplace(name, job_id);
+  } else {
+    pins_.erase({name, job_id});
+  }
+}
+
+Status DatasetService::delete_dataset(DatasetEntry& dataset) {
+  const auto pin = pins_.lower_bound({dataset.record.name(), {}});
+  if (pin != pins_.end() && pin->first == dataset.record.name() &&
+      dataset.record.state() == wire::DATASET_STATE_SEALED) {
+    return make_error(ErrorCode::kFailedPrecondition, "dataset '{}' cannot be deleted until job {} has ended",
+                      pin->first, pin->second);
+  }
+  const Status error = make_missing_dataset_error(dataset.record.name());
+  const auto stream = open_streams_.extract(dataset.id);
+  recovering_stream_ids_.erase(dataset.id);
+  datasets_.delete_dataset(dataset);
+  if (stream) stream.mapped().abandon_stream(error);
+  return {};
+}
+
+void DatasetService::handle_fenced_segment(WorkerId worker_id, const wire::FencedSegment& answer) {
+  if (OpenStream* stream = find_value(open_streams_, answer.id().writer_id())) {
+    stream->handle_fenced_segment(worker_id, answer);
+  }
+}
+
+void DatasetService::advance_all_streams() {
+  for (auto entry = open_streams_.begin(); entry != open_streams_.end();) advance_stream((entry++)->first);
+}
+
+void DatasetService::advance_recovering_streams() {
+  for (const uint64_t dataset_id : to_vector(recovering_stream_ids_)) advance_stream(dataset_id);
+}
+
+void DatasetService::advance_stream(uint64_t dataset_id) {
+  OpenStream& stream = open_streams_.at(dataset_id);
+  stream.advance_stream();
+  if (stream.has_recovery()) {
+    recovering_stream_ids_.insert(dataset_id);
+  } else {
+    recovering_stream_ids_.erase(dataset_id);
+  }
+  if (stream.is_sealed()) open_streams_.erase(dataset_id);
+}
+
+}  // namespace lockstep::storage

@@ -1,0 +1,45 @@
+// Executes the requests that concern datasets and streams, and checks their ownership.
+#pragma once
+
+#include "storage/catalog/garbage_collector.h"
+#include "storage/catalog/open_stream.h"
+
+namespace lockstep::storage {
+
+class DatasetService {
+ public:
+  DatasetService(CatalogContext& context, BlockTable& blocks, GarbageCollector& collector)
+      : context_(context), blocks_(blocks), collector_(collector), datasets_(context, blocks) {}
+
+  /// `records` are those of all datasets, in key order.
+  void restore_records(const std::vector<wire::CatalogRecord>& records);
+  const DatasetTable& get_table() const { return datasets_; }
+
+  void handle_request(const StorageCaller& caller, const wire::CatalogRequest& request, Responder respond);
+  void save_dataset(wire::DatasetRecord record, const proto::Manifest& manifest);
+  void set_dataset_pinned(const std::string& name, JobId job_id, bool is_pinned);
+  void handle_fenced_segment(WorkerId worker_id, const wire::FencedSegment& answer);
+  void advance_all_streams();
+  /// Advances only the streams that wait for workers' reports.
+  void advance_recovering_streams();
+
+ private:
+  void handle_stream_request(DatasetEntry& dataset, const wire::CatalogRequest& request, Responder respond);
+  Status create_stream(const StorageCaller& caller, const wire::CatalogRequest& request);
+  void open_dataset(const std::string& name, Responder respond);
+  Status delete_dataset(DatasetEntry& dataset);
+  void advance_stream(uint64_t dataset_id);
+
+  CatalogContext& context_;
+  BlockTable& blocks_;
+  GarbageCollector& collector_;
+  DatasetTable datasets_;
+  std::map<uint64_t, OpenStream> open_streams_;
+  std::set<uint64_t> recovering_stream_ids_;
+  std::set<std::pair<std::string, JobId>> pins_;
+};
+
+/// Returns an empty response, or the error.
+Result<wire::CatalogResponse> to_response(const Status& status);
+
+}  // namespace lockstep::storage

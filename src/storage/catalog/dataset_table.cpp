@@ -1,0 +1,184 @@
+#include "storage/catalog/dataset_table.h"
+
+#include "common/error_message.h"
+#include "storage/catalog/catalog_records.h"
+#include "storage/format/containers.h"
+
+namespace lockstep::storage {
+namespace {
+
+constexpr size_t kMaximumNameSizeBytes = 255;
+constexpr size_t kMaximumDatasetCount = 100'000;
+constexpr size_t kMaximumAttributesSizeBytes = size_t{256} << 10;
+constexpr size_t kPartsRecordSizeBytes = size_t{256} << 10;
+
+}  // namespace
+
+DatasetEntry& DatasetTable::restore_dataset(uint64_t dataset_id, const wire::DatasetRecord& record) {
+  publish_record(dataset_id, record);
+  return entries_[record.name()] = {.id = dataset_id, .record = record};
+}
+
+void DatasetTable::restore_parts(DatasetEntry& dataset, const wire::PartsRecord& parts) {
+  retain_parts(dataset, parts);
+  publish_parts(dataset.record.name(), parts.parts());
+}
+
+DatasetEntry* DatasetTable::find_entry(std::string_view name) { return find_value(entries_, name); }
+
+const DatasetView* DatasetTable::find_view(std::string_view name) const { return find_value(views_, name); }
+
+std::vector<const DatasetEntry*> DatasetTable::list_entries(std::string_view name_prefix) const {
+  std::vector<const DatasetEntry*> datasets;
+  for (auto entry = entries_.lower_bound(name_prefix);
+       entry != entries_.end() && entry->first.starts_with(name_prefix); ++entry) {
+    datasets.push_back(&entry->second);
+  }
+  return datasets;
+}
+
+Status DatasetTable::check_new_name(std::string_view name) const {
+  if (name.empty() || name.size() > kMaximumNameSizeBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "a dataset name must have 1 to {} bytes, but has {}",
+                      kMaximumNameSizeBytes, name.size());
+  }
+  if (std::ranges::any_of(name, [](unsigned char byte) { return std::iscntrl(byte) != 0; })) {
+    return make_error(ErrorCode::kInvalidArgument, "a dataset name must not contain control characters");
+  }
+  if (entries_.contains(name))
+    return make_error(ErrorCode::kAlreadyExists, "dataset '{}' already exists", name);
+  if (entries_.size() >= kMaximumDatasetCount) {
+    return make_error(ErrorCode::kResourceExhausted, "the cluster has reached the limit of {} datasets",
+                      kMaximumDatasetCount);
+  }
+  return {};
+}
+
+ReplicationPolicy DatasetTable::get_policy(const DatasetEntry& dataset) const {
+  const CatalogOptions& options = context_.options;
+  return {dataset.record.is_stream() ? options.stream_replication_factor : options.replication_factor,
+          to_vector(dataset.record.required_labels())};
+}
+
+DatasetEntry& DatasetTable::create_dataset(wire::DatasetRecord record, const proto::Manifest& manifest) {
+  record.set_creation_time(context_.unix_time_seconds);
+  record.set_partition_count(manifest.partition_count());
+  DatasetEntry& dataset = entries_[record.name()] = {.id = context_.generate_id(), .record = record};
+
+  // The parts may need several transactions. The record comes last and makes them visible.
+  wire::PartsRecord parts;
+  size_t size_bytes = 0;
+  for (int index = 0; index < manifest.parts_size(); ++index) {
+    size_bytes += (*parts.add_parts() = manifest.parts(index)).ByteSizeLong();
+    const bool is_last = index + 1 == manifest.parts_size();
+    if (!is_last && size_bytes + manifest.parts(index + 1).ByteSizeLong() <= kPartsRecordSizeBytes) continue;
+    context_.log.submit_mutation({.puts = {make_parts_put(dataset.id, dataset.part_count, parts)}});
+    retain_parts(dataset, std::exchange(parts, {}));
+    size_bytes = 0;
+  }
+  context_.log.submit_mutation({.puts = {make_dataset_put(dataset.id, record)}},
+                               [this, dataset_id = dataset.id, record, manifest] {
+                                 publish_record(dataset_id, record);
+                                 publish_parts(record.name(), manifest.parts());
+                               });
+  return dataset;
+}
+
+void DatasetTable::delete_dataset(DatasetEntry& dataset) {
+  const std::string name = dataset.record.name();
+  context_.log.submit_mutation({.deletes = {{.key = get_dataset_key_prefix(dataset.id), .is_prefix = true}}},
+                               [this, name, retention_ids = std::move(dataset.retention_ids)] {
+                                 for (const RetentionId id : retention_ids) blocks_.release_retention(id);
+                                 views_.erase(name);
+                                 context_.effects.changed_datasets.push_back(name);
+                               });
+  entries_.erase(name);
+}
+
+Status DatasetTable::set_attribute(DatasetEntry& dataset, const wire::Attribute& attribute) {
+  size_t size_bytes = attribute.ByteSizeLong();
+  wire::Attribute* previous = nullptr;
+  for (wire::Attribute& existing : *dataset.record.mutable_attributes()) {
+    if (existing.key() == attribute.key()) {
+      previous = &existing;
+    } else {
+      size_bytes += existing.ByteSizeLong();
+    }
+  }
+  if (size_bytes > kMaximumAttributesSizeBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the attributes of stream '{}' would have {} bytes; the limit is {} bytes",
+                      dataset.record.name(), size_bytes, kMaximumAttributesSizeBytes);
+  }
+  *(previous != nullptr ? previous : dataset.record.add_attributes()) = attribute;
+  store_record(dataset);
+  return {};
+}
+
+void DatasetTable::set_wait_reason(const DatasetEntry& dataset, const std::string& wait_reason) {
+  DatasetView* view = find_value(views_, dataset.record.name());
+  if (view == nullptr || std::exchange(view->wait_reason, wait_reason) == wait_reason) return;
+  context_.effects.changed_datasets.push_back(dataset.record.name());
+}
+
+void DatasetTable::store_record(const DatasetEntry& dataset) {
+  context_.log.submit_mutation(
+      {.puts = {make_dataset_put(dataset.id, dataset.record)}},
+      [this, dataset_id = dataset.id, record = dataset.record] { publish_record(dataset_id, record); });
+}
+
+void DatasetTable::append_parts(DatasetEntry& dataset, wire::PartsRecord parts, Mutation mutation) {
+  if (parts.parts().empty()) return context_.log.submit_mutation(std::move(mutation));
+  mutation.puts.push_back(make_parts_put(dataset.id, dataset.part_count, parts));
+  retain_parts(dataset, parts);
+  context_.log.submit_mutation(
+      std::move(mutation),
+      [this, name = dataset.record.name(), parts = std::move(parts)] { publish_parts(name, parts.parts()); });
+}
+
+void DatasetTable::retain_parts(DatasetEntry& dataset, const wire::PartsRecord& parts) {
+  proto::Manifest manifest;
+  for (const proto::Part& part : parts.parts()) {
+    *manifest.add_parts()->mutable_block() = part.block();
+    ++dataset.part_count;
+    dataset.size_bytes += part.block().size_bytes();
+    for (const uint64_t record_count : part.section_record_counts()) dataset.record_count += record_count;
+    dataset.record_count -= part.duplicate_record_count();
+  }
+  dataset.retention_ids.push_back(blocks_.retain_manifest(manifest, get_policy(dataset)));
+}
+
+void DatasetTable::publish_record(uint64_t dataset_id, const wire::DatasetRecord& record) {
+  DatasetView& view = views_[record.name()];
+  view.dataset_id = dataset_id;
+  view.source_id = record.source_id();
+  view.is_stream = record.is_stream();
+  view.is_sealed = record.state() == wire::DATASET_STATE_SEALED;
+  view.error = to_status(record.error());
+  if (!view.is_stream) view.manifest.set_partition_count(record.partition_count());
+  context_.effects.changed_datasets.push_back(record.name());
+}
+
+void DatasetTable::publish_parts(const std::string& name,
+                                 const google::protobuf::RepeatedPtrField<proto::Part>& parts) {
+  DatasetView& view = views_.at(name);
+  view.manifest.mutable_parts()->MergeFrom(parts);
+  if (view.is_stream) view.manifest.set_partition_count(view.manifest.parts_size());
+  context_.effects.changed_datasets.push_back(name);
+}
+
+wire::DatasetSummary summarize_dataset(const DatasetEntry& dataset) {
+  wire::DatasetSummary summary;
+  summary.set_name(dataset.record.name());
+  summary.set_user(dataset.record.user());
+  summary.set_dataset_id(dataset.id);
+  summary.set_is_stream(dataset.record.is_stream());
+  summary.set_is_sealed(dataset.record.state() == wire::DATASET_STATE_SEALED);
+  summary.set_record_count(dataset.record_count);
+  summary.set_size_bytes(dataset.size_bytes);
+  summary.set_creation_time(dataset.record.creation_time());
+  *summary.mutable_attributes() = dataset.record.attributes();
+  return summary;
+}
+
+}  // namespace lockstep::storage

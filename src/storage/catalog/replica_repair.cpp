@@ -1,0 +1,174 @@
+#include "storage/catalog/replica_repair.h"
+
+#include "storage/format/containers.h"
+
+namespace lockstep::storage {
+namespace {
+
+/// Urgent copies may exceed it. Each worker also limits the rate of its copies.
+constexpr size_t kMaximumConcurrentCopyCount = 256;
+constexpr Duration kRetryInterval = std::chrono::seconds(1);
+
+}  // namespace
+
+std::vector<const WorkerEntry*> ReplicaRepair::find_keepers(const BlockEntry& block, uint32_t factor) const {
+  std::vector<const WorkerEntry*> keepers;
+  std::set<std::string_view> domains;
+  for (const ReplicaEntry& replica : block.replicas) {
+    const WorkerEntry* worker = context_.workers.find_worker(replica.worker_id);
+    if (keepers.size() < factor && block.is_complete(replica) && replica.is_durable &&
+        !context_.workers.is_draining(replica.worker_id) &&
+        domains.insert(worker->address.failure_domain()).second) {
+      keepers.push_back(worker);
+    }
+  }
+  return keepers;
+}
+
+void ReplicaRepair::examine_block(BlockKey key) {
+  const BlockEntry* block = blocks_.find_block(key);
+  const BlockRequirement requirement = block ? blocks_.get_requirement(*block) : BlockRequirement();
+  const uint32_t factor = requirement.policy.replication_factor;
+  if (factor == 0) return forget_repair(key);
+
+  const std::vector<const WorkerEntry*> keepers = find_keepers(*block, factor);
+  if (keepers.size() < factor) {
+    const Repair& repair = repairs_[key];
+    if (requirement.is_urgent && !repair.is_backing_off) return start_copies(key, *block);
+    // A new leader waits for the inventories of the other holders.
+    const Duration earliest_time = requirement.is_urgent ? Duration() : context_.options.repair_delay;
+    return schedule_repair(key, std::max(repair.due_time, earliest_time));
+  }
+  forget_repair(key);
+  // The next leader may recover an open segment again, and then relies on its original replicas.
+  if (block->is_open_segment) return;
+  // A worker that has registered again may have lost its replica.
+  if (!std::ranges::all_of(keepers, &WorkerEntry::has_inventory)) return;
+  for (const ReplicaEntry& replica : block->replicas) {
+    if (std::ranges::find(keepers, replica.worker_id, &WorkerEntry::get_id) == keepers.end()) {
+      blocks_.delete_replica(key, replica.worker_id);
+    }
+  }
+}
+
+void ReplicaRepair::start_due_copies() {
+  while (!schedule_.empty() && schedule_.begin()->first <= context_.uptime &&
+         copies_in_flight_.size() < kMaximumConcurrentCopyCount) {
+    const BlockKey key = schedule_.begin()->second;
+    repairs_.at(key).is_backing_off = false;
+    start_copies(key, *blocks_.find_block(key));
+  }
+}
+
+std::vector<const WorkerEntry*> ReplicaRepair::select_copy_targets(BlockKey key, const BlockEntry& block,
+                                                                   const ReplicationPolicy& policy) {
+  WorkerTable& workers = context_.workers;
+  const std::vector<uint32_t>& failed_worker_ids = repairs_.at(key).failed_worker_ids;
+  // The domains that have a durable replica, or are about to report one.
+  std::set<std::string> domains;
+  for (auto copy = copies_in_flight_.lower_bound({key, {}});
+       copy != copies_in_flight_.end() && copy->first == key; ++copy) {
+    domains.insert(workers.find_worker(copy->second)->address.failure_domain());
+  }
+  std::vector<const WorkerEntry*> unsynced_holders;
+  for (const ReplicaEntry& replica : block.replicas) {
+    if (!block.is_complete(replica) || workers.is_draining(replica.worker_id)) continue;
+    const WorkerEntry* holder = workers.find_worker(replica.worker_id);
+    if (replica.is_durable || replica.is_assumed || !holder->has_inventory) {
+      domains.insert(holder->address.failure_domain());
+    } else if (!contains_value(failed_worker_ids, replica.worker_id.value)) {
+      unsynced_holders.push_back(holder);
+    }
+  }
+
+  std::vector<const WorkerEntry*> targets;
+  for (const WorkerEntry* holder : unsynced_holders) {
+    if (domains.size() < policy.replication_factor &&
+        domains.insert(holder->address.failure_domain()).second) {
+      targets.push_back(holder);
+    }
+  }
+  if (domains.size() >= policy.replication_factor) return targets;
+  const size_t missing_count = policy.replication_factor - domains.size();
+  std::ranges::copy(workers.select_targets({.count = missing_count,
+                                            .required_labels = policy.required_labels,
+                                            .excluded_domains = std::move(domains),
+                                            .avoided_worker_ids = failed_worker_ids}),
+                    std::back_inserter(targets));
+  return targets;
+}
+
+void ReplicaRepair::start_copies(BlockKey key, const BlockEntry& block) {
+  // The report of a replica causes the next examination.
+  if (!block.is_readable) return forget_repair(key);
+  // No event announces a new eligible target, so the block stays scheduled until it is repaired.
+  schedule_repair(key, context_.uptime + kRetryInterval);
+
+  const BlockRequirement requirement = blocks_.get_requirement(block);
+  for (const WorkerEntry* target : select_copy_targets(key, block, requirement.policy)) {
+    copies_in_flight_.emplace(key, target->get_id());
+    wire::CopyBlock& copy = *context_.workers.get_command(target->get_id()).add_copies();
+    *copy.mutable_block()->mutable_id() = to_block_id(key);
+    copy.mutable_block()->set_size_bytes(block.size_bytes);
+    copy.mutable_block()->set_crc32c(block.crc32c);
+    copy.set_is_urgent(requirement.is_urgent);
+    copy.set_first_sequence_number(block.first_sequence_number);
+    for (const ReplicaEntry& replica : block.replicas) {
+      if (!block.is_complete(replica) || replica.worker_id == target->get_id()) continue;
+      *copy.add_sources() = context_.workers.find_worker(replica.worker_id)->address;
+    }
+  }
+}
+
+void ReplicaRepair::handle_copy_result(WorkerId worker_id, const wire::CopyResult& result) {
+  const BlockKey key = to_block_key(result.id());
+  if (copies_in_flight_.erase({key, worker_id}) == 0) return;
+  const bool has_failed = result.error().code() != 0;
+  ++(has_failed ? failed_copy_count_ : completed_copy_count_);
+  Repair* repair = find_value(repairs_, key);
+  if (!has_failed || repair == nullptr) return;
+  if (!contains_value(repair->failed_worker_ids, worker_id.value)) {
+    repair->failed_worker_ids.push_back(worker_id.value);
+  }
+  repair->is_backing_off = true;
+  schedule_repair(key, context_.uptime + kRetryInterval);
+}
+
+void ReplicaRepair::cancel_copies(WorkerId worker_id) {
+  std::erase_if(copies_in_flight_, [&](const auto& copy) { return copy.second == worker_id; });
+}
+
+void ReplicaRepair::delay_repairs(WorkerId worker_id) {
+  for (const BlockKey key : blocks_.list_worker_blocks(worker_id)) {
+    // A block that had already lost a replica keeps its earlier time.
+    if (repairs_.contains(key)) continue;
+    schedule_repair(key, context_.uptime + context_.options.repair_delay);
+    repairs_.at(key).awaited_worker_id = worker_id;
+    awaited_worker_ids_.insert(worker_id);
+  }
+}
+
+void ReplicaRepair::resume_repairs(WorkerId worker_id) {
+  if (awaited_worker_ids_.erase(worker_id) == 0) return;
+  const Duration due_time = std::max(context_.uptime, context_.options.repair_delay);
+  for (const auto& [key, repair] : repairs_) {
+    if (repair.awaited_worker_id == worker_id) schedule_repair(key, std::min(repair.due_time, due_time));
+  }
+}
+
+void ReplicaRepair::schedule_repair(BlockKey key, Duration due_time) {
+  schedule_.erase({std::exchange(repairs_[key].due_time, due_time), key});
+  schedule_.emplace(due_time, key);
+}
+
+void ReplicaRepair::forget_repair(BlockKey key) {
+  if (const auto node = repairs_.extract(key)) schedule_.erase({node.mapped().due_time, key});
+}
+
+void ReplicaRepair::add_metrics(std::map<std::string, double>& metrics) const {
+  metrics["lockstep_storage_copies_in_flight"] = static_cast<double>(copies_in_flight_.size());
+  metrics["lockstep_storage_copies_total"] = static_cast<double>(completed_copy_count_);
+  metrics["lockstep_storage_copy_failures_total"] = static_cast<double>(failed_copy_count_);
+}
+
+}  // namespace lockstep::storage

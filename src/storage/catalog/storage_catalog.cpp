@@ -1,0 +1,282 @@
+#include "storage/catalog/storage_catalog.h"
+
+#include "common/error_message.h"
+#include "storage/catalog/catalog_records.h"
+#include "storage/catalog/dataset_service.h"
+#include "storage/catalog/replica_repair.h"
+#include "storage/format/containers.h"
+
+namespace lockstep::storage {
+namespace {
+
+/// A longer interval between two calls of advance_time is a pause of this process.
+constexpr Duration kMaximumTimeStep = std::chrono::seconds(1);
+/// A TargetList has this many workers beyond the replication factor, to replace targets that fail.
+constexpr size_t kSpareTargetCount = 3;
+/// Below the frame limit of client connections.
+constexpr size_t kMaximumResponseSizeBytes = size_t{60} << 20;
+
+class Catalog final : public StorageCatalog {
+ public:
+  Catalog(const CatalogOptions& options, const MetadataSnapshot& snapshot, TimePoint now)
+      : context_(options, snapshot), last_time_(now) {}
+
+  Status restore_snapshot(const MetadataSnapshot& snapshot) {
+    std::vector<wire::CatalogRecord> dataset_records;
+    for (const MetadataEntry& entry : snapshot.entries) {
+      if (!entry.key.starts_with(kStorageKeyPrefix) || entry.key == kSequenceKey) continue;
+      LOCKSTEP_ASSIGN_OR_RETURN(wire::CatalogRecord record, parse_catalog_record(entry));
+      if (record.has_draining_worker_id()) {
+        context_.workers.set_draining({record.draining_worker_id()}, true);
+      } else {
+        dataset_records.push_back(std::move(record));
+      }
+    }
+    datasets_.restore_records(dataset_records);
+    context_.effects.changed_datasets.clear();
+    return {};
+  }
+
+  void advance_time(TimePoint now) override {
+    const Duration elapsed = now - std::exchange(last_time_, now);
+    context_.uptime += std::min(elapsed, kMaximumTimeStep);
+    context_.unix_time_seconds += to_seconds(elapsed);
+    context_.has_started = true;
+    context_.log.allow_retry();
+    datasets_.advance_all_streams();
+    examine_changed_blocks();
+    collector_.collect_garbage();
+  }
+
+  CatalogEffects take_effects() override {
+    examine_changed_blocks();
+    repair_.start_due_copies();
+    CatalogEffects effects = std::exchange(context_.effects, {});
+    effects.transaction = context_.log.poll_transaction();
+    for (const auto& [worker_id, body] : context_.workers.take_commands()) {
+      effects.commands.push_back({.worker_id = worker_id});
+      effects.commands.back().command.set_body(body.SerializeAsString());
+    }
+    for (const RetentionId retention_id : blocks_.take_changed_retentions()) {
+      if (owner_retention_ids_.contains(retention_id)) effects.changed_retentions.push_back(retention_id);
+    }
+    std::vector<std::string>& names = effects.changed_datasets;
+    std::ranges::sort(names);
+    names.erase(std::unique(names.begin(), names.end()), names.end());
+    return effects;
+  }
+
+  void handle_transaction_result(const TransactionResult& result) override {
+    context_.log.handle_result(result);
+  }
+
+  Revision get_last_write_revision() const override { return context_.log.get_last_write_revision(); }
+
+  void handle_request(const StorageCaller& caller, const proto::StorageRequest& envelope) override {
+    wire::CatalogRequest request;
+    if (!request.ParseFromString(envelope.body())) {
+      return send_response(caller,
+                           make_error(ErrorCode::kInvalidArgument, "the storage request is malformed"));
+    }
+    if (request.has_leases()) {
+      return send_response(caller,
+                           to_response(collector_.renew_session(caller.session_id, request.leases())));
+    }
+    if (request.has_lookup()) {
+      wire::CatalogResponse response;
+      *response.mutable_lookup_result() = answer_lookup(request.lookup(), std::nullopt);
+      return send_response(caller, std::move(response));
+    }
+    Responder respond = [this, caller](Result<wire::CatalogResponse> response) {
+      context_.log.submit_barrier(
+          [this, caller, response = std::move(response)] { send_response(caller, response); });
+    };
+    if (request.has_set_draining()) return respond(to_response(set_draining(caller, request.set_draining())));
+    datasets_.handle_request(caller, request, std::move(respond));
+  }
+
+  void connect_worker(const proto::WorkerAddress& address, std::vector<std::string> labels) override {
+    const WorkerId worker_id{address.worker_id()};
+    repair_.cancel_copies(worker_id);
+    context_.workers.connect_worker(address, std::move(labels));
+    blocks_.begin_inventory(worker_id);
+    stopped_drained_worker_ids_.erase(worker_id);
+  }
+
+  void set_worker_suspect(WorkerId worker_id, bool is_suspect) override {
+    context_.workers.set_suspect(worker_id, is_suspect);
+  }
+
+  void disconnect_worker(WorkerId worker_id) override {
+    if (get_drain_state(worker_id) == DrainState::kDrained) stopped_drained_worker_ids_.insert(worker_id);
+    repair_.cancel_copies(worker_id);
+    repair_.delay_repairs(worker_id);
+    blocks_.remove_worker(worker_id);
+    context_.workers.disconnect_worker(worker_id);
+  }
+
+  void handle_report(WorkerId worker_id, const proto::StorageReport& envelope) override {
+    wire::WorkerStorageReport report;
+    if (context_.workers.find_worker(worker_id) == nullptr || !report.ParseFromString(envelope.body()))
+      return;
+    if (report.has_inventory()) blocks_.apply_inventory_page(worker_id, report.inventory());
+    if (report.has_inventory() && !report.inventory().has_more()) repair_.resume_repairs(worker_id);
+    for (const auto& replica : report.replicas()) blocks_.apply_replica(worker_id, replica, false);
+    for (const auto& replica : report.probed_replicas()) blocks_.apply_replica(worker_id, replica, true);
+    for (const auto& result : report.copy_results()) repair_.handle_copy_result(worker_id, result);
+    for (const auto& answer : report.fenced_segments()) datasets_.handle_fenced_segment(worker_id, answer);
+    for (const auto& lookup : report.lookups()) {
+      *context_.workers.get_command(worker_id).add_lookup_results() = answer_lookup(lookup, worker_id);
+    }
+    datasets_.advance_recovering_streams();
+  }
+
+  bool has_inventory(WorkerId worker_id) const override {
+    const WorkerEntry* worker = context_.workers.find_worker(worker_id);
+    return worker != nullptr && worker->has_inventory;
+  }
+
+  DrainState get_drain_state(WorkerId worker_id) const override {
+    if (!context_.workers.is_draining(worker_id)) return DrainState::kNone;
+    const bool is_drained = stopped_drained_worker_ids_.contains(worker_id) ||
+                            (has_inventory(worker_id) && !blocks_.has_replicas(worker_id));
+    return is_drained ? DrainState::kDrained : DrainState::kDraining;
+  }
+
+  void add_writer(uint64_t writer_id) override { collector_.add_writer(writer_id); }
+  void remove_writer(uint64_t writer_id) override { collector_.remove_writer(writer_id); }
+
+  RetentionId retain_manifest(const proto::Manifest& manifest, const ReplicationPolicy& policy) override {
+    return *owner_retention_ids_.insert(blocks_.retain_manifest(manifest, policy)).first;
+  }
+
+  void release_manifest(RetentionId retention_id) override {
+    LOCKSTEP_CHECK(owner_retention_ids_.contains(retention_id));
+    owner_retention_ids_.erase(retention_id);
+    blocks_.release_retention(retention_id);
+  }
+
+  bool is_readable(RetentionId retention_id) const override { return blocks_.is_readable(retention_id); }
+  bool is_durable(RetentionId retention_id) const override { return blocks_.is_durable(retention_id); }
+
+  std::string describe_unreadable_block(RetentionId retention_id) const override {
+    return blocks_.describe_unreadable_block(retention_id);
+  }
+
+  void fill_locations(proto::Manifest& manifest) const override { blocks_.fill_locations(manifest); }
+  void lease_manifest(const proto::Manifest& manifest) override { collector_.lease_manifest(manifest); }
+
+  const DatasetView* find_dataset(std::string_view name) const override {
+    return datasets_.get_table().find_view(name);
+  }
+
+  void set_dataset_pinned(const std::string& name, JobId job_id, bool is_pinned) override {
+    datasets_.set_dataset_pinned(name, job_id, is_pinned);
+  }
+
+  Status check_new_dataset_name(std::string_view name) const override {
+    return datasets_.get_table().check_new_name(name);
+  }
+
+  void save_dataset(uint64_t source_id, const std::string& name, const std::string& user,
+                    const proto::Manifest& manifest, std::vector<std::string> required_labels) override {
+    wire::DatasetRecord record;
+    record.set_name(name);
+    record.set_user(user);
+    record.set_source_id(source_id);
+    record.mutable_required_labels()->Add(required_labels.begin(), required_labels.end());
+    datasets_.save_dataset(std::move(record), manifest);
+  }
+
+  std::map<std::string, double> get_metrics() const override {
+    std::map<std::string, double> metrics;
+    blocks_.add_metrics(metrics);
+    repair_.add_metrics(metrics);
+    return metrics;
+  }
+
+ private:
+  void examine_changed_blocks() {
+    for (const BlockKey key : blocks_.take_changed_blocks()) {
+      repair_.examine_block(key);
+      collector_.examine_block(key);
+    }
+  }
+
+  void send_response(const StorageCaller& caller, const Result<wire::CatalogResponse>& result) {
+    wire::CatalogResponse failure;
+    if (!result.ok()) {
+      *failure.mutable_error() = to_proto(result.status());
+    } else if (result->ByteSizeLong() > kMaximumResponseSizeBytes) {
+      *failure.mutable_error() = to_proto(make_error(ErrorCode::kResourceExhausted,
+                                                     "the response has {} bytes; the limit is {} bytes",
+                                                     result->ByteSizeLong(), kMaximumResponseSizeBytes));
+    }
+    CatalogEffects::Response response{.connection_id = caller.connection_id, .request_id = caller.request_id};
+    response.response.set_body((failure.has_error() ? failure : *result).SerializeAsString());
+    context_.effects.responses.push_back(std::move(response));
+  }
+
+  wire::LookupResult answer_lookup(const wire::Lookup& lookup, std::optional<WorkerId> requester_id) {
+    wire::LookupResult result;
+    result.set_lookup_id(lookup.lookup_id());
+    if (lookup.has_locations()) {
+      blocks_.fill_locations(*result.mutable_locations() = lookup.locations());
+      for (const proto::Part& part : result.locations().parts()) {
+        *result.add_conditions() = blocks_.describe_condition(part.block());
+      }
+      return result;
+    }
+    wire::TargetList& targets = *result.mutable_targets();
+    targets.set_replication_factor(context_.options.replication_factor);
+    TargetCriteria criteria{.count = context_.options.replication_factor + kSpareTargetCount,
+                            .required_labels = to_vector(lookup.targets().required_labels()),
+                            .avoided_worker_ids = to_vector(lookup.targets().avoided_worker_ids()),
+                            .first_worker_id = requester_id};
+    for (const WorkerEntry* worker : context_.workers.select_targets(std::move(criteria))) {
+      *targets.add_workers() = worker->address;
+    }
+    return result;
+  }
+
+  Status set_draining(const StorageCaller& caller, const wire::SetDraining& request) {
+    const WorkerId worker_id{request.worker_id()};
+    if (!caller.is_administrator) {
+      return make_error(ErrorCode::kPermissionDenied, "only an administrator can drain a worker");
+    }
+    if (context_.workers.find_worker(worker_id) == nullptr && !context_.workers.is_draining(worker_id)) {
+      return make_error(ErrorCode::kNotFound, "worker {} is not connected", worker_id);
+    }
+    context_.workers.set_draining(worker_id, request.is_draining());
+    const PutOperation put = make_draining_put(worker_id.value);
+    context_.log.submit_mutation(request.is_draining() ? Mutation{.puts = {put}}
+                                                       : Mutation{.deletes = {{.key = put.key}}});
+    examine_changed_blocks();
+    for (const BlockKey key : blocks_.list_worker_blocks(worker_id)) repair_.examine_block(key);
+    return {};
+  }
+
+  CatalogContext context_;
+  TimePoint last_time_;
+  BlockTable blocks_{context_};
+  ReplicaRepair repair_{context_, blocks_};
+  GarbageCollector collector_{context_, blocks_};
+  DatasetService datasets_{context_, blocks_, collector_};
+  std::unordered_set<RetentionId> owner_retention_ids_;  ///< The others belong to datasets and recoveries.
+  std::set<WorkerId> stopped_drained_worker_ids_;
+};
+
+}  // namespace
+}  // namespace lockstep::storage
+
+namespace lockstep {
+
+Result<std::unique_ptr<StorageCatalog>> StorageCatalog::load(const CatalogOptions& options,
+                                                             const MetadataSnapshot& snapshot,
+                                                             TimePoint now) {
+  auto catalog = std::make_unique<storage::Catalog>(options, snapshot, now);
+  LOCKSTEP_RETURN_IF_ERROR(catalog->restore_snapshot(snapshot));
+  return catalog;
+}
+
+}  // namespace lockstep

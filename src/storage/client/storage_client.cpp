@@ -1,0 +1,171 @@
+#include "storage/client/storage_client.h"
+
+#include "common/random.h"
+#include "storage/client/manifest_reader.h"
+#include "storage/client/stream_writer.h"
+#include "storage/transfer/replicated_write.h"
+
+namespace lockstep::storage {
+namespace {
+
+wire::CatalogRequest make_dataset_request(std::string_view name) {
+  wire::CatalogRequest request;
+  request.set_dataset_name(std::string(name));
+  return request;
+}
+
+DatasetInfo to_dataset_info(const wire::DatasetSummary& summary) {
+  DatasetInfo info{.name = summary.name(),
+                   .user = summary.user(),
+                   .is_stream = summary.is_stream(),
+                   .is_sealed = summary.is_sealed(),
+                   .record_count = summary.record_count(),
+                   .size_bytes = summary.size_bytes(),
+                   .creation_time = summary.creation_time()};
+  for (const wire::Attribute& attribute : summary.attributes())
+    info.attributes[attribute.key()] = attribute.value();
+  return info;
+}
+
+class BlockingClient final : public StorageClient {
+ public:
+  BlockingClient(EventLoop& loop, StorageClientOptions options) : loop_(loop) {
+    run_on_loop(loop_, [&] { session_.emplace(loop_, std::move(options)); });
+  }
+
+  ~BlockingClient() override {
+    session_->release_leases();
+    run_on_loop(loop_, [this] { session_.reset(); });
+  }
+
+  Result<UploadedBlock> upload_block(ByteSpan bytes,
+                                     const std::vector<std::string>& required_labels) override {
+    // The lease precedes the first replica, which would otherwise be garbage.
+    const uint64_t writer_id = generate_random_id();
+    UploadedBlock upload{.lease = session_->acquire_lease({writer_id})};
+    LOCKSTEP_RETURN_IF_ERROR(session_->renew_leases());
+
+    wire::CatalogRequest request;
+    request.mutable_lookup()->mutable_targets()->mutable_required_labels()->Add(required_labels.begin(),
+                                                                                required_labels.end());
+    LOCKSTEP_ASSIGN_OR_RETURN(const wire::CatalogResponse response, session_->execute_request(request));
+    const wire::TargetList& targets = response.lookup_result().targets();
+
+    // A stalled target's connection can refer to the bytes after this call has returned.
+    const Payload copy = make_payload(std::string(to_string_view(bytes)));
+    const BlockWrite write{
+        writer_id, {copy.bytes}, copy.owner, targets.replication_factor(), required_labels};
+    PendingOperation operation;
+    auto block = start_on_loop<Result<proto::BlockRef>>(loop_, [&](const auto& on_written) {
+      TransferContext& context = session_->get_context();
+      context.cached_targets[required_labels] = {targets, TimePoint::max()};
+      operation = write_replicated_block(context, write, on_written);
+    });
+    block.wait();
+    run_on_loop(loop_, [&] { operation.reset(); });
+    LOCKSTEP_ASSIGN_OR_RETURN(upload.block, block.get());
+    return upload;
+  }
+
+  Result<bool> is_block_readable(const proto::BlockRef& block) override {
+    LOCKSTEP_RETURN_IF_ERROR(session_->renew_leases());
+    wire::CatalogRequest request;
+    *request.mutable_lookup()->mutable_locations()->add_parts()->mutable_block() = block;
+    LOCKSTEP_ASSIGN_OR_RETURN(const wire::CatalogResponse response, session_->execute_request(request));
+    return !response.lookup_result().locations().workers().empty();
+  }
+
+  std::unique_ptr<RecordReader> open_manifest(proto::Manifest manifest) override {
+    return open_manifest_reader(*session_, std::move(manifest), "the job's output");
+  }
+
+  Result<std::unique_ptr<RecordReader>> open_dataset(std::string_view name) override {
+    wire::CatalogRequest request = make_dataset_request(name);
+    request.set_open_dataset(true);
+    LOCKSTEP_ASSIGN_OR_RETURN(wire::CatalogResponse response, session_->execute_request(request));
+    return open_manifest_reader(*session_, std::move(*response.mutable_manifest()),
+                                fmt::format("dataset '{}'", name));
+  }
+
+  Result<DatasetInfo> get_dataset(std::string_view name) override {
+    LOCKSTEP_ASSIGN_OR_RETURN(const wire::DatasetSummary summary, get_summary(name));
+    return to_dataset_info(summary);
+  }
+
+  Result<std::vector<DatasetInfo>> list_datasets(std::string_view name_prefix) override {
+    wire::CatalogRequest request = make_dataset_request(name_prefix);
+    request.set_list_datasets(true);
+    LOCKSTEP_ASSIGN_OR_RETURN(const wire::CatalogResponse response, session_->execute_request(request));
+    std::vector<DatasetInfo> datasets;
+    for (const wire::DatasetSummary& summary : response.datasets())
+      datasets.push_back(to_dataset_info(summary));
+    return datasets;
+  }
+
+  Status delete_dataset(std::string_view name) override {
+    // With the identifier, a repeated request cannot delete a newer dataset of the same name.
+    LOCKSTEP_ASSIGN_OR_RETURN(const wire::DatasetSummary summary, get_summary(name));
+    wire::CatalogRequest request = make_dataset_request(name);
+    request.set_dataset_id(summary.dataset_id());
+    request.set_delete_dataset(true);
+    const Status status = session_->execute_request(request).status();
+    return status.code() == ErrorCode::kNotFound ? Status() : status;
+  }
+
+  Status create_stream(std::string_view name, const StreamOptions& options) override {
+    wire::CatalogRequest request = make_dataset_request(name);
+    wire::CreateStream& stream = *request.mutable_create_stream();
+    stream.mutable_required_labels()->Add(options.required_labels.begin(), options.required_labels.end());
+    stream.set_idle_timeout_seconds(to_seconds(options.idle_timeout));
+    return session_->execute_request(request).status();
+  }
+
+  Result<std::unique_ptr<StreamWriter>> open_stream_writer(std::string_view name,
+                                                           const StreamWriterOptions& options) override {
+    return storage::open_stream_writer(*session_, name, options);
+  }
+
+  Status set_stream_attribute(std::string_view name, std::string_view key, std::string_view value) override {
+    wire::CatalogRequest request = make_dataset_request(name);
+    request.mutable_set_attribute()->set_key(std::string(key));
+    request.mutable_set_attribute()->set_value(std::string(value));
+    return session_->execute_request(request).status();
+  }
+
+  Status seal_stream(std::string_view name) override {
+    wire::CatalogRequest request = make_dataset_request(name);
+    request.set_seal_stream(true);
+    return session_->execute_request(request).status();
+  }
+
+  Status set_worker_draining(uint32_t worker_id, bool is_draining) override {
+    wire::CatalogRequest request;
+    request.mutable_set_draining()->set_worker_id(worker_id);
+    request.mutable_set_draining()->set_is_draining(is_draining);
+    return session_->execute_request(request).status();
+  }
+
+ private:
+  Result<wire::DatasetSummary> get_summary(std::string_view name) {
+    wire::CatalogRequest request = make_dataset_request(name);
+    request.set_get_dataset(true);
+    LOCKSTEP_ASSIGN_OR_RETURN(const wire::CatalogResponse response, session_->execute_request(request));
+    if (response.datasets().empty())
+      return make_error(ErrorCode::kInternal, "the coordinator sent no dataset");
+    return response.datasets(0);
+  }
+
+  EventLoop& loop_;
+  std::optional<ClientSession> session_;
+};
+
+}  // namespace
+}  // namespace lockstep::storage
+
+namespace lockstep {
+
+std::unique_ptr<StorageClient> StorageClient::create(EventLoop& loop, StorageClientOptions options) {
+  return std::make_unique<storage::BlockingClient>(loop, std::move(options));
+}
+
+}  // namespace lockstep

@@ -1,0 +1,252 @@
+#include "storage/client/stream_writer.h"
+
+#include <condition_variable>
+
+#include "common/random.h"
+#include "common/record_format.h"
+#include "storage/client/segment_writer.h"
+
+namespace lockstep::storage {
+namespace {
+
+/// Each batch costs one sync on each replica. A batch is sent at this size, at this age, or by flush.
+constexpr size_t kBatchSizeBytes = size_t{1} << 20;
+constexpr Duration kBatchDelay = std::chrono::milliseconds(50);
+constexpr size_t kMaximumSegmentSizeBytes = size_t{1} << 30;
+
+/// What the loop's thread publishes to the caller's.
+struct WriterProgress {
+  uint64_t acknowledged_sequence_number = 0;
+  uint64_t synced_size_bytes = 0;
+  bool has_opened = false;
+  bool is_closed = false;
+  Status status;
+};
+
+class BatchingWriter final : public StreamWriter {
+ public:
+  BatchingWriter(ClientSession& session, std::string_view stream_name, const StreamWriterOptions& options)
+      : session_(session),
+        maximum_unacknowledged_bytes_(options.maximum_unacknowledged_bytes),
+        batch_size_bytes_(
+            std::min({kBatchSizeBytes, options.segment_size_bytes, maximum_unacknowledged_bytes_ / 4})),
+        next_sequence_number_(options.first_sequence_number) {
+    run_on_loop(session.get_loop(), [&] {
+      driver_.emplace(
+          session.get_loop(),
+          SegmentWriter(std::string(stream_name), options, generate_random_id(),
+                        std::bind_front(&PeerPool::get_silence, &session.get_context().peers), Clock::now()));
+      driver_->poll_timer.start_periodic(kStallCheckInterval, [this] { poll_writer(); });
+      poll_writer();
+    });
+  }
+
+  ~BatchingWriter() override {
+    // Callbacks run in order, so this follows those that the other functions have posted.
+    run_on_loop(session_.get_loop(), [this] { driver_.reset(); });
+  }
+
+  Status wait_until_open() {
+    std::unique_lock lock(mutex_);
+    return wait_until(lock, [&] { return progress_.has_opened; });
+  }
+
+  Result<uint64_t> append_record(ByteSpan record) override {
+    LOCKSTEP_RETURN_IF_ERROR(check_record_size(record.size()));
+    const size_t size_bytes = kRecordHeaderSizeBytes + record.size();
+    std::unique_lock lock(mutex_);
+    if (!progress_.status.ok()) return returned_error_ = progress_.status;
+    if (is_close_requested_) return make_error(ErrorCode::kFailedPrecondition, "the stream writer is closed");
+    const auto has_room = [&] {
+      const uint64_t unacknowledged_bytes = appended_size_bytes_ - progress_.synced_size_bytes;
+      return unacknowledged_bytes == 0 || unacknowledged_bytes + size_bytes <= maximum_unacknowledged_bytes_;
+    };
+    if (open_batch_.size() + size_bytes > batch_size_bytes_) submit_batch();
+    LOCKSTEP_RETURN_IF_ERROR(wait_until(lock, has_room));
+
+    if (open_batch_.empty()) begin_batch(size_bytes);
+    lockstep::append_record(open_batch_, record);
+    ++open_record_count_;
+    appended_size_bytes_ += size_bytes;
+    if (open_batch_.size() >= batch_size_bytes_) submit_batch();
+    return next_sequence_number_++;
+  }
+
+  uint64_t get_acknowledged_sequence_number() const override {
+    const std::lock_guard lock(mutex_);
+    if (!is_flushed()) awaited_sequence_number_ = progress_.acknowledged_sequence_number + 1;
+    return progress_.acknowledged_sequence_number;
+  }
+
+  Status flush() override {
+    LOCKSTEP_RETURN_IF_ERROR(returned_error_);
+    std::unique_lock lock(mutex_);
+    submit_batch();
+    awaited_sequence_number_ = next_sequence_number_;
+    session_.get_loop().post([this] { poll_writer(); });
+    return wait_until(lock, [&] { return is_flushed(); });
+  }
+
+  Status close() override {
+    LOCKSTEP_RETURN_IF_ERROR(returned_error_);
+    std::unique_lock lock(mutex_);
+    submit_batch();
+    is_close_requested_ = true;
+    session_.get_loop().post([this] {
+      driver_->writer.request_close();
+      poll_writer();
+    });
+    return wait_until(lock, [&] {
+      // Whoever sealed the stream or replaced this writer has also sealed this writer's last segment.
+      return progress_.is_closed ||
+             (is_flushed() && progress_.status.code() == ErrorCode::kFailedPrecondition);
+    });
+  }
+
+ private:
+  /// The state that belongs to the loop's thread.
+  struct Driver {
+    Driver(EventLoop& loop, SegmentWriter segment_writer)
+        : writer(std::move(segment_writer)), poll_timer(loop), batch_timer(loop) {}
+
+    SegmentWriter writer;
+    Timer poll_timer;
+    Timer batch_timer;
+    bool is_poll_scheduled = false;
+    Lifetime lifetime;
+  };
+
+  bool is_flushed() const { return progress_.acknowledged_sequence_number == next_sequence_number_; }
+
+  template <typename Condition>
+  Status wait_until(std::unique_lock<std::mutex>& lock, const Condition& condition) {
+    progress_changed_.wait(lock, [&] { return condition() || !progress_.status.ok(); });
+    return condition() ? Status() : returned_error_ = progress_.status;
+  }
+
+  /// Requires the lock.
+  void begin_batch(size_t first_size_bytes) {
+    open_batch_.reserve(std::max(batch_size_bytes_, first_size_bytes));
+    if (std::exchange(is_batch_timer_started_, true)) return;
+    session_.get_loop().post([this] {
+      driver_->batch_timer.start(kBatchDelay, [this] {
+        const std::lock_guard lock(mutex_);
+        is_batch_timer_started_ = false;
+        submit_batch();
+      });
+    });
+  }
+
+  /// Requires the lock, which also orders the batches of the two threads.
+  void submit_batch() {
+    if (open_batch_.empty()) return;
+    if (open_batch_.size() < open_batch_.capacity() / 4) open_batch_.shrink_to_fit();
+    RecordBatch batch{make_payload(std::exchange(open_batch_, {})), std::exchange(open_record_count_, 0)};
+    session_.get_loop().post(guard_callback(driver_->lifetime, [this, batch = std::move(batch)] {
+      driver_->writer.add_batch(batch);
+      poll_writer();
+    }));
+  }
+
+  /// Polls once after all results of this loop turn.
+  void schedule_poll() {
+    if (std::exchange(driver_->is_poll_scheduled, true)) return;
+    session_.get_loop().post(guard_callback(driver_->lifetime, [this] {
+      driver_->is_poll_scheduled = false;
+      poll_writer();
+    }));
+  }
+
+  uint64_t get_awaited_sequence_number() const {
+    const std::lock_guard lock(mutex_);
+    return awaited_sequence_number_;
+  }
+
+  void poll_writer() {
+    driver_->writer.request_acknowledgement(get_awaited_sequence_number());
+    WriterEffects effects = driver_->writer.poll_effects(Clock::now());
+    for (WriterEffects::Append& append : effects.appends) send_append(std::move(append));
+    if (effects.request) {
+      session_.send_request(*effects.request, guard_callback(driver_->lifetime, [this](const auto& response) {
+        if (response.ok()) prepare_connections(response->assignment());
+        driver_->writer.handle_response(response);
+        schedule_poll();
+      }));
+    }
+    const SegmentWriter& writer = driver_->writer;
+    const std::lock_guard lock(mutex_);
+    progress_ = {writer.get_acknowledged_sequence_number(), writer.get_synced_size_bytes(),
+                 writer.has_opened(), writer.is_closed(), writer.get_status()};
+    progress_changed_.notify_one();
+  }
+
+  /// A spare segment then starts without the round trips of a new connection.
+  void prepare_connections(const wire::WriterAssignment& assignment) {
+    for (const wire::OpenSegment& segment : assignment.segments()) {
+      for (const wire::SegmentReplica& replica : segment.replicas()) {
+        session_.get_context().peers.prepare_connection(replica.address());
+      }
+    }
+  }
+
+  void send_append(WriterEffects::Append append) {
+    wire::TransferRequest request;
+    *request.mutable_append() = std::move(append.request);
+    session_.get_context().peers.send_request(
+        append.address, std::move(request), std::move(append.payload),
+        guard_callback(driver_->lifetime, [this, tag = append.tag](const TransferResult& result) {
+          driver_->writer.handle_append_result(tag, result.status);
+          schedule_poll();
+        }));
+  }
+
+  ClientSession& session_;
+  const size_t maximum_unacknowledged_bytes_;
+  const size_t batch_size_bytes_;
+  std::optional<Driver> driver_;
+
+  // Used on the caller's thread.
+  uint64_t next_sequence_number_;
+  uint64_t appended_size_bytes_ = 0;
+  bool is_close_requested_ = false;
+  Status returned_error_;
+
+  mutable std::mutex mutex_;  ///< Guards the members below.
+  std::condition_variable progress_changed_;
+  WriterProgress progress_;
+  /// An early acknowledgement costs an etcd transaction, so only a caller that asks for one gets it.
+  mutable uint64_t awaited_sequence_number_ = 0;
+  std::string open_batch_;
+  uint64_t open_record_count_ = 0;
+  bool is_batch_timer_started_ = false;
+};
+
+Status check_options(const StreamWriterOptions& options) {
+  if (options.segment_size_bytes == 0 || options.segment_size_bytes > kMaximumSegmentSizeBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "segment_size_bytes is {}, but must be between 1 and {}",
+                      options.segment_size_bytes, kMaximumSegmentSizeBytes);
+  }
+  if (options.segment_duration <= Duration() || options.timeout <= Duration()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "segment_duration ({:g} s) and timeout ({:g} s) must be positive",
+                      to_seconds(options.segment_duration), to_seconds(options.timeout));
+  }
+  if (options.first_sequence_number > INT64_MAX) {
+    return make_error(ErrorCode::kInvalidArgument, "first_sequence_number {} exceeds the limit of {}",
+                      options.first_sequence_number, INT64_MAX);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<StreamWriter>> open_stream_writer(ClientSession& session, std::string_view stream_name,
+                                                         StreamWriterOptions options) {
+  LOCKSTEP_RETURN_IF_ERROR(check_options(options));
+  if (options.writer_name.empty()) options.writer_name = fmt::format("{:016x}", generate_random_id());
+  auto writer = std::make_unique<BatchingWriter>(session, stream_name, options);
+  LOCKSTEP_RETURN_IF_ERROR(writer->wait_until_open());
+  return writer;
+}
+
+}  // namespace lockstep::storage

@@ -1,0 +1,2 @@
+# Block files and the value types that all storage components share.
+lockstep_add_library(lockstep_storage_format lockstep_common lockstep_proto)

@@ -1,0 +1,226 @@
+#include "storage/node/storage_service.h"
+
+#include <pthread.h>
+#include <unistd.h>
+
+#include "common/memory_mapping.h"
+#include "common/random.h"
+#include "storage/node/program_download.h"
+#include "storage/node/storage_directory.h"
+#include "storage/node/storage_node.h"
+#include "storage/transfer/replicated_write.h"
+#include "storage/transfer/section_page.h"
+
+namespace lockstep::storage {
+namespace {
+
+constexpr uint64_t kPageSizeBytes = uint64_t{64} << 20;
+
+/// Reads one page of sections into a new memory file, on the network thread.
+class PageRead final : public Operation {
+ public:
+  PageRead(PagePlan plan, uint64_t next_cursor, std::function<void(SectionPage)> on_read)
+      : plan_(std::move(plan)), on_read_(std::move(on_read)) {
+    page_.reply.set_next_cursor(next_cursor);
+  }
+
+  Status start_fetch(TransferContext& context) {
+    LOCKSTEP_ASSIGN_OR_RETURN(page_.memory_file,
+                              create_memory_file("lockstep-input", plan_.get_size_bytes()));
+    // Unlike stores to a mapping, writes neither clear the new pages nor build page tables.
+    const RangeSink sink = [this](uint64_t offset, ByteSpan bytes) {
+      return write_file_range(page_.memory_file.get(), offset, bytes, "the input's memory file");
+    };
+    fetch_ = fetch_ranges(context, plan_.take_fetch_plan(sink), [this](const FetchResult& result) {
+      if (!result.status.ok()) return on_read_({result.status, result.last_holder.worker_id()});
+      page_.status = complete_page();
+      on_read_(std::move(page_));
+    });
+    return {};
+  }
+
+ private:
+  Status remove_duplicates() {
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const MemoryMapping mapping,
+        MemoryMapping::map_file(page_.memory_file.get(), MemoryMapping::Access::kReadWrite));
+    LOCKSTEP_RETURN_IF_ERROR(plan_.remove_duplicates(mapping.bytes()));
+    if (ftruncate(page_.memory_file.get(), static_cast<off_t>(plan_.get_size_bytes())) == 0) return {};
+    return make_errno_error("resize the input's memory file");
+  }
+
+  Status complete_page() {
+    if (plan_.has_duplicates()) LOCKSTEP_RETURN_IF_ERROR(remove_duplicates());
+    if (plan_.get_size_bytes() == 0) page_.memory_file.reset();
+    for (const SelectedSection& selected : plan_.get_sections()) {
+      proto::Section& section = *page_.reply.add_sections();
+      section.set_key(selected.key);
+      section.set_size_bytes(selected.size_bytes);
+      section.set_record_count(selected.record_count);
+    }
+    return {};
+  }
+
+  PagePlan plan_;
+  std::function<void(SectionPage)> on_read_;
+  SectionPage page_;
+  PendingOperation fetch_;
+};
+
+/// Passes calls from the worker's thread to the StorageNode, and its results back.
+class Service final : public StorageService {
+ public:
+  Service(EventLoop& worker_loop, StorageServiceOptions options)
+      : worker_loop_(worker_loop), options_(std::move(options)) {}
+
+  ~Service() override {
+    network_loop_.stop();
+    if (network_thread_.joinable()) network_thread_.join();
+  }
+
+  Status start_node() {
+    LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t disk_id,
+                              open_storage_directory(options_.directory, options_.cluster_id));
+    std::unique_ptr<Disk> disk = open_local_disk(options_.directory);
+    const BlockStoreOptions store_options{generate_random_id(), disk_id, options_.quota_bytes};
+    LOCKSTEP_ASSIGN_OR_RETURN(BlockStore store, BlockStore::open(*disk, store_options));
+    node_.emplace(network_loop_, options_, std::move(disk), std::move(store),
+                  std::bind_front(&Service::post_report, this));
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        port_, node_->get_transfer_server().start_listening({options_.listen_host, options_.port},
+                                                            options_.data_key, options_.worker_id));
+    network_thread_ = std::thread([this] {
+      pthread_setname_np(pthread_self(), "storage-network");
+      network_loop_.run();
+    });
+    return {};
+  }
+
+  uint16_t get_port() const override { return port_; }
+
+  void handle_coordinator_connected() override {
+    network_loop_.post(
+        [this, number = ++connection_number_] { node_->handle_coordinator_connected(number); });
+  }
+
+  void handle_coordinator_disconnected() override { ++connection_number_; }
+
+  void handle_command(const proto::StorageCommand& command) override {
+    network_loop_.post([this, command] { node_->handle_command(command); });
+  }
+
+  PendingOperation write_block(BlockWrite write, BlockCallback on_written) override {
+    return start_operation(std::move(on_written), [this, write = std::move(write)](BlockCallback on_done) {
+      return write_replicated_block(node_->get_context(), write, std::move(on_done));
+    });
+  }
+
+  PendingOperation read_sections(const proto::Manifest& manifest, std::span<const uint64_t> keys,
+                                 uint64_t cursor, std::function<void(SectionPage)> on_read) override {
+    const Result<std::vector<SelectedSection>> selection = select_sections(manifest, keys);
+    std::span<const SelectedSection> sections;
+    if (selection.ok() && cursor < selection->size()) sections = std::span(*selection).subspan(cursor);
+    PagePlan plan(manifest, sections, kPageSizeBytes, options_.worker_id);
+    const size_t section_count = plan.get_sections().size();
+    const uint64_t next_cursor = section_count < sections.size() ? cursor + section_count : 0;
+    return start_operation(std::move(on_read), [this, plan = std::move(plan), next_cursor,
+                                                status = selection.status()](const auto& on_done) mutable {
+      auto read = std::make_unique<PageRead>(std::move(plan), next_cursor, on_done);
+      if (status.ok()) status = read->start_fetch(node_->get_context());
+      if (!status.ok()) on_done({.status = status});
+      return read;
+    });
+  }
+
+  PendingOperation fetch_program_file(const proto::ProgramFile& file,
+                                      std::vector<proto::WorkerAddress> holders, std::filesystem::path path,
+                                      StatusCallback on_fetched) override {
+    ProgramDownload download{file, std::move(holders), std::move(path)};
+    return start_operation(
+        std::move(on_fetched), [this, download = std::move(download)](StatusCallback on_done) {
+          return download_program_file(node_->get_context(), node_->get_disk_thread(),
+                                       node_->get_range_server(), download, std::move(on_done));
+        });
+  }
+
+  void offer_program_file(std::string sha256, std::filesystem::path path) override {
+    network_loop_.post([this, sha256 = std::move(sha256), path = std::move(path)] {
+      node_->get_range_server().offer_program_file(sha256, path);
+    });
+  }
+
+  void run_on_disk_thread(Callback work) override {
+    node_->get_disk_thread().submit_work([work = std::move(work)](BlockStore&) { work(); });
+  }
+
+ private:
+  /// The worker's handle of an operation that runs on the network thread.
+  template <typename Outcome>
+  struct OperationHandle final : Operation {
+    ~OperationHandle() override { cancel(); }
+
+    Callback cancel;
+    std::function<void(Outcome)> on_done;
+    Lifetime lifetime;
+  };
+
+  /// Calls `start` on the network thread, with a callback that passes the outcome to `on_done`.
+  template <typename Outcome, typename Start>
+  PendingOperation start_operation(std::function<void(Outcome)> on_done, Start start) {
+    const uint64_t operation_id = ++last_operation_id_;
+    const Callback destroy_operation = [this, operation_id] {
+      network_loop_.post([this, operation_id] { operations_.erase(operation_id); });
+    };
+    auto handle = std::make_unique<OperationHandle<Outcome>>();
+    handle->cancel = destroy_operation;
+    handle->on_done = std::move(on_done);
+    auto deliver = guard_callback(handle->lifetime, [&target = *handle](Outcome& outcome) {
+      target.cancel = [] {};
+      std::exchange(target.on_done, nullptr)(std::move(outcome));
+    });
+    std::function<void(Outcome)> post_outcome = [this, destroy_operation, deliver](Outcome outcome) {
+      worker_loop_.post(
+          [deliver, shared = std::make_shared<Outcome>(std::move(outcome))] { deliver(*shared); });
+      destroy_operation();
+    };
+    network_loop_.post([this, operation_id, start = std::move(start), post_outcome]() mutable {
+      operations_[operation_id] = start(post_outcome);
+    });
+    return handle;
+  }
+
+  void post_report(uint64_t connection_number, proto::StorageReport report) {
+    worker_loop_.post(guard_callback(lifetime_, [this, connection_number, report = std::move(report)] {
+      if (connection_number == connection_number_) options_.send_report(report);
+    }));
+  }
+
+  // Used on the worker's thread.
+  EventLoop& worker_loop_;
+  const StorageServiceOptions options_;
+  uint16_t port_ = 0;
+  /// Changes with each connection and disconnection. The node knows only the numbers of connections.
+  uint64_t connection_number_ = 1;
+  uint64_t last_operation_id_ = 0;
+  Lifetime lifetime_;
+
+  // Used on the network thread.
+  EventLoop network_loop_;
+  std::optional<StorageNode> node_;
+  std::map<uint64_t, PendingOperation> operations_;
+  std::thread network_thread_;
+};
+
+}  // namespace
+}  // namespace lockstep::storage
+
+namespace lockstep {
+
+Result<std::unique_ptr<StorageService>> StorageService::start(EventLoop& loop,
+                                                              StorageServiceOptions options) {
+  auto service = std::make_unique<storage::Service>(loop, std::move(options));
+  LOCKSTEP_RETURN_IF_ERROR(service->start_node().with_context("cannot start the block store"));
+  return service;
+}
+
+}  // namespace lockstep

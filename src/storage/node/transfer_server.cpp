@@ -1,0 +1,78 @@
+#include "storage/node/transfer_server.h"
+
+#include "common/error_message.h"
+#include "net/authentication.h"
+#include "storage/format/containers.h"
+
+namespace lockstep::storage {
+namespace {
+
+/// Of all appends that wait for the disk.
+constexpr size_t kMaximumPendingPayloadBytes = size_t{64} << 20;
+/// Of the responses that wait for one connection.
+constexpr size_t kMaximumQueuedResponseBytes = size_t{1} << 20;
+
+}  // namespace
+
+Result<uint16_t> TransferServer::start_listening(const Endpoint& endpoint, std::string data_key,
+                                                 uint32_t worker_id) {
+  AcceptorOptions options{.key = std::move(data_key)};
+  options.check_hello = [expected = make_transfer_hello(worker_id)](const std::string& hello) {
+    if (hello == expected) return Status();
+    return make_error(ErrorCode::kUnavailable, "the port serves '{}', not '{}'", expected, hello);
+  };
+  options.on_accepted = [this](FileDescriptor socket, const std::string&) {
+    add_connection(std::move(socket));
+  };
+  LOCKSTEP_ASSIGN_OR_RETURN(listener_, listen_authenticated(loop_, endpoint, std::move(options)));
+  return listener_->get_port();
+}
+
+void TransferServer::add_connection(FileDescriptor socket) {
+  const uint64_t id = ++last_connection_id_;
+  channels_.try_emplace(
+      id, loop_, std::move(socket),
+      [this, id](const wire::TransferRequest& request, Payload payload) {
+        handle_request(id, request, std::move(payload));
+      },
+      [this, id](const Status&) { channels_.erase(id); },
+      [this, id] { update_backpressure(id, disk_waiter_ids_.contains(id)); });
+}
+
+void TransferServer::handle_request(uint64_t connection_id, const wire::TransferRequest& request,
+                                    Payload payload) {
+  const size_t size_bytes = payload.bytes.size();
+  pending_payload_bytes_ += size_bytes;
+  if (size_bytes > 0 && pending_payload_bytes_ > kMaximumPendingPayloadBytes) {
+    disk_waiter_ids_.insert(connection_id);
+    update_backpressure(connection_id, true);
+  }
+  handler_(request, std::move(payload),
+           [this, connection_id, request_id = request.request_id(), size_bytes](TransferResult result) {
+             send_response(connection_id, request_id, std::move(result));
+             pending_payload_bytes_ -= size_bytes;
+             if (pending_payload_bytes_ > kMaximumPendingPayloadBytes) return;
+             for (const uint64_t id : std::exchange(disk_waiter_ids_, {})) update_backpressure(id, false);
+           });
+}
+
+void TransferServer::send_response(uint64_t connection_id, uint64_t request_id, TransferResult result) {
+  Channel* channel = find_value(channels_, connection_id);
+  if (channel == nullptr) return;
+  wire::TransferResponse response;
+  response.set_request_id(request_id);
+  if (!result.status.ok()) *response.mutable_error() = to_proto(result.status);
+  for (const uint32_t index : result.missing_range_indexes) response.add_missing_range_indexes(index);
+  channel->send_message(response, std::move(result.payload));
+  update_backpressure(connection_id, disk_waiter_ids_.contains(connection_id));
+}
+
+void TransferServer::update_backpressure(uint64_t connection_id, bool waits_for_disk) {
+  Channel* channel = find_value(channels_, connection_id);
+  if (channel == nullptr) return;
+  Connection& connection = channel->get_connection();
+  connection.set_receiving_paused(waits_for_disk ||
+                                  connection.get_queued_size_bytes() > kMaximumQueuedResponseBytes);
+}
+
+}  // namespace lockstep::storage

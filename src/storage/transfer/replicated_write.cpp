@@ -1,0 +1,313 @@
+#include "storage/transfer/replicated_write.h"
+
+#include <list>
+#include <set>
+
+#include "common/checksum.h"
+#include "common/random.h"
+#include "storage/format/block_key.h"
+#include "storage/format/containers.h"
+
+namespace lockstep::storage {
+namespace {
+
+constexpr size_t kWindowChunkCount = 32;
+constexpr size_t kSyncIntervalChunkCount = kSyncIntervalBytes / kChunkSizeBytes;
+/// A target that answers pings gets this long for each acknowledgement, because its disk may be saturated.
+constexpr Duration kDiskStallThreshold = std::chrono::seconds(5);
+constexpr Duration kRetryInterval = std::chrono::seconds(1);
+constexpr Duration kLookupInterval = 3 * kStallCheckInterval;
+/// Shorter than the replacement of a gang's silent worker, so that the next attempt does not write to it.
+constexpr Duration kTargetRefreshInterval = std::chrono::seconds(2);
+// A write fails after this time without progress.
+constexpr Duration kFullDiskTimeout = std::chrono::seconds(10);
+constexpr Duration kWriteTimeout = std::chrono::seconds(60);
+/// A worker's write fails when none of its remote targets answers, so that another worker repeats the
+/// attempt.
+constexpr Duration kIsolationTimeout = std::chrono::seconds(4);
+
+/// Divides the concatenation of byte ranges into chunks, and computes their cumulative checksums.
+class ChunkSource {
+ public:
+  ChunkSource(std::vector<ByteSpan> ranges, std::shared_ptr<const void> owner)
+      : ranges_(std::move(ranges)), owner_(std::move(owner)) {
+    std::erase_if(ranges_, [](ByteSpan range) { return range.empty(); });
+    for (const ByteSpan range : ranges_) range_end_offsets_.push_back(size_bytes_ += range.size());
+  }
+
+  uint64_t get_size_bytes() const { return size_bytes_; }
+  /// An empty block has one empty chunk.
+  size_t get_chunk_count() const {
+    return std::max<size_t>(1, (size_bytes_ + kChunkSizeBytes - 1) / kChunkSizeBytes);
+  }
+  /// Valid once read_chunk has returned the chunk.
+  uint32_t get_cumulative_crc32c(size_t chunk_index) const { return crc32cs_[chunk_index]; }
+
+  /// Each chunk is first read after its predecessor.
+  Payload read_chunk(size_t chunk_index) {
+    Payload chunk = gather_chunk(chunk_index);
+    if (chunk_index == crc32cs_.size()) {
+      crc32cs_.push_back(compute_crc32c(chunk.bytes, crc32cs_.empty() ? 0 : crc32cs_.back()));
+    }
+    return chunk;
+  }
+
+ private:
+  /// Copies only if the bytes span several ranges and no other target still uses such a copy.
+  Payload gather_chunk(size_t chunk_index) {
+    const uint64_t offset = chunk_index * kChunkSizeBytes;
+    const size_t size_bytes = std::min(kChunkSizeBytes, size_bytes_ - offset);
+    if (size_bytes == 0) return {};
+    size_t index = std::ranges::upper_bound(range_end_offsets_, offset) - range_end_offsets_.begin();
+    const ByteSpan first_bytes = ranges_[index].last(range_end_offsets_[index] - offset);
+    if (first_bytes.size() >= size_bytes) return {first_bytes.first(size_bytes), owner_};
+    std::shared_ptr<std::string> bytes = gathered_chunks_[chunk_index].lock();
+    if (!bytes) {
+      gathered_chunks_[chunk_index] = bytes = std::make_shared<std::string>();
+      bytes->reserve(size_bytes);
+      bytes->append(to_string_view(first_bytes));
+      while (bytes->size() < size_bytes)
+        bytes->append(to_string_view(ranges_[++index]), 0, size_bytes - bytes->size());
+    }
+    return {to_bytes(*bytes), bytes};
+  }
+
+  std::vector<ByteSpan> ranges_;
+  std::shared_ptr<const void> owner_;
+  std::vector<uint64_t> range_end_offsets_;
+  uint64_t size_bytes_ = 0;
+  std::vector<uint32_t> crc32cs_;
+  std::map<size_t, std::weak_ptr<std::string>> gathered_chunks_;
+};
+
+class ReplicatedWrite final : public Operation {
+ public:
+  ReplicatedWrite(TransferContext& context, BlockWrite write, BlockCallback on_written)
+      : context_(context),
+        key_{write.writer_id, generate_random_id()},
+        chunks_(std::move(write.ranges), std::move(write.owner)),
+        is_durable_(write.replication_factor > 0),
+        is_checkpoint_(write.is_checkpoint),
+        required_domain_count_(std::max<size_t>(write.replication_factor, 1)),
+        required_labels_(std::move(write.required_labels)),
+        on_written_(std::move(on_written)),
+        timer_(context.peers.get_loop()) {
+    timer_.start_periodic(kStallCheckInterval, [this] { check_stalls(); });
+    // If the lookup is slow, the first check_stalls uses the expired targets.
+    if (is_durable_ && Clock::now() >= context_.cached_targets[required_labels_].refresh_time) {
+      send_lookup();
+    } else {
+      start_targets();
+    }
+  }
+
+ private:
+  enum class TargetState { kWriting, kWritten, kFailed };
+
+  struct Target {
+    proto::WorkerAddress address;
+    TargetState state = TargetState::kWriting;
+    size_t sent_chunk_count = 0;
+    size_t acknowledged_chunk_count = 0;
+    Duration last_event_time{};  ///< Its start, latest acknowledgement or failure.
+    Lifetime lifetime;
+  };
+
+  bool is_stalled(const Target& target) const {
+    return target.state == TargetState::kWriting &&
+           (context_.peers.get_silence(target.address) >= kSilenceThreshold ||
+            elapsed_ - target.last_event_time >= kDiskStallThreshold);
+  }
+
+  std::vector<proto::WorkerAddress> list_candidates() const {
+    if (!is_durable_) {
+      std::vector<proto::WorkerAddress> candidates(1);
+      candidates[0].set_worker_id(context_.peers.get_local_worker_id());
+      return candidates;
+    }
+    const TransferContext::CachedTargets* cached = find_value(context_.cached_targets, required_labels_);
+    if (cached == nullptr) return {};
+    std::vector<proto::WorkerAddress> candidates = to_vector(cached->targets.workers());
+    std::stable_partition(candidates.begin(), candidates.end(),
+                          [&](const auto& address) { return !context_.peers.is_suspect(address); });
+    return candidates;
+  }
+
+  /// Adds targets until enough failure domains have one that makes progress.
+  void start_targets() {
+    std::set<std::string> domains;
+    std::set<uint32_t> used_worker_ids;
+    for (const Target& target : targets_) {
+      used_worker_ids.insert(target.address.worker_id());
+      if (target.state != TargetState::kFailed && !is_stalled(target))
+        domains.insert(target.address.failure_domain());
+    }
+    for (const proto::WorkerAddress& address : list_candidates()) {
+      if (domains.size() >= required_domain_count_) break;
+      if (used_worker_ids.contains(address.worker_id()) || !domains.insert(address.failure_domain()).second)
+        continue;
+      Target& target = targets_.emplace_back();
+      target.address = address;
+      target.last_event_time = elapsed_;
+      send_chunks(target);
+    }
+    if (is_durable_ && !is_lookup_in_flight_ && elapsed_ >= next_lookup_time_ &&
+        (domains.size() < required_domain_count_ || !avoided_worker_ids_.empty())) {
+      send_lookup();
+    }
+  }
+
+  void send_lookup() {
+    is_lookup_in_flight_ = true;
+    next_lookup_time_ = elapsed_ + kLookupInterval;
+    context_.cached_targets[required_labels_].refresh_time = Clock::now() + kTargetRefreshInterval;
+    wire::Lookup lookup;
+    lookup.mutable_targets()->mutable_required_labels()->Add(required_labels_.begin(),
+                                                             required_labels_.end());
+    for (const uint32_t worker_id : avoided_worker_ids_)
+      lookup.mutable_targets()->add_avoided_worker_ids(worker_id);
+    auto on_cached = guard_callback(lifetime_, [this] {
+      is_lookup_in_flight_ = false;
+      if (on_written_) start_targets();
+    });
+    // The cache is refreshed even if this write has finished meanwhile.
+    context_.send_lookup(std::move(lookup), [&cached = context_.cached_targets[required_labels_],
+                                             on_cached](const Result<wire::LookupResult>& result) {
+      if (result.ok()) cached.targets = result->targets();
+      on_cached();
+    });
+  }
+
+  void send_chunks(Target& target) {
+    const size_t chunk_count = chunks_.get_chunk_count();
+    while (target.sent_chunk_count <
+           std::min(chunk_count, target.acknowledged_chunk_count + kWindowChunkCount)) {
+      const size_t chunk_index = target.sent_chunk_count++;
+      Payload chunk = chunks_.read_chunk(chunk_index);
+      wire::TransferRequest request;
+      wire::Append& append = *request.mutable_append();
+      *append.mutable_id() = to_block_id(key_);
+      append.set_offset(chunk_index * kChunkSizeBytes);
+      append.set_crc32c(chunks_.get_cumulative_crc32c(chunk_index));
+      append.set_is_last(target.sent_chunk_count == chunk_count);
+      if (is_checkpoint_) append.set_checkpoint_size_bytes(chunks_.get_size_bytes());
+      append.set_needs_sync(is_durable_ &&
+                            (append.is_last() || target.sent_chunk_count % kSyncIntervalChunkCount == 0));
+      context_.peers.send_request(
+          target.address, std::move(request), std::move(chunk),
+          guard_callback(target.lifetime, [this, &target](const TransferResult& result) {
+            handle_append_result(target, result.status);
+          }));
+    }
+  }
+
+  void handle_append_result(Target& target, const Status& status) {
+    if (!on_written_ || target.state != TargetState::kWriting) return;
+    target.last_event_time = elapsed_;
+    if (!status.ok()) {
+      target.state = TargetState::kFailed;
+      last_error_ = status;
+      avoided_worker_ids_.insert(target.address.worker_id());
+      return start_targets();
+    }
+    // Repeating the chunks that a worker had accepted before it failed is no progress.
+    size_t& furthest_chunk_count = furthest_chunk_counts_[target.address.worker_id()];
+    if (++target.acknowledged_chunk_count > furthest_chunk_count) {
+      furthest_chunk_count = target.acknowledged_chunk_count;
+      last_progress_time_ = elapsed_;
+    }
+    if (target.acknowledged_chunk_count < chunks_.get_chunk_count()) return send_chunks(target);
+    target.state = TargetState::kWritten;
+    finish_if_complete();
+  }
+
+  void finish_if_complete() {
+    proto::BlockRef block;
+    std::set<std::string_view> domains;
+    for (const Target& target : targets_) {
+      if (target.state != TargetState::kWritten) continue;
+      domains.insert(target.address.failure_domain());
+      block.add_worker_ids(target.address.worker_id());
+    }
+    if (domains.size() < required_domain_count_) return;
+    *block.mutable_id() = to_block_id(key_);
+    block.set_size_bytes(chunks_.get_size_bytes());
+    block.set_crc32c(chunks_.get_cumulative_crc32c(chunks_.get_chunk_count() - 1));
+    finish_write(std::move(block));
+  }
+
+  bool is_isolated() const {
+    const PeerPool& peers = context_.peers;
+    bool has_remote_target = false;
+    for (const Target& target : targets_) {
+      if (target.address.worker_id() == peers.get_local_worker_id()) continue;
+      // An idle connection appears responsive until its first request has been unanswered for a while.
+      const bool is_untested =
+          target.acknowledged_chunk_count == 0 &&
+          elapsed_ - target.last_event_time <= kSilenceThreshold + 2 * kStallCheckInterval;
+      if (target.state == TargetState::kWritten || (!is_untested && peers.is_responsive(target.address)))
+        return false;
+      has_remote_target = true;
+    }
+    return has_remote_target && peers.get_local_worker_id() != 0;
+  }
+
+  void check_stalls() {
+    elapsed_ += kStallCheckInterval;
+    isolation_duration_ = is_isolated() ? isolation_duration_ + kStallCheckInterval : Duration();
+    if (isolation_duration_ >= kIsolationTimeout) {
+      return finish_write(make_error(
+          ErrorCode::kUnavailable, "cannot store a block: no other worker has answered worker {} for {:g} s",
+          context_.peers.get_local_worker_id(), to_seconds(isolation_duration_)));
+    }
+    const bool is_disk_full = last_error_.code() == ErrorCode::kResourceExhausted;
+    const bool is_writing = std::ranges::count(targets_, TargetState::kWriting, &Target::state) > 0;
+    if (elapsed_ - last_progress_time_ >= (is_disk_full && !is_writing ? kFullDiskTimeout : kWriteTimeout)) {
+      return finish_write(make_error(is_disk_full ? ErrorCode::kResourceExhausted : ErrorCode::kUnavailable,
+                                     "cannot store a block of {} bytes in {} failure domains: {}",
+                                     chunks_.get_size_bytes(), required_domain_count_,
+                                     last_error_.message()));
+    }
+    for (const Target& target : targets_) {
+      if (is_stalled(target)) avoided_worker_ids_.insert(target.address.worker_id());
+    }
+    targets_.remove_if([&](const Target& target) {
+      return target.state == TargetState::kFailed && elapsed_ - target.last_event_time >= kRetryInterval;
+    });
+    start_targets();
+  }
+
+  void finish_write(Result<proto::BlockRef> result) {
+    timer_.cancel();
+    std::exchange(on_written_, nullptr)(std::move(result));
+  }
+
+  TransferContext& context_;
+  BlockKey key_;
+  ChunkSource chunks_;
+  bool is_durable_;
+  bool is_checkpoint_;
+  size_t required_domain_count_;
+  std::vector<std::string> required_labels_;
+  BlockCallback on_written_;  ///< Empty once the write has finished.
+  std::list<Target> targets_;
+  std::map<uint32_t, size_t> furthest_chunk_counts_;  ///< By worker.
+  std::set<uint32_t> avoided_worker_ids_;
+  Status last_error_{ErrorCode::kUnavailable, "too few workers with the required labels answer"};
+  Duration elapsed_{};
+  Duration isolation_duration_{};
+  Duration last_progress_time_{};
+  Duration next_lookup_time_{};
+  bool is_lookup_in_flight_ = false;
+  Timer timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+PendingOperation write_replicated_block(TransferContext& context, BlockWrite write,
+                                        BlockCallback on_written) {
+  return std::make_unique<ReplicatedWrite>(context, std::move(write), std::move(on_written));
+}
+
+}  // namespace lockstep::storage

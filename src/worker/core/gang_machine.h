@@ -1,0 +1,164 @@
+#pragma once
+
+#include <functional>
+
+#include "common/active_clock.h"
+#include "common/identifiers.h"
+#include "worker/core/gang_host.h"
+#include "worker/core/gang_lease.h"
+#include "worker/core/key_value_exchange.h"
+#include "worker/core/peer_monitor.h"
+#include "worker/core/stall_diagnosis.h"
+#include "worker/core/vote_collector.h"
+
+namespace lockstep {
+
+inline constexpr Duration kGangTickInterval = std::chrono::milliseconds(250);
+/// From LaunchGang to the start fence, including the transfer of the program.
+inline constexpr Duration kNodeLaunchTimeout = std::chrono::seconds(120);
+
+/// One node of one gang attempt (docs/formats/gang-protocol.md). It performs no I/O. After a failure or the
+/// output commit it ignores every event except handle_ranks_stopped.
+class GangMachine {
+ public:
+  enum class State { kLaunching, kRunning, kStopping, kReleased };
+
+  struct Callbacks {
+    std::function<std::unique_ptr<GangHost>(GangMachine&)> create_host;
+    /// May drop the event; see repeat_reports.
+    std::function<void(proto::WorkerEvent)> send_to_coordinator;
+    std::function<void(const proto::WritePosition& position)> record_commit;
+  };
+
+  GangMachine(proto::LaunchGang launch, std::shared_ptr<const proto::DefineStage> definition,
+              Callbacks callbacks, TimePoint now);
+  GangMachine(const GangMachine&) = delete;
+
+  /// Creates the host, connects to the parent and launches the local ranks.
+  void start_launch();
+  /// Call every kGangTickInterval.
+  void handle_tick(TimePoint now);
+
+  // Events from the host.
+  /// `phase_seconds` has the durations of the local launch phases.
+  void handle_ranks_launched(const std::vector<uint32_t>& pids,
+                             const std::map<std::string, double>& phase_seconds);
+  void handle_blocks_stored(std::vector<proto::Part> parts);
+  void handle_ranks_stopped();
+  /// Aborts the attempt, and tells the coordinator and the connected peers.
+  void handle_failure(proto::Failure failure);
+
+  // Events from the local ranks.
+  void handle_fence(uint32_t local_rank, const KeyValues& entries);
+  void handle_checkpoint(uint32_t local_rank, const proto::Checkpoint& checkpoint);
+  /// The rank has succeeded. A rank that does not use the runtime has no `collective_hash`.
+  void handle_rank_finished(uint32_t local_rank, std::optional<uint64_t> collective_hash);
+  /// Rank 0 has completed its first barrier.
+  void handle_first_barrier(const std::map<std::string, double>& phase_seconds);
+  /// The worker has begun to connect a local rank to a rank of `node_index`.
+  void handle_link_requested(uint32_t node_index) {
+    path_monitor_.await_answer(node_index, clock_.get_active_time());
+  }
+  /// A local rank has a connection to a rank of `node_index`.
+  void handle_link_opened(uint32_t node_index) {
+    peer_monitor_.add_link(node_index);
+    handle_probe_answered(node_index);
+  }
+  std::optional<std::string_view> find_value(std::string_view key) { return exchange_.find_value(key); }
+
+  // Events from other nodes.
+  void handle_peer_message(uint32_t node_index, proto::PeerMessage message);
+  void handle_probe_answered(uint32_t node_index) {
+    peer_monitor_.record_path_answer(node_index, clock_.get_active_time());
+  }
+  /// `reason` has the code kAborted if the peer refused the connection because the attempt has ended.
+  void handle_peer_disconnected(uint32_t node_index, const Status& reason);
+
+  // Events from the coordinator.
+  void handle_commit_result(const proto::CommitResult& result);
+  void handle_abort_command(const proto::Failure& failure);
+  /// Sends again what a coordinator needs after it has accepted a registration.
+  void repeat_reports();
+
+  /// The root sets the port before its ranks are launched. The other nodes have it after the start fence.
+  void set_master_port(uint32_t port) { master_port_ = port; }
+  uint32_t master_port() const { return master_port_; }
+
+  Duration get_connect_timeout() const { return peer_monitor_.get_first_contact_timeout(); }
+  State state() const { return state_; }
+  bool is_active() const { return state_ == State::kLaunching || state_ == State::kRunning; }
+  AttemptId attempt_id() const { return {launch_.attempt_id()}; }
+  /// The command, without its `data`.
+  const proto::LaunchGang& launch() const { return launch_; }
+  const proto::DefineStage& definition() const { return *definition_; }
+  const GangTopology& topology() const { return topology_; }
+  const proto::GangLaunched& get_launch_report() const { return launch_report_; }
+
+ private:
+  struct RankActivity {
+    uint64_t event_count = 0;
+    Duration last_event_time{};
+    uint64_t checkpoint_count = 0;
+    bool has_finished = false;
+  };
+
+  // gang_machine.cpp: the start fence, key-value fences and the end of the attempt.
+  void handle_child_message(size_t child_index, proto::PeerMessage& message);
+  void handle_parent_message(proto::PeerMessage& message);
+  void distribute_data(proto::PeerMessage& message);
+  void record_phase(const std::string& name, double seconds);
+  void advance_start_fence();
+  void pass_start_fence();
+  void report_wire_up();
+  void advance_fence();
+  void complete_fence(proto::PeerMessage& message);
+  void abort_attempt(const proto::Failure& failure);
+  void report_failure();
+  void stop_attempt(proto::PeerMessage& last_message);
+  void send_to_peer(uint32_t node_index, proto::PeerMessage& message);
+  void send_to_children(proto::PeerMessage& message);
+
+  // gang_machine_commit.cpp
+  void add_rank_vote(uint32_t local_rank, proto::Vote vote);
+  void advance_commit();
+  void send_vote();
+  void handle_acknowledgement(const proto::CommitAcknowledged& acknowledgement);
+
+  // gang_machine_detection.cpp
+  std::optional<proto::Failure> detect_silence() const;
+  std::optional<proto::Failure> detect_failure(const StallReport& report) const;
+  proto::Failure make_peer_failure(uint32_t node_index, std::string_view reason) const;
+  StallReport collect_local_stalls();
+  proto::RankState get_rank_state(uint32_t local_rank) const;
+  void send_pings(StallReport report, bool is_node_blocked);
+  void send_tree_ping(uint32_t node_index, StallReport report);
+
+  proto::LaunchGang launch_;
+  std::shared_ptr<const proto::DefineStage> definition_;
+  Callbacks callbacks_;
+  GangTopology topology_;
+  ActiveClock clock_;
+  State state_ = State::kLaunching;
+
+  std::optional<proto::GangData> data_;
+  proto::GangLaunched launch_report_;
+  std::set<uint32_t> launched_subtrees_;  ///< Children, and this node for its own ranks.
+  proto::GangWiredUp wire_up_report_;
+  uint32_t master_port_ = 0;
+
+  KeyValueExchange exchange_;
+  VoteCollector votes_;
+  Duration commit_request_time_{};
+  std::optional<Duration> vote_mismatch_time_;
+
+  PathMonitor path_monitor_;
+  PeerMonitor peer_monitor_;
+  GangLease lease_;
+  std::vector<RankActivity> rank_activities_;
+  std::vector<StallReport> child_stall_reports_;
+  std::optional<proto::Failure> failure_;  ///< Absent if the coordinator ordered the abort.
+
+  std::unique_ptr<GangHost> host_;  ///< Last, because it refers to this machine.
+};
+
+}  // namespace lockstep

@@ -1,0 +1,187 @@
+#include "worker/core/stall_diagnosis.h"
+
+#include <algorithm>
+#include <map>
+
+#include "worker/core/failure.h"
+
+namespace lockstep {
+namespace {
+
+/// Bounds the ranks of one group that an error message names.
+constexpr int kMaximumListedRankCount = 16;
+/// Data that a rank sent before it finished may still be in transit for this long.
+constexpr double kFinishedPeerTimeoutSeconds = 5;
+
+/// An operation that a group has entered, and that completes only when all ranks have entered it.
+struct GangOperation {
+  std::string description;
+  uint64_t sequence_number = 0;
+  uint64_t (*get_entered_count)(const proto::RankState&) = nullptr;
+};
+
+std::string describe_collective(const proto::CollectiveStatus& status, uint64_t sequence_number) {
+  const auto call =
+      std::ranges::find(status.recent_calls(), sequence_number, &proto::CollectiveCall::sequence_number);
+  if (call == status.recent_calls().end()) return fmt::format("collective {}", sequence_number);
+  return fmt::format("collective {}, {}", sequence_number, call->description());
+}
+
+std::vector<GangOperation> list_pending_operations(const proto::RankState& state) {
+  std::vector<GangOperation> operations;
+  const proto::CollectiveStatus& collectives = state.collectives();
+  if (collectives.entered_count() > collectives.completed_count()) {
+    const uint64_t sequence_number = collectives.completed_count() + 1;
+    operations.push_back({describe_collective(collectives, sequence_number), sequence_number,
+                          [](const proto::RankState& other) { return other.collectives().entered_count(); }});
+  }
+  if (state.is_in_fence()) {
+    operations.push_back({fmt::format("fence {}", state.entered_fence_count()), state.entered_fence_count(),
+                          [](const proto::RankState& other) { return other.entered_fence_count(); }});
+  }
+  if (state.has_pending_checkpoint()) {
+    operations.push_back({fmt::format("checkpoint {}", state.checkpoint_count()), state.checkpoint_count(),
+                          [](const proto::RankState& other) { return other.checkpoint_count(); }});
+  }
+  return operations;
+}
+
+/// Returns the union of the groups whose states satisfy `predicate`.
+template <typename Predicate>
+proto::StalledRanks select_ranks(const StallReport& report, Predicate predicate) {
+  proto::StalledRanks selection;
+  auto& ranks = *selection.mutable_ranks();
+  for (const proto::StalledRanks& group : report) {
+    if (!predicate(group.state())) continue;
+    ranks.MergeFrom(group.ranks());
+  }
+  std::sort(ranks.begin(), ranks.end());
+  return selection;
+}
+
+std::string describe_ranks(const proto::StalledRanks& group) {
+  std::string text = group.ranks_size() == 1 ? "rank " : "ranks ";
+  const int listed_count = std::min(group.ranks_size(), kMaximumListedRankCount);
+  for (int index = 0; index < listed_count; ++index) {
+    text += fmt::format("{}{}", index == 0 ? "" : ", ", group.ranks(index));
+  }
+  const int unlisted_count = group.ranks_size() - listed_count;
+  return unlisted_count == 0 ? text : fmt::format("{} and {} more", text, unlisted_count);
+}
+
+std::optional<proto::Failure> find_mismatch(const StallReport& report) {
+  struct Caller {
+    const proto::StalledRanks* group;
+    const proto::CollectiveCall* call;
+  };
+  std::map<uint64_t, std::vector<Caller>> callers_by_sequence_number;
+  for (const proto::StalledRanks& group : report) {
+    for (const proto::CollectiveCall& call : group.state().collectives().recent_calls()) {
+      callers_by_sequence_number[call.sequence_number()].push_back({&group, &call});
+    }
+  }
+  for (const auto& [sequence_number, callers] : callers_by_sequence_number) {
+    const Caller majority =
+        std::ranges::max(callers, {}, [](Caller caller) { return caller.group->ranks_size(); });
+    for (const auto [group, call] : callers) {
+      if (call->running_hash() == majority.call->running_hash()) continue;
+      const std::string difference =
+          call->description() == majority.call->description()
+              ? fmt::format("{} and {} differ in this or an earlier collective", describe_ranks(*group),
+                            describe_ranks(*majority.group))
+              : fmt::format("{} called {}, but {} called {}", describe_ranks(*group), call->description(),
+                            describe_ranks(*majority.group), majority.call->description());
+      return make_user_failure(
+          make_error(ErrorCode::kInvalidArgument, "collective mismatch in collective {}: {}", sequence_number,
+                     difference),
+          group->ranks(0));
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<proto::Failure> find_missing_ranks(const StallReport& report, const proto::StalledRanks& group,
+                                                 const GangOperation& operation, Duration timeout) {
+  const auto is_missing = [&](const proto::RankState& state) {
+    return operation.get_entered_count(state) < operation.sequence_number;
+  };
+  const proto::StalledRanks finished = select_ranks(
+      report, [&](const proto::RankState& state) { return state.has_finished() && is_missing(state); });
+  if (finished.ranks_size() > 0) {
+    return make_user_failure(
+        make_error(ErrorCode::kFailedPrecondition, "{} exited with status 0 while {} waited in {}",
+                   describe_ranks(finished), describe_ranks(group), operation.description),
+        finished.ranks(0));
+  }
+  if (group.stalled_seconds() < to_seconds(timeout)) return std::nullopt;
+  const proto::StalledRanks missing = select_ranks(report, is_missing);
+  if (missing.ranks_size() == 0) return std::nullopt;
+  return make_user_failure(
+      make_error(ErrorCode::kDeadlineExceeded, "collective timeout of {} s: {} did not enter {}",
+                 to_seconds(timeout), describe_ranks(missing), operation.description),
+      missing.ranks(0));
+}
+
+bool has_rank_finished(const StallReport& report, uint32_t rank) {
+  return std::ranges::any_of(report, [rank](const proto::StalledRanks& group) {
+    return group.state().has_finished() && std::ranges::count(group.ranks(), rank) > 0;
+  });
+}
+
+std::optional<proto::Failure> find_blocked_transfer(const StallReport& report,
+                                                    const proto::StalledRanks& group, Duration timeout) {
+  const proto::CollectiveStatus& status = group.state().collectives();
+  const bool has_timed_out = group.stalled_seconds() >= to_seconds(timeout);
+  if (!status.has_awaited_rank()) {
+    if (!has_timed_out || status.entered_count() == status.completed_count()) return std::nullopt;
+    return make_user_failure(
+        make_error(ErrorCode::kDeadlineExceeded, "collective timeout of {} s: {} did not complete {}",
+                   to_seconds(timeout), describe_ranks(group),
+                   describe_collective(status, status.completed_count() + 1)),
+        group.ranks(0));
+  }
+  if (group.stalled_seconds() >= kFinishedPeerTimeoutSeconds &&
+      has_rank_finished(report, status.awaited_rank())) {
+    return make_user_failure(
+        make_error(ErrorCode::kFailedPrecondition,
+                   "rank {} exited with status 0 while {} waited for it in a send or receive",
+                   status.awaited_rank(), describe_ranks(group)),
+        status.awaited_rank());
+  }
+  if (!has_timed_out) return std::nullopt;
+  return make_user_failure(
+      make_error(ErrorCode::kDeadlineExceeded,
+                 "collective timeout of {} s: {} waited for rank {} in a send or receive",
+                 to_seconds(timeout), describe_ranks(group), status.awaited_rank()),
+      status.awaited_rank());
+}
+
+}  // namespace
+
+void add_stalled_ranks(StallReport& report, const proto::StalledRanks& group) {
+  if (group.ranks().empty()) return;
+  const std::string state = group.state().SerializeAsString();
+  for (proto::StalledRanks& existing : report) {
+    if (existing.state().SerializeAsString() != state) continue;
+    existing.set_stalled_seconds(std::max(existing.stalled_seconds(), group.stalled_seconds()));
+    existing.mutable_ranks()->MergeFrom(group.ranks());
+    return;
+  }
+  if (report.size() < kMaximumStalledGroupCount) *report.Add() = group;
+}
+
+std::optional<proto::Failure> diagnose_stall(const StallReport& report, Duration collective_timeout) {
+  if (auto failure = find_mismatch(report)) return failure;
+  for (const proto::StalledRanks& group : report) {
+    for (const GangOperation& operation : list_pending_operations(group.state())) {
+      if (auto failure = find_missing_ranks(report, group, operation, collective_timeout)) return failure;
+    }
+  }
+  for (const proto::StalledRanks& group : report) {
+    if (group.state().has_finished()) continue;
+    if (auto failure = find_blocked_transfer(report, group, collective_timeout)) return failure;
+  }
+  return std::nullopt;
+}
+
+}  // namespace lockstep

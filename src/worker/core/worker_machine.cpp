@@ -1,0 +1,257 @@
+#include "worker/core/worker_machine.h"
+
+#include "worker/core/failure.h"
+
+namespace lockstep {
+namespace {
+
+/// The number of recent attempts for which a late or repeated launch is refused.
+constexpr size_t kRememberedAttemptCount = 4096;
+/// The nodes of a gang that write each commit's position to disk. All nodes keep it in memory.
+constexpr uint32_t kPositionPersistingNodeCount = 3;
+
+}  // namespace
+
+WorkerMachine::WorkerMachine(WorkerHost& host, WorkerMachineOptions options, TimePoint now)
+    : host_(host),
+      description_(std::move(options.description)),
+      session_(host, options.coordinator_count, options.incarnation, now) {}
+
+void WorkerMachine::handle_tick(TimePoint now) {
+  session_.handle_tick(now);
+  std::erase_if(gangs_,
+                [](const auto& entry) { return entry.second.state() == GangMachine::State::kReleased; });
+  for (auto& [attempt_id, gang] : gangs_) gang.handle_tick(now);
+}
+
+void WorkerMachine::handle_connected() {
+  proto::RegisterWorker registration = description_;
+  for (const auto& [attempt_id, gang] : gangs_) {
+    if (gang.state() != GangMachine::State::kReleased) *registration.add_gangs() = gang.get_launch_report();
+  }
+  for (const auto& [attempt_id, task] : running_tasks_) *registration.add_running_tasks() = task.attempt();
+  for (const auto& [job_id, job] : jobs_) {
+    registration.add_job_ids(job_id.value);
+    for (const auto& [attempt_id, task] : job.finished_tasks) *registration.add_finished_tasks() = task;
+  }
+  events_since_registration_.clear();
+  session_.send_registration(std::move(registration));
+}
+
+void WorkerMachine::handle_message(proto::CoordinatorMessage message, TimePoint now) {
+  if (!session_.admit_message(message)) return;
+  for (proto::Command& command : *message.mutable_commands()) {
+    if (command.has_worker_accepted()) {
+      handle_accepted();
+    } else if (is_registered()) {
+      execute_command(command, now);
+    }
+  }
+}
+
+void WorkerMachine::handle_accepted() {
+  if (!session_.complete_registration()) return;
+  for (proto::WorkerEvent& event : std::exchange(events_since_registration_, {}))
+    send_event(std::move(event));
+  for (auto& [attempt_id, gang] : gangs_) gang.repeat_reports();
+}
+
+void WorkerMachine::send_event(proto::WorkerEvent event) {
+  if (session_.is_registered()) {
+    session_.send_event(std::move(event));
+  } else if (session_.is_registering()) {
+    events_since_registration_.push_back(std::move(event));
+  }
+}
+
+void WorkerMachine::execute_command(proto::Command& command, TimePoint now) {
+  switch (command.command_case()) {
+    case proto::Command::kDefineStage:
+      return define_stage(std::move(*command.mutable_define_stage()));
+    case proto::Command::kReleaseJob:
+      return release_job({command.release_job().job_id()});
+    case proto::Command::kLaunchGang:
+      return launch_gang(std::move(*command.mutable_launch_gang()), now);
+    case proto::Command::kAbortGang:
+      return abort_gang(command.abort_gang());
+    case proto::Command::kCommitResult:
+      if (GangMachine* gang = find_gang({command.commit_result().attempt_id()})) {
+        gang->handle_commit_result(command.commit_result());
+      }
+      return;
+    case proto::Command::kRecordPosition:
+      return record_position(command.record_position(), /*is_persisted=*/true);
+    case proto::Command::kLaunchTask:
+      return launch_task(std::move(*command.mutable_launch_task()));
+    case proto::Command::kKillTask:
+      return kill_task({command.kill_task().attempt_id()});
+    case proto::Command::kStorage:
+      return host_.handle_storage_command(command.storage());
+    default:
+      return;
+  }
+}
+
+void WorkerMachine::define_stage(proto::DefineStage definition) {
+  auto& stage = jobs_[{definition.job_id()}].stages[definition.stage_index()];
+  stage = std::make_shared<const proto::DefineStage>(std::move(definition));
+  if (stage->stage().reserves_slots()) host_.prefetch_program(*stage);
+}
+
+void WorkerMachine::release_job(JobId job_id) {
+  jobs_.erase(job_id);
+  for (auto& [attempt_id, gang] : gangs_) {
+    if (gang.launch().job_id() != job_id.value) continue;
+    gang.handle_abort_command(
+        make_infrastructure_failure(make_error(ErrorCode::kAborted, "job {} has ended", job_id)));
+  }
+  for (const auto& [attempt_id, task] : running_tasks_) {
+    if (task.attempt().job_id() == job_id.value) host_.kill_task(attempt_id);
+  }
+  host_.release_job(job_id);
+}
+
+void WorkerMachine::launch_gang(proto::LaunchGang launch, TimePoint now) {
+  const AttemptId attempt_id{launch.attempt_id()};
+  if (gangs_.contains(attempt_id)) return;
+  if (!remember_attempt(attempt_id)) return report_gang_released(attempt_id);
+  auto definition = find_stage({launch.job_id()}, launch.stage_index());
+  if (!definition.ok()) return refuse_gang(attempt_id, definition.status());
+  const uint32_t node_index = launch.node_index();
+  if (std::cmp_greater_equal(node_index, launch.nodes_size()) || launch.nodes(node_index).rank_count() == 0) {
+    return refuse_gang(attempt_id,
+                       make_error(ErrorCode::kInvalidArgument, "node_index {} has no ranks", node_index));
+  }
+  GangMachine::Callbacks callbacks{
+      .create_host = [this](GangMachine& gang) { return host_.create_gang_host(gang); },
+      .send_to_coordinator = [this](proto::WorkerEvent event) { send_event(std::move(event)); },
+      .record_commit =
+          [this, node_index](const proto::WritePosition& position) {
+            record_position(position, node_index < kPositionPersistingNodeCount);
+          }};
+  gangs_.try_emplace(attempt_id, std::move(launch), std::move(*definition), std::move(callbacks), now)
+      .first->second.start_launch();
+}
+
+void WorkerMachine::refuse_gang(AttemptId attempt_id, const Status& reason) {
+  proto::WorkerEvent event;
+  proto::GangFailed& report = *event.mutable_gang_failed();
+  report.set_attempt_id(attempt_id.value);
+  *report.mutable_failure() = make_infrastructure_failure(reason);
+  report.mutable_failure()->set_reporting_worker_id(description_.address().worker_id());
+  send_event(std::move(event));
+  report_gang_released(attempt_id);
+}
+
+void WorkerMachine::abort_gang(const proto::AbortGang& command) {
+  const AttemptId attempt_id{command.attempt_id()};
+  remember_attempt(attempt_id);
+  GangMachine* gang = find_gang(attempt_id);
+  if (gang == nullptr || gang->state() == GangMachine::State::kReleased)
+    return report_gang_released(attempt_id);
+  gang->handle_abort_command(command.failure());
+}
+
+void WorkerMachine::report_gang_released(AttemptId attempt_id) {
+  proto::WorkerEvent event;
+  event.mutable_gang_released()->set_attempt_id(attempt_id.value);
+  send_event(std::move(event));
+}
+
+void WorkerMachine::record_position(const proto::WritePosition& position, bool is_persisted) {
+  proto::WritePosition& latest = *description_.mutable_write_position();
+  if (position.job_revision() < latest.job_revision() ||
+      position.storage_revision() < latest.storage_revision()) {
+    return;
+  }
+  latest = position;
+  if (is_persisted) host_.persist_write_position(position);
+}
+
+void WorkerMachine::launch_task(proto::LaunchTask launch) {
+  const AttemptId attempt_id{launch.attempt().attempt_id()};
+  if (running_tasks_.contains(attempt_id) || !remember_attempt(attempt_id)) return;
+  proto::TaskFinished& report = running_tasks_[attempt_id];
+  *report.mutable_attempt() = launch.attempt();
+  report.set_input_fingerprint(launch.input_fingerprint());
+  auto definition = find_stage({launch.attempt().job_id()}, launch.attempt().stage_index());
+  if (definition.ok()) return host_.start_task(std::move(launch), std::move(*definition));
+  proto::TaskFinished outcome;
+  *outcome.mutable_failure() = make_infrastructure_failure(definition.status());
+  handle_task_finished(attempt_id, std::move(outcome));
+}
+
+void WorkerMachine::kill_task(AttemptId attempt_id) {
+  if (running_tasks_.contains(attempt_id)) return host_.kill_task(attempt_id);
+  remember_attempt(attempt_id);
+  proto::WorkerEvent event;
+  proto::TaskFinished& report = *event.mutable_task_finished();
+  report.mutable_attempt()->set_attempt_id(attempt_id.value);
+  *report.mutable_failure() =
+      make_infrastructure_failure({ErrorCode::kAborted, "the task was killed before its launch"});
+  for (const auto& [job_id, job] : jobs_) {
+    if (const auto task = job.finished_tasks.find(attempt_id); task != job.finished_tasks.end())
+      report = task->second;
+  }
+  send_event(std::move(event));
+}
+
+void WorkerMachine::handle_task_started(AttemptId attempt_id, uint32_t pid) {
+  proto::WorkerEvent event;
+  event.mutable_task_started()->set_attempt_id(attempt_id.value);
+  event.mutable_task_started()->set_pid(pid);
+  send_event(std::move(event));
+}
+
+void WorkerMachine::handle_task_finished(AttemptId attempt_id, proto::TaskFinished outcome) {
+  const auto task = running_tasks_.extract(attempt_id);
+  LOCKSTEP_CHECK(!task.empty());
+  outcome.MergeFrom(task.mapped());
+  if (outcome.has_failure()) {
+    outcome.mutable_failure()->set_reporting_worker_id(description_.address().worker_id());
+    outcome.mutable_failure()->set_process_index(outcome.attempt().task_index());
+  }
+  if (const auto job = jobs_.find({outcome.attempt().job_id()}); job != jobs_.end()) {
+    job->second.finished_tasks[attempt_id] = outcome;
+  }
+  proto::WorkerEvent event;
+  *event.mutable_task_finished() = std::move(outcome);
+  send_event(std::move(event));
+}
+
+GangMachine* WorkerMachine::find_gang(AttemptId attempt_id) {
+  const auto gang = gangs_.find(attempt_id);
+  return gang == gangs_.end() ? nullptr : &gang->second;
+}
+
+bool WorkerMachine::has_gang_peers() const {
+  return std::ranges::any_of(gangs_, [](const auto& entry) {
+    return entry.second.is_active() && entry.second.topology().node_count() > 1;
+  });
+}
+
+bool WorkerMachine::has_attempt_ended(AttemptId attempt_id) const {
+  const auto gang = gangs_.find(attempt_id);
+  return gang == gangs_.end() ? known_attempts_.contains(attempt_id) : !gang->second.is_active();
+}
+
+Result<std::shared_ptr<const proto::DefineStage>> WorkerMachine::find_stage(JobId job_id,
+                                                                            uint32_t stage_index) const {
+  if (const auto job = jobs_.find(job_id); job != jobs_.end() && job->second.stages.contains(stage_index)) {
+    return job->second.stages.at(stage_index);
+  }
+  return make_error(ErrorCode::kFailedPrecondition, "stage {} of job {} is not defined on worker {}",
+                    stage_index, job_id, description_.address().worker_id());
+}
+
+bool WorkerMachine::remember_attempt(AttemptId attempt_id) {
+  if (!known_attempts_.insert(attempt_id).second) return false;
+  known_attempts_by_age_.push_back(attempt_id);
+  if (known_attempts_by_age_.size() > kRememberedAttemptCount) {
+    known_attempts_.erase(known_attempts_by_age_.front());
+    known_attempts_by_age_.pop_front();
+  }
+  return true;
+}
+
+}  // namespace lockstep

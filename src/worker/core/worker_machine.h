@@ -1,0 +1,85 @@
+#pragma once
+
+#include <deque>
+#include <unordered_set>
+
+#include "worker/core/coordinator_session.h"
+#include "worker/core/gang_machine.h"
+
+namespace lockstep {
+
+struct WorkerMachineOptions {
+  /// The fields of the registration that describe the worker, and the persisted write_position.
+  proto::RegisterWorker description;
+  uint64_t incarnation = 0;  ///< Random for each worker process.
+  size_t coordinator_count = 1;
+};
+
+/// A worker's end of worker.proto: its jobs, tasks and gangs, across connections and leaders.
+/// It performs no I/O. Tasks and gangs continue while no coordinator is reachable.
+class WorkerMachine {
+ public:
+  WorkerMachine(WorkerHost& host, WorkerMachineOptions options, TimePoint now);
+  WorkerMachine(const WorkerMachine&) = delete;
+
+  void start_connecting() { session_.start_connecting(); }
+  /// Call every get_tick_interval(), or more often. It also ticks the gangs, and destroys released ones.
+  void handle_tick(TimePoint now);
+  Duration get_tick_interval() const {
+    return gangs_.empty() ? kCoordinatorHeartbeatInterval : kGangTickInterval;
+  }
+
+  void handle_connected();
+  /// The connection has failed or could not be opened.
+  void handle_disconnected() { session_.connect_to_next_coordinator(); }
+  void handle_message(proto::CoordinatorMessage message, TimePoint now);
+
+  void handle_task_started(AttemptId attempt_id, uint32_t pid);
+  /// `outcome` has the `failure` or the `parts`.
+  void handle_task_finished(AttemptId attempt_id, proto::TaskFinished outcome);
+
+  /// Sends `event` to the leader. Without a connection it is dropped, because the next registration
+  /// describes the worker's whole state.
+  void send_event(proto::WorkerEvent event);
+  bool is_registered() const { return session_.is_registered(); }
+
+  /// Returns nullptr for an unknown attempt. The result is valid until the tick after its release.
+  GangMachine* find_gang(AttemptId attempt_id);
+  /// Whether an active gang of this worker has other nodes.
+  bool has_gang_peers() const;
+  /// Whether the attempt has ended here or was aborted before its launch.
+  bool has_attempt_ended(AttemptId attempt_id) const;
+
+ private:
+  struct JobState {
+    std::map<uint32_t, std::shared_ptr<const proto::DefineStage>> stages;
+    std::map<AttemptId, proto::TaskFinished> finished_tasks;
+  };
+
+  void execute_command(proto::Command& command, TimePoint now);
+  void handle_accepted();
+  void define_stage(proto::DefineStage definition);
+  void release_job(JobId job_id);
+  void launch_gang(proto::LaunchGang launch, TimePoint now);
+  void refuse_gang(AttemptId attempt_id, const Status& reason);
+  void abort_gang(const proto::AbortGang& command);
+  void report_gang_released(AttemptId attempt_id);
+  void record_position(const proto::WritePosition& position, bool is_persisted);
+  void launch_task(proto::LaunchTask launch);
+  void kill_task(AttemptId attempt_id);
+  Result<std::shared_ptr<const proto::DefineStage>> find_stage(JobId job_id, uint32_t stage_index) const;
+  /// Returns false if the attempt was already known.
+  bool remember_attempt(AttemptId attempt_id);
+
+  WorkerHost& host_;
+  proto::RegisterWorker description_;
+  CoordinatorSession session_;
+  std::vector<proto::WorkerEvent> events_since_registration_;  ///< Sent after WorkerAccepted.
+  std::map<JobId, JobState> jobs_;
+  std::map<AttemptId, proto::TaskFinished> running_tasks_;  ///< With `attempt` and `input_fingerprint`.
+  std::map<AttemptId, GangMachine> gangs_;
+  std::unordered_set<AttemptId> known_attempts_;
+  std::deque<AttemptId> known_attempts_by_age_;
+};
+
+}  // namespace lockstep

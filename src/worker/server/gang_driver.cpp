@@ -1,0 +1,251 @@
+#include "worker/server/gang_driver.h"
+
+#include "collectives/shared_memory/status_page.h"
+#include "common/log.h"
+#include "worker/core/failure.h"
+#include "worker/server/gang_network.h"
+#include "worker/server/process_setup.h"
+#include "worker/server/program_cache.h"
+#include "worker/server/rank_launcher.h"
+#include "worker/server/start_rank_message.h"
+
+namespace lockstep {
+namespace {
+
+/// The latest collectives of a stalled rank that are compared with those of other ranks.
+constexpr uint64_t kReportedCallCount = 8;
+
+class GangDriver final : public GangHost {
+ public:
+  GangDriver(WorkerContext& context, GangPort& port, GangMachine& machine)
+      : context_(context),
+        machine_(machine),
+        network_(std::in_place, context.loop, port, machine),
+        scope_(std::in_place, context.supervisor),
+        deferred_(context.loop) {
+    data_.on_first_barrier = [this] {
+      end_phase("first_barrier");
+      machine_.handle_first_barrier(phase_seconds_);
+    };
+    for (uint32_t local_rank = 0; local_rank < machine.topology().local_rank_count(); ++local_rank) {
+      ranks_.emplace_back(context, machine, data_, local_rank,
+                          std::bind_front(&GangDriver::handle_rank_exit, this, local_rank));
+    }
+  }
+
+  void send_to_peer(uint32_t node_index, const proto::PeerMessage& message) override {
+    network_->send_to_peer(node_index, message);
+  }
+
+  void probe_path(uint32_t node_index) override { network_->probe_path(node_index); }
+
+  void launch_ranks() override {
+    const GangTopology& topology = machine_.topology();
+    const proto::WorkerAddress* parent =
+        topology.is_root() ? nullptr : &machine_.launch().nodes(topology.parent()).address();
+    program_lease_ = context_.programs.acquire_program(
+        machine_.definition(), parent, [this](const Result<std::filesystem::path>& directory) {
+          if (!machine_.is_active()) return;
+          end_phase("program");
+          abort_on_error(directory.ok() ? create_processes(*directory) : directory.status(),
+                         "launch the ranks");
+        });
+  }
+
+  void start_ranks(proto::GangData data) override {
+    end_phase("start_fence");
+    data_.manifests = std::move(data);
+    input_identity_ = {.job_id = {machine_.launch().job_id()},
+                       .stage_index = machine_.launch().stage_index(),
+
+                       .rank_count = machine_.topology().local_rank_count(),
+                       .content = identify_content(data_.manifests.inputs())};
+    data_.input_cache = context_.retained_inputs.take_cache(*input_identity_);
+    create_writer(data_.output);
+    create_writer(data_.checkpoint);
+    // This also lets the start message leave for the children first.
+    post_while_active([this] { abort_on_error(start_processes(), "start the ranks"); });
+  }
+
+  void complete_fence() override {
+    post_while_active([this] {
+      for (RankSession& rank : ranks_) rank.complete_fence();
+    });
+  }
+
+  void store_blocks(bool is_output) override {
+    (is_output ? data_.output : data_.checkpoint)->finish_parts();
+  }
+
+  void acknowledge_checkpoint() override {
+    create_writer(data_.checkpoint);
+    for (RankSession& rank : ranks_) rank.acknowledge_checkpoint();
+  }
+
+  void stop_ranks(bool is_committed) override {
+    const proto::LaunchGang& launch = machine_.launch();
+    const InputCache::Usage usage = data_.input_cache.take_usage();
+    log_info(
+        "gang {}: job_id={} stage_index={} attempt_number={} fetched_input_bytes={} reused_input_bytes={}",
+        is_committed ? "committed" : "aborted", launch.job_id(), launch.stage_index(),
+        launch.attempt_number(), usage.fetched_bytes, usage.reused_bytes);
+    for (RankSession& rank : ranks_) {
+      rank.process().kill_process();
+      rank.release_resources();
+    }
+    InputCache input_cache = std::exchange(data_.input_cache, InputCache());
+    if (!is_committed && input_identity_)
+      context_.retained_inputs.retain_cache(std::move(*input_identity_), std::move(input_cache));
+    data_.output.reset();
+    data_.checkpoint.reset();
+    deferred_.post([this] {
+      network_.reset();
+      release_if_exited();
+    });
+  }
+
+  uint64_t get_progress_count(uint32_t local_rank) const override {
+    const RankStatus status = status_page_->read_status(local_rank);
+    return 2 * (status.entered.sequence_number + status.completed_sequence_number) +
+           (status.is_waiting ? 1 : 0);
+  }
+
+  proto::CollectiveStatus get_collective_status(uint32_t local_rank) const override {
+    const RankStatus rank_status = status_page_->read_status(local_rank);
+    const uint64_t entered_count = rank_status.entered.sequence_number;
+    proto::CollectiveStatus status;
+    status.set_entered_count(entered_count);
+    // A rank that computes while an asynchronous collective is incomplete waits for no other rank.
+    status.set_completed_count(rank_status.is_waiting ? rank_status.completed_sequence_number
+                                                      : entered_count);
+    if (rank_status.is_waiting && rank_status.awaited_peer)
+      status.set_awaited_rank(*rank_status.awaited_peer);
+    for (uint64_t age = 0; age < std::min(entered_count, kReportedCallCount); ++age) {
+      const std::optional<OperationRecord> record =
+          status_page_->find_record(local_rank, entered_count - age);
+      if (!record) continue;
+      proto::CollectiveCall& call = *status.add_recent_calls();
+      call.set_sequence_number(record->sequence_number);
+      call.set_running_hash(record->hash);
+      call.set_description(describe_arguments(record->arguments));
+    }
+    return status;
+  }
+
+ private:
+  void post_while_active(Callback callback) {
+    deferred_.post([this, callback = std::move(callback)] {
+      if (machine_.is_active()) callback();
+    });
+  }
+
+  void abort_on_error(const Status& status, std::string_view operation) {
+    if (!status.ok()) machine_.handle_failure(make_infrastructure_failure(status.with_context(operation)));
+  }
+
+  void end_phase(const std::string& name) {
+    const TimePoint now = Clock::now();
+    phase_seconds_[name] = to_seconds(now - std::exchange(phase_start_time_, now));
+  }
+
+  Status create_processes(const std::filesystem::path& program_directory) {
+    LOCKSTEP_ASSIGN_OR_RETURN(node_files_, create_node_files(ranks_.size()));
+    LOCKSTEP_ASSIGN_OR_RETURN(status_page_,
+                              StatusPage::map_file(node_files_.status_page.get(), ranks_.size()));
+    const proto::DefineStage& definition = machine_.definition();
+    RankLaunch launch{
+        .context = context_,
+        .machine = machine_,
+        .ranks = ranks_,
+        .image = make_process_image(context_.configuration, definition, program_directory),
+        .environment = make_stage_environment(context_.configuration, definition, program_directory),
+        .on_launched = [this] { report_launch(); }};
+    scope_->mark_environment(launch.environment);
+    launch.environment["LOCKSTEP_RANK_COUNT"] = std::to_string(machine_.topology().rank_count());
+    launch.environment["LOCKSTEP_LOCAL_RANK_COUNT"] = std::to_string(ranks_.size());
+    launch.environment["LOCKSTEP_ATTEMPT_NUMBER"] = std::to_string(machine_.launch().attempt_number());
+    const auto create_launcher =
+        definition.program().uses_runtime() ? create_template_launcher : create_plain_launcher;
+    launcher_ = create_launcher(std::move(launch));
+    return launcher_->create_processes();
+  }
+
+  void report_launch() {
+    end_phase("process_launch");
+    std::vector<uint32_t> pids;
+    for (RankSession& rank : ranks_) pids.push_back(rank.process().pid());
+    machine_.handle_ranks_launched(pids, phase_seconds_);
+  }
+
+  Status start_processes() {
+    const NodeFiles files = std::move(node_files_);
+    proto::SupervisorMessage message;
+    *message.mutable_start_rank() =
+        make_start_rank(machine_.launch(), machine_.definition().stage(), data_.manifests);
+    uint32_t rank_index = machine_.topology().first_local_rank();
+    for (RankSession& rank : ranks_) {
+      message.mutable_start_rank()->set_rank(rank_index++);
+      std::vector<FileDescriptor> descriptors;
+      LOCKSTEP_ASSIGN_OR_RETURN(descriptors.emplace_back(), files.memory.duplicate());
+      LOCKSTEP_ASSIGN_OR_RETURN(descriptors.emplace_back(), files.status_page.duplicate());
+      LOCKSTEP_ASSIGN_OR_RETURN(descriptors.emplace_back(), network_->create_link_socket());
+      rank.process().send_message(message, std::move(descriptors));
+    }
+    return launcher_->start_processes();
+  }
+
+  void create_writer(std::optional<PartWriter>& writer) {
+    const auto& labels = machine_.definition().required_labels();
+    PartWriter::Options options{.writer_id = machine_.attempt_id().value,
+                                .replication_factor = std::max(machine_.launch().replication_factor(), 1U),
+                                .required_labels = {labels.begin(), labels.end()},
+                                .is_checkpoint = &writer == &data_.checkpoint};
+    options.on_complete = [this](Result<std::vector<proto::Part>> parts) {
+      if (!parts.ok()) return abort_on_error(parts.status(), "store the ranks' blocks");
+      machine_.handle_blocks_stored(std::move(*parts));
+    };
+    writer.emplace(context_.loop, context_.storage, std::move(options));
+  }
+
+  void handle_rank_exit(uint32_t local_rank, ProcessExit exit) {
+    if (!machine_.is_active()) return deferred_.post([this] { release_if_exited(); });
+    const Status status = exit.is_success() ? launcher_->check_successful_exit(local_rank) : Status();
+    if (!status.ok()) return ranks_[local_rank].fail_rank(status);
+    ranks_[local_rank].handle_exit(exit);
+  }
+
+  void release_if_exited() {
+    if (machine_.state() != GangMachine::State::kStopping) return;
+    if (std::ranges::any_of(ranks_, [](RankSession& rank) { return rank.process().is_running(); })) return;
+    launcher_.reset();
+    ranks_.clear();
+    scope_.reset();
+    program_lease_.reset();
+    node_files_ = {};
+    status_page_.reset();
+    machine_.handle_ranks_stopped();
+  }
+
+  WorkerContext& context_;
+  GangMachine& machine_;
+  TimePoint phase_start_time_ = Clock::now();
+  std::map<std::string, double> phase_seconds_;
+  std::optional<GangNetwork> network_;
+  PendingOperation program_lease_;
+  NodeFiles node_files_;
+  std::optional<StatusPage> status_page_;
+  NodeData data_;
+  std::optional<InputIdentity> input_identity_;  ///< Set once the ranks have their manifests.
+  std::optional<ProcessScope> scope_;
+  RankSessions ranks_;
+  std::unique_ptr<RankLauncher> launcher_;
+  DeferredCalls deferred_;
+};
+
+}  // namespace
+
+std::unique_ptr<GangHost> create_gang_driver(WorkerContext& context, GangPort& port, GangMachine& machine) {
+  return std::make_unique<GangDriver>(context, port, machine);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,147 @@
+#include "worker/server/pmix_front_end.h"
+
+#include "cluster/subprocess.h"
+#include "worker/server/process_setup.h"
+#include "worker/server/worker_directory.h"
+
+namespace lockstep {
+namespace {
+
+constexpr Duration kServerInspectionInterval = std::chrono::seconds(4);
+
+Environment make_server_environment() {
+  Environment environment = get_inherited_environment();
+  // A client that is killed while it holds the lock of a shared-memory store deadlocks the server.
+  environment["PMIX_MCA_gds"] = "hash";
+  // The server passes no topology to its clients, and discovering one is most of its start time.
+  environment["HWLOC_SYNTHETIC"] = "pu:1";
+  environment["HWLOC_PLUGINS_PATH"] = "/dev/null";
+  return environment;
+}
+
+}  // namespace
+
+PmixFrontEnd::PmixFrontEnd(const RankLaunch& launch, std::string namespace_name)
+    : launch_(launch),
+      namespace_name_(std::move(namespace_name)),
+      temporary_directory_(launch.context.configuration.data_directory / kAttemptDirectoryName /
+                           namespace_name_),
+      clients_(launch.ranks.size()) {}
+
+PmixFrontEnd::~PmixFrontEnd() {
+  server_.reset();
+  launch_.context.storage.run_on_disk_thread([directory = temporary_directory_] {
+    std::error_code ignored_error;
+    std::filesystem::remove_all(directory, ignored_error);
+  });
+}
+
+Status PmixFrontEnd::start_server(Callback on_ready) {
+  on_ready_ = std::move(on_ready);
+  ProcessAssignment assignment =
+      make_gang_assignment(launch_.machine, launch_.machine.topology().first_local_rank(), "the PMIx server");
+  assignment.on_message = [](auto&&...) {};
+  assignment.on_exit = [this](ProcessExit exit) {
+    proto::Failure failure = server_->make_exit_failure(exit);
+    failure.set_is_user_failure(false);
+    launch_.machine.handle_failure(std::move(failure));
+  };
+  server_.emplace(launch_.context, std::move(assignment), kServerInspectionInterval);
+
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::filesystem::path executable,
+                            locate_executable("lockstep-pmix-server"));
+  LOCKSTEP_ASSIGN_OR_RETURN(DescriptorPair sockets, create_socket_pair());
+  LOCKSTEP_RETURN_IF_ERROR(server_->fork_process({.arguments = {executable}, .working_directories = {"/"}},
+                                                 std::move(sockets.child_end)));
+  connection_ = Connection::create(launch_.context.loop, std::move(sockets.parent_end),
+                                   {.on_frame = std::bind_front(&PmixFrontEnd::handle_event, this)});
+  send_setup();
+  return server_->execute_program(make_server_environment());
+}
+
+void PmixFrontEnd::send_setup() {
+  proto::PmixCommand command;
+  proto::PmixSetup& setup = *command.mutable_setup();
+  setup.set_namespace_name(namespace_name_);
+  setup.set_node_index(launch_.machine.topology().node_index());
+  for (const proto::GangNode& node : launch_.machine.launch().nodes())
+    setup.add_node_rank_counts(node.rank_count());
+  setup.set_temporary_directory(temporary_directory_);
+  connection_->send(command.SerializeAsString());
+}
+
+void PmixFrontEnd::handle_event(const Frame& frame) {
+  proto::PmixEvent event;
+  if (!launch_.machine.is_active() || !event.ParseFromString(frame.bytes)) return;
+  if (event.has_ready()) return handle_ready(event.ready());
+  if (event.has_fence_data()) {
+    queued_fence_data_.push_back(std::move(*event.mutable_fence_data()));
+    return start_next_fence();
+  }
+  const uint32_t local_rank = event.rank() - launch_.machine.topology().first_local_rank();
+  if (local_rank >= clients_.size()) return;
+  if (event.has_connected()) {
+    handle_connected(local_rank);
+  } else if (event.has_finalized()) {
+    clients_[local_rank].is_initialized = false;
+    proto::PmixCommand command;
+    command.set_completes_finalization(true);
+    connection_->send(command.SerializeAsString());
+  } else if (event.has_abort()) {
+    launch_.ranks[local_rank].fail_rank(make_error(ErrorCode::kInternal,
+                                                   "rank {} called MPI_Abort with status {}", event.rank(),
+                                                   event.abort().exit_status()));
+  }
+}
+
+void PmixFrontEnd::handle_ready(const proto::PmixEvent::Ready& ready) {
+  for (int local_rank = 0; local_rank < ready.local_ranks_size(); ++local_rank) {
+    for (const std::string& entry : ready.local_ranks(local_rank).entries())
+      set_variable(clients_.at(local_rank).environment, entry);
+  }
+  on_ready_();
+}
+
+void PmixFrontEnd::handle_connected(uint32_t local_rank) {
+  Client& client = clients_[local_rank];
+  client.is_initialized = true;
+  if (std::exchange(client.has_connected, true)) return;
+  // libpmix reports a fence only when all local ranks have entered it. This additional fence, for which no
+  // rank waits, lets the stall diagnosis name a rank that never calls MPI_Init.
+  launch_.ranks[local_rank].enter_fence({}, [this, local_rank] {
+    if (local_rank + 1 == clients_.size()) complete_fence();
+  });
+}
+
+void PmixFrontEnd::start_next_fence() {
+  if (is_fence_active_ || queued_fence_data_.empty()) return;
+  is_fence_active_ = true;
+  ++fence_count_;
+  KeyValues entries;
+  entries.Add()->set_key(make_fence_key(launch_.machine.topology().node_index()));
+  entries[0].set_value(std::move(queued_fence_data_.front()));
+  queued_fence_data_.pop_front();
+  // The last rank's fence completes last, so all ranks can then enter the next one.
+  for (size_t local_rank = 0; local_rank + 1 < clients_.size(); ++local_rank)
+    launch_.ranks[local_rank].enter_fence({}, [] {});
+  launch_.ranks.back().enter_fence(entries, [this] { complete_fence(); });
+}
+
+void PmixFrontEnd::complete_fence() {
+  if (fence_count_ > 0) {
+    proto::PmixCommand command;
+    std::string& data = *command.mutable_fence_data();
+    for (uint32_t node_index = 0; node_index < launch_.machine.topology().node_count(); ++node_index) {
+      data += launch_.machine.find_value(make_fence_key(node_index)).value_or("");
+    }
+    connection_->send(command.SerializeAsString());
+  }
+  is_fence_active_ = false;
+  start_next_fence();
+}
+
+std::string PmixFrontEnd::make_fence_key(uint32_t node_index) const {
+  return fmt::format("lockstep.pmix.{}.{}", fence_count_, node_index);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <filesystem>
+
+#include "proto/pmix.pb.h"
+#include "worker/server/rank_launcher.h"
+
+namespace lockstep {
+
+/// Runs an attempt's lockstep-pmix-server, over which Open MPI wires up, and maps its fences to the gang's.
+class PmixFrontEnd {
+ public:
+  PmixFrontEnd(const RankLaunch& launch, std::string namespace_name);
+  PmixFrontEnd(const PmixFrontEnd&) = delete;
+  /// Kills the server and deletes the temporary directory.
+  ~PmixFrontEnd();
+
+  /// Calls `on_ready` when get_rank_environment can be used.
+  Status start_server(Callback on_ready);
+  const Environment& get_rank_environment(uint32_t local_rank) const {
+    return clients_[local_rank].environment;
+  }
+  const std::filesystem::path& temporary_directory() const { return temporary_directory_; }
+  /// Whether the rank has connected and has not finalized.
+  bool is_initialized(uint32_t local_rank) const { return clients_[local_rank].is_initialized; }
+
+ private:
+  struct Client {
+    Environment environment;
+    bool has_connected = false;
+    bool is_initialized = false;
+  };
+
+  void send_setup();
+  void handle_event(const Frame& frame);
+  void handle_ready(const proto::PmixEvent::Ready& ready);
+  void handle_connected(uint32_t local_rank);
+  void start_next_fence();
+  void complete_fence();
+  std::string make_fence_key(uint32_t node_index) const;
+
+  const RankLaunch& launch_;
+  std::string namespace_name_;
+  std::filesystem::path temporary_directory_;
+  Callback on_ready_;
+  std::optional<UserProcess> server_;
+  std::unique_ptr<Connection> connection_;
+  std::vector<Client> clients_;
+  std::deque<std::string> queued_fence_data_;
+  bool is_fence_active_ = true;  ///< The first fence is the one that ranks enter by connecting.
+  uint64_t fence_count_ = 0;
+};
+
+}  // namespace lockstep

@@ -1,0 +1,78 @@
+#include "worker/server/process_setup.h"
+
+#include <unistd.h>
+
+#include "worker/server/worker_directory.h"
+
+namespace lockstep {
+namespace {
+
+// Workers, coordinators and etcd must keep answering heartbeats while user code saturates the CPUs. Services
+// precede other user code, because a detector does not wait for its receiver.
+constexpr int kServiceNiceIncrement = 3;
+constexpr int kSlotNiceIncrement = 15;
+
+bool is_launcher_variable(std::string_view entry) {
+  return entry.starts_with("PMI_") || (entry.starts_with("PMIX_") && !entry.starts_with("PMIX_MCA_")) ||
+         entry.starts_with("LOCKSTEP_CLUSTER=") || entry.starts_with("LOCKSTEP_RUNTIME_FD=");
+}
+
+}  // namespace
+
+ProcessImage make_process_image(const WorkerConfiguration& configuration,
+                                const proto::DefineStage& definition,
+                                const std::filesystem::path& program_directory) {
+  const proto::Program& program = definition.program();
+  ProcessImage image{.arguments = {program.arguments().begin(), program.arguments().end()},
+                     .working_directories = {program.working_directory(),
+                                             configuration.data_directory / kWorkingDirectoryName},
+                     .nice_increment = definition.stage().kind() == proto::STAGE_KIND_SERVICE
+                                           ? kServiceNiceIncrement
+                                           : kSlotNiceIncrement};
+  if (!image.arguments.empty() &&
+      std::ranges::count(program.files(), image.arguments[0], &proto::ProgramFile::name) > 0) {
+    image.arguments[0] = program_directory / image.arguments[0];
+  }
+  return image;
+}
+
+Environment make_stage_environment(const WorkerConfiguration& configuration,
+                                   const proto::DefineStage& definition,
+                                   const std::filesystem::path& program_directory) {
+  Environment environment = get_inherited_environment();
+  // A slot is one core, so numerical libraries must not start a thread for each core of the machine.
+  environment.try_emplace("OMP_NUM_THREADS", "1");
+  for (const std::string& entry : definition.program().environment()) set_variable(environment, entry);
+  environment["LOCKSTEP_JOB_ID"] = std::to_string(definition.job_id());
+  environment["LOCKSTEP_WORKER_ID"] = std::to_string(configuration.worker_id);
+  environment["LOCKSTEP_PROGRAM_DIRECTORY"] = program_directory;
+  const proto::StageKind kind = definition.stage().kind();
+  if (definition.program().uses_runtime() || kind == proto::STAGE_KIND_GANG) {
+    environment["LOCKSTEP_RUNTIME_FD"] = std::to_string(kRuntimeDescriptor);
+  }
+  if (kind == proto::STAGE_KIND_SERVICE) {
+    environment["LOCKSTEP_CLUSTER"] = configuration.client_file;
+    environment["LOCKSTEP_USER"] = definition.user();
+  }
+  return environment;
+}
+
+Environment get_inherited_environment() {
+  Environment environment;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    if (!is_launcher_variable(*entry)) set_variable(environment, *entry);
+  }
+  return environment;
+}
+
+void set_variable(Environment& environment, std::string_view entry) {
+  const std::string_view name = entry.substr(0, entry.find('='));
+  environment[std::string(name)] = entry.substr(std::min(name.size() + 1, entry.size()));
+}
+
+Environment merge_environments(const Environment& defaults, Environment overrides) {
+  overrides.insert(defaults.begin(), defaults.end());
+  return overrides;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,150 @@
+#include "worker/server/program_cache.h"
+
+#include "storage/node/storage_service.h"
+#include "worker/server/deferred_calls.h"
+
+namespace lockstep {
+namespace {
+
+using ProgramFiles = google::protobuf::RepeatedPtrField<proto::ProgramFile>;
+
+/// Keeps the coordinator's order, which spreads the load. Omits a worker that stores only other files of the
+/// program, because it may be waiting for this worker's copy of `file`.
+std::vector<proto::WorkerAddress> select_holders(const proto::DefineStage& definition,
+                                                 const proto::ProgramFile& file) {
+  std::vector<proto::WorkerAddress> holders;
+  for (const proto::WorkerAddress& holder : definition.program_holders()) {
+    const auto stores_file = [&](const proto::ProgramFile& other) {
+      return std::ranges::count(other.block().worker_ids(), holder.worker_id()) > 0;
+    };
+    if (stores_file(file) || std::ranges::none_of(definition.program().files(), stores_file))
+      holders.push_back(holder);
+  }
+  return holders;
+}
+
+bool are_files_equal(const proto::ProgramFile& left, const proto::ProgramFile& right) {
+  return left.sha256() == right.sha256() && left.name() == right.name() &&
+         left.is_executable() == right.is_executable();
+}
+
+Status check_file_name(const std::string& name) {
+  if (!name.empty() && name != "." && name != ".." && name.find('/') == std::string::npos) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the program file name '{}' is not a single path component",
+                    name);
+}
+
+}  // namespace
+
+struct ProgramCache::Entry {
+  bool is_ready() const { return status.ok() && missing_file_count == 0; }
+
+  ProgramFiles files;
+  std::filesystem::path directory;
+  uint64_t size_bytes = 0;
+  int missing_file_count = 0;
+  Status status;
+  std::vector<PendingOperation> fetches;
+  std::vector<Lease*> leases;
+};
+
+class ProgramCache::Lease final : public Operation {
+ public:
+  Lease(ProgramCache& cache, Entry& entry, ReadyCallback on_ready)
+      : cache_(cache), entry_(entry), on_ready_(std::move(on_ready)), deferred_(cache.loop_) {
+    entry_.leases.push_back(this);
+    notify_if_complete();
+  }
+
+  ~Lease() override {
+    std::erase(entry_.leases, this);
+    cache_.evict_unused_programs();
+  }
+
+  void notify_if_complete() {
+    if (!on_ready_ || (entry_.status.ok() && !entry_.is_ready())) return;
+    deferred_.post([on_ready = std::exchange(on_ready_, nullptr), &entry = entry_] {
+      on_ready(entry.status.ok() ? Result<std::filesystem::path>(entry.directory) : entry.status);
+    });
+  }
+
+ private:
+  ProgramCache& cache_;
+  Entry& entry_;
+  ReadyCallback on_ready_;
+  DeferredCalls deferred_;
+};
+
+ProgramCache::ProgramCache(EventLoop& loop, StorageService& storage, ProgramCacheOptions options)
+    : loop_(loop), storage_(storage), options_(std::move(options)) {}
+
+ProgramCache::~ProgramCache() = default;
+
+PendingOperation ProgramCache::acquire_program(const proto::DefineStage& definition,
+                                               const proto::WorkerAddress* preferred_holder,
+                                               ReadyCallback on_ready) {
+  const ProgramFiles& files = definition.program().files();
+  const auto entry = std::ranges::find_if(entries_, [&](const Entry& candidate) {
+    return candidate.status.ok() && std::ranges::equal(candidate.files, files, are_files_equal);
+  });
+  if (entry != entries_.end()) {
+    entries_.splice(entries_.begin(), entries_, entry);
+  } else {
+    entries_.push_front({.files = files,
+                         .directory = options_.directory / std::to_string(++directory_count_),
+                         .missing_file_count = files.size()});
+    start_fetches(entries_.front(), definition, preferred_holder);
+  }
+  return std::make_unique<Lease>(*this, entries_.front(), std::move(on_ready));
+}
+
+void ProgramCache::start_fetches(Entry& entry, const proto::DefineStage& definition,
+                                 const proto::WorkerAddress* preferred_holder) {
+  for (const proto::ProgramFile& file : entry.files) {
+    if (const Status status = check_file_name(file.name()); !status.ok())
+      return handle_file_fetched(entry, status);
+    entry.size_bytes += file.block().size_bytes();
+    std::vector<proto::WorkerAddress> file_holders = select_holders(definition, file);
+    if (preferred_holder != nullptr) file_holders.insert(file_holders.begin(), *preferred_holder);
+    if (has_cached_file(file.sha256())) file_holders.insert(file_holders.begin(), options_.own_address);
+    entry.fetches.push_back(storage_.fetch_program_file(
+        file, std::move(file_holders), entry.directory / file.name(),
+        [this, &entry](const Status& status) { handle_file_fetched(entry, status); }));
+  }
+}
+
+void ProgramCache::handle_file_fetched(Entry& entry, const Status& status) {
+  --entry.missing_file_count;
+  if (entry.status.ok()) entry.status = status;
+  for (Lease* lease : entry.leases) lease->notify_if_complete();
+}
+
+bool ProgramCache::has_cached_file(const std::string& sha256) const {
+  return std::ranges::any_of(entries_, [&](const Entry& entry) {
+    return entry.is_ready() && std::ranges::count(entry.files, sha256, &proto::ProgramFile::sha256) > 0;
+  });
+}
+
+void ProgramCache::evict_unused_programs() {
+  size_t unused_count = 0;
+  uint64_t unused_size_bytes = 0;
+  entries_.remove_if([&](Entry& entry) {
+    if (!entry.leases.empty()) return false;
+    if (entry.is_ready()) {
+      unused_size_bytes += entry.size_bytes;
+      if (++unused_count <= options_.maximum_unused_program_count &&
+          unused_size_bytes <= options_.maximum_unused_size_bytes) {
+        return false;
+      }
+    }
+    // An unfinished fetch is cancelled, so that a retry does not wait for the holders of a failed attempt.
+    entry.fetches.clear();
+    storage_.run_on_disk_thread([directory = entry.directory] {
+      std::error_code ignored_error;
+      std::filesystem::remove_all(directory, ignored_error);
+    });
+    return true;
+  });
+}
+
+}  // namespace lockstep

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "worker/server/rank_session.h"
+
+namespace lockstep {
+
+struct RankLaunch {
+  WorkerContext& context;
+  GangMachine& machine;
+  RankSessions& ranks;
+  ProcessImage image;
+  Environment environment;  ///< Without the variables of single ranks.
+  Callback on_launched;     ///< Every local rank has a process.
+};
+
+/// Creates the processes of a node's ranks. It reports asynchronous failures to the machine.
+class RankLauncher {
+ public:
+  virtual ~RankLauncher() = default;
+
+  /// Leads to on_launched, possibly before it returns.
+  virtual Status create_processes() = 0;
+  /// Called after the start fence.
+  virtual Status start_processes() { return {}; }
+  /// Returns an error if the rank's peers cannot continue although it has exited with status 0.
+  virtual Status check_successful_exit(uint32_t /*local_rank*/) const { return {}; }
+};
+
+/// For programs that use the runtime: executes the program once, and lets that template fork the ranks.
+std::unique_ptr<RankLauncher> create_template_launcher(RankLaunch launch);
+
+/// For all other programs: forks the ranks, which call exec after the start fence (docs/mpi.md).
+std::unique_ptr<RankLauncher> create_plain_launcher(RankLaunch launch);
+
+}  // namespace lockstep

@@ -1,0 +1,144 @@
+#include "worker/server/rank_session.h"
+
+#include "worker/core/failure.h"
+#include "worker/server/process_setup.h"
+
+namespace lockstep {
+namespace {
+
+// A SIGSTOP of the rank itself needs no inspection. A program without the runtime is often the child of a
+// wrapper script, and only an inspection finds that it is stopped.
+constexpr Duration kRuntimeRankInspectionInterval = std::chrono::seconds(4);
+constexpr Duration kPlainRankInspectionInterval = std::chrono::milliseconds(500);
+
+}  // namespace
+
+ProcessAssignment make_gang_assignment(GangMachine& machine, uint32_t rank, std::string name) {
+  const proto::LaunchGang& launch = machine.launch();
+  return {.job_id = launch.job_id(),
+          .stage_index = launch.stage_index(),
+          .attempt_id = launch.attempt_id(),
+          .attempt_number = launch.attempt_number(),
+          .process_index = rank,
+          .name = std::move(name),
+          .on_failure = std::bind_front(&GangMachine::handle_failure, &machine)};
+}
+
+RankSession::RankSession(WorkerContext& context, GangMachine& machine, NodeData& data, uint32_t local_rank,
+                         std::function<void(ProcessExit)> on_exit)
+    : machine_(machine),
+      data_(data),
+      local_rank_(local_rank),
+      rank_(machine.topology().first_local_rank() + local_rank),
+      slot_(std::in_place, context.slots),
+      process_(context, make_assignment(std::move(on_exit)),
+               machine.definition().program().uses_runtime() ? kRuntimeRankInspectionInterval
+                                                             : kPlainRankInspectionInterval),
+      reads_(context.storage, process_, std::bind_front(&GangMachine::handle_failure, &machine),
+             &data.input_cache),
+      needs_finish_(machine.definition().program().uses_runtime()) {}
+
+ProcessAssignment RankSession::make_assignment(std::function<void(ProcessExit)> on_exit) {
+  ProcessAssignment assignment = make_gang_assignment(machine_, rank_, fmt::format("rank {}", rank_));
+  assignment.on_message = std::bind_front(&RankSession::handle_message, this);
+  assignment.on_exit = std::move(on_exit);
+  return assignment;
+}
+
+Environment RankSession::make_rank_environment() const {
+  Environment environment{{"LOCKSTEP_RANK", std::to_string(rank_)},
+                          {"LOCKSTEP_LOCAL_RANK", std::to_string(local_rank_)}};
+  if (const auto gpus = slot_->get_visible_gpus()) environment[kGpuVariable] = *gpus;
+  return environment;
+}
+
+void RankSession::enter_fence(const KeyValues& entries, Callback on_completed) {
+  on_fence_completed_ = std::move(on_completed);
+  machine_.handle_fence(local_rank_, entries);
+}
+
+void RankSession::acknowledge_checkpoint() {
+  process_.send_reply(*std::exchange(checkpoint_request_id_, std::nullopt));
+}
+
+void RankSession::fail_rank(const Status& status) {
+  machine_.handle_failure(process_.make_failure(status, /*is_user_failure=*/true));
+}
+
+void RankSession::release_resources() {
+  reads_.cancel_reads();
+  slot_.reset();
+}
+
+void RankSession::handle_message(proto::ProcessMessage& message,
+                                 std::span<const FileDescriptor> descriptors) {
+  if (machine_.state() != GangMachine::State::kRunning || finish_hash_) return;
+  needs_finish_ = true;
+  const uint64_t request_id = message.request_id();
+  const proto::GangData& manifests = data_.manifests;
+  switch (message.message_case()) {
+    case proto::ProcessMessage::kRead:
+      return reads_.serve_read(request_id, message.read(), manifests.inputs(),
+                               manifests.has_checkpoint() ? &manifests.checkpoint() : nullptr);
+    case proto::ProcessMessage::kWrite:
+      return handle_write(request_id, std::move(*message.mutable_write()), descriptors);
+    case proto::ProcessMessage::kCheckpoint:
+      checkpoint_request_id_ = request_id;
+      return machine_.handle_checkpoint(local_rank_, message.checkpoint());
+    case proto::ProcessMessage::kFence:
+      return enter_fence(message.fence().entries(), [this, request_id] { process_.send_reply(request_id); });
+    case proto::ProcessMessage::kGet:
+      return handle_get(request_id, message.get());
+    case proto::ProcessMessage::kHasCompletedBarrier:
+      return data_.on_first_barrier();
+    case proto::ProcessMessage::kFinish:
+      return handle_finish(message.finish());
+    default:
+      return;
+  }
+}
+
+void RankSession::handle_write(uint64_t request_id, proto::Write write,
+                               std::span<const FileDescriptor> descriptors) {
+  const bool is_checkpoint = write.is_checkpoint();
+  if (is_checkpoint && checkpoint_request_id_) {
+    return fail_rank({ErrorCode::kFailedPrecondition,
+                      "a checkpoint was written before the previous one was acknowledged"});
+  }
+  Result<MappedWrite> mapped_write = MappedWrite::map_write(std::move(write), descriptors);
+  if (!mapped_write.ok()) return fail_rank(mapped_write.status());
+  if (is_checkpoint) return data_.checkpoint->add_write(local_rank_, std::move(*mapped_write), [] {});
+  data_.output->add_write(local_rank_, std::move(*mapped_write),
+                          [this, request_id] { process_.send_reply(request_id); });
+}
+
+void RankSession::handle_get(uint64_t request_id, const proto::Get& get) {
+  proto::Reply reply;
+  if (const auto value = machine_.find_value(get.key())) {
+    reply.set_value(std::string(*value));
+  } else {
+    *reply.mutable_error() =
+        to_proto(make_error(ErrorCode::kNotFound, "no fence has published the key '{}'", get.key()));
+  }
+  process_.send_reply(request_id, std::move(reply));
+}
+
+void RankSession::handle_finish(const proto::Finish& finish) {
+  if (const Status status = to_status(finish.error()); !status.ok()) {
+    return fail_rank(status.with_context(process_.name()));
+  }
+  finish_hash_ = finish.collective_hash();
+  // A program that has only attached the library continues, and its exit status decides.
+  if (!machine_.definition().program().uses_runtime()) return;
+  process_.flush_output();
+  machine_.handle_rank_finished(local_rank_, finish_hash_);
+}
+
+void RankSession::handle_exit(ProcessExit exit) {
+  if (finish_hash_ && machine_.definition().program().uses_runtime()) return;
+  const bool has_succeeded = exit.is_success() && (finish_hash_ || !needs_finish_);
+  if (has_succeeded) return machine_.handle_rank_finished(local_rank_, finish_hash_);
+  machine_.handle_failure(process_.make_exit_failure(exit));
+}
+
+}  // namespace lockstep

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <deque>
+
+#include "worker/core/gang_machine.h"
+#include "worker/server/part_writer.h"
+#include "worker/server/read_server.h"
+#include "worker/server/slot_table.h"
+
+namespace lockstep {
+
+/// What the ranks of one attempt on one node share.
+struct NodeData {
+  proto::GangData manifests;
+  InputCache input_cache;
+  std::optional<PartWriter> output;
+  std::optional<PartWriter> checkpoint;  ///< Of the oldest checkpoint that is not acknowledged.
+  Callback on_first_barrier;
+};
+
+/// Returns an assignment of the attempt for a process that runs on behalf of `rank`. Its on_failure aborts
+/// the attempt, and its other callbacks are unset.
+ProcessAssignment make_gang_assignment(GangMachine& machine, uint32_t rank, std::string name);
+
+/// A worker's end of runtime.proto for one rank.
+class RankSession {
+ public:
+  /// `on_exit` must pass the exit to handle_exit, unless it has aborted the attempt.
+  RankSession(WorkerContext& context, GangMachine& machine, NodeData& data, uint32_t local_rank,
+              std::function<void(ProcessExit)> on_exit);
+
+  UserProcess& process() { return process_; }
+  /// Returns the variables that differ between the ranks of a node.
+  Environment make_rank_environment() const;
+
+  /// Enters the next fence for this rank, and calls `on_completed` when all ranks have.
+  void enter_fence(const KeyValues& entries, Callback on_completed);
+  void complete_fence() { std::exchange(on_fence_completed_, nullptr)(); }
+  void acknowledge_checkpoint();
+  /// Aborts the attempt with a failure of user code in this rank.
+  void fail_rank(const Status& status);
+  void handle_exit(ProcessExit exit);
+  /// Cancels the rank's reads, and releases its slot.
+  void release_resources();
+
+ private:
+  ProcessAssignment make_assignment(std::function<void(ProcessExit)> on_exit);
+  void handle_message(proto::ProcessMessage& message, std::span<const FileDescriptor> descriptors);
+  void handle_write(uint64_t request_id, proto::Write write, std::span<const FileDescriptor> descriptors);
+  void handle_get(uint64_t request_id, const proto::Get& get);
+  void handle_finish(const proto::Finish& finish);
+
+  GangMachine& machine_;
+  NodeData& data_;
+  uint32_t local_rank_;
+  uint32_t rank_;
+  std::optional<SlotTable::Lease> slot_;
+  UserProcess process_;
+  ReadServer reads_;
+  Callback on_fence_completed_;
+  std::optional<uint64_t> checkpoint_request_id_;
+  bool needs_finish_;                    ///< The process uses the runtime, which may buffer output.
+  std::optional<uint64_t> finish_hash_;  ///< Set by a successful Finish.
+};
+
+/// A node's ranks, by local rank.
+using RankSessions = std::deque<RankSession>;
+
+}  // namespace lockstep

@@ -1,0 +1,168 @@
+#include "worker/server/task_driver.h"
+
+#include "worker/core/failure.h"
+#include "worker/server/process_setup.h"
+#include "worker/server/program_cache.h"
+
+namespace lockstep {
+
+TaskDriver::TaskDriver(WorkerContext& context, ExecutorPool& pool, proto::LaunchTask launch,
+                       std::shared_ptr<const proto::DefineStage> definition, Callbacks callbacks)
+    : context_(context),
+      pool_(pool),
+      launch_(std::move(launch)),
+      definition_(std::move(definition)),
+      callbacks_(std::move(callbacks)),
+      deferred_(context.loop) {
+  const auto& labels = definition_->required_labels();
+  output_.emplace(
+      context_.loop, context_.storage,
+      PartWriter::Options{.writer_id = launch_.attempt().attempt_id(),
+                          .replication_factor = launch_.output_replication_factor(),
+                          .required_labels = {labels.begin(), labels.end()},
+                          .on_complete = std::bind_front(&TaskDriver::handle_output_stored, this)});
+  if (can_reuse_executor()) executor_ = pool_.take_executor(*definition_);
+  if (executor_) {
+    executor_->process.assign_work(make_assignment());
+    run_task();
+    return;
+  }
+  executor_ = std::make_unique<Executor>(context_, make_assignment());
+  executor_->program_lease = context_.programs.acquire_program(
+      *definition_, nullptr, [this](const Result<std::filesystem::path>& directory) {
+        const Status status = directory.ok() ? start_process(*directory) : directory.status();
+        if (!status.ok())
+          return fail_task(make_infrastructure_failure(status.with_context("start the task")));
+        run_task();
+      });
+}
+
+void TaskDriver::kill_task() {
+  fail_task(make_infrastructure_failure({ErrorCode::kAborted, "the coordinator killed the task"}));
+}
+
+ProcessAssignment TaskDriver::make_assignment() {
+  const proto::TaskAttempt& attempt = launch_.attempt();
+  const bool is_service = definition_->stage().kind() == proto::STAGE_KIND_SERVICE;
+  return {.job_id = attempt.job_id(),
+          .stage_index = attempt.stage_index(),
+          .attempt_id = attempt.attempt_id(),
+          .attempt_number = attempt.attempt_number(),
+          .process_index = attempt.task_index(),
+          .name = fmt::format("{} {}", is_service ? "service instance" : "task", attempt.task_index()),
+          .on_message = std::bind_front(&TaskDriver::handle_message, this),
+          .on_exit = std::bind_front(&TaskDriver::handle_exit, this),
+          .on_failure = std::bind_front(&TaskDriver::fail_task, this)};
+}
+
+Status TaskDriver::start_process(const std::filesystem::path& program_directory) {
+  Environment environment = make_stage_environment(context_.configuration, *definition_, program_directory);
+  executor_->scope.mark_environment(environment);
+  if (definition_->stage().kind() == proto::STAGE_KIND_TASK) {
+    pool_.free_slots(1);
+    if (const auto gpus = executor_->slot.emplace(context_.slots).get_visible_gpus())
+      environment[kGpuVariable] = *gpus;
+  }
+  if (!definition_->program().uses_runtime()) {
+    environment["LOCKSTEP_TASK_INDEX"] = std::to_string(launch_.attempt().task_index());
+    environment["LOCKSTEP_TASK_COUNT"] = std::to_string(launch_.task_count());
+    environment["LOCKSTEP_ATTEMPT_NUMBER"] = std::to_string(launch_.attempt().attempt_number());
+  }
+  LOCKSTEP_RETURN_IF_ERROR(executor_->process.fork_process(
+      make_process_image(context_.configuration, *definition_, program_directory)));
+  return executor_->process.execute_program(environment);
+}
+
+void TaskDriver::run_task() {
+  deferred_.post([this, pid = executor_->process.pid()] { callbacks_.on_started(pid); });
+  reads_.emplace(context_.storage, executor_->process, std::bind_front(&TaskDriver::fail_task, this));
+  if (!definition_->program().uses_runtime()) return;
+  proto::SupervisorMessage message;
+  proto::RunTask& command = *message.mutable_run_task();
+  command.set_job_id(launch_.attempt().job_id());
+  command.set_task_index(launch_.attempt().task_index());
+  command.set_task_count(launch_.task_count());
+  command.set_attempt_number(launch_.attempt().attempt_number());
+  *command.mutable_stage() = definition_->stage();
+  command.set_user(definition_->user());
+  executor_->process.send_message(message);
+}
+
+void TaskDriver::handle_message(proto::ProcessMessage& message, std::span<const FileDescriptor> descriptors) {
+  if (state_ != State::kRunning) return;
+  if (message.has_read()) return handle_read(message.request_id(), *message.mutable_read());
+  if (message.has_finish()) return handle_finish(message.finish());
+  UserProcess& process = executor_->process;
+  if (!message.has_write() || message.write().is_checkpoint()) {
+    const Status status = make_error(ErrorCode::kInvalidArgument,
+                                     "{} sent a request that only a rank may send", process.name());
+    return fail_task(process.make_failure(status, /*is_user_failure=*/true));
+  }
+  Result<MappedWrite> write = MappedWrite::map_write(std::move(*message.mutable_write()), descriptors);
+  if (!write.ok()) return fail_task(process.make_failure(write.status(), /*is_user_failure=*/true));
+  output_->add_write(0, std::move(*write), [this, request_id = message.request_id()] {
+    if (state_ == State::kRunning) executor_->process.send_reply(request_id);
+  });
+}
+
+void TaskDriver::handle_read(uint64_t request_id, proto::Read& read) {
+  const auto& inputs = definition_->stage().inputs();
+  if (read.keys().empty() && std::cmp_less(read.input_index(), inputs.size()) &&
+      inputs[static_cast<int>(read.input_index())].edge() != proto::EDGE_KIND_BROADCAST) {
+    read.add_keys(launch_.attempt().task_index());
+  }
+  reads_->serve_read(request_id, read, launch_.inputs(), nullptr);
+}
+
+void TaskDriver::handle_finish(const proto::Finish& finish) {
+  if (const Status status = to_status(finish.error()); !status.ok()) {
+    return fail_task(executor_->process.make_failure(status, /*is_user_failure=*/true));
+  }
+  state_ = State::kStoringOutput;
+  executor_->process.flush_output();
+  reads_.reset();
+  std::unique_ptr<Executor> executor = std::move(executor_);
+  if (can_reuse_executor()) pool_.return_executor(*definition_, std::move(executor));
+  output_->finish_parts();
+}
+
+void TaskDriver::handle_exit(ProcessExit exit) {
+  if (state_ == State::kFinished) return report_outcome();
+  if (exit.is_success() && !definition_->program().uses_runtime()) return handle_finish({});
+  fail_task(executor_->process.make_exit_failure(exit));
+}
+
+void TaskDriver::handle_output_stored(Result<std::vector<proto::Part>> parts) {
+  if (!parts.ok()) {
+    proto::Failure failure =
+        make_infrastructure_failure(parts.status().with_context("store the task's output"));
+    // No other worker answers, so they cannot read this worker's earlier output either.
+    if (parts.status().code() == ErrorCode::kUnavailable)
+      failure.set_suspect_worker_id(context_.configuration.worker_id);
+    return fail_task(std::move(failure));
+  }
+  state_ = State::kFinished;
+  for (proto::Part& part : *parts) outcome_.mutable_parts()->Add(std::move(part));
+  report_outcome();
+}
+
+void TaskDriver::fail_task(proto::Failure failure) {
+  if (std::exchange(state_, State::kFinished) == State::kFinished) return;
+  *outcome_.mutable_failure() = std::move(failure);
+  reads_.reset();
+  output_.reset();
+  if (!executor_ || !executor_->process.is_running()) return report_outcome();
+  executor_->slot.reset();
+  executor_->process.kill_process();
+}
+
+void TaskDriver::report_outcome() {
+  executor_.reset();
+  deferred_.post([this] { std::exchange(callbacks_.on_finished, nullptr)(std::move(outcome_)); });
+}
+
+bool TaskDriver::can_reuse_executor() const {
+  return definition_->program().uses_runtime() && definition_->stage().kind() == proto::STAGE_KIND_TASK;
+}
+
+}  // namespace lockstep

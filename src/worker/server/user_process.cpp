@@ -1,0 +1,187 @@
+#include "worker/server/user_process.h"
+
+#include <sys/socket.h>
+
+#include <csignal>
+
+#include "worker/core/failure.h"
+#include "worker/server/output_forwarder.h"
+
+namespace lockstep {
+namespace {
+
+constexpr size_t kLogTailSizeBytes = 4096;
+
+/// These signals come from an operator or from the kernel's out-of-memory killer, not from a defect.
+bool is_external_signal(int signal_number) {
+  return signal_number == SIGKILL || signal_number == SIGTERM || signal_number == SIGHUP;
+}
+
+std::string_view get_last_line(std::string_view text) {
+  if (text.ends_with('\n')) text.remove_suffix(1);
+  return text.substr(text.rfind('\n') + 1);
+}
+
+}  // namespace
+
+UserProcess::UserProcess(WorkerContext& context, ProcessAssignment assignment, Duration inspection_interval)
+    : context_(context), inspection_interval_(inspection_interval) {
+  assign_work(std::move(assignment));
+}
+
+void UserProcess::assign_work(ProcessAssignment assignment) {
+  assignment_ = std::make_shared<const ProcessAssignment>(std::move(assignment));
+  log_tail_.clear();
+}
+
+Status UserProcess::fork_process(const ProcessImage& image, FileDescriptor extra_descriptor) {
+  LOCKSTEP_ASSIGN_OR_RETURN(ChildDescriptors channels, create_channels());
+  std::vector<FileDescriptor> descriptors;
+  descriptors.push_back(std::move(channels.standard_output));
+  descriptors.push_back(std::move(channels.standard_error));
+  descriptors.push_back(std::move(channels.socket));
+  if (extra_descriptor.is_valid()) descriptors.push_back(std::move(extra_descriptor));
+  LOCKSTEP_ASSIGN_OR_RETURN(forked_process_, ForkedProcess::fork_child(image, descriptors));
+  const Status status = adopt_process(forked_process_.pid());
+  if (!status.ok()) kill(forked_process_.pid(), SIGKILL);
+  return status;
+}
+
+Status UserProcess::execute_program(const Environment& environment) {
+  return std::move(forked_process_).execute_program(environment);
+}
+
+Result<UserProcess::ChildDescriptors> UserProcess::create_channels() {
+  ChildDescriptors child_ends;
+  for (const bool is_standard_error : {false, true}) {
+    LOCKSTEP_ASSIGN_OR_RETURN(DescriptorPair pipe, create_pipe());
+    (is_standard_error ? child_ends.standard_error : child_ends.standard_output) = std::move(pipe.child_end);
+    LineReader::Callbacks callbacks{
+        .on_lines = [=, this](std::string lines) { forward_lines(std::move(lines), is_standard_error); },
+        .is_congested = [this] { return context_.output.is_congested(); }};
+    output_readers_.emplace_back(context_.loop, std::move(pipe.parent_end), std::move(callbacks));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(DescriptorPair sockets, create_socket_pair());
+  child_ends.socket = std::move(sockets.child_end);
+  socket_ = sockets.parent_end.get();
+  connection_ =
+      Connection::create(context_.loop, std::move(sockets.parent_end),
+                         {.on_frame = [this](Frame frame) { handle_frame(std::move(frame)); },
+                          .on_closed = [this](const Status& reason) { handle_socket_closed(reason); }});
+  return child_ends;
+}
+
+Status UserProcess::adopt_process(pid_t pid) {
+  ChildProcess::Options options{
+      .inspection_interval = inspection_interval_,
+      .on_exit = [this](ProcessExit exit) { handle_exit(exit); },
+      .on_suspended = [this](pid_t suspended_pid) { handle_suspension(suspended_pid); }};
+  LOCKSTEP_ASSIGN_OR_RETURN(child_, context_.supervisor.supervise_process(pid, std::move(options)));
+  pid_ = pid;
+  return {};
+}
+
+void UserProcess::send_message(const proto::SupervisorMessage& message,
+                               std::vector<FileDescriptor> descriptors) {
+  connection_->send(message.SerializeAsString(), std::move(descriptors));
+}
+
+void UserProcess::send_reply(uint64_t request_id, proto::Reply reply, FileDescriptor memory_file) {
+  proto::SupervisorMessage message;
+  *message.mutable_reply() = std::move(reply);
+  message.mutable_reply()->set_request_id(request_id);
+  std::vector<FileDescriptor> descriptors;
+  if (memory_file.is_valid()) descriptors.push_back(std::move(memory_file));
+  send_message(message, std::move(descriptors));
+}
+
+void UserProcess::kill_process() {
+  if (child_) child_->kill_group();
+}
+
+void UserProcess::flush_output() {
+  for (LineReader& reader : output_readers_) reader.flush_lines();
+}
+
+proto::Failure UserProcess::make_failure(const Status& status, bool is_user_failure) {
+  flush_output();
+  proto::Failure failure = make_user_failure(status, assignment_->process_index);
+  failure.set_is_user_failure(is_user_failure);
+  failure.set_log_tail(log_tail_);
+  return failure;
+}
+
+proto::Failure UserProcess::make_exit_failure(ProcessExit exit) {
+  std::string message = fmt::format("{} {}", name(), exit.to_string());
+  if (exit.is_success()) message += " before its stage function returned";
+  if (exit.exit_status == kExecFailureExitStatus && !log_tail_.empty())
+    message += fmt::format(": {}", get_last_line(log_tail_));
+  return make_failure({ErrorCode::kInternal, message}, !is_external_signal(exit.signal_number));
+}
+
+void UserProcess::handle_frame(Frame frame) {
+  proto::ProcessMessage message;
+  if (!message.ParseFromString(frame.bytes)) return report_protocol_error("malformed message");
+  if (message.has_progress() || message.has_preview()) {
+    proto::ProcessOutput output = make_output();
+    output.set_allocated_progress(message.release_progress());
+    output.set_allocated_preview(message.release_preview());
+    return context_.output.forward_output(std::move(output));
+  }
+  std::shared_ptr(assignment_)->on_message(message, std::move(frame.descriptors));
+}
+
+void UserProcess::report_protocol_error(std::string_view reason) {
+  const Status status = make_error(ErrorCode::kInvalidArgument,
+                                   "{} wrote invalid data to LOCKSTEP_RUNTIME_FD: {}", name(), reason);
+  std::shared_ptr(assignment_)->on_failure(make_failure(status, /*is_user_failure=*/true));
+}
+
+void UserProcess::handle_socket_closed(const Status& reason) {
+  socket_ = -1;
+  if (exit_) return report_exit();
+  if (reason.code() != ErrorCode::kUnavailable) report_protocol_error(reason.message());
+}
+
+void UserProcess::handle_exit(ProcessExit exit) {
+  exit_ = exit;
+  if (socket_ < 0) return report_exit();
+  // The connection delivers the remaining messages and then closes, even if a descendant holds the other end.
+  shutdown(socket_, SHUT_RD);
+}
+
+void UserProcess::report_exit() {
+  flush_output();
+  child_.reset();
+  std::shared_ptr(assignment_)->on_exit(*exit_);
+}
+
+void UserProcess::handle_suspension(pid_t pid) {
+  const Status status =
+      make_error(ErrorCode::kUnavailable, "{} was stopped or frozen for more than {} s (pid {})", name(),
+                 to_seconds(kSuspensionTimeout), pid);
+  std::shared_ptr(assignment_)->on_failure(make_failure(status, /*is_user_failure=*/false));
+}
+
+void UserProcess::forward_lines(std::string lines, bool is_standard_error) {
+  log_tail_.append(lines, lines.size() - std::min(lines.size(), kLogTailSizeBytes));
+  log_tail_.erase(0, log_tail_.size() - std::min(log_tail_.size(), kLogTailSizeBytes));
+  proto::ProcessOutput output = make_output();
+  proto::LogChunk& chunk = *output.add_logs();
+  chunk.set_stage_index(assignment_->stage_index);
+  chunk.set_attempt_number(assignment_->attempt_number);
+  chunk.set_process_index(assignment_->process_index);
+  chunk.set_is_standard_error(is_standard_error);
+  chunk.set_text(std::move(lines));
+  context_.output.forward_output(std::move(output));
+}
+
+proto::ProcessOutput UserProcess::make_output() const {
+  proto::ProcessOutput output;
+  output.set_job_id(assignment_->job_id);
+  output.set_stage_index(assignment_->stage_index);
+  output.set_attempt_id(assignment_->attempt_id);
+  return output;
+}
+
+}  // namespace lockstep

@@ -1,0 +1,275 @@
+#include "worker/server/worker_server.h"
+
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+#include <future>
+
+#include "common/error_message.h"
+#include "common/log.h"
+#include "common/random.h"
+#include "common/signal_file.h"
+#include "worker/core/worker_machine.h"
+#include "worker/server/coordinator_link.h"
+#include "worker/server/gang_driver.h"
+#include "worker/server/gang_port.h"
+#include "worker/server/input_cache.h"
+#include "worker/server/output_forwarder.h"
+#include "worker/server/program_cache.h"
+#include "worker/server/task_driver.h"
+#include "worker/server/worker_directory.h"
+
+namespace lockstep {
+namespace {
+
+/// Commits within this interval share one write of the position file.
+constexpr Duration kPositionWriteDelay = std::chrono::milliseconds(500);
+constexpr Duration kShutdownTimeout = std::chrono::seconds(2);
+
+proto::RegisterWorker describe_worker(const WorkerConfiguration& configuration) {
+  proto::RegisterWorker description;
+  description.mutable_address()->set_worker_id(configuration.worker_id);
+  description.mutable_address()->set_host(configuration.advertised_host);
+  description.mutable_address()->set_failure_domain(configuration.failure_domain);
+  description.set_slot_count(configuration.slot_count);
+  description.mutable_labels()->Assign(configuration.labels.begin(), configuration.labels.end());
+  description.set_pid(getpid());
+  description.set_data_directory(configuration.data_directory);
+  return description;
+}
+
+/// Connects a WorkerMachine to sockets, processes, storage and the clock.
+class WorkerServer final : public WorkerHost {
+ public:
+  WorkerServer(EventLoop& loop, const WorkerConfiguration& configuration, ProcessSupervisor& supervisor,
+               TlsContext tls_context)
+      : loop_(loop),
+        configuration_(configuration),
+        supervisor_(supervisor),
+        link_(loop, std::move(tls_context), make_link_callbacks()),
+        gang_port_(loop, configuration.data_key,
+                   [this](AttemptId attempt_id) { return machine_->has_attempt_ended(attempt_id); }),
+        slots_(configuration.slot_count, configuration.gpus),
+        executors_(slots_),
+        tick_timer_(loop),
+        position_timer_(loop) {}
+
+  Status start_serving() {
+    proto::RegisterWorker description = describe_worker(configuration_);
+    LOCKSTEP_ASSIGN_OR_RETURN(*description.mutable_write_position(),
+                              load_write_position(configuration_.data_directory));
+    LOCKSTEP_RETURN_IF_ERROR(start_storage());
+    description.mutable_address()->set_storage_port(storage_->get_port());
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const uint16_t gang_port,
+        gang_port_.start_listening({configuration_.listen_host, configuration_.gang_port}));
+    description.mutable_address()->set_gang_port(gang_port);
+    log_info("worker started: worker_id={} slot_count={} gang_port={} storage_port={}",
+             configuration_.worker_id, configuration_.slot_count, gang_port, storage_->get_port());
+
+    programs_.emplace(
+        loop_, *storage_,
+        ProgramCacheOptions{configuration_.data_directory / kProgramDirectoryName, description.address()});
+    machine_.emplace(*this,
+                     WorkerMachineOptions{std::move(description), generate_random_id(),
+                                          configuration_.coordinators.size()},
+                     Clock::now());
+    output_.emplace(*machine_, link_);
+    context_.emplace(WorkerContext{loop_, configuration_, *storage_, supervisor_, *programs_, slots_,
+                                   *output_, retained_inputs_});
+    machine_->start_connecting();
+    set_tick_interval(machine_->get_tick_interval());
+    return {};
+  }
+
+  void connect_to_coordinator(size_t coordinator_index, Duration delay) override {
+    coordinator_index_ = coordinator_index;
+    link_.connect_after(configuration_.coordinators[coordinator_index], delay);
+  }
+
+  void send_to_coordinator(const proto::WorkerMessage& message) override { link_.send_message(message); }
+
+  void handle_registration_changed(bool is_registered) override {
+    log_info("{} coordinator: address={}", is_registered ? "registered with" : "disconnected from",
+             configuration_.coordinators[coordinator_index_].to_string());
+    if (!is_registered) return storage_->handle_coordinator_disconnected();
+    storage_->handle_coordinator_connected();
+    output_->send_retained_logs();
+  }
+
+  void handle_storage_command(const proto::StorageCommand& command) override {
+    storage_->handle_command(command);
+  }
+
+  void persist_write_position(const proto::WritePosition& position) override {
+    write_position_ = position;
+    if (!position_timer_.is_pending())
+      position_timer_.start(kPositionWriteDelay, [this] { start_position_write(); });
+  }
+
+  /// Blocks until a delayed write of the position is durable.
+  void flush_write_position() {
+    if (write_position_.job_revision() > 0) start_position_write().wait_for(kShutdownTimeout);
+  }
+
+  std::unique_ptr<GangHost> create_gang_host(GangMachine& gang) override {
+    // The prefetch may be waiting for the worker that failed the previous attempt.
+    if (gang.launch().attempt_number() > 1) prefetches_.erase(JobId{gang.launch().job_id()});
+    executors_.free_slots(gang.topology().local_rank_count());
+    set_tick_interval(machine_->get_tick_interval());
+    return create_gang_driver(*context_, gang_port_, gang);
+  }
+
+  void start_task(proto::LaunchTask launch, std::shared_ptr<const proto::DefineStage> definition) override {
+    const AttemptId attempt_id{launch.attempt().attempt_id()};
+    TaskDriver::Callbacks callbacks;
+    callbacks.on_started = [this, attempt_id](uint32_t pid) {
+      machine_->handle_task_started(attempt_id, pid);
+    };
+    callbacks.on_finished = [this, attempt_id](proto::TaskFinished outcome) {
+      tasks_.erase(attempt_id);
+      machine_->handle_task_finished(attempt_id, std::move(outcome));
+    };
+    tasks_.try_emplace(attempt_id, *context_, executors_, std::move(launch), std::move(definition),
+                       std::move(callbacks));
+  }
+
+  void kill_task(AttemptId attempt_id) override { tasks_.at(attempt_id).kill_task(); }
+
+  void prefetch_program(const proto::DefineStage& definition) override {
+    // After an error, the launch fetches the program again.
+    prefetches_.emplace(JobId{definition.job_id()},
+                        programs_->acquire_program(definition, nullptr, [](const auto&) {}));
+  }
+
+  void release_job(JobId job_id) override {
+    prefetches_.erase(job_id);
+    executors_.release_job(job_id);
+    retained_inputs_.release_job(job_id);
+  }
+
+ private:
+  std::future<void> start_position_write() {
+    auto completion = std::make_shared<std::promise<void>>();
+    storage_->run_on_disk_thread(
+        [directory = configuration_.data_directory, position = write_position_, completion] {
+          const Status status = store_write_position(directory, position);
+          if (!status.ok()) log_warning("write position update failed: reason={:?}", status.message());
+          completion->set_value();
+        });
+    return completion->get_future();
+  }
+
+  CoordinatorLink::Callbacks make_link_callbacks() {
+    CoordinatorLink::Callbacks callbacks;
+    callbacks.on_connected = [this] { machine_->handle_connected(); };
+    callbacks.on_message = [this](proto::CoordinatorMessage message) {
+      for (const proto::Command& command : message.commands()) {
+        if (command.has_worker_rejected()) log_connection_error(to_status(command.worker_rejected().error()));
+      }
+      machine_->handle_message(std::move(message), Clock::now());
+    };
+    callbacks.on_disconnected = [this](const Status& reason) {
+      log_connection_error(reason);
+      machine_->handle_disconnected();
+    };
+    return callbacks;
+  }
+
+  /// Logs an error unless it repeats the previous one of the same coordinator.
+  void log_connection_error(const Status& error) {
+    if (std::exchange(last_connection_errors_[coordinator_index_], error.message()) == error.message())
+      return;
+    log_warning("coordinator connection failed: address={} reason={:?}",
+                configuration_.coordinators[coordinator_index_].to_string(), error.message());
+  }
+
+  Status start_storage() {
+    StorageServiceOptions options{.cluster_id = configuration_.cluster_id,
+                                  .worker_id = configuration_.worker_id,
+                                  .directory = configuration_.data_directory / kStorageDirectoryName,
+                                  .listen_host = configuration_.listen_host,
+                                  .port = configuration_.storage_port,
+                                  .data_key = configuration_.data_key,
+                                  .quota_bytes = configuration_.storage_quota_bytes};
+    // A cut would end the gang. While it runs, silent holders more likely mean that its nodes' many first
+    // connections are slow.
+    options.may_be_cut_off = [this] { return !has_gang_peers_; };
+    options.send_report = [this](proto::StorageReport report) {
+      proto::WorkerEvent event;
+      *event.mutable_storage() = std::move(report);
+      if (machine_) machine_->send_event(std::move(event));
+    };
+    LOCKSTEP_ASSIGN_OR_RETURN(storage_, StorageService::start(loop_, std::move(options)));
+    return {};
+  }
+
+  void set_tick_interval(Duration interval) {
+    if (std::exchange(tick_interval_, interval) != interval)
+      tick_timer_.start_periodic(interval, [this] { handle_tick(); });
+  }
+
+  void handle_tick() {
+    const TimePoint now = Clock::now();
+    machine_->handle_tick(now);
+    has_gang_peers_ = machine_->has_gang_peers();
+    supervisor_.handle_tick(now);
+    executors_.kill_expired_executors(now);
+    gang_port_.close_expired_connections(now);
+    set_tick_interval(machine_->get_tick_interval());
+  }
+
+  EventLoop& loop_;
+  const WorkerConfiguration& configuration_;
+  ProcessSupervisor& supervisor_;
+  CoordinatorLink link_;
+  size_t coordinator_index_ = 0;
+  std::map<size_t, std::string> last_connection_errors_;
+  proto::WritePosition write_position_;
+  std::atomic<bool> has_gang_peers_ = false;
+  std::unique_ptr<StorageService> storage_;
+  GangPort gang_port_;
+  SlotTable slots_;
+  RetainedInputs retained_inputs_{loop_, configuration_.slot_count};
+  std::optional<ProgramCache> programs_;
+  std::optional<OutputForwarder> output_;
+  std::optional<WorkerContext> context_;
+  // These own processes and operations, which must be destroyed before the services above.
+  ExecutorPool executors_;
+  std::multimap<JobId, PendingOperation> prefetches_;
+  std::map<AttemptId, TaskDriver> tasks_;
+  std::optional<WorkerMachine> machine_;
+  Duration tick_interval_{};
+  Timer tick_timer_;
+  Timer position_timer_;
+};
+
+Status serve_until_stopped(EventLoop& loop, const WorkerConfiguration& configuration,
+                           ProcessSupervisor& supervisor) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const FileDescriptor stop_signals, create_signal_file({SIGTERM, SIGINT}));
+  DescriptorWatcher stop_watcher(loop, stop_signals.get());
+  stop_watcher.watch_readable([&loop] { loop.stop(); });
+  LOCKSTEP_ASSIGN_OR_RETURN(TlsContext tls_context, TlsContext::load(configuration.credentials));
+  WorkerServer server(loop, configuration, supervisor, std::move(tls_context));
+  LOCKSTEP_RETURN_IF_ERROR(server.start_serving());
+  loop.run();
+  server.flush_write_position();
+  return {};
+}
+
+}  // namespace
+
+Status run_worker(const WorkerConfiguration& configuration) {
+  std::signal(SIGPIPE, SIG_IGN);
+  LOCKSTEP_ASSIGN_OR_RETURN(const FileDescriptor directory_lock,
+                            open_data_directory(configuration.data_directory));
+  EventLoop loop;
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto supervisor, ProcessSupervisor::create(loop));
+  LOCKSTEP_RETURN_IF_ERROR(serve_until_stopped(loop, configuration, *supervisor));
+  // Descendants that have left their process group are found and killed as their parents exit.
+  loop.run_until([&] { return !supervisor->has_children(); }, kShutdownTimeout);
+  return {};
+}
+
+}  // namespace lockstep

@@ -1,1 +1,0 @@
-lockstep_add_test(rendezvous_test lockstep_rendezvous)

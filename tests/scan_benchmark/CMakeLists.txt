@@ -1,0 +1,1 @@
+lockstep_add_test(scan_benchmark_test lockstep_scan_benchmark)

@@ -1,0 +1,1 @@
+lockstep_add_test(worker_core_test lockstep_worker_core)

@@ -1,0 +1,137 @@
+#pragma once
+
+#include <deque>
+
+#include "worker/core/gang_machine.h"
+
+namespace lockstep {
+
+inline constexpr uint64_t kTestAttemptId = 77;
+
+/// Node i runs on worker i + 1.
+inline proto::LaunchGang make_test_launch(const std::vector<uint32_t>& rank_counts, uint32_t node_index,
+                                          bool has_one_host = false) {
+  proto::LaunchGang launch;
+  launch.set_job_id(1);
+  launch.set_attempt_id(kTestAttemptId);
+  launch.set_node_index(node_index);
+  for (const uint32_t rank_count : rank_counts) {
+    proto::GangNode& node = *launch.add_nodes();
+    node.set_rank_count(rank_count);
+    node.mutable_address()->set_worker_id(launch.nodes_size());
+    node.mutable_address()->set_host("host-" + std::to_string(has_one_host ? 1 : launch.nodes_size()));
+  }
+  if (node_index == 0) launch.mutable_data()->set_restored_round(40);
+  return launch;
+}
+
+/// Records the calls of a GangMachine.
+struct RecordingGangHost : GangHost {
+  void send_to_peer(uint32_t node_index, const proto::PeerMessage& message) override {
+    outbox.emplace_back(node_index, message);
+  }
+  void probe_path(uint32_t node_index) override { probed_nodes.push_back(node_index); }
+  void launch_ranks() override {}
+  void start_ranks(proto::GangData gang_data) override { data = std::move(gang_data); }
+  void complete_fence() override { ++completed_fence_count; }
+  void store_blocks(bool /*is_output*/) override { ++store_count; }
+  void acknowledge_checkpoint() override { ++acknowledged_count; }
+  void stop_ranks(bool /*is_committed*/) override { is_stopped = true; }
+  uint64_t get_progress_count(uint32_t /*local_rank*/) const override { return progress_count; }
+  proto::CollectiveStatus get_collective_status(uint32_t /*local_rank*/) const override {
+    return collectives;
+  }
+
+  std::deque<std::pair<uint32_t, proto::PeerMessage>> outbox;
+  std::vector<uint32_t> probed_nodes;
+  std::optional<proto::GangData> data;
+  int completed_fence_count = 0;
+  int store_count = 0;
+  int acknowledged_count = 0;
+  bool is_stopped = false;
+  uint64_t progress_count = 0;
+  proto::CollectiveStatus collectives;
+};
+
+/// The machines of all nodes of one attempt, connected by queues.
+class InMemoryGang {
+ public:
+  InMemoryGang(uint32_t node_count, uint32_t ranks_per_node, bool has_one_host = false) {
+    auto definition = std::make_shared<proto::DefineStage>();
+    definition->mutable_program()->set_uses_runtime(true);
+    definition->mutable_stage()->set_collective_timeout_seconds(20);
+    const GangMachine::Callbacks callbacks{
+        .create_host =
+            [this](GangMachine&) {
+              return std::unique_ptr<GangHost>(hosts.emplace_back(new RecordingGangHost));
+            },
+        .send_to_coordinator = [this](proto::WorkerEvent event) { events.push_back(std::move(event)); },
+        .record_commit = [](const proto::WritePosition&) {}};
+    for (uint32_t node_index = 0; node_index < node_count; ++node_index) {
+      nodes
+          .emplace_back(make_test_launch(std::vector(node_count, ranks_per_node), node_index, has_one_host),
+                        definition, callbacks, now_)
+          .start_launch();
+    }
+  }
+
+  void launch_all_ranks() {
+    for (GangMachine& node : nodes) node.handle_ranks_launched({}, {});
+    deliver_messages();
+  }
+
+  /// Delivers each message twice, because the machines must ignore duplicates.
+  void deliver_messages() {
+    while (std::ranges::any_of(hosts, [](const RecordingGangHost* host) { return !host->outbox.empty(); })) {
+      for (uint32_t source = 0; source < nodes.size(); ++source) {
+        for (const auto& [target, message] : std::exchange(hosts[source]->outbox, {})) {
+          if (cut_links.contains({source, target}) || stalled_links.contains({source, target})) continue;
+          nodes[target].handle_peer_message(source, message);
+          nodes[target].handle_peer_message(source, message);
+        }
+      }
+    }
+  }
+
+  void answer_probes() {
+    for (uint32_t source = 0; source < nodes.size(); ++source) {
+      for (const uint32_t target : std::exchange(hosts[source]->probed_nodes, {})) {
+        if (!cut_links.contains({source, target}) && !cut_links.contains({target, source}))
+          nodes[source].handle_probe_answered(target);
+      }
+    }
+  }
+
+  void advance_time(Duration duration, Duration tick_interval = kGangTickInterval) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
+      now_ += tick_interval;
+      for (GangMachine& node : nodes) node.handle_tick(now_);
+      answer_probes();
+      deliver_messages();
+    }
+  }
+
+  std::optional<proto::Failure> find_first_failure() const {
+    const auto event = std::ranges::find_if(events, &proto::WorkerEvent::has_gang_failed);
+    return event == events.end() ? std::nullopt : std::optional(event->gang_failed().failure());
+  }
+
+  std::string get_failure_message() const {
+    return find_first_failure().value_or(proto::Failure()).error().message();
+  }
+  size_t count_commit_requests() const {
+    return std::ranges::count_if(events, &proto::WorkerEvent::has_commit_gang);
+  }
+  size_t count_stopped_nodes() const { return std::ranges::count_if(hosts, &RecordingGangHost::is_stopped); }
+
+  std::deque<GangMachine> nodes;
+  std::vector<RecordingGangHost*> hosts;
+  std::vector<proto::WorkerEvent> events;
+  std::set<std::pair<uint32_t, uint32_t>> cut_links;      ///< Source and target.
+  std::set<std::pair<uint32_t, uint32_t>> stalled_links;  ///< They pass probes but no messages.
+
+ private:
+  TimePoint now_;
+};
+
+}  // namespace lockstep

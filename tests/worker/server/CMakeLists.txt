@@ -1,0 +1,1 @@
+lockstep_add_test(worker_server_test lockstep_worker_server)
