@@ -228,7 +228,7 @@ TEST_F(StorageCatalogTest, RepairsAtOnceWhenTheWorkerReturnsWithoutItsReplica) {
 TEST_F(StorageCatalogTest, SuspectHolderIsALocationOnlyIfNoOtherIs) {
   proto::Manifest manifest = make_manifest({1, 2});
   catalog_->retain_manifest(manifest, {});
-  catalog_->set_worker_suspect({1}, true);
+  catalog_->set_worker_health({1}, HealthState::kQuarantined);
   catalog_->fill_locations(manifest);
   EXPECT_THAT(manifest.parts(0).block().worker_ids(), ElementsAre(2));
   catalog_->disconnect_worker({2});

@@ -237,7 +237,8 @@ void Membership::set_state(WorkerId worker_id, Worker& worker, State state) {
 }
 
 void Membership::update_catalog_suspicion(WorkerId worker_id, const Worker& worker) {
-  catalog_.set_worker_suspect(worker_id, worker.state != State::kLive || worker.isolation_end_time);
+  const bool is_suspect = worker.state != State::kLive || worker.isolation_end_time;
+  catalog_.set_worker_health(worker_id, is_suspect ? HealthState::kQuarantined : HealthState::kHealthy);
 }
 
 void Membership::update_resources(WorkerId worker_id, Worker& worker) {

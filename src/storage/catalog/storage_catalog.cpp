@@ -103,8 +103,8 @@ class Catalog final : public StorageCatalog {
     stopped_drained_worker_ids_.erase(worker_id);
   }
 
-  void set_worker_suspect(WorkerId worker_id, bool is_suspect) override {
-    context_.workers.set_suspect(worker_id, is_suspect);
+  void set_worker_health(WorkerId worker_id, HealthState health) override {
+    context_.workers.set_suspect(worker_id, health != HealthState::kHealthy);
   }
 
   void disconnect_worker(WorkerId worker_id) override {

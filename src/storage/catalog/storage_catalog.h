@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "common/identifiers.h"
+#include "health/health_state.h"
 #include "metadata/transaction.h"
 #include "proto/common.pb.h"
 #include "proto/storage.pb.h"
@@ -100,8 +101,8 @@ class StorageCatalog {
 
   /// Call for each accepted RegisterWorker. The worker's inventory follows through handle_report.
   virtual void connect_worker(const proto::WorkerAddress& address, std::vector<std::string> labels) = 0;
-  /// Readers and writers avoid a worker that has missed heartbeats, which saves them a timeout of their own.
-  virtual void set_worker_suspect(WorkerId worker_id, bool is_suspect) = 0;
+  /// New replicas and reads go to the healthiest workers. The state outlasts the worker's connections.
+  virtual void set_worker_health(WorkerId worker_id, HealthState health) = 0;
   /// The worker is lost: its replicas are unreadable until it has registered again.
   virtual void disconnect_worker(WorkerId worker_id) = 0;
   virtual void handle_report(WorkerId worker_id, const proto::StorageReport& report) = 0;
