@@ -42,8 +42,8 @@ Report make_scan_report(const ScanResult& result) {
                 {"attempt_count", result.attempt_count},
                 {"scan_to_result_seconds", result.scan_to_result_seconds}};
   for (const auto& [name, seconds] : result.phase_seconds) report["phase_seconds"][name] = seconds;
-  if (!result.scan.warning.empty()) report["warning"] = result.scan.warning;
   report["solver_seconds"] = result.solution.phase_seconds;
+  report["warnings"] = result.warnings;
   return report;
 }
 

@@ -31,6 +31,19 @@ PhaseSeconds compute_phase_seconds(const ScanResult& result, const StageInfo& so
   return phases;
 }
 
+std::vector<std::string> collect_warnings(const SubmittedScan& scan, const SolverResult& solution) {
+  std::vector<std::string> warnings = scan.warnings;
+  if (!scan.warning.empty()) warnings.push_back(scan.warning);
+  const FrameAccounting& frames = solution.frame_accounting;
+  if (!frames.missing_indices.empty()) {
+    warnings.push_back(fmt::format("{} of {} frames are missing; the first missing index is {}",
+                                   frames.missing_indices.size(), frames.expected_count,
+                                   frames.missing_indices.front()));
+  }
+  warnings.insert(warnings.end(), solution.warnings.begin(), solution.warnings.end());
+  return warnings;
+}
+
 }  // namespace
 
 Result<ScanResult> read_scan_result(Client& client, const SubmittedScan& scan, const JobInfo& job) {
@@ -41,6 +54,7 @@ Result<ScanResult> read_scan_result(Client& client, const SubmittedScan& scan, c
   const double read_time = get_unix_time();
   result.scan_to_result_seconds = read_time - scan.end_time;
   result.phase_seconds = compute_phase_seconds(result, job.stages.back(), read_time);
+  result.warnings = collect_warnings(scan, result.solution);
   return result;
 }
 
@@ -54,8 +68,8 @@ Status write_result_files(const std::filesystem::path& path, const ScanResult& r
   ResultProvenance provenance{command,
                               {{"source", result.scan.source},
                                {"job_id", std::to_string(result.scan.job_id.value)},
-                               {"round_count", std::to_string(result.solution.error_history.size())}}};
-  if (!result.scan.warning.empty()) provenance.configuration["warning"] = result.scan.warning;
+                               {"round_count", std::to_string(result.solution.error_history.size())}},
+                              result.warnings};
   if (const std::optional<SeriesId>& series = result.scan.series) {
     provenance.configuration["series_id"] = std::to_string(series->number);
     if (!series->unique_id.empty()) provenance.configuration["series_unique_id"] = series->unique_id;

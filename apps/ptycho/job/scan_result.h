@@ -14,10 +14,11 @@ struct SubmittedScan {
   JobId job_id;
   ScanGeometry geometry;
   uint64_t expected_frame_count = 0;
-  double end_time = 0;     ///< The source had sent its last frame.
-  double seal_time = 0;    ///< Every frame was durable, and the stream was sealed.
-  std::string warning;     ///< As in ScanStatus.
-  bool is_queued = false;  ///< As in ScanStatus.
+  double end_time = 0;                ///< The source had sent its last frame.
+  double seal_time = 0;               ///< Every frame was durable, and the stream was sealed.
+  std::string warning;                ///< As in ScanStatus.
+  std::vector<std::string> warnings;  ///< From the acquisition of the scan.
+  bool is_queued = false;             ///< As in ScanStatus.
 };
 
 using PhaseSeconds = std::vector<std::pair<std::string, double>>;
@@ -28,6 +29,8 @@ struct ScanResult {
   uint32_t attempt_count = 0;
   double scan_to_result_seconds = 0;  ///< From the scan's end until the image had been read.
   PhaseSeconds phase_seconds;         ///< In order. They add up to scan_to_result_seconds.
+  /// The warnings of `scan`, one for missing frames, and those of `solution`.
+  std::vector<std::string> warnings;
 };
 
 /// Reads the image of `job`, which has succeeded.

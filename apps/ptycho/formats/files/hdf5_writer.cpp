@@ -1,5 +1,7 @@
 #include "ptycho/formats/files/hdf5_writer.h"
 
+#include <algorithm>
+
 #include "ptycho/formats/files/file_io.h"
 
 namespace lockstep::ptycho {
@@ -53,6 +55,12 @@ void Hdf5Writer::write_quantity(const std::string& path, double value, const std
 void Hdf5Writer::write_text(const std::string& path, const std::string& text) {
   const char* characters = text.c_str();
   write_dataset(path, make_hdf5_text_type(), {}, &characters);
+}
+
+void Hdf5Writer::write_text_list(const std::string& path, const std::vector<std::string>& texts) {
+  std::vector<const char*> pointers(texts.size());
+  std::ranges::transform(texts, pointers.begin(), &std::string::c_str);
+  write_dataset(path, make_hdf5_text_type(), {pointers.size()}, pointers.data());
 }
 
 void Hdf5Writer::set_attribute(const std::string& path, const char* name, const std::string& text) {

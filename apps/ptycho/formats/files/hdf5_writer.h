@@ -37,6 +37,7 @@ class Hdf5Writer {
   }
   void write_quantity(const std::string& path, double value, const std::string& units);
   void write_text(const std::string& path, const std::string& text);
+  void write_text_list(const std::string& path, const std::vector<std::string>& texts);
 
   void set_attribute(const std::string& path, const char* name, const std::string& text);
   void set_list_attribute(const std::string& path, const char* name, const std::vector<const char*>& texts);

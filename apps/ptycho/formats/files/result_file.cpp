@@ -124,6 +124,7 @@ void write_process_group(const SolverResult& result, const ResultProvenance& pro
   writer.write_text("/entry_1/process_1/program", "lockstep");
   writer.write_text("/entry_1/process_1/version", LOCKSTEP_VERSION);
   writer.write_text("/entry_1/process_1/command", provenance.command);
+  writer.write_text_list("/entry_1/process_1/warnings", provenance.warnings);
   writer.write_scalar("/entry_1/process_1/error", result.error);
   writer.write_vector("/entry_1/process_1/error_history", result.error_history);
   writer.create_group("/entry_1/process_1/configuration", "NXcollection");

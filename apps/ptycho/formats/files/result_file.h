@@ -13,6 +13,7 @@ struct ResultProvenance {
   std::string command;  ///< The command line.
   /// Such as "source", "job_id", "series_id", "attempt_count" and "round_count". A key contains no '/'.
   std::map<std::string, std::string> configuration;
+  std::vector<std::string> warnings;
 };
 
 /// Fails if `path` is not writable, or if it holds detector frames, which cannot be measured again.

@@ -39,4 +39,12 @@ std::string encode_frame_list_record(const FrameList& frames) {
   return record;
 }
 
+std::string encode_warning_record(std::string_view warning) {
+  std::string record;
+  FieldWriter writer(record);
+  writer.write_values(OutputRecordKind::kWarning);
+  writer.write_array(warning);
+  return record;
+}
+
 }  // namespace lockstep::ptycho

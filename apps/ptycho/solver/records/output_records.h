@@ -6,7 +6,7 @@
 
 namespace lockstep::ptycho {
 
-enum class OutputRecordKind : uint8_t { kSummary = 1, kObjectPatch = 2, kFrameList = 3 };
+enum class OutputRecordKind : uint8_t { kSummary = 1, kObjectPatch = 2, kFrameList = 3, kWarning = 4 };
 
 /// The value of the object pixels that no patch contains.
 inline constexpr Complex kInitialObjectValue = 1;
@@ -36,5 +36,7 @@ std::string encode_summary_record(const SolverResult& result);
 std::string encode_object_patch_record(FrameShape object_shape, const Rectangle& rectangle,
                                        std::span<const Complex> values);
 std::string encode_frame_list_record(const FrameList& frames);
+/// Only rank 0 writes warnings, so that each appears once and their order is fixed.
+std::string encode_warning_record(std::string_view warning);
 
 }  // namespace lockstep::ptycho

@@ -26,6 +26,9 @@ class ResultAssembler {
         return read_object_patch(reader);
       case OutputRecordKind::kFrameList:
         return read_frame_list(reader);
+      case OutputRecordKind::kWarning:
+        reader.read_array(result_.warnings.emplace_back());
+        return reader.get_status(kRecordName);
     }
     return make_error(ErrorCode::kInvalidArgument, "the {} has the unknown kind {}", kRecordName,
                       static_cast<int>(kind));

@@ -29,6 +29,7 @@ struct SolverResult {
   FrameAccounting frame_accounting;
   /// Rank 0's time in the last attempt: "input", "setup", "compute", "collectives" and "checkpoint".
   std::map<std::string, double> phase_seconds;
+  std::vector<std::string> warnings;
 };
 
 /// Reads all output records of the solver stage. Frames below `expected_frame_count` without a record are
