@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -52,7 +53,25 @@ struct Input {
 enum class StageKind {
   kTask,     ///< Independent one-slot tasks, each retried by itself.
   kGang,     ///< Ranks that start, fail and commit together.
-  kService,  ///< Long-running instances that use no slots, such as detector receivers.
+  kService,  ///< Long-running instances that use no slots, such as detector gateways.
+};
+
+/// Makes a service keep data on its worker's disk (docs/services.md). Such a stage has no input or output,
+/// and its program uses the runtime.
+/// - A worker runs at most one instance of the stage. Further instances wait for another worker.
+/// - The worker restarts a failed instance at once, and kills it only when the job ends.
+/// - An instance whose worker is drained, lost or shut down is replaced, and is asked to stop through
+///   Task::get_stop_request. Until it returns, two processes have its task_index.
+/// - When an instance succeeds without such a request, the stage starts no more replacements. It succeeds
+///   when all its processes have returned.
+struct StatefulService {
+  /// Names Task::state_directory, which all jobs of one user with this name share. On each worker where that
+  /// directory has content but no process, the stage runs an extra instance with StopRequest::kRelocation.
+  std::string state_name;
+  /// If not empty, replaces Job::required_labels for the instances. It does not restrict replicas.
+  std::vector<std::string> required_labels;
+  /// The longest time for which a worker that shuts down waits for an instance to return.
+  Duration shutdown_timeout = std::chrono::seconds(60);
 };
 
 struct Stage {
@@ -74,6 +93,7 @@ struct Stage {
   uint32_t max_attempts = 0;    ///< If nonzero, limits the sum of both kinds of failure.
   bool reserves_slots = false;  ///< A gang reserves its slots at submission, before its input is complete.
   Duration collective_timeout = std::chrono::minutes(30);
+  std::optional<StatefulService> stateful_service;
 };
 
 struct Job {

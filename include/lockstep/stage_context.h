@@ -1,6 +1,7 @@
 // What a stage's function can use, in a task, a service instance or a rank. Link lockstep_runtime.
 #pragma once
 
+#include <filesystem>
 #include <memory>
 
 #include "lockstep/job_info.h"
@@ -39,12 +40,24 @@ class StageContext {
                                  std::span<const uint8_t> pixels) = 0;
 };
 
+/// Why an instance of a StatefulService should return.
+enum class StopRequest {
+  kNone,
+  kRelocation,      ///< Other workers run the service now. Empty the state directory before returning.
+  kWorkerShutdown,  ///< Return within shutdown_timeout. The state directory waits for the worker's restart.
+};
+
 /// A task or a service instance. A service reaches the cluster with Client::connect.
 class Task : public StageContext {
  public:
   virtual uint32_t task_index() const = 0;
   /// 0 if the stage reads a stream that was open when the task started.
   virtual uint32_t task_count() const = 0;
+
+  /// For a StatefulService, an existing directory that outlives the process and its worker. Otherwise empty.
+  virtual std::filesystem::path state_directory() const = 0;
+  /// Thread-safe and cheap. Only an instance of a StatefulService gets a request.
+  virtual StopRequest get_stop_request() const = 0;
 };
 
 }  // namespace lockstep

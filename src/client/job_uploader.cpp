@@ -84,6 +84,13 @@ Status JobUploader::add_stage(const Job& job, const Stage& stage, uint32_t progr
   message.set_max_attempts(stage.max_attempts);
   message.set_reserves_slots(stage.reserves_slots);
   message.set_collective_timeout_seconds(to_seconds(stage.collective_timeout));
+  if (const std::optional<StatefulService>& service = stage.stateful_service) {
+    proto::StatefulService& service_message = *message.mutable_stateful_service();
+    service_message.set_state_name(service->state_name);
+    service_message.mutable_required_labels()->Assign(service->required_labels.begin(),
+                                                      service->required_labels.end());
+    service_message.set_shutdown_timeout_seconds(to_seconds(service->shutdown_timeout));
+  }
   for (const Input& input : stage.inputs) {
     proto::StageInput& input_message = *message.add_inputs();
     input_message.set_edge(get_edge_kind(job, input));

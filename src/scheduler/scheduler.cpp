@@ -1,6 +1,7 @@
 #include "scheduler/scheduler.h"
 
 #include "scheduler/scheduling_pass.h"
+#include "scheduler/service_placement.h"
 
 namespace lockstep {
 namespace {
@@ -220,6 +221,10 @@ void Scheduler::set_service_demand(StageKey stage, uint32_t instance_count) {
   entry->second.job = &state_->get_job(stage.job_id);
   entry->second.process_count = instance_count;
   state_->has_changed = true;
+}
+
+std::vector<WorkerId> Scheduler::rank_service_workers(const std::vector<std::string>& required_labels) {
+  return scheduling::rank_service_workers(state_->workers, *state_->workers.acquire_pool(required_labels));
 }
 
 void Scheduler::request_gang(StageKey stage, const GangRequest& request) {

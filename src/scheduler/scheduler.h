@@ -42,6 +42,9 @@ class Scheduler {
   void set_task_demand(StageKey stage, uint32_t task_count);
   /// The same for instances that use no slots. They are spread over the workers and never evicted.
   void set_service_demand(StageKey stage, uint32_t instance_count);
+  /// Returns the workers with `required_labels` that accept work, the best for a service instance first. The
+  /// caller records its choice with adopt_service.
+  std::vector<WorkerId> rank_service_workers(const std::vector<std::string>& required_labels);
   /// Queues a gang, or updates its request without changing its position. A GangPlacement consumes the
   /// request. To keep a failed gang's slots, release and request it before the next make_decisions, with
   /// is_retry, and with reserves_slots until it is_ready.

@@ -38,6 +38,8 @@ struct CoreContext {
   Membership membership;
   AttemptIndex attempts;
   std::unordered_map<RetentionId, RetainedManifest*> retained_manifests;
+  /// The workers that list each name in their UnusedStateDirectories.
+  std::map<std::string, std::set<WorkerId>> unused_state_directories;
   CoreCounters counters;
   uint64_t generated_id_count = 0;
 

@@ -90,6 +90,8 @@ void JobController::add_stage(uint32_t stage_index, ReplicationPolicy output_pol
       context_, *this, {get_job_id(), stage_index}, spec, connect_inputs(spec), std::move(output_policy)};
   if (spec.kind() == proto::STAGE_KIND_GANG) {
     stages_.push_back(&gang_stages_.try_emplace(stage_index, definition).first->second);
+  } else if (spec.has_stateful_service()) {
+    stages_.push_back(&stateful_stages_.try_emplace(stage_index, definition, record_).first->second);
   } else {
     stages_.push_back(&task_stages_.try_emplace(stage_index, definition).first->second);
   }
@@ -231,6 +233,11 @@ TaskStage* JobController::find_task_stage(uint32_t stage_index) {
 GangStage* JobController::find_gang_stage(uint32_t stage_index) {
   const auto entry = gang_stages_.find(stage_index);
   return is_running() && entry != gang_stages_.end() ? &entry->second : nullptr;
+}
+
+StatefulServiceStage* JobController::find_stateful_stage(uint32_t stage_index) {
+  const auto entry = stateful_stages_.find(stage_index);
+  return is_running() && entry != stateful_stages_.end() ? &entry->second : nullptr;
 }
 
 proto::JobInfo JobController::make_job_info() const {

@@ -4,6 +4,7 @@
 #include "coordinator/core/gang_stage.h"
 #include "coordinator/core/job_sources.h"
 #include "coordinator/core/stage_distributor.h"
+#include "coordinator/core/stateful_service_stage.h"
 #include "coordinator/core/task_stage.h"
 
 namespace lockstep::coordinator {
@@ -33,6 +34,7 @@ class JobController final : private StageOwner {
   /// These return nullptr unless the job is running and has a stage of that index and kind.
   TaskStage* find_task_stage(uint32_t stage_index);
   GangStage* find_gang_stage(uint32_t stage_index);
+  StatefulServiceStage* find_stateful_stage(uint32_t stage_index);
 
   JobId get_job_id() const { return {record_.job_id()}; }
   const proto::JobRecord& get_record() const { return record_; }
@@ -81,6 +83,7 @@ class JobController final : private StageOwner {
   StageDistributor distributor_;
   std::map<uint32_t, TaskStage> task_stages_;
   std::map<uint32_t, GangStage> gang_stages_;
+  std::map<uint32_t, StatefulServiceStage> stateful_stages_;
   std::vector<StageController*> stages_;
 
   bool is_started_ = false;

@@ -257,6 +257,11 @@ proto::ClusterInfo JobTable::describe_cluster() const {
   info.set_replication_factor(context_.options.replication_factor);
   info.set_stream_replication_factor(context_.options.stream_replication_factor);
   context_.membership.describe_workers(info);
+  for (proto::WorkerInfo& worker : *info.mutable_workers()) {
+    if (worker.state() == "drained" &&
+        !context_.attempts.list_attempts({worker.address().worker_id()}).empty())
+      worker.set_state("draining");
+  }
   const CoreCounters& counters = context_.counters;
   const std::pair<const char*, uint64_t> values[] = {
       {"lockstep_leader_epoch", context_.options.epoch},

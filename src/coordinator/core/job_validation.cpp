@@ -1,5 +1,6 @@
 #include "coordinator/core/job_validation.h"
 
+#include <climits>
 #include <set>
 
 #include "coordinator/core/manifests.h"
@@ -32,6 +33,11 @@ Result<double> resolve_timeout(std::string_view name, double seconds, Duration d
   return seconds == 0 ? to_seconds(default_timeout) : std::min(seconds, kMaximumTimeoutSeconds);
 }
 
+bool is_path_component(std::string_view name) {
+  return !name.empty() && name.size() <= NAME_MAX && name != "." && name != ".." &&
+         name.find('/') == name.npos && name.find('\0') == name.npos;
+}
+
 Status validate_program(const proto::Program& program) {
   LOCKSTEP_RETURN_IF_ERROR(
       check_limit("the size in bytes of a program's arguments, environment and file names",
@@ -42,8 +48,7 @@ Status validate_program(const proto::Program& program) {
   std::set<std::string_view> names;
   for (const proto::ProgramFile& file : program.files()) {
     const std::string& name = file.name();
-    if (name.empty() || name == "." || name == ".." || name.find('/') != name.npos ||
-        name.find('\0') != name.npos) {
+    if (!is_path_component(name)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "program file name \"{}\" is not a single path component", name);
     }
@@ -111,6 +116,7 @@ class JobValidator {
     LOCKSTEP_RETURN_IF_ERROR(validate_stage_fields(stage));
     LOCKSTEP_RETURN_IF_ERROR(apply_stage_defaults(stage));
     LOCKSTEP_RETURN_IF_ERROR(validate_saved_name(stage));
+    if (stage.has_stateful_service()) LOCKSTEP_RETURN_IF_ERROR(validate_stateful_service(stage));
     LOCKSTEP_ASSIGN_OR_RETURN(PartitionCount count, resolve_process_count(stage));
     stage.set_process_count(count.value);
     if (stage.kind() == proto::STAGE_KIND_GANG) {
@@ -156,6 +162,26 @@ class JobValidator {
     return {};
   }
 
+  Status validate_stateful_service(proto::Stage& stage) const {
+    if (stage.kind() != proto::STAGE_KIND_SERVICE || !stage.inputs().empty() || stage.is_output() ||
+        !spec_.programs(static_cast<int>(stage.program_index())).uses_runtime()) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "stateful_service requires a service that uses the runtime and has no input or output");
+    }
+    proto::StatefulService& service = *stage.mutable_stateful_service();
+    if (!is_path_component(service.state_name())) {
+      return make_error(ErrorCode::kInvalidArgument, "state_name \"{}\" is not a single path component",
+                        service.state_name());
+    }
+    if (service.required_labels().empty()) *service.mutable_required_labels() = spec_.required_labels();
+    LOCKSTEP_ASSIGN_OR_RETURN(const double timeout_seconds,
+                              resolve_timeout("shutdown_timeout", service.shutdown_timeout_seconds(),
+                                              StatefulService().shutdown_timeout));
+    service.set_shutdown_timeout_seconds(timeout_seconds);
+    return {};
+  }
+
   Status validate_saved_name(const proto::Stage& stage) {
     if (stage.saved_name().empty()) return {};
     LOCKSTEP_RETURN_IF_ERROR(catalog_.check_new_dataset_name(stage.saved_name()));
@@ -186,9 +212,10 @@ class JobValidator {
   Result<PartitionCount> resolve_input(proto::StageInput& input) {
     switch (input.source_case()) {
       case proto::StageInput::kStageIndex:
-        if (input.stage_index() < output_partition_counts_.size())
+        if (input.stage_index() < output_partition_counts_.size() &&
+            !spec_.stages(static_cast<int>(input.stage_index())).has_stateful_service())
           return output_partition_counts_[input.stage_index()];
-        return make_error(ErrorCode::kInvalidArgument, "input stage {} is not an earlier stage",
+        return make_error(ErrorCode::kInvalidArgument, "input stage {} is not an earlier stage with output",
                           input.stage_index());
       case proto::StageInput::kDatasetName:
         return resolve_named_input(input.dataset_name(), input);

@@ -80,6 +80,12 @@ void StageController::mark_committed() {
 
 std::string StageController::get_record_key() const { return make_stage_key(key_.job_id, key_.stage_index); }
 
+void accumulate_progress(const proto::Progress& progress, proto::Progress& total) {
+  total.set_completed_count(total.completed_count() + progress.completed_count());
+  total.set_total_count(total.total_count() + progress.total_count());
+  for (const auto& [name, value] : progress.metrics()) (*total.mutable_metrics())[name] += value;
+}
+
 proto::Failure make_infrastructure_failure(const Status& error) {
   proto::Failure failure;
   *failure.mutable_error() = to_proto(error);

@@ -5,6 +5,9 @@
 
 namespace lockstep::coordinator {
 
+/// How often a service stage compares the placement of its instances with the workers' states.
+inline constexpr Duration kServicePlacementInterval = std::chrono::milliseconds(100);
+
 /// The operations of a job that its stages use.
 class StageOwner {
  public:
@@ -96,6 +99,9 @@ class StageController {
 
   void request_plan() { context_.jobs_to_plan.insert(key_.job_id); }
   void record_start();
+  bool is_worker_draining(WorkerId worker_id) const {
+    return context_.catalog->get_drain_state(worker_id) != DrainState::kNone;
+  }
   bool is_retry_allowed(uint32_t user_failure_count, uint32_t infrastructure_failure_count) const;
   bool can_commit_producers() const;
   void commit_producers();
@@ -117,6 +123,7 @@ class StageController {
   double end_time_ = 0;
 };
 
+void accumulate_progress(const proto::Progress& progress, proto::Progress& total);
 proto::Failure make_infrastructure_failure(const Status& error);
 /// Limits the texts of a failure that a worker reported, keeping the ends of the message and of the log.
 proto::Failure truncate_failure(proto::Failure failure);

@@ -9,17 +9,13 @@ std::optional<uint32_t> get_shuffle_partition_count(const proto::Stage& spec) {
   return spec.output_partition_count();
 }
 
-void accumulate_progress(const proto::Progress& progress, proto::Progress& total) {
-  total.set_completed_count(total.completed_count() + progress.completed_count());
-  total.set_total_count(total.total_count() + progress.total_count());
-  for (const auto& [name, value] : progress.metrics()) (*total.mutable_metrics())[name] += value;
-}
-
 }  // namespace
 
 TaskStage::TaskStage(const StageDefinition& definition)
     : StageController(definition, get_shuffle_partition_count(definition.spec)),
-      divergence_timeout_(context_.clock) {}
+      divergence_timeout_(context_.clock) {
+  if (is_service()) evict_drained_instances();
+}
 
 void TaskStage::update_task_count() {
   if (output_.is_fragment_count_final()) return;
@@ -258,6 +254,7 @@ void TaskStage::stop_processes(const Status& /*cause*/) {
   clear_reported_results();
   retry_calls_.clear();
   divergence_timeout_.cancel();
+  drain_check_.cancel();
 }
 
 void TaskStage::add_details(DescriptionOptions options, proto::StageInfo& info) const {

@@ -88,6 +88,8 @@ class TaskStage final : public StageController {
   void clear_reported_results();
   void write_record();
 
+  /// Repeats itself. A service instance would otherwise never leave a draining worker.
+  void evict_drained_instances();
   void handle_divergence(uint32_t task_index);
   void handle_failure(const Attempt& attempt, const proto::Failure& failure);
   void handle_read_failure(const Attempt& attempt, const proto::Failure& failure);
@@ -102,6 +104,7 @@ class TaskStage final : public StageController {
   std::vector<proto::TaskFinished> reported_results_;
   std::vector<uint32_t> diverged_tasks_;
   ScheduledCall divergence_timeout_;
+  ScheduledCall drain_check_{context_.clock};
   std::optional<std::pair<uint32_t, std::string>> last_retried_failure_;  ///< The task index and the cause.
   uint32_t retried_task_count_ = 0;
 };

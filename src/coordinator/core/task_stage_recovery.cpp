@@ -52,6 +52,17 @@ void TaskStage::handle_failure(const Attempt& attempt, const proto::Failure& fai
   owner_.fail_job(std::move(error));
 }
 
+void TaskStage::evict_drained_instances() {
+  std::vector<AllocationId> allocation_ids;
+  for (const auto& [attempt_id, attempt] : attempts_) {
+    if (is_worker_draining(attempt.worker_id)) allocation_ids.push_back(attempt.allocation_id);
+  }
+  if (!context_.is_recovering) {
+    for (const AllocationId allocation_id : allocation_ids) evict_task(allocation_id);
+  }
+  drain_check_.start(kServicePlacementInterval, [this] { evict_drained_instances(); });
+}
+
 std::string TaskStage::describe_retry() const {
   if (!last_retried_failure_ || !tasks_[last_retried_failure_->first].is_needed) return {};
   return "retrying: " + last_retried_failure_->second;
@@ -169,7 +180,10 @@ bool TaskStage::adopt_running_task(WorkerId worker_id, const proto::TaskAttempt&
   task.attempt_count = attempt.attempt_number();
   const AllocationId allocation_id = is_service() ? context_.scheduler.adopt_service(key_, worker_id)
                                                   : context_.scheduler.adopt_task(key_, worker_id);
-  add_attempt({attempt.attempt_id()}, {attempt.task_index(), worker_id, allocation_id});
+  add_attempt({attempt.attempt_id()}, {.task_index = attempt.task_index(),
+                                       .worker_id = worker_id,
+                                       .allocation_id = allocation_id,
+                                       .pid = attempt.pid()});
   return true;
 }
 

@@ -75,12 +75,21 @@ void WorkerService::reconcile_tasks(WorkerId worker_id, const proto::RegisterWor
   for (const proto::TaskFinished& finished : registration.finished_tasks()) {
     if (TaskStage* stage = find_task_stage(finished.attempt().attempt_id())) {
       stage->handle_task_finished(finished);
+    } else if (StatefulServiceStage* service = find_stateful_stage(finished.attempt())) {
+      service->handle_instance_finished(finished);
     } else if (TaskStage* recovering_stage = find_recovering_stage(finished.attempt())) {
       recovering_stage->add_reported_result(finished);
     }
   }
   for (const proto::TaskAttempt& attempt : registration.running_tasks()) {
-    if (find_task_stage(attempt.attempt_id()) != nullptr) continue;
+    if (TaskStage* stage = find_task_stage(attempt.attempt_id())) {
+      stage->handle_task_started({attempt.attempt_id()}, attempt.pid());
+      continue;
+    }
+    if (StatefulServiceStage* service = find_stateful_stage(attempt)) {
+      service->adopt_instance(worker_id, attempt);
+      continue;
+    }
     TaskStage* stage = find_recovering_stage(attempt);
     if (stage != nullptr && stage->adopt_running_task(worker_id, attempt)) continue;
     proto::Command command;
@@ -149,12 +158,21 @@ void WorkerService::handle_event(WorkerId worker_id, const proto::WorkerEvent& e
     case proto::WorkerEvent::kTaskStarted:
       if (TaskStage* stage = find_task_stage(event.task_started().attempt_id())) {
         stage->handle_task_started({event.task_started().attempt_id()}, event.task_started().pid());
+      } else if (StatefulServiceStage* service = find_stateful_stage(event.task_started().attempt_id())) {
+        service->handle_instance_started(event.task_started());
       }
       break;
     case proto::WorkerEvent::kTaskFinished:
       if (TaskStage* stage = find_task_stage(event.task_finished().attempt().attempt_id())) {
         stage->handle_task_finished(event.task_finished());
+      } else if (StatefulServiceStage* service = find_stateful_stage(event.task_finished().attempt())) {
+        service->handle_instance_finished(event.task_finished());
       }
+      break;
+    case proto::WorkerEvent::kUnusedStateDirectories:
+      for (auto& [name, worker_ids] : context_.unused_state_directories) worker_ids.erase(worker_id);
+      for (const std::string& name : event.unused_state_directories().names())
+        context_.unused_state_directories[name].insert(worker_id);
       break;
     case proto::WorkerEvent::kProcessOutput:
       handle_process_output(event.process_output());
@@ -188,6 +206,8 @@ void WorkerService::handle_process_output(const proto::ProcessOutput& output) {
   const AttemptId attempt_id{output.attempt_id()};
   if (TaskStage* stage = find_task_stage(attempt_id.value))
     stage->handle_progress(attempt_id, output.progress());
+  if (StatefulServiceStage* service = find_stateful_stage(attempt_id.value))
+    service->handle_progress(attempt_id, output.progress());
   if (GangStage* stage = find_gang_stage(attempt_id.value);
       stage != nullptr && stage->is_active_attempt(attempt_id)) {
     stage->set_progress(output.progress());
@@ -266,6 +286,15 @@ void WorkerService::finish_recovery() {
 
 GangStage* WorkerService::find_gang_stage(uint64_t attempt_id) const {
   return dynamic_cast<GangStage*>(context_.attempts.find_stage({attempt_id}));
+}
+
+StatefulServiceStage* WorkerService::find_stateful_stage(uint64_t attempt_id) const {
+  return dynamic_cast<StatefulServiceStage*>(context_.attempts.find_stage({attempt_id}));
+}
+
+StatefulServiceStage* WorkerService::find_stateful_stage(const proto::TaskAttempt& attempt) const {
+  JobController* job = jobs_.find_controller({attempt.job_id()});
+  return job == nullptr ? nullptr : job->find_stateful_stage(attempt.stage_index());
 }
 
 TaskStage* WorkerService::find_task_stage(uint64_t attempt_id) const {

@@ -37,6 +37,9 @@ class WorkerService {
   void finish_recovery();
 
   /// These return nullptr unless a stage of that kind knows the attempt.
+  StatefulServiceStage* find_stateful_stage(uint64_t attempt_id) const;
+  /// Also finds the stage of an attempt that this leader does not know.
+  StatefulServiceStage* find_stateful_stage(const proto::TaskAttempt& attempt) const;
   GangStage* find_gang_stage(uint64_t attempt_id) const;
   TaskStage* find_task_stage(uint64_t attempt_id) const;
 

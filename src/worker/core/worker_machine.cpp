@@ -84,7 +84,7 @@ void WorkerMachine::execute_command(proto::Command& command, TimePoint now) {
     case proto::Command::kLaunchTask:
       return launch_task(std::move(*command.mutable_launch_task()));
     case proto::Command::kKillTask:
-      return kill_task({command.kill_task().attempt_id()});
+      return kill_task(command.kill_task());
     case proto::Command::kStorage:
       return host_.handle_storage_command(command.storage());
     default:
@@ -181,8 +181,10 @@ void WorkerMachine::launch_task(proto::LaunchTask launch) {
   handle_task_finished(attempt_id, std::move(outcome));
 }
 
-void WorkerMachine::kill_task(AttemptId attempt_id) {
-  if (running_tasks_.contains(attempt_id)) return host_.kill_task(attempt_id);
+void WorkerMachine::kill_task(const proto::KillTask& command) {
+  const AttemptId attempt_id{command.attempt_id()};
+  if (running_tasks_.contains(attempt_id))
+    return command.is_relocation() ? host_.relocate_service(attempt_id) : host_.kill_task(attempt_id);
   remember_attempt(attempt_id);
   proto::WorkerEvent event;
   proto::TaskFinished& report = *event.mutable_task_finished();
@@ -196,10 +198,14 @@ void WorkerMachine::kill_task(AttemptId attempt_id) {
   send_event(std::move(event));
 }
 
-void WorkerMachine::handle_task_started(AttemptId attempt_id, uint32_t pid) {
+void WorkerMachine::handle_task_started(AttemptId attempt_id, uint32_t pid, bool is_stopping) {
+  proto::TaskAttempt& attempt = *running_tasks_.at(attempt_id).mutable_attempt();
+  attempt.set_pid(pid);
+  attempt.set_is_stopping(is_stopping);
   proto::WorkerEvent event;
   event.mutable_task_started()->set_attempt_id(attempt_id.value);
   event.mutable_task_started()->set_pid(pid);
+  event.mutable_task_started()->set_is_stopping(is_stopping);
   send_event(std::move(event));
 }
 

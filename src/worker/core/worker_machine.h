@@ -34,7 +34,8 @@ class WorkerMachine {
   void handle_disconnected() { session_.connect_to_next_coordinator(); }
   void handle_message(proto::CoordinatorMessage message, TimePoint now);
 
-  void handle_task_started(AttemptId attempt_id, uint32_t pid);
+  /// Also called when an instance of a stateful service is restarted or gets a stop request.
+  void handle_task_started(AttemptId attempt_id, uint32_t pid, bool is_stopping = false);
   /// `outcome` has the `failure` or the `parts`.
   void handle_task_finished(AttemptId attempt_id, proto::TaskFinished outcome);
 
@@ -66,7 +67,7 @@ class WorkerMachine {
   void report_gang_released(AttemptId attempt_id);
   void record_position(const proto::WritePosition& position, bool is_persisted);
   void launch_task(proto::LaunchTask launch);
-  void kill_task(AttemptId attempt_id);
+  void kill_task(const proto::KillTask& command);
   Result<std::shared_ptr<const proto::DefineStage>> find_stage(JobId job_id, uint32_t stage_index) const;
   /// Returns false if the attempt was already known.
   bool remember_attempt(AttemptId attempt_id);

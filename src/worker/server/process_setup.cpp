@@ -53,6 +53,7 @@ Environment make_stage_environment(const WorkerConfiguration& configuration,
   if (kind == proto::STAGE_KIND_SERVICE) {
     environment["LOCKSTEP_CLUSTER"] = configuration.client_file;
     environment["LOCKSTEP_USER"] = definition.user();
+    environment["LOCKSTEP_WORKER_HOST"] = configuration.advertised_host;
   }
   return environment;
 }

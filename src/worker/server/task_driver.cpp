@@ -7,12 +7,15 @@
 namespace lockstep {
 
 TaskDriver::TaskDriver(WorkerContext& context, ExecutorPool& pool, proto::LaunchTask launch,
-                       std::shared_ptr<const proto::DefineStage> definition, Callbacks callbacks)
+                       std::shared_ptr<const proto::DefineStage> definition, Callbacks callbacks,
+                       std::filesystem::path state_directory, int stop_signal)
     : context_(context),
       pool_(pool),
       launch_(std::move(launch)),
       definition_(std::move(definition)),
       callbacks_(std::move(callbacks)),
+      state_directory_(std::move(state_directory)),
+      stop_signal_(stop_signal),
       deferred_(context.loop) {
   const auto& labels = definition_->required_labels();
   output_.emplace(
@@ -41,6 +44,11 @@ void TaskDriver::kill_task() {
   fail_task(make_infrastructure_failure({ErrorCode::kAborted, "the coordinator killed the task"}));
 }
 
+void TaskDriver::send_stop_signal(int signal_number) {
+  stop_signal_ = signal_number;
+  if (executor_) executor_->process.signal_process(signal_number);
+}
+
 ProcessAssignment TaskDriver::make_assignment() {
   const proto::TaskAttempt& attempt = launch_.attempt();
   const bool is_service = definition_->stage().kind() == proto::STAGE_KIND_SERVICE;
@@ -52,7 +60,7 @@ ProcessAssignment TaskDriver::make_assignment() {
           .name = fmt::format("{} {}", is_service ? "service instance" : "task", attempt.task_index()),
           .on_message = std::bind_front(&TaskDriver::handle_message, this),
           .on_exit = std::bind_front(&TaskDriver::handle_exit, this),
-          .on_failure = std::bind_front(&TaskDriver::fail_task, this)};
+          .on_failure = std::bind_front(&TaskDriver::handle_process_failure, this)};
 }
 
 Status TaskDriver::start_process(const std::filesystem::path& program_directory) {
@@ -85,6 +93,8 @@ void TaskDriver::run_task() {
   command.set_attempt_number(launch_.attempt().attempt_number());
   *command.mutable_stage() = definition_->stage();
   command.set_user(definition_->user());
+  command.set_state_directory(state_directory_);
+  command.set_stop_signal(stop_signal_);
   executor_->process.send_message(message);
 }
 
@@ -119,11 +129,18 @@ void TaskDriver::handle_finish(const proto::Finish& finish) {
     return fail_task(executor_->process.make_failure(status, /*is_user_failure=*/true));
   }
   state_ = State::kStoringOutput;
+  outcome_.mutable_attempt()->set_is_stopping(finish.had_stop_request());
   executor_->process.flush_output();
   reads_.reset();
   std::unique_ptr<Executor> executor = std::move(executor_);
   if (can_reuse_executor()) pool_.return_executor(*definition_, std::move(executor));
   output_->finish_parts();
+}
+
+void TaskDriver::handle_process_failure(proto::Failure failure) {
+  // A suspended instance of a stateful service may hold data that exists nowhere else.
+  if (failure.is_user_failure() || !definition_->stage().has_stateful_service())
+    fail_task(std::move(failure));
 }
 
 void TaskDriver::handle_exit(ProcessExit exit) {

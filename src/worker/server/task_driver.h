@@ -18,11 +18,15 @@ class TaskDriver {
     std::function<void(proto::TaskFinished)> on_finished;
   };
 
+  /// `state_directory` and `stop_signal` are for an instance of a stateful service.
   TaskDriver(WorkerContext& context, ExecutorPool& pool, proto::LaunchTask launch,
-             std::shared_ptr<const proto::DefineStage> definition, Callbacks callbacks);
+             std::shared_ptr<const proto::DefineStage> definition, Callbacks callbacks,
+             std::filesystem::path state_directory = {}, int stop_signal = 0);
   TaskDriver(const TaskDriver&) = delete;
 
   void kill_task();
+  /// Sends a signal of common/stateful_service.h to the process, now or when it starts.
+  void send_stop_signal(int signal_number);
 
  private:
   enum class State { kRunning, kStoringOutput, kFinished };
@@ -33,6 +37,7 @@ class TaskDriver {
   void handle_message(proto::ProcessMessage& message, std::span<const FileDescriptor> descriptors);
   void handle_read(uint64_t request_id, proto::Read& read);
   void handle_finish(const proto::Finish& finish);
+  void handle_process_failure(proto::Failure failure);
   void handle_exit(ProcessExit exit);
   void handle_output_stored(Result<std::vector<proto::Part>> parts);
   void fail_task(proto::Failure failure);
@@ -44,6 +49,8 @@ class TaskDriver {
   proto::LaunchTask launch_;
   std::shared_ptr<const proto::DefineStage> definition_;
   Callbacks callbacks_;
+  std::filesystem::path state_directory_;
+  int stop_signal_;
   State state_ = State::kRunning;
   proto::TaskFinished outcome_;
   std::unique_ptr<Executor> executor_;

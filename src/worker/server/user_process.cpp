@@ -99,6 +99,10 @@ void UserProcess::kill_process() {
   if (child_) child_->kill_group();
 }
 
+void UserProcess::signal_process(int signal_number) {
+  if (child_ && !exit_) kill(pid_, signal_number);
+}
+
 void UserProcess::flush_output() {
   for (LineReader& reader : output_readers_) reader.flush_lines();
 }

@@ -56,6 +56,8 @@ class UserProcess {
   void send_reply(uint64_t request_id, proto::Reply reply = {}, FileDescriptor memory_file = {});
   /// Leads to on_exit if is_running().
   void kill_process();
+  /// Signals the process alone, not its group. Does nothing unless it runs.
+  void signal_process(int signal_number);
   /// Forwards all output that the process has written.
   void flush_output();
 

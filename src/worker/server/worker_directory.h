@@ -14,6 +14,8 @@ inline constexpr char kProgramDirectoryName[] = "programs";
 inline constexpr char kWorkingDirectoryName[] = "work";
 /// Holds a temporary directory for each attempt that needs one.
 inline constexpr char kAttemptDirectoryName[] = "attempts";
+/// Holds USER/STATE_NAME for each stateful service.
+inline constexpr char kStateDirectoryName[] = "state";
 
 /// Locks `data_directory` until the result is closed, creates its subdirectories, and deletes the temporary
 /// files of earlier incarnations. Fails with kFailedPrecondition if another worker holds the lock.

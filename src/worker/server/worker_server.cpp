@@ -1,5 +1,6 @@
 #include "worker/server/worker_server.h"
 
+#include <sys/signalfd.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -17,6 +18,7 @@
 #include "worker/server/input_cache.h"
 #include "worker/server/output_forwarder.h"
 #include "worker/server/program_cache.h"
+#include "worker/server/stateful_services.h"
 #include "worker/server/task_driver.h"
 #include "worker/server/worker_directory.h"
 
@@ -78,6 +80,7 @@ class WorkerServer final : public WorkerHost {
     output_.emplace(*machine_, link_);
     context_.emplace(WorkerContext{loop_, configuration_, *storage_, supervisor_, *programs_, slots_,
                                    *output_, retained_inputs_});
+    services_.emplace(*context_, executors_, *machine_);
     machine_->start_connecting();
     set_tick_interval(machine_->get_tick_interval());
     return {};
@@ -96,6 +99,7 @@ class WorkerServer final : public WorkerHost {
     if (!is_registered) return storage_->handle_coordinator_disconnected();
     storage_->handle_coordinator_connected();
     output_->send_retained_logs();
+    services_->report_unused_directories();
   }
 
   void handle_storage_command(const proto::StorageCommand& command) override {
@@ -122,6 +126,8 @@ class WorkerServer final : public WorkerHost {
   }
 
   void start_task(proto::LaunchTask launch, std::shared_ptr<const proto::DefineStage> definition) override {
+    if (definition->stage().has_stateful_service())
+      return services_->start_instance(std::move(launch), std::move(definition));
     const AttemptId attempt_id{launch.attempt().attempt_id()};
     TaskDriver::Callbacks callbacks;
     callbacks.on_started = [this, attempt_id](uint32_t pid) {
@@ -135,7 +141,17 @@ class WorkerServer final : public WorkerHost {
                        std::move(callbacks));
   }
 
-  void kill_task(AttemptId attempt_id) override { tasks_.at(attempt_id).kill_task(); }
+  void kill_task(AttemptId attempt_id) override {
+    if (!tasks_.contains(attempt_id)) return services_->kill_instance(attempt_id);
+    tasks_.at(attempt_id).kill_task();
+  }
+
+  void relocate_service(AttemptId attempt_id) override { services_->relocate_instance(attempt_id); }
+
+  /// Stops the loop once the instances of stateful services have returned. A second call stops it at once.
+  void shut_down() {
+    services_->shut_down([this] { loop_.stop(); });
+  }
 
   void prefetch_program(const proto::DefineStage& definition) override {
     // After an error, the launch fetches the program again.
@@ -239,6 +255,7 @@ class WorkerServer final : public WorkerHost {
   ExecutorPool executors_;
   std::multimap<JobId, PendingOperation> prefetches_;
   std::map<AttemptId, TaskDriver> tasks_;
+  std::optional<StatefulServices> services_;
   std::optional<WorkerMachine> machine_;
   Duration tick_interval_{};
   Timer tick_timer_;
@@ -248,11 +265,14 @@ class WorkerServer final : public WorkerHost {
 Status serve_until_stopped(EventLoop& loop, const WorkerConfiguration& configuration,
                            ProcessSupervisor& supervisor) {
   LOCKSTEP_ASSIGN_OR_RETURN(const FileDescriptor stop_signals, create_signal_file({SIGTERM, SIGINT}));
-  DescriptorWatcher stop_watcher(loop, stop_signals.get());
-  stop_watcher.watch_readable([&loop] { loop.stop(); });
   LOCKSTEP_ASSIGN_OR_RETURN(TlsContext tls_context, TlsContext::load(configuration.credentials));
   WorkerServer server(loop, configuration, supervisor, std::move(tls_context));
   LOCKSTEP_RETURN_IF_ERROR(server.start_serving());
+  DescriptorWatcher stop_watcher(loop, stop_signals.get());
+  stop_watcher.watch_readable([&] {
+    signalfd_siginfo signal_info{};
+    if (read(stop_signals.get(), &signal_info, sizeof(signal_info)) > 0) server.shut_down();
+  });
   loop.run();
   server.flush_write_position();
   return {};

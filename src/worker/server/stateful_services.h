@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+
+#include "common/identifiers.h"
+#include "worker/server/task_driver.h"
+
+namespace lockstep {
+
+class WorkerMachine;
+
+/// Runs this worker's instances of stateful services (docs/services.md). It restarts a failed process within
+/// the same attempt, so that the restart needs no coordinator.
+class StatefulServices {
+ public:
+  StatefulServices(WorkerContext& context, ExecutorPool& executors, WorkerMachine& machine);
+
+  void start_instance(proto::LaunchTask launch, std::shared_ptr<const proto::DefineStage> definition);
+  /// These two ignore an unknown attempt.
+  void kill_instance(AttemptId attempt_id);
+  void relocate_instance(AttemptId attempt_id);
+  /// Calls `on_stopped` when every instance has returned or the longest shutdown_timeout has passed. A second
+  /// call does not wait.
+  void shut_down(Callback on_stopped);
+
+  /// Sends UnusedStateDirectories.
+  void report_unused_directories();
+
+ private:
+  struct Instance {
+    proto::LaunchTask launch;
+    std::shared_ptr<const proto::DefineStage> definition;
+    std::string directory_name;
+    PendingOperation program_lease;  ///< Keeps the program cached between two processes.
+    std::optional<TaskDriver> driver;
+    uint32_t pid = 0;
+    int stop_signal = 0;
+    bool is_killed = false;
+    std::deque<TimePoint> restart_times;
+  };
+
+  void start_process(AttemptId attempt_id);
+  void request_stop(AttemptId attempt_id, int signal_number);
+  void handle_process_finished(AttemptId attempt_id, proto::TaskFinished outcome);
+  /// Returns whether `outcome` calls for a restart that is within the rate limit, and counts that restart.
+  static bool admit_restart(Instance& instance, const proto::TaskFinished& outcome);
+
+  WorkerContext& context_;
+  ExecutorPool& executors_;
+  WorkerMachine& machine_;
+  const std::filesystem::path root_directory_;
+  std::map<AttemptId, Instance> instances_;
+  Callback on_stopped_;  ///< Set during a shutdown.
+  Timer shutdown_timer_;
+};
+
+}  // namespace lockstep
