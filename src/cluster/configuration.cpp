@@ -44,6 +44,20 @@ void read_worker_addresses(TomlReader& reader, const WorkerOverrides& overrides,
   worker.storage_port = reader.get_integer("storage_port", 0, UINT16_MAX, 0);
 }
 
+HealthTimeouts read_timeouts(TomlReader& reader) {
+  const auto read_timeout = [&](const std::string& key, Duration minimum, Duration default_value) {
+    constexpr std::chrono::milliseconds kUnit(1);
+    return kUnit *
+           reader.get_integer(key, minimum / kUnit, kMaximumLinkTimeout / kUnit, default_value / kUnit);
+  };
+  HealthTimeouts timeouts;
+  timeouts.worker_timeout =
+      read_timeout("worker_timeout_milliseconds", kMinimumWorkerTimeout, timeouts.worker_timeout);
+  timeouts.link_timeout = read_timeout("link_timeout_milliseconds", timeouts.worker_timeout,
+                                       std::max(timeouts.link_timeout, timeouts.worker_timeout));
+  return timeouts;
+}
+
 }  // namespace
 
 bool is_wildcard_address(std::string_view host) { return host == "0.0.0.0" || host == "::"; }
@@ -68,6 +82,7 @@ Result<CoordinatorConfiguration> load_coordinator_configuration(const std::files
   coordinator.dashboard_token_lifetime = std::chrono::seconds(
       reader.get_integer("dashboard_token_lifetime_seconds", 1, kMaximumTokenLifetime.count(),
                          coordinator.dashboard_token_lifetime.count()));
+  coordinator.timeouts = read_timeouts(reader);
   const std::filesystem::path data_key_file = reader.get_path("data_key_file");
   LOCKSTEP_RETURN_IF_ERROR(reader.finish());
   LOCKSTEP_ASSIGN_OR_RETURN(coordinator.data_key, read_data_key(data_key_file));
@@ -92,6 +107,7 @@ Result<WorkerConfiguration> load_worker_configuration(const std::filesystem::pat
   worker.labels.insert(worker.labels.end(), overrides.labels.begin(), overrides.labels.end());
   worker.failure_domain =
       overrides.failure_domain.value_or(reader.get_string("failure_domain", get_host_name()));
+  worker.rack = overrides.rack.value_or(reader.get_string("rack", ""));
   worker.data_directory = reader.get_path("data_directory", overrides.data_directory);
   if (overrides.data_directory) worker.data_directory = std::filesystem::absolute(*overrides.data_directory);
   read_worker_addresses(reader, overrides, worker);

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <vector>
 
+#include "health/timeouts.h"
 #include "net/endpoint.h"
 #include "net/tls.h"
 
@@ -23,6 +24,7 @@ struct CoordinatorConfiguration {
   uint32_t stream_replication_factor = 2;      ///< Streams and gang input.
   std::optional<Endpoint> dashboard_endpoint;  ///< Absent if the dashboard is disabled.
   std::chrono::seconds dashboard_token_lifetime = std::chrono::hours(12);
+  HealthTimeouts timeouts;
 };
 
 struct WorkerConfiguration {
@@ -36,6 +38,7 @@ struct WorkerConfiguration {
   uint32_t slot_count = 0;
   std::vector<std::string> labels;
   std::string failure_domain;
+  std::string rack;  ///< Empty if unknown.
   std::filesystem::path data_directory;
   std::string listen_host;
   std::string advertised_host;
@@ -57,6 +60,7 @@ struct WorkerOverrides {
   std::optional<uint32_t> slot_count;
   std::optional<std::string> data_directory;
   std::optional<std::string> failure_domain;
+  std::optional<std::string> rack;
   std::optional<std::string> interface_name;
   std::vector<std::string> labels;  ///< Added to those of the file.
 };

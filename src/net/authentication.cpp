@@ -1,47 +1,20 @@
 #include "net/authentication.h"
 
-#include <openssl/crypto.h>
-#include <openssl/evp.h>
-#include <openssl/hmac.h>
-
 #include <map>
 
 #include "common/log.h"
 #include "common/random.h"
 #include "net/frame_reader.h"
 #include "net/send_queue.h"
+#include "net/signature.h"
 
 namespace lockstep {
 namespace {
 
 constexpr std::string_view kMagic = "LSA1";
 constexpr size_t kNonceSizeBytes = 16;
-constexpr size_t kMacSizeBytes = 32;
 constexpr size_t kMaximumFrameSizeBytes = kMacSizeBytes + kNonceSizeBytes + kMaximumHelloSizeBytes;
 constexpr size_t kMaximumPendingChallengeCount = 4096;
-
-std::string compute_mac(std::string_view key, std::string_view text) {
-  std::string mac(kMacSizeBytes, '\0');
-  LOCKSTEP_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
-                      reinterpret_cast<const unsigned char*>(text.data()), text.size(),
-                      reinterpret_cast<unsigned char*>(mac.data()), nullptr) != nullptr);
-  return mac;
-}
-
-/// Returns `body` preceded by a MAC that binds it to `context`.
-std::string sign_body(std::string_view key, const std::string& context, const std::string& body) {
-  return compute_mac(key, context + body) + body;
-}
-
-/// The inverse of sign_body.
-Result<std::string> verify_body(std::string_view key, const std::string& context, const std::string& frame,
-                                size_t minimum_size_bytes) {
-  if (frame.size() >= kMacSizeBytes + minimum_size_bytes) {
-    std::string body = frame.substr(kMacSizeBytes);
-    if (CRYPTO_memcmp(compute_mac(key, context + body).data(), frame.data(), kMacSizeBytes) == 0) return body;
-  }
-  return make_error(ErrorCode::kPermissionDenied, "authentication failed: the peer has another data key");
-}
 
 std::string make_response_context(const std::string& challenge) { return "I" + challenge; }
 

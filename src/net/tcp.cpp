@@ -3,18 +3,14 @@
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
-#include <asio/io_context.hpp>
-#include <asio/ip/tcp.hpp>
 #include <deque>
 
 #include "common/log.h"
 #include "net/lifetime.h"
+#include "net/socket_address.h"
 
 namespace lockstep {
 namespace {
-
-using SocketAddress = asio::ip::tcp::endpoint;
-using Resolver = asio::ip::tcp::resolver;
 
 constexpr int kListenBacklog = 16384;  // The kernel lowers it to net.core.somaxconn.
 constexpr int kMaximumAcceptsPerTurn = 64;
@@ -23,43 +19,20 @@ constexpr Duration kAcceptRetryDelay = std::chrono::milliseconds(100);
 constexpr int kKeepaliveIntervalSeconds = 15;
 constexpr int kKeepaliveProbeCount = 8;
 
-void set_option(const FileDescriptor& socket, int level, int option, int value = 1) {
-  ::setsockopt(socket.get(), level, option, &value, sizeof(value));
-}
-
 // Releases an idle connection whose peer has lost power or closed it during a partition. The peer's kernel
 // answers the probes, so a paused or slow process is not affected.
 void enable_keepalive(const FileDescriptor& socket) {
-  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIntervalSeconds);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
-  set_option(socket, SOL_SOCKET, SO_KEEPALIVE);
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIntervalSeconds);
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
+  set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE);
 }
 
 Result<FileDescriptor> create_socket(const SocketAddress& address) {
   FileDescriptor socket(::socket(address.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket.is_valid()) return make_errno_error("socket");
-  set_option(socket, IPPROTO_TCP, TCP_NODELAY);
+  set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY);
   return socket;
-}
-
-std::optional<SocketAddress> parse_numeric_address(const Endpoint& endpoint) {
-  asio::error_code error;
-  const asio::ip::address address = asio::ip::make_address(endpoint.host, error);
-  if (error) return std::nullopt;
-  return SocketAddress(address, endpoint.port);
-}
-
-Result<SocketAddress> resolve_listen_address(EventLoop& loop, const Endpoint& endpoint) {
-  if (const auto address = parse_numeric_address(endpoint)) return *address;
-  asio::error_code error;
-  const auto entries =
-      Resolver(loop.get_context()).resolve(endpoint.host, std::to_string(endpoint.port), error);
-  if (error) {
-    return make_error(ErrorCode::kInvalidArgument, "cannot resolve \"{}\": {}", endpoint.host,
-                      error.message());
-  }
-  return entries.begin()->endpoint();
 }
 
 class SocketListener final : public TcpListener {
@@ -89,7 +62,7 @@ class SocketListener final : public TcpListener {
         if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) delay_accepting();
         return;
       }
-      set_option(socket, IPPROTO_TCP, TCP_NODELAY);
+      set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY);
       (*on_accepted)(std::move(socket));
     }
   }
@@ -190,7 +163,7 @@ Result<std::unique_ptr<TcpListener>> TcpListener::listen(EventLoop& loop, const 
                                                          AcceptCallback on_accepted) {
   LOCKSTEP_ASSIGN_OR_RETURN(SocketAddress address, resolve_listen_address(loop, endpoint));
   LOCKSTEP_ASSIGN_OR_RETURN(FileDescriptor socket, create_socket(address));
-  set_option(socket, SOL_SOCKET, SO_REUSEADDR);
+  set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR);
   enable_keepalive(socket);  // Accepted sockets inherit it.
   socklen_t size_bytes = address.size();
   if (::bind(socket.get(), address.data(), size_bytes) != 0 || ::listen(socket.get(), kListenBacklog) != 0 ||
@@ -201,7 +174,7 @@ Result<std::unique_ptr<TcpListener>> TcpListener::listen(EventLoop& loop, const 
 }
 
 void limit_unsent_bytes(const FileDescriptor& socket, size_t size_bytes) {
-  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(size_bytes));
+  set_socket_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(size_bytes));
 }
 
 PendingOperation connect_tcp(EventLoop& loop, const Endpoint& endpoint, Duration timeout,

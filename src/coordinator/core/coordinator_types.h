@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "health/timeouts.h"
 #include "lockstep/types.h"
 #include "metadata/transaction.h"
 
@@ -33,6 +34,7 @@ struct CoordinatorOptions {
   /// Random. It signs the dashboard's access tokens, unless an earlier leader has stored a key.
   std::string initial_token_key;
   Duration dashboard_token_lifetime{};
+  HealthTimeouts timeouts;
 
   /// A worker that is silent for this long gets no new work.
   Duration worker_suspicion_timeout = std::chrono::milliseconds(1300);

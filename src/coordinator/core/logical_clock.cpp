@@ -14,27 +14,26 @@ constexpr uint32_t kMaximumRetryDoublingCount = 4;
 
 }  // namespace
 
+LogicalClock::LogicalClock(TimePoint now, double unix_time_seconds)
+    : start_time_(now),
+      now_(now),
+      start_unix_time_seconds_(unix_time_seconds),
+      active_clock_(now, kMaximumActiveInterval) {}
+
 void LogicalClock::set_time(TimePoint now) {
   LOCKSTEP_CHECK(now >= now_);
-  active_time_ += now - now_;
   now_ = now;
-  const Duration limit = tick_active_time_ + kMaximumActiveInterval;
-  if (active_time_ > limit) pause_end_time_ = active_time_ = limit;
 }
 
 void LogicalClock::run_due_calls() {
-  while (!calls_.empty() && calls_.begin()->first.first <= active_time_) {
+  while (!calls_.empty() && calls_.begin()->first.first <= get_active_time()) {
     calls_.extract(calls_.begin()).mapped()();
   }
 }
 
-bool LogicalClock::has_paused_within(Duration duration) const {
-  return pause_end_time_ && active_time_ - *pause_end_time_ <= duration;
-}
-
 void ScheduledCall::start(Duration delay, std::function<void()> callback) {
   cancel();
-  key_ = {clock_.active_time_ + delay, ++clock_.scheduled_call_count_};
+  key_ = {clock_.get_active_time() + delay, ++clock_.scheduled_call_count_};
   clock_.calls_.emplace(key_, std::move(callback));
 }
 

@@ -3,31 +3,29 @@
 
 #include <functional>
 #include <map>
-#include <optional>
 
-#include "lockstep/types.h"
+#include "common/active_clock.h"
 
 namespace lockstep::coordinator {
 
 /// Advances only through set_time.
 class LogicalClock {
  public:
-  LogicalClock(TimePoint now, double unix_time_seconds)
-      : start_time_(now), now_(now), start_unix_time_seconds_(unix_time_seconds) {}
+  LogicalClock(TimePoint now, double unix_time_seconds);
 
   void set_time(TimePoint now);
   /// Records a periodic call of the driver. A late one means that this process was paused, or that it has a
   /// backlog of events which may include heartbeats. Both count as a pause.
-  void record_tick() { tick_active_time_ = active_time_; }
+  void record_tick() { active_clock_.advance_to(now_); }
   /// Runs the ScheduledCalls whose delay has elapsed.
   void run_due_calls();
 
   TimePoint get_time() const { return now_; }
   double get_unix_time() const { return start_unix_time_seconds_ + to_seconds(now_ - start_time_); }
   /// Returns the time since construction without the pauses of this process. All timeouts use it.
-  Duration get_active_time() const { return active_time_; }
+  Duration get_active_time() const { return active_clock_.get_active_time(now_); }
   /// Returns whether the last pause of this process ended within `duration`.
-  bool has_paused_within(Duration duration) const;
+  bool has_paused_within(Duration duration) const { return active_clock_.has_paused_within(duration, now_); }
 
  private:
   friend class ScheduledCall;
@@ -36,9 +34,7 @@ class LogicalClock {
   TimePoint start_time_;
   TimePoint now_;
   double start_unix_time_seconds_;
-  Duration active_time_{};
-  Duration tick_active_time_{};
-  std::optional<Duration> pause_end_time_;
+  ActiveClock active_clock_;
   uint64_t scheduled_call_count_ = 0;
   std::map<CallKey, std::function<void()>> calls_;
 };

@@ -91,7 +91,8 @@ class CoordinatorServer {
                                      .stream_replication_factor = configuration_.stream_replication_factor,
                                      .data_key = configuration_.data_key,
                                      .initial_token_key = generate_random_bytes(kTokenKeySizeBytes),
-                                     .dashboard_token_lifetime = configuration_.dashboard_token_lifetime};
+                                     .dashboard_token_lifetime = configuration_.dashboard_token_lifetime,
+                                     .timeouts = configuration_.timeouts};
     Result<std::unique_ptr<CoordinatorCore>> core = CoordinatorCore::load(options, snapshot, Clock::now());
     if (!core.ok()) {
       exit_with(core.status());

@@ -1,0 +1,1 @@
+lockstep_add_library(lockstep_health_driver lockstep_health lockstep_net)

@@ -1,0 +1,99 @@
+#include "net/datagram_socket.h"
+
+#include <netinet/ip.h>
+#include <sys/socket.h>
+
+#include <map>
+
+#include "net/lifetime.h"
+#include "net/signature.h"
+#include "net/socket_address.h"
+
+namespace lockstep {
+namespace {
+
+constexpr char kSignatureContext[] = "D1";
+/// Fits in one packet of any IPv6 link.
+constexpr size_t kMaximumDatagramSizeBytes = 1200;
+constexpr int kMaximumDatagramsPerTurn = 256;
+constexpr Duration kResolutionLifetime = std::chrono::seconds(1);
+
+class UdpSocket final : public DatagramSocket {
+ public:
+  UdpSocket(EventLoop& loop, FileDescriptor socket, asio::ip::tcp protocol, std::string key, Handler handler)
+      : socket_(std::move(socket)),
+        protocol_(protocol),
+        key_(std::move(key)),
+        handler_(std::move(handler)),
+        resolver_(loop.get_context()),
+        watcher_(loop, socket_.get()) {
+    watcher_.watch_readable([this] { receive_datagrams(); });
+  }
+
+  void send_datagram(const Endpoint& endpoint, const std::string& body) override {
+    if (const auto address = parse_numeric_address(endpoint)) return send_to_address(*address, body);
+    Resolution& resolution = resolutions_[endpoint.host];
+    if (resolution.address) send_to_address({*resolution.address, endpoint.port}, body);
+    if (Clock::now() < resolution.expiry_time) return;
+    resolution.expiry_time = TimePoint::max();
+    resolver_.async_resolve(protocol_, endpoint.host, "", Resolver::v4_mapped,
+                            [&resolution, observer = lifetime_.observe()](
+                                const asio::error_code&, const Resolver::results_type& entries) {
+                              if (observer.expired()) return;
+                              if (!entries.empty())
+                                resolution.address = entries.begin()->endpoint().address();
+                              resolution.expiry_time = Clock::now() + kResolutionLifetime;
+                            });
+  }
+
+ private:
+  struct Resolution {
+    std::optional<asio::ip::address> address;  ///< Stays in use until the next resolution succeeds.
+    TimePoint expiry_time;
+  };
+
+  void send_to_address(const SocketAddress& address, const std::string& body) {
+    const std::string bytes = sign_body(key_, kSignatureContext, body);
+    ::sendto(socket_.get(), bytes.data(), bytes.size(), 0, address.data(), address.size());
+  }
+
+  void receive_datagrams() {
+    char buffer[kMaximumDatagramSizeBytes];
+    for (int count = 0; count < kMaximumDatagramsPerTurn; ++count) {
+      SocketAddress source;
+      socklen_t source_size_bytes = source.capacity();
+      const ssize_t size_bytes =
+          ::recvfrom(socket_.get(), buffer, sizeof(buffer), 0, source.data(), &source_size_bytes);
+      if (size_bytes < 0) return;
+      const Result<std::string> body =
+          verify_body(key_, kSignatureContext, std::string(buffer, size_bytes), 0);
+      if (!body.ok()) continue;
+      if (const std::optional<std::string> answer = handler_(*body)) send_to_address(source, *answer);
+    }
+  }
+
+  FileDescriptor socket_;
+  asio::ip::tcp protocol_;  ///< Only its address family matters.
+  std::string key_;
+  Handler handler_;
+  Resolver resolver_;
+  std::map<std::string, Resolution> resolutions_;
+  DescriptorWatcher watcher_;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<DatagramSocket>> DatagramSocket::open(EventLoop& loop, const Endpoint& endpoint,
+                                                             std::string key, Handler handler) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const SocketAddress address, resolve_listen_address(loop, endpoint));
+  FileDescriptor socket(::socket(address.protocol().family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket.is_valid() || ::bind(socket.get(), address.data(), address.size()) != 0)
+    return make_errno_error("cannot open UDP port " + endpoint.to_string());
+  // Queues with priorities send these datagrams before bulk data.
+  set_socket_option(socket, IPPROTO_IP, IP_TOS, IPTOS_LOWDELAY);
+  return std::make_unique<UdpSocket>(loop, std::move(socket), address.protocol(), std::move(key),
+                                     std::move(handler));
+}
+
+}  // namespace lockstep

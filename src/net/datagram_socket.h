@@ -1,0 +1,26 @@
+// Authenticated UDP datagrams (docs/formats/transport.md).
+#pragma once
+
+#include <optional>
+
+#include "net/endpoint.h"
+#include "net/event_loop.h"
+
+namespace lockstep {
+
+class DatagramSocket {
+ public:
+  /// Gets the body of each datagram with a valid MAC, and returns the answer to its source, if any.
+  /// It must not destroy the socket.
+  using Handler = std::function<std::optional<std::string>(const std::string& body)>;
+
+  /// Port 0 selects a free port.
+  static Result<std::unique_ptr<DatagramSocket>> open(EventLoop& loop, const Endpoint& endpoint,
+                                                      std::string key, Handler handler);
+  virtual ~DatagramSocket() = default;
+
+  /// Never blocks. Any error loses the datagram, as does the time in which a host name is first resolved.
+  virtual void send_datagram(const Endpoint& endpoint, const std::string& body) = 0;
+};
+
+}  // namespace lockstep

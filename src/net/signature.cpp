@@ -1,0 +1,33 @@
+#include "net/signature.h"
+
+#include <openssl/crypto.h>
+#include <openssl/evp.h>
+#include <openssl/hmac.h>
+
+namespace lockstep {
+namespace {
+
+std::string compute_mac(std::string_view key, std::string_view text) {
+  std::string mac(kMacSizeBytes, '\0');
+  LOCKSTEP_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
+                      reinterpret_cast<const unsigned char*>(text.data()), text.size(),
+                      reinterpret_cast<unsigned char*>(mac.data()), nullptr) != nullptr);
+  return mac;
+}
+
+}  // namespace
+
+std::string sign_body(std::string_view key, const std::string& context, const std::string& body) {
+  return compute_mac(key, context + body) + body;
+}
+
+Result<std::string> verify_body(std::string_view key, const std::string& context, const std::string& frame,
+                                size_t minimum_size_bytes) {
+  if (frame.size() >= kMacSizeBytes + minimum_size_bytes) {
+    std::string body = frame.substr(kMacSizeBytes);
+    if (CRYPTO_memcmp(compute_mac(key, context + body).data(), frame.data(), kMacSizeBytes) == 0) return body;
+  }
+  return make_error(ErrorCode::kPermissionDenied, "authentication failed: the peer has another data key");
+}
+
+}  // namespace lockstep
