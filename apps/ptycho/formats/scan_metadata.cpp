@@ -16,23 +16,14 @@ void visit_optional_fields(auto& metadata, auto visitor) {
   visitor(metadata.beam_center);
 }
 
-uint8_t pack_axis_mapping(AxisMapping mapping) {
-  return mapping.swaps_axes | mapping.negates_x << 1 | mapping.negates_y << 2;
-}
-
-AxisMapping unpack_axis_mapping(uint8_t bits) { return {(bits & 1) != 0, (bits & 2) != 0, (bits & 4) != 0}; }
-
 }  // namespace
 
 Result<AxisMapping> parse_axis_mapping(std::string_view text) {
   std::string normalized = to_lower_case(text);
   std::erase_if(normalized, [](char character) { return character == ' ' || character == '+'; });
-  for (uint8_t bits = 0; bits < 8; ++bits) {
+  for (uint8_t bits = 0; bits < kAxisMappingCount; ++bits) {
     const AxisMapping mapping = unpack_axis_mapping(bits);
-    if (normalized == fmt::format("{}{},{}{}", mapping.negates_x ? "-" : "", mapping.swaps_axes ? 'y' : 'x',
-                                  mapping.negates_y ? "-" : "", mapping.swaps_axes ? 'x' : 'y')) {
-      return mapping;
-    }
+    if (normalized == format_axis_mapping(mapping)) return mapping;
   }
   return make_input_error(R"(the axes {} must name x and y once each, as in "x,y", "-x,y" or "y,-x")",
                           quote_input(text));

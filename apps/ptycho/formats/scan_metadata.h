@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "ptycho/formats/frame.h"
+#include "ptycho/solver/records/axis_mapping.h"
 
 namespace lockstep::ptycho {
 
@@ -21,18 +22,6 @@ struct Translation {
   double y = 0;
 
   friend bool operator==(const Translation&, const Translation&) = default;
-};
-
-/// One of the eight flips and rotations of a plane. The axes are swapped first and then negated.
-/// In a frame, x is the column and y is the row.
-struct AxisMapping {
-  bool swaps_axes = false;
-  bool negates_x = false;
-  bool negates_y = false;
-
-  AxisMapping get_inverse() const { return swaps_axes ? AxisMapping{true, negates_y, negates_x} : *this; }
-
-  friend bool operator==(const AxisMapping&, const AxisMapping&) = default;
 };
 
 /// Parses the new x and y in terms of the old ones: "x,y" (no change), "-x,y", "y,-x" and so on.

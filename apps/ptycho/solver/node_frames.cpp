@@ -90,20 +90,8 @@ Status describe_empty_input(Communicator& communicator, const RankInput& input) 
   return {ErrorCode::kInvalidArgument, message};
 }
 
-double get_margin(PositionMode position_mode) {
-  return position_mode == PositionMode::kRefined ? kMaximumCorrectionPixels : 0;
-}
-
-Position convert_to_object_position(Position position, const FrameExtents& extents,
-                                    PositionMode position_mode) {
-  const Position offset{position.row - extents.row.get_minimum() + get_margin(position_mode),
-                        position.column - extents.column.get_minimum() + get_margin(position_mode)};
-  return position_mode != PositionMode::kWhole ? offset
-                                               : Position{std::round(offset.row), std::round(offset.column)};
-}
-
 /// Returns everything but the frame count and the intensity.
-Result<ScanSummary> summarize_extents(const FrameExtents& extents, PositionMode position_mode) {
+Result<ScanSummary> summarize_extents(const FrameExtents& extents) {
   if (extents.height.get_minimum() != extents.height.maximum ||
       extents.width.get_minimum() != extents.width.maximum) {
     return make_error(ErrorCode::kInvalidArgument, "the frames' shapes vary from {} x {} to {} x {}",
@@ -111,11 +99,9 @@ Result<ScanSummary> summarize_extents(const FrameExtents& extents, PositionMode 
                       extents.width.maximum);
   }
   const Position origin{extents.row.get_minimum(), extents.column.get_minimum()};
-  const Position last =
-      convert_to_object_position({extents.row.maximum, extents.column.maximum}, extents, position_mode);
-  const double margin = get_margin(position_mode);
-  const double height = std::floor(last.row + margin) + extents.height.maximum;
-  const double width = std::floor(last.column + margin) + extents.width.maximum;
+  const Position extent{extents.row.maximum - origin.row, extents.column.maximum - origin.column};
+  const double height = std::floor(extent.row) + 2 * kMaximumCorrectionPixels + extents.height.maximum;
+  const double width = std::floor(extent.column) + 2 * kMaximumCorrectionPixels + extents.width.maximum;
   if (height * width > kMaximumObjectPixelCount) {
     return make_error(
         ErrorCode::kInvalidArgument,
@@ -127,9 +113,8 @@ Result<ScanSummary> summarize_extents(const FrameExtents& extents, PositionMode 
   const bool has_intensities = extents.kind.maximum == static_cast<double>(InputRecordKind::kIntensityFrame);
   return ScanSummary{.frame_shape = {static_cast<uint32_t>(extents.height.maximum),
                                      static_cast<uint32_t>(extents.width.maximum)},
-                     .object_shape = {static_cast<uint32_t>(height), static_cast<uint32_t>(width)},
-                     .origin = {origin.row - margin, origin.column - margin},
-                     .margin = margin,
+                     .origin = origin,
+                     .position_extent = extent,
                      .pixel_type = has_intensities ? PixelType::kIntensity : PixelType::kCount};
 }
 
@@ -168,7 +153,7 @@ Status validate_totals(const ScanSummary& scan) {
 
 }  // namespace
 
-Result<NodeFrames> load_node_frames(Gang& gang, PositionMode position_mode) {
+Result<NodeFrames> load_node_frames(Gang& gang) {
   Communicator& communicator = gang.communicator();
   LOCKSTEP_ASSIGN_OR_RETURN(RankInput input, read_rank_input(gang));
   LOCKSTEP_ASSIGN_OR_RETURN(const FrameExtents extents, reduce_extents(communicator, input));
@@ -176,7 +161,7 @@ Result<NodeFrames> load_node_frames(Gang& gang, PositionMode position_mode) {
 
   NodeFrames frames;
   ScanSummary& scan = frames.scan;
-  LOCKSTEP_ASSIGN_OR_RETURN(scan, summarize_extents(extents, position_mode));
+  LOCKSTEP_ASSIGN_OR_RETURN(scan, summarize_extents(extents));
   frames.kernel_kind = select_fastest_kernel(scan.frame_shape);
   frames.rank_frames = {.rejected_frames = std::move(input.rejected_frames),
                         .duplicate_count = input.duplicate_count};
@@ -196,7 +181,8 @@ Result<NodeFrames> load_node_frames(Gang& gang, PositionMode position_mode) {
                         frame.frame_index, kMaximumFrameIntensity);
     }
     totals.add_frame(intensity);
-    frames.positions[index] = convert_to_object_position(frame.position, extents, position_mode);
+    frames.positions[index] = {frame.position.row - scan.origin.row,
+                               frame.position.column - scan.origin.column};
     frames.record_indices[index] = record_index;
     frames.rank_frames.used_frames.push_back({frame.frame_index, frames.positions[index++]});
   }

@@ -18,8 +18,9 @@ inline constexpr double kMaximumCorrectionPixels = 4;
 /// Equal on all ranks.
 struct ScanSummary {
   FrameShape frame_shape;
-  FrameShape object_shape;
+  FrameShape object_shape;   ///< Set by place_frames, like `margin`.
   Position origin;           ///< The input position of the object's first pixel.
+  Position position_extent;  ///< The greatest minus the least input position.
   uint64_t frame_count = 0;  ///< The used frames.
   double margin = 0;         ///< The pixels by which a frame may move.
   uint64_t rejection_count = 0;
@@ -35,8 +36,9 @@ struct NodeFrames {
   std::span<uint64_t> record_indices;             ///< OwnedInputRecord::record_index of each frame.
   std::span<std::byte> pixels;
   SharedBuffer buffer;
-  FrameList rank_frames;        ///< The records that this rank read.
-  size_t first_rank_frame = 0;  ///< The index in `positions` of the first used frame of `rank_frames`.
+  SharedBuffer position_buffer;  ///< Holds `positions` after place_frames.
+  FrameList rank_frames;         ///< The records that this rank read.
+  size_t first_rank_frame = 0;   ///< The index in `positions` of the first used frame of `rank_frames`.
 
   size_t get_frame_size_bytes() const {
     return scan.frame_shape.pixel_count() *
@@ -47,6 +49,6 @@ struct NodeFrames {
 
 /// Collective. Gives each node a share of input 0, in partition order, that is proportional to its ranks.
 /// Returns kInvalidArgument if there is no frame, if frames differ in shape, or if the scan exceeds a limit.
-Result<NodeFrames> load_node_frames(Gang& gang, PositionMode position_mode);
+Result<NodeFrames> load_node_frames(Gang& gang);
 
 }  // namespace lockstep::ptycho

@@ -1,5 +1,6 @@
 #include "ptycho/solver/solver.h"
 
+#include "ptycho/solver/frame_placement.h"
 #include "ptycho/solver/node_cores.h"
 #include "ptycho/solver/previews.h"
 #include "ptycho/solver/starting_point.h"
@@ -113,7 +114,9 @@ Status write_through_first_rank(Gang& gang, std::string_view record) {
 Status run_solver(Gang& gang) {
   PhaseTimer timer;
   LOCKSTEP_ASSIGN_OR_RETURN(const SolverParameters parameters, decode_solver_parameters(gang.parameters()));
-  LOCKSTEP_ASSIGN_OR_RETURN(NodeFrames frames, load_node_frames(gang, parameters.resolve_position_mode()));
+  LOCKSTEP_ASSIGN_OR_RETURN(const NodeFrames input, load_node_frames(gang));
+  LOCKSTEP_ASSIGN_OR_RETURN(NodeFrames frames,
+                            place_frames(gang.communicator(), input, {parameters.resolve_position_mode()}));
   LOCKSTEP_ASSIGN_OR_RETURN(const GivenProbe given, read_given_probe(gang, frames.scan.frame_shape));
   timer.end_phase("input");
 

@@ -1,0 +1,20 @@
+// Converts the scan's positions to the positions in the object that the rounds use.
+#pragma once
+
+#include "ptycho/solver/node_frames.h"
+#include "ptycho/solver/records/axis_mapping.h"
+
+namespace lockstep::ptycho {
+
+struct FramePlacement {
+  PositionMode position_mode = PositionMode::kWhole;  ///< Never kAutomatic.
+  AxisMapping axes;                                   ///< Applied to each position.
+  double pixel_aspect_ratio = 1;                      ///< An object pixel's height divided by its width.
+};
+
+/// Collective over the node. Returns `frames`, which have not been placed before, with new positions, origin,
+/// margin and object shape. The result shares their pixels.
+Result<NodeFrames> place_frames(Communicator& communicator, const NodeFrames& frames,
+                                const FramePlacement& placement);
+
+}  // namespace lockstep::ptycho
