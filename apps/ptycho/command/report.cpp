@@ -43,6 +43,11 @@ Report make_scan_report(const ScanResult& result) {
                 {"scan_to_result_seconds", result.scan_to_result_seconds}};
   for (const auto& [name, seconds] : result.phase_seconds) report["phase_seconds"][name] = seconds;
   report["solver_seconds"] = result.solution.phase_seconds;
+  const ExcludedPixels& pixels = result.solution.excluded_pixels;
+  report["excluded_pixel_counts"] = {{"defective", pixels.defective_indices.size()},
+                                     {"outlier", pixels.outliers.size()}};
+  if (const std::optional<Position> center = result.solution.beam_center)
+    report["found_beam_center"] = {{"row", center->row}, {"column", center->column}};
   report["warnings"] = result.warnings;
   return report;
 }

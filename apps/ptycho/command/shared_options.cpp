@@ -64,6 +64,8 @@ void add_filter_options(CLI::App& command, ReconstructionOptions& options) {
   command.add_option("--maximum-saturated-fraction", filter.maximum_saturated_fraction,
                      "A frame with more saturated pixels is rejected");
   command.add_option("--skip-frames", filter.skipped_frame_count, "The number of leading frames to reject");
+  command.add_flag("--keep-outliers", options.parameters.solver.screening.keeps_outliers,
+                   "Use the pixels and frames that the scan's statistics would exclude");
 }
 
 void add_receiver_options(CLI::App& command, ReceiverOptions& options) {

@@ -109,6 +109,21 @@ Translation ScanGeometry::convert_to_translation(Position position) const {
                   {position.column * object_pixel_width, position.row * object_pixel_height});
 }
 
+Position ScanGeometry::convert_to_detector_pixel(uint64_t pixel_index) const {
+  const auto [height, width] = frame_shape;
+  const int64_t row = static_cast<int64_t>(pixel_index / width) - height / 2;
+  const int64_t column = static_cast<int64_t>(pixel_index % width) - width / 2;
+  const Translation offset =
+      map_axes(detector_orientation.get_inverse(), {static_cast<double>(column), static_cast<double>(row)});
+  return {beam_row + offset.y, beam_column + offset.x};
+}
+
+ScanGeometry move_beam(ScanGeometry geometry, Position beam_center) {
+  geometry.beam_row = static_cast<uint32_t>(beam_center.row);
+  geometry.beam_column = static_cast<uint32_t>(beam_center.column);
+  return geometry;
+}
+
 Result<ScanGeometry> make_scan_geometry(const ScanMetadata& metadata, const GeometryOptions& options) {
   const AxisMapping detector_axes = options.detector_orientation ? AxisMapping{} : metadata.detector_axes;
   ScanGeometry geometry{.detector_orientation = options.detector_orientation.value_or(AxisMapping{}),

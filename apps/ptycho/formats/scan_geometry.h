@@ -34,7 +34,12 @@ struct ScanGeometry {
   Position convert_to_position(Translation translation) const;
   /// Reverses convert_to_position. A whole-pixel position survives the round trip exactly.
   Translation convert_to_translation(Position position) const;
+  /// Returns the detector pixel that has the row-major `pixel_index` in a cropped and oriented frame.
+  Position convert_to_detector_pixel(uint64_t pixel_index) const;
 };
+
+/// Returns `geometry` with the beam at the whole detector pixel `beam_center`.
+ScanGeometry move_beam(ScanGeometry geometry, Position beam_center);
 
 /// Returns kInvalidArgument, naming the value, if one is out of range or neither argument has it.
 Result<ScanGeometry> make_scan_geometry(const ScanMetadata& metadata, const GeometryOptions& options);

@@ -119,6 +119,27 @@ void write_frame_group(const SolverResult& result, Hdf5Writer& writer) {
   }
 }
 
+void write_detector_group(const SolverResult& result, ScanGeometry geometry, Hdf5Writer& writer) {
+  if (result.beam_center) geometry = move_beam(geometry, *result.beam_center);
+  const auto append_coordinates = [&](uint64_t pixel_index, std::vector<int64_t>& table) {
+    const Position pixel = geometry.convert_to_detector_pixel(pixel_index);
+    table.insert(table.end(), {static_cast<int64_t>(pixel.row), static_cast<int64_t>(pixel.column)});
+  };
+  std::vector<int64_t> defective_table;
+  for (const uint32_t pixel_index : result.excluded_pixels.defective_indices)
+    append_coordinates(pixel_index, defective_table);
+  std::vector<int64_t> outlier_table;
+  for (const auto [frame_index, pixel_index] : result.excluded_pixels.outliers) {
+    outlier_table.push_back(static_cast<int64_t>(frame_index));
+    append_coordinates(pixel_index, outlier_table);
+  }
+  writer.create_group("/entry_1/detector", "NXcollection");
+  writer.write_vector<uint32_t>("/entry_1/detector/beam_center", {geometry.beam_row, geometry.beam_column});
+  writer.write_array("/entry_1/detector/defective_pixels", {defective_table.size() / 2, 2},
+                     defective_table.data());
+  writer.write_array("/entry_1/detector/outlier_pixels", {outlier_table.size() / 3, 3}, outlier_table.data());
+}
+
 void write_process_group(const SolverResult& result, const ResultProvenance& provenance, Hdf5Writer& writer) {
   writer.create_group("/entry_1/process_1", "NXprocess");
   writer.write_text("/entry_1/process_1/program", "lockstep");
@@ -166,6 +187,7 @@ Status write_result_file(const std::filesystem::path& path, const SolverResult& 
                       geometry, writer);
     write_object_maps("/entry_1/result_1", result, writer);
     write_frame_group(result, writer);
+    write_detector_group(result, geometry, writer);
     write_process_group(result, provenance, writer);
     return Status();
   });

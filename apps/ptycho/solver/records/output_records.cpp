@@ -39,6 +39,21 @@ std::string encode_frame_list_record(const FrameList& frames) {
   return record;
 }
 
+std::string encode_excluded_pixels_record(const ExcludedPixels& pixels) {
+  std::string record;
+  FieldWriter writer(record);
+  writer.write_values(OutputRecordKind::kExcludedPixels);
+  writer.write_array(pixels.defective_indices);
+  writer.write_array(pixels.outliers);
+  return record;
+}
+
+std::string encode_beam_center_output_record(Position beam_center) {
+  std::string record;
+  FieldWriter(record).write_values(OutputRecordKind::kBeamCenter, beam_center);
+  return record;
+}
+
 std::string encode_warning_record(std::string_view warning) {
   std::string record;
   FieldWriter writer(record);

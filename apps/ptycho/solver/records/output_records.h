@@ -6,7 +6,14 @@
 
 namespace lockstep::ptycho {
 
-enum class OutputRecordKind : uint8_t { kSummary = 1, kObjectPatch = 2, kFrameList = 3, kWarning = 4 };
+enum class OutputRecordKind : uint8_t {
+  kSummary = 1,
+  kObjectPatch = 2,
+  kFrameList = 3,
+  kWarning = 4,
+  kExcludedPixels = 5,
+  kBeamCenter = 6
+};
 
 /// The value of the object pixels that no patch contains.
 inline constexpr Complex kInitialObjectValue = 1;
@@ -36,6 +43,8 @@ std::string encode_summary_record(const SolverResult& result);
 std::string encode_object_patch_record(FrameShape object_shape, const Rectangle& rectangle,
                                        std::span<const Complex> values);
 std::string encode_frame_list_record(const FrameList& frames);
+std::string encode_excluded_pixels_record(const ExcludedPixels& pixels);
+std::string encode_beam_center_output_record(Position beam_center);
 /// Only rank 0 writes warnings, so that each appears once and their order is fixed.
 std::string encode_warning_record(std::string_view warning);
 

@@ -44,7 +44,9 @@ std::string encode_solver_parameters(const SolverParameters& parameters) {
   FieldWriter(encoded).write_values(
       parameters.round_count, parameters.checkpoint_interval, parameters.allreduce_mode,
       parameters.probe_mode_count, parameters.position_mode, parameters.momentum,
-      uint8_t{parameters.normalized_defocus.has_value()}, parameters.normalized_defocus.value_or(0));
+      uint8_t{parameters.normalized_defocus.has_value()}, parameters.normalized_defocus.value_or(0),
+      parameters.screening.keeps_outliers, parameters.screening.rejects_blank_frames,
+      parameters.screening.maximum_saturated_fraction);
   return encoded;
 }
 
@@ -56,6 +58,8 @@ Result<SolverParameters> decode_solver_parameters(std::string_view encoded) {
   reader.read_values(parameters.round_count, parameters.checkpoint_interval, parameters.allreduce_mode,
                      parameters.probe_mode_count, parameters.position_mode, parameters.momentum, has_defocus,
                      defocus);
+  reader.read_values(parameters.screening.keeps_outliers, parameters.screening.rejects_blank_frames,
+                     parameters.screening.maximum_saturated_fraction);
   LOCKSTEP_RETURN_IF_ERROR(reader.get_status("solver's parameter record"));
   if (has_defocus != 0) parameters.normalized_defocus = defocus;
   LOCKSTEP_RETURN_IF_ERROR(validate_solver_parameters(parameters));

@@ -23,6 +23,18 @@ enum class PositionMode : uint8_t {
   kRefined,    ///< Like kSubpixel, and also corrects each position. Use it for an imprecise stage.
 };
 
+/// What the solver excludes from its input, using the statistics of the whole scan (docs/input-formats.md).
+struct ScreeningOptions {
+  /// Uses defective pixels, outlier pixels and outlier frames as they were measured. Turn it on for a sample
+  /// whose diffraction peaks are narrower than a pixel. See journal/outlier-screening.md.
+  bool keeps_outliers = false;
+  bool rejects_blank_frames = false;  ///< A job sets it unless the filter has a minimum_count.
+  /// A frame is saturated if a larger fraction of it is invalid, without the pixels that usually are.
+  double maximum_saturated_fraction = 1;
+
+  friend bool operator==(const ScreeningOptions&, const ScreeningOptions&) = default;
+};
+
 struct SolverParameters {
   uint32_t round_count = 300;
   uint32_t checkpoint_interval = 10;  ///< In rounds; 0 disables checkpoints.
@@ -37,6 +49,7 @@ struct SolverParameters {
   /// For an estimated probe: the sample's distance from the focus, from normalize_defocus.
   /// Without a value, the solver searches for it.
   std::optional<double> normalized_defocus;
+  ScreeningOptions screening;
 
   /// Never returns kAutomatic.
   PositionMode resolve_position_mode() const {

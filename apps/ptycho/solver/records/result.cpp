@@ -26,6 +26,11 @@ class ResultAssembler {
         return read_object_patch(reader);
       case OutputRecordKind::kFrameList:
         return read_frame_list(reader);
+      case OutputRecordKind::kExcludedPixels:
+        return read_excluded_pixels(reader);
+      case OutputRecordKind::kBeamCenter:
+        reader.read_values(result_.beam_center.emplace());
+        return reader.get_status(kRecordName);
       case OutputRecordKind::kWarning:
         reader.read_array(result_.warnings.emplace_back());
         return reader.get_status(kRecordName);
@@ -40,6 +45,7 @@ class ResultAssembler {
     }
     std::ranges::sort(frames_.used_frames, {}, &UsedFrame::frame_index);
     std::ranges::sort(frames_.rejected_frames);
+    std::ranges::sort(result_.excluded_pixels.outliers);
     uint64_t last_index = frames_.used_frames.back().frame_index;
     if (!frames_.rejected_frames.empty()) {
       last_index = std::max(last_index, frames_.rejected_frames.back().frame_index);
@@ -105,6 +111,16 @@ class ResultAssembler {
       reader.read_values(frame.frame_index);
       reader.read_array(frame.reason);
     }
+    return reader.get_status(kRecordName);
+  }
+
+  Status read_excluded_pixels(FieldReader& reader) {
+    ExcludedPixels pixels;
+    reader.read_array(pixels.defective_indices);
+    reader.read_array(pixels.outliers);
+    std::ranges::copy(pixels.defective_indices,
+                      std::back_inserter(result_.excluded_pixels.defective_indices));
+    std::ranges::copy(pixels.outliers, std::back_inserter(result_.excluded_pixels.outliers));
     return reader.get_status(kRecordName);
   }
 

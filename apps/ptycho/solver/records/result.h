@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "lockstep/records.h"
@@ -18,6 +19,21 @@ struct FrameAccounting {
   std::vector<uint64_t> missing_indices;                          ///< Ascending.
 };
 
+struct OutlierPixel {
+  uint64_t frame_index = 0;
+  uint64_t pixel_index = 0;
+
+  friend auto operator<=>(const OutlierPixel&, const OutlierPixel&) = default;
+};
+
+/// The pixels that the scan's statistics made invalid. An index is row-major in a cropped frame.
+struct ExcludedPixels {
+  std::vector<uint32_t> defective_indices;  ///< Excluded from every frame.
+  std::vector<OutlierPixel> outliers;
+
+  friend bool operator==(const ExcludedPixels&, const ExcludedPixels&) = default;
+};
+
 struct SolverResult {
   ComplexImage object;
   Probe probe;
@@ -27,6 +43,8 @@ struct SolverResult {
   double error = 0;                     ///< Of `object` and `probe`.
   std::vector<double> error_history;    ///< The error at the start of each round.
   FrameAccounting frame_accounting;
+  ExcludedPixels excluded_pixels;       ///< Ascending.
+  std::optional<Position> beam_center;  ///< In detector pixels, if the job found it from the frames.
   /// Rank 0's time in the last attempt: "input", "setup", "compute", "collectives" and "checkpoint".
   std::map<std::string, double> phase_seconds;
   std::vector<std::string> warnings;
