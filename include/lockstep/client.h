@@ -46,7 +46,14 @@ class Client {
   /// Reads a saved dataset, or the sealed segments of a stream without duplicates.
   virtual Result<std::unique_ptr<RecordReader>> open_dataset(std::string_view name) = 0;
   virtual Result<DatasetInfo> get_dataset(std::string_view name) = 0;
+  /// Lists the datasets that the user may read, sorted by name.
   virtual Result<std::vector<DatasetInfo>> list_datasets(std::string_view name_prefix = {}) = 0;
+  /// Returns once a readable dataset with `name_prefix` has changed after `cursor`, or after `timeout`.
+  virtual Result<DatasetChanges> wait_for_dataset_changes(std::string_view name_prefix, DatasetCursor cursor,
+                                                          Duration timeout) = 0;
+  /// Permits or forbids `user` to read a dataset, which is otherwise private to its owner and administrators.
+  /// The user "*" stands for all users.
+  virtual Status set_dataset_shared(std::string_view name, std::string_view user, bool is_shared) = 0;
   virtual Status delete_dataset(std::string_view name) = 0;
 
   /// Also succeeds if the user already has a stream of this name, so that several writers can call it.
@@ -56,7 +63,8 @@ class Client {
   /// Durably sets an entry of DatasetInfo::attributes, through which a stream's writers can coordinate.
   virtual Status set_stream_attribute(std::string_view name, std::string_view key,
                                       std::string_view value) = 0;
-  /// Ends the stream. It keeps every acknowledged record, also those of failed writers.
+  /// Closes this client's writers of the stream, and ends the stream. It keeps every record that this client
+  /// has appended, and every acknowledged record of other clients, whose writers then fail.
   virtual Status seal_stream(std::string_view name) = 0;
 
   /// Administrators only. A draining worker gets no new work, and its blocks move to other workers.

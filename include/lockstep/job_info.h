@@ -110,6 +110,9 @@ struct WorkerInfo {
   uint32_t free_slot_count = 0;
   std::vector<std::string> labels;
   std::string state;  ///< "live", "suspect", "draining", "drained" or "lost".
+  std::string rack;
+  uint64_t storage_used_bytes = 0;
+  uint64_t storage_free_bytes = 0;  ///< Within the worker's quota and its file system.
 };
 
 struct ClusterInfo {
@@ -120,6 +123,7 @@ struct ClusterInfo {
   std::string dashboard_url;  ///< With this user's token. Empty if the dashboard is disabled.
   std::string metrics_token;  ///< For Prometheus. Only an administrator receives it.
   std::map<std::string, double> metrics;
+  std::vector<std::string> warnings;  ///< Conditions that an operator should resolve, such as low disk space.
 };
 
 /// Counts the slots of the workers that accept work and have all `required_labels`.

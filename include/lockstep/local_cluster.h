@@ -18,7 +18,7 @@ struct LocalClusterOptions {
   /// The labels of the first workers; entry i belongs to worker_id i + 1.
   std::vector<std::vector<std::string>> worker_labels;
   uint32_t workers_per_failure_domain = 1;
-  /// 0 selects 3 for checkpoints and output and 2 for streams, lowered to keep one spare failure domain.
+  /// 0 selects 3, lowered to keep one spare failure domain.
   uint32_t replication_factor = 0;
   uint32_t stream_replication_factor = 0;
   uint64_t storage_quota_bytes = 0;  ///< Per worker. 0: limited only by the file system.

@@ -14,6 +14,7 @@ struct StreamOptions {
   std::vector<std::string> required_labels;  ///< Restricts the replicas to workers with these labels.
   /// If nonzero, the stream is sealed when it has records and receives none for this long.
   Duration idle_timeout{};
+  std::map<std::string, std::string> attributes;  ///< The initial DatasetInfo::attributes.
 };
 
 struct StreamWriterOptions {
@@ -29,6 +30,7 @@ struct StreamWriterOptions {
 };
 
 /// Not thread-safe, and must not outlive its Client. After an error, every call returns that error.
+/// The destructor flushes, but can only log a failure, so call close.
 class StreamWriter {
  public:
   virtual ~StreamWriter() = default;
@@ -42,6 +44,9 @@ class StreamWriter {
   virtual Status flush() = 0;
   /// Flushes, and seals this writer's last segment.
   virtual Status close() = 0;
+  /// Gives up the unacknowledged records, of which the stream may keep a prefix. Thread-safe: a blocked call
+  /// and all later ones return kCancelled.
+  virtual void abandon() = 0;
 };
 
 /// Describes a stream or a saved dataset. They share one namespace.
@@ -54,6 +59,23 @@ struct DatasetInfo {
   uint64_t size_bytes = 0;
   double creation_time = 0;  ///< Seconds since the Unix epoch.
   std::map<std::string, std::string> attributes;
+  std::vector<std::string> readers;  ///< The users with whom it is shared. "*" stands for all users.
+};
+
+/// A position in the cluster's sequence of dataset changes. The default precedes all changes.
+struct DatasetCursor {
+  uint64_t epoch = 0;
+  uint64_t change_count = 0;
+};
+
+/// The same state of a dataset can be reported more than once.
+struct DatasetChanges {
+  std::vector<DatasetInfo> datasets;  ///< The current state of those that were created or changed.
+  std::vector<std::string> deleted_names;
+  /// `datasets` has all existing datasets, and `deleted_names` is empty. This is the case for the default
+  /// cursor, after a failover, and after very many changes.
+  bool is_full_listing = false;
+  DatasetCursor next_cursor;
 };
 
 }  // namespace lockstep

@@ -159,6 +159,9 @@ class WorkerInfo:
     data_directory: str
     slot_count: int
     free_slot_count: int
+    rack: str
+    storage_used_bytes: int
+    storage_free_bytes: int
     labels: list[str]
     state: str
 
@@ -169,12 +172,14 @@ class ClusterInfo:
     replication_factor: int
     stream_replication_factor: int
     dashboard_url: str
+    warnings: list[str]
     metrics: dict[str, float]
 
 
 class DatasetInfo:
     name: str
     user: str
+    readers: list[str]
     is_stream: bool
     is_sealed: bool
     record_count: int
@@ -213,6 +218,7 @@ class Client:
     def open_dataset(self, name: str) -> RecordReader: ...
     def get_dataset(self, name: str) -> DatasetInfo: ...
     def list_datasets(self, name_prefix: str) -> list[DatasetInfo]: ...
+    def set_dataset_shared(self, name: str, user: str, is_shared: bool) -> None: ...
     def delete_dataset(self, name: str) -> None: ...
     def create_stream(self, name: str, required_labels: Sequence[str], idle_timeout: timedelta) -> None: ...
     def open_stream_writer(self, name: str, writer_name: str, sequence_number: int) -> StreamWriter: ...

@@ -1,6 +1,8 @@
 """The connection to a cluster, and the sources of datasets."""
 import os
+import weakref
 from collections.abc import Iterable
+from contextlib import ExitStack
 from datetime import timedelta
 from functools import partial
 from itertools import pairwise
@@ -15,7 +17,7 @@ from ._serialization import serialize_records
 from .dataset import Dataset, check_positive
 from .errors import FailedPreconditionError
 from .job import Job, JobOptions, Output
-from .stream import Stream
+from .stream import Stream, StreamWriter
 
 T = TypeVar("T")
 PathLike = str | os.PathLike[str]
@@ -29,6 +31,7 @@ class Client:
 
     def __init__(self, cluster: Path | _native.TemporaryCluster, options: JobOptions) -> None:
         self.options = options
+        self._stream_writers: weakref.WeakSet[StreamWriter] = weakref.WeakSet()
         self.cluster_file = cluster if isinstance(cluster, Path) else cluster.get_client_file()
         self._open_connection: _native.Client | None = _native.Client(self.cluster_file)
         self._temporary_cluster = None if isinstance(cluster, Path) else cluster
@@ -40,9 +43,12 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Disconnect, and delete the cluster if `connect` started it."""
-        self._open_connection = None
-        self._temporary_cluster = None
+        """Flush the open stream writers, disconnect, and delete the cluster if `connect` started it."""
+        with ExitStack() as cleanup:
+            cleanup.callback(self._disconnect)
+            for writer in self._stream_writers:
+                if writer._needs_flush():
+                    cleanup.callback(writer.flush)
 
     def parallelize(self, records: Iterable[T], partition_count: int | None = None) -> Dataset[T]:
         """Divide `records`, in order, into partitions of equal length."""
@@ -77,6 +83,14 @@ class Client:
 
     def list_datasets(self, name_prefix: str = "") -> list[_native.DatasetInfo]:
         return self._connection.list_datasets(name_prefix)
+
+    def share_dataset(self, name: str, user: str) -> None:
+        """Let `user`, or all users for "*", read a stream or saved dataset."""
+        self._connection.set_dataset_shared(name, user, True)
+
+    def unshare_dataset(self, name: str, user: str = "*") -> None:
+        """Withdraw the permission of `user`, or by default that of all users."""
+        self._connection.set_dataset_shared(name, user, False)
 
     def delete_dataset(self, name: str) -> None:
         self._connection.delete_dataset(name)
@@ -114,6 +128,10 @@ class Client:
         is_local = all(worker.host.startswith("127.") for worker in workers)
         limit = len(os.sched_getaffinity(0)) if is_local else MAXIMUM_DEFAULT_PARTITION_COUNT
         return max(1, min(limit, sum(worker.slot_count for worker in workers)))
+
+    def _disconnect(self) -> None:
+        self._open_connection = None
+        self._temporary_cluster = None
 
     @property
     def _connection(self) -> _native.Client:

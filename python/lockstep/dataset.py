@@ -183,8 +183,11 @@ class Dataset(Generic[T]):
         return self._client.submit(self, options=options)
 
     def collect(self) -> list[T]:
-        """Return all records, in partition order."""
-        return self.submit().collect()
+        """Return all records, in partition order. The cluster keeps no copy of them."""
+        job = self.submit()
+        records = job.collect()
+        self._client.delete_job_output(job.job_id)
+        return records
 
     def count(self) -> int:
         return sum(self._transform("count", lambda _, records: [sum(1 for _ in records)]).collect())

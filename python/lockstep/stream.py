@@ -16,6 +16,7 @@ class StreamWriter:
     def __init__(self, writer: _native.StreamWriter, is_raw: bool) -> None:
         self._writer = writer
         self._is_raw = is_raw
+        self._end_sequence_number = 0
 
     def __enter__(self) -> "StreamWriter":
         return self
@@ -25,7 +26,11 @@ class StreamWriter:
 
     def append(self, record: Any) -> int:
         """Copy `record`, and return its sequence number."""
-        return self._writer.append_record(record if self._is_raw else serialize_value([record]))
+        data = record if self._is_raw else serialize_value([record])
+        self._end_sequence_number = 0
+        sequence_number = self._writer.append_record(data)
+        self._end_sequence_number = sequence_number + 1
+        return sequence_number
 
     def get_acknowledged_sequence_number(self) -> int:
         """Every record with a lower sequence number is durable."""
@@ -33,10 +38,16 @@ class StreamWriter:
 
     def flush(self) -> None:
         """Wait until every appended record is durable."""
+        self._end_sequence_number = 0
         self._writer.flush()
 
     def close(self) -> None:
+        self._end_sequence_number = 0
         self._writer.close()
+
+    def _needs_flush(self) -> bool:
+        """Whether some records are not durable, and no call has reported their loss."""
+        return self.get_acknowledged_sequence_number() < self._end_sequence_number
 
 
 class Stream:
@@ -50,13 +61,15 @@ class Stream:
 
     def open_writer(self, writer_name: str = "", first_sequence_number: int = 0) -> StreamWriter:
         """Appends are idempotent by `writer_name`, which is random by default, and sequence number."""
-        writer = self._connection.open_stream_writer(self.name, writer_name, first_sequence_number)
-        return StreamWriter(writer, self._is_raw)
+        native_writer = self._connection.open_stream_writer(self.name, writer_name, first_sequence_number)
+        writer = StreamWriter(native_writer, self._is_raw)
+        self._client._stream_writers.add(writer)
+        return writer
 
     def to_dataset(self) -> Dataset[Any]:
         """Tasks process the records as they arrive; the job ends after the stream is sealed."""
         return Dataset(self._client, Source(_native.StreamSource(self.name), self._is_raw))
 
     def seal(self) -> None:
-        """End the stream. It keeps every acknowledged record."""
+        """Close this client's writers of the stream, which keeps their records, and end the stream."""
         self._connection.seal_stream(self.name)

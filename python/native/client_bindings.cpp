@@ -61,6 +61,7 @@ void bind_client(py::module_& module) {
       .def("open_dataset", wrap_method(&Client::open_dataset), keeps_client)
       .def("get_dataset", wrap_method(&Client::get_dataset))
       .def("list_datasets", wrap_method(&Client::list_datasets))
+      .def("set_dataset_shared", wrap_method(&Client::set_dataset_shared))
       .def("delete_dataset", wrap_method(&Client::delete_dataset))
       .def("create_stream", create_stream)
       .def("open_stream_writer", open_stream_writer, keeps_client)

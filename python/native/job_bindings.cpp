@@ -133,6 +133,9 @@ void bind_snapshots(py::module_& module) {
       .def_readonly("slot_count", &WorkerInfo::slot_count)
       .def_readonly("free_slot_count", &WorkerInfo::free_slot_count)
       .def_readonly("labels", &WorkerInfo::labels)
+      .def_readonly("rack", &WorkerInfo::rack)
+      .def_readonly("storage_used_bytes", &WorkerInfo::storage_used_bytes)
+      .def_readonly("storage_free_bytes", &WorkerInfo::storage_free_bytes)
       .def_readonly("state", &WorkerInfo::state);
   py::class_<ClusterInfo>(module, "ClusterInfo")
       .def_readonly("coordinators", &ClusterInfo::coordinators)
@@ -140,10 +143,12 @@ void bind_snapshots(py::module_& module) {
       .def_readonly("replication_factor", &ClusterInfo::replication_factor)
       .def_readonly("stream_replication_factor", &ClusterInfo::stream_replication_factor)
       .def_readonly("dashboard_url", &ClusterInfo::dashboard_url)
+      .def_readonly("warnings", &ClusterInfo::warnings)
       .def_readonly("metrics", &ClusterInfo::metrics);
   py::class_<DatasetInfo>(module, "DatasetInfo")
       .def_readonly("name", &DatasetInfo::name)
       .def_readonly("user", &DatasetInfo::user)
+      .def_readonly("readers", &DatasetInfo::readers)
       .def_readonly("is_stream", &DatasetInfo::is_stream)
       .def_readonly("is_sealed", &DatasetInfo::is_sealed)
       .def_readonly("record_count", &DatasetInfo::record_count)

@@ -103,7 +103,7 @@ class CommandLine {
     command.add_option("--replication-factor", options.replication_factor,
                        "Replicas of checkpoints and output");
     command.add_option("--stream-replication-factor", options.stream_replication_factor,
-                       "Replicas of streams and gang input");
+                       "Replicas of streams");
     command.add_option("--storage-quota-bytes", options.storage_quota_bytes,
                        "Limit of each worker's stored data");
   }
@@ -263,7 +263,16 @@ class CommandLine {
     add_export_options(output);
     CLI::App& deletion = add_client_command(data, "delete", "Delete a stream or saved dataset",
                                             [this](Client& client) { return client.delete_dataset(name_); });
-    for (CLI::App* command : {&output, &deletion})
+    CLI::App& sharing =
+        add_client_command(data, "share", "Let other users read a stream or saved dataset",
+                           [this](Client& client) { return share_datasets(client, name_, share_); });
+    sharing.add_option("--users", share_.users, "Comma-separated users, or '*' for all")
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->required();
+    sharing.add_flag("--recursive", share_.is_recursive, "Include the existing datasets below NAME/");
+    sharing.add_flag("--revoke", share_.revokes, "Withdraw the permission instead");
+    for (CLI::App* command : {&output, &deletion, &sharing})
       command->add_option("name", name_, "The stream or dataset")->required();
   }
 
@@ -286,6 +295,7 @@ class CommandLine {
   WorkerOverrides worker_;
   RunOptions run_;
   ExportOptions export_;
+  ShareOptions share_;
   JobId job_id_;
   double timeout_seconds_ = 0;
   pid_t owner_pid_ = 0;

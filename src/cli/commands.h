@@ -30,6 +30,12 @@ struct RunOptions {
   bool detaches = false;
 };
 
+struct ShareOptions {
+  std::vector<std::string> users;
+  bool is_recursive = false;
+  bool revokes = false;
+};
+
 struct ExportOptions {
   std::string output_file;
   std::string format = "records";  ///< Or "lines" or "raw".
@@ -57,6 +63,7 @@ Status show_logs(Client& client, const GlobalOptions& global, JobId job_id, bool
 Status run_program(const GlobalOptions& global, const RunOptions& options);
 
 Status list_datasets(Client& client, const GlobalOptions& global, const std::string& name_prefix);
+Status share_datasets(Client& client, const std::string& name, const ShareOptions& options);
 /// The file appears complete or not at all.
 Status export_records(RecordReader& reader, const ExportOptions& options);
 Status export_job_output(Client& client, JobId job_id, const std::string& stage_name,

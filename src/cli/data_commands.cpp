@@ -28,6 +28,23 @@ Status list_datasets(Client& client, const GlobalOptions& global, const std::str
   return print_result(global, client.list_datasets(name_prefix));
 }
 
+Status share_datasets(Client& client, const std::string& name, const ShareOptions& options) {
+  std::vector<std::string> names;
+  if (options.is_recursive) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<DatasetInfo> datasets, client.list_datasets(name));
+    for (const DatasetInfo& dataset : datasets) {
+      if (dataset.name == name || name.ends_with('/') || dataset.name[name.size()] == '/')
+        names.push_back(dataset.name);
+    }
+  }
+  if (names.empty()) names.push_back(name);
+  for (const std::string& dataset_name : names) {
+    for (const std::string& user : options.users)
+      LOCKSTEP_RETURN_IF_ERROR(client.set_dataset_shared(dataset_name, user, !options.revokes));
+  }
+  return {};
+}
+
 Status export_records(RecordReader& reader, const ExportOptions& options) {
   const std::filesystem::path path = options.output_file;
   std::error_code error;

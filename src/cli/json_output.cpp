@@ -89,12 +89,16 @@ Json convert_worker(const WorkerInfo& worker) {
           {"data_directory", worker.data_directory},
           {"slot_count", worker.slot_count},
           {"free_slot_count", worker.free_slot_count},
+          {"rack", worker.rack},
+          {"storage_used_bytes", worker.storage_used_bytes},
+          {"storage_free_bytes", worker.storage_free_bytes},
           {"labels", worker.labels}};
 }
 
 Json convert_dataset(const DatasetInfo& dataset) {
   return {{"name", dataset.name},
           {"user", dataset.user},
+          {"readers", dataset.readers},
           {"is_stream", dataset.is_stream},
           {"is_sealed", dataset.is_sealed},
           {"record_count", dataset.record_count},
@@ -130,6 +134,7 @@ void print_json(const ClusterInfo& cluster) {
                   {"stream_replication_factor", cluster.stream_replication_factor},
                   {"dashboard_url", cluster.dashboard_url},
                   {"metrics_token", cluster.metrics_token},
+                  {"warnings", cluster.warnings},
                   {"metrics", cluster.metrics}});
 }
 

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <ctime>
 
@@ -33,6 +35,10 @@ void print_table(const std::vector<Row>& rows) {
       line += fmt::format("{:{}}", row[index], widths[index] + 2);
     fmt::print("{}\n", line.substr(0, line.find_last_not_of(' ') + 1));
   }
+}
+
+std::string format_gigabytes(uint64_t size_bytes) {
+  return fmt::format("{:.2f}", static_cast<double>(size_bytes) / 1e9);
 }
 
 std::string format_time(double unix_seconds) {
@@ -93,18 +99,21 @@ void print_text(const ClusterInfo& cluster) {
         make_row(coordinator.address, coordinator.is_leader ? "leader" : "standby", coordinator.pid));
   }
   print_table(rows);
-  rows = {make_row("WORKER", "STATE", "HOST", "PID", "SLOTS", "FREE", "LABELS")};
+  rows = {
+      make_row("WORKER", "STATE", "HOST", "PID", "SLOTS", "FREE", "USED_GB", "FREE_GB", "RACK", "LABELS")};
   for (const WorkerInfo& worker : cluster.workers) {
     std::string labels;
     for (const std::string& label : worker.labels) labels += (labels.empty() ? "" : ",") + label;
     rows.push_back(make_row(worker.worker_id, worker.state, worker.host, worker.pid, worker.slot_count,
-                            worker.free_slot_count, labels));
+                            worker.free_slot_count, format_gigabytes(worker.storage_used_bytes),
+                            format_gigabytes(worker.storage_free_bytes), worker.rack, labels));
   }
   fmt::print("\n");
   print_table(rows);
-  fmt::print("\nReplicas: {} of checkpoints and output, {} of streams and gang input\n",
-             cluster.replication_factor, cluster.stream_replication_factor);
+  fmt::print("\nReplicas: {} of checkpoints and output, {} of streams\n", cluster.replication_factor,
+             cluster.stream_replication_factor);
   fmt::print("{}", prefix_lines("Dashboard: ", cluster.dashboard_url));
+  for (const std::string& warning : cluster.warnings) fmt::print("Warning: {}\n", warning);
 }
 
 void print_text(const JobInfo& job) {
@@ -127,11 +136,12 @@ void print_text(const std::vector<JobInfo>& jobs) {
 }
 
 void print_text(const std::vector<DatasetInfo>& datasets) {
-  std::vector<Row> rows = {make_row("NAME", "KIND", "USER", "RECORDS", "BYTES", "CREATED")};
+  std::vector<Row> rows = {make_row("NAME", "KIND", "USER", "RECORDS", "BYTES", "CREATED", "SHARED_WITH")};
   for (const DatasetInfo& dataset : datasets) {
     const char* stream_kind = dataset.is_sealed ? "sealed stream" : "open stream";
     rows.push_back(make_row(dataset.name, dataset.is_stream ? stream_kind : "dataset", dataset.user,
-                            dataset.record_count, dataset.size_bytes, format_time(dataset.creation_time)));
+                            dataset.record_count, dataset.size_bytes, format_time(dataset.creation_time),
+                            fmt::format("{}", fmt::join(dataset.readers, ","))));
   }
   print_table(rows);
 }

@@ -158,6 +158,15 @@ class ClusterClient final : public Client {
     return storage_->list_datasets(name_prefix);
   }
 
+  Result<DatasetChanges> wait_for_dataset_changes(std::string_view name_prefix, DatasetCursor cursor,
+                                                  Duration timeout) override {
+    return storage_->wait_for_dataset_changes(name_prefix, cursor, timeout);
+  }
+
+  Status set_dataset_shared(std::string_view name, std::string_view user, bool is_shared) override {
+    return storage_->set_dataset_shared(name, user, is_shared);
+  }
+
   Status delete_dataset(std::string_view name) override { return storage_->delete_dataset(name); }
 
   Status create_stream(std::string_view name, const StreamOptions& options) override {

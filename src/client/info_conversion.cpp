@@ -85,6 +85,9 @@ WorkerInfo convert_worker(const proto::WorkerInfo& worker) {
       .free_slot_count = worker.free_slot_count(),
       .labels = {worker.labels().begin(), worker.labels().end()},
       .state = worker.state(),
+      .rack = worker.address().rack(),
+      .storage_used_bytes = worker.storage_used_bytes(),
+      .storage_free_bytes = worker.storage_free_bytes(),
   };
 }
 
@@ -125,6 +128,7 @@ ClusterInfo from_proto(const proto::ClusterInfo& cluster) {
       .dashboard_url = cluster.dashboard_url(),
       .metrics_token = cluster.metrics_token(),
       .metrics = convert_metrics(cluster.metrics()),
+      .warnings = {cluster.warnings().begin(), cluster.warnings().end()},
   };
 }
 

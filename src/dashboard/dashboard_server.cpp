@@ -178,7 +178,7 @@ class HttpServer final : public DashboardServer {
     LOCKSTEP_ASSIGN_OR_RETURN(const proto::ClusterInfo cluster, read_cluster());
     std::map<std::string, double> metrics(cluster.metrics().begin(), cluster.metrics().end());
     metrics["lockstep_leader"] = 1;
-    response.set_content(format_metrics(metrics), kMetricsType);
+    response.set_content(format_metrics(metrics) + format_worker_metrics(cluster), kMetricsType);
     return {};
   }
 

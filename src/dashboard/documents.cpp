@@ -137,4 +137,19 @@ std::string format_metrics(const std::map<std::string, double>& metrics) {
   return text;
 }
 
+std::string format_worker_metrics(const proto::ClusterInfo& cluster) {
+  std::string text;
+  for (const auto& [name, get_value] :
+       {std::pair("lockstep_worker_storage_used_bytes", &proto::WorkerInfo::storage_used_bytes),
+        std::pair("lockstep_worker_storage_free_bytes", &proto::WorkerInfo::storage_free_bytes)}) {
+    text += fmt::format("# TYPE {} gauge\n", name);
+    for (const proto::WorkerInfo& worker : cluster.workers()) {
+      if (worker.state() == "lost") continue;
+      text += fmt::format("{}{{worker_id=\"{}\"}} {}\n", name, worker.address().worker_id(),
+                          (worker.*get_value)());
+    }
+  }
+  return text;
+}
+
 }  // namespace lockstep::dashboard

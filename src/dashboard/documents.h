@@ -10,5 +10,7 @@ std::string format_job(const proto::JobInfo& job, const std::map<uint32_t, Stage
 std::string format_logs(const proto::Logs& logs);
 /// Uses the Prometheus text format. A name that ends in _total is a counter.
 std::string format_metrics(const std::map<std::string, double>& metrics);
+/// Returns the gauges that have a worker_id label, in the same format.
+std::string format_worker_metrics(const proto::ClusterInfo& cluster);
 
 }  // namespace lockstep::dashboard

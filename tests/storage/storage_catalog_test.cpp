@@ -32,7 +32,7 @@ class StorageCatalogTest : public testing::Test {
   }
 
   void fail_over_catalog() {
-    catalog_ = elect_catalog(database_, {}, now_);
+    catalog_ = elect_catalog(database_, {.stream_replication_factor = 2}, now_);
     for (uint32_t worker_id = 1; worker_id <= 4; ++worker_id)
       connect_empty_worker(make_worker_address(worker_id));
   }
@@ -51,6 +51,13 @@ class StorageCatalogTest : public testing::Test {
     *replica.mutable_id() = to_block_id(kKey);
     replica.set_size_bytes(size_bytes);
     replica.set_state(state);
+    catalog_->handle_report({worker_id}, make_envelope<proto::StorageReport>(report));
+  }
+
+  void report_disk_usage(uint32_t worker_id, uint64_t used_bytes, uint64_t free_bytes) {
+    wire::WorkerStorageReport report;
+    report.mutable_disk_usage()->set_used_bytes(used_bytes);
+    report.mutable_disk_usage()->set_free_bytes(free_bytes);
     catalog_->handle_report({worker_id}, make_envelope<proto::StorageReport>(report));
   }
 
@@ -225,21 +232,40 @@ TEST_F(StorageCatalogTest, RepairsAtOnceWhenTheWorkerReturnsWithoutItsReplica) {
   EXPECT_THAT(copying_worker_ids_, testing::SizeIs(1));
 }
 
-TEST_F(StorageCatalogTest, SuspectHolderIsALocationOnlyIfNoOtherIs) {
+TEST_F(StorageCatalogTest, LocationsMarkUnhealthyHolders) {
   proto::Manifest manifest = make_manifest({1, 2});
   catalog_->retain_manifest(manifest, {});
-  catalog_->set_worker_health({1}, HealthState::kQuarantined);
+  catalog_->set_worker_health({1}, HealthState::kDegraded);
   catalog_->fill_locations(manifest);
-  EXPECT_THAT(manifest.parts(0).block().worker_ids(), ElementsAre(2));
-  catalog_->disconnect_worker({2});
-  catalog_->fill_locations(manifest);
-  EXPECT_THAT(manifest.parts(0).block().worker_ids(), ElementsAre(1));
+  EXPECT_THAT(manifest.parts(0).block().worker_ids(), ElementsAre(1, 2));
+  EXPECT_TRUE(manifest.workers(0).is_unhealthy());
+  EXPECT_FALSE(manifest.workers(1).is_unhealthy());
+}
+
+TEST_F(StorageCatalogTest, WarnsOfAWorkerWithAFifthOfItsSpaceFree) {
+  report_disk_usage(1, 7'900, 2'100);
+  EXPECT_THAT(catalog_->list_warnings(), ElementsAre());
+  report_disk_usage(2, 8'000, 2'000);
+  EXPECT_THAT(catalog_->list_warnings(), ElementsAre(HasSubstr("(IDs 2)")));
+  EXPECT_EQ(catalog_->get_worker_space({2}).free_bytes, 2'000);
+  EXPECT_EQ(catalog_->get_metrics().at("lockstep_storage_free_bytes"), 4'100);
+}
+
+TEST_F(StorageCatalogTest, WarnsADayBeforeTheGrowthFillsTheDisks) {
+  report_disk_usage(1, 50'000, 100'000);
+  report_disk_usage(1, 53'000, 97'000);
+  EXPECT_THAT(catalog_->list_warnings(), ElementsAre());
+  advance_time(30min);
+  report_disk_usage(1, 55'000, 95'000);
+  EXPECT_THAT(catalog_->list_warnings(), ElementsAre(HasSubstr("full in about 19.0 hours")));
+  advance_time(31min);
+  EXPECT_THAT(catalog_->list_warnings(), ElementsAre());
 }
 
 TEST_F(StorageCatalogTest, StalledRecoveryNamesTheAwaitedWorkersUntilTheyAnswer) {
   open_stream_writer(/*acknowledged_sequence_number=*/0);
   advance_time(40s);
-  EXPECT_THAT(catalog_->find_dataset("scan")->wait_reason, HasSubstr("waits for workers [3, 4]"));
+  EXPECT_THAT(catalog_->find_dataset("scan")->wait_reason, HasSubstr("waits for workers [4, 2]"));
   answers_fences_ = true;
   advance_time(1s);
   EXPECT_EQ(catalog_->find_dataset("scan")->wait_reason, "");
@@ -249,7 +275,7 @@ TEST_F(StorageCatalogTest, StalledRecoveryNamesTheAwaitedWorkersUntilTheyAnswer)
 TEST_F(StorageCatalogTest, RecoveryUsesAShorterIntactPrefixIfTheLongestCannotBeCopied) {
   open_stream_writer(/*acknowledged_sequence_number=*/1);
   answers_fences_ = true;
-  segment_record_counts_ = {{1, 2}, {2, 1}, {3, 2}, {4, 1}};
+  segment_record_counts_ = {{1, 2}, {2, 2}, {3, 1}, {4, 1}};
   advance_time(40s);
   EXPECT_EQ(catalog_->find_dataset("scan")->wait_reason, "");
   EXPECT_OK(catalog_->find_dataset("scan")->error);

@@ -60,16 +60,54 @@ TEST_F(StorageClientTest, RecordReachesReadersWithoutFlush) {
   EXPECT_FALSE(client_->get_dataset("scan")->is_sealed);
 }
 
-TEST_F(StorageClientTest, SealKeepsAcknowledgedRecordsOfOpenWriterAndStopsIt) {
+TEST_F(StorageClientTest, SealKeepsAcknowledgedRecordsOfAnotherClientsWriterAndStopsIt) {
   const auto writer = open_writer({.segment_duration = 1h});
   append_records(*writer, Records{"a", "b"});
   ASSERT_OK(writer->flush());
-  ASSERT_OK(client_->seal_stream("scan"));
+  ASSERT_OK(cluster_.create_client()->seal_stream("scan"));
   const Result<uint64_t> sequence_number = writer->append_record(to_bytes("late"));
   EXPECT_THAT(sequence_number.ok() ? writer->flush() : sequence_number.status(),
               HasError(ErrorCode::kFailedPrecondition, "sealed"));
   EXPECT_THAT(read_stream(), ElementsAre("a", "b"));
   EXPECT_THAT(client_->open_stream_writer("scan", {}), HasError(ErrorCode::kFailedPrecondition, "sealed"));
+}
+
+TEST_F(StorageClientTest, SealKeepsUnflushedRecordsOfOpenAndDestroyedWriters) {
+  const auto writer = open_writer();
+  append_records(*open_writer(), Records{"a"});
+  append_records(*writer, Records{"b", "c"});
+  ASSERT_OK(client_->seal_stream("scan"));
+  EXPECT_THAT(read_stream(), testing::UnorderedElementsAre("a", "b", "c"));
+  EXPECT_THAT(writer->append_record(to_bytes("late")), HasError(ErrorCode::kFailedPrecondition, "sealed"));
+  EXPECT_OK(writer->close());
+}
+
+TEST_F(StorageClientTest, ConcurrentSealKeepsExactlyTheSuccessfulAppends) {
+  const auto writer = open_writer({.segment_duration = 10ms, .maximum_unacknowledged_bytes = 10'000});
+  uint64_t record_count = 0;
+  std::thread thread([&] {
+    while (writer->append_record(to_bytes("record")).ok()) ++record_count;
+  });
+  EXPECT_TRUE(wait_until([&] { return client_->get_dataset("scan")->record_count > 0; }));
+  EXPECT_OK(client_->seal_stream("scan"));
+  thread.join();
+  EXPECT_EQ(read_stream().size(), record_count);
+}
+
+TEST_F(StorageClientTest, SealReportsTheLostRecordsOfADestroyedWriterOnce) {
+  ASSERT_OK(client_->create_stream("labelled", {.required_labels = {"absent"}}));
+  append_records(*client_->open_stream_writer("labelled", {.timeout = 1s}).value(), Records{"a", "b"});
+  EXPECT_THAT(client_->seal_stream("labelled"), HasError(ErrorCode::kDeadlineExceeded, "2 records"));
+  EXPECT_FALSE(client_->get_dataset("labelled")->is_sealed);
+  EXPECT_OK(client_->seal_stream("labelled"));
+}
+
+TEST_F(StorageClientTest, AbandonEndsABlockedFlush) {
+  ASSERT_OK(client_->create_stream("labelled", {.required_labels = {"absent"}}));
+  const auto writer = client_->open_stream_writer("labelled", {.timeout = 1h}).value();
+  append_records(*writer, Records{"a"});
+  const std::jthread thread([&] { writer->abandon(); });
+  EXPECT_THAT(writer->flush(), HasErrorCode(ErrorCode::kCancelled));
 }
 
 TEST_F(StorageClientTest, ReplacementWriterRepeatsRecordsWithoutDuplicates) {
@@ -153,6 +191,62 @@ TEST_F(StorageClientTest, OnlyTheOwnerOrAnAdministratorChangesAStream) {
   EXPECT_THAT(other->delete_dataset("scan"), HasError(ErrorCode::kPermissionDenied, "alice"));
   EXPECT_OK(cluster_.create_client("admin")->delete_dataset("scan"));
   EXPECT_THAT(client_->delete_dataset("scan"), HasErrorCode(ErrorCode::kNotFound));
+}
+
+TEST_F(StorageClientTest, DatasetIsPrivateUntilItIsShared) {
+  const auto other = cluster_.create_client("bob");
+  const auto expect_private = [&] {
+    EXPECT_THAT(other->open_dataset("scan"), HasError(ErrorCode::kPermissionDenied, "not shared"));
+    EXPECT_THAT(other->get_dataset("scan"), HasErrorCode(ErrorCode::kPermissionDenied));
+    EXPECT_THAT(other->list_datasets("").value(), testing::IsEmpty());
+  };
+  ASSERT_OK(client_->set_dataset_shared("scan", "carol", true));
+  expect_private();
+  EXPECT_OK(cluster_.create_client("admin")->get_dataset("scan"));
+  for (const std::string user : {"bob", "*"}) {
+    ASSERT_OK(client_->set_dataset_shared("scan", user, true));
+    cluster_.fail_over_catalog();
+    EXPECT_OK(other->open_dataset("scan"));
+    EXPECT_THAT(other->list_datasets("")->at(0).readers, ElementsAre("carol", user));
+    EXPECT_THAT(other->set_dataset_shared("scan", "dave", true), HasErrorCode(ErrorCode::kPermissionDenied));
+    EXPECT_THAT(other->delete_dataset("scan"), HasErrorCode(ErrorCode::kPermissionDenied));
+    ASSERT_OK(client_->set_dataset_shared("scan", user, false));
+    expect_private();
+  }
+}
+
+TEST_F(StorageClientTest, WatchReportsOnlyReadableChangesWithItsPrefix) {
+  DatasetChanges changes = client_->wait_for_dataset_changes("sc", {}, 1h).value();
+  EXPECT_TRUE(changes.is_full_listing);
+  EXPECT_EQ(changes.datasets.size(), 1);
+  ASSERT_OK(client_->create_stream("other", {}));
+  ASSERT_OK(cluster_.create_client("bob")->create_stream("scan-of-bob", {}));
+  changes = client_->wait_for_dataset_changes("sc", changes.next_cursor, 50ms).value();
+  EXPECT_TRUE(!changes.is_full_listing && changes.datasets.empty() && changes.deleted_names.empty());
+
+  std::jthread thread([&] {
+    EXPECT_OK(client_->create_stream("scan-2", {.attributes = {{"key", "value"}}}));
+  });
+  changes = client_->wait_for_dataset_changes("sc", changes.next_cursor, 1h).value();
+  ASSERT_EQ(changes.datasets.size(), 1);
+  EXPECT_THAT(changes.datasets[0].attributes, ElementsAre(Pair("key", "value")));
+
+  ASSERT_OK(client_->delete_dataset("scan"));
+  changes = client_->wait_for_dataset_changes("sc", changes.next_cursor, 1h).value();
+  EXPECT_THAT(changes.deleted_names, ElementsAre("scan"));
+  thread.join();
+  cluster_.fail_over_catalog();
+  EXPECT_TRUE(client_->wait_for_dataset_changes("sc", changes.next_cursor, 1h)->is_full_listing);
+}
+
+TEST_F(StorageClientTest, ListingSpansSeveralPages) {
+  const StreamOptions options{.attributes = {{"key", std::string(200'000, 'x')}}};
+  for (int index = 10; index < 30; ++index)
+    ASSERT_OK(client_->create_stream(fmt::format("large/{}", index), options));
+  const std::vector<DatasetInfo> datasets = client_->list_datasets("large/").value();
+  ASSERT_EQ(datasets.size(), 20);
+  for (int index = 0; index < 20; ++index)
+    EXPECT_EQ(datasets[index].name, fmt::format("large/{}", index + 10));
 }
 
 TEST_F(StorageClientTest, ListsStreamsByPrefixWithTheirAttributesAfterAFailover) {

@@ -106,6 +106,12 @@ Status ClientService::dispatch_request(Caller caller, const proto::ClientRequest
 }
 
 Status ClientService::submit_job(Caller caller, const Session& session, const proto::SubmitJob& request) {
+  for (const proto::Stage& stage : request.spec().stages()) {
+    for (const proto::StageInput& input : stage.inputs()) {
+      const std::string& name = input.has_stream_name() ? input.stream_name() : input.dataset_name();
+      LOCKSTEP_RETURN_IF_ERROR(context_.catalog->check_dataset_readable(session.principal, name));
+    }
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(const JobId job_id, jobs_.submit_job(session.principal.user, request));
   proto::ClientResponse response;
   response.set_job_id(job_id.value);

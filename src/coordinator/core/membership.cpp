@@ -219,10 +219,14 @@ void Membership::describe_workers(proto::ClusterInfo& info) const {
     worker_info.set_state(get_state_name(worker_id, worker));
     if (worker.state == State::kLost) continue;
     worker_info.set_free_slot_count(scheduler_.get_free_slot_count(worker_id));
+    const StorageSpace space = catalog_.get_worker_space(worker_id);
+    worker_info.set_storage_used_bytes(space.used_bytes);
+    worker_info.set_storage_free_bytes(space.free_bytes);
     live_count += worker.state == State::kLive ? 1 : 0;
     slot_count += worker_info.slot_count();
     free_slot_count += worker_info.free_slot_count();
   }
+  for (const std::string& warning : catalog_.list_warnings()) info.add_warnings(warning);
   auto& metrics = *info.mutable_metrics();
   metrics["lockstep_workers"] = static_cast<double>(workers_.size());
   metrics["lockstep_live_workers"] = live_count;

@@ -127,16 +127,10 @@ void BlockTable::fill_locations(proto::Manifest& manifest) const {
     part.mutable_block()->clear_worker_ids();
     const BlockEntry* block = find_block(to_block_key(part.block().id()));
     if (block == nullptr) continue;
-    for (const bool selects_suspects : {false, true}) {
-      if (!part.block().worker_ids().empty()) break;
-      for (const ReplicaEntry& replica : block->replicas) {
-        if (replica.is_deleting || replica.size_bytes < part.block().size_bytes() ||
-            context_.workers.find_worker(replica.worker_id)->is_suspect != selects_suspects) {
-          continue;
-        }
-        part.mutable_block()->add_worker_ids(replica.worker_id.value);
-        holder_ids.insert(replica.worker_id);
-      }
+    for (const ReplicaEntry& replica : block->replicas) {
+      if (replica.is_deleting || replica.size_bytes < part.block().size_bytes()) continue;
+      part.mutable_block()->add_worker_ids(replica.worker_id.value);
+      holder_ids.insert(replica.worker_id);
     }
   }
   manifest.clear_workers();

@@ -50,6 +50,7 @@ void DatasetService::restore_records(const std::vector<wire::CatalogRecord>& rec
       stream->restore_writer(record.writer());
     }
   }
+  datasets_.finish_restoring();
   // The previous leader failed while it was saving these.
   for (const uint64_t dataset_id : incomplete_dataset_ids) {
     context_.log.submit_mutation(
@@ -60,28 +61,31 @@ void DatasetService::restore_records(const std::vector<wire::CatalogRecord>& rec
 void DatasetService::handle_request(const StorageCaller& caller, const Request& request, Responder respond) {
   const std::string& name = request.dataset_name();
   if (request.has_create_stream()) return respond(to_response(create_stream(caller, request)));
-  wire::CatalogResponse response;
-  if (request.has_list_datasets()) {
-    for (const DatasetEntry* entry : datasets_.list_entries(name)) {
-      *response.add_datasets() = summarize_dataset(*entry);
-    }
-    return respond(std::move(response));
-  }
+  const Principal principal{caller.user, caller.is_administrator};
+  if (request.has_watch_datasets()) return watches_.add_watch(principal, request, std::move(respond));
+  if (request.has_list_datasets())
+    return respond(datasets_.list_datasets(principal, name, request.list_datasets().first_name()));
 
   DatasetEntry* dataset = datasets_.find_entry(name);
   if (dataset == nullptr || (request.dataset_id() != 0 && request.dataset_id() != dataset->id)) {
     return respond(make_missing_dataset_error(name));
   }
+  if (Status status = check_read_permission(principal, name, get_dataset_access(dataset->record));
+      !status.ok())
+    return respond(std::move(status));
   if (request.has_open_dataset()) return open_dataset(name, std::move(respond));
   if (request.has_get_dataset()) {
+    wire::CatalogResponse response;
     *response.add_datasets() = summarize_dataset(*dataset);
     return respond(std::move(response));
   }
 
-  if (caller.user != dataset->record.user() && !caller.is_administrator) {
+  if (!principal.has_access_to(dataset->record.user())) {
     return respond(make_error(ErrorCode::kPermissionDenied, "dataset '{}' belongs to user '{}', not to '{}'",
                               name, dataset->record.user(), caller.user));
   }
+  if (request.has_set_shared())
+    return respond(to_response(datasets_.set_shared(*dataset, request.set_shared())));
   if (!request.has_delete_dataset()) return handle_stream_request(*dataset, request, std::move(respond));
   respond(to_response(delete_dataset(*dataset)));
 }
@@ -134,6 +138,8 @@ Status DatasetService::create_stream(const StorageCaller& caller, const Request&
   record.set_is_stream(true);
   *record.mutable_required_labels() = options.required_labels();
   record.set_idle_timeout_seconds(options.idle_timeout_seconds());
+  for (const wire::Attribute& attribute : request.initial_attributes())
+    LOCKSTEP_RETURN_IF_ERROR(set_record_attribute(record, attribute));
   DatasetEntry& dataset = datasets_.create_dataset(std::move(record));
   open_streams_.try_emplace(dataset.id, context_, blocks_, datasets_, dataset);
   return {};

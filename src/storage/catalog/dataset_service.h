@@ -1,6 +1,7 @@
 // Executes the requests that concern datasets and streams, and checks their ownership.
 #pragma once
 
+#include "storage/catalog/dataset_watches.h"
 #include "storage/catalog/garbage_collector.h"
 #include "storage/catalog/open_stream.h"
 
@@ -19,6 +20,7 @@ class DatasetService {
   void save_dataset(wire::DatasetRecord record, const proto::Manifest& manifest);
   void set_dataset_pinned(const std::string& name, JobId job_id, bool is_pinned);
   void handle_fenced_segment(WorkerId worker_id, const wire::FencedSegment& answer);
+  void answer_due_watches() { watches_.answer_due_watches(); }
   void advance_all_streams();
   /// Advances only the streams that wait for workers' reports.
   void advance_recovering_streams();
@@ -34,6 +36,7 @@ class DatasetService {
   BlockTable& blocks_;
   GarbageCollector& collector_;
   DatasetTable datasets_;
+  DatasetWatches watches_{context_, datasets_};
   std::map<uint64_t, OpenStream> open_streams_;
   std::set<uint64_t> recovering_stream_ids_;
   std::set<std::pair<std::string, JobId>> pins_;

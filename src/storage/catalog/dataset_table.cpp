@@ -8,7 +8,7 @@ namespace lockstep::storage {
 namespace {
 
 constexpr size_t kMaximumNameSizeBytes = 255;
-constexpr size_t kMaximumDatasetCount = 100'000;
+constexpr int kMaximumReaderCount = 1000;
 constexpr size_t kMaximumAttributesSizeBytes = size_t{256} << 10;
 constexpr size_t kPartsRecordSizeBytes = size_t{256} << 10;
 
@@ -28,13 +28,20 @@ DatasetEntry* DatasetTable::find_entry(std::string_view name) { return find_valu
 
 const DatasetView* DatasetTable::find_view(std::string_view name) const { return find_value(views_, name); }
 
-std::vector<const DatasetEntry*> DatasetTable::list_entries(std::string_view name_prefix) const {
-  std::vector<const DatasetEntry*> datasets;
-  for (auto entry = entries_.lower_bound(name_prefix);
+wire::CatalogResponse DatasetTable::list_datasets(const Principal& principal, std::string_view name_prefix,
+                                                  std::string_view first_name) const {
+  wire::CatalogResponse response;
+  size_t size_bytes = 0;
+  for (auto entry = entries_.lower_bound(std::max(name_prefix, first_name));
        entry != entries_.end() && entry->first.starts_with(name_prefix); ++entry) {
-    datasets.push_back(&entry->second);
+    if (!get_dataset_access(entry->second.record).permits_reading(principal)) continue;
+    if (size_bytes >= kListingPageSizeBytes) {
+      response.set_next_name(entry->first);
+      break;
+    }
+    size_bytes += (*response.add_datasets() = summarize_dataset(entry->second)).ByteSizeLong();
   }
-  return datasets;
+  return response;
 }
 
 Status DatasetTable::check_new_name(std::string_view name) const {
@@ -47,10 +54,6 @@ Status DatasetTable::check_new_name(std::string_view name) const {
   }
   if (entries_.contains(name))
     return make_error(ErrorCode::kAlreadyExists, "dataset '{}' already exists", name);
-  if (entries_.size() >= kMaximumDatasetCount) {
-    return make_error(ErrorCode::kResourceExhausted, "the cluster has reached the limit of {} datasets",
-                      kMaximumDatasetCount);
-  }
   return {};
 }
 
@@ -89,28 +92,41 @@ void DatasetTable::delete_dataset(DatasetEntry& dataset) {
   context_.log.submit_mutation({.deletes = {{.key = get_dataset_key_prefix(dataset.id), .is_prefix = true}}},
                                [this, name, retention_ids = std::move(dataset.retention_ids)] {
                                  for (const RetentionId id : retention_ids) blocks_.release_retention(id);
+                                 announce_change(name, views_.at(name));
                                  views_.erase(name);
-                                 context_.effects.changed_datasets.push_back(name);
                                });
   entries_.erase(name);
 }
 
 Status DatasetTable::set_attribute(DatasetEntry& dataset, const wire::Attribute& attribute) {
-  size_t size_bytes = attribute.ByteSizeLong();
-  wire::Attribute* previous = nullptr;
-  for (wire::Attribute& existing : *dataset.record.mutable_attributes()) {
-    if (existing.key() == attribute.key()) {
-      previous = &existing;
-    } else {
-      size_bytes += existing.ByteSizeLong();
+  LOCKSTEP_RETURN_IF_ERROR(set_record_attribute(dataset.record, attribute));
+  store_record(dataset);
+  return {};
+}
+
+Status DatasetTable::set_shared(DatasetEntry& dataset, const wire::SetShared& request) {
+  if (request.user().empty() || request.user().size() > kMaximumNameSizeBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "a user name must have 1 to {} bytes, but has {}",
+                      kMaximumNameSizeBytes, request.user().size());
+  }
+  auto& readers = *dataset.record.mutable_readers();
+  const auto reader = std::find(readers.begin(), readers.end(), request.user());
+  if (request.is_shared()) {
+    if (reader != readers.end()) return {};
+    if (readers.size() >= kMaximumReaderCount) {
+      return make_error(ErrorCode::kResourceExhausted, "dataset '{}' has reached the limit of {} readers",
+                        dataset.record.name(), kMaximumReaderCount);
     }
+    dataset.record.add_readers(request.user());
+  } else if (request.user() == "*") {
+    readers.Clear();
+  } else if (contains_value(readers, "*")) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "dataset '{}' is shared with all users ('*'), so it cannot be hidden from '{}' alone",
+                      dataset.record.name(), request.user());
+  } else if (reader != readers.end()) {
+    readers.erase(reader);
   }
-  if (size_bytes > kMaximumAttributesSizeBytes) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the attributes of stream '{}' would have {} bytes; the limit is {} bytes",
-                      dataset.record.name(), size_bytes, kMaximumAttributesSizeBytes);
-  }
-  *(previous != nullptr ? previous : dataset.record.add_attributes()) = attribute;
   store_record(dataset);
   return {};
 }
@@ -148,6 +164,12 @@ void DatasetTable::retain_parts(DatasetEntry& dataset, const wire::PartsRecord& 
   dataset.retention_ids.push_back(blocks_.retain_manifest(manifest, get_policy(dataset)));
 }
 
+void DatasetTable::announce_change(const std::string& name, const DatasetView& view) {
+  if (is_restoring_) return;
+  context_.effects.changed_datasets.push_back(name);
+  changes_.push_back({name, view.access});
+}
+
 void DatasetTable::publish_record(uint64_t dataset_id, const wire::DatasetRecord& record) {
   DatasetView& view = views_[record.name()];
   view.dataset_id = dataset_id;
@@ -155,8 +177,9 @@ void DatasetTable::publish_record(uint64_t dataset_id, const wire::DatasetRecord
   view.is_stream = record.is_stream();
   view.is_sealed = record.state() == wire::DATASET_STATE_SEALED;
   view.error = to_status(record.error());
+  view.access = get_dataset_access(record);
   if (!view.is_stream) view.manifest.set_partition_count(record.partition_count());
-  context_.effects.changed_datasets.push_back(record.name());
+  announce_change(record.name(), view);
 }
 
 void DatasetTable::publish_parts(const std::string& name,
@@ -164,7 +187,37 @@ void DatasetTable::publish_parts(const std::string& name,
   DatasetView& view = views_.at(name);
   view.manifest.mutable_parts()->MergeFrom(parts);
   if (view.is_stream) view.manifest.set_partition_count(view.manifest.parts_size());
-  context_.effects.changed_datasets.push_back(name);
+  announce_change(name, view);
+}
+
+Status set_record_attribute(wire::DatasetRecord& record, const wire::Attribute& attribute) {
+  size_t size_bytes = attribute.ByteSizeLong();
+  wire::Attribute* previous = nullptr;
+  for (wire::Attribute& existing : *record.mutable_attributes()) {
+    if (existing.key() == attribute.key()) {
+      previous = &existing;
+    } else {
+      size_bytes += existing.ByteSizeLong();
+    }
+  }
+  if (size_bytes > kMaximumAttributesSizeBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the attributes of stream '{}' would have {} bytes; the limit is {} bytes",
+                      record.name(), size_bytes, kMaximumAttributesSizeBytes);
+  }
+  *(previous != nullptr ? previous : record.add_attributes()) = attribute;
+  return {};
+}
+
+DatasetAccess get_dataset_access(const wire::DatasetRecord& record) {
+  return {record.user(), to_vector(record.readers())};
+}
+
+Status check_read_permission(const Principal& principal, std::string_view name, const DatasetAccess& access) {
+  if (access.permits_reading(principal)) return {};
+  return make_error(ErrorCode::kPermissionDenied,
+                    "dataset '{}' belongs to user '{}', who has not shared it with '{}'", name, access.owner,
+                    principal.user);
 }
 
 wire::DatasetSummary summarize_dataset(const DatasetEntry& dataset) {
@@ -178,6 +231,7 @@ wire::DatasetSummary summarize_dataset(const DatasetEntry& dataset) {
   summary.set_size_bytes(dataset.size_bytes);
   summary.set_creation_time(dataset.record.creation_time());
   *summary.mutable_attributes() = dataset.record.attributes();
+  *summary.mutable_readers() = dataset.record.readers();
   return summary;
 }
 

@@ -6,6 +6,15 @@
 
 namespace lockstep::storage {
 
+/// A response with summaries of datasets ends after this size.
+inline constexpr size_t kListingPageSizeBytes = size_t{1} << 20;
+
+/// A durable change of a dataset.
+struct DatasetChange {
+  std::string name;
+  DatasetAccess access;  ///< Who may learn of the change.
+};
+
 struct DatasetEntry {
   uint64_t id = 0;
   // These include the mutations that have not applied yet.
@@ -22,11 +31,16 @@ class DatasetTable {
 
   DatasetEntry& restore_dataset(uint64_t dataset_id, const wire::DatasetRecord& record);
   void restore_parts(DatasetEntry& dataset, const wire::PartsRecord& parts);
+  /// From now on, the table announces its changes.
+  void finish_restoring() { is_restoring_ = false; }
 
   DatasetEntry* find_entry(std::string_view name);
   /// Unlike the entry, the view shows only durable state.
   const DatasetView* find_view(std::string_view name) const;
-  std::vector<const DatasetEntry*> list_entries(std::string_view name_prefix) const;
+  /// Returns one page of the datasets that `principal` may read, from `first_name` on.
+  wire::CatalogResponse list_datasets(const Principal& principal, std::string_view name_prefix,
+                                      std::string_view first_name) const;
+  std::vector<DatasetChange> take_changes() { return std::exchange(changes_, {}); }
   Status check_new_name(std::string_view name) const;
   ReplicationPolicy get_policy(const DatasetEntry& dataset) const;
 
@@ -34,6 +48,7 @@ class DatasetTable {
   DatasetEntry& create_dataset(wire::DatasetRecord record, const proto::Manifest& manifest = {});
   void delete_dataset(DatasetEntry& dataset);
   Status set_attribute(DatasetEntry& dataset, const wire::Attribute& attribute);
+  Status set_shared(DatasetEntry& dataset, const wire::SetShared& request);
   void set_wait_reason(const DatasetEntry& dataset, const std::string& wait_reason);
   /// Persists `dataset.record`.
   void store_record(const DatasetEntry& dataset);
@@ -42,6 +57,7 @@ class DatasetTable {
 
  private:
   void retain_parts(DatasetEntry& dataset, const wire::PartsRecord& parts);
+  void announce_change(const std::string& name, const DatasetView& view);
   void publish_record(uint64_t dataset_id, const wire::DatasetRecord& record);
   void publish_parts(const std::string& name, const google::protobuf::RepeatedPtrField<proto::Part>& parts);
 
@@ -49,8 +65,14 @@ class DatasetTable {
   BlockTable& blocks_;
   std::map<std::string, DatasetEntry, std::less<>> entries_;
   std::map<std::string, DatasetView, std::less<>> views_;
+  std::vector<DatasetChange> changes_;
+  bool is_restoring_ = true;
 };
 
+/// Fails, without a change, if the attributes would exceed their limit.
+Status set_record_attribute(wire::DatasetRecord& record, const wire::Attribute& attribute);
+DatasetAccess get_dataset_access(const wire::DatasetRecord& record);
+Status check_read_permission(const Principal& principal, std::string_view name, const DatasetAccess& access);
 wire::DatasetSummary summarize_dataset(const DatasetEntry& dataset);
 
 }  // namespace lockstep::storage

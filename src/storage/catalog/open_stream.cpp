@@ -114,7 +114,8 @@ Status OpenStream::assign_segments(Writer& writer, size_t count,
   }
   const ReplicationPolicy policy = datasets_.get_policy(dataset_);
   while (std::cmp_less(writer.record.segments_size(), std::min(count, kMaximumOpenSegmentCount))) {
-    const auto targets = context_.workers.select_targets({.count = policy.replication_factor,
+    const auto targets = context_.workers.select_targets({.replication_factor = policy.replication_factor,
+                                                          .target_count = policy.replication_factor,
                                                           .required_labels = policy.required_labels,
                                                           .avoided_worker_ids = avoided_worker_ids});
     if (targets.size() < policy.replication_factor) {

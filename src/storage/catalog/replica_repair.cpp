@@ -12,17 +12,12 @@ constexpr Duration kRetryInterval = std::chrono::seconds(1);
 }  // namespace
 
 std::vector<const WorkerEntry*> ReplicaRepair::find_keepers(const BlockEntry& block, uint32_t factor) const {
-  std::vector<const WorkerEntry*> keepers;
-  std::set<std::string_view> domains;
+  std::vector<const WorkerEntry*> holders;
   for (const ReplicaEntry& replica : block.replicas) {
-    const WorkerEntry* worker = context_.workers.find_worker(replica.worker_id);
-    if (keepers.size() < factor && block.is_complete(replica) && replica.is_durable &&
-        !context_.workers.is_draining(replica.worker_id) &&
-        domains.insert(worker->address.failure_domain()).second) {
-      keepers.push_back(worker);
-    }
+    if (block.is_complete(replica) && replica.is_durable && !context_.workers.is_draining(replica.worker_id))
+      holders.push_back(context_.workers.find_worker(replica.worker_id));
   }
-  return keepers;
+  return remove_surplus_holders(std::move(holders), factor);
 }
 
 void ReplicaRepair::examine_block(BlockKey key) {
@@ -64,18 +59,24 @@ std::vector<const WorkerEntry*> ReplicaRepair::select_copy_targets(BlockKey key,
                                                                    const ReplicationPolicy& policy) {
   WorkerTable& workers = context_.workers;
   const std::vector<uint32_t>& failed_worker_ids = repairs_.at(key).failed_worker_ids;
-  // The domains that have a durable replica, or are about to report one.
-  std::set<std::string> domains;
+  // These workers have a durable replica, or are about to report one.
+  std::vector<const WorkerEntry*> holders;
+  std::set<std::string_view> domains;
+  const auto add_holder = [&](const WorkerEntry* holder) {
+    const bool is_new_domain = domains.insert(holder->address.failure_domain()).second;
+    if (is_new_domain) holders.push_back(holder);
+    return is_new_domain;
+  };
   for (auto copy = copies_in_flight_.lower_bound({key, {}});
        copy != copies_in_flight_.end() && copy->first == key; ++copy) {
-    domains.insert(workers.find_worker(copy->second)->address.failure_domain());
+    add_holder(workers.find_worker(copy->second));
   }
   std::vector<const WorkerEntry*> unsynced_holders;
   for (const ReplicaEntry& replica : block.replicas) {
     if (!block.is_complete(replica) || workers.is_draining(replica.worker_id)) continue;
     const WorkerEntry* holder = workers.find_worker(replica.worker_id);
     if (replica.is_durable || replica.is_assumed || !holder->has_inventory) {
-      domains.insert(holder->address.failure_domain());
+      add_holder(holder);
     } else if (!contains_value(failed_worker_ids, replica.worker_id.value)) {
       unsynced_holders.push_back(holder);
     }
@@ -83,18 +84,16 @@ std::vector<const WorkerEntry*> ReplicaRepair::select_copy_targets(BlockKey key,
 
   std::vector<const WorkerEntry*> targets;
   for (const WorkerEntry* holder : unsynced_holders) {
-    if (domains.size() < policy.replication_factor &&
-        domains.insert(holder->address.failure_domain()).second) {
-      targets.push_back(holder);
-    }
+    if (holders.size() < policy.replication_factor && add_holder(holder)) targets.push_back(holder);
   }
-  if (domains.size() >= policy.replication_factor) return targets;
-  const size_t missing_count = policy.replication_factor - domains.size();
-  std::ranges::copy(workers.select_targets({.count = missing_count,
-                                            .required_labels = policy.required_labels,
-                                            .excluded_domains = std::move(domains),
-                                            .avoided_worker_ids = failed_worker_ids}),
-                    std::back_inserter(targets));
+  if (holders.size() >= policy.replication_factor) return targets;
+  TargetCriteria criteria{.replication_factor = policy.replication_factor,
+                          .target_count = policy.replication_factor - holders.size(),
+                          .required_labels = policy.required_labels,
+                          .holders = holders,
+                          .avoided_worker_ids = failed_worker_ids};
+  if (!holders.empty()) criteria.first_worker_id = holders[0]->get_id();
+  std::ranges::copy(workers.select_targets(criteria), std::back_inserter(targets));
   return targets;
 }
 

@@ -4,6 +4,7 @@
 #include "storage/catalog/catalog_records.h"
 #include "storage/catalog/dataset_service.h"
 #include "storage/catalog/replica_repair.h"
+#include "storage/catalog/space_monitor.h"
 #include "storage/format/containers.h"
 
 namespace lockstep::storage {
@@ -33,7 +34,6 @@ class Catalog final : public StorageCatalog {
       }
     }
     datasets_.restore_records(dataset_records);
-    context_.effects.changed_datasets.clear();
     return {};
   }
 
@@ -51,6 +51,7 @@ class Catalog final : public StorageCatalog {
   CatalogEffects take_effects() override {
     examine_changed_blocks();
     repair_.start_due_copies();
+    datasets_.answer_due_watches();
     CatalogEffects effects = std::exchange(context_.effects, {});
     effects.transaction = context_.log.poll_transaction();
     for (const auto& [worker_id, body] : context_.workers.take_commands()) {
@@ -104,7 +105,7 @@ class Catalog final : public StorageCatalog {
   }
 
   void set_worker_health(WorkerId worker_id, HealthState health) override {
-    context_.workers.set_suspect(worker_id, health != HealthState::kHealthy);
+    context_.workers.set_health(worker_id, health);
   }
 
   void disconnect_worker(WorkerId worker_id) override {
@@ -112,6 +113,7 @@ class Catalog final : public StorageCatalog {
     repair_.cancel_copies(worker_id);
     repair_.delay_repairs(worker_id);
     blocks_.remove_worker(worker_id);
+    space_.remove_worker(worker_id);
     context_.workers.disconnect_worker(worker_id);
   }
 
@@ -127,6 +129,10 @@ class Catalog final : public StorageCatalog {
     for (const auto& answer : report.fenced_segments()) datasets_.handle_fenced_segment(worker_id, answer);
     for (const auto& lookup : report.lookups()) {
       *context_.workers.get_command(worker_id).add_lookup_results() = answer_lookup(lookup, worker_id);
+    }
+    if (report.has_disk_usage()) {
+      space_.set_usage(worker_id, report.disk_usage(), context_.uptime);
+      context_.workers.set_full(worker_id, is_nearly_full(report.disk_usage()));
     }
     datasets_.advance_recovering_streams();
   }
@@ -170,6 +176,11 @@ class Catalog final : public StorageCatalog {
     return datasets_.get_table().find_view(name);
   }
 
+  Status check_dataset_readable(const Principal& principal, std::string_view name) const override {
+    const DatasetView* view = find_dataset(name);
+    return view == nullptr ? Status() : check_read_permission(principal, name, view->access);
+  }
+
   void set_dataset_pinned(const std::string& name, JobId job_id, bool is_pinned) override {
     datasets_.set_dataset_pinned(name, job_id, is_pinned);
   }
@@ -188,10 +199,14 @@ class Catalog final : public StorageCatalog {
     datasets_.save_dataset(std::move(record), manifest);
   }
 
+  StorageSpace get_worker_space(WorkerId worker_id) const override { return space_.get_space(worker_id); }
+  std::vector<std::string> list_warnings() const override { return space_.list_warnings(context_.uptime); }
+
   std::map<std::string, double> get_metrics() const override {
     std::map<std::string, double> metrics;
     blocks_.add_metrics(metrics);
     repair_.add_metrics(metrics);
+    space_.add_metrics(metrics, context_.uptime);
     return metrics;
   }
 
@@ -229,11 +244,12 @@ class Catalog final : public StorageCatalog {
     }
     wire::TargetList& targets = *result.mutable_targets();
     targets.set_replication_factor(context_.options.replication_factor);
-    TargetCriteria criteria{.count = context_.options.replication_factor + kSpareTargetCount,
-                            .required_labels = to_vector(lookup.targets().required_labels()),
-                            .avoided_worker_ids = to_vector(lookup.targets().avoided_worker_ids()),
-                            .first_worker_id = requester_id};
-    for (const WorkerEntry* worker : context_.workers.select_targets(std::move(criteria))) {
+    const TargetCriteria criteria{.replication_factor = context_.options.replication_factor,
+                                  .target_count = context_.options.replication_factor + kSpareTargetCount,
+                                  .required_labels = to_vector(lookup.targets().required_labels()),
+                                  .avoided_worker_ids = to_vector(lookup.targets().avoided_worker_ids()),
+                                  .first_worker_id = requester_id};
+    for (const WorkerEntry* worker : context_.workers.select_targets(criteria)) {
       *targets.add_workers() = worker->address;
     }
     return result;
@@ -262,6 +278,7 @@ class Catalog final : public StorageCatalog {
   ReplicaRepair repair_{context_, blocks_};
   GarbageCollector collector_{context_, blocks_};
   DatasetService datasets_{context_, blocks_, collector_};
+  SpaceMonitor space_;
   std::unordered_set<RetentionId> owner_retention_ids_;  ///< The others belong to datasets and recoveries.
   std::set<WorkerId> stopped_drained_worker_ids_;
 };

@@ -1,10 +1,12 @@
 // The leading coordinator's view of stored data. A deterministic state machine that performs no I/O.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 
 #include "common/identifiers.h"
+#include "common/principal.h"
 #include "health/health_state.h"
 #include "metadata/transaction.h"
 #include "proto/common.pb.h"
@@ -44,12 +46,31 @@ struct StorageCaller {
   bool is_administrator = false;
 };
 
+/// Who may read a dataset. Only its owner and administrators may change it.
+struct DatasetAccess {
+  std::string owner;
+  std::vector<std::string> readers;  ///< "*" stands for all users.
+
+  bool permits_reading(const Principal& principal) const {
+    return principal.has_access_to(owner) || std::ranges::any_of(readers, [&](const std::string& reader) {
+             return reader == "*" || reader == principal.user;
+           });
+  }
+};
+
+/// The space for replicas on one worker, which its quota and its file system limit.
+struct StorageSpace {
+  uint64_t used_bytes = 0;
+  uint64_t free_bytes = 0;
+};
+
 /// A stream or saved dataset. It shows only durable state.
 struct DatasetView {
   uint64_t dataset_id = 0;  ///< Differs from that of a deleted dataset with the same name.
   uint64_t source_id = 0;   ///< The argument of save_dataset.
   bool is_stream = false;
   bool is_sealed = false;
+  DatasetAccess access;
   /// Without locations. A stream's manifest only grows: part i is a sealed segment with section key i.
   proto::Manifest manifest;
   Status error;  ///< kDataLoss if every replica of a segment was lost before the segment was sealed.
@@ -137,6 +158,8 @@ class StorageCatalog {
   /// Returns nullptr for an unknown name. Valid until the next non-const call. A user may delete an
   /// unpinned dataset at any time, so a job retains the parts that it reads.
   virtual const DatasetView* find_dataset(std::string_view name) const = 0;
+  /// Returns kPermissionDenied if the dataset exists and is neither owned by nor shared with `principal`.
+  virtual Status check_dataset_readable(const Principal& principal, std::string_view name) const = 0;
   /// A sealed dataset cannot be deleted while a job, which a new leader would resume from it, pins its name.
   virtual void set_dataset_pinned(const std::string& name, JobId job_id, bool is_pinned) = 0;
   /// Returns kInvalidArgument for a malformed name and kAlreadyExists for a used one.
@@ -146,6 +169,10 @@ class StorageCatalog {
   virtual void save_dataset(uint64_t source_id, const std::string& name, const std::string& user,
                             const proto::Manifest& manifest, std::vector<std::string> required_labels) = 0;
 
+  /// Zero for a worker that is not connected.
+  virtual StorageSpace get_worker_space(WorkerId worker_id) const = 0;
+  /// Describes the shortages of space that an operator should resolve.
+  virtual std::vector<std::string> list_warnings() const = 0;
   /// Counters and gauges by Prometheus name.
   virtual std::map<std::string, double> get_metrics() const = 0;
 };

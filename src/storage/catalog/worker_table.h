@@ -2,50 +2,29 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <set>
 #include <utility>
 
-#include "common/identifiers.h"
-#include "proto/storage_control.pb.h"
+#include "storage/catalog/replica_placement.h"
 
 namespace lockstep::storage {
-
-struct WorkerEntry {
-  proto::WorkerAddress address;
-  std::vector<std::string> labels;
-  bool has_inventory = false;
-  bool is_suspect = false;
-  uint64_t incarnation = 0;
-  uint64_t disk_id = 0;
-
-  WorkerId get_id() const { return {address.worker_id()}; }
-};
-
-struct TargetCriteria {
-  size_t count = 0;
-  std::vector<std::string> required_labels;
-  std::set<std::string> excluded_domains;
-  std::vector<uint32_t> avoided_worker_ids;  ///< These and suspect workers are selected last.
-  /// Selects this worker and its successors, so that it keeps using the same few connections. Without it,
-  /// consecutive selections rotate through the workers.
-  std::optional<WorkerId> first_worker_id;
-};
 
 class WorkerTable {
  public:
   void connect_worker(const proto::WorkerAddress& address, std::vector<std::string> labels);
   void disconnect_worker(WorkerId worker_id);
   void complete_inventory(WorkerId worker_id, const wire::Inventory& last_page);
-  void set_suspect(WorkerId worker_id, bool is_suspect);
+  /// The worker need not be connected.
+  void set_health(WorkerId worker_id, HealthState health);
+  void set_full(WorkerId worker_id, bool is_full) { workers_.at(worker_id).is_full = is_full; }
   /// Returns nullptr unless the worker is connected.
   const WorkerEntry* find_worker(WorkerId worker_id) const;
 
   void set_draining(WorkerId worker_id, bool is_draining);
   bool is_draining(WorkerId worker_id) const { return draining_worker_ids_.contains(worker_id); }
 
-  /// Returns up to `criteria.count` workers in distinct failure domains. None of them is draining.
-  std::vector<const WorkerEntry*> select_targets(TargetCriteria criteria);
+  /// Applies select_replica_targets to the workers that have the required labels and are not draining.
+  std::vector<const WorkerEntry*> select_targets(const TargetCriteria& criteria);
 
   /// Returns the next command to a connected worker, for the caller to extend.
   wire::WorkerStorageCommand& get_command(WorkerId worker_id) { return commands_[worker_id]; }
@@ -53,17 +32,15 @@ class WorkerTable {
 
  private:
   /// The eligible workers for one set of labels, by identifier.
-  struct Ring {
-    std::vector<const WorkerEntry*> workers;
-    size_t next_index = 0;
-  };
+  using Ring = std::vector<const WorkerEntry*>;
 
-  Ring& get_ring(const std::vector<std::string>& required_labels);
+  const Ring& get_ring(const std::vector<std::string>& required_labels);
 
   std::map<WorkerId, WorkerEntry> workers_;
   std::set<WorkerId> draining_worker_ids_;
   std::map<std::vector<std::string>, Ring> cached_rings_;
-  size_t selected_target_count_ = 0;
+  std::map<WorkerId, HealthState> health_states_;
+  uint32_t rotation_ = 0;  ///< The position of the next replica set, in units of 2^-32 of a ring.
   std::map<WorkerId, wire::WorkerStorageCommand> commands_;
 };
 

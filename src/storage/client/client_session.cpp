@@ -101,7 +101,12 @@ void ClientSession::release_leases() {
     start_request(*request).wait_for(kReleaseTimeout);
 }
 
+void ClientSession::hold_lease(std::shared_ptr<const void> lease, Duration duration) {
+  held_leases_.emplace(Clock::now() + duration, std::move(lease));
+}
+
 void ClientSession::send_periodic_renewal() {
+  held_leases_.erase(held_leases_.begin(), held_leases_.upper_bound(Clock::now()));
   if (is_renewal_in_flight_) return;
   const std::optional<wire::CatalogRequest> request = make_renewal(/*releases_all=*/false);
   if (!request) return;

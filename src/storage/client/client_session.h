@@ -32,10 +32,12 @@ class ClientSession {
 
   EventLoop& get_loop() const { return loop_; }
 
-  // These two are used on the loop's thread.
+  // These are used on the loop's thread.
   TransferContext& get_context() { return context_; }
   /// The catalog's refusal of the request arrives as an error.
   void send_request(const wire::CatalogRequest& request, ResponseCallback on_response);
+  /// Keeps `lease`, a result of acquire_lease, for `duration`.
+  void hold_lease(std::shared_ptr<const void> lease, Duration duration);
 
   // These are used on other threads.
   Result<wire::CatalogResponse> execute_request(const wire::CatalogRequest& request);
@@ -65,6 +67,7 @@ class ClientSession {
   StorageClientOptions options_;
   TransferContext context_;
   const std::shared_ptr<LeaseSet> leases_ = std::make_shared<LeaseSet>();
+  std::multimap<TimePoint, std::shared_ptr<const void>> held_leases_;  ///< By expiry time.
   bool is_renewal_in_flight_ = false;
   Timer renewal_timer_;
   Lifetime lifetime_;

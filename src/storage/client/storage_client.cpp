@@ -3,6 +3,8 @@
 #include "common/random.h"
 #include "storage/client/manifest_reader.h"
 #include "storage/client/stream_writer.h"
+#include "storage/format/containers.h"
+#include "storage/format/stream_limits.h"
 #include "storage/transfer/replicated_write.h"
 
 namespace lockstep::storage {
@@ -21,7 +23,8 @@ DatasetInfo to_dataset_info(const wire::DatasetSummary& summary) {
                    .is_sealed = summary.is_sealed(),
                    .record_count = summary.record_count(),
                    .size_bytes = summary.size_bytes(),
-                   .creation_time = summary.creation_time()};
+                   .creation_time = summary.creation_time(),
+                   .readers = to_vector(summary.readers())};
   for (const wire::Attribute& attribute : summary.attributes())
     info.attributes[attribute.key()] = attribute.value();
   return info;
@@ -67,12 +70,23 @@ class BlockingClient final : public StorageClient {
     return upload;
   }
 
+  Result<std::optional<UploadedBlock>> reuse_block(const proto::BlockRef& block) override {
+    // The lease precedes the lookup, so a block that the lookup finds is not deleted afterwards.
+    const std::optional<UploadedBlock> upload{{block, session_->acquire_lease({block.id().writer_id()})}};
+    LOCKSTEP_ASSIGN_OR_RETURN(const bool is_readable, is_block_readable(block));
+    return is_readable ? upload : std::nullopt;
+  }
+
   Result<bool> is_block_readable(const proto::BlockRef& block) override {
     LOCKSTEP_RETURN_IF_ERROR(session_->renew_leases());
     wire::CatalogRequest request;
     *request.mutable_lookup()->mutable_locations()->add_parts()->mutable_block() = block;
     LOCKSTEP_ASSIGN_OR_RETURN(const wire::CatalogResponse response, session_->execute_request(request));
     return !response.lookup_result().locations().workers().empty();
+  }
+
+  void extend_lease(const UploadedBlock& upload, Duration duration) override {
+    loop_.post([this, lease = upload.lease, duration] { session_->hold_lease(lease, duration); });
   }
 
   std::unique_ptr<RecordReader> open_manifest(proto::Manifest manifest) override {
@@ -94,12 +108,37 @@ class BlockingClient final : public StorageClient {
 
   Result<std::vector<DatasetInfo>> list_datasets(std::string_view name_prefix) override {
     wire::CatalogRequest request = make_dataset_request(name_prefix);
-    request.set_list_datasets(true);
-    LOCKSTEP_ASSIGN_OR_RETURN(const wire::CatalogResponse response, session_->execute_request(request));
+    std::string& first_name = *request.mutable_list_datasets()->mutable_first_name();
     std::vector<DatasetInfo> datasets;
-    for (const wire::DatasetSummary& summary : response.datasets())
-      datasets.push_back(to_dataset_info(summary));
+    do {
+      LOCKSTEP_ASSIGN_OR_RETURN(const wire::CatalogResponse response, session_->execute_request(request));
+      for (const wire::DatasetSummary& summary : response.datasets())
+        datasets.push_back(to_dataset_info(summary));
+      first_name = response.next_name();
+    } while (!first_name.empty());
     return datasets;
+  }
+
+  Result<DatasetChanges> wait_for_dataset_changes(std::string_view name_prefix, DatasetCursor cursor,
+                                                  Duration timeout) override {
+    const TimePoint start_time = Clock::now();
+    while (true) {
+      const Duration remaining_time =
+          std::clamp(timeout - (Clock::now() - start_time), {}, kMaximumWatchDuration);
+      LOCKSTEP_ASSIGN_OR_RETURN(DatasetChanges changes, poll_changes(name_prefix, cursor, remaining_time));
+      if (changes.is_full_listing || !changes.datasets.empty() || !changes.deleted_names.empty() ||
+          Clock::now() - start_time >= timeout) {
+        return changes;
+      }
+      cursor = changes.next_cursor;
+    }
+  }
+
+  Status set_dataset_shared(std::string_view name, std::string_view user, bool is_shared) override {
+    wire::CatalogRequest request = make_dataset_request(name);
+    request.mutable_set_shared()->set_user(std::string(user));
+    request.mutable_set_shared()->set_is_shared(is_shared);
+    return session_->execute_request(request).status();
   }
 
   Status delete_dataset(std::string_view name) override {
@@ -117,12 +156,17 @@ class BlockingClient final : public StorageClient {
     wire::CreateStream& stream = *request.mutable_create_stream();
     stream.mutable_required_labels()->Add(options.required_labels.begin(), options.required_labels.end());
     stream.set_idle_timeout_seconds(to_seconds(options.idle_timeout));
+    for (const auto& [key, value] : options.attributes) {
+      wire::Attribute& attribute = *request.add_initial_attributes();
+      attribute.set_key(key);
+      attribute.set_value(value);
+    }
     return session_->execute_request(request).status();
   }
 
   Result<std::unique_ptr<StreamWriter>> open_stream_writer(std::string_view name,
                                                            const StreamWriterOptions& options) override {
-    return storage::open_stream_writer(*session_, name, options);
+    return writers_.open_writer(*session_, name, options);
   }
 
   Status set_stream_attribute(std::string_view name, std::string_view key, std::string_view value) override {
@@ -133,6 +177,7 @@ class BlockingClient final : public StorageClient {
   }
 
   Status seal_stream(std::string_view name) override {
+    LOCKSTEP_RETURN_IF_ERROR(writers_.close_writers(name));
     wire::CatalogRequest request = make_dataset_request(name);
     request.set_seal_stream(true);
     return session_->execute_request(request).status();
@@ -146,6 +191,25 @@ class BlockingClient final : public StorageClient {
   }
 
  private:
+  Result<DatasetChanges> poll_changes(std::string_view name_prefix, DatasetCursor cursor, Duration timeout) {
+    wire::CatalogRequest request = make_dataset_request(name_prefix);
+    wire::WatchDatasets& watch = *request.mutable_watch_datasets();
+    watch.mutable_cursor()->set_epoch(cursor.epoch);
+    watch.mutable_cursor()->set_change_count(cursor.change_count);
+    watch.set_timeout_milliseconds(std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
+    LOCKSTEP_ASSIGN_OR_RETURN(const wire::CatalogResponse response, session_->execute_request(request));
+    DatasetChanges changes{
+        .deleted_names = to_vector(response.deleted_names()),
+        .is_full_listing = response.needs_listing(),
+        .next_cursor = {response.next_cursor().epoch(), response.next_cursor().change_count()}};
+    for (const wire::DatasetSummary& summary : response.datasets())
+      changes.datasets.push_back(to_dataset_info(summary));
+    if (changes.is_full_listing) {
+      LOCKSTEP_ASSIGN_OR_RETURN(changes.datasets, list_datasets(name_prefix));
+    }
+    return changes;
+  }
+
   Result<wire::DatasetSummary> get_summary(std::string_view name) {
     wire::CatalogRequest request = make_dataset_request(name);
     request.set_get_dataset(true);
@@ -157,6 +221,7 @@ class BlockingClient final : public StorageClient {
 
   EventLoop& loop_;
   std::optional<ClientSession> session_;
+  StreamWriterSet writers_;
 };
 
 }  // namespace

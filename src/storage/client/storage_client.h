@@ -35,15 +35,21 @@ class StorageClient {
   /// Stores `bytes` with the cluster's replication factor, on workers that have all `required_labels`.
   virtual Result<UploadedBlock> upload_block(ByteSpan bytes,
                                              const std::vector<std::string>& required_labels) = 0;
-  /// Whether `block` has a reachable replica. Check this before reusing an earlier upload, because a lease
-  /// expires when the client is suspended or disconnected for a minute.
+  /// Whether `block` has a reachable replica.
   virtual Result<bool> is_block_readable(const proto::BlockRef& block) = 0;
+  /// Leases an earlier upload again. Returns nothing if it was deleted or has no reachable replica.
+  virtual Result<std::optional<UploadedBlock>> reuse_block(const proto::BlockRef& block) = 0;
+  /// Holds a copy of `upload.lease` for `duration`. Does not block.
+  virtual void extend_lease(const UploadedBlock& upload, Duration duration) = 0;
   /// Reads the records of `manifest` in partition order, and holds a lease on its blocks meanwhile.
   virtual std::unique_ptr<RecordReader> open_manifest(proto::Manifest manifest) = 0;
 
   virtual Result<std::unique_ptr<RecordReader>> open_dataset(std::string_view name) = 0;
   virtual Result<DatasetInfo> get_dataset(std::string_view name) = 0;
   virtual Result<std::vector<DatasetInfo>> list_datasets(std::string_view name_prefix) = 0;
+  virtual Result<DatasetChanges> wait_for_dataset_changes(std::string_view name_prefix, DatasetCursor cursor,
+                                                          Duration timeout) = 0;
+  virtual Status set_dataset_shared(std::string_view name, std::string_view user, bool is_shared) = 0;
   virtual Status delete_dataset(std::string_view name) = 0;
 
   virtual Status create_stream(std::string_view name, const StreamOptions& options) = 0;

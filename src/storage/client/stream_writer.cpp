@@ -1,12 +1,24 @@
 #include "storage/client/stream_writer.h"
 
+#include <atomic>
 #include <condition_variable>
 
+#include "common/log.h"
 #include "common/random.h"
 #include "common/record_format.h"
 #include "storage/client/segment_writer.h"
 
 namespace lockstep::storage {
+
+struct StreamWriterSet::Member {
+  std::string stream_name;
+  std::string writer_name;
+  std::atomic<bool> is_obsolete = false;
+  std::mutex mutex;  ///< Guards `close_writer`, and is held during its call.
+  /// Returns the writer's unreported loss of records. The writer's destructor replaces it.
+  std::function<Status()> close_writer;
+};
+
 namespace {
 
 /// Each batch costs one sync on each replica. A batch is sent at this size, at this age, or by flush.
@@ -25,16 +37,19 @@ struct WriterProgress {
 
 class BatchingWriter final : public StreamWriter {
  public:
-  BatchingWriter(ClientSession& session, std::string_view stream_name, const StreamWriterOptions& options)
+  BatchingWriter(ClientSession& session, std::shared_ptr<StreamWriterSet::Member> member,
+                 const StreamWriterOptions& options)
       : session_(session),
+        member_(std::move(member)),
         maximum_unacknowledged_bytes_(options.maximum_unacknowledged_bytes),
         batch_size_bytes_(
             std::min({kBatchSizeBytes, options.segment_size_bytes, maximum_unacknowledged_bytes_ / 4})),
         next_sequence_number_(options.first_sequence_number) {
+    member_->close_writer = [this] { return close_before_seal(); };
     run_on_loop(session.get_loop(), [&] {
       driver_.emplace(
           session.get_loop(),
-          SegmentWriter(std::string(stream_name), options, generate_random_id(),
+          SegmentWriter(member_->stream_name, options, generate_random_id(),
                         std::bind_front(&PeerPool::get_silence, &session.get_context().peers), Clock::now()));
       driver_->poll_timer.start_periodic(kStallCheckInterval, [this] { poll_writer(); });
       poll_writer();
@@ -42,6 +57,13 @@ class BatchingWriter final : public StreamWriter {
   }
 
   ~BatchingWriter() override {
+    const std::lock_guard member_lock(member_->mutex);
+    const Status loss = flush_remaining_records();
+    if (!loss.ok()) log_warning("stream records lost: reason={:?}", loss.message());
+    member_->is_obsolete = loss.ok();
+    member_->close_writer = [loss, &is_obsolete = member_->is_obsolete] {
+      return is_obsolete.exchange(true) ? Status() : loss;
+    };
     // Callbacks run in order, so this follows those that the other functions have posted.
     run_on_loop(session_.get_loop(), [this] { driver_.reset(); });
   }
@@ -56,13 +78,13 @@ class BatchingWriter final : public StreamWriter {
     const size_t size_bytes = kRecordHeaderSizeBytes + record.size();
     std::unique_lock lock(mutex_);
     if (!progress_.status.ok()) return returned_error_ = progress_.status;
-    if (is_close_requested_) return make_error(ErrorCode::kFailedPrecondition, "the stream writer is closed");
     const auto has_room = [&] {
       const uint64_t unacknowledged_bytes = appended_size_bytes_ - progress_.synced_size_bytes;
       return unacknowledged_bytes == 0 || unacknowledged_bytes + size_bytes <= maximum_unacknowledged_bytes_;
     };
     if (open_batch_.size() + size_bytes > batch_size_bytes_) submit_batch();
     LOCKSTEP_RETURN_IF_ERROR(wait_until(lock, has_room));
+    LOCKSTEP_RETURN_IF_ERROR(close_reason_);
 
     if (open_batch_.empty()) begin_batch(size_bytes);
     lockstep::append_record(open_batch_, record);
@@ -79,28 +101,29 @@ class BatchingWriter final : public StreamWriter {
   }
 
   Status flush() override {
-    LOCKSTEP_RETURN_IF_ERROR(returned_error_);
     std::unique_lock lock(mutex_);
-    submit_batch();
-    awaited_sequence_number_ = next_sequence_number_;
-    session_.get_loop().post([this] { poll_writer(); });
+    LOCKSTEP_RETURN_IF_ERROR(returned_error_);
+    request_flush();
     return wait_until(lock, [&] { return is_flushed(); });
   }
 
   Status close() override {
-    LOCKSTEP_RETURN_IF_ERROR(returned_error_);
     std::unique_lock lock(mutex_);
-    submit_batch();
-    is_close_requested_ = true;
-    session_.get_loop().post([this] {
-      driver_->writer.request_close();
-      poll_writer();
-    });
+    LOCKSTEP_RETURN_IF_ERROR(returned_error_);
+    request_close(make_error(ErrorCode::kFailedPrecondition, "the stream writer is closed"));
     return wait_until(lock, [&] {
       // Whoever sealed the stream or replaced this writer has also sealed this writer's last segment.
       return progress_.is_closed ||
              (is_flushed() && progress_.status.code() == ErrorCode::kFailedPrecondition);
     });
+  }
+
+  void abandon() override {
+    const std::lock_guard lock(mutex_);
+    if (progress_.status.ok())
+      progress_.status = make_error(ErrorCode::kCancelled, "the stream writer was abandoned");
+    returned_error_ = progress_.status;
+    progress_changed_.notify_all();
   }
 
  private:
@@ -117,6 +140,46 @@ class BatchingWriter final : public StreamWriter {
   };
 
   bool is_flushed() const { return progress_.acknowledged_sequence_number == next_sequence_number_; }
+
+  /// Requires the lock.
+  void request_flush() {
+    submit_batch();
+    awaited_sequence_number_ = next_sequence_number_;
+    session_.get_loop().post([this] { poll_writer(); });
+  }
+
+  /// Requires the lock.
+  void request_close(Status reason) {
+    if (!close_reason_.ok()) return;
+    submit_batch();
+    close_reason_ = std::move(reason);
+    session_.get_loop().post([this] {
+      driver_->writer.request_close();
+      poll_writer();
+    });
+  }
+
+  /// Requires the lock. Returns an error if appended records are not durable and the caller cannot know it.
+  Status take_unreported_loss() {
+    if (is_flushed() || !std::exchange(returned_error_, progress_.status).ok()) return {};
+    return progress_.status.with_context(
+        fmt::format("{} records that were appended to stream '{}' may be lost",
+                    next_sequence_number_ - progress_.acknowledged_sequence_number, member_->stream_name));
+  }
+
+  Status flush_remaining_records() {
+    std::unique_lock lock(mutex_);
+    request_flush();
+    progress_changed_.wait(lock, [&] { return is_flushed() || !progress_.status.ok(); });
+    return take_unreported_loss();
+  }
+
+  Status close_before_seal() {
+    std::unique_lock lock(mutex_);
+    request_close(make_error(ErrorCode::kFailedPrecondition, "stream '{}' is sealed", member_->stream_name));
+    progress_changed_.wait(lock, [&] { return progress_.is_closed || !progress_.status.ok(); });
+    return take_unreported_loss();
+  }
 
   template <typename Condition>
   Status wait_until(std::unique_lock<std::mutex>& lock, const Condition& condition) {
@@ -157,13 +220,11 @@ class BatchingWriter final : public StreamWriter {
     }));
   }
 
-  uint64_t get_awaited_sequence_number() const {
-    const std::lock_guard lock(mutex_);
-    return awaited_sequence_number_;
-  }
-
   void poll_writer() {
-    driver_->writer.request_acknowledgement(get_awaited_sequence_number());
+    std::unique_lock lock(mutex_);
+    if (!progress_.status.ok()) return;
+    driver_->writer.request_acknowledgement(awaited_sequence_number_);
+    lock.unlock();
     WriterEffects effects = driver_->writer.poll_effects(Clock::now());
     for (WriterEffects::Append& append : effects.appends) send_append(std::move(append));
     if (effects.request) {
@@ -174,10 +235,11 @@ class BatchingWriter final : public StreamWriter {
       }));
     }
     const SegmentWriter& writer = driver_->writer;
-    const std::lock_guard lock(mutex_);
+    lock.lock();
+    if (!progress_.status.ok()) return;
     progress_ = {writer.get_acknowledged_sequence_number(), writer.get_synced_size_bytes(),
                  writer.has_opened(), writer.is_closed(), writer.get_status()};
-    progress_changed_.notify_one();
+    progress_changed_.notify_all();
   }
 
   /// A spare segment then starts without the round trips of a new connection.
@@ -201,17 +263,16 @@ class BatchingWriter final : public StreamWriter {
   }
 
   ClientSession& session_;
+  const std::shared_ptr<StreamWriterSet::Member> member_;
   const size_t maximum_unacknowledged_bytes_;
   const size_t batch_size_bytes_;
   std::optional<Driver> driver_;
 
-  // Used on the caller's thread.
+  mutable std::mutex mutex_;  ///< Guards the members below.
   uint64_t next_sequence_number_;
   uint64_t appended_size_bytes_ = 0;
-  bool is_close_requested_ = false;
+  Status close_reason_;  ///< The error of further appends.
   Status returned_error_;
-
-  mutable std::mutex mutex_;  ///< Guards the members below.
   std::condition_variable progress_changed_;
   WriterProgress progress_;
   /// An early acknowledgement costs an etcd transaction, so only a caller that asks for one gets it.
@@ -240,13 +301,36 @@ Status check_options(const StreamWriterOptions& options) {
 
 }  // namespace
 
-Result<std::unique_ptr<StreamWriter>> open_stream_writer(ClientSession& session, std::string_view stream_name,
-                                                         StreamWriterOptions options) {
+Result<std::unique_ptr<StreamWriter>> StreamWriterSet::open_writer(ClientSession& session,
+                                                                   std::string_view stream_name,
+                                                                   StreamWriterOptions options) {
   LOCKSTEP_RETURN_IF_ERROR(check_options(options));
   if (options.writer_name.empty()) options.writer_name = fmt::format("{:016x}", generate_random_id());
-  auto writer = std::make_unique<BatchingWriter>(session, stream_name, options);
+  const auto member = std::make_shared<Member>();
+  member->stream_name = stream_name;
+  member->writer_name = options.writer_name;
+  auto writer = std::make_unique<BatchingWriter>(session, member, options);
   LOCKSTEP_RETURN_IF_ERROR(writer->wait_until_open());
+  const std::lock_guard lock(mutex_);
+  // A replacement is responsible for the unacknowledged records of its predecessor.
+  std::erase_if(members_, [&](const auto& other) {
+    return other->is_obsolete ||
+           (other->stream_name == stream_name && other->writer_name == options.writer_name);
+  });
+  members_.push_back(member);
   return writer;
+}
+
+Status StreamWriterSet::close_writers(std::string_view stream_name) {
+  std::unique_lock lock(mutex_);
+  const std::vector<std::shared_ptr<Member>> members = members_;
+  lock.unlock();
+  for (const std::shared_ptr<Member>& member : members) {
+    if (member->stream_name != stream_name || member->is_obsolete) continue;
+    const std::lock_guard member_lock(member->mutex);
+    LOCKSTEP_RETURN_IF_ERROR(member->close_writer());
+  }
+  return {};
 }
 
 }  // namespace lockstep::storage

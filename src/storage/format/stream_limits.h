@@ -1,4 +1,4 @@
-// Bounds on which the catalog and stream writers agree.
+// Bounds on which the catalog and its clients agree.
 #pragma once
 
 #include "lockstep/types.h"
@@ -11,5 +11,7 @@ inline constexpr size_t kMaximumOpenSegmentCount = 64;
 inline constexpr Duration kWriterHeartbeatInterval = std::chrono::milliseconds(500);
 /// The catalog recovers the segments of a writer that sends no update for this time.
 inline constexpr Duration kWriterLeaseDuration = std::chrono::seconds(5);
+/// The catalog answers a watch after this time at the latest, well within the timeout of a request.
+inline constexpr Duration kMaximumWatchDuration = std::chrono::seconds(1);
 
 }  // namespace lockstep::storage

@@ -92,6 +92,27 @@ Status BlockStore::check_space(uint64_t size_bytes) const {
                     available_bytes, options_.reserved_bytes, size_bytes);
 }
 
+wire::DiskUsage BlockStore::measure_disk_usage() const {
+  const auto subtract_saturating = [](uint64_t left, uint64_t right) { return left - std::min(left, right); };
+  const Result<uint64_t> available_bytes = disk_->get_available_bytes();
+  uint64_t free_bytes = subtract_saturating(
+      available_bytes.ok() ? *available_bytes + files_->get_spare_size_bytes() : 0, options_.reserved_bytes);
+  if (options_.quota_bytes != 0)
+    free_bytes = std::min(free_bytes, subtract_saturating(options_.quota_bytes, used_bytes_));
+  wire::DiskUsage usage;
+  usage.set_used_bytes(used_bytes_);
+  usage.set_free_bytes(free_bytes);
+  return usage;
+}
+
+void BlockStore::report_disk_usage() {
+  const wire::DiskUsage usage = measure_disk_usage();
+  const auto [smaller_bytes, larger_bytes] = std::minmax({usage.free_bytes(), reported_usage_.free_bytes()});
+  // Other programs change the free space of a shared file system all the time.
+  if (usage.used_bytes() != reported_usage_.used_bytes() || larger_bytes - smaller_bytes > larger_bytes / 100)
+    *report_.mutable_disk_usage() = reported_usage_ = usage;
+}
+
 Status BlockStore::reclaim_space(uint64_t size_bytes) {
   if (check_space(size_bytes).ok()) return {};
   files_->remove_all_spares();
@@ -287,6 +308,7 @@ std::vector<wire::WorkerStorageReport> BlockStore::make_inventory() const {
   }
   pages.back().mutable_inventory()->set_incarnation(options_.incarnation);
   pages.back().mutable_inventory()->set_disk_id(options_.disk_id);
+  *pages.back().mutable_disk_usage() = measure_disk_usage();
   return pages;
 }
 

@@ -45,6 +45,8 @@ class BlockStore {
   void delete_replica(BlockKey key);
   void probe_replica(BlockKey key);
   void fence_segment(const wire::FenceSegment& fence);
+  /// Adds the disk's usage to the report if it has changed noticeably.
+  void report_disk_usage();
   /// Verifies the next replicas in rotation, until about `budget_bytes` have been read.
   void scrub_replicas(uint64_t budget_bytes);
 
@@ -76,6 +78,7 @@ class BlockStore {
 
   Status load_replica(BlockKey key);
   Status check_append(const wire::Append& request, ByteSpan payload, const BlockPrefix& written);
+  wire::DiskUsage measure_disk_usage() const;
   Status check_space(uint64_t size_bytes) const;
   /// Like check_space, but removes the spare files before it fails.
   Status reclaim_space(uint64_t size_bytes);
@@ -97,6 +100,7 @@ class BlockStore {
   /// Volatile, because a restart changes the incarnation and so fences every segment.
   std::unordered_set<uint64_t> fenced_writer_ids_;
   BlockKey last_scrubbed_key_;
+  wire::DiskUsage reported_usage_;
   wire::WorkerStorageReport report_;
 };
 

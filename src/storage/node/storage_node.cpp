@@ -33,7 +33,10 @@ StorageNode::StorageNode(EventLoop& loop, const StorageServiceOptions& options, 
       scrub_timer_(loop) {
   context_.peers.set_local_worker(options.worker_id, std::bind_front(&StorageNode::handle_transfer, this));
   spare_timer_.start_periodic(kSpareCheckInterval, [this] {
-    disk_thread_.submit_work([](BlockStore& blocks) { blocks.get_files().remove_idle_spares(); });
+    disk_thread_.submit_work([](BlockStore& blocks) {
+      blocks.get_files().remove_idle_spares();
+      blocks.report_disk_usage();
+    });
   });
   scrub_timer_.start_periodic(kScrubInterval, [this] {
     disk_thread_.submit_work([](BlockStore& blocks) { blocks.scrub_replicas(kScrubBudgetBytes); });

@@ -176,7 +176,8 @@ Duration PeerPool::get_silence(const proto::WorkerAddress& address) const {
 
 bool PeerPool::is_suspect(const proto::WorkerAddress& address) const {
   const Peer* peer = find_value(peers_, make_key(address));
-  return peer != nullptr && (peer->has_failed || peer->silence >= kSilenceThreshold);
+  return address.is_unhealthy() ||
+         (peer != nullptr && (peer->has_failed || peer->silence >= kSilenceThreshold));
 }
 
 }  // namespace lockstep::storage
