@@ -38,13 +38,14 @@ struct SpoolOptions {
 };
 
 struct SpoolStatistics {
-  uint64_t first_sequence_number = 0;  ///< Every lower number is released or unused.
-  uint64_t end_sequence_number = 0;    ///< The number of the next appended record.
-  uint64_t record_count = 0;           ///< Of unreleased records.
-  uint64_t size_bytes = 0;             ///< Of unreleased records.
-  uint64_t free_bytes = 0;             ///< What can still be appended.
-  double bytes_per_second = 0;         ///< Appended during the latest second with appends; 0 before any.
-  /// Why append_record is blocked, such as a full spool or a disk error. Empty while appends succeed.
+  uint64_t first_sequence_number = 0;   ///< Every lower number is released or unused.
+  uint64_t end_sequence_number = 0;     ///< The number of the next appended record.
+  uint64_t synced_sequence_number = 0;  ///< Every unreleased record with a lower number is durable.
+  uint64_t record_count = 0;            ///< Of unreleased records.
+  uint64_t size_bytes = 0;              ///< Of unreleased records, approximately.
+  uint64_t free_bytes = 0;              ///< What can still be appended.
+  double bytes_per_second = 0;          ///< Appended during the latest second with appends; 0 before any.
+  /// Why append_record or fsync fails, such as a full spool or a disk error. Otherwise empty.
   std::string alarm;
 
   /// Returns the time until the spool is full if nothing is released, or nothing if no rate is known.
@@ -77,6 +78,7 @@ class Spool {
   using RecordVisitor = std::function<Status(const SpoolRecord&)>;
   /// Visits, in order, a batch of the unreleased records from `first_sequence_number` on. Waits for at most
   /// `timeout` if there is none. Returns the number to pass to the next call, or the visitor's first error.
+  /// A corrupt record is skipped, which leaves a gap in the sequence numbers.
   /// A payload is valid during its visit. The visitor may block and may call the spool's other methods.
   virtual Result<uint64_t> read_records(uint64_t first_sequence_number, Duration timeout,
                                         const RecordVisitor& visitor) = 0;

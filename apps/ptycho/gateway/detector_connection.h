@@ -1,0 +1,54 @@
+// One ZMTP connection to a detector's PUSH or PUB socket (docs/formats/detector-connection.md).
+#pragma once
+
+#include <functional>
+
+#include "ptycho/gateway/connection_policy.h"
+#include "ptycho/gateway/receive_buffer.h"
+#include "ptycho/gateway/tcp_socket.h"
+#include "ptycho/gateway/zmtp_codec.h"
+
+namespace lockstep::ptycho {
+
+/// The messages that one read has completed.
+struct MessageBatch {
+  std::vector<std::vector<ByteSpan>> messages;  ///< The parts of each message.
+  size_t size_bytes = 0;
+  std::shared_ptr<const void> memory;  ///< Keeps the parts valid.
+};
+
+/// Not thread-safe.
+class DetectorConnection {
+ public:
+  /// Connects and completes the handshake. Returns kCancelled soon after `is_cancelled` returns true.
+  static Result<DetectorConnection> open(const TcpAddress& address, bool subscribes,
+                                         const std::function<bool()>& is_cancelled);
+
+  /// Reads once, waiting for a few milliseconds at most. The batch may be empty. An error ends the
+  /// connection.
+  Result<MessageBatch> receive_messages();
+  /// Call it several times a second while not calling receive_messages, or the detector closes the
+  /// connection.
+  void keep_alive() { send_due_bytes(/*is_caught_up=*/false); }
+  /// Makes receive_messages close the connection when that loses no message, or else at about `deadline`.
+  void request_close(TimePoint deadline) { close_deadline_ = deadline; }
+
+ private:
+  DetectorConnection(TcpSocket socket, ConnectionPolicy policy)
+      : socket_(std::move(socket)), policy_(policy) {}
+
+  /// Moves the complete messages from the buffer to `batch`, and answers commands.
+  Status take_messages(MessageBatch& batch);
+  void send_due_bytes(bool is_caught_up);
+
+  TcpSocket socket_;
+  ReceiveBuffer buffer_;
+  ConnectionPolicy policy_;
+  size_t message_size_bytes_ = 1;  ///< A lower bound for the incomplete message in the buffer.
+  Status protocol_error_;
+  std::optional<TimePoint> close_deadline_;
+  /// Set once the end of the stream is sent. Each received byte extends it.
+  std::optional<TimePoint> peer_close_deadline_;
+};
+
+}  // namespace lockstep::ptycho

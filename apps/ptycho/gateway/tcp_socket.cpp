@@ -1,0 +1,104 @@
+#include "ptycho/gateway/tcp_socket.h"
+
+#include <netdb.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <charconv>
+#include <memory>
+#include <system_error>
+
+#include "ptycho/formats/input_error.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+constexpr std::string_view kScheme = "tcp://";
+// Unanswered keepalive probes or heartbeats reveal a detector that has lost power.
+constexpr int kKeepaliveIntervalSeconds = 5;
+constexpr int kUnacknowledgedTimeoutMilliseconds = 50'000;
+
+bool wait_for_events(const Descriptor& descriptor, int16_t events, Duration timeout) {
+  pollfd request{.fd = descriptor.get(), .events = events};
+  return ::poll(&request, 1,
+                static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(timeout).count())) > 0;
+}
+
+void set_options(const Descriptor& descriptor) {
+  const auto set_option = [&](int level, int name, int value) {
+    ::setsockopt(descriptor.get(), level, name, &value, sizeof(value));
+  };
+  // A connection attempt to a closed local port can connect to itself, and must not block the detector's
+  // bind.
+  set_option(SOL_SOCKET, SO_REUSEADDR, 1);
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIntervalSeconds);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kUnacknowledgedTimeoutMilliseconds);
+  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+}
+
+/// Returns an errno value, or 0.
+int connect_socket(const Descriptor& descriptor, const addrinfo& address, Duration timeout) {
+  set_options(descriptor);
+  if (::connect(descriptor.get(), address.ai_addr, address.ai_addrlen) != 0 && errno != EINPROGRESS)
+    return errno;
+  int error_number = ETIMEDOUT;
+  socklen_t size_bytes = sizeof(error_number);
+  if (wait_for_events(descriptor, POLLOUT, timeout))
+    ::getsockopt(descriptor.get(), SOL_SOCKET, SO_ERROR, &error_number, &size_bytes);
+  return error_number;
+}
+
+}  // namespace
+
+Result<TcpAddress> parse_tcp_address(std::string_view url) {
+  const size_t colon = url.rfind(':');
+  const std::string_view port = url.substr(colon + 1);
+  uint16_t port_number = 0;
+  if (!url.starts_with(kScheme) || colon <= kScheme.size() ||
+      std::from_chars(port.begin(), port.end(), port_number).ptr != port.end() || port_number == 0) {
+    return make_input_error("the detector address is {}, expected tcp://HOST:PORT", quote_input(url));
+  }
+  std::string_view host = url.substr(kScheme.size(), colon - kScheme.size());
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  return TcpAddress{std::string(host), std::string(port)};
+}
+
+Result<TcpSocket> TcpSocket::connect(const TcpAddress& address, Duration timeout) {
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  addrinfo* candidate = nullptr;
+  if (const int code = ::getaddrinfo(address.host.c_str(), address.port.c_str(), &hints, &candidate);
+      code != 0)
+    return make_error(ErrorCode::kUnavailable, "cannot resolve {}: {}", address.host, ::gai_strerror(code));
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> candidates(candidate, ::freeaddrinfo);
+  int error_number = 0;
+  for (; candidate != nullptr; candidate = candidate->ai_next) {
+    Descriptor descriptor(::socket(candidate->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+    error_number = descriptor.is_valid() ? connect_socket(descriptor, *candidate, timeout) : errno;
+    if (error_number == 0) return TcpSocket(std::move(descriptor));
+  }
+  return make_error(ErrorCode::kUnavailable, "cannot connect: {}",
+                    std::generic_category().message(error_number));
+}
+
+Result<size_t> TcpSocket::receive_bytes(MutableByteSpan buffer, Duration timeout) const {
+  ssize_t size_bytes = ::recv(descriptor_.get(), buffer.data(), buffer.size(), 0);
+  if (size_bytes < 0 && errno == EAGAIN) {
+    if (!wait_for_events(descriptor_, POLLIN, timeout)) return 0;
+    size_bytes = ::recv(descriptor_.get(), buffer.data(), buffer.size(), 0);
+  }
+  if (size_bytes > 0) return size_bytes;
+  if (size_bytes == 0) return make_error(ErrorCode::kUnavailable, "the detector closed the connection");
+  if (errno == EAGAIN) return 0;
+  return make_error(ErrorCode::kUnavailable, "cannot receive: {}", std::generic_category().message(errno));
+}
+
+void TcpSocket::send_bytes(std::string_view bytes) const {
+  if (!bytes.empty()) ::send(descriptor_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+}
+
+void TcpSocket::shut_down_sending() const { ::shutdown(descriptor_.get(), SHUT_WR); }
+
+}  // namespace lockstep::ptycho

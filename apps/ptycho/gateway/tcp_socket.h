@@ -1,0 +1,37 @@
+// The TCP connection to a detector.
+#pragma once
+
+#include "lockstep/status.h"
+#include "lockstep/types.h"
+#include "ptycho/gateway/descriptor.h"
+
+namespace lockstep::ptycho {
+
+struct TcpAddress {
+  std::string host;
+  std::string port;
+};
+
+/// Parses tcp://HOST:PORT. An IPv6 address is in brackets.
+Result<TcpAddress> parse_tcp_address(std::string_view url);
+
+class TcpSocket {
+ public:
+  /// Tries each address of the host for at most `timeout`.
+  static Result<TcpSocket> connect(const TcpAddress& address, Duration timeout);
+
+  /// Returns the number of bytes stored in `buffer`, which is 0 after `timeout` or a signal.
+  /// Returns kUnavailable at the end of the stream.
+  Result<size_t> receive_bytes(MutableByteSpan buffer, Duration timeout) const;
+  /// Sends a few bytes without waiting. Only receive_bytes reports a failed connection, after all its bytes.
+  void send_bytes(std::string_view bytes) const;
+  /// Sends the end of the stream. Receiving continues.
+  void shut_down_sending() const;
+
+ private:
+  explicit TcpSocket(Descriptor descriptor) : descriptor_(std::move(descriptor)) {}
+
+  Descriptor descriptor_;
+};
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,2 @@
+pkg_check_modules(ZMQ REQUIRED IMPORTED_TARGET libzmq)
+lockstep_add_test(ptycho_gateway_test lockstep_ptycho_gateway PkgConfig::ZMQ)
