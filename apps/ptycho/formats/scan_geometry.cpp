@@ -15,12 +15,6 @@ double round_to_position_grid(double pixels) {
   return std::nearbyint(pixels * kStepsPerPixel) / kStepsPerPixel + 0.0;
 }
 
-AxisMapping compose_mappings(AxisMapping first, AxisMapping second) {
-  if (second.swaps_axes) std::swap(first.negates_x, first.negates_y);
-  return {first.swaps_axes != second.swaps_axes, first.negates_x != second.negates_x,
-          first.negates_y != second.negates_y};
-}
-
 Result<double> select_positive_value(std::string_view name, std::optional<double> option,
                                      std::optional<double> metadata_value) {
   if (!option && !metadata_value) {
@@ -127,7 +121,8 @@ ScanGeometry move_beam(ScanGeometry geometry, Position beam_center) {
 Result<ScanGeometry> make_scan_geometry(const ScanMetadata& metadata, const GeometryOptions& options) {
   const AxisMapping detector_axes = options.detector_orientation ? AxisMapping{} : metadata.detector_axes;
   ScanGeometry geometry{.detector_orientation = options.detector_orientation.value_or(AxisMapping{}),
-                        .translation_axes = compose_mappings(options.position_axes, detector_axes)};
+                        .translation_axes = compose_axis_mappings(
+                            options.position_axes.value_or(AxisMapping{}), detector_axes)};
   LOCKSTEP_ASSIGN_OR_RETURN(
       geometry.frame_shape,
       select_frame_shape(metadata.detector_shape, options.crop_size, geometry.detector_orientation));
@@ -135,6 +130,12 @@ Result<ScanGeometry> make_scan_geometry(const ScanMetadata& metadata, const Geom
       metadata.detector_shape, options.beam_center ? options.beam_center : metadata.beam_center, geometry));
   LOCKSTEP_RETURN_IF_ERROR(set_object_pixel_size(metadata, options, geometry));
   return geometry;
+}
+
+AxisConvention make_axis_convention(const ScanGeometry& geometry, const GeometryOptions& options) {
+  const AxisMapping inverse = options.position_axes.value_or(AxisMapping{}).get_inverse();
+  return {options.position_axes, compose_axis_mappings(inverse, geometry.translation_axes),
+          geometry.object_pixel_height / geometry.object_pixel_width};
 }
 
 }  // namespace lockstep::ptycho

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ptycho/formats/scan_metadata.h"
+#include "ptycho/solver/records/parameters.h"
 
 namespace lockstep::ptycho {
 
@@ -16,7 +17,8 @@ struct GeometryOptions {
   std::optional<Position> beam_center;      ///< In pixels of the frame as the detector sends it.
   /// Flips or rotates each cropped frame, and replaces ScanMetadata::detector_axes.
   std::optional<AxisMapping> detector_orientation;
-  AxisMapping position_axes;  ///< Applied to each translation.
+  /// Applied to each translation. Without it, the solver may select axes that fit the frames much better.
+  std::optional<AxisMapping> position_axes;
 };
 
 /// Lengths are in metres. Trivially copyable.
@@ -34,6 +36,10 @@ struct ScanGeometry {
   Position convert_to_position(Translation translation) const;
   /// Reverses convert_to_position. A whole-pixel position survives the round trip exactly.
   Translation convert_to_translation(Position position) const;
+  /// Reverses normalize_defocus.
+  double convert_to_defocus(double normalized_defocus) const {
+    return normalized_defocus / normalize_defocus(1, wavelength, object_pixel_width);
+  }
   /// Returns the detector pixel that has the row-major `pixel_index` in a cropped and oriented frame.
   Position convert_to_detector_pixel(uint64_t pixel_index) const;
 };
@@ -43,5 +49,8 @@ ScanGeometry move_beam(ScanGeometry geometry, Position beam_center);
 
 /// Returns kInvalidArgument, naming the value, if one is out of range or neither argument has it.
 Result<ScanGeometry> make_scan_geometry(const ScanMetadata& metadata, const GeometryOptions& options);
+
+/// `geometry` is the result of make_scan_geometry for `options`.
+AxisConvention make_axis_convention(const ScanGeometry& geometry, const GeometryOptions& options);
 
 }  // namespace lockstep::ptycho

@@ -140,6 +140,18 @@ void write_detector_group(const SolverResult& result, ScanGeometry geometry, Hdf
   writer.write_array("/entry_1/detector/outlier_pixels", {outlier_table.size() / 3, 3}, outlier_table.data());
 }
 
+void write_model_group(const ModelSummary& model, const ScanGeometry& geometry, Hdf5Writer& writer) {
+  const std::string group = "/entry_1/process_1/model";
+  writer.create_group(group, "NXcollection");
+  writer.write_text(group + "/position_mode", get_position_mode_name(model.position_mode));
+  writer.write_text(group + "/position_axes", format_axis_mapping(model.position_axes));
+  if (model.normalized_defocus)
+    writer.write_quantity(group + "/defocus", geometry.convert_to_defocus(*model.normalized_defocus), "m");
+  if (model.held_out_error) writer.write_scalar(group + "/held_out_error", *model.held_out_error);
+  writer.write_scalar(group + "/noise_floor", model.noise_floor);
+  writer.write_scalar(group + "/featureless_error", model.featureless_error);
+}
+
 void write_process_group(const SolverResult& result, const ResultProvenance& provenance, Hdf5Writer& writer) {
   writer.create_group("/entry_1/process_1", "NXprocess");
   writer.write_text("/entry_1/process_1/program", "lockstep");
@@ -189,6 +201,7 @@ Status write_result_file(const std::filesystem::path& path, const SolverResult& 
     write_frame_group(result, writer);
     write_detector_group(result, geometry, writer);
     write_process_group(result, provenance, writer);
+    if (result.model) write_model_group(*result.model, geometry, writer);
     return Status();
   });
 }

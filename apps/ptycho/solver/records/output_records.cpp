@@ -1,5 +1,7 @@
 #include "ptycho/solver/records/output_records.h"
 
+#include <cmath>
+
 #include "ptycho/solver/records/input_records.h"
 #include "ptycho/solver/records/serialization.h"
 
@@ -51,6 +53,15 @@ std::string encode_excluded_pixels_record(const ExcludedPixels& pixels) {
 std::string encode_beam_center_output_record(Position beam_center) {
   std::string record;
   FieldWriter(record).write_values(OutputRecordKind::kBeamCenter, beam_center);
+  return record;
+}
+
+std::string encode_model_record(const ModelSummary& model) {
+  std::string record;
+  FieldWriter(record).write_values(OutputRecordKind::kModel, model.position_mode,
+                                   pack_axis_mapping(model.position_axes),
+                                   model.normalized_defocus.value_or(NAN), model.held_out_error.value_or(NAN),
+                                   model.noise_floor, model.featureless_error);
   return record;
 }
 

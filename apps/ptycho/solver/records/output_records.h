@@ -12,7 +12,8 @@ enum class OutputRecordKind : uint8_t {
   kFrameList = 3,
   kWarning = 4,
   kExcludedPixels = 5,
-  kBeamCenter = 6
+  kBeamCenter = 6,
+  kModel = 7
 };
 
 /// The value of the object pixels that no patch contains.
@@ -45,6 +46,7 @@ std::string encode_object_patch_record(FrameShape object_shape, const Rectangle&
 std::string encode_frame_list_record(const FrameList& frames);
 std::string encode_excluded_pixels_record(const ExcludedPixels& pixels);
 std::string encode_beam_center_output_record(Position beam_center);
+std::string encode_model_record(const ModelSummary& model);
 /// Only rank 0 writes warnings, so that each appears once and their order is fixed.
 std::string encode_warning_record(std::string_view warning);
 

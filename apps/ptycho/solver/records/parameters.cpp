@@ -1,11 +1,24 @@
 #include "ptycho/solver/records/parameters.h"
 
+#include <array>
 #include <cmath>
 
 #include "ptycho/solver/records/image.h"
 #include "ptycho/solver/records/serialization.h"
 
 namespace lockstep::ptycho {
+
+std::string get_position_mode_name(PositionMode mode) {
+  constexpr std::array kNames{"automatic", "whole", "subpixel", "refined"};
+  return kNames.at(static_cast<size_t>(mode));
+}
+
+AxisMapping AxisConvention::convert_to_position_axes(AxisMapping mapping) const {
+  AxisMapping axes = position_axes.value_or(AxisMapping{});
+  for (const AxisMapping next : {detector_axes, mapping, detector_axes.get_inverse()})
+    axes = compose_axis_mappings(axes, next);
+  return axes;
+}
 
 double normalize_defocus(double defocus, double wavelength, double object_pixel_size) {
   return defocus * wavelength / (object_pixel_size * object_pixel_size);
@@ -41,12 +54,15 @@ Status validate_solver_parameters(const SolverParameters& parameters) {
 
 std::string encode_solver_parameters(const SolverParameters& parameters) {
   std::string encoded;
+  const AxisConvention& axes = parameters.axis_convention;
   FieldWriter(encoded).write_values(
       parameters.round_count, parameters.checkpoint_interval, parameters.allreduce_mode,
       parameters.probe_mode_count, parameters.position_mode, parameters.momentum,
       uint8_t{parameters.normalized_defocus.has_value()}, parameters.normalized_defocus.value_or(0),
       parameters.screening.keeps_outliers, parameters.screening.rejects_blank_frames,
-      parameters.screening.maximum_saturated_fraction);
+      parameters.screening.maximum_saturated_fraction, uint8_t{axes.position_axes.has_value()},
+      pack_axis_mapping(axes.position_axes.value_or(AxisMapping{})), pack_axis_mapping(axes.detector_axes),
+      axes.pixel_aspect_ratio);
   return encoded;
 }
 
@@ -60,6 +76,13 @@ Result<SolverParameters> decode_solver_parameters(std::string_view encoded) {
                      defocus);
   reader.read_values(parameters.screening.keeps_outliers, parameters.screening.rejects_blank_frames,
                      parameters.screening.maximum_saturated_fraction);
+  uint8_t has_position_axes = 0;
+  uint8_t position_axes = 0;
+  uint8_t detector_axes = 0;
+  AxisConvention& axes = parameters.axis_convention;
+  reader.read_values(has_position_axes, position_axes, detector_axes, axes.pixel_aspect_ratio);
+  if (has_position_axes != 0) axes.position_axes = unpack_axis_mapping(position_axes);
+  axes.detector_axes = unpack_axis_mapping(detector_axes);
   LOCKSTEP_RETURN_IF_ERROR(reader.get_status("solver's parameter record"));
   if (has_defocus != 0) parameters.normalized_defocus = defocus;
   LOCKSTEP_RETURN_IF_ERROR(validate_solver_parameters(parameters));

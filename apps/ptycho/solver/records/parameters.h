@@ -5,6 +5,7 @@
 #include <string>
 
 #include "lockstep/status.h"
+#include "ptycho/solver/records/axis_mapping.h"
 
 namespace lockstep::ptycho {
 
@@ -17,11 +18,14 @@ enum class AllreduceMode : uint32_t {
 
 /// journal/solver-positions.md compares the modes' errors and costs.
 enum class PositionMode : uint8_t {
-  kAutomatic,  ///< kWhole with one probe mode, for speed. kRefined if `probe_mode_count` asks for more.
+  kAutomatic,  ///< Selected by the solver (docs/solver.md).
   kWhole,      ///< Rounds each position to a pixel.
   kSubpixel,   ///< Models the fractional part as a Fourier shift of the probe, at three times the FFTs.
   kRefined,    ///< Like kSubpixel, and also corrects each position. Use it for an imprecise stage.
 };
+
+/// Returns the value of the option --position-mode.
+std::string get_position_mode_name(PositionMode mode);
 
 /// What the solver excludes from its input, using the statistics of the whole scan (docs/input-formats.md).
 struct ScreeningOptions {
@@ -35,11 +39,24 @@ struct ScreeningOptions {
   friend bool operator==(const ScreeningOptions&, const ScreeningOptions&) = default;
 };
 
+/// How the job derived the positions from the translations, so that the solver can try other conventions.
+struct AxisConvention {
+  std::optional<AxisMapping>
+      position_axes;              ///< The user's option. The solver changes the axes only without it.
+  AxisMapping detector_axes;      ///< Applied after `position_axes`.
+  double pixel_aspect_ratio = 1;  ///< An object pixel's height divided by its width.
+
+  /// Returns the `position_axes` that have the same effect as applying `mapping` to the positions.
+  AxisMapping convert_to_position_axes(AxisMapping mapping) const;
+
+  friend bool operator==(const AxisConvention&, const AxisConvention&) = default;
+};
+
 struct SolverParameters {
   uint32_t round_count = 300;
   uint32_t checkpoint_interval = 10;  ///< In rounds; 0 disables checkpoints.
   AllreduceMode allreduce_mode = AllreduceMode::kRegion;
-  /// 0 keeps the mode count of the initial probe, or 1 without one.
+  /// 0 keeps the mode count of the initial probe, or lets the solver select it without one.
   uint32_t probe_mode_count = 0;
   PositionMode position_mode = PositionMode::kAutomatic;
   /// The fraction of the object's velocity that remains after a round, in [0, 1). 0.9 lowers the simulated
@@ -50,6 +67,7 @@ struct SolverParameters {
   /// Without a value, the solver searches for it.
   std::optional<double> normalized_defocus;
   ScreeningOptions screening;
+  AxisConvention axis_convention;
 
   /// Never returns kAutomatic.
   PositionMode resolve_position_mode() const {

@@ -1,6 +1,7 @@
 #include "ptycho/solver/records/result.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "ptycho/solver/records/input_records.h"
 #include "ptycho/solver/records/output_records.h"
@@ -31,6 +32,8 @@ class ResultAssembler {
       case OutputRecordKind::kBeamCenter:
         reader.read_values(result_.beam_center.emplace());
         return reader.get_status(kRecordName);
+      case OutputRecordKind::kModel:
+        return read_model(reader);
       case OutputRecordKind::kWarning:
         reader.read_array(result_.warnings.emplace_back());
         return reader.get_status(kRecordName);
@@ -122,6 +125,20 @@ class ResultAssembler {
                       std::back_inserter(result_.excluded_pixels.defective_indices));
     std::ranges::copy(pixels.outliers, std::back_inserter(result_.excluded_pixels.outliers));
     return reader.get_status(kRecordName);
+  }
+
+  Status read_model(FieldReader& reader) {
+    ModelSummary& model = result_.model.emplace();
+    uint8_t position_axes = 0;
+    reader.read_values(model.position_mode, position_axes);
+    model.position_axes = unpack_axis_mapping(position_axes);
+    for (std::optional<double>* value : {&model.normalized_defocus, &model.held_out_error}) {
+      reader.read_values(value->emplace());
+      if (std::isnan(**value)) value->reset();
+    }
+    reader.read_values(model.noise_floor, model.featureless_error);
+    LOCKSTEP_RETURN_IF_ERROR(reader.get_status(kRecordName));
+    return validate_solver_parameters({.position_mode = model.position_mode});
   }
 
   Status account_for_frames(uint64_t expected_count) {

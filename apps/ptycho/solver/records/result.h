@@ -7,6 +7,7 @@
 
 #include "lockstep/records.h"
 #include "ptycho/solver/records/image.h"
+#include "ptycho/solver/records/parameters.h"
 
 namespace lockstep::ptycho {
 
@@ -34,6 +35,18 @@ struct ExcludedPixels {
   friend bool operator==(const ExcludedPixels&, const ExcludedPixels&) = default;
 };
 
+/// The choices with which the image was computed, whether the user or the solver made them.
+struct ModelSummary {
+  PositionMode position_mode = PositionMode::kWhole;
+  AxisMapping position_axes;                 ///< As in AxisConvention.
+  std::optional<double> normalized_defocus;  ///< Of the initial probe, if the solver estimated it.
+  std::optional<double> held_out_error;      ///< Of a trial with these choices, if one ran.
+  double noise_floor = 0;                    ///< The error that Poisson noise alone would cause.
+  double featureless_error = 0;              ///< The error of predicting the same frame at every position.
+
+  friend bool operator==(const ModelSummary&, const ModelSummary&) = default;
+};
+
 struct SolverResult {
   ComplexImage object;
   Probe probe;
@@ -48,6 +61,7 @@ struct SolverResult {
   /// Rank 0's time in the last attempt: "input", "setup", "compute", "collectives" and "checkpoint".
   std::map<std::string, double> phase_seconds;
   std::vector<std::string> warnings;
+  std::optional<ModelSummary> model;
 };
 
 /// Reads all output records of the solver stage. Frames below `expected_frame_count` without a record are
