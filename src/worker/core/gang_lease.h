@@ -3,14 +3,11 @@
 #include <map>
 #include <optional>
 
-#include "lockstep/types.h"
+#include "health/timeouts.h"
 #include "proto/gang.pb.h"
 #include "worker/core/gang_topology.h"
 
 namespace lockstep {
-
-/// With one tick, it stays below the 10 s in which a failure must end all ranks.
-inline constexpr Duration kGangLeaseDuration = std::chrono::milliseconds(9500);
 
 /// Tracks the latest time at which every node of the gang is known to have run. A node stops
 /// kGangLeaseDuration after that time, so timeouts cannot add up when nodes fail before they pass on an
