@@ -79,7 +79,8 @@ void Membership::accept_worker(WorkerConnection connection, const proto::Registe
   catalog_.connect_worker(worker.record.address(), get_labels(worker.record));
 
   proto::Command command;
-  command.mutable_worker_accepted();
+  command.mutable_worker_accepted()->set_worker_timeout_seconds(to_seconds(options_.timeouts.worker_timeout));
+  command.mutable_worker_accepted()->set_link_timeout_seconds(to_seconds(options_.timeouts.link_timeout));
   outbox_.send_command(connection, command);
 }
 
@@ -92,12 +93,20 @@ void Membership::record_activity(WorkerId worker_id) {
   set_state(worker_id, worker, State::kLive);
 }
 
+bool Membership::record_datagram(WorkerId worker_id, uint64_t incarnation) {
+  if (!is_known(worker_id)) return false;
+  Worker& worker = workers_.at(worker_id);
+  if (!worker.connection || worker.connection->incarnation != incarnation) return false;
+  worker.last_datagram_time = clock_.get_active_time();
+  return true;
+}
+
 void Membership::answer_heartbeat(WorkerId worker_id) {
   Duration& last_answer_time = workers_.at(worker_id).last_answer_time;
   if (clock_.get_active_time() - last_answer_time < kMinimumAnswerInterval) return;
   last_answer_time = clock_.get_active_time();
   proto::Command command;
-  command.mutable_heartbeat();
+  command.mutable_heartbeat()->set_has_correlated_silence(has_recent_correlated_silence());
   send_command(worker_id, command);
 }
 
@@ -157,6 +166,8 @@ bool Membership::is_leader_isolated() const {
 }
 
 bool Membership::has_timed_out(const Worker& worker) const {
+  if (clock_.get_active_time() - worker.last_datagram_time < options_.worker_timeout)
+    return clock_.get_active_time() - worker.last_activity_time >= options_.timeouts.get_connection_timeout();
   const bool is_correlated = worker.last_activity_time < correlated_silence_time_;
   const int factor = worker.last_activity_time < worker.congestion_end_time ? 2 : 1;
   return clock_.get_active_time() - worker.last_activity_time >=

@@ -32,6 +32,9 @@ class Membership {
   void accept_worker(WorkerConnection connection, const proto::RegisterWorker& registration);
   /// Records that the registered worker has sent a message.
   void record_activity(WorkerId worker_id);
+  /// Postpones the loss of a worker whose connection is congested, up to the connection timeout.
+  /// Returns false if this `incarnation` has no connection.
+  bool record_datagram(WorkerId worker_id, uint64_t incarnation);
   /// Answers about one Heartbeat a second, because each answer costs a wake-up of the worker.
   void answer_heartbeat(WorkerId worker_id);
   /// Closes the worker's connection. The worker is suspect until it registers again or times out.
@@ -74,6 +77,7 @@ class Membership {
     std::optional<WorkerConnection> connection;
     Duration last_activity_time{};
     Duration last_answer_time{};
+    Duration last_datagram_time{};
     Duration congestion_end_time{};  ///< Until then, a late heartbeat doubles the worker's timeout.
     std::optional<Duration> isolation_end_time;
     bool is_draining = false;
