@@ -168,6 +168,7 @@ class CommandLine {
     worker.add_option("--slots", worker_.slot_count, "Default: one for each core")
         ->check(make_range(0, kMaximumSlotsPerWorker));
     worker.add_option("--failure-domain", worker_.failure_domain, "Default: the host name");
+    worker.add_option("--rack", worker_.rack, "Replicas go to different racks where possible");
     worker.add_option("--interface", worker_.interface_name, "The network interface for data");
     worker.add_option("--labels", worker_.labels, "Comma-separated labels")->delimiter(',');
 

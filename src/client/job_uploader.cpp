@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMaximumExecutableSizeBytes = size_t{1} << 30;
 constexpr size_t kDatasetBlockSizeBytes = size_t{32} << 20;
 constexpr size_t kMaximumCachedFileCount = 32;
+/// The next job can reuse a program file for this long, and for as long as an active job retains it.
+constexpr Duration kFileReuseDuration = std::chrono::seconds(20);
 
 std::string compute_sha256(std::string_view content) {
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
@@ -140,11 +142,12 @@ Result<proto::ProgramFile> JobUploader::upload_file(const Job& job, const std::s
   if (!upload) {
     LOCKSTEP_ASSIGN_OR_RETURN(upload, storage_.upload_block(to_bytes(content), job.required_labels));
     const std::lock_guard lock(mutex_);
-    cached_files_.push_front({file.sha256(), *upload});
+    cached_files_.push_front({file.sha256(), upload->block});
     if (cached_files_.size() > kMaximumCachedFileCount) cached_files_.pop_back();
   }
   *file.mutable_block() = upload->block;
   uploaded.leases.push_back(upload->lease);
+  storage_.extend_lease(*upload, kFileReuseDuration);
   return file;
 }
 
@@ -154,10 +157,9 @@ Result<std::optional<UploadedBlock>> JobUploader::find_cached_file(const std::st
                                   [&](const CachedFile& file) { return file.sha256 == sha256; });
   if (entry == cached_files_.end()) return std::nullopt;
   cached_files_.splice(cached_files_.begin(), cached_files_, entry);
-  std::optional<UploadedBlock> upload = entry->upload;
+  const proto::BlockRef block = entry->block;
   lock.unlock();
-  LOCKSTEP_ASSIGN_OR_RETURN(const bool is_readable, storage_.is_block_readable(upload->block));
-  return is_readable ? upload : std::nullopt;
+  return storage_.reuse_block(block);
 }
 
 Result<proto::Manifest> JobUploader::upload_dataset(const Job& job, const UploadedDataset& dataset,

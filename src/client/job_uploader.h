@@ -25,7 +25,7 @@ class JobUploader {
  private:
   struct CachedFile {
     std::string sha256;
-    UploadedBlock upload;
+    proto::BlockRef block;
   };
 
   Status add_stage(const Job& job, const Stage& stage, uint32_t program_index, UploadedJob& uploaded);

@@ -21,7 +21,7 @@ struct CoordinatorConfiguration {
   std::vector<Endpoint> etcd_endpoints;
   TlsCredentials etcd_credentials;
   uint32_t replication_factor = 3;             ///< Checkpoints and output.
-  uint32_t stream_replication_factor = 2;      ///< Streams and gang input.
+  uint32_t stream_replication_factor = 3;      ///< Streams. Gang input gets at most 2 of these replicas.
   std::optional<Endpoint> dashboard_endpoint;  ///< Absent if the dashboard is disabled.
   std::chrono::seconds dashboard_token_lifetime = std::chrono::hours(12);
   HealthTimeouts timeouts;

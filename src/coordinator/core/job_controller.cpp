@@ -60,8 +60,11 @@ ReplicationPolicy JobController::choose_output_policy(uint32_t stage_index,
   if (stage.is_output() || stage.kind() == proto::STAGE_KIND_GANG) {
     return {context_.options.replication_factor, get_required_labels()};
   }
+  // The gang's first commit waits for these copies, and a new job can recompute them.
+  constexpr uint32_t kMaximumGangInputFactor = 2;
   if (gang_inputs.contains(stage_index))
-    return {context_.options.stream_replication_factor, get_required_labels()};
+    return {std::min(context_.options.stream_replication_factor, kMaximumGangInputFactor),
+            get_required_labels()};
   return {};
 }
 
