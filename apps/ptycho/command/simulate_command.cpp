@@ -86,6 +86,8 @@ Status run_simulate_command(const GlobalOptions& global, const SimulateOptions& 
   if (!options.probe_output.empty())
     LOCKSTEP_RETURN_IF_ERROR(write_probe_file(options.probe_output, simulator->get_initial_probe()));
   DetectorSeries series = make_simulated_series(*simulator);
+  // Unlike a detector's start message, a CXI file usually states no beam centre.
+  if (options.address.empty()) series.metadata.beam_center.reset();
   // A scan file also has the frames that the stream omits.
   if (options.send.frames_per_second > 0 && options.scan_output.empty())
     pregenerate_frames(*simulator, series);

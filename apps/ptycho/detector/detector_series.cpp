@@ -13,12 +13,14 @@ ScanMetadata make_simulated_metadata(const ScanSimulator& simulator) {
   constexpr double kPhotonEnergyEv = 10'000;
   constexpr double kDetectorDistance = 2;
   constexpr double kPixelSize = 75e-6;
+  const auto [height, width] = simulator.get_options().detector_shape;
   return {.frame_count = simulator.get_options().frame_count,
           .detector_shape = simulator.get_options().detector_shape,
           .wavelength = kPhotonEnergyTimesWavelength / kPhotonEnergyEv,
           .detector_distance = kDetectorDistance,
           .pixel_height = kPixelSize,
           .pixel_width = kPixelSize,
+          .beam_center = Position{std::floor(height / 2.0), std::floor(width / 2.0)},
           .saturation_value = kSimulatedSaturationValue,
           .masked_pixels = simulator.get_masked_pixels()};
 }
