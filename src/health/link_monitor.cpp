@@ -98,7 +98,7 @@ void LinkMonitor::record_overload() {
   overload_time_ = clock_.get_active_time();
 }
 
-void LinkMonitor::add_witness(const proto::WorkerAddress& address) {
+void LinkMonitor::add_peer(const proto::WorkerAddress& address) {
   const std::scoped_lock lock(mutex_);
   add_link(address);
 }

@@ -54,8 +54,8 @@ class LinkMonitor {
   void record_delivery_rate(WorkerId peer_id, double bytes_per_second);
   /// Healthy workers are late. For a while, only the link timeout applies.
   void record_overload();
-  /// Offers a worker as a witness, in addition to the watched peers.
-  void add_witness(const proto::WorkerAddress& address);
+  /// Makes a worker known without watching it, so that it can be a witness.
+  void add_peer(const proto::WorkerAddress& address);
   /// Sends up to `probe_count` probes, one per round trip, and lists the link in each report for `duration`.
   void test_link(const proto::WorkerAddress& address, uint32_t probe_count, Duration duration);
 

@@ -177,6 +177,13 @@ void limit_unsent_bytes(const FileDescriptor& socket, size_t size_bytes) {
   set_socket_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(size_bytes));
 }
 
+void limit_retransmission_delay(const FileDescriptor& socket, Duration delay) {
+  constexpr int kTcpRtoMaxMs = 44;  // TCP_RTO_MAX_MS, which older headers lack.
+  set_socket_option(socket, IPPROTO_TCP, kTcpRtoMaxMs,
+                    static_cast<int>(delay / std::chrono::milliseconds(1)));
+  set_socket_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS);
+}
+
 PendingOperation connect_tcp(EventLoop& loop, const Endpoint& endpoint, Duration timeout,
                              SocketCallback on_connected) {
   return std::make_unique<ConnectOperation>(loop, endpoint, timeout, std::move(on_connected));

@@ -24,6 +24,11 @@ class TcpListener {
 /// Bounds the unsent bytes in the kernel's buffer, so that a later urgent frame does not wait behind them.
 void limit_unsent_bytes(const FileDescriptor& socket, size_t size_bytes);
 
+/// Bounds TCP's exponential backoff, which can silence a congested connection for longer than any timeout.
+/// The connection then fails after about 15 times `delay` without an acknowledgement. `delay` is at least 1
+/// s. Before Linux 6.15, this helps only connections with fewer than four segments in flight.
+void limit_retransmission_delay(const FileDescriptor& socket, Duration delay = std::chrono::seconds(1));
+
 /// Fails with kUnavailable, also after `timeout`.
 [[nodiscard]] PendingOperation connect_tcp(EventLoop& loop, const Endpoint& endpoint, Duration timeout,
                                            SocketCallback on_connected);

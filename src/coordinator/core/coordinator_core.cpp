@@ -27,6 +27,19 @@ class LeaderCore final : public CoordinatorCore {
     workers_.handle_message(connection_id, message);
   }
 
+  std::optional<proto::Datagram> handle_datagram(const proto::Datagram& datagram, TimePoint now) override {
+    context_.clock.set_time(now);
+    if (!datagram.has_leader_probe() ||
+        context_.membership.record_datagram({datagram.source_worker_id()},
+                                            datagram.leader_probe().incarnation())) {
+      return std::nullopt;
+    }
+    proto::Datagram answer;
+    answer.mutable_registration_request()->set_epoch(context_.options.epoch);
+    *answer.mutable_registration_request()->mutable_probe() = datagram.leader_probe();
+    return answer;
+  }
+
   void handle_client_request(ConnectionId connection_id, const PeerIdentity& identity,
                              const proto::ClientRequest& request, TimePoint now) override {
     context_.clock.set_time(now);

@@ -24,6 +24,8 @@ class CoordinatorCore {
 
   virtual void handle_worker_message(ConnectionId connection_id, const proto::WorkerMessage& message,
                                      TimePoint now) = 0;
+  /// Returns the datagram to send to the source address, if any.
+  virtual std::optional<proto::Datagram> handle_datagram(const proto::Datagram& datagram, TimePoint now) = 0;
   virtual void handle_client_request(ConnectionId connection_id, const PeerIdentity& identity,
                                      const proto::ClientRequest& request, TimePoint now) = 0;
   /// Ignores a connection that is unknown or already closed.

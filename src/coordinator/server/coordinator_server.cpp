@@ -13,6 +13,7 @@
 #include "coordinator/server/core_driver.h"
 #include "coordinator/server/election_driver.h"
 #include "dashboard/dashboard_server.h"
+#include "health/driver/probe_socket.h"
 #include "metadata/etcd_store.h"
 #include "net/tcp.h"
 #include "utilities/unix_time.h"
@@ -70,9 +71,19 @@ class CoordinatorServer {
 
   /// Returns when the loop is stopped.
   Status serve() {
+    const auto accept_connection = [this](FileDescriptor socket) {
+      limit_retransmission_delay(socket);
+      driver_.accept_connection(std::move(socket));
+    };
     LOCKSTEP_ASSIGN_OR_RETURN(const auto listener,
-                              TcpListener::listen(loop_, configuration_.listen_endpoint,
-                                                  std::bind_front(&CoreDriver::accept_connection, &driver_)));
+                              TcpListener::listen(loop_, configuration_.listen_endpoint, accept_connection));
+    const auto handle_datagram = [this](const proto::Datagram& datagram, TimePoint now) {
+      return driver_.get_core() == nullptr ? std::nullopt
+                                           : driver_.get_core()->handle_datagram(datagram, now);
+    };
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        const auto probe_socket,
+        open_probe_socket(loop_, configuration_.listen_endpoint, configuration_.data_key, handle_datagram));
     if (const auto& endpoint = configuration_.dashboard_endpoint) {
       LOCKSTEP_ASSIGN_OR_RETURN(dashboard_, dashboard::DashboardServer::start(loop_, *endpoint));
     }

@@ -1,2 +1,2 @@
 # The worker as state machines.
-lockstep_add_library(lockstep_worker_core lockstep_common lockstep_proto)
+lockstep_add_library(lockstep_worker_core lockstep_health)

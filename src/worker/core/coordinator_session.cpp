@@ -5,25 +5,22 @@ namespace {
 
 constexpr Duration kMinimumReconnectDelay = std::chrono::milliseconds(20);
 constexpr Duration kMaximumReconnectDelay = std::chrono::milliseconds(500);
-/// The registration timeout doubles up to this bound, so that an overloaded leader can work off its queue.
-constexpr Duration kMaximumRegistrationTimeout = std::chrono::seconds(6);
-/// A connection to a paused or unreachable leader fails only by timeout. Skipping it for this long lets the
-/// worker reach its successor as soon as that is elected.
-constexpr Duration kSilentLeaderSkipDuration = std::chrono::seconds(3);
+constexpr Duration kCongestionDuration = std::chrono::seconds(20);
 /// Ticks are not exact, and a heartbeat that is almost due must not wait for the next one.
 constexpr Duration kHeartbeatTolerance = std::chrono::milliseconds(100);
 constexpr int64_t kJitterStepCount = 256;
 
 }  // namespace
 
-CoordinatorSession::CoordinatorSession(WorkerHost& host, size_t coordinator_count, uint64_t incarnation,
-                                       TimePoint now)
+CoordinatorSession::CoordinatorSession(WorkerHost& host, WorkerId worker_id, size_t coordinator_count,
+                                       uint64_t incarnation, TimePoint now)
     : host_(host),
+      worker_id_(worker_id),
       coordinator_count_(coordinator_count),
       incarnation_(incarnation),
-      clock_(now, kCoordinatorHeartbeatInterval + kHeartbeatTolerance),
+      clock_(now, kHeartbeatInterval + kHeartbeatTolerance),
       reconnect_delay_(kMinimumReconnectDelay),
-      registration_timeout_(kCoordinatorSilenceTimeout) {}
+      registration_timeout_(timeouts_.link_timeout / 2) {}
 
 void CoordinatorSession::start_connecting() { connect_after({}); }
 
@@ -43,47 +40,69 @@ bool CoordinatorSession::admit_message(const proto::CoordinatorMessage& message)
   }
   if (message.incarnation() != incarnation_) return false;
   highest_epoch_ = message.epoch();
-  deadline_ = clock_.get_active_time() + kCoordinatorSilenceTimeout;
+  silence_start_time_ = clock_.get_active_time();
   return true;
 }
 
-bool CoordinatorSession::complete_registration() {
+bool CoordinatorSession::complete_registration(const HealthTimeouts& timeouts) {
   if (state_ != State::kRegistering) return false;
   state_ = State::kRegistered;
   reconnect_delay_ = kMinimumReconnectDelay;
-  registration_timeout_ = kCoordinatorSilenceTimeout;
+  timeouts_ = timeouts;
+  registration_timeout_ = timeouts_.link_timeout / 2;
   host_.handle_registration_changed(true);
   return true;
 }
 
 void CoordinatorSession::connect_to_next_coordinator() {
   coordinator_index_ = (coordinator_index_ + 1) % coordinator_count_;
-  if (coordinator_index_ == silent_leader_index_ && clock_.get_active_time() < silent_leader_retry_time_) {
-    coordinator_index_ = (coordinator_index_ + 1) % coordinator_count_;
-  }
   // The random incarnation spreads the workers' connections over the second half of the delay.
   const auto jitter_step = static_cast<int64_t>(incarnation_ % kJitterStepCount);
   connect_after(reconnect_delay_ / 2 + reconnect_delay_ / 2 * jitter_step / kJitterStepCount);
   reconnect_delay_ = std::min(2 * reconnect_delay_, kMaximumReconnectDelay);
 }
 
-void CoordinatorSession::handle_tick(TimePoint now) {
+void CoordinatorSession::handle_registration_request(const proto::Datagram::RegistrationRequest& request) {
+  const proto::Datagram::LeaderProbe& probe = request.probe();
+  const bool is_stale = request.epoch() < highest_epoch_ || probe.incarnation() != incarnation_ ||
+                        probe.connection_number() != connection_number_;
+  if (is_stale || (probe.coordinator_index() == coordinator_index_ && !is_registered())) return;
+  coordinator_index_ = probe.coordinator_index() % coordinator_count_;
+  connect_after({});
+}
+
+bool CoordinatorSession::handle_tick(TimePoint now) {
   clock_.advance_to(now);
   const Duration active_time = clock_.get_active_time();
-  if (active_time >= deadline_) {
-    if (is_registered()) {
-      silent_leader_index_ = coordinator_index_;
-      silent_leader_retry_time_ = active_time + kSilentLeaderSkipDuration;
-    } else {
-      registration_timeout_ = std::min(2 * registration_timeout_, kMaximumRegistrationTimeout);
-    }
+  if (active_time - silence_start_time_ >=
+      (is_registered() ? timeouts_.get_connection_timeout() : registration_timeout_)) {
+    // An overloaded leader needs time to work off its queue.
+    registration_timeout_ = std::min(2 * registration_timeout_, timeouts_.link_timeout);
     connect_to_next_coordinator();
-  } else if (is_registered() && active_time + kHeartbeatTolerance >= next_heartbeat_time_) {
-    next_heartbeat_time_ = active_time + kCoordinatorHeartbeatInterval;
-    proto::WorkerEvent event;
-    event.mutable_heartbeat();
-    send_event(std::move(event));
   }
+  const bool is_heartbeat_due = is_registered() && active_time + kHeartbeatTolerance >= next_heartbeat_time_;
+  if (is_heartbeat_due) next_heartbeat_time_ = active_time + kHeartbeatInterval;
+  if (is_coordinator_silent()) {
+    congestion_end_time_ = active_time + kCongestionDuration;
+    for (size_t index = 0; index < coordinator_count_; ++index) send_probe(index);
+  } else if (is_heartbeat_due && active_time < congestion_end_time_) {
+    send_probe(coordinator_index_);
+  }
+  return is_heartbeat_due;
+}
+
+bool CoordinatorSession::is_coordinator_silent() const {
+  // The leader answers every second heartbeat.
+  return clock_.get_active_time() - silence_start_time_ > 2 * kHeartbeatInterval + kHeartbeatTolerance;
+}
+
+void CoordinatorSession::send_probe(size_t coordinator_index) {
+  proto::Datagram datagram;
+  datagram.set_source_worker_id(worker_id_.value);
+  datagram.mutable_leader_probe()->set_incarnation(incarnation_);
+  datagram.mutable_leader_probe()->set_connection_number(connection_number_);
+  datagram.mutable_leader_probe()->set_coordinator_index(coordinator_index);
+  host_.send_datagram_to_coordinator(coordinator_index, datagram);
 }
 
 void CoordinatorSession::send_event(proto::WorkerEvent event) {
@@ -96,7 +115,9 @@ void CoordinatorSession::send_event(proto::WorkerEvent event) {
 void CoordinatorSession::connect_after(Duration delay) {
   if (std::exchange(state_, State::kConnecting) == State::kRegistered)
     host_.handle_registration_changed(false);
-  deadline_ = clock_.get_active_time() + delay + registration_timeout_;
+  ++connection_number_;
+  silence_start_time_ = clock_.get_active_time() + delay;
+  congestion_end_time_ = {};
   host_.connect_to_coordinator(coordinator_index_, delay);
 }
 

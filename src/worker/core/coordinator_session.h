@@ -1,30 +1,31 @@
 #pragma once
 
-#include <optional>
-
 #include "common/active_clock.h"
+#include "health/timeouts.h"
 #include "worker/core/worker_host.h"
 
 namespace lockstep {
 
-inline constexpr Duration kCoordinatorHeartbeatInterval = std::chrono::milliseconds(500);
-/// A worker leaves a coordinator that is silent for this long.
-inline constexpr Duration kCoordinatorSilenceTimeout = std::chrono::seconds(3);
-
-/// Finds the leading coordinator, exchanges heartbeats with it and rejects stale messages. It performs no
-/// I/O.
+/// Finds the leading coordinator and rejects stale messages. While its coordinator is silent, it sends
+/// datagrams to all coordinators: they show the leader that this worker runs, and reveal a new leader.
+/// It performs no I/O.
 class CoordinatorSession {
  public:
-  CoordinatorSession(WorkerHost& host, size_t coordinator_count, uint64_t incarnation, TimePoint now);
+  CoordinatorSession(WorkerHost& host, WorkerId worker_id, size_t coordinator_count, uint64_t incarnation,
+                     TimePoint now);
 
   void start_connecting();
   void send_registration(proto::RegisterWorker registration);
   /// Returns whether the commands of `message` may be executed. Leaves a coordinator with an old epoch.
   bool admit_message(const proto::CoordinatorMessage& message);
   /// Handles WorkerAccepted. Returns false for a duplicate.
-  bool complete_registration();
+  bool complete_registration(const HealthTimeouts& timeouts);
   void connect_to_next_coordinator();
-  void handle_tick(TimePoint now);
+  void handle_registration_request(const proto::Datagram::RegistrationRequest& request);
+  /// Returns whether a heartbeat is due.
+  bool handle_tick(TimePoint now);
+  /// Whether the answer to a heartbeat or registration is overdue.
+  bool is_coordinator_silent() const;
 
   /// Requires is_registered().
   void send_event(proto::WorkerEvent event);
@@ -36,20 +37,23 @@ class CoordinatorSession {
   enum class State { kConnecting, kRegistering, kRegistered };
 
   void connect_after(Duration delay);
+  void send_probe(size_t coordinator_index);
 
   WorkerHost& host_;
+  WorkerId worker_id_;
   size_t coordinator_count_;
   uint64_t incarnation_;
   ActiveClock clock_;
+  HealthTimeouts timeouts_;
   State state_ = State::kConnecting;
   size_t coordinator_index_ = 0;
   uint64_t highest_epoch_ = 0;
   Duration reconnect_delay_;
   Duration registration_timeout_;
-  Duration deadline_{};
+  uint64_t connection_number_ = 0;
+  Duration silence_start_time_{};
   Duration next_heartbeat_time_{};
-  size_t silent_leader_index_ = 0;
-  Duration silent_leader_retry_time_{};
+  Duration congestion_end_time_{};  ///< Until then, a datagram accompanies each heartbeat.
 };
 
 }  // namespace lockstep

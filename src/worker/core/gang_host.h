@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+
+#include "lockstep/types.h"
 #include "proto/gang.pb.h"
 
 namespace lockstep {
@@ -10,11 +13,12 @@ class GangHost {
  public:
   virtual ~GangHost() = default;
 
-  /// Queues `message` on the ordered connection to a node. The first message to a lower index connects;
-  /// messages to a higher index wait for its connection. An error leads to handle_peer_disconnected.
+  /// Queues `message` on the ordered connection to a tree neighbour. The first message to the parent
+  /// connects; messages to a child wait for its connection. An error leads to handle_peer_disconnected.
   virtual void send_to_peer(uint32_t node_index, const proto::PeerMessage& message) = 0;
-  /// Sends a packet that the node's kernel answers. Leads to handle_probe_answered unless either is lost.
-  virtual void probe_path(uint32_t node_index) = 0;
+  /// Called in every tick. Returns a node to which a connection of the tree or of a rank has delivered
+  /// nothing for `timeout`, although it has bytes to send and an open window.
+  virtual std::optional<uint32_t> find_stalled_connection(Duration active_time, Duration timeout) = 0;
 
   /// Creates the local ranks, which do not yet enter user code. Leads to handle_ranks_launched.
   virtual void launch_ranks() = 0;

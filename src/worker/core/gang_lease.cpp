@@ -1,31 +1,24 @@
 #include "worker/core/gang_lease.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace lockstep {
-namespace {
-
-/// A longer interval between two ticks is a pause of this process.
-constexpr Duration kPauseThreshold = std::chrono::seconds(1);
-
-}  // namespace
 
 GangLease::GangLease(const GangTopology& topology, TimePoint now) : launch_time_(now) {
-  for (const uint32_t child : topology.children()) neighbours_[child] = {};
-  if (!topology.is_root()) neighbours_[topology.parent()] = {};
+  for (const uint32_t node_index : topology.neighbours()) neighbours_[node_index] = {};
 }
 
-void GangLease::advance_to(TimePoint now) {
-  const Duration previous_time = std::exchange(time_, now - launch_time_);
-  if (time_ - previous_time > kPauseThreshold) resume_time_ = time_;
+void GangLease::advance_to(TimePoint now, Duration pause) {
+  time_ = now - launch_time_;
+  if (pause > kHeartbeatInterval) resume_time_ = time_;
 }
 
-bool GangLease::has_expired() const {
-  return std::ranges::any_of(neighbours_, [this](const auto& entry) {
-    const Duration confirmed_time = entry.second.confirmed_time.value_or(resume_time_);
-    return time_ - std::max(confirmed_time, resume_time_) >= kGangLeaseDuration;
-  });
+std::optional<uint32_t> GangLease::find_expired_neighbour() const {
+  for (const auto& [node_index, neighbour] : neighbours_) {
+    const Duration confirmed_time = neighbour.confirmed_time.value_or(resume_time_);
+    if (time_ - std::max(confirmed_time, resume_time_) >= kGangLeaseDuration) return node_index;
+  }
+  return std::nullopt;
 }
 
 void GangLease::record_ping(uint32_t node_index, const proto::Ping& ping) {

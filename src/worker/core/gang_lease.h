@@ -17,8 +17,10 @@ class GangLease {
  public:
   GangLease(const GangTopology& topology, TimePoint now);
 
-  void advance_to(TimePoint now);
-  bool has_expired() const;
+  /// `pause` is the result of ActiveClock::advance_to.
+  void advance_to(TimePoint now, Duration pause);
+  /// Returns a tree neighbour on whose side some node has not been confirmed for kGangLeaseDuration.
+  std::optional<uint32_t> find_expired_neighbour() const;
 
   /// Ignores a node that is not a tree neighbour.
   void record_ping(uint32_t node_index, const proto::Ping& ping);

@@ -3,20 +3,36 @@
 #include "worker/core/failure.h"
 
 namespace lockstep {
+namespace {
+
+/// From LaunchGang to the start fence, including the transfer of the program.
+constexpr Duration kNodeLaunchTimeout = std::chrono::seconds(120);
+constexpr Duration kCommitRepeatInterval = std::chrono::seconds(2);
+constexpr Duration kDefaultCollectiveTimeout = std::chrono::minutes(30);
+/// Mismatched votes block the commit at once, but carry only hashes. Within this delay the root's stall
+/// diagnosis usually reports the differing arguments instead.
+constexpr Duration kVoteMismatchDelay = 6 * kProbeInterval;
+
+bool is_waiting_for_data(const proto::StalledRanks& group) {
+  const proto::CollectiveStatus& status = group.state().collectives();
+  return status.entered_count() > status.completed_count() || status.has_awaited_rank();
+}
+
+}  // namespace
 
 GangMachine::GangMachine(proto::LaunchGang launch, std::shared_ptr<const proto::DefineStage> definition,
-                         Callbacks callbacks, TimePoint now)
+                         Callbacks callbacks, LinkMonitor& monitor, TimePoint now)
     : launch_(std::move(launch)),
       definition_(std::move(definition)),
       callbacks_(std::move(callbacks)),
+      monitor_(monitor),
       topology_(launch_),
-      clock_(now, 2 * kGangTickInterval),
+      clock_(now, 2 * kProbeInterval),
       exchange_(topology_),
       votes_(topology_),
-      path_monitor_(launch_),
-      peer_monitor_(topology_, path_monitor_),
+      peers_(launch_, topology_, monitor),
       lease_(topology_, now),
-      rank_activities_(topology_.local_rank_count()),
+      progress_(topology_, exchange_, votes_),
       child_stall_reports_(topology_.children().size()) {
   launch_report_.set_attempt_id(launch_.attempt_id());
   wire_up_report_.set_attempt_id(launch_.attempt_id());
@@ -29,9 +45,83 @@ void GangMachine::start_launch() {
     message.mutable_data()->Swap(launch_.mutable_data());
     distribute_data(message);
   } else {
-    send_tree_ping(topology_.parent(), {});
+    send_ping(topology_.parent(), {});
   }
   host_->launch_ranks();
+}
+
+void GangMachine::handle_tick(TimePoint now) {
+  if (!is_active()) return;
+  lease_.advance_to(now, clock_.advance_to(now));
+  StallReport report;
+  if (state_ == State::kRunning) report = progress_.collect_stalls(*host_, clock_.get_active_time());
+  const bool is_node_blocked = std::ranges::any_of(report, is_waiting_for_data);
+  for (const StallReport& child_report : child_stall_reports_) {
+    for (const proto::StalledRanks& group : child_report) add_stalled_ranks(report, group);
+  }
+  if (auto failure = detect_silence(is_node_blocked)) return handle_failure(std::move(*failure));
+  if (auto failure = detect_stall(report)) return handle_failure(std::move(*failure));
+  for (const uint32_t child : topology_.children()) send_ping(child, {});
+  if (!topology_.is_root()) {
+    send_ping(topology_.parent(), std::move(report));
+  } else if (votes_.is_awaiting_acknowledgement() &&
+             clock_.get_active_time() - commit_request_time_ >= kCommitRepeatInterval) {
+    send_vote();
+  }
+}
+
+std::optional<proto::Failure> GangMachine::detect_silence(bool is_node_blocked) {
+  if (auto failure = peers_.watch_peers(clock_.get_active_time(), is_node_blocked)) return failure;
+  if (const auto node_index =
+          host_->find_stalled_connection(clock_.get_active_time(), get_connection_timeout())) {
+    return peers_.make_failure(
+        *node_index, proto::AbortCause::KIND_CONNECTION_STALLED,
+        fmt::format("a connection has delivered nothing for {} s", to_seconds(get_connection_timeout())));
+  }
+  if (const auto node_index = lease_.find_expired_neighbour()) {
+    return peers_.make_failure(
+        *node_index, proto::AbortCause::KIND_LEASE_EXPIRED,
+        fmt::format("it or a worker behind it in the gang's tree has sent no heartbeat for {} s",
+                    to_seconds(kGangLeaseDuration)));
+  }
+  return std::nullopt;
+}
+
+std::optional<proto::Failure> GangMachine::detect_stall(const StallReport& report) const {
+  const Duration active_time = clock_.get_active_time();
+  // A node whose own ranks exist waits longer, so that the failure names the node that is late.
+  const bool has_launched = launched_subtrees_.contains(topology_.node_index());
+  if (state_ == State::kLaunching &&
+      active_time >= kNodeLaunchTimeout + (has_launched ? get_connection_timeout() : Duration{})) {
+    const uint32_t worker_id = launch_.nodes(topology_.node_index()).address().worker_id();
+    proto::Failure failure = make_infrastructure_failure(
+        make_error(ErrorCode::kDeadlineExceeded, "worker {} did not pass the start fence within {} s",
+                   worker_id, to_seconds(kNodeLaunchTimeout)));
+    failure.set_suspect_worker_id(worker_id);
+    failure.mutable_cause()->set_kind(proto::AbortCause::KIND_LAUNCH_TIMEOUT);
+    failure.mutable_cause()->set_peer_worker_id(worker_id);
+    return failure;
+  }
+  if (vote_mismatch_time_ && active_time - *vote_mismatch_time_ >= kVoteMismatchDelay)
+    return votes_.get_mismatch();
+  if (!topology_.is_root()) return std::nullopt;
+  const double timeout_seconds = definition_->stage().collective_timeout_seconds();
+  return diagnose_stall(report,
+                        timeout_seconds > 0 ? from_seconds(timeout_seconds) : kDefaultCollectiveTimeout);
+}
+
+void GangMachine::send_ping(uint32_t node_index, StallReport report) {
+  proto::PeerMessage message;
+  proto::Ping& ping = *message.mutable_ping();
+  ping.mutable_stalled_ranks()->Swap(&report);
+  lease_.annotate_ping(node_index, peers_.get_link_silence(), ping);
+  send_to_peer(node_index, message);
+}
+
+void GangMachine::handle_peer_disconnected(uint32_t node_index, const Status& reason) {
+  const auto kind = reason.code() == ErrorCode::kAborted ? proto::AbortCause::KIND_ATTEMPT_ENDED
+                                                         : proto::AbortCause::KIND_CONNECTION_FAILED;
+  handle_failure(peers_.make_failure(node_index, kind, reason.message()));
 }
 
 void GangMachine::handle_ranks_launched(const std::vector<uint32_t>& pids,
@@ -63,15 +153,10 @@ void GangMachine::handle_fence(uint32_t local_rank, const KeyValues& entries) {
 
 void GangMachine::handle_peer_message(uint32_t node_index, proto::PeerMessage message) {
   if (!is_active() || message.attempt_id() != launch_.attempt_id()) return;
-  peer_monitor_.record_message(node_index, message, clock_.get_active_time());
+  peers_.record_message(node_index);
   if (message.has_abort()) return handle_failure(message.abort());
   if (message.has_commit_acknowledged()) return handle_acknowledgement(message.commit_acknowledged());
   if (message.has_ping()) lease_.record_ping(node_index, message.ping());
-  if (message.has_ping() && !peer_monitor_.is_tree_neighbour(node_index)) {
-    proto::PeerMessage reply;
-    reply.mutable_pong();
-    send_to_peer(node_index, reply);
-  }
   if (const auto child_index = topology_.find_child(node_index)) {
     handle_child_message(*child_index, message);
   } else if (!topology_.is_root() && node_index == topology_.parent()) {
@@ -134,7 +219,7 @@ void GangMachine::pass_start_fence() {
   message.mutable_start_ranks()->set_master_port(master_port_);
   send_to_children(message);
   if (topology_.is_root()) report_wire_up();
-  if (!definition_->program().uses_runtime()) peer_monitor_.add_all_links();
+  if (!definition_->program().uses_runtime()) peers_.add_all_links(clock_.get_active_time());
   host_->start_ranks(std::move(*data_));
 }
 
@@ -162,6 +247,115 @@ void GangMachine::complete_fence(proto::PeerMessage& message) {
   send_to_children(message);
   exchange_.publish_entries(std::move(*message.mutable_fence_completed()));
   host_->complete_fence();
+}
+
+void GangMachine::handle_checkpoint(uint32_t local_rank, const proto::Checkpoint& checkpoint) {
+  if (state_ != State::kRunning || progress_.has_finished(local_rank)) return;
+  if (progress_.has_pending_checkpoint(local_rank)) {
+    const Status status = make_error(
+        ErrorCode::kFailedPrecondition,
+        "the checkpoint of round {} began before the previous one was acknowledged", checkpoint.round());
+    return handle_failure(make_user_failure(status, topology_.first_local_rank() + local_rank));
+  }
+  progress_.record_checkpoint(local_rank);
+  proto::Vote vote;
+  vote.set_round(checkpoint.round());
+  vote.set_collective_hash(checkpoint.collective_hash());
+  vote.set_expected_key_count(checkpoint.expected_key_count());
+  add_rank_vote(local_rank, std::move(vote));
+}
+
+void GangMachine::handle_rank_finished(uint32_t local_rank, std::optional<uint64_t> collective_hash) {
+  if (state_ != State::kRunning || progress_.has_finished(local_rank)) return;
+  progress_.record_finish(local_rank);
+  proto::Vote vote;
+  vote.set_is_output(true);
+  if (collective_hash) vote.set_collective_hash(*collective_hash);
+  add_rank_vote(local_rank, std::move(vote));
+}
+
+void GangMachine::add_rank_vote(uint32_t local_rank, proto::Vote vote) {
+  vote.set_first_rank(topology_.first_local_rank() + local_rank);
+  votes_.add_rank_vote(local_rank, std::move(vote));
+  advance_commit();
+}
+
+void GangMachine::handle_blocks_stored(std::vector<proto::Part> parts) {
+  if (state_ != State::kRunning) return;
+  votes_.add_stored_parts(std::move(parts));
+  advance_commit();
+}
+
+void GangMachine::advance_commit() {
+  switch (votes_.take_next_action()) {
+    case VoteCollector::Action::kNone:
+      break;
+    case VoteCollector::Action::kStoreBlocks:
+      host_->store_blocks(votes_.get_vote().is_output());
+      break;
+    case VoteCollector::Action::kSendVote:
+      send_vote();
+      break;
+    case VoteCollector::Action::kReportMismatch:
+      vote_mismatch_time_ = clock_.get_active_time();
+      break;
+  }
+}
+
+void GangMachine::send_vote() {
+  const proto::Vote& vote = votes_.get_vote();
+  if (!topology_.is_root()) {
+    proto::PeerMessage message;
+    *message.mutable_vote() = vote;
+    return send_to_peer(topology_.parent(), message);
+  }
+  proto::WorkerEvent event;
+  proto::CommitGang& request = *event.mutable_commit_gang();
+  request.set_attempt_id(launch_.attempt_id());
+  request.set_sequence_number(vote.sequence_number());
+  request.set_is_output(vote.is_output());
+  request.set_round(vote.round());
+  request.set_expected_key_count(vote.expected_key_count());
+  *request.mutable_manifest()->mutable_parts() = vote.parts();
+  if (vote.is_output()) {
+    const uint32_t partition_count = definition_->stage().output_partition_count();
+    request.mutable_manifest()->set_partition_count(partition_count > 0 ? partition_count
+                                                                        : topology_.rank_count());
+  }
+  commit_request_time_ = clock_.get_active_time();
+  callbacks_.send_to_coordinator(std::move(event));
+}
+
+void GangMachine::handle_commit_result(const proto::CommitResult& result) {
+  if (state_ != State::kRunning || result.sequence_number() != votes_.get_vote().sequence_number()) return;
+  const Status status = to_status(result.error());
+  // The outcome is unknown, and handle_tick repeats the request.
+  if (status.code() == ErrorCode::kUnavailable || status.code() == ErrorCode::kDeadlineExceeded) return;
+  if (!status.ok()) {
+    proto::Failure failure = make_infrastructure_failure(status);
+    failure.set_is_user_failure(status.code() == ErrorCode::kInvalidArgument);
+    return handle_failure(std::move(failure));
+  }
+  proto::CommitAcknowledged acknowledgement;
+  acknowledgement.set_sequence_number(result.sequence_number());
+  *acknowledgement.mutable_position() = result.position();
+  handle_acknowledgement(acknowledgement);
+}
+
+void GangMachine::handle_acknowledgement(const proto::CommitAcknowledged& acknowledgement) {
+  if (!votes_.is_awaiting_acknowledgement() ||
+      acknowledgement.sequence_number() != votes_.get_vote().sequence_number()) {
+    return;
+  }
+  const bool is_output = votes_.get_vote().is_output();
+  votes_.complete_commit();
+  callbacks_.record_commit(acknowledgement.position());
+  proto::PeerMessage message;
+  *message.mutable_commit_acknowledged() = acknowledgement;
+  if (is_output) return stop_attempt(message);
+  send_to_children(message);
+  host_->acknowledge_checkpoint();
+  advance_commit();
 }
 
 void GangMachine::handle_failure(proto::Failure failure) {
@@ -193,9 +387,8 @@ void GangMachine::report_failure() {
 
 void GangMachine::stop_attempt(proto::PeerMessage& last_message) {
   state_ = State::kStopping;
-  // Every peer learns the outcome before its connection closes, so it does not suspect this worker.
-  for (const uint32_t node_index : peer_monitor_.get_connected_peers())
-    send_to_peer(node_index, last_message);
+  // Every neighbour learns the outcome before its connection closes, so it does not suspect this worker.
+  for (const uint32_t node_index : topology_.neighbours()) send_to_peer(node_index, last_message);
   host_->stop_ranks(last_message.has_commit_acknowledged());
 }
 
@@ -216,7 +409,6 @@ void GangMachine::repeat_reports() {
 
 void GangMachine::send_to_peer(uint32_t node_index, proto::PeerMessage& message) {
   message.set_attempt_id(launch_.attempt_id());
-  peer_monitor_.annotate_message(message);
   host_->send_to_peer(node_index, message);
 }
 

@@ -6,16 +6,12 @@
 #include "common/identifiers.h"
 #include "worker/core/gang_host.h"
 #include "worker/core/gang_lease.h"
+#include "worker/core/gang_peers.h"
 #include "worker/core/key_value_exchange.h"
-#include "worker/core/peer_monitor.h"
-#include "worker/core/stall_diagnosis.h"
+#include "worker/core/rank_progress.h"
 #include "worker/core/vote_collector.h"
 
 namespace lockstep {
-
-inline constexpr Duration kGangTickInterval = std::chrono::milliseconds(250);
-/// From LaunchGang to the start fence, including the transfer of the program.
-inline constexpr Duration kNodeLaunchTimeout = std::chrono::seconds(120);
 
 /// One node of one gang attempt (docs/formats/gang-protocol.md). It performs no I/O. After a failure or the
 /// output commit it ignores every event except handle_ranks_stopped.
@@ -31,12 +27,12 @@ class GangMachine {
   };
 
   GangMachine(proto::LaunchGang launch, std::shared_ptr<const proto::DefineStage> definition,
-              Callbacks callbacks, TimePoint now);
+              Callbacks callbacks, LinkMonitor& monitor, TimePoint now);
   GangMachine(const GangMachine&) = delete;
 
   /// Creates the host, connects to the parent and launches the local ranks.
   void start_launch();
-  /// Call every kGangTickInterval.
+  /// Call every kProbeInterval, after the monitor's tick.
   void handle_tick(TimePoint now);
 
   // Events from the host.
@@ -56,21 +52,16 @@ class GangMachine {
   /// Rank 0 has completed its first barrier.
   void handle_first_barrier(const std::map<std::string, double>& phase_seconds);
   /// The worker has begun to connect a local rank to a rank of `node_index`.
-  void handle_link_requested(uint32_t node_index) {
-    path_monitor_.await_answer(node_index, clock_.get_active_time());
-  }
+  void handle_link_requested(uint32_t node_index) { peers_.add_link(node_index, clock_.get_active_time()); }
   /// A local rank has a connection to a rank of `node_index`.
   void handle_link_opened(uint32_t node_index) {
-    peer_monitor_.add_link(node_index);
-    handle_probe_answered(node_index);
+    handle_link_requested(node_index);
+    peers_.record_message(node_index);
   }
   std::optional<std::string_view> find_value(std::string_view key) { return exchange_.find_value(key); }
 
   // Events from other nodes.
   void handle_peer_message(uint32_t node_index, proto::PeerMessage message);
-  void handle_probe_answered(uint32_t node_index) {
-    peer_monitor_.record_path_answer(node_index, clock_.get_active_time());
-  }
   /// `reason` has the code kAborted if the peer refused the connection because the attempt has ended.
   void handle_peer_disconnected(uint32_t node_index, const Status& reason);
 
@@ -84,7 +75,8 @@ class GangMachine {
   void set_master_port(uint32_t port) { master_port_ = port; }
   uint32_t master_port() const { return master_port_; }
 
-  Duration get_connect_timeout() const { return peer_monitor_.get_first_contact_timeout(); }
+  Duration get_connection_timeout() const { return monitor_.get_timeouts().get_connection_timeout(); }
+  LinkMonitor& get_link_monitor() const { return monitor_; }
   State state() const { return state_; }
   bool is_active() const { return state_ == State::kLaunching || state_ == State::kRunning; }
   AttemptId attempt_id() const { return {launch_.attempt_id()}; }
@@ -95,14 +87,11 @@ class GangMachine {
   const proto::GangLaunched& get_launch_report() const { return launch_report_; }
 
  private:
-  struct RankActivity {
-    uint64_t event_count = 0;
-    Duration last_event_time{};
-    uint64_t checkpoint_count = 0;
-    bool has_finished = false;
-  };
+  std::optional<proto::Failure> detect_silence(bool is_node_blocked);
+  std::optional<proto::Failure> detect_stall(const StallReport& report) const;
+  void send_ping(uint32_t node_index, StallReport report);
 
-  // gang_machine.cpp: the start fence, key-value fences and the end of the attempt.
+  // The start fence and key-value fences.
   void handle_child_message(size_t child_index, proto::PeerMessage& message);
   void handle_parent_message(proto::PeerMessage& message);
   void distribute_data(proto::PeerMessage& message);
@@ -112,30 +101,23 @@ class GangMachine {
   void report_wire_up();
   void advance_fence();
   void complete_fence(proto::PeerMessage& message);
+
+  // Commits: votes travel up the tree, and acknowledgements down.
+  void add_rank_vote(uint32_t local_rank, proto::Vote vote);
+  void advance_commit();
+  void send_vote();
+  void handle_acknowledgement(const proto::CommitAcknowledged& acknowledgement);
+
   void abort_attempt(const proto::Failure& failure);
   void report_failure();
   void stop_attempt(proto::PeerMessage& last_message);
   void send_to_peer(uint32_t node_index, proto::PeerMessage& message);
   void send_to_children(proto::PeerMessage& message);
 
-  // gang_machine_commit.cpp
-  void add_rank_vote(uint32_t local_rank, proto::Vote vote);
-  void advance_commit();
-  void send_vote();
-  void handle_acknowledgement(const proto::CommitAcknowledged& acknowledgement);
-
-  // gang_machine_detection.cpp
-  std::optional<proto::Failure> detect_silence() const;
-  std::optional<proto::Failure> detect_failure(const StallReport& report) const;
-  proto::Failure make_peer_failure(uint32_t node_index, std::string_view reason) const;
-  StallReport collect_local_stalls();
-  proto::RankState get_rank_state(uint32_t local_rank) const;
-  void send_pings(StallReport report, bool is_node_blocked);
-  void send_tree_ping(uint32_t node_index, StallReport report);
-
   proto::LaunchGang launch_;
   std::shared_ptr<const proto::DefineStage> definition_;
   Callbacks callbacks_;
+  LinkMonitor& monitor_;
   GangTopology topology_;
   ActiveClock clock_;
   State state_ = State::kLaunching;
@@ -151,10 +133,9 @@ class GangMachine {
   Duration commit_request_time_{};
   std::optional<Duration> vote_mismatch_time_;
 
-  PathMonitor path_monitor_;
-  PeerMonitor peer_monitor_;
+  GangPeers peers_;
   GangLease lease_;
-  std::vector<RankActivity> rank_activities_;
+  RankProgress progress_;
   std::vector<StallReport> child_stall_reports_;
   std::optional<proto::Failure> failure_;  ///< Absent if the coordinator ordered the abort.
 

@@ -40,6 +40,8 @@ GangTopology::GangTopology(const proto::LaunchGang& launch) : node_index_(launch
     subtree = *std::ranges::upper_bound(children, node_index_, {}, &Subtree::end);
   }
   for (const Subtree& child : split_subtree(subtree)) children_.push_back(child.root);
+  neighbours_ = children_;
+  if (!is_root()) neighbours_.push_back(parent_);
 }
 
 uint32_t GangTopology::get_node_of_rank(uint32_t rank) const {

@@ -26,6 +26,8 @@ class GangTopology {
   /// Requires !is_root().
   uint32_t parent() const { return parent_; }
   const std::vector<uint32_t>& children() const { return children_; }
+  /// The children and the parent.
+  const std::vector<uint32_t>& neighbours() const { return neighbours_; }
 
   uint32_t get_rank_count(uint32_t node_index) const {
     return first_ranks_[node_index + 1] - first_ranks_[node_index];
@@ -39,6 +41,7 @@ class GangTopology {
   uint32_t node_index_;
   uint32_t parent_ = 0;
   std::vector<uint32_t> children_;
+  std::vector<uint32_t> neighbours_;
   std::vector<uint32_t> first_ranks_;  ///< Ends with the rank count.
 };
 

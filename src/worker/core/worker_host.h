@@ -16,6 +16,12 @@ class WorkerHost {
   /// Leads to handle_connected or handle_disconnected.
   virtual void connect_to_coordinator(size_t coordinator_index, Duration delay) = 0;
   virtual void send_to_coordinator(const proto::WorkerMessage& message) = 0;
+  virtual void send_datagram_to_coordinator(size_t coordinator_index, const proto::Datagram& datagram) = 0;
+
+  /// Gives the delivery rate to each peer to the LinkMonitor. Cancels the previous call's measurements.
+  virtual void measure_throughput(std::vector<proto::WorkerAddress> peers) = 0;
+  /// Calibrates the CPU and the disk. Leads to handle_machine_measured.
+  virtual void measure_machine() = 0;
 
   /// A leader has accepted this worker, or the connection to that leader has ended.
   virtual void handle_registration_changed(bool is_registered) = 0;

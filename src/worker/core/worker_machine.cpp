@@ -12,16 +12,30 @@ constexpr uint32_t kPositionPersistingNodeCount = 3;
 
 }  // namespace
 
-WorkerMachine::WorkerMachine(WorkerHost& host, WorkerMachineOptions options, TimePoint now)
+WorkerMachine::WorkerMachine(WorkerHost& host, LinkMonitor& monitor, WorkerMachineOptions options,
+                             TimePoint now)
     : host_(host),
+      monitor_(monitor),
       description_(std::move(options.description)),
-      session_(host, options.coordinator_count, options.incarnation, now) {}
+      session_(host, {description_.address().worker_id()}, options.coordinator_count, options.incarnation,
+               now),
+      health_(host, monitor, description_.address().host()) {}
 
 void WorkerMachine::handle_tick(TimePoint now) {
-  session_.handle_tick(now);
+  monitor_.handle_tick(now);
+  if (session_.handle_tick(now)) {
+    proto::WorkerEvent event;
+    *event.mutable_heartbeat() = health_.make_heartbeat(now);
+    session_.send_event(std::move(event));
+  }
   std::erase_if(gangs_,
                 [](const auto& entry) { return entry.second.state() == GangMachine::State::kReleased; });
   for (auto& [attempt_id, gang] : gangs_) gang.handle_tick(now);
+}
+
+Duration WorkerMachine::get_tick_interval() const {
+  const bool is_idle = gangs_.empty() && monitor_.is_idle() && !session_.is_coordinator_silent();
+  return is_idle ? kHeartbeatInterval : kProbeInterval;
 }
 
 void WorkerMachine::handle_connected() {
@@ -42,15 +56,28 @@ void WorkerMachine::handle_message(proto::CoordinatorMessage message, TimePoint 
   if (!session_.admit_message(message)) return;
   for (proto::Command& command : *message.mutable_commands()) {
     if (command.has_worker_accepted()) {
-      handle_accepted();
+      handle_accepted(command.worker_accepted());
     } else if (is_registered()) {
       execute_command(command, now);
     }
   }
 }
 
-void WorkerMachine::handle_accepted() {
-  if (!session_.complete_registration()) return;
+std::optional<proto::Datagram> WorkerMachine::handle_datagram(const proto::Datagram& datagram,
+                                                              TimePoint now) {
+  if (!datagram.has_registration_request()) return monitor_.handle_datagram(datagram, now);
+  session_.handle_registration_request(datagram.registration_request());
+  return std::nullopt;
+}
+
+void WorkerMachine::handle_accepted(const proto::WorkerAccepted& acceptance) {
+  HealthTimeouts timeouts;
+  if (acceptance.worker_timeout_seconds() > 0) {
+    timeouts = {.worker_timeout = from_seconds(acceptance.worker_timeout_seconds()),
+                .link_timeout = from_seconds(acceptance.link_timeout_seconds())};
+  }
+  if (!session_.complete_registration(timeouts)) return;
+  monitor_.set_timeouts(timeouts);
   for (proto::WorkerEvent& event : std::exchange(events_since_registration_, {}))
     send_event(std::move(event));
   for (auto& [attempt_id, gang] : gangs_) gang.repeat_reports();
@@ -66,6 +93,11 @@ void WorkerMachine::send_event(proto::WorkerEvent event) {
 
 void WorkerMachine::execute_command(proto::Command& command, TimePoint now) {
   switch (command.command_case()) {
+    case proto::Command::kHeartbeat:
+      if (command.heartbeat().has_correlated_silence()) monitor_.record_overload();
+      return;
+    case proto::Command::kTestWorker:
+      return health_.start_test(command.test_worker(), now);
     case proto::Command::kDefineStage:
       return define_stage(std::move(*command.mutable_define_stage()));
     case proto::Command::kReleaseJob:
@@ -129,7 +161,8 @@ void WorkerMachine::launch_gang(proto::LaunchGang launch, TimePoint now) {
           [this, node_index](const proto::WritePosition& position) {
             record_position(position, node_index < kPositionPersistingNodeCount);
           }};
-  gangs_.try_emplace(attempt_id, std::move(launch), std::move(*definition), std::move(callbacks), now)
+  gangs_
+      .try_emplace(attempt_id, std::move(launch), std::move(*definition), std::move(callbacks), monitor_, now)
       .first->second.start_launch();
 }
 
@@ -228,12 +261,6 @@ void WorkerMachine::handle_task_finished(AttemptId attempt_id, proto::TaskFinish
 GangMachine* WorkerMachine::find_gang(AttemptId attempt_id) {
   const auto gang = gangs_.find(attempt_id);
   return gang == gangs_.end() ? nullptr : &gang->second;
-}
-
-bool WorkerMachine::has_gang_peers() const {
-  return std::ranges::any_of(gangs_, [](const auto& entry) {
-    return entry.second.is_active() && entry.second.topology().node_count() > 1;
-  });
 }
 
 bool WorkerMachine::has_attempt_ended(AttemptId attempt_id) const {

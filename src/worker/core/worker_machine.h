@@ -5,6 +5,7 @@
 
 #include "worker/core/coordinator_session.h"
 #include "worker/core/gang_machine.h"
+#include "worker/core/health_reporter.h"
 
 namespace lockstep {
 
@@ -19,20 +20,24 @@ struct WorkerMachineOptions {
 /// It performs no I/O. Tasks and gangs continue while no coordinator is reachable.
 class WorkerMachine {
  public:
-  WorkerMachine(WorkerHost& host, WorkerMachineOptions options, TimePoint now);
+  WorkerMachine(WorkerHost& host, LinkMonitor& monitor, WorkerMachineOptions options, TimePoint now);
   WorkerMachine(const WorkerMachine&) = delete;
 
   void start_connecting() { session_.start_connecting(); }
-  /// Call every get_tick_interval(), or more often. It also ticks the gangs, and destroys released ones.
+  /// Call every get_tick_interval(), or more often. It also ticks the LinkMonitor and the gangs, and destroys
+  /// released gangs.
   void handle_tick(TimePoint now);
-  Duration get_tick_interval() const {
-    return gangs_.empty() ? kCoordinatorHeartbeatInterval : kGangTickInterval;
-  }
+  Duration get_tick_interval() const;
 
   void handle_connected();
   /// The connection has failed or could not be opened.
   void handle_disconnected() { session_.connect_to_next_coordinator(); }
   void handle_message(proto::CoordinatorMessage message, TimePoint now);
+  /// Returns the datagram to send to the source address, if any.
+  std::optional<proto::Datagram> handle_datagram(const proto::Datagram& datagram, TimePoint now);
+  void handle_machine_measured(const proto::MachineReport& report) {
+    health_.handle_machine_measured(report);
+  }
 
   /// Also called when an instance of a stateful service is restarted or gets a stop request.
   void handle_task_started(AttemptId attempt_id, uint32_t pid, bool is_stopping = false);
@@ -46,8 +51,6 @@ class WorkerMachine {
 
   /// Returns nullptr for an unknown attempt. The result is valid until the tick after its release.
   GangMachine* find_gang(AttemptId attempt_id);
-  /// Whether an active gang of this worker has other nodes.
-  bool has_gang_peers() const;
   /// Whether the attempt has ended here or was aborted before its launch.
   bool has_attempt_ended(AttemptId attempt_id) const;
 
@@ -58,7 +61,7 @@ class WorkerMachine {
   };
 
   void execute_command(proto::Command& command, TimePoint now);
-  void handle_accepted();
+  void handle_accepted(const proto::WorkerAccepted& acceptance);
   void define_stage(proto::DefineStage definition);
   void release_job(JobId job_id);
   void launch_gang(proto::LaunchGang launch, TimePoint now);
@@ -73,8 +76,10 @@ class WorkerMachine {
   bool remember_attempt(AttemptId attempt_id);
 
   WorkerHost& host_;
+  LinkMonitor& monitor_;
   proto::RegisterWorker description_;
   CoordinatorSession session_;
+  HealthReporter health_;
   std::vector<proto::WorkerEvent> events_since_registration_;  ///< Sent after WorkerAccepted.
   std::map<JobId, JobState> jobs_;
   std::map<AttemptId, proto::TaskFinished> running_tasks_;  ///< With `attempt` and `input_fingerprint`.

@@ -44,6 +44,7 @@ size_t CoordinatorLink::get_queued_size_bytes() const {
 
 void CoordinatorLink::handle_socket(Result<FileDescriptor> socket) {
   if (!socket.ok()) return callbacks_.on_disconnected(socket.status());
+  limit_retransmission_delay(*socket);
   connection_ =
       Connection::create_tls_client(loop_, std::move(*socket), tls_context_,
                                     {.on_frame = [this](const Frame& frame) { handle_frame(frame); },

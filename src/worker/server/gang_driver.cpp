@@ -37,7 +37,9 @@ class GangDriver final : public GangHost {
     network_->send_to_peer(node_index, message);
   }
 
-  void probe_path(uint32_t node_index) override { network_->probe_path(node_index); }
+  std::optional<uint32_t> find_stalled_connection(Duration active_time, Duration timeout) override {
+    return network_->find_stalled_connection(active_time, timeout);
+  }
 
   void launch_ranks() override {
     const GangTopology& topology = machine_.topology();
@@ -209,6 +211,7 @@ class GangDriver final : public GangHost {
 
   void handle_rank_exit(uint32_t local_rank, ProcessExit exit) {
     if (!machine_.is_active()) return deferred_.post([this] { release_if_exited(); });
+    network_->close_rank_links(local_rank);
     const Status status = exit.is_success() ? launcher_->check_successful_exit(local_rank) : Status();
     if (!status.ok()) return ranks_[local_rank].fail_rank(status);
     ranks_[local_rank].handle_exit(exit);

@@ -44,7 +44,7 @@ void GangNetwork::handle_accepted(const proto::GangHello& hello, FileDescriptor 
   const uint32_t node_index = hello.source_node_index();
   if (hello.target_node_index() != topology.node_index() || node_index >= topology.node_count()) return;
   if (!hello.has_rank_link()) {
-    if (node_index > topology.node_index() && !peers_[node_index].connection)
+    if (topology.find_child(node_index) && !peers_[node_index].connection)
       attach_peer(node_index, std::move(socket));
     return;
   }
@@ -52,6 +52,7 @@ void GangNetwork::handle_accepted(const proto::GangHello& hello, FileDescriptor 
   const uint32_t local_rank = link.target_rank() - topology.first_local_rank();
   if (local_rank >= topology.local_rank_count()) return;
   machine_.handle_link_opened(node_index);
+  watch_connection(socket, node_index, local_rank);
   deliver_rank_link(
       {local_rank, describe_link(link.source_rank(), link.channel(), false), std::move(socket)});
 }
@@ -77,8 +78,8 @@ void GangNetwork::send_frame(uint32_t node_index, std::string frame) {
   if (peer.connection) return send_queued_frames(peer);
   if (peer.connect_operation || node_index > machine_.topology().node_index()) return;
   peer.connect_operation = port_.connect_to_peer(
-      machine_.launch().nodes(node_index).address(), make_hello(node_index), machine_.get_connect_timeout(),
-      [this, node_index](Result<FileDescriptor> socket) {
+      machine_.launch().nodes(node_index).address(), make_hello(node_index),
+      machine_.get_connection_timeout(), [this, node_index](Result<FileDescriptor> socket) {
         if (!socket.ok()) return machine_.handle_peer_disconnected(node_index, socket.status());
         attach_peer(node_index, std::move(*socket));
       });
@@ -91,14 +92,31 @@ void GangNetwork::send_queued_frames(Peer& peer) {
   }
 }
 
-void GangNetwork::probe_path(uint32_t node_index) {
-  std::optional<PathProbe>& probe = peers_[node_index].path_probe;
-  if (!probe) {
-    const proto::WorkerAddress& address = machine_.launch().nodes(node_index).address();
-    probe.emplace(loop_, Endpoint{address.host(), static_cast<uint16_t>(address.gang_port())},
-                  [this, node_index] { machine_.handle_probe_answered(node_index); });
+void GangNetwork::watch_connection(const FileDescriptor& socket, uint32_t node_index,
+                                   std::optional<uint32_t> local_rank) {
+  if (local_rank) {
+    // More frequent retransmissions of full segments by many connections would fill a slow link.
+    limit_retransmission_delay(socket, machine_.get_connection_timeout() / 4);
+  } else {
+    limit_retransmission_delay(socket);
   }
-  probe->send_probe();
+  Result<FileDescriptor> duplicate = socket.duplicate();
+  if (!duplicate.ok()) return machine_.handle_failure(make_infrastructure_failure(duplicate.status()));
+  const WorkerId peer_id{machine_.launch().nodes(node_index).address().worker_id()};
+  watched_connections_.push_back({node_index, local_rank, {*std::move(duplicate), peer_id}});
+}
+
+std::optional<uint32_t> GangNetwork::find_stalled_connection(Duration active_time, Duration timeout) {
+  for (WatchedConnection& connection : watched_connections_) {
+    if (connection.progress.measure_stall(active_time, machine_.get_link_monitor()) >= timeout)
+      return connection.node_index;
+  }
+  return std::nullopt;
+}
+
+void GangNetwork::close_rank_links(uint32_t local_rank) {
+  std::erase_if(watched_connections_,
+                [&](const WatchedConnection& connection) { return connection.local_rank == local_rank; });
 }
 
 void GangNetwork::attach_peer(uint32_t node_index, FileDescriptor socket) {
@@ -106,11 +124,12 @@ void GangNetwork::attach_peer(uint32_t node_index, FileDescriptor socket) {
   ConnectionCallbacks callbacks{.on_frame =
                                     std::bind_front(&GangNetwork::handle_peer_frame, this, node_index)};
   callbacks.on_closed = [this, node_index, &peer](const Status& reason) {
-    // A healthy peer that ends the attempt during the handshake closes without a message. The outcome then
-    // arrives over the tree, and a failed peer is left to the heartbeat timeout.
-    if (peer.has_sent_message) machine_.handle_peer_disconnected(node_index, reason);
+    // A healthy peer that ends the attempt during the handshake closes without a message.
+    machine_.handle_peer_disconnected(
+        node_index, peer.has_sent_message ? reason : Status(ErrorCode::kAborted, reason.message()));
   };
   callbacks.on_drained = [&peer] { send_queued_frames(peer); };
+  watch_connection(socket, node_index, std::nullopt);
   limit_unsent_bytes(socket, kMaximumUnsentSizeBytes);
   peer.connection = Connection::create(loop_, std::move(socket), std::move(callbacks),
                                        {.maximum_frame_size_bytes = 2 * kFragmentSizeBytes});
@@ -161,10 +180,11 @@ void GangNetwork::open_rank_link(uint32_t local_rank, const Frame& frame) {
   machine_.handle_link_requested(node_index);
   const auto operation = link_operations_.emplace(link_operations_.end());
   *operation = port_.connect_to_peer(
-      machine_.launch().nodes(node_index).address(), std::move(hello), machine_.get_connect_timeout(),
+      machine_.launch().nodes(node_index).address(), std::move(hello), machine_.get_connection_timeout(),
       [=, this](Result<FileDescriptor> socket) {
         if (!socket.ok()) return machine_.handle_peer_disconnected(node_index, socket.status());
         machine_.handle_link_opened(node_index);
+        watch_connection(*socket, node_index, local_rank);
         deliver_rank_link(
             {local_rank, describe_link(request.peer_rank(), request.channel(), true), std::move(*socket)});
         link_operations_.erase(operation);

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <deque>
+
+#include "health/driver/connection_progress.h"
 #include "net/connection.h"
-#include "net/path_probe.h"
 #include "proto/runtime.pb.h"
 #include "worker/server/gang_port.h"
 
@@ -19,17 +21,18 @@ class GangNetwork {
 
   /// Implements GangHost::send_to_peer. Pings and aborts overtake the fragments of a large message.
   void send_to_peer(uint32_t node_index, const proto::PeerMessage& message);
-  /// Implements GangHost::probe_path.
-  void probe_path(uint32_t node_index);
+  /// Implements GangHost::find_stalled_connection.
+  std::optional<uint32_t> find_stalled_connection(Duration active_time, Duration timeout);
 
   /// Returns the next local rank's end of its link socket. Links that arrive earlier wait for it.
   Result<FileDescriptor> create_link_socket();
+  /// Call when a local rank has exited, so that its peers see its connections close.
+  void close_rank_links(uint32_t local_rank);
 
  private:
   struct Peer {
     PendingOperation connect_operation;
     std::unique_ptr<Connection> connection;
-    std::optional<PathProbe> path_probe;
     std::deque<std::string> unsent_frames;
     std::string received_fragments;
     bool has_sent_message = false;
@@ -41,6 +44,14 @@ class GangNetwork {
     FileDescriptor socket;
   };
 
+  struct WatchedConnection {
+    uint32_t node_index = 0;
+    std::optional<uint32_t> local_rank;  ///< Absent for a connection of the tree.
+    ConnectionProgress progress;
+  };
+
+  void watch_connection(const FileDescriptor& socket, uint32_t node_index,
+                        std::optional<uint32_t> local_rank);
   proto::GangHello make_hello(uint32_t target_node_index) const;
   void handle_accepted(const proto::GangHello& hello, FileDescriptor socket);
 
@@ -59,6 +70,7 @@ class GangNetwork {
   std::vector<std::unique_ptr<Connection>> link_sockets_;
   std::vector<RankLink> early_links_;
   std::list<PendingOperation> link_operations_;
+  std::vector<WatchedConnection> watched_connections_;
 };
 
 }  // namespace lockstep

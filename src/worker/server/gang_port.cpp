@@ -5,7 +5,8 @@
 namespace lockstep {
 namespace {
 
-constexpr uint32_t kGangProtocolVersion = 1;
+constexpr uint32_t kGangProtocolVersion = 2;
+constexpr int kMaximumPortSelectionCount = 100;
 constexpr Duration kHeldConnectionTimeout = std::chrono::seconds(10);
 constexpr size_t kMaximumHeldConnectionCount = 1024;
 
@@ -14,7 +15,7 @@ constexpr size_t kMaximumHeldConnectionCount = 1024;
 GangPort::GangPort(EventLoop& loop, std::string key, std::function<bool(AttemptId)> has_attempt_ended)
     : loop_(loop), key_(std::move(key)), has_attempt_ended_(std::move(has_attempt_ended)), deferred_(loop) {}
 
-Result<uint16_t> GangPort::start_listening(const Endpoint& endpoint) {
+Result<uint16_t> GangPort::start_listening(const Endpoint& endpoint, const ProbeHandler& handle_datagram) {
   AcceptorOptions options{.key = key_, .check_hello = std::bind_front(&GangPort::check_hello, this)};
   options.on_accepted = [this](FileDescriptor socket, const std::string& hello) {
     HeldConnection connection{.socket = std::move(socket),
@@ -22,8 +23,14 @@ Result<uint16_t> GangPort::start_listening(const Endpoint& endpoint) {
     LOCKSTEP_CHECK(connection.hello.ParseFromString(hello));
     dispatch_connection(std::move(connection));
   };
-  LOCKSTEP_ASSIGN_OR_RETURN(listener_, listen_authenticated(loop_, endpoint, std::move(options)));
-  return listener_->get_port();
+  // The number of a free TCP port may be in use for UDP.
+  for (int selection_count = 1;; ++selection_count) {
+    LOCKSTEP_ASSIGN_OR_RETURN(listener_, listen_authenticated(loop_, endpoint, options));
+    auto socket = open_probe_socket(loop_, {endpoint.host, listener_->get_port()}, key_, handle_datagram);
+    if (!socket.ok() && endpoint.port == 0 && selection_count < kMaximumPortSelectionCount) continue;
+    LOCKSTEP_ASSIGN_OR_RETURN(datagram_socket_, std::move(socket));
+    return listener_->get_port();
+  }
 }
 
 void GangPort::add_receiver(AttemptId attempt_id, Receiver receiver) {
@@ -43,8 +50,8 @@ void GangPort::close_expired_connections(TimePoint now) {
 PendingOperation GangPort::connect_to_peer(const proto::WorkerAddress& address, proto::GangHello hello,
                                            Duration timeout, SocketCallback on_connected) {
   hello.set_protocol_version(kGangProtocolVersion);
-  return connect_authenticated(loop_, {address.host(), static_cast<uint16_t>(address.gang_port())}, key_,
-                               hello.SerializeAsString(), timeout, std::move(on_connected));
+  return connect_authenticated(loop_, get_gang_endpoint(address), key_, hello.SerializeAsString(), timeout,
+                               std::move(on_connected));
 }
 
 Status GangPort::check_hello(const std::string& bytes) const {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/identifiers.h"
+#include "health/driver/probe_socket.h"
 #include "net/tcp.h"
 #include "proto/gang.pb.h"
 #include "worker/server/deferred_calls.h"
@@ -18,8 +19,11 @@ class GangPort {
 
   GangPort(EventLoop& loop, std::string key, std::function<bool(AttemptId)> has_attempt_ended);
 
-  /// Returns the port.
-  Result<uint16_t> start_listening(const Endpoint& endpoint);
+  /// Opens a TCP and a UDP port with the same number, and returns it.
+  Result<uint16_t> start_listening(const Endpoint& endpoint, const ProbeHandler& handle_datagram);
+  void send_datagram(const Endpoint& endpoint, const proto::Datagram& datagram) {
+    datagram_socket_->send_datagram(endpoint, datagram.SerializeAsString());
+  }
 
   /// Passes the attempt's connections to `receiver`, but not inside this call, until remove_receiver.
   void add_receiver(AttemptId attempt_id, Receiver receiver);
@@ -47,6 +51,7 @@ class GangPort {
   std::map<AttemptId, Receiver> receivers_;
   std::list<HeldConnection> held_connections_;
   std::unique_ptr<TcpListener> listener_;
+  std::unique_ptr<DatagramSocket> datagram_socket_;
   DeferredCalls deferred_;
 };
 

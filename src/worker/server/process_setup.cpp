@@ -7,11 +7,6 @@
 namespace lockstep {
 namespace {
 
-// Workers, coordinators and etcd must keep answering heartbeats while user code saturates the CPUs. Services
-// precede other user code, because a detector does not wait for its receiver.
-constexpr int kServiceNiceIncrement = 3;
-constexpr int kSlotNiceIncrement = 15;
-
 bool is_launcher_variable(std::string_view entry) {
   return entry.starts_with("PMI_") || (entry.starts_with("PMIX_") && !entry.starts_with("PMIX_MCA_")) ||
          entry.starts_with("LOCKSTEP_CLUSTER=") || entry.starts_with("LOCKSTEP_RUNTIME_FD=");

@@ -11,6 +11,11 @@ namespace lockstep {
 inline constexpr int kRuntimeDescriptor = 3;
 inline constexpr char kGpuVariable[] = "CUDA_VISIBLE_DEVICES";
 
+// Workers, coordinators and etcd must keep answering heartbeats while user code saturates the CPUs. Services
+// precede other user code, because a detector does not wait for its receiver.
+inline constexpr int kServiceNiceIncrement = 3;
+inline constexpr int kSlotNiceIncrement = 15;
+
 ProcessImage make_process_image(const WorkerConfiguration& configuration,
                                 const proto::DefineStage& definition,
                                 const std::filesystem::path& program_directory);

@@ -3,23 +3,26 @@
 #include <sys/signalfd.h>
 #include <unistd.h>
 
-#include <atomic>
 #include <csignal>
 #include <future>
+#include <thread>
 
 #include "common/error_message.h"
 #include "common/log.h"
 #include "common/random.h"
 #include "common/signal_file.h"
+#include "utilities/core_count.h"
 #include "worker/core/worker_machine.h"
 #include "worker/server/coordinator_link.h"
 #include "worker/server/gang_driver.h"
 #include "worker/server/gang_port.h"
 #include "worker/server/input_cache.h"
+#include "worker/server/machine_calibration.h"
 #include "worker/server/output_forwarder.h"
 #include "worker/server/program_cache.h"
 #include "worker/server/stateful_services.h"
 #include "worker/server/task_driver.h"
+#include "worker/server/throughput_meter.h"
 #include "worker/server/worker_directory.h"
 
 namespace lockstep {
@@ -34,6 +37,7 @@ proto::RegisterWorker describe_worker(const WorkerConfiguration& configuration) 
   description.mutable_address()->set_worker_id(configuration.worker_id);
   description.mutable_address()->set_host(configuration.advertised_host);
   description.mutable_address()->set_failure_domain(configuration.failure_domain);
+  description.mutable_address()->set_rack(configuration.rack);
   description.set_slot_count(configuration.slot_count);
   description.mutable_labels()->Assign(configuration.labels.begin(), configuration.labels.end());
   description.set_pid(getpid());
@@ -50,8 +54,11 @@ class WorkerServer final : public WorkerHost {
         configuration_(configuration),
         supervisor_(supervisor),
         link_(loop, std::move(tls_context), make_link_callbacks()),
+        link_monitor_({configuration.worker_id}, generate_random_id(),
+                      std::bind_front(&WorkerServer::send_datagram_to_worker, this), Clock::now()),
         gang_port_(loop, configuration.data_key,
                    [this](AttemptId attempt_id) { return machine_->has_attempt_ended(attempt_id); }),
+        throughput_meter_(loop, gang_port_, link_monitor_),
         slots_(configuration.slot_count, configuration.gpus),
         executors_(slots_),
         tick_timer_(loop),
@@ -65,7 +72,10 @@ class WorkerServer final : public WorkerHost {
     description.mutable_address()->set_storage_port(storage_->get_port());
     LOCKSTEP_ASSIGN_OR_RETURN(
         const uint16_t gang_port,
-        gang_port_.start_listening({configuration_.listen_host, configuration_.gang_port}));
+        gang_port_.start_listening({configuration_.listen_host, configuration_.gang_port},
+                                   [this](const proto::Datagram& datagram, TimePoint now) {
+                                     return machine_->handle_datagram(datagram, now);
+                                   }));
     description.mutable_address()->set_gang_port(gang_port);
     log_info("worker started: worker_id={} slot_count={} gang_port={} storage_port={}",
              configuration_.worker_id, configuration_.slot_count, gang_port, storage_->get_port());
@@ -73,7 +83,10 @@ class WorkerServer final : public WorkerHost {
     programs_.emplace(
         loop_, *storage_,
         ProgramCacheOptions{configuration_.data_directory / kProgramDirectoryName, description.address()});
-    machine_.emplace(*this,
+    // The time to open the block store is no pause.
+    link_monitor_.handle_tick(Clock::now());
+    link_monitor_.take_report();
+    machine_.emplace(*this, link_monitor_,
                      WorkerMachineOptions{std::move(description), generate_random_id(),
                                           configuration_.coordinators.size()},
                      Clock::now());
@@ -92,6 +105,24 @@ class WorkerServer final : public WorkerHost {
   }
 
   void send_to_coordinator(const proto::WorkerMessage& message) override { link_.send_message(message); }
+
+  void send_datagram_to_coordinator(size_t coordinator_index, const proto::Datagram& datagram) override {
+    gang_port_.send_datagram(configuration_.coordinators[coordinator_index], datagram);
+  }
+
+  void measure_throughput(std::vector<proto::WorkerAddress> peers) override {
+    throughput_meter_.measure_peers(std::move(peers));
+  }
+
+  void measure_machine() override {
+    calibration_thread_ = std::jthread([this](const std::stop_token& stop_token) {
+      const uint32_t thread_count = std::min(configuration_.slot_count, count_usable_cores());
+      loop_.post([this, stop_token,
+                  report = calibrate_machine(thread_count, configuration_.data_directory, stop_token)] {
+        if (!stop_token.stop_requested()) machine_->handle_machine_measured(report);
+      });
+    });
+  }
 
   void handle_registration_changed(bool is_registered) override {
     log_info("{} coordinator: address={}", is_registered ? "registered with" : "disconnected from",
@@ -121,7 +152,6 @@ class WorkerServer final : public WorkerHost {
     // The prefetch may be waiting for the worker that failed the previous attempt.
     if (gang.launch().attempt_number() > 1) prefetches_.erase(JobId{gang.launch().job_id()});
     executors_.free_slots(gang.topology().local_rank_count());
-    set_tick_interval(machine_->get_tick_interval());
     return create_gang_driver(*context_, gang_port_, gang);
   }
 
@@ -177,6 +207,10 @@ class WorkerServer final : public WorkerHost {
     return completion->get_future();
   }
 
+  void send_datagram_to_worker(const proto::WorkerAddress& address, const proto::Datagram& datagram) {
+    gang_port_.send_datagram(get_gang_endpoint(address), datagram);
+  }
+
   CoordinatorLink::Callbacks make_link_callbacks() {
     CoordinatorLink::Callbacks callbacks;
     callbacks.on_connected = [this] { machine_->handle_connected(); };
@@ -209,9 +243,6 @@ class WorkerServer final : public WorkerHost {
                                   .port = configuration_.storage_port,
                                   .data_key = configuration_.data_key,
                                   .quota_bytes = configuration_.storage_quota_bytes};
-    // A cut would end the gang. While it runs, silent holders more likely mean that its nodes' many first
-    // connections are slow.
-    options.may_be_cut_off = [this] { return !has_gang_peers_; };
     options.send_report = [this](proto::StorageReport report) {
       proto::WorkerEvent event;
       *event.mutable_storage() = std::move(report);
@@ -229,7 +260,6 @@ class WorkerServer final : public WorkerHost {
   void handle_tick() {
     const TimePoint now = Clock::now();
     machine_->handle_tick(now);
-    has_gang_peers_ = machine_->has_gang_peers();
     supervisor_.handle_tick(now);
     executors_.kill_expired_executors(now);
     gang_port_.close_expired_connections(now);
@@ -243,9 +273,10 @@ class WorkerServer final : public WorkerHost {
   size_t coordinator_index_ = 0;
   std::map<size_t, std::string> last_connection_errors_;
   proto::WritePosition write_position_;
-  std::atomic<bool> has_gang_peers_ = false;
+  LinkMonitor link_monitor_;
   std::unique_ptr<StorageService> storage_;
   GangPort gang_port_;
+  ThroughputMeter throughput_meter_;
   SlotTable slots_;
   RetainedInputs retained_inputs_{loop_, configuration_.slot_count};
   std::optional<ProgramCache> programs_;
@@ -260,6 +291,7 @@ class WorkerServer final : public WorkerHost {
   Duration tick_interval_{};
   Timer tick_timer_;
   Timer position_timer_;
+  std::jthread calibration_thread_;
 };
 
 Status serve_until_stopped(EventLoop& loop, const WorkerConfiguration& configuration,

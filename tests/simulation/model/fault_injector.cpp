@@ -11,11 +11,19 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, SimulatedClient& adminis
       jobs_(jobs),
       injection_end_time_(kernel_.get_time() + duration),
       maximum_interval_(kernel_.draw_duration(2s, 10s)) {
+  add_slowdowns();
+  schedule_fault();
+  if (kernel_.draw_boolean(0.1)) {
+    kernel_.count_branch("seed in which nothing may abort");
+    return;
+  }
   add_process_faults();
   add_network_faults();
   add_disk_faults();
   add_client_faults();
-  if (!fault_types_.empty()) schedule_fault();
+  world_.network.on_connection_reset = [this](MachineId first, MachineId second) {
+    world_.causes.record_fault(CauseChecker::Severity::kFailure, {{first.value}, {second.value}}, {});
+  };
 
   constexpr std::array kFrameFaultProbabilities{0.0, 0.0, 0.001, 0.01};
   constexpr std::array kMetadataFaultProbabilities{0.0, 0.02, 0.2};
@@ -27,29 +35,53 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, SimulatedClient& adminis
   });
 }
 
-void FaultInjector::add_fault_type(std::string_view name, std::function<void(const Target&)> inject) {
-  if (kernel_.draw_boolean(0.5)) fault_types_.push_back({name, std::move(inject)});
+void FaultInjector::add_fault_type(std::string_view name, Scope scope,
+                                   std::function<void(const Target&)> inject) {
+  if (kernel_.draw_boolean(0.5)) fault_types_.push_back({name, scope, std::move(inject)});
+}
+
+void FaultInjector::add_slowdowns() {
+  const auto set_conditions = [this](const Target& target, const LinkConditions& conditions) {
+    set_temporarily(world_.network.get_conditions(get_worker_machine(target.worker_id)), conditions,
+                    target.duration);
+  };
+  add_fault_type("fault: slow link", Scope::kSlowWorker, [=](const Target& target) {
+    set_conditions(target, {.bytes_per_second = 10e6 / 8, .delay = 100ms, .maximum_queue_delay = 600ms});
+  });
+  add_fault_type("fault: packet loss", Scope::kSlowWorker,
+                 [=](const Target& target) { set_conditions(target, {.loss_probability = 0.05}); });
+  add_fault_type("fault: slow CPU", Scope::kSlowWorker, [this](const Target& target) {
+    set_temporarily(world_.slowdowns[target.worker_id], {.cpu_factor = 8}, target.duration);
+  });
+  add_fault_type("fault: slow disk", Scope::kSlowWorker, [this](const Target& target) {
+    set_temporarily(world_.slowdowns[target.worker_id], {.disk_factor = 40}, target.duration);
+  });
+  add_fault_type("fault: short worker pause", Scope::kSlowWorker, [this](const Target& target) {
+    pause_worker(target.worker_id, std::min<Duration>(target.duration, 500ms));
+  });
 }
 
 void FaultInjector::add_process_faults() {
-  add_fault_type("fault: worker crash",
-                 [this](const Target& target) { cluster_.crash_worker(target.worker_id, target.duration); });
-  add_fault_type("fault: worker pause", [this](const Target& target) {
-    const auto& worker = cluster_.workers[target.worker_id];
-    if (!worker || worker->get_lifetime().is_paused()) return;
-    kernel_.pause_process(worker->get_lifetime(), target.duration);
-    world_.checker.record_pause(target.worker_id, target.duration);
+  add_fault_type("fault: repeated worker pauses", Scope::kWorker, [this](const Target& target) {
+    for (const int index : {0, 2, 4}) {
+      kernel_.schedule_action(target.duration * index / 5,
+                              [this, target] { pause_worker(target.worker_id, target.duration / 5); });
+    }
   });
-  add_fault_type("fault: rank and task crash", [this](const Target& target) {
+  add_fault_type("fault: worker crash", Scope::kWorker,
+                 [this](const Target& target) { cluster_.crash_worker(target.worker_id, target.duration); });
+  add_fault_type("fault: worker pause", Scope::kWorker,
+                 [this](const Target& target) { pause_worker(target.worker_id, target.duration); });
+  add_fault_type("fault: rank and task crash", Scope::kWorker, [this](const Target& target) {
     const auto& worker = cluster_.workers[target.worker_id];
     if (!worker) return;
     worker->crash_task();
     if (!worker->get_gang_nodes().empty()) worker->get_gang_nodes().begin()->second->crash_rank();
   });
-  add_fault_type("fault: coordinator crash", [this](const Target& target) {
+  add_fault_type("fault: coordinator crash", Scope::kOther, [this](const Target& target) {
     cluster_.crash_coordinator(target.coordinator_index, target.duration);
   });
-  add_fault_type("fault: coordinator pause", [this](const Target& target) {
+  add_fault_type("fault: coordinator pause", Scope::kOther, [this](const Target& target) {
     if (const auto& coordinator = cluster_.coordinators[target.coordinator_index])
       kernel_.pause_process(coordinator->get_lifetime(), target.duration);
   });
@@ -62,31 +94,47 @@ void FaultInjector::add_network_faults() {
     if ((directions & 1) != 0) world_.network.cut_link(first, second, duration);
     if ((directions & 2) != 0) world_.network.cut_link(second, first, duration);
   };
-  add_fault_type("fault: worker isolation", [this, &network](const Target& target) {
+  add_fault_type("fault: worker isolation", Scope::kWorker, [this, &network](const Target& target) {
     network.isolate_machine(get_worker_machine(target.worker_id), target.duration);
     world_.checker.record_silence(target.worker_id, target.duration);
   });
-  add_fault_type("fault: cut between workers", [=](const Target& target) {
+  add_fault_type("fault: cut between workers", Scope::kLink, [=](const Target& target) {
     cut_random_directions(get_worker_machine(target.worker_id), get_worker_machine(target.peer_id),
                           target.duration);
   });
-  add_fault_type("fault: cut between worker and coordinator", [=](const Target& target) {
+  add_fault_type("fault: flapping link", Scope::kWorker, [this, &network](const Target& target) {
+    for (const int index : {0, 2, 4, 6}) {
+      kernel_.schedule_action(target.duration * index / 7, [&network, target] {
+        network.isolate_machine(get_worker_machine(target.worker_id), target.duration / 7);
+      });
+    }
+  });
+  add_fault_type("fault: partial reachability", Scope::kWorker, [=, this](const Target& target) {
+    for (const auto& [peer_id, peer] : cluster_.workers) {
+      if (kernel_.draw_boolean(0.5))
+        cut_random_directions(get_worker_machine(target.worker_id), get_worker_machine(peer_id),
+                              target.duration);
+    }
+  });
+  add_fault_type("fault: cut between worker and coordinator", Scope::kWorker, [=](const Target& target) {
     cut_random_directions(get_worker_machine(target.worker_id),
                           get_coordinator_machine(target.coordinator_index), target.duration);
   });
-  add_fault_type("fault: coordinator isolation", [&network](const Target& target) {
+  add_fault_type("fault: coordinator isolation", Scope::kOther, [&network](const Target& target) {
     network.isolate_machine(get_coordinator_machine(target.coordinator_index), target.duration);
   });
-  add_fault_type("fault: cut between coordinator and metadata store", [&network](const Target& target) {
-    network.cut_link(get_coordinator_machine(target.coordinator_index), kMetadataMachine, target.duration);
-  });
-  add_fault_type("fault: metadata store outage", [&network](const Target& target) {
+  add_fault_type("fault: cut between coordinator and metadata store", Scope::kOther,
+                 [&network](const Target& target) {
+                   network.cut_link(get_coordinator_machine(target.coordinator_index), kMetadataMachine,
+                                    target.duration);
+                 });
+  add_fault_type("fault: metadata store outage", Scope::kOther, [&network](const Target& target) {
     network.isolate_machine(kMetadataMachine, target.duration);
   });
-  add_fault_type("fault: client isolation", [&network](const Target& target) {
+  add_fault_type("fault: client isolation", Scope::kOther, [&network](const Target& target) {
     network.isolate_machine(kClientMachine, target.duration);
   });
-  add_fault_type("fault: message of another attempt", [this](const Target& target) {
+  add_fault_type("fault: message of another attempt", Scope::kOther, [this](const Target& target) {
     const auto& worker = cluster_.workers[target.worker_id];
     if (!worker) return;
     for (const auto& [attempt_id, node] : worker->get_gang_nodes()) node->deliver_foreign_message();
@@ -94,21 +142,21 @@ void FaultInjector::add_network_faults() {
 }
 
 void FaultInjector::add_disk_faults() {
-  add_fault_type("fault: worker power loss",
+  add_fault_type("fault: worker power loss", Scope::kWorker,
                  [this](const Target& target) { cut_worker_power(target.worker_id, target.duration); });
   if (kernel_.draw_boolean(0.3)) {
-    add_fault_type("fault: cluster power loss", [this](const Target& target) {
+    add_fault_type("fault: cluster power loss", Scope::kOther, [this](const Target& target) {
       const auto draw_downtime = [&] { return kernel_.draw_duration(target.duration / 4, target.duration); };
       for (const auto& [worker_id, disk] : cluster_.disks) cut_worker_power(worker_id, draw_downtime());
       for (size_t index = 0; index < cluster_.coordinators.size(); ++index)
         cluster_.crash_coordinator(index, draw_downtime());
     });
   }
-  add_fault_type("fault: empty disk", [this](const Target& target) {
+  add_fault_type("fault: empty disk", Scope::kWorker, [this](const Target& target) {
     cluster_.crash_worker(target.worker_id, target.duration);
     if (!std::exchange(has_lost_disk_, true)) cluster_.disks[target.worker_id] = {kernel_.draw_identifier()};
   });
-  add_fault_type("fault: old disk", [this](const Target& target) {
+  add_fault_type("fault: old disk", Scope::kWorker, [this](const Target& target) {
     if (std::exchange(has_lost_disk_, true)) return;
     kernel_.schedule_action(target.duration / 2, [this, target, old_disk = cluster_.disks[target.worker_id]] {
       cluster_.crash_worker(target.worker_id, target.duration / 2);
@@ -118,13 +166,13 @@ void FaultInjector::add_disk_faults() {
 }
 
 void FaultInjector::add_client_faults() {
-  add_fault_type("fault: stream writer crash", [this](const Target&) {
+  add_fault_type("fault: stream writer crash", Scope::kOther, [this](const Target&) {
     for (JobWorkload& job : jobs_) job.crash_stream_writer();
   });
-  add_fault_type("fault: job cancellation", [this](const Target&) {
+  add_fault_type("fault: job cancellation", Scope::kOther, [this](const Target&) {
     if (!jobs_.empty()) kernel_.draw_element(jobs_).cancel_job();
   });
-  add_fault_type("fault: worker draining", [this](const Target& target) {
+  add_fault_type("fault: worker draining", Scope::kOther, [this](const Target& target) {
     set_draining(target.worker_id, true);
     // A delayed copy of the request, on an abandoned connection, can follow the first revocation.
     for (const Duration delay : {target.duration, 4 * kMaxFaultDuration}) {
@@ -135,7 +183,7 @@ void FaultInjector::add_client_faults() {
 
 void FaultInjector::schedule_fault() {
   kernel_.schedule_action(kernel_.draw_duration(10ms, maximum_interval_), [this] {
-    if (kernel_.get_time() > injection_end_time_) return;
+    if (kernel_.get_time() > injection_end_time_ || fault_types_.empty()) return;
     const FaultType& type = kernel_.draw_element(fault_types_);
     const Target target = draw_target();
     kernel_.count_branch(type.name);
@@ -143,6 +191,12 @@ void FaultInjector::schedule_fault() {
                         target.peer_id, get_coordinator_machine(target.coordinator_index),
                         to_seconds(target.duration));
     last_effect_end_time_ = std::max(last_effect_end_time_, kernel_.get_time() + target.duration);
+    std::set<WorkerId> worker_ids;
+    if (type.scope != Scope::kOther) worker_ids.insert(target.worker_id);
+    if (type.scope == Scope::kLink) worker_ids.insert(target.peer_id);
+    world_.causes.record_fault(type.scope == Scope::kSlowWorker ? CauseChecker::Severity::kSlowdown
+                                                                : CauseChecker::Severity::kFailure,
+                               std::move(worker_ids), target.duration);
     type.inject(target);
     schedule_fault();
   });
@@ -161,7 +215,15 @@ FaultInjector::Target FaultInjector::draw_target() {
   return target;
 }
 
+void FaultInjector::pause_worker(WorkerId worker_id, Duration duration) {
+  const auto& worker = cluster_.workers[worker_id];
+  if (!worker || worker->get_lifetime().is_paused()) return;
+  kernel_.pause_process(worker->get_lifetime(), duration);
+  world_.checker.record_pause(worker_id, duration);
+}
+
 void FaultInjector::cut_worker_power(WorkerId worker_id, Duration downtime) {
+  world_.causes.record_fault(CauseChecker::Severity::kFailure, {worker_id}, downtime);
   // The peers learn that the connections are closed only when the machine is back.
   world_.network.isolate_machine(get_worker_machine(worker_id), downtime);
   cluster_.crash_worker(worker_id, downtime);

@@ -30,19 +30,30 @@ class FaultInjector {
     Duration duration{};
   };
 
+  /// What a fault can make fail. kSlowWorker makes nothing fail.
+  enum class Scope { kWorker, kLink, kSlowWorker, kOther };
+
   struct FaultType {
     std::string_view name;
+    Scope scope = Scope::kOther;
     std::function<void(const Target&)> inject;
   };
 
+  void add_slowdowns();
   void add_process_faults();
   void add_network_faults();
   void add_disk_faults();
   void add_client_faults();
-  void add_fault_type(std::string_view name, std::function<void(const Target&)> inject);
+  void add_fault_type(std::string_view name, Scope scope, std::function<void(const Target&)> inject);
   void schedule_fault();
   Target draw_target();
 
+  template <typename Value>
+  void set_temporarily(Value& variable, Value value, Duration duration) {
+    variable = value;
+    kernel_.schedule_action(duration, [&variable] { variable = {}; });
+  }
+  void pause_worker(WorkerId worker_id, Duration duration);
   void cut_worker_power(WorkerId worker_id, Duration downtime);
   void set_draining(WorkerId worker_id, bool is_draining);
 

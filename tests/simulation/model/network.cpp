@@ -1,5 +1,6 @@
 #include "simulation/model/network.h"
 
+#include <cmath>
 #include <utility>
 
 namespace lockstep::simulation {
@@ -34,6 +35,31 @@ std::unique_ptr<Socket> Network::open_connection(MachineId source, const Lifetim
   return client;
 }
 
+void Network::send_datagram(MachineId source, MachineId target, const proto::Datagram& datagram) {
+  if (is_cut(source, target) || draw_loss(source, target) || kernel_.draw_boolean(fault_probability_)) return;
+  kernel_.schedule_action(draw_latency(source, target), [=, this] {
+    const auto listener = listeners_.find(target);
+    if (listener == listeners_.end()) return;
+    kernel_.schedule_action(*listener->second.process, {}, [=, this] {
+      if (const auto answer = listeners_.at(target).on_datagram(datagram))
+        send_datagram(target, source, *answer);
+    });
+  });
+}
+
+bool Network::draw_loss(MachineId source, MachineId target) {
+  return kernel_.draw_boolean(conditions_[source].loss_probability + conditions_[target].loss_probability);
+}
+
+Duration Network::draw_latency(MachineId source, MachineId target) {
+  constexpr double kQueuePeriodSeconds = 5;
+  const double queue_fraction = std::abs(2 * std::fmod(kernel_.get_seconds() / kQueuePeriodSeconds, 1) - 1);
+  Duration latency = kernel_.draw_duration(100us, 3ms);
+  for (const LinkConditions& link : {conditions_[source], conditions_[target]})
+    latency += link.delay + from_seconds(queue_fraction * to_seconds(link.maximum_queue_delay));
+  return latency;
+}
+
 void Network::cut_link(MachineId source, MachineId target, Duration duration) {
   TimePoint& end_time = cut_end_times_[{source, target}];
   end_time = std::max(end_time, kernel_.get_time() + duration);
@@ -59,8 +85,8 @@ void Network::enqueue_frame(const std::shared_ptr<Pipe>& pipe, std::optional<std
   if (pipe->frames.size() > 1) return;
   const bool is_delayed = kernel_.draw_boolean(fault_probability_);
   if (is_delayed) kernel_.count_branch("fault: frame delayed");
-  schedule_transmission(pipe,
-                        is_delayed ? kernel_.draw_duration(10ms, 3s) : kernel_.draw_duration(100us, 3ms));
+  schedule_transmission(
+      pipe, is_delayed ? kernel_.draw_duration(10ms, 3s) : draw_latency(pipe->source, pipe->target));
 }
 
 void Network::schedule_transmission(const std::shared_ptr<Pipe>& pipe, Duration delay) {
@@ -69,11 +95,12 @@ void Network::schedule_transmission(const std::shared_ptr<Pipe>& pipe, Duration 
 
 void Network::transmit_frame(const std::shared_ptr<Pipe>& pipe) {
   if (pipe->receiver == nullptr) return pipe->frames.clear();
-  if (is_cut(pipe->source, pipe->target))
+  if (is_cut(pipe->source, pipe->target) || draw_loss(pipe->source, pipe->target))
     return schedule_transmission(pipe, kernel_.draw_duration(200ms, 1s));
   if (kernel_.draw_boolean(fault_probability_ / 5)) {
     kernel_.count_branch("fault: connection reset with lost frames");
     kernel_.print_trace("connection from machine {} to {} is reset", pipe->source, pipe->target);
+    on_connection_reset(pipe->source, pipe->target);
     return deliver_frame(*pipe, std::nullopt);
   }
   if (pipe->frames.front() && kernel_.draw_boolean(fault_probability_)) {

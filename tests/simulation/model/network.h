@@ -1,6 +1,7 @@
-// Ordered connections between simulated machines, with delays, duplicates, resets and partitions.
+// Connections and datagrams between simulated machines, with delays, loss, duplicates, resets and partitions.
 #pragma once
 
+#include "proto/health.pb.h"
 #include "simulation/model/kernel.h"
 
 namespace lockstep::simulation {
@@ -9,6 +10,15 @@ namespace lockstep::simulation {
 using MachineId = Identifier<struct MachineTag, uint32_t>;
 
 class Network;
+
+/// Applies to both directions of a machine's link.
+struct LinkConditions {
+  double bytes_per_second = 1e9;
+  Duration delay{};
+  /// Bulk data repeatedly fills and drains the link's queue, which adds up to this delay.
+  Duration maximum_queue_delay{};
+  double loss_probability = 0;
+};
 
 /// One end of a connection. Destruction closes it after the frames that were sent, also inside a callback.
 class Socket {
@@ -44,6 +54,8 @@ class Network {
     const Lifetime* process = nullptr;
     /// Runs even while the process is paused, as the kernel's handshake does, so it only sets callbacks.
     std::function<void(std::unique_ptr<Socket>, const std::string& hello)> on_accepted;
+    /// Returns the answer to the source, if any.
+    std::function<std::optional<proto::Datagram>(const proto::Datagram&)> on_datagram;
   };
 
   explicit Network(Kernel& kernel) : kernel_(kernel) {}
@@ -54,6 +66,9 @@ class Network {
   std::unique_ptr<Socket> open_connection(MachineId source, const Lifetime& process, MachineId target,
                                           const std::string& hello = {});
 
+  void send_datagram(MachineId source, MachineId target, const proto::Datagram& datagram);
+
+  LinkConditions& get_conditions(MachineId machine) { return conditions_[machine]; }
   /// Holds the frames from `source` to `target` for `duration`.
   void cut_link(MachineId source, MachineId target, Duration duration);
   void isolate_machine(MachineId machine, Duration duration);
@@ -63,11 +78,15 @@ class Network {
   /// Sets the probability, for each frame, of a long delay and of a duplicate. A reset is a fifth as likely.
   void set_fault_probability(double probability) { fault_probability_ = probability; }
 
+  std::function<void(MachineId, MachineId)> on_connection_reset = [](MachineId, MachineId) {};
+
  private:
   friend class Socket;
   using Pipe = Socket::Pipe;
 
   bool is_cut(MachineId source, MachineId target) const;
+  bool draw_loss(MachineId source, MachineId target);
+  Duration draw_latency(MachineId source, MachineId target);
   void enqueue_frame(const std::shared_ptr<Pipe>& pipe, std::optional<std::string> frame);
   void schedule_transmission(const std::shared_ptr<Pipe>& pipe, Duration delay);
   void transmit_frame(const std::shared_ptr<Pipe>& pipe);
@@ -77,6 +96,7 @@ class Network {
   std::map<MachineId, Listener> listeners_;
   std::map<std::pair<MachineId, MachineId>, TimePoint> cut_end_times_;
   std::map<MachineId, TimePoint> isolation_end_times_;
+  std::map<MachineId, LinkConditions> conditions_;
   double fault_probability_ = 0;
 };
 

@@ -14,9 +14,9 @@ constexpr Duration kConvergenceTimeout = 120s;
 ClusterShape draw_cluster_shape(Kernel& kernel) {
   ClusterShape shape{.coordinator_count = kernel.draw_boolean(0.7) ? 3U : 1U,
                      .replication_factor = kernel.draw_integer(2, 3)};
-  // A gang's tree has inner nodes from 10 workers on.
+  // A gang's tree has inner nodes from 10 workers on, and three levels below its root from 74.
   const bool is_large = kernel.draw_boolean(0.1);
-  shape.slot_counts.resize(is_large ? 13 : kernel.draw_integer(4, 6));
+  shape.slot_counts.resize(is_large ? (kernel.draw_boolean(0.05) ? 100 : 13) : kernel.draw_integer(4, 6));
   for (uint32_t& slot_count : shape.slot_counts) slot_count = is_large ? 1 : kernel.draw_integer(1, 3);
   return shape;
 }

@@ -4,8 +4,11 @@ namespace lockstep::simulation {
 
 SimulatedCoordinator::SimulatedCoordinator(World& world, size_t index)
     : world_(world), machine_(get_coordinator_machine(index)), election_({std::to_string(machine_.value)}) {
-  world_.network.add_listener(machine_,
-                              {&lifetime_, std::bind_front(&SimulatedCoordinator::accept_connection, this)});
+  world_.network.add_listener(
+      machine_, {&lifetime_, std::bind_front(&SimulatedCoordinator::accept_connection, this),
+                 [this](const proto::Datagram& datagram) {
+                   return core_ ? core_->handle_datagram(datagram, world_.kernel.get_time()) : std::nullopt;
+                 }});
   world_.kernel.schedule_action(lifetime_, world_.kernel.draw_duration(1ms, 50ms), [this] { handle_tick(); });
 }
 

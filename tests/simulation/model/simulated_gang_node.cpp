@@ -23,17 +23,22 @@ SimulatedGangNode::~SimulatedGangNode() {
 }
 
 void SimulatedGangNode::schedule_step(Duration maximum_delay, Action action) {
-  world_.kernel.schedule_action(lifetime_, world_.kernel.draw_duration(maximum_delay / 100, maximum_delay),
+  world_.kernel.schedule_action(lifetime_,
+                                world_.kernel.draw_duration(maximum_delay / 100, maximum_delay) *
+                                    world_.slowdowns[worker_id_].cpu_factor,
                                 std::move(action));
 }
 
 void SimulatedGangNode::attach_peer(uint32_t node_index, std::unique_ptr<Socket> socket) {
   socket->on_frame = [this, node_index](const std::string& frame) {
+    peers_[node_index].has_sent_message = true;
     machine_.handle_peer_message(node_index, parse_message<proto::PeerMessage>(frame));
   };
   socket->on_closed = [this, node_index] {
     peers_[node_index].socket.reset();
-    machine_.handle_peer_disconnected(node_index, {ErrorCode::kUnavailable, "connection closed"});
+    const ErrorCode code =
+        peers_[node_index].has_sent_message ? ErrorCode::kUnavailable : ErrorCode::kAborted;
+    machine_.handle_peer_disconnected(node_index, {code, "connection closed"});
   };
   Peer& peer = peers_[node_index];
   for (std::string& frame : std::exchange(peer.unsent_frames, {})) socket->send_frame(std::move(frame));
@@ -51,6 +56,8 @@ void SimulatedGangNode::connect_to_peer(uint32_t node_index) {
 }
 
 void SimulatedGangNode::send_to_peer(uint32_t node_index, const proto::PeerMessage& message) {
+  if (message.has_abort() && message.abort().reporting_worker_id() == worker_id_.value)
+    world_.causes.check_cause(machine_.launch(), message.abort());
   Peer& peer = peers_[node_index];
   if (!peer.has_connected && node_index < machine_.topology().node_index()) connect_to_peer(node_index);
   if (peer.socket) {
@@ -58,12 +65,6 @@ void SimulatedGangNode::send_to_peer(uint32_t node_index, const proto::PeerMessa
   } else {
     peer.unsent_frames.push_back(message.SerializeAsString());
   }
-}
-
-void SimulatedGangNode::probe_path(uint32_t node_index) {
-  const MachineId target = get_worker_machine({machine_.launch().nodes(node_index).address().worker_id()});
-  if (world_.network.can_exchange(get_worker_machine(worker_id_), target))
-    schedule_step(3ms, [this, node_index] { machine_.handle_probe_answered(node_index); });
 }
 
 void SimulatedGangNode::crash_rank() {
@@ -183,7 +184,7 @@ Sections SimulatedGangNode::make_sections(bool is_output) const {
 }
 
 void SimulatedGangNode::store_blocks(bool is_output) {
-  schedule_step(300ms, [this, is_output] {
+  schedule_step(300ms * world_.slowdowns[worker_id_].disk_factor, [this, is_output] {
     const std::optional<proto::Part> part = write_block(
         world_, worker_id_, attempt_id_, make_sections(is_output), machine_.launch().replication_factor());
     if (!part) return store_blocks(is_output);
@@ -203,6 +204,7 @@ void SimulatedGangNode::stop_ranks(bool is_committed) {
   world_.kernel.print_trace("worker {} stops its ranks of job {}, committed: {}", worker_id_,
                             machine_.launch().job_id(), is_committed);
   if (is_committed) world_.checker.record_output_acknowledgement(attempt_id_);
+  if (!is_committed) world_.causes.check_abort(machine_.launch());
   world_.checker.record_node_end(attempt_id_, worker_id_);
   lifetime_ = lifetime_.create_sibling();
   peers_.clear();

@@ -23,7 +23,7 @@ class SimulatedGangNode final : public GangHost {
   void deliver_foreign_message();
 
   void send_to_peer(uint32_t node_index, const proto::PeerMessage& message) override;
-  void probe_path(uint32_t node_index) override;
+  std::optional<uint32_t> find_stalled_connection(Duration, Duration) override { return std::nullopt; }
   void launch_ranks() override;
   void start_ranks(proto::GangData data) override;
   void complete_fence() override;
@@ -38,6 +38,7 @@ class SimulatedGangNode final : public GangHost {
     std::unique_ptr<Socket> socket;
     std::vector<std::string> unsent_frames;
     bool has_connected = false;
+    bool has_sent_message = false;
   };
 
   void schedule_step(Duration maximum_delay, Action action);

@@ -10,9 +10,15 @@ SimulatedWorker::SimulatedWorker(World& world, WorkerId worker_id, Disk& disk)
       worker_id_(worker_id),
       disk_(disk),
       store_(world, worker_id, disk, lifetime_, std::bind_front(&SimulatedWorker::send_storage_report, this)),
-      machine_(*this, make_machine_options(), world.kernel.get_time()) {
+      link_monitor_(worker_id, world.kernel.draw_identifier(),
+                    std::bind_front(&SimulatedWorker::send_datagram_to_worker, this),
+                    world.kernel.get_time()),
+      machine_(*this, link_monitor_, make_machine_options(), world.kernel.get_time()) {
   world_.network.add_listener(get_worker_machine(worker_id_),
-                              {&lifetime_, std::bind_front(&SimulatedWorker::accept_peer, this)});
+                              {&lifetime_, std::bind_front(&SimulatedWorker::accept_peer, this),
+                               [this](const proto::Datagram& datagram) {
+                                 return machine_.handle_datagram(datagram, world_.kernel.get_time());
+                               }});
   machine_.start_connecting();
   schedule_tick();
 }
@@ -32,11 +38,11 @@ WorkerMachineOptions SimulatedWorker::make_machine_options() const {
 }
 
 void SimulatedWorker::schedule_tick() {
-  world_.kernel.schedule_action(lifetime_, kGangTickInterval + world_.kernel.draw_duration(10us, 20ms),
-                                [this] {
-                                  machine_.handle_tick(world_.kernel.get_time());
-                                  schedule_tick();
-                                });
+  world_.kernel.schedule_action(
+      lifetime_, machine_.get_tick_interval() + world_.kernel.draw_duration(10us, 20ms), [this] {
+        machine_.handle_tick(world_.kernel.get_time());
+        schedule_tick();
+      });
 }
 
 void SimulatedWorker::connect_to_coordinator(size_t coordinator_index, Duration delay) {
@@ -55,6 +61,42 @@ void SimulatedWorker::connect_to_coordinator(size_t coordinator_index, Duration 
 
 void SimulatedWorker::send_to_coordinator(const proto::WorkerMessage& message) {
   coordinator_socket_->send_frame(message.SerializeAsString());
+}
+
+void SimulatedWorker::send_datagram_to_coordinator(size_t coordinator_index,
+                                                   const proto::Datagram& datagram) {
+  world_.network.send_datagram(get_worker_machine(worker_id_), get_coordinator_machine(coordinator_index),
+                               datagram);
+}
+
+void SimulatedWorker::send_datagram_to_worker(const proto::WorkerAddress& address,
+                                              const proto::Datagram& datagram) {
+  world_.network.send_datagram(get_worker_machine(worker_id_), get_worker_machine({address.worker_id()}),
+                               datagram);
+}
+
+void SimulatedWorker::measure_throughput(std::vector<proto::WorkerAddress> peers) {
+  const auto get_rate = [this](WorkerId worker_id) {
+    return world_.network.get_conditions(get_worker_machine(worker_id)).bytes_per_second;
+  };
+  for (const proto::WorkerAddress& peer : peers) {
+    const WorkerId peer_id{peer.worker_id()};
+    if (world_.network.can_exchange(get_worker_machine(worker_id_), get_worker_machine(peer_id)))
+      link_monitor_.record_delivery_rate(peer_id, std::min(get_rate(worker_id_), get_rate(peer_id)));
+  }
+}
+
+void SimulatedWorker::measure_machine() {
+  world_.kernel.schedule_action(lifetime_, 1s, [this] {
+    const auto cpu_factor = static_cast<float>(world_.slowdowns[worker_id_].cpu_factor);
+    const auto disk_factor = static_cast<float>(world_.slowdowns[worker_id_].disk_factor);
+    proto::MachineReport report;
+    report.set_cpu_share(1 / cpu_factor);
+    report.set_cpu_operations_per_second(1e9F / cpu_factor);
+    report.set_disk_bytes_per_second(3e8F / disk_factor);
+    report.set_disk_sync_seconds(0.01F * disk_factor);
+    machine_.handle_machine_measured(report);
+  });
 }
 
 void SimulatedWorker::handle_registration_changed(bool is_registered) {

@@ -31,6 +31,9 @@ class SimulatedWorker final : private WorkerHost {
 
   void connect_to_coordinator(size_t coordinator_index, Duration delay) override;
   void send_to_coordinator(const proto::WorkerMessage& message) override;
+  void send_datagram_to_coordinator(size_t coordinator_index, const proto::Datagram& datagram) override;
+  void measure_throughput(std::vector<proto::WorkerAddress> peers) override;
+  void measure_machine() override;
   void handle_registration_changed(bool is_registered) override;
   void handle_storage_command(const proto::StorageCommand& command) override;
   void persist_write_position(const proto::WritePosition& position) override {
@@ -43,6 +46,7 @@ class SimulatedWorker final : private WorkerHost {
 
   WorkerMachineOptions make_machine_options() const;
   void schedule_tick();
+  void send_datagram_to_worker(const proto::WorkerAddress& address, const proto::Datagram& datagram);
   void send_storage_report(const storage::wire::WorkerStorageReport& report);
   void accept_peer(std::unique_ptr<Socket> socket, const std::string& hello);
   void route_early_connections();
@@ -59,6 +63,7 @@ class SimulatedWorker final : private WorkerHost {
   std::list<EarlyConnection> early_connections_;
   std::map<AttemptId, Lifetime> tasks_;
   SimulatedGangNode::Registry gang_nodes_;
+  LinkMonitor link_monitor_;
   WorkerMachine machine_;
 };
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "metadata/memory_store.h"
+#include "simulation/model/cause_checker.h"
 #include "simulation/model/network.h"
 #include "simulation/model/promise_checker.h"
 #include "simulation/model/values.h"
@@ -26,11 +27,19 @@ struct ClusterShape {
   Duration maximum_task_duration = 3s;
 };
 
+/// How many times longer than usual a machine's work takes.
+struct Slowdown {
+  int cpu_factor = 1;
+  int disk_factor = 1;
+};
+
 struct World {
   Kernel& kernel;
   const ClusterShape shape;
   Network network{kernel};
   PromiseChecker checker{kernel};
+  CauseChecker causes{kernel};
+  std::map<WorkerId, Slowdown> slowdowns;
   MemoryDatabase metadata;
   /// The probability that a transaction is slow, and that its outcome is unknown.
   double metadata_fault_probability = 0;

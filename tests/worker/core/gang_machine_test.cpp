@@ -45,12 +45,12 @@ void enter_collective(RecordingGangHost& host, uint64_t hash, const std::string&
 }
 
 TEST(FirstContactTest, TimeoutGrowsWithTheNodeCount) {
-  for (const auto& [node_count, tolerated_delay] : {std::pair(2, 4000ms), std::pair(400, 7750ms)}) {
+  for (const auto& [node_count, tolerated_delay] : {std::pair(3, 2500ms), std::pair(400, 8000ms)}) {
     InMemoryGang gang(node_count, 1);
-    gang.stalled_links = {{0, 1}, {1, 0}};
+    gang.cut_links = {{0, 1}, {1, 0}};
     gang.advance_time(tolerated_delay);
     EXPECT_FALSE(gang.find_first_failure());
-    gang.advance_time(kGangTickInterval);
+    gang.advance_time(kProbeInterval);
     EXPECT_EQ(gang.find_first_failure().value().suspect_worker_id(), 2);
   }
 }
@@ -175,7 +175,7 @@ TEST_F(RunningGangTest, IgnoresMessagesOfAnotherAttempt) {
 
 TEST_F(RunningGangTest, DetectsAOneWayCutOfATreeLink) {
   gang_.cut_links.emplace(0, 1);
-  gang_.advance_time(kPeerTimeout + kGangTickInterval);
+  gang_.advance_time(kPeerTimeout + kProbeInterval);
   EXPECT_EQ(gang_.count_stopped_nodes(), kNodeCount);
   EXPECT_EQ(gang_.find_first_failure().value().suspect_worker_id(), 1);
 }
@@ -185,41 +185,40 @@ TEST_F(RunningGangTest, DetectsACutOnlyBetweenNodesWhoseRanksAreConnected) {
   gang_.advance_time(10s);
   EXPECT_FALSE(gang_.find_first_failure());
   gang_.nodes[19].handle_link_opened(4);
-  gang_.advance_time(kPeerTimeout + kGangTickInterval);
+  gang_.advance_time(kPeerTimeout + kProbeInterval);
   EXPECT_EQ(gang_.get_failure_message(),
-            "worker 5 is unreachable from worker 20: its host answers no packet");
+            "worker 5 is unreachable from worker 20: it has answered no UDP probe for 2.5 s");
 }
 
 TEST_F(RunningGangTest, ProbesAllLinksAtOnceWhileARankIsBlocked) {
   for (uint32_t index = 0; index < 19; ++index) gang_.nodes[19].handle_link_opened(index);
   enter_collective(*gang_.hosts[19], 1, "barrier()");
   gang_.cut_links.emplace(9, 19);
-  gang_.advance_time(kPeerTimeout + kGangTickInterval);
+  gang_.advance_time(kPeerTimeout + kProbeInterval);
   EXPECT_EQ(gang_.find_first_failure().value().suspect_worker_id(), 10);
 }
 
-TEST(OneHostTest, OneLateHeartbeatExtendsTheTimeoutOfEveryLink) {
-  for (const auto& [delay, timeout] : {std::pair(0ms, 3000ms), {500ms, 6500ms}}) {
-    InMemoryGang gang(20, 1, /*has_one_host=*/true);
-    gang.launch_all_ranks();
-    gang.stalled_links.emplace(1, 0);
-    gang.advance_time(delay);
-    gang.stalled_links.clear();
-    gang.advance_time(1s);
-    gang.stalled_links.emplace(19, gang.nodes[19].topology().parent());
-    gang.advance_time(timeout - kGangTickInterval);
-    EXPECT_FALSE(gang.find_first_failure());
-    gang.advance_time(kGangTickInterval);
-    EXPECT_THAT(gang.get_failure_message(), HasSubstr("heartbeat timeout"));
-  }
+TEST_F(RunningGangTest, SendsNoDatagramWhileHeartbeatsArrive) {
+  gang_.advance_time(1min);
+  EXPECT_THAT(gang_.probed_links, testing::IsEmpty());
 }
 
-TEST_F(RunningGangTest, ToleratesTheBackoffOfAConnectionWhileProbesAreAnswered) {
+TEST_F(RunningGangTest, ToleratesTheBackoffOfAConnectionUntilTheLeaseExpires) {
+  gang_.advance_time(3s);
   gang_.stalled_links.emplace(19, gang_.nodes[19].topology().parent());
-  gang_.advance_time(6250ms);
+  gang_.advance_time(7500ms);
   EXPECT_FALSE(gang_.find_first_failure());
-  gang_.advance_time(kGangTickInterval);
-  EXPECT_THAT(gang_.get_failure_message(), HasSubstr("heartbeat timeout"));
+  gang_.advance_time(2s);
+  EXPECT_EQ(gang_.find_first_failure().value().cause().kind(), proto::AbortCause::KIND_LEASE_EXPIRED);
+  EXPECT_EQ(gang_.count_stopped_nodes(), kNodeCount);
+}
+
+TEST_F(RunningGangTest, AbortsWhenARanksConnectionStallsWhileProbesAreAnswered) {
+  gang_.hosts[19]->stalled_node = 4;
+  gang_.advance_time(kProbeInterval);
+  const proto::AbortCause cause = gang_.find_first_failure().value().cause();
+  EXPECT_EQ(cause.kind(), proto::AbortCause::KIND_CONNECTION_STALLED);
+  EXPECT_EQ(cause.peer_worker_id(), 5);
 }
 
 TEST_F(RunningGangTest, AbortsInTimeIfTheParentOfAFailedNodeFailsBeforeItsTimeout) {
@@ -271,15 +270,28 @@ TEST_F(LargeGangTest, DetectsACutWithinThreeSecondsEvenAfterLateHeartbeats) {
   EXPECT_EQ(gang_.find_first_failure().value().suspect_worker_id(), 8);
 }
 
-TEST_F(LargeGangTest, OnePathThatRecoversLateExtendsTheTimeoutOfEveryPath) {
+TEST_F(LargeGangTest, AbortsAllOtherNodesWithinTheWorkerTimeoutAfterAnIsolation) {
+  gang_.isolate_node(2);
+  gang_.advance_time(2500ms);
+  EXPECT_EQ(gang_.count_stopped_nodes(), kNodeCount - 1);
+  const proto::AbortCause cause = gang_.find_first_failure().value().cause();
+  EXPECT_EQ(cause.kind(), proto::AbortCause::KIND_PEER_UNREACHABLE);
+  EXPECT_EQ(cause.peer_worker_id(), 3);
+  gang_.advance_time(3500ms);
+  EXPECT_EQ(gang_.events.back().gang_failed().failure().cause().kind(),
+            proto::AbortCause::KIND_REPORTER_ISOLATED);
+  EXPECT_EQ(gang_.events.back().gang_failed().failure().suspect_worker_id(), 3);
+}
+
+TEST_F(LargeGangTest, PathThatHasRecoveredLateGetsTheLinkTimeout) {
   gang_.cut_links.emplace(3, 2);
   gang_.advance_time(1500ms);
   gang_.cut_links.clear();
   gang_.advance_time(2s);
-  gang_.cut_links.emplace(399, gang_.nodes[399].topology().parent());
-  gang_.advance_time(6250ms);
+  gang_.cut_links.emplace(3, 2);
+  gang_.advance_time(5750ms);
   EXPECT_FALSE(gang_.find_first_failure());
-  gang_.advance_time(kGangTickInterval);
+  gang_.advance_time(kProbeInterval);
   EXPECT_EQ(gang_.count_stopped_nodes(), kNodeCount);
 }
 
@@ -305,18 +317,16 @@ TEST(FirstContactTest, DetectsThatARequestedLinkIsAlreadyCut) {
   gang.launch_all_ranks();
   gang.cut_links = {{5, 2}};
   gang.nodes[2].handle_link_requested(5);
-  gang.advance_time(2250ms);
+  gang.advance_time(3s);
   EXPECT_EQ(gang.find_first_failure().value().suspect_worker_id(), 6);
 }
 
-TEST(PeerMonitorTest, ProbesAllPairsOnlyBetweenHosts) {
-  proto::LaunchGang launch = make_test_launch({1, 1, 1, 1, 1}, 4);
-  for (const int index : {0, 1, 3, 4}) launch.mutable_nodes(index)->mutable_address()->set_host("own-host");
-  const GangTopology topology(launch);
-  PathMonitor paths(launch);
-  PeerMonitor monitor(topology, paths);
-  monitor.add_all_links();
-  EXPECT_THAT(monitor.select_links_to_ping(/*is_node_blocked=*/true, {}), testing::ElementsAre(2));
+TEST(OneHostTest, ProbesNoLinkBetweenRanks) {
+  InMemoryGang gang(5, 1, /*has_one_host=*/true);
+  gang.launch_all_ranks();
+  gang.nodes[4].handle_link_opened(2);
+  gang.advance_time(10s);
+  EXPECT_THAT(gang.probed_links, testing::IsEmpty());
 }
 
 TEST_F(RunningGangTest, DiscountsItsOwnPause) {

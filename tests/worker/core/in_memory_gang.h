@@ -30,7 +30,7 @@ struct RecordingGangHost : GangHost {
   void send_to_peer(uint32_t node_index, const proto::PeerMessage& message) override {
     outbox.emplace_back(node_index, message);
   }
-  void probe_path(uint32_t node_index) override { probed_nodes.push_back(node_index); }
+  std::optional<uint32_t> find_stalled_connection(Duration, Duration) override { return stalled_node; }
   void launch_ranks() override {}
   void start_ranks(proto::GangData gang_data) override { data = std::move(gang_data); }
   void complete_fence() override { ++completed_fence_count; }
@@ -43,7 +43,7 @@ struct RecordingGangHost : GangHost {
   }
 
   std::deque<std::pair<uint32_t, proto::PeerMessage>> outbox;
-  std::vector<uint32_t> probed_nodes;
+  std::optional<uint32_t> stalled_node;
   std::optional<proto::GangData> data;
   int completed_fence_count = 0;
   int store_count = 0;
@@ -68,9 +68,14 @@ class InMemoryGang {
         .send_to_coordinator = [this](proto::WorkerEvent event) { events.push_back(std::move(event)); },
         .record_commit = [](const proto::WritePosition&) {}};
     for (uint32_t node_index = 0; node_index < node_count; ++node_index) {
+      const auto send_datagram = [this, node_index](const proto::WorkerAddress& address,
+                                                    const proto::Datagram& datagram) {
+        datagrams_.emplace_back(node_index, address.worker_id() - 1, datagram);
+      };
+      monitors.emplace_back(WorkerId{node_index + 1}, /*seed=*/2, send_datagram, now_);
       nodes
           .emplace_back(make_test_launch(std::vector(node_count, ranks_per_node), node_index, has_one_host),
-                        definition, callbacks, now_)
+                        definition, callbacks, monitors.back(), now_)
           .start_launch();
     }
   }
@@ -93,20 +98,27 @@ class InMemoryGang {
     }
   }
 
-  void answer_probes() {
-    for (uint32_t source = 0; source < nodes.size(); ++source) {
-      for (const uint32_t target : std::exchange(hosts[source]->probed_nodes, {})) {
-        if (!cut_links.contains({source, target}) && !cut_links.contains({target, source}))
-          nodes[source].handle_probe_answered(target);
-      }
+  void deliver_datagrams() {
+    for (; !datagrams_.empty(); datagrams_.pop_front()) {
+      const auto& [source, target, datagram] = datagrams_.front();
+      probed_links.emplace(source, target);
+      if (cut_links.contains({source, target})) continue;
+      if (const auto answer = monitors[target].handle_datagram(datagram, now_))
+        datagrams_.emplace_back(target, source, *answer);
     }
   }
 
-  void advance_time(Duration duration, Duration tick_interval = kGangTickInterval) {
+  void isolate_node(uint32_t node_index) {
+    for (uint32_t other = 0; other < nodes.size(); ++other)
+      cut_links.insert({{node_index, other}, {other, node_index}});
+  }
+
+  void advance_time(Duration duration, Duration tick_interval = kProbeInterval) {
     for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
       now_ += tick_interval;
+      for (LinkMonitor& monitor : monitors) monitor.handle_tick(now_);
       for (GangMachine& node : nodes) node.handle_tick(now_);
-      answer_probes();
+      deliver_datagrams();
       deliver_messages();
     }
   }
@@ -124,14 +136,17 @@ class InMemoryGang {
   }
   size_t count_stopped_nodes() const { return std::ranges::count_if(hosts, &RecordingGangHost::is_stopped); }
 
+  std::deque<LinkMonitor> monitors;
   std::deque<GangMachine> nodes;
   std::vector<RecordingGangHost*> hosts;
   std::vector<proto::WorkerEvent> events;
   std::set<std::pair<uint32_t, uint32_t>> cut_links;      ///< Source and target.
   std::set<std::pair<uint32_t, uint32_t>> stalled_links;  ///< They pass probes but no messages.
+  std::set<std::pair<uint32_t, uint32_t>> probed_links;   ///< They have carried a datagram.
 
  private:
   TimePoint now_;
+  std::deque<std::tuple<uint32_t, uint32_t, proto::Datagram>> datagrams_;
 };
 
 }  // namespace lockstep

@@ -26,6 +26,13 @@ class WorkerMachineTest : public testing::Test, public WorkerHost {
     coordinator_index_ = coordinator_index;
   }
   void send_to_coordinator(const proto::WorkerMessage& message) override { last_event_ = message.events(0); }
+  void send_datagram_to_coordinator(size_t coordinator_index, const proto::Datagram& datagram) override {
+    leader_probes_[coordinator_index] = datagram.leader_probe();
+  }
+  void measure_throughput(std::vector<proto::WorkerAddress> peers) override {
+    throughput_peers_ = std::move(peers);
+  }
+  void measure_machine() override { ++machine_measurement_count_; }
   void handle_registration_changed(bool) override {}
   void handle_storage_command(const proto::StorageCommand&) override {}
   void persist_write_position(const proto::WritePosition&) override {}
@@ -71,6 +78,27 @@ class WorkerMachineTest : public testing::Test, public WorkerHost {
     return machine_.find_gang({kTestAttemptId});
   }
 
+  void request_registration(size_t coordinator_index, uint64_t epoch) {
+    proto::Datagram datagram;
+    datagram.mutable_registration_request()->set_epoch(epoch);
+    *datagram.mutable_registration_request()->mutable_probe() = leader_probes_.at(coordinator_index);
+    machine_.handle_datagram(datagram, now_);
+  }
+
+  void start_test(const std::vector<std::string>& peer_hosts) {
+    proto::Command command;
+    proto::TestWorker& test = *command.mutable_test_worker();
+    test.set_test_id(7);
+    test.set_throughput_peer_count(1);
+    test.set_measures_machine(true);
+    for (const std::string& host : peer_hosts) {
+      proto::WorkerAddress& peer = *test.add_peers();
+      peer.set_host(host);
+      peer.set_worker_id(test.peers_size());
+    }
+    send_command(command);
+  }
+
   void advance_time(Duration duration) {
     for (const TimePoint end_time = now_ + duration; now_ < end_time;)
       machine_.handle_tick(now_ += machine_.get_tick_interval());
@@ -81,7 +109,11 @@ class WorkerMachineTest : public testing::Test, public WorkerHost {
   size_t coordinator_index_ = 0;
   int started_task_count_ = 0;
   proto::WorkerEvent last_event_;
-  WorkerMachine machine_{*this, {.incarnation = kIncarnation, .coordinator_count = 3}, now_};
+  std::map<size_t, proto::Datagram::LeaderProbe> leader_probes_;
+  std::vector<proto::WorkerAddress> throughput_peers_;
+  int machine_measurement_count_ = 0;
+  LinkMonitor monitor_{{}, /*seed=*/2, [](const auto&, const auto&) {}, now_};
+  WorkerMachine machine_{*this, monitor_, {.incarnation = kIncarnation, .coordinator_count = 3}, now_};
 };
 
 TEST_F(WorkerMachineTest, RejectsCommandsForAnotherIncarnation) {
@@ -149,12 +181,58 @@ TEST_F(WorkerMachineTest, RepeatsAnUnansweredCommitToTheNextLeader) {
   EXPECT_TRUE(last_event_.commit_gang().is_output());
 }
 
-TEST_F(WorkerMachineTest, SkipsASilentLeaderWhileItsSuccessorIsElected) {
-  advance_time(kCoordinatorSilenceTimeout);
+TEST_F(WorkerMachineTest, KeepsASilentLeaderUntilTheConnectionTimeout) {
+  advance_time(1s);
+  EXPECT_TRUE(leader_probes_.empty());
+  advance_time(6750ms);
+  EXPECT_EQ(leader_probes_.size(), 3);
+  EXPECT_TRUE(machine_.is_registered());
+  advance_time(kProbeInterval);
   EXPECT_EQ(coordinator_index_, 1);
-  machine_.handle_disconnected();
-  machine_.handle_disconnected();
-  EXPECT_EQ(coordinator_index_, 1);
+}
+
+TEST_F(WorkerMachineTest, MovesToANewLeaderThatAnswersItsDatagram) {
+  advance_time(1500ms);
+  request_registration(1, epoch_ - 1);
+  EXPECT_TRUE(machine_.is_registered());
+  request_registration(2, ++epoch_);
+  EXPECT_EQ(coordinator_index_, 2);
+  machine_.handle_connected();
+  accept_worker();
+  request_registration(2, epoch_);  // A delayed duplicate.
+  EXPECT_TRUE(machine_.is_registered());
+}
+
+TEST_F(WorkerMachineTest, UsesTheLeadersTimeouts) {
+  reconnect();
+  proto::Command command;
+  command.mutable_worker_accepted()->set_worker_timeout_seconds(4);
+  command.mutable_worker_accepted()->set_link_timeout_seconds(5);
+  send_command(command);
+  EXPECT_EQ(monitor_.get_timeouts().worker_timeout, 4s);
+  advance_time(7s);
+  EXPECT_FALSE(machine_.is_registered());
+}
+
+TEST_F(WorkerMachineTest, FinishesATestOnlyWithAllItsResults) {
+  start_test({"host-1", "host-2"});
+  EXPECT_EQ(throughput_peers_.size(), 1);
+  advance_time(3s);
+  EXPECT_EQ(last_event_.heartbeat().report().finished_test_id(), 0);
+  proto::MachineReport measurement;
+  measurement.set_cpu_share(0.5);
+  machine_.handle_machine_measured(measurement);
+  advance_time(kHeartbeatInterval);
+  const proto::HealthReport& report = last_event_.heartbeat().report();
+  EXPECT_EQ(report.finished_test_id(), 7);
+  EXPECT_EQ(report.machine().cpu_share(), 0.5);
+  EXPECT_EQ(report.links().at(1).state(), proto::LINK_STATE_SILENT);
+}
+
+TEST_F(WorkerMachineTest, MeasuresNothingThatItSharesWithAPeer) {
+  start_test({""});
+  EXPECT_TRUE(throughput_peers_.empty());
+  EXPECT_EQ(machine_measurement_count_, 0);
 }
 
 TEST_F(WorkerMachineTest, KeepsItsLeaderAfterItsOwnPause) {

@@ -1,0 +1,37 @@
+#include "worker/core/rank_progress.h"
+
+namespace lockstep {
+
+StallReport RankProgress::collect_stalls(const GangHost& host, Duration active_time) {
+  StallReport report;
+  for (uint32_t local_rank = 0; local_rank < ranks_.size(); ++local_rank) {
+    Rank& rank = ranks_[local_rank];
+    const uint64_t event_count = host.get_progress_count(local_rank) +
+                                 exchange_.get_entered_count(local_rank) + exchange_.get_completed_count() +
+                                 votes_.get_requested_count(local_rank);
+    if (std::exchange(rank.event_count, event_count) != event_count) {
+      rank.last_event_time = active_time;
+      if (!rank.has_finished) continue;
+    }
+    proto::StalledRanks group;
+    *group.mutable_state() = get_rank_state(host, local_rank);
+    group.add_ranks(topology_.first_local_rank() + local_rank);
+    group.set_stalled_seconds(to_seconds(active_time - rank.last_event_time));
+    add_stalled_ranks(report, group);
+  }
+  return report;
+}
+
+proto::RankState RankProgress::get_rank_state(const GangHost& host, uint32_t local_rank) const {
+  const Rank& rank = ranks_[local_rank];
+  proto::RankState state;
+  *state.mutable_collectives() = host.get_collective_status(local_rank);
+  state.set_entered_fence_count(exchange_.get_entered_count(local_rank));
+  state.set_is_in_fence(state.entered_fence_count() > exchange_.get_completed_count());
+  state.set_checkpoint_count(rank.checkpoint_count);
+  state.set_has_pending_checkpoint(has_pending_checkpoint(local_rank));
+  state.set_has_finished(rank.has_finished);
+  return state;
+}
+
+}  // namespace lockstep

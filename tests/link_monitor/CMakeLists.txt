@@ -1,0 +1,1 @@
+lockstep_add_test(link_monitor_test lockstep_health_driver)

@@ -1,0 +1,41 @@
+// Requires an injected fault for every abort and every quarantine.
+#pragma once
+
+#include <set>
+
+#include "common/identifiers.h"
+#include "proto/worker.pb.h"
+#include "simulation/model/kernel.h"
+
+namespace lockstep::simulation {
+
+class CauseChecker {
+ public:
+  enum class Severity { kSlowdown, kFailure };
+
+  explicit CauseChecker(Kernel& kernel) : kernel_(kernel) {}
+
+  /// `worker_ids` is empty for a fault of a coordinator, the metadata store or a client.
+  void record_fault(Severity severity, std::set<WorkerId> worker_ids, Duration duration);
+
+  /// Some failure anywhere must precede an abort. A slowdown never justifies one.
+  void check_abort(const proto::LaunchGang& launch) const;
+  /// A failure of one of the workers that it names must precede the abort cause in `failure`.
+  void check_cause(const proto::LaunchGang& launch, const proto::Failure& failure) const;
+  /// A fault of this worker or of one of its links must precede its quarantine.
+  void check_quarantine(WorkerId worker_id, const std::string& reason) const;
+
+ private:
+  struct Fault {
+    Severity severity = Severity::kFailure;
+    std::set<WorkerId> worker_ids;
+    TimePoint end_time;
+  };
+
+  bool has_recent_failure(std::optional<WorkerId> worker_id) const;
+
+  Kernel& kernel_;
+  std::vector<Fault> faults_;
+};
+
+}  // namespace lockstep::simulation
