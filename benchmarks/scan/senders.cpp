@@ -43,7 +43,8 @@ class Sender {
       : workload_(workload) {
     for (const auto& simulator : simulators) {
       series_.push_back(make_simulated_series(*simulator, sender_index, sender_count));
-      sent_scans_.push_back({.checksum = pregenerate_frames(*simulator, series_.back())});
+      sent_scans_.push_back(
+          {.checksum = pregenerate_frames(*simulator, series_.back(), workload.compresses_frames)});
     }
   }
 
@@ -53,7 +54,8 @@ class Sender {
                               decode_value<Trigger>(to_bytes(request.to_string_view())));
     LOCKSTEP_RETURN_IF_ERROR(detector.wait_for_receivers(trigger.receiver_count));
     for (size_t index = 0; trigger.start_time > 0 && index < series_.size(); ++index) {
-      const SendOptions options{.frames_per_second = workload_.frames_per_second,
+      const SendOptions options{.compresses_frames = workload_.compresses_frames,
+                                .frames_per_second = workload_.frames_per_second,
                                 .start_time = trigger.start_time + workload_.scans[index].start_seconds};
       LOCKSTEP_ASSIGN_OR_RETURN(sent_scans_[index].report,
                                 detector.send_series({index + 1}, series_[index], options));

@@ -11,6 +11,7 @@ struct PresetDefinition {
   uint32_t gang_worker_count = 0;
   uint32_t worker_count = 0;
   uint32_t slots_per_worker = 8;
+  uint32_t maximum_socket_count = 1;
 };
 
 constexpr double kPipelineScanSizes[] = {1.0, 0.7, 1.3, 0.8, 1.2, 0.6, 1.4, 0.9, 1.1, 1.05};
@@ -33,7 +34,9 @@ PresetDefinition get_preset_definition(Preset preset) {
   return {{.frame_count = 150'000, .detector_shape = {256, 256}, .probe_size = 256, .object_size = 2828},
           2e9,
           400,
-          1400};
+          1400,
+          8,
+          8};
 }
 
 uint32_t scale_count(uint64_t count, double factor) {
@@ -71,6 +74,8 @@ Workload make_workload(const WorkloadOptions& options) {
   SimulationOptions simulation = scale_scan(preset.simulation, options.scale);
   Workload workload{
       .frame_size_bytes = simulation.detector_shape.pixel_count() * sizeof(uint16_t),
+      .compresses_frames = options.compresses_frames,
+      .maximum_socket_count = preset.maximum_socket_count,
       .worker_count = std::max(kMinimumWorkerCount, scale_count(preset.worker_count, options.scale)),
       .slots_per_worker = preset.slots_per_worker,
       .reconstructs = options.kind != BenchmarkKind::kIngest,

@@ -23,6 +23,8 @@ struct WorkloadOptions {
   std::optional<uint64_t> frame_count;
   std::optional<uint32_t> object_size;
   std::optional<double> gigabytes_per_second;
+  bool compresses_frames =
+      false;  ///< The senders use bitshuffle-LZ4. The data rate still counts pixel bytes.
   double background_count = SimulationOptions().background_count;
   Duration ingest_duration = std::chrono::seconds(60);
   /// Of kPipeline: the time from the end of a scan of relative size s to the next end is this times (1 + s)
@@ -41,6 +43,8 @@ struct Workload {
   std::vector<ScheduledScan> scans;  ///< Entry i is series i + 1.
   double frames_per_second = 0;
   uint64_t frame_size_bytes = 0;
+  bool compresses_frames = false;
+  uint32_t maximum_socket_count = 1;
   uint32_t worker_count = 0;
   uint32_t slots_per_worker = 0;
   bool reconstructs = true;

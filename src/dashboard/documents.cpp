@@ -130,9 +130,12 @@ std::string format_logs(const proto::Logs& logs) {
 
 std::string format_metrics(const std::map<std::string, double>& metrics) {
   std::string text;
-  for (const auto& [name, value] : metrics) {
-    text +=
-        fmt::format("# TYPE {0} {1}\n{0} {2}\n", name, name.ends_with("_total") ? "counter" : "gauge", value);
+  std::string_view previous_name;
+  for (const auto& [name_with_labels, value] : metrics) {
+    const std::string_view name = std::string_view(name_with_labels).substr(0, name_with_labels.find('{'));
+    if (std::exchange(previous_name, name) != name)
+      text += fmt::format("# TYPE {} {}\n", name, name.ends_with("_total") ? "counter" : "gauge");
+    text += fmt::format("{} {}\n", name_with_labels, value);
   }
   return text;
 }

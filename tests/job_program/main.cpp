@@ -54,6 +54,13 @@ Job make_job(Stage stage) {
     const StageIndex consumer =
         job.add_stage({.function = "square_numbers", .inputs = {{StreamSource{stage.parameters}}}});
     stage = make_summing_gang({consumer}, stage.process_count);
+  } else if (job.name == "keep_state") {
+    job.add_stage(
+        {.kind = StageKind::kService,
+         .function = "keep_state",
+         .process_count = stage.process_count,
+         .stateful_service = StatefulService{.state_name = "test", .required_labels = {"gateway"}}});
+    stage = {.function = "write_pid", .process_count = 1};
   } else if (job.name == "attached_iteration") {
     stage.kind = StageKind::kGang;
     stage.program = {.arguments = {kAttachArgument}, .uses_runtime = false};

@@ -1,6 +1,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 #include <stdexcept>
 
 #include "functions.h"
@@ -54,6 +55,24 @@ Status append_to_stream(Task& service) {
   return client->seal_stream(service.parameters());
 }
 
+/// Marks its state directory, and returns when it is asked to stop or finds a file named "succeed" or "fail".
+Status keep_state(Task& service) {
+  const std::filesystem::path directory = service.state_directory();
+  std::ofstream(directory / "pids", std::ios::app) << getpid() << "\n";
+  service.report_progress({.metrics = {{"instance_count", 1}}});
+  while (service.get_stop_request() == StopRequest::kNone) {
+    if (exists(directory / "succeed")) return {};
+    if (exists(directory / "fail")) return {ErrorCode::kInternal, "the test requested a failure"};
+    usleep(10'000);
+  }
+  if (service.get_stop_request() == StopRequest::kRelocation) {
+    remove_all(directory);
+  } else {
+    std::ofstream(directory / "shutdown").flush();
+  }
+  return {};
+}
+
 }  // namespace
 
 void register_task_functions(FunctionRegistry& registry) {
@@ -63,6 +82,7 @@ void register_task_functions(FunctionRegistry& registry) {
       {"sum_numbers", sum_numbers},
       {"write_large_records", write_large_records},
       {"append_to_stream", append_to_stream},
+      {"keep_state", keep_state},
       {"write_pid", [](Task& task) { return write_numbers(task, getpid()); }},
       {"throw_exception", [](Task&) -> Status { throw std::out_of_range("frame 7 is missing"); }}};
 }

@@ -59,16 +59,21 @@ std::vector<Translation> make_simulated_translations(const ScanSimulator& simula
   return translations;
 }
 
-uint64_t pregenerate_frames(const ScanSimulator& simulator, DetectorSeries& series) {
+uint64_t pregenerate_frames(const ScanSimulator& simulator, DetectorSeries& series,
+                            bool uses_bitshuffle_lz4) {
   const std::vector<uint64_t>& indices = series.frame_indices;
   std::vector<std::string> records(series.metadata.frame_count);
   std::atomic<size_t> next_message_index = 0;
   const auto generate_frames = [&] {
     std::vector<uint16_t> counts;
     std::string record;
+    std::string buffer;
     for (size_t index = 0; (index = next_message_index++) < indices.size();) {
       if (index > 0 && indices[index] == indices[index - 1]) continue;
-      encode_stored_frame({indices[index], generate_frame(simulator, indices[index], counts)}, record);
+      const FrameView frame = generate_frame(simulator, indices[index], counts);
+      encode_stored_frame(
+          {indices[index], uses_bitshuffle_lz4 ? compress_frame_as_bitshuffle_lz4(frame, buffer) : frame},
+          record);
       records[indices[index]] = record;
     }
   };
@@ -78,9 +83,10 @@ uint64_t pregenerate_frames(const ScanSimulator& simulator, DetectorSeries& seri
 
   uint64_t checksum = 0;
   for (const uint64_t frame_index : indices) checksum += hash_record(to_bytes(records[frame_index]));
-  series.read_frame = [records = std::move(records),
+  series.read_frame = [records = std::move(records), uses_bitshuffle_lz4,
                        buffer = std::vector<std::byte>()](uint64_t frame_index) mutable {
-    return decompress_frame(parse_stored_frame(to_bytes(records[frame_index]))->frame, buffer);
+    const FrameView frame = parse_stored_frame(to_bytes(records[frame_index]))->frame;
+    return uses_bitshuffle_lz4 ? Result<FrameView>(frame) : decompress_frame(frame, buffer);
   };
   return checksum;
 }

@@ -21,7 +21,9 @@ std::vector<Translation> make_simulated_translations(const ScanSimulator& simula
 
 /// Generates the frames of `series` on all cores and keeps them compressed, so that read_frame is many times
 /// faster than a detector. Returns the sum of hash_record over the stored frame of each message.
-uint64_t pregenerate_frames(const ScanSimulator& simulator, DetectorSeries& series);
+/// read_frame then returns raw frames, unless `uses_bitshuffle_lz4`.
+uint64_t pregenerate_frames(const ScanSimulator& simulator, DetectorSeries& series,
+                            bool uses_bitshuffle_lz4 = false);
 
 inline uint64_t hash_record(ByteSpan record) { return std::hash<std::string_view>()(to_string_view(record)); }
 

@@ -16,6 +16,8 @@ using Message = std::vector<zmq::message_t>;
 
 /// For each receiver. It is small, so that the schedule and not ZeroMQ bounds the detector's queue.
 constexpr int kSocketQueueMessageCount = 8;
+/// ZeroMQ's default. It applies until a paced series starts.
+constexpr int kDefaultSubscriberQueueMessageCount = 1000;
 constexpr int kSendTimeoutMilliseconds = 10;
 constexpr int kLingerMilliseconds = 60'000;
 
@@ -43,7 +45,8 @@ class ZmqDetectorSocket final : public DetectorSocket {
       : publishes_(type == DetectorSocketType::kPublish),
         socket_(context_, publishes_ ? zmq::socket_type::xpub : zmq::socket_type::push),
         monitor_(context_, zmq::socket_type::pair) {
-    socket_.set(zmq::sockopt::sndhwm, kSocketQueueMessageCount);
+    socket_.set(zmq::sockopt::sndhwm,
+                publishes_ ? kDefaultSubscriberQueueMessageCount : kSocketQueueMessageCount);
     socket_.set(zmq::sockopt::sndtimeo, kSendTimeoutMilliseconds);
     socket_.set(zmq::sockopt::linger, kLingerMilliseconds);
     if (publishes_) {
@@ -73,6 +76,13 @@ class ZmqDetectorSocket final : public DetectorSocket {
 
   Result<SendReport> send_series(const SeriesId& id, const DetectorSeries& series,
                                  const SendOptions& options) override {
+    if (publishes_ && options.frames_per_second > 0) {
+      // Each subscriber has its own queue, and one that is full does not delay the others.
+      socket_.set(zmq::sockopt::xpub_nodrop, false);
+      socket_.set(zmq::sockopt::sndhwm,
+                  std::max(kSocketQueueMessageCount,
+                           static_cast<int>(kDetectorQueueSeconds * options.frames_per_second)));
+    }
     const bool is_v1 = options.version == StreamVersion::kV1;
     Message start = copy_parts(is_v1 ? encode_stream_v1_start(id, series.metadata)
                                      : std::vector{encode_stream_v2_start(id, series.metadata)});

@@ -23,9 +23,9 @@ struct SendOptions {
 /// Trivially copyable.
 struct SendReport {
   uint64_t sent_frame_count = 0;
-  uint64_t dropped_frame_count = 0;
-  double maximum_lag_seconds = 0;  ///< Of a frame behind its schedule.
-  double end_time = 0;             ///< The end message was queued.
+  uint64_t dropped_frame_count = 0;  ///< Always 0 for a PUB socket, which drops silently.
+  double maximum_lag_seconds = 0;    ///< Of a frame behind its schedule.
+  double end_time = 0;               ///< The end message was queued.
 };
 
 class DetectorSocket {

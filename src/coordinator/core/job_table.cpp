@@ -35,6 +35,24 @@ proto::JobRecord copy_without_locations(proto::JobRecord record) {
   return record;
 }
 
+/// Adds the Progress::metrics of the job's services whose names Prometheus accepts.
+void add_service_metrics(const JobController& job, proto::ClusterInfo& cluster) {
+  if (!job.is_started() || job.has_ended() ||
+      std::ranges::count(job.get_record().spec().stages(), proto::STAGE_KIND_SERVICE, &proto::Stage::kind) ==
+          0) {
+    return;
+  }
+  const proto::JobInfo info = job.describe_job(/*includes_processes=*/false);
+  for (int index = 0; index < info.stages_size(); ++index) {
+    if (info.stages(index).kind() != proto::STAGE_KIND_SERVICE) continue;
+    for (const auto& [name, value] : info.stages(index).progress().metrics()) {
+      if (name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_") != std::string::npos) continue;
+      (*cluster.mutable_metrics())[fmt::format(R"(lockstep_service_{}{{job_id="{}",stage_index="{}"}})", name,
+                                               info.job_id(), index)] = value;
+    }
+  }
+}
+
 }  // namespace
 
 Status JobTable::load_records(const RecordSnapshot& snapshot) {
@@ -262,6 +280,7 @@ proto::ClusterInfo JobTable::describe_cluster() const {
         !context_.attempts.list_attempts({worker.address().worker_id()}).empty())
       worker.set_state("draining");
   }
+  for (const auto& [job_id, job] : controllers_) add_service_metrics(*job, info);
   const CoreCounters& counters = context_.counters;
   const std::pair<const char*, uint64_t> values[] = {
       {"lockstep_leader_epoch", context_.options.epoch},

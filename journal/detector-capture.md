@@ -1,0 +1,65 @@
+# Capturing one detector socket into a spool
+
+## Problem
+
+Receivers lost frames in three ways that concern the connection itself. A libzmq 4.1 sender queued the PINGs that we wrote into
+libzmq's descriptor, and finally stopped noticing a closed connection. A destroyed receiver's half-open connection kept taking half of
+the messages. And closing a PULL socket discards what the sender has queued for it. One socket also has to carry 2 GB/s, where three did.
+
+## libzmq or our own ZMTP
+
+Read in libzmq's source (`zmtp_engine.cpp`, `stream_engine_base.cpp`, `lb.cpp`):
+
+- The peer's version stays inside the engine, and `ZMQ_HEARTBEAT_IVL` has to be chosen before connecting.
+- Any received message cancels the time to live, and a PING with 0 sets no new one.
+- The end of the stream is a connection error. The sender drops its queue, but its kernel still delivers what it has been given.
+- PUSH skips a connection only while its queue is full. No command means "send me nothing more", so no handover during a series can be proved safe.
+
+| Option | Outcome |
+|---|---|
+| libzmq, after a probe connection that reads the greeting | Not built. It gives the version, but no half-close, and heartbeats cannot be suspended during a backlog |
+| Pass the descriptor to the successor | Not built. It works only on one machine, and a killed process leaves the stream in the middle of a message |
+| Our own PULL and SUB (chosen) | About 500 lines. Messages are parsed and compressed where they were received, in reused 4 MiB chunks |
+
+Three alternating runs with an unpaced libzmq sender over loopback. The 8-core machine had a load average of 16 to 19, so the rates are
+lower bounds and the CPU time, of all receiving threads, is the better figure. The capture includes compression, the spool and reading it back.
+
+| Receiver and frames | GB/s of pixels | CPU seconds per GB | Page faults per message, with start-up |
+|---|---|---|---|
+| libzmq, only receiving; 1028 x 512 | 1.10, 1.73, 1.90 | 0.43, 0.29, 0.27 | 42, 11, 7 |
+| Capture; 1028 x 512 | 1.15, 1.35, 1.92 | 0.42, 0.39, 0.27 | 1.8, 2.3, 1.4 |
+| The same at a background of 0.1 | 1.17, 1.65, 1.78 | 0.50, 0.39, 0.30 | 2.3, 2.9, 1.6 |
+| Capture; 256 x 256 | 0.84, 0.96, 0.97 | 0.77, 0.65, 0.64 | 0.3, 0.6, 0.9 |
+| Capture; 1028 x 512 as bslz4 | 8.3, 10.8, 14.9 | 0.10, 0.08, 0.08 | 7.4, 2.7, 3.5 |
+
+The whole capture costs about what libzmq needs to receive.
+
+## Closing a connection
+
+Fifty handovers in the middle of a paced series of 256 x 256 frames, with the successor already connected, on the same loaded machine:
+
+| Close | Frames per second | Lost frames |
+|---|---|---|
+| `close` | 2,000 | 146 |
+| Half-close directly after a message, then read to the end | 100 | 0 |
+| The same | 2,000 | 50 |
+| The same | 8,000, more than the loaded machine carried | 6,210 |
+
+The guess was that an empty receive buffer means an empty queue at the sender, which would make the half-close nearly free. That is wrong
+whenever the sender's I/O thread is late. So a gateway keeps reading until the detector has paused for 0.23 s, and the half-close is only
+the last resort. A threshold of 20 ms was rejected without a trial: a sender that was descheduled for that long sends a burst next.
+
+## The time to live
+
+A standby connects after about 0.6 s, and the dead connection then takes every second message until it is closed. The goal of 1 s of
+frames therefore allows 1.4 s; we use 1.3 s. The price is that a pause or a stalled link of that length discards a queue that would otherwise
+have been delivered late. libzmq 4.2 to 4.3.2 understand PING but announce ZMTP 3.0, like 4.1, and get none.
+
+## The spool
+
+Records are written with `pwritev` and read with `pread`, because a mapping turns a full disk into `SIGBUS`. A file that is released
+within a second is never fsynced.
+
+The cluster can acknowledge a record that the spool then loses in a power failure. Reusing its sequence number would make the cluster drop a new
+frame as a duplicate. A new identity for each process would avoid that, but each restart would then look like another gateway. Instead each
+opening takes a new range of numbers. The fsync of that range delays the first read, not the first append, so a slow disk does not lengthen a restart.
