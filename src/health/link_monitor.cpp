@@ -15,6 +15,8 @@ constexpr Duration kMemoryDuration = 20s;
 /// A probe is lost if one that was sent this much later is answered first.
 constexpr Duration kMaximumReordering = 100ms;
 constexpr size_t kMaximumUnansweredProbeCount = 64;
+/// In one tick, so about 0.5 Mbit/s.
+constexpr uint32_t kMaximumIdleSizeBytes = 16 << 10;
 constexpr size_t kWitnessCount = 3;
 constexpr float kRoundTripWeight = 0.25;
 
@@ -110,6 +112,11 @@ void LinkMonitor::test_link(const proto::WorkerAddress& address, uint32_t probe_
   link.test_end_time = clock_.get_active_time() + duration;
 }
 
+void LinkMonitor::set_receive_counter(std::function<uint32_t()> counter) {
+  const std::scoped_lock lock(mutex_);
+  receive_counter_ = std::move(counter);
+}
+
 void LinkMonitor::handle_tick(TimePoint now) {
   const std::scoped_lock lock(mutex_);
   if (const Duration pause = clock_.advance_to(now); pause > Duration{}) {
@@ -124,6 +131,7 @@ void LinkMonitor::handle_tick(TimePoint now) {
     link.has_new_evidence |= clock_.get_active_time() < link.test_end_time;
     if (needs_probe(link)) probe_link(peer_id, link, now);
   }
+  sample_inbound_link();
 }
 
 bool LinkMonitor::is_idle() const {
@@ -138,7 +146,10 @@ std::optional<proto::Datagram> LinkMonitor::handle_datagram(const proto::Datagra
   const std::scoped_lock lock(mutex_);
   const WorkerId source_id{datagram.source_worker_id()};
   Link* link = find_link(source_id);
-  if (link != nullptr) link->last_receive_time = clock_.get_active_time();
+  if (link != nullptr) {
+    link->last_receive_time =
+        datagram.has_idle_inbound_link() ? std::nullopt : std::optional(clock_.get_active_time());
+  }
   if (datagram.has_probe_id()) {
     proto::Datagram answer = make_datagram();
     answer.set_answered_probe_id(datagram.probe_id());
@@ -232,6 +243,18 @@ proto::LinkState LinkMonitor::compute_state(const Link& link) const {
   return std::max(link.report.state(), proto::LINK_STATE_SILENT);
 }
 
+void LinkMonitor::sample_inbound_link() {
+  const auto is_reachable = [](const Link& link) {
+    return link.report.state() == proto::LINK_STATE_REACHABLE;
+  };
+  const std::optional<uint32_t> previous_size_bytes = std::exchange(received_size_bytes_, std::nullopt);
+  has_idle_inbound_link_ = false;
+  if (!receive_counter_ || std::ranges::all_of(std::views::values(links_), is_reachable)) return;
+  received_size_bytes_ = receive_counter_();
+  has_idle_inbound_link_ =
+      previous_size_bytes && *received_size_bytes_ - *previous_size_bytes <= kMaximumIdleSizeBytes;
+}
+
 bool LinkMonitor::needs_probe(const Link& link) const {
   const Duration now = clock_.get_active_time();
   const bool is_watched = now < link.watch_end_time;
@@ -284,6 +307,7 @@ void LinkMonitor::select_witnesses(WorkerId peer_id, Wait& wait) const {
 proto::Datagram LinkMonitor::make_datagram() const {
   proto::Datagram datagram;
   datagram.set_source_worker_id(worker_id_.value);
+  datagram.set_has_idle_inbound_link(has_idle_inbound_link_);
   return datagram;
 }
 

@@ -59,6 +59,10 @@ class LinkMonitor {
   /// Sends up to `probe_count` probes, one per round trip, and lists the link in each report for `duration`.
   void test_link(const proto::WorkerAddress& address, uint32_t probe_count, Duration duration);
 
+  /// `counter` returns the bytes that this machine has received, modulo 2^32. It lets peers distinguish a
+  /// cut of this worker's inbound link from a queue.
+  void set_receive_counter(std::function<uint32_t()> counter);
+
   /// Call every kProbeInterval, or every kHeartbeatInterval while is_idle().
   void handle_tick(TimePoint now);
   bool is_idle() const;
@@ -87,7 +91,7 @@ class LinkMonitor {
     bool is_probe_requested = false;     ///< By a worker for which this one is a witness.
 
     std::optional<Duration> last_answer_time;
-    std::optional<Duration> last_receive_time;  ///< Also of the peer's own probes, which show one direction.
+    std::optional<Duration> last_receive_time;  ///< Also of the probes of a peer that may be receiving late.
     Duration last_probe_time{};
     std::map<uint64_t, TimePoint> unanswered_probes;
     uint64_t first_counted_probe_id = 0;  ///< Earlier probes may have been lost in a cut.
@@ -107,6 +111,7 @@ class LinkMonitor {
   /// Returns what the witnesses' answers show, unless a delay could explain them. Requires `link.wait`.
   std::optional<proto::AbortCause::Kind> evaluate_witnesses(const Link& link) const;
   proto::LinkState compute_state(const Link& link) const;
+  void sample_inbound_link();
   bool needs_probe(const Link& link) const;
   void probe_link(WorkerId peer_id, Link& link, TimePoint now);
   void select_witnesses(WorkerId peer_id, Wait& wait) const;
@@ -125,6 +130,9 @@ class LinkMonitor {
   std::map<WorkerId, Link> links_;
   std::optional<Duration> overload_time_;
   Duration unreported_pause_{};
+  std::function<uint32_t()> receive_counter_;
+  std::optional<uint32_t> received_size_bytes_;
+  bool has_idle_inbound_link_ = false;
 };
 
 }  // namespace lockstep

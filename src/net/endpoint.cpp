@@ -2,6 +2,8 @@
 
 #include <arpa/inet.h>
 #include <ifaddrs.h>
+#include <linux/if_link.h>
+#include <net/if.h>
 
 #include <charconv>
 #include <memory>
@@ -48,6 +50,18 @@ Result<std::string> get_interface_address(const std::string& interface_name) {
   }
   return make_error(ErrorCode::kNotFound, "interface \"{}\" has no IPv4 address; these have one:{}",
                     interface_name, other_names);
+}
+
+uint32_t count_received_bytes() {
+  ifaddrs* first_entry = nullptr;
+  if (::getifaddrs(&first_entry) != 0) return 0;
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first_entry, ::freeifaddrs);
+  uint32_t size_bytes = 0;
+  for (const ifaddrs* entry = first_entry; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_data != nullptr && (entry->ifa_flags & IFF_LOOPBACK) == 0)
+      size_bytes += static_cast<const rtnl_link_stats*>(entry->ifa_data)->rx_bytes;
+  }
+  return size_bytes;
 }
 
 }  // namespace lockstep

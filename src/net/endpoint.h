@@ -22,4 +22,7 @@ Result<Endpoint> parse_endpoint(std::string_view text);
 /// Returns the first IPv4 address of the network interface `interface_name`.
 Result<std::string> get_interface_address(const std::string& interface_name);
 
+/// Returns the bytes that all interfaces except the loopback have received, modulo 2^32.
+uint32_t count_received_bytes();
+
 }  // namespace lockstep

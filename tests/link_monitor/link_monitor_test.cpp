@@ -100,6 +100,20 @@ TEST_F(LinkMonitorTest, AWitnessThatReachesThePeerShowsACutLink) {
   EXPECT_EQ(get_monitor().describe_failure(kPeerId).kind(), proto::AbortCause::KIND_LINK_CUT);
 }
 
+TEST_F(LinkMonitorTest, APeerThatOnlySendsFailsWithinTheWorkerTimeoutIfItsInboundLinkIsIdle) {
+  monitors_[1].set_receive_counter([] { return 0; });
+  monitors_[1].test_link(make_address(1), 1, 10s);
+  drop_datagrams([](uint32_t, uint32_t target) { return target == 2; });
+  EXPECT_LE(watch_peer_for(10s).value(), 2500ms);
+}
+
+TEST_F(LinkMonitorTest, APeerThatOnlySendsGetsTheLinkTimeoutIfItsInboundLinkIsBusy) {
+  monitors_[1].set_receive_counter([size_bytes = 0U]() mutable { return size_bytes += 300'000; });
+  monitors_[1].test_link(make_address(1), 1, 10s);
+  drop_datagrams([](uint32_t, uint32_t target) { return target == 2; });
+  EXPECT_GE(watch_peer_for(10s).value(), 5500ms);
+}
+
 TEST_F(LinkMonitorTest, OnlyTheLinkTimeoutAppliesDuringAnOverload) {
   get_monitor().record_overload();
   isolate_peer();

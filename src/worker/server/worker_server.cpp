@@ -83,6 +83,7 @@ class WorkerServer final : public WorkerHost {
     programs_.emplace(
         loop_, *storage_,
         ProgramCacheOptions{configuration_.data_directory / kProgramDirectoryName, description.address()});
+    link_monitor_.set_receive_counter(count_received_bytes);
     // The time to open the block store is no pause.
     link_monitor_.handle_tick(Clock::now());
     link_monitor_.take_report();
