@@ -42,7 +42,7 @@ class Storage:
         self._earlier_blocks = set(self.list_holders())
 
     def connect_client(self):
-        """A client keeps its uploaded programs in the cluster until it and its jobs are destroyed."""
+        """A client keeps its uploaded programs in the cluster for 20 s, or until it is destroyed."""
         return lockstep.connect(self.cluster.client_file, options=lockstep.JobOptions(shows_progress=False))
 
     def list_holders(self):
@@ -123,7 +123,10 @@ def generate_records(record_count, size_bytes=100_000):
 @pytest.fixture(scope="module")
 def module_cluster(tmp_path_factory):
     """One cluster serves all tests, because a new leader neither repairs nor deletes for 10 s."""
-    with run_cluster(tmp_path_factory, worker_count=len(WORKER_NAMES), slot_count=2) as cluster:
+    arguments = ["--stream-replication-factor", STREAM_REPLICA_COUNT]
+    with run_cluster(
+        tmp_path_factory, worker_count=len(WORKER_NAMES), slot_count=2, start_arguments=arguments
+    ) as cluster:
         yield cluster
 
 
@@ -293,7 +296,7 @@ def test_ended_job_keeps_only_its_output_until_that_is_deleted(storage):
 
     with storage.connect_client() as client:
         numbers = client.parallelize(range(100), 2).repartition(2)
-        assert numbers.map_gang(save_checkpoints, rank_count=4).collect() == [b"result"]
+        assert numbers.map_gang(save_checkpoints, rank_count=4).submit().collect() == [b"result"]
     block, _ = storage.wait_for_only_block(DATASET_REPLICA_COUNT)
     assert b"result" in storage.read_replicas(block)[0]
 

@@ -97,12 +97,9 @@ std::string BlockTable::describe_unreadable_block(RetentionId retention_id) cons
 
 wire::BlockCondition BlockTable::describe_condition(const proto::BlockRef& located_block) const {
   const BlockKey key = to_block_key(located_block.id());
-  const BlockEntry* block = find_block(key);
   wire::BlockCondition condition;
   if (located_block.worker_ids().empty())
     *condition.mutable_location_error() = to_proto(make_location_error(key));
-  condition.set_is_recomputable(block != nullptr && !block->retention_ids.empty() &&
-                                get_requirement(*block).policy.replication_factor == 0);
   return condition;
 }
 

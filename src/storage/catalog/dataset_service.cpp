@@ -63,8 +63,7 @@ void DatasetService::handle_request(const StorageCaller& caller, const Request& 
   if (request.has_create_stream()) return respond(to_response(create_stream(caller, request)));
   const Principal principal{caller.user, caller.is_administrator};
   if (request.has_watch_datasets()) return watches_.add_watch(principal, request, std::move(respond));
-  if (request.has_list_datasets())
-    return respond(datasets_.list_datasets(principal, name, request.list_datasets().first_name()));
+  if (request.has_list_datasets()) return respond(datasets_.list_datasets(principal, request));
 
   DatasetEntry* dataset = datasets_.find_entry(name);
   if (dataset == nullptr || (request.dataset_id() != 0 && request.dataset_id() != dataset->id)) {

@@ -28,14 +28,15 @@ DatasetEntry* DatasetTable::find_entry(std::string_view name) { return find_valu
 
 const DatasetView* DatasetTable::find_view(std::string_view name) const { return find_value(views_, name); }
 
-wire::CatalogResponse DatasetTable::list_datasets(const Principal& principal, std::string_view name_prefix,
-                                                  std::string_view first_name) const {
+wire::CatalogResponse DatasetTable::list_datasets(const Principal& principal,
+                                                  const wire::CatalogRequest& request) const {
+  const std::string& name_prefix = request.dataset_name();
   wire::CatalogResponse response;
   size_t size_bytes = 0;
-  for (auto entry = entries_.lower_bound(std::max(name_prefix, first_name));
+  for (auto entry = entries_.lower_bound(std::max(name_prefix, request.listing_page().first_name()));
        entry != entries_.end() && entry->first.starts_with(name_prefix); ++entry) {
     if (!get_dataset_access(entry->second.record).permits_reading(principal)) continue;
-    if (size_bytes >= kListingPageSizeBytes) {
+    if (request.has_listing_page() && size_bytes >= kListingPageSizeBytes) {
       response.set_next_name(entry->first);
       break;
     }

@@ -37,9 +37,8 @@ class DatasetTable {
   DatasetEntry* find_entry(std::string_view name);
   /// Unlike the entry, the view shows only durable state.
   const DatasetView* find_view(std::string_view name) const;
-  /// Returns one page of the datasets that `principal` may read, from `first_name` on.
-  wire::CatalogResponse list_datasets(const Principal& principal, std::string_view name_prefix,
-                                      std::string_view first_name) const;
+  /// Lists only the datasets that `principal` may read.
+  wire::CatalogResponse list_datasets(const Principal& principal, const wire::CatalogRequest& request) const;
   std::vector<DatasetChange> take_changes() { return std::exchange(changes_, {}); }
   Status check_new_name(std::string_view name) const;
   ReplicationPolicy get_policy(const DatasetEntry& dataset) const;

@@ -101,7 +101,8 @@ Result<wire::CatalogResponse> OpenStream::admit_writer(Writer& writer, const wir
   record.set_is_open(true);
   record.set_acknowledged_sequence_number(sequence_number);
   writer.last_update_time = context_.uptime;
-  const Status placement_status = assign_segments(writer, kSpareSegmentCount, {});
+  const Status placement_status =
+      assign_segments(writer, kSpareSegmentCount, to_vector(request.avoided_worker_ids()));
   store_writer(writer, {}, {});
   return make_assignment(writer, placement_status);
 }

@@ -34,7 +34,7 @@ ClientSession::ClientSession(EventLoop& loop, StorageClientOptions options)
       options_(std::move(options)),
       context_{.peers = {loop, options_.data_key},
                .send_lookup = std::bind_front(&ClientSession::send_lookup, this),
-               .read_timeout = kReadTimeout},
+               .holder_wait_timeout = kReadTimeout},
       renewal_timer_(loop) {
   renewal_timer_.start_periodic(kRenewalInterval, [this] { send_periodic_renewal(); });
 }

@@ -16,6 +16,9 @@ constexpr Duration kMaximumTimeStep = 500ms;
 // slow.
 constexpr Duration kReplicaSilenceThreshold = 1s;
 constexpr Duration kReplicaDiskThreshold = 5s;
+/// A replica lags when a batch has taken kLagFactor times as long as on the others, plus kLagMargin.
+constexpr int kLagFactor = 3;
+constexpr Duration kLagMargin = 200ms;
 constexpr Duration kAvoidanceDuration = 10s;
 constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kMaximumBackoff = 1s;
@@ -42,7 +45,7 @@ SegmentWriter::SegmentWriter(std::string stream_name, StreamWriterOptions option
       acknowledged_sequence_number_(options_.first_sequence_number),
       synced_sequence_number_(options_.first_sequence_number),
       sent_sequence_number_(options_.first_sequence_number),
-      last_poll_time_(now) {}
+      clock_(now, kMaximumTimeStep) {}
 
 void SegmentWriter::add_batch(RecordBatch batch) {
   batches_.push_back(std::move(batch));
@@ -52,10 +55,12 @@ void SegmentWriter::add_batch(RecordBatch batch) {
 void SegmentWriter::request_close() { is_close_requested_ = true; }
 
 WriterEffects SegmentWriter::poll_effects(TimePoint now) {
-  time_ += std::min(now - std::exchange(last_poll_time_, now), kMaximumTimeStep);
+  clock_.advance_to(now);
+  time_ = clock_.get_active_time();
   WriterEffects effects;
   if (!status_.ok() || is_closed()) return effects;
   if (is_fenced_ && !requested_seal_count_) reopen_writer();
+  leave_lagging_replica(effects);
   detect_stalls();
   if (!is_fenced_) send_batches(effects);
   if (phase_ == Phase::kWriting && is_close_requested_ && batches_.empty() && !requested_seal_count_) {
@@ -104,7 +109,17 @@ void SegmentWriter::send_batch(ActiveSegment& segment, const RecordBatch& batch,
       effects.appends.push_back({replica.address(), request, {chunk, batch.payload.owner}, tag});
     }
   }
-  segment.pending_prefixes.push_back(std::move(prefix));
+  segment.pending_batches.push_back({std::move(prefix), time_});
+}
+
+bool SegmentWriter::is_catalog_slow() const {
+  return requested_seal_count_ && time_ - request_time_ >= kSlowCatalogThreshold;
+}
+
+bool SegmentWriter::is_segment_active(uint64_t segment_index) const {
+  return std::ranges::any_of(active_segments_, [&](const ActiveSegment& segment) {
+    return segment.assignment.index() == segment_index;
+  });
 }
 
 void SegmentWriter::rotate_segments() {
@@ -113,13 +128,12 @@ void SegmentWriter::rotate_segments() {
   const uint64_t size_bytes = last.get_sent_prefix().size_bytes();
   const bool is_due =
       size_bytes >= options_.segment_size_bytes || time_ - last.start_time >= options_.segment_duration;
-  const bool is_catalog_slow = requested_seal_count_ && time_ - request_time_ >= kSlowCatalogThreshold;
-  last.accepts_batches = !is_due || (is_catalog_slow && spare_segments_.size() <= kReservedSpareCount &&
+  last.accepts_batches = !is_due || (is_catalog_slow() && spare_segments_.size() <= kReservedSpareCount &&
                                      size_bytes < kMaximumExtendedSizeBytes);
   // Until a seal can be sent, the last segment stays available for an extension.
   while (active_segments_.size() > (requested_seal_count_ ? 1 : 0)) {
     const ActiveSegment& first = active_segments_.front();
-    if (first.accepts_batches || !first.pending_prefixes.empty()) return;
+    if (first.accepts_batches || !first.pending_batches.empty()) return;
     queue_seal(first.assignment, first.synced);
     active_segments_.pop_front();
   }
@@ -166,6 +180,9 @@ void SegmentWriter::handle_append_result(const AppendTag& tag, const Status& sta
     const auto& replica = segment->assignment.replicas(static_cast<int>(tag.replica_index));
     return handle_replica_failure(replica.address().worker_id(), status);
   }
+  for (PendingBatch& batch : segment->pending_batches) {
+    if (batch.prefix.size_bytes() == tag.synced_size_bytes) batch.sync_delay = time_ - batch.send_time;
+  }
   ReplicaProgress& progress = segment->replicas[tag.replica_index];
   progress = {std::max(progress.synced_size_bytes, tag.synced_size_bytes), time_};
   release_synced_batches();
@@ -175,9 +192,9 @@ void SegmentWriter::release_synced_batches() {
   for (ActiveSegment& segment : active_segments_) {
     const uint64_t durable_size_bytes =
         std::ranges::min(segment.replicas, {}, &ReplicaProgress::synced_size_bytes).synced_size_bytes;
-    for (auto& pending = segment.pending_prefixes; !pending.empty(); pending.pop_front()) {
-      if (pending.front().size_bytes() > durable_size_bytes) return;
-      segment.synced = pending.front();
+    for (auto& pending = segment.pending_batches; !pending.empty(); pending.pop_front()) {
+      if (pending.front().prefix.size_bytes() > durable_size_bytes) return;
+      segment.synced = pending.front().prefix;
       synced_sequence_number_ += batches_.front().record_count;
       synced_size_bytes_ += batches_.front().payload.bytes.size();
       batches_.pop_front();
@@ -204,6 +221,36 @@ void SegmentWriter::handle_replica_failure(uint32_t worker_id, Status error) {
   ++failure_count_;
   abandon_segments();
   discard_spare_segments([&](const wire::OpenSegment& segment) { return has_replica(segment, worker_id); });
+}
+
+bool SegmentWriter::is_lagging(const ActiveSegment& segment, const ReplicaProgress& progress) const {
+  const auto batch = std::ranges::find_if(segment.pending_batches, [&](const PendingBatch& candidate) {
+    return candidate.prefix.size_bytes() > progress.synced_size_bytes;
+  });
+  return batch != segment.pending_batches.end() && batch->sync_delay &&
+         time_ - batch->send_time >= kLagFactor * *batch->sync_delay + kLagMargin;
+}
+
+void SegmentWriter::leave_lagging_replica(WriterEffects& effects) {
+  for (const ActiveSegment& segment : active_segments_) {
+    size_t replica_index = 0;
+    for (const wire::SegmentReplica& replica : segment.assignment.replicas()) {
+      if (!is_lagging(segment, segment.replicas[replica_index++])) continue;
+      effects.lagging_worker_ids.push_back(replica.address().worker_id());
+      avoidance_end_times_[replica.address().worker_id()] = time_ + kAvoidanceDuration;
+    }
+  }
+  const auto has_avoided_replica = [this](const wire::OpenSegment& segment) {
+    return std::ranges::any_of(avoidance_end_times_,
+                               [&](const auto& entry) { return has_replica(segment, entry.first); });
+  };
+  // Without a catalog, the spare segments are kept for replicas that fail.
+  if (effects.lagging_worker_ids.empty() || is_catalog_slow() ||
+      std::ranges::all_of(spare_segments_, has_avoided_replica)) {
+    return;
+  }
+  abandon_segments();
+  discard_spare_segments(has_avoided_replica);
 }
 
 void SegmentWriter::detect_stalls() {

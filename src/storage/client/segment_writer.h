@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 
+#include "common/active_clock.h"
 #include "lockstep/stream.h"
 #include "proto/storage_control.pb.h"
 #include "proto/storage_transfer.pb.h"
@@ -35,6 +36,7 @@ struct WriterEffects {
 
   std::vector<Append> appends;                  ///< Those to one worker are sent in order.
   std::optional<wire::CatalogRequest> request;  ///< At most one is in flight.
+  std::vector<uint32_t> lagging_worker_ids;     ///< Other writers should avoid them too.
 };
 
 /// The owner calls poll_effects after each other call, and about every 100 ms.
@@ -62,6 +64,8 @@ class SegmentWriter {
   uint64_t get_acknowledged_sequence_number() const { return acknowledged_sequence_number_; }
   /// The bytes that all replicas have fsynced. They also grow while no catalog answers.
   uint64_t get_synced_size_bytes() const { return synced_size_bytes_; }
+  /// Whether the appends to a segment can still contribute to an acknowledgement.
+  bool is_segment_active(uint64_t segment_index) const;
   bool has_opened() const { return dataset_id_ != 0; }
   bool is_closed() const { return phase_ == Phase::kClosed; }
   /// An error is permanent.
@@ -75,16 +79,22 @@ class SegmentWriter {
     Duration wait_start_time{};  ///< For its next answer.
   };
 
+  struct PendingBatch {
+    wire::SegmentPrefix prefix;  ///< Up to the end of the batch.
+    Duration send_time{};
+    std::optional<Duration> sync_delay;  ///< Of the slowest replica that has synced it.
+  };
+
   struct ActiveSegment {
     wire::OpenSegment assignment;
     wire::SegmentPrefix synced;
-    std::deque<wire::SegmentPrefix> pending_prefixes;  ///< Up to the end of each unsynced batch.
+    std::deque<PendingBatch> pending_batches;
     std::vector<ReplicaProgress> replicas;
     Duration start_time{};
     bool accepts_batches = true;
 
     const wire::SegmentPrefix& get_sent_prefix() const {
-      return pending_prefixes.empty() ? synced : pending_prefixes.back();
+      return pending_batches.empty() ? synced : pending_batches.back().prefix;
     }
   };
 
@@ -97,6 +107,10 @@ class SegmentWriter {
   void abandon_segments();
   void handle_replica_failure(uint32_t worker_id, Status error);
   void detect_stalls();
+  /// Whether the replica's oldest unsynced batch has taken much longer than on the other replicas.
+  bool is_lagging(const ActiveSegment& segment, const ReplicaProgress& progress) const;
+  void leave_lagging_replica(WriterEffects& effects);
+  bool is_catalog_slow() const;
   void rotate_segments();
   bool start_segment();
   void queue_seal(const wire::OpenSegment& segment, const wire::SegmentPrefix& prefix);
@@ -133,9 +147,8 @@ class SegmentWriter {
   std::deque<wire::SegmentSeal> seals_;
   uint64_t next_segment_index_ = 0;
 
-  /// The writer's clock, which omits the pauses of its own process.
-  Duration time_{};
-  TimePoint last_poll_time_;
+  ActiveClock clock_;
+  Duration time_{};  ///< The active time of the latest poll.
   Duration last_progress_time_{};
   Duration resume_time_{};  ///< No segment starts before it.
   int failure_count_ = 0;   ///< Since the last acknowledgement.

@@ -108,7 +108,8 @@ class BlockingClient final : public StorageClient {
 
   Result<std::vector<DatasetInfo>> list_datasets(std::string_view name_prefix) override {
     wire::CatalogRequest request = make_dataset_request(name_prefix);
-    std::string& first_name = *request.mutable_list_datasets()->mutable_first_name();
+    request.set_list_datasets(true);
+    std::string& first_name = *request.mutable_listing_page()->mutable_first_name();
     std::vector<DatasetInfo> datasets;
     do {
       LOCKSTEP_ASSIGN_OR_RETURN(const wire::CatalogResponse response, session_->execute_request(request));

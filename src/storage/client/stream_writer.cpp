@@ -227,6 +227,7 @@ class BatchingWriter final : public StreamWriter {
     lock.unlock();
     WriterEffects effects = driver_->writer.poll_effects(Clock::now());
     for (WriterEffects::Append& append : effects.appends) send_append(std::move(append));
+    avoid_slow_workers(effects);
     if (effects.request) {
       session_.send_request(*effects.request, guard_callback(driver_->lifetime, [this](const auto& response) {
         if (response.ok()) prepare_connections(response->assignment());
@@ -242,6 +243,18 @@ class BatchingWriter final : public StreamWriter {
     progress_changed_.notify_all();
   }
 
+  /// Shares the knowledge of slow workers with the client's other writers, including later ones.
+  void avoid_slow_workers(WriterEffects& effects) {
+    SlowWorkerSet& slow_workers = session_.get_context().slow_targets;
+    for (const uint32_t worker_id : effects.lagging_worker_ids)
+      slow_workers.add_worker(worker_id, Clock::now());
+    if (!effects.request) return;
+    auto& avoided_ids = *(effects.request->has_open_writer()
+                              ? effects.request->mutable_open_writer()->mutable_avoided_worker_ids()
+                              : effects.request->mutable_update_writer()->mutable_avoided_worker_ids());
+    for (const uint32_t worker_id : slow_workers.list_workers(Clock::now())) avoided_ids.Add(worker_id);
+  }
+
   /// A spare segment then starts without the round trips of a new connection.
   void prepare_connections(const wire::WriterAssignment& assignment) {
     for (const wire::OpenSegment& segment : assignment.segments()) {
@@ -252,14 +265,17 @@ class BatchingWriter final : public StreamWriter {
   }
 
   void send_append(WriterEffects::Append append) {
-    wire::TransferRequest request;
-    *request.mutable_append() = std::move(append.request);
-    session_.get_context().peers.send_request(
-        append.address, std::move(request), std::move(append.payload),
+    TransferCall call{.payload = std::move(append.payload)};
+    *call.request.mutable_append() = std::move(append.request);
+    call.on_result =
         guard_callback(driver_->lifetime, [this, tag = append.tag](const TransferResult& result) {
           driver_->writer.handle_append_result(tag, result.status);
           schedule_poll();
-        }));
+        });
+    call.is_obsolete = [this, observer = driver_->lifetime.observe(), index = append.tag.segment_index] {
+      return observer.expired() || !driver_->writer.is_segment_active(index);
+    };
+    session_.get_context().peers.start_call(append.address, std::move(call));
   }
 
   ClientSession& session_;

@@ -134,7 +134,7 @@ Result<BlockKey> read_block_key(DiskFile& file) {
 }
 
 Result<BlockScan> scan_block(DiskFile& file, uint64_t size_bytes, bool counts_records) {
-  BlockScan scan;
+  BlockScan scan{.size_bytes = size_bytes};
   RecordScanner records;
   LOCKSTEP_RETURN_IF_ERROR(read_pieces(file, size_bytes, [&](ByteSpan bytes) {
     if (counts_records) {
@@ -144,6 +144,14 @@ Result<BlockScan> scan_block(DiskFile& file, uint64_t size_bytes, bool counts_re
     }
   }));
   return scan;
+}
+
+std::optional<BlockScan> scan_intact_prefix(DiskFile& file, const BlockHeader& header, bool counts_records) {
+  for (const BlockPrefix prefix : {header.written, header.synced}) {
+    const Result<BlockScan> scan = scan_block(file, prefix.size_bytes, counts_records);
+    if (scan.ok() && scan->crc32c == prefix.crc32c) return *scan;
+  }
+  return std::nullopt;
 }
 
 Status verify_pooled_block(DiskFile& file, BlockKey key) {

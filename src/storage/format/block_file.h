@@ -29,6 +29,7 @@ struct BlockHeader {
 
 /// The outcome of reading a block from its start.
 struct BlockScan {
+  uint64_t size_bytes = 0;
   uint32_t crc32c = 0;
   BlockPrefix whole_records;  ///< This and `record_count` are computed only on request.
   uint64_t record_count = 0;
@@ -47,6 +48,9 @@ Result<BlockKey> read_block_key(DiskFile& file);
 
 /// Reads the first `size_bytes` of the block, with bounded memory.
 Result<BlockScan> scan_block(DiskFile& file, uint64_t size_bytes, bool counts_records);
+/// Scans the header's written prefix if that is intact, and otherwise its synced prefix. Returns nothing if
+/// both are corrupt or unreadable.
+std::optional<BlockScan> scan_intact_prefix(DiskFile& file, const BlockHeader& header, bool counts_records);
 /// Returns kDataLoss unless the content of the pooled `file` of `key` matches BlockHeader::crc64.
 Status verify_pooled_block(DiskFile& file, BlockKey key);
 

@@ -191,19 +191,16 @@ Result<BlockScan> BlockStore::scan_replica(BlockKey key, Entry& entry, bool coun
   if (!file.ok() && file.status().code() != ErrorCode::kNotFound) return file.status();
   BlockHeader& header = entry.header;
   const bool was_durable = describe_replica(key).state() == wire::REPLICA_STATE_DURABLE;
-  for (const BlockPrefix prefix : {header.written, header.synced}) {
-    if (!file.ok()) break;
-    Result<BlockScan> scan = scan_block(**file, prefix.size_bytes, counts_records);
-    if (!scan.ok() || scan->crc32c != prefix.crc32c) continue;
+  if (const auto scan = file.ok() ? scan_intact_prefix(**file, header, counts_records) : std::nullopt) {
     // The header of a corrupt replica is left unchanged, so that the corruption is detected after a restart.
-    if (was_durable || entry.is_corrupt) return scan;
-    shorten_replica(header, prefix);
+    if (was_durable || entry.is_corrupt) return *scan;
+    shorten_replica(header, {scan->size_bytes, scan->crc32c});
     entry.is_verified = true;
     DirtyFiles files;
     files[key] = {.file = std::move(*file), .needs_sync = true, .needs_report = true};
     commit_files(files);
     LOCKSTEP_RETURN_IF_ERROR(files[key].status);
-    return scan;
+    return *scan;
   }
   if (!entry.is_corrupt) log_warning("replica corrupt or missing: block_id={}", format_block_key(key));
   header.written = header.synced = {};

@@ -52,6 +52,11 @@ void DiskThread::submit_work(std::function<void(BlockStore&)> work, Callback on_
   work_available_.notify_one();
 }
 
+DiskSpeed DiskThread::take_disk_speed() {
+  const std::lock_guard lock(mutex_);
+  return meter_.take_speed();
+}
+
 void DiskThread::process_queues() {
   while (true) {
     {
@@ -69,10 +74,10 @@ void DiskThread::process_queues() {
 
 void DiskThread::execute_append_group(std::deque<QueuedAppend>& queue, size_t maximum_size_bytes) {
   std::vector<QueuedAppend> group;
+  size_t size_bytes = 0;
   {
     const std::lock_guard lock(mutex_);
-    for (size_t size_bytes = 0;
-         !queue.empty() && size_bytes < maximum_size_bytes && group.size() < kMaximumGroupAppendCount;
+    for (; !queue.empty() && size_bytes < maximum_size_bytes && group.size() < kMaximumGroupAppendCount;
          queue.pop_front()) {
       size_bytes += queue.front().payload.bytes.size();
       group.push_back(std::move(queue.front()));
@@ -82,7 +87,13 @@ void DiskThread::execute_append_group(std::deque<QueuedAppend>& queue, size_t ma
 
   std::vector<PendingAppend> appends;
   for (const QueuedAppend& append : group) appends.push_back({append.request, append.payload.bytes});
+  const TimePoint start_time = Clock::now();
   store_.append_group(appends);
+  if (std::ranges::all_of(appends, [](const PendingAppend& append) { return append.status.ok(); })) {
+    const auto needs_sync = [](const PendingAppend& append) { return append.request.needs_sync(); };
+    const std::lock_guard lock(mutex_);
+    meter_.record_write(size_bytes, Clock::now() - start_time, std::ranges::any_of(appends, needs_sync));
+  }
   post_report(store_.take_report());
 
   std::vector<std::pair<StatusCallback, Status>> results;

@@ -8,6 +8,7 @@
 #include "net/event_loop.h"
 #include "storage/format/payload.h"
 #include "storage/node/block_store.h"
+#include "storage/node/disk_meter.h"
 
 namespace lockstep::storage {
 
@@ -28,6 +29,7 @@ class DiskThread {
   void submit_task(Task task, StatusCallback on_done);
   /// Submits a task that cannot fail.
   void submit_work(std::function<void(BlockStore&)> work, Callback on_done = nullptr);
+  DiskSpeed take_disk_speed();
 
  private:
   struct QueuedAppend {
@@ -54,6 +56,7 @@ class DiskThread {
   std::deque<QueuedAppend> stream_appends_;
   std::deque<QueuedAppend> block_appends_;
   std::deque<QueuedTask> tasks_;
+  DiskMeter meter_;
   bool is_stopping_ = false;
   std::thread thread_;
 };

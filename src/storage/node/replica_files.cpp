@@ -18,11 +18,7 @@ uint64_t round_up_to_pages(uint64_t size_bytes) {
 uint64_t measure_intact_size_bytes(DiskFile& file, BlockKey key) {
   const Result<BlockHeader> header = read_block_header(file, key);
   if (!header.ok()) return 0;
-  for (const BlockPrefix prefix : {header->written, header->synced}) {
-    const Result<BlockScan> scan = scan_block(file, prefix.size_bytes, /*counts_records=*/false);
-    if (scan.ok() && scan->crc32c == prefix.crc32c) return prefix.size_bytes;
-  }
-  return 0;
+  return scan_intact_prefix(file, *header, /*counts_records=*/false).value_or(BlockScan()).size_bytes;
 }
 
 }  // namespace

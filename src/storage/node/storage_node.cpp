@@ -5,8 +5,6 @@
 namespace lockstep::storage {
 namespace {
 
-/// Long enough for the slow first connections of a large gang.
-constexpr Duration kReadTimeout = std::chrono::seconds(10);
 /// The cost of new files is negligible for checkpoints that are further apart.
 constexpr Duration kSpareCheckInterval = std::chrono::seconds(5);
 constexpr Duration kScrubInterval = std::chrono::minutes(2);
@@ -21,11 +19,8 @@ StorageNode::StorageNode(EventLoop& loop, const StorageServiceOptions& options, 
     : loop_(loop),
       send_report_(std::move(send_report)),
       disk_(std::move(disk)),
-      context_{.peers = {loop, options.data_key},
-               .send_lookup = std::bind_front(&StorageNode::add_lookup, this),
-               .read_timeout = kReadTimeout,
-               .fails_without_holder = true,
-               .may_be_cut_off = options.may_be_cut_off},
+      context_{.peers = {loop, options.data_key, options.link_monitor},
+               .send_lookup = std::bind_front(&StorageNode::add_lookup, this)},
       range_server_(loop, store.get_files()),
       disk_thread_(loop, std::move(store), std::bind_front(&StorageNode::send_report, this)),
       copier_(context_, disk_thread_, std::bind_front(&StorageNode::send_report, this)),

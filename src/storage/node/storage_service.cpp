@@ -149,6 +149,8 @@ class Service final : public StorageService {
     });
   }
 
+  DiskSpeed take_disk_speed() override { return node_->get_disk_thread().take_disk_speed(); }
+
   void run_on_disk_thread(Callback work) override {
     node_->get_disk_thread().submit_work([work = std::move(work)](BlockStore&) { work(); });
   }

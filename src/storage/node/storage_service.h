@@ -4,9 +4,11 @@
 #include <filesystem>
 
 #include "common/file_descriptor.h"
+#include "health/link_monitor.h"
 #include "net/event_loop.h"
 #include "proto/runtime.pb.h"
 #include "proto/storage.pb.h"
+#include "storage/node/disk_meter.h"
 #include "storage/transfer/block_write.h"
 
 namespace lockstep {
@@ -21,6 +23,7 @@ struct StorageServiceOptions {
   uint64_t quota_bytes = 0;  ///< 0: limited only by the file system.
   /// Sends a report to the coordinator, in call order. Called only while the coordinator is connected.
   std::function<void(proto::StorageReport)> send_report;
+  LinkMonitor* link_monitor = nullptr;  ///< Outlives the service. If it is null, the service runs its own.
   /// Optional and thread-safe. While it returns true, a read fails after 3 s if no holder's host answers.
   std::function<bool()> may_be_cut_off;
 };
@@ -50,7 +53,7 @@ class StorageService {
   virtual void handle_command(const proto::StorageCommand& command) = 0;
 
   /// Stores a new block. Fails with kResourceExhausted after 10 s of full disks, and with kUnavailable
-  /// after 60 s without enough replica targets or 4 s in which no other worker answers. The catalog deletes
+  /// after 60 s without enough replica targets or when no other worker is reachable. The catalog deletes
   /// the blocks of cancelled writes.
   [[nodiscard]] virtual PendingOperation write_block(BlockWrite write, BlockCallback on_written) = 0;
 
@@ -70,6 +73,8 @@ class StorageService {
   /// Serves `path` to the workers that fetch a file with this `sha256`, for as long as `path` exists.
   virtual void offer_program_file(std::string sha256, std::filesystem::path path) = 0;
 
+  /// Returns what the writes since the previous call show.
+  virtual DiskSpeed take_disk_speed() = 0;
   /// Runs `work` on the thread that blocks on the disk, in call order.
   virtual void run_on_disk_thread(Callback work) = 0;
 };

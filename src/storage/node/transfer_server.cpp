@@ -48,19 +48,22 @@ void TransferServer::handle_request(uint64_t connection_id, const wire::Transfer
     update_backpressure(connection_id, true);
   }
   handler_(request, std::move(payload),
-           [this, connection_id, request_id = request.request_id(), size_bytes](TransferResult result) {
-             send_response(connection_id, request_id, std::move(result));
+           [this, connection_id, request_id = request.request_id(), size_bytes,
+            start_time = Clock::now()](TransferResult result) {
+             send_response(connection_id, request_id, Clock::now() - start_time, std::move(result));
              pending_payload_bytes_ -= size_bytes;
              if (pending_payload_bytes_ > kMaximumPendingPayloadBytes) return;
              for (const uint64_t id : std::exchange(disk_waiter_ids_, {})) update_backpressure(id, false);
            });
 }
 
-void TransferServer::send_response(uint64_t connection_id, uint64_t request_id, TransferResult result) {
+void TransferServer::send_response(uint64_t connection_id, uint64_t request_id, Duration service_time,
+                                   TransferResult result) {
   Channel* channel = find_value(channels_, connection_id);
   if (channel == nullptr) return;
   wire::TransferResponse response;
   response.set_request_id(request_id);
+  response.set_service_microseconds(service_time / std::chrono::microseconds(1));
   if (!result.status.ok()) *response.mutable_error() = to_proto(result.status);
   for (const uint32_t index : result.missing_range_indexes) response.add_missing_range_indexes(index);
   channel->send_message(response, std::move(result.payload));

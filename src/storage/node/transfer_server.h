@@ -21,7 +21,8 @@ class TransferServer {
 
   void add_connection(FileDescriptor socket);
   void handle_request(uint64_t connection_id, const wire::TransferRequest& request, Payload payload);
-  void send_response(uint64_t connection_id, uint64_t request_id, TransferResult result);
+  void send_response(uint64_t connection_id, uint64_t request_id, Duration service_time,
+                     TransferResult result);
   /// Pauses or resumes the reading of requests from one connection.
   void update_backpressure(uint64_t connection_id, bool waits_for_disk);
 

@@ -8,6 +8,7 @@
 #include "common/error_message.h"
 #include "storage/format/block_key.h"
 #include "storage/format/containers.h"
+#include "storage/transfer/holder_progress.h"
 
 namespace lockstep::storage {
 namespace {
@@ -16,12 +17,9 @@ constexpr size_t kMaximumRequestRangeCount = 1024;
 constexpr size_t kMaximumHolderRequestCount = 8;
 /// Above it, each holder gets only one request at a time.
 constexpr size_t kMaximumRequestCount = 32;
-constexpr Duration kLookupInterval = 3 * kStallCheckInterval;
-/// Replaces TransferContext::read_timeout, because the failure of the read starts the recomputation.
-constexpr Duration kRecomputableReadTimeout = std::chrono::seconds(3);
-/// A read fails when the hosts of all holders answer no probe for this long, so that another worker repeats
-/// it.
-constexpr Duration kCutTimeout = std::chrono::seconds(2);
+constexpr Duration kLookupInterval = 6 * kStallCheckInterval;
+/// For each kStallCheckInterval. When all first connections are slow, further ones would only add to that.
+constexpr int kMaximumSampleCount = 2;
 
 class RangeFetch final : public Operation {
  public:
@@ -53,10 +51,9 @@ class RangeFetch final : public Operation {
     uint32_t holder_id = 0;          ///< 0: the block waits for new locations.
     uint64_t generation = 0;         ///< Counts assignments. Pieces of earlier ones are ignored.
     std::vector<uint32_t> failed_holder_ids;
-    Duration silence_threshold = kSilenceThreshold;
+    int move_count = 0;  ///< From a lagging holder to a faster one.
     Duration stall_duration{};
-    Status location_error;  ///< This and `is_recomputable` come from the latest lookup.
-    bool is_recomputable = false;
+    Status location_error;  ///< From the latest lookup.
     Status last_error{ErrorCode::kUnavailable, "the coordinator does not answer"};
     uint32_t last_failed_holder_id = 0;
   };
@@ -77,6 +74,8 @@ class RangeFetch final : public Operation {
   struct Holder {
     std::deque<Piece> pieces;
     size_t request_count = 0;
+    bool was_sampled = false;
+    bool is_unreachable = false;
   };
 
   size_t get_block_index(const Piece& piece) const { return plan_.ranges[piece.range_index].block_index; }
@@ -84,16 +83,25 @@ class RangeFetch final : public Operation {
     return piece.generation == blocks_[get_block_index(piece)].generation;
   }
 
-  /// Returns the first holder that has not failed, preferably one that is not suspect, or 0.
+  /// Returns the holders that have not failed, best first.
+  std::vector<uint32_t> list_usable_holders(size_t block_index) const {
+    std::vector<uint32_t> holder_ids = to_vector(plan_.blocks[block_index].worker_ids());
+    std::erase_if(holder_ids, [&](uint32_t holder_id) {
+      return !plan_.workers.contains(holder_id) ||
+             contains_value(blocks_[block_index].failed_holder_ids, holder_id);
+    });
+    std::ranges::stable_sort(holder_ids, {}, [&, now = Clock::now()](uint32_t holder_id) {
+      const proto::WorkerAddress& address = plan_.workers.at(holder_id);
+      const bool is_remote = holder_id != context_.peers.get_local_worker_id();
+      return std::tuple(context_.peers.is_silent(address), is_remote && address.is_unhealthy(),
+                        context_.slow_holders.contains_worker(holder_id, now));
+    });
+    return holder_ids;
+  }
+
   uint32_t select_holder(size_t block_index) const {
-    uint32_t suspect_id = 0;
-    for (const uint32_t holder_id : plan_.blocks[block_index].worker_ids()) {
-      const proto::WorkerAddress* address = find_value(plan_.workers, holder_id);
-      if (address == nullptr || contains_value(blocks_[block_index].failed_holder_ids, holder_id)) continue;
-      if (!context_.peers.is_suspect(*address)) return holder_id;
-      if (suspect_id == 0) suspect_id = holder_id;
-    }
-    return suspect_id;
+    const std::vector<uint32_t> holder_ids = list_usable_holders(block_index);
+    return holder_ids.empty() ? 0 : holder_ids[0];
   }
 
   /// Restarts the unverified ranges of the block on `holder_id`.
@@ -140,8 +148,6 @@ class RangeFetch final : public Operation {
   }
 
   void send_read(uint32_t holder_id, Holder& holder) {
-    wire::TransferRequest request;
-    request.mutable_read()->set_program_sha256(plan_.program_sha256);
     std::vector<Piece> pieces;
     size_t size_bytes = 0;
     for (; !holder.pieces.empty() && pieces.size() < kMaximumRequestRangeCount; holder.pieces.pop_front()) {
@@ -150,28 +156,44 @@ class RangeFetch final : public Operation {
       if (size_bytes + piece.size_bytes > kChunkSizeBytes) break;
       size_bytes += piece.size_bytes;
       pieces.push_back(piece);
-      wire::BlockRange& range = *request.mutable_read()->add_ranges();
+    }
+    if (!pieces.empty()) request_pieces(holder_id, std::move(pieces));
+  }
+
+  void request_pieces(uint32_t holder_id, std::vector<Piece> pieces) {
+    TransferCall call;
+    call.request.mutable_read()->set_program_sha256(plan_.program_sha256);
+    size_t size_bytes = 0;
+    for (const Piece& piece : pieces) {
+      wire::BlockRange& range = *call.request.mutable_read()->add_ranges();
       *range.mutable_id() = plan_.blocks[get_block_index(piece)].id();
       range.set_offset(plan_.ranges[piece.range_index].offset + piece.offset);
       range.set_size_bytes(piece.size_bytes);
+      size_bytes += piece.size_bytes;
     }
-    if (pieces.empty()) return;
-    ++holder.request_count;
+    ++holders_[holder_id].request_count;
     ++request_count_;
-    auto on_result = [this, holder_id, size_bytes, pieces = std::move(pieces)](TransferResult result) {
-      if (!on_fetched_) return;
-      --holders_[holder_id].request_count;
-      --request_count_;
-      ready_holder_ids_.insert(holder_id);
-      if (result.status.ok() && result.payload.bytes.size() != size_bytes) {
-        result.status = make_error(ErrorCode::kDataLoss, "worker {} sent {} bytes, expected {}", holder_id,
-                                   result.payload.bytes.size(), size_bytes);
-      }
-      receive_pieces(holder_id, pieces, result);
-      advance_fetch();
-    };
-    context_.peers.send_request(plan_.workers.at(holder_id), std::move(request), {},
-                                guard_callback(lifetime_, std::move(on_result)));
+    call.is_obsolete = [observer = lifetime_.observe()] { return observer.expired(); };
+    call.on_result = guard_callback(
+        lifetime_, [this, holder_id, size_bytes, pieces = std::move(pieces)](TransferResult result) {
+          if (on_fetched_) handle_read_result(holder_id, pieces, size_bytes, std::move(result));
+        });
+    context_.peers.start_call(plan_.workers.at(holder_id), std::move(call));
+  }
+
+  void handle_read_result(uint32_t holder_id, const std::vector<Piece>& pieces, size_t size_bytes,
+                          TransferResult result) {
+    --holders_[holder_id].request_count;
+    --request_count_;
+    holders_[holder_id].is_unreachable = result.is_unreachable;
+    ready_holder_ids_.insert(holder_id);
+    if (result.status.ok() && result.payload.bytes.size() != size_bytes) {
+      result.status = make_error(ErrorCode::kDataLoss, "worker {} sent {} bytes, expected {}", holder_id,
+                                 result.payload.bytes.size(), size_bytes);
+    }
+    if (result.status.ok()) holder_progress_.record_response(holder_id, size_bytes);
+    receive_pieces(holder_id, pieces, result);
+    advance_fetch();
   }
 
   void receive_pieces(uint32_t holder_id, const std::vector<Piece>& pieces, const TransferResult& result) {
@@ -214,68 +236,79 @@ class RangeFetch final : public Operation {
 
   bool is_stalled(const Block& block) const {
     return !block.range_indexes.empty() &&
-           (block.holder_id == 0 ||
-            context_.peers.get_silence(plan_.workers.at(block.holder_id)) >= block.silence_threshold);
+           (block.holder_id == 0 || context_.peers.is_silent(plan_.workers.at(block.holder_id)));
   }
 
   void check_stalls() {
+    // This limits the wait for a holder that refuses connections, or for the catalog's answer.
+    const Duration timeout =
+        context_.holder_wait_timeout.value_or(context_.peers.get_timeouts().get_connection_timeout());
     for (size_t index = 0; index < blocks_.size(); ++index) {
       Block& block = blocks_[index];
       if (!is_stalled(block)) continue;
       block.stall_duration += kStallCheckInterval;
       is_lookup_due_ |= block.stall_duration % kLookupInterval == Duration();
-      const Duration timeout = block.is_recomputable ? kRecomputableReadTimeout : context_.read_timeout;
-      if (block.holder_id == 0) {
-        if (block.stall_duration >= timeout) return fail_fetch(index);
-        continue;
-      }
-      const Duration silence = context_.peers.get_silence(plan_.workers.at(block.holder_id));
-      block.last_failed_holder_id = block.holder_id;
-      block.last_error = make_error(ErrorCode::kUnavailable, "worker {} has not answered for {:g} s",
-                                    block.holder_id, to_seconds(silence));
-      if (are_all_holders_cut_off(index) || (!replace_silent_holder(index) && silence >= timeout))
-        return fail_after_silence(index);
+      if (block.holder_id == 0 && block.stall_duration >= timeout) return fail_fetch(index);
     }
+    hedge_lagging_holders();
     advance_fetch();
   }
 
-  std::vector<const proto::WorkerAddress*> list_remaining_holders(size_t block_index) const {
-    std::vector<const proto::WorkerAddress*> holders;
-    for (const uint32_t holder_id : plan_.blocks[block_index].worker_ids()) {
-      const proto::WorkerAddress* address = find_value(plan_.workers, holder_id);
-      if (address != nullptr && !contains_value(blocks_[block_index].failed_holder_ids, holder_id))
-        holders.push_back(address);
+  void hedge_lagging_holders() {
+    std::map<uint32_t, uint64_t> backlog_bytes;
+    for (const auto& [holder_id, holder] : holders_) {
+      if (holder.request_count > 0) backlog_bytes[holder_id] = 0;
     }
-    return holders;
+    for (const Block& block : blocks_) {
+      for (const size_t index : block.range_indexes)
+        backlog_bytes[block.holder_id] +=
+            plan_.ranges[index].size_bytes - range_progress_[index].received_bytes;
+    }
+    holder_progress_.record_interval(kStallCheckInterval, backlog_bytes);
+    sample_count_ = 0;
+    for (size_t index = 0; index < blocks_.size(); ++index) {
+      const Block& block = blocks_[index];
+      if (block.range_indexes.empty() || block.holder_id == 0) continue;
+      // A worker delays the read of a program file while it fetches that file itself.
+      if (is_stalled(block) ||
+          (plan_.program_sha256.empty() &&
+           holder_progress_.is_lagging(block.holder_id, context_.peers.get_local_worker_id())))
+        hedge_block(index);
+    }
   }
 
-  bool are_all_holders_cut_off(size_t block_index) {
-    if (!context_.may_be_cut_off || !context_.may_be_cut_off()) return false;
-    const auto holders = list_remaining_holders(block_index);
-    bool are_all_cut_off = !holders.empty();
-    for (const auto* holder : holders) are_all_cut_off &= context_.peers.probe_path(*holder) >= kCutTimeout;
-    return are_all_cut_off;
+  /// Keeps the block's holder until another one has proved to be faster.
+  void hedge_block(size_t block_index) {
+    Block& block = blocks_[block_index];
+    uint64_t size_bytes = 0;
+    for (const size_t index : block.range_indexes) size_bytes += plan_.ranges[index].size_bytes;
+    for (const uint32_t other_id : list_usable_holders(block_index)) {
+      if (other_id == block.holder_id) continue;
+      const HolderProgress::Action action =
+          holder_progress_.select_action(block.holder_id, other_id, size_bytes, block.move_count);
+      if (action == HolderProgress::Action::kMeasure) request_sample(block, other_id);
+      if (action != HolderProgress::Action::kMove) continue;
+      context_.slow_holders.add_worker(block.holder_id, Clock::now());
+      ++block.move_count;
+      return assign_block(block_index, other_id);
+    }
   }
 
-  /// Several silent holders make this worker the suspect.
-  void fail_after_silence(size_t block_index) {
-    const auto is_silent = [this](const auto* holder) { return context_.peers.is_suspect(*holder); };
-    if (std::ranges::count_if(list_remaining_holders(block_index), is_silent) > 1)
-      blocks_[block_index].last_failed_holder_id = context_.peers.get_local_worker_id();
-    fail_fetch(block_index);
-  }
-
-  /// Keeps the silent holder until another is connected, because every first connection may be slow.
-  bool replace_silent_holder(size_t block_index) {
-    const uint32_t holder_id = select_holder(block_index);
-    if (holder_id == 0) return false;
-    const proto::WorkerAddress& address = plan_.workers.at(holder_id);
-    context_.peers.prepare_connection(address);
-    if (!context_.peers.is_responsive(address)) return false;
-    // The growing threshold lets the read finish when every holder is merely slow.
-    blocks_[block_index].silence_threshold += kSilenceThreshold / 2;
-    assign_block(block_index, holder_id);
-    return true;
+  /// Reads up to one chunk of the block only to measure the holder. No assignment has generation 0.
+  void request_sample(const Block& block, uint32_t holder_id) {
+    Holder& holder = holders_[holder_id];
+    if (holder.request_count > 0 || holder.was_sampled || sample_count_ == kMaximumSampleCount) return;
+    holder.was_sampled = true;
+    ++sample_count_;
+    std::vector<Piece> pieces;
+    size_t remaining_bytes = kChunkSizeBytes;
+    for (const size_t index : block.range_indexes) {
+      if (remaining_bytes == 0 || pieces.size() == kMaximumRequestRangeCount) break;
+      pieces.push_back(
+          {.range_index = index, .size_bytes = std::min(remaining_bytes, plan_.ranges[index].size_bytes)});
+      remaining_bytes -= pieces.back().size_bytes;
+    }
+    request_pieces(holder_id, std::move(pieces));
   }
 
   void send_lookup() {
@@ -309,11 +342,14 @@ class RangeFetch final : public Operation {
     for (const size_t index : block_indexes) {
       const auto& holder_ids = (part++)->block().worker_ids();
       Block& block = blocks_[index];
-      block.location_error = to_status(condition->location_error());
-      block.is_recomputable = (condition++)->is_recomputable();
+      block.location_error = to_status((condition++)->location_error());
       if (!is_stalled(block)) continue;
-      if (block.location_error.code() == ErrorCode::kDataLoss ||
-          (holder_ids.empty() && context_.fails_without_holder)) {
+      if (block.location_error.code() == ErrorCode::kDataLoss) return fail_fetch(index);
+      const auto is_unreachable = [this](uint32_t holder_id) { return holders_[holder_id].is_unreachable; };
+      if (!context_.holder_wait_timeout &&
+          std::all_of(holder_ids.begin(), holder_ids.end(), is_unreachable)) {
+        // The reader is the common end of several failed links.
+        if (holder_ids.size() > 1) block.last_failed_holder_id = context_.peers.get_local_worker_id();
         return fail_fetch(index);
       }
       *plan_.blocks[index].mutable_worker_ids() = holder_ids;
@@ -346,6 +382,8 @@ class RangeFetch final : public Operation {
   std::map<uint32_t, Holder> holders_;
   std::set<uint32_t> ready_holder_ids_;  ///< They have new pieces or a free request.
   size_t request_count_ = 0;
+  HolderProgress holder_progress_;
+  int sample_count_ = 0;  ///< In the current interval.
   uint32_t last_holder_id_ = 0;
   bool is_lookup_due_ = false;
   bool is_lookup_in_flight_ = false;

@@ -32,7 +32,7 @@ struct FetchResult {
   proto::WorkerAddress last_holder;
 };
 
-/// Each range comes from one holder. It moves to another if that one fails, is silent or has corrupt bytes,
+/// Each range comes from one holder. It moves to another if that one fails, lags or has corrupt bytes,
 /// and the catalog is asked for new locations when none is left. `on_fetched` may destroy the operation.
 [[nodiscard]] PendingOperation fetch_ranges(TransferContext& context, FetchPlan plan,
                                             std::function<void(const FetchResult&)> on_fetched);

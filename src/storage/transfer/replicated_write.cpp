@@ -13,18 +13,20 @@ namespace {
 
 constexpr size_t kWindowChunkCount = 32;
 constexpr size_t kSyncIntervalChunkCount = kSyncIntervalBytes / kChunkSizeBytes;
-/// A target that answers pings gets this long for each acknowledgement, because its disk may be saturated.
-constexpr Duration kDiskStallThreshold = std::chrono::seconds(5);
+/// A target lags when a chunk has taken kLagFactor times as long as on the other targets, plus kLagMargin.
+constexpr int kLagFactor = 2;
+constexpr Duration kLagMargin = std::chrono::milliseconds(150);
+/// Each hedge adds load, which slows the write further if the writer's own link is the limit.
+constexpr int kMaximumHedgeCount = 2;
 constexpr Duration kRetryInterval = std::chrono::seconds(1);
-constexpr Duration kLookupInterval = 3 * kStallCheckInterval;
+constexpr Duration kLookupInterval = std::chrono::milliseconds(300);
 /// Shorter than the replacement of a gang's silent worker, so that the next attempt does not write to it.
 constexpr Duration kTargetRefreshInterval = std::chrono::seconds(2);
 // A write fails after this time without progress.
 constexpr Duration kFullDiskTimeout = std::chrono::seconds(10);
 constexpr Duration kWriteTimeout = std::chrono::seconds(60);
-/// A worker's write fails when none of its remote targets answers, so that another worker repeats the
-/// attempt.
-constexpr Duration kIsolationTimeout = std::chrono::seconds(4);
+/// A worker that reaches none of this many targets tries no further ones.
+constexpr size_t kIsolationTargetCount = 3;
 
 /// Divides the concatenation of byte ranges into chunks, and computes their cumulative checksums.
 class ChunkSource {
@@ -108,15 +110,40 @@ class ReplicatedWrite final : public Operation {
     proto::WorkerAddress address;
     TargetState state = TargetState::kWriting;
     size_t sent_chunk_count = 0;
-    size_t acknowledged_chunk_count = 0;
-    Duration last_event_time{};  ///< Its start, latest acknowledgement or failure.
+    Duration start_time{};
+    std::vector<Duration> acknowledgement_delays;  ///< Since `start_time`, for each acknowledged chunk.
+    Duration last_event_time{};                    ///< Its start, latest acknowledgement or failure.
+    bool is_lagging = false;
     Lifetime lifetime;
   };
 
+  bool is_remote(const Target& target) const {
+    return target.address.worker_id() != context_.peers.get_local_worker_id();
+  }
+
+  /// Whether another target should be written in addition.
   bool is_stalled(const Target& target) const {
     return target.state == TargetState::kWriting &&
-           (context_.peers.get_silence(target.address) >= kSilenceThreshold ||
-            elapsed_ - target.last_event_time >= kDiskStallThreshold);
+           (target.is_lagging || context_.peers.is_silent(target.address) ||
+            elapsed_ - target.last_event_time >= context_.peers.get_timeouts().link_timeout);
+  }
+
+  /// Compares the time of the target's next chunk with that of the slowest target that has stored the chunk.
+  bool has_fallen_behind(const Target& target) const {
+    const size_t chunk_index = target.acknowledgement_delays.size();
+    std::optional<Duration> reference_delay;
+    bool has_remote_reference = false;
+    bool awaits_remote_reference = false;
+    for (const Target& other : targets_) {
+      if (&other == &target || other.state == TargetState::kFailed) continue;
+      const bool has_chunk = chunk_index < other.acknowledgement_delays.size();
+      if (has_chunk) reference_delay = std::max(reference_delay, {other.acknowledgement_delays[chunk_index]});
+      (has_chunk ? has_remote_reference : awaits_remote_reference) |= is_remote(other);
+    }
+    // The local replica needs no network, so it is the reference of a remote one only for the first hedge.
+    if (is_remote(target) && !has_remote_reference && (awaits_remote_reference || hedge_count_ > 0))
+      return false;
+    return reference_delay && elapsed_ - target.start_time >= kLagFactor * *reference_delay + kLagMargin;
   }
 
   std::vector<proto::WorkerAddress> list_candidates() const {
@@ -126,29 +153,38 @@ class ReplicatedWrite final : public Operation {
       return candidates;
     }
     const TransferContext::CachedTargets* cached = find_value(context_.cached_targets, required_labels_);
-    if (cached == nullptr) return {};
-    std::vector<proto::WorkerAddress> candidates = to_vector(cached->targets.workers());
-    std::stable_partition(candidates.begin(), candidates.end(),
-                          [&](const auto& address) { return !context_.peers.is_suspect(address); });
-    return candidates;
+    return cached == nullptr ? std::vector<proto::WorkerAddress>() : to_vector(cached->targets.workers());
   }
 
   /// Adds targets until enough failure domains have one that makes progress.
   void start_targets() {
     std::set<std::string> domains;
+    std::multiset<std::string> racks;
     std::set<uint32_t> used_worker_ids;
     for (const Target& target : targets_) {
       used_worker_ids.insert(target.address.worker_id());
-      if (target.state != TargetState::kFailed && !is_stalled(target))
-        domains.insert(target.address.failure_domain());
+      if (target.state == TargetState::kFailed || is_stalled(target)) continue;
+      domains.insert(target.address.failure_domain());
+      racks.insert(target.address.rack());
     }
-    for (const proto::WorkerAddress& address : list_candidates()) {
-      if (domains.size() >= required_domain_count_) break;
-      if (used_worker_ids.contains(address.worker_id()) || !domains.insert(address.failure_domain()).second)
-        continue;
+    const auto compute_penalty = [&, now = Clock::now()](const proto::WorkerAddress& address) {
+      return std::tuple(
+          avoided_worker_ids_.contains(address.worker_id()) || context_.peers.is_silent(address),
+          /*leaves_one_rack=*/!racks.empty() && racks.count(address.rack()) == racks.size(),
+          address.is_unhealthy() || context_.slow_targets.contains_worker(address.worker_id(), now),
+          racks.count(address.rack()));
+    };
+    for (std::vector<proto::WorkerAddress> candidates = list_candidates();
+         domains.size() < required_domain_count_;) {
+      std::erase_if(candidates, [&](const proto::WorkerAddress& address) {
+        return used_worker_ids.contains(address.worker_id()) || domains.contains(address.failure_domain());
+      });
+      if (candidates.empty()) break;
       Target& target = targets_.emplace_back();
-      target.address = address;
-      target.last_event_time = elapsed_;
+      target.address = *std::ranges::min_element(candidates, {}, compute_penalty);
+      target.start_time = target.last_event_time = elapsed_;
+      domains.insert(target.address.failure_domain());
+      racks.insert(target.address.rack());
       send_chunks(target);
     }
     if (is_durable_ && !is_lookup_in_flight_ && elapsed_ >= next_lookup_time_ &&
@@ -181,11 +217,10 @@ class ReplicatedWrite final : public Operation {
   void send_chunks(Target& target) {
     const size_t chunk_count = chunks_.get_chunk_count();
     while (target.sent_chunk_count <
-           std::min(chunk_count, target.acknowledged_chunk_count + kWindowChunkCount)) {
+           std::min(chunk_count, target.acknowledgement_delays.size() + kWindowChunkCount)) {
       const size_t chunk_index = target.sent_chunk_count++;
-      Payload chunk = chunks_.read_chunk(chunk_index);
-      wire::TransferRequest request;
-      wire::Append& append = *request.mutable_append();
+      TransferCall call{.payload = chunks_.read_chunk(chunk_index)};
+      wire::Append& append = *call.request.mutable_append();
       *append.mutable_id() = to_block_id(key_);
       append.set_offset(chunk_index * kChunkSizeBytes);
       append.set_crc32c(chunks_.get_cumulative_crc32c(chunk_index));
@@ -193,30 +228,34 @@ class ReplicatedWrite final : public Operation {
       if (is_checkpoint_) append.set_checkpoint_size_bytes(chunks_.get_size_bytes());
       append.set_needs_sync(is_durable_ &&
                             (append.is_last() || target.sent_chunk_count % kSyncIntervalChunkCount == 0));
-      context_.peers.send_request(
-          target.address, std::move(request), std::move(chunk),
-          guard_callback(target.lifetime, [this, &target](const TransferResult& result) {
-            handle_append_result(target, result.status);
-          }));
+      call.on_result = guard_callback(target.lifetime, [this, &target](const TransferResult& result) {
+        handle_append_result(target, result);
+      });
+      call.is_obsolete = [observer = target.lifetime.observe()] { return observer.expired(); };
+      context_.peers.start_call(target.address, std::move(call));
     }
   }
 
-  void handle_append_result(Target& target, const Status& status) {
+  void handle_append_result(Target& target, const TransferResult& result) {
     if (!on_written_ || target.state != TargetState::kWriting) return;
     target.last_event_time = elapsed_;
-    if (!status.ok()) {
+    if (result.is_unreachable) unreachable_worker_ids_.insert(target.address.worker_id());
+    if (result.status.ok() && is_remote(target)) unreachable_worker_ids_.clear();
+    if (!result.status.ok()) {
       target.state = TargetState::kFailed;
-      last_error_ = status;
+      last_error_ = result.status;
       avoided_worker_ids_.insert(target.address.worker_id());
       return start_targets();
     }
     // Repeating the chunks that a worker had accepted before it failed is no progress.
     size_t& furthest_chunk_count = furthest_chunk_counts_[target.address.worker_id()];
-    if (++target.acknowledged_chunk_count > furthest_chunk_count) {
-      furthest_chunk_count = target.acknowledged_chunk_count;
+    target.acknowledgement_delays.push_back(elapsed_ - target.start_time);
+    const size_t acknowledged_chunk_count = target.acknowledgement_delays.size();
+    if (acknowledged_chunk_count > furthest_chunk_count) {
+      furthest_chunk_count = acknowledged_chunk_count;
       last_progress_time_ = elapsed_;
     }
-    if (target.acknowledged_chunk_count < chunks_.get_chunk_count()) return send_chunks(target);
+    if (acknowledged_chunk_count < chunks_.get_chunk_count()) return send_chunks(target);
     target.state = TargetState::kWritten;
     finish_if_complete();
   }
@@ -230,35 +269,32 @@ class ReplicatedWrite final : public Operation {
       block.add_worker_ids(target.address.worker_id());
     }
     if (domains.size() < required_domain_count_) return;
+    for (const Target& target : targets_) {
+      if (is_stalled(target)) context_.slow_targets.add_worker(target.address.worker_id(), Clock::now());
+    }
     *block.mutable_id() = to_block_id(key_);
     block.set_size_bytes(chunks_.get_size_bytes());
     block.set_crc32c(chunks_.get_cumulative_crc32c(chunks_.get_chunk_count() - 1));
     finish_write(std::move(block));
   }
 
+  /// Whether this worker reaches no other one, so that another worker should repeat its attempt.
   bool is_isolated() const {
-    const PeerPool& peers = context_.peers;
-    bool has_remote_target = false;
-    for (const Target& target : targets_) {
-      if (target.address.worker_id() == peers.get_local_worker_id()) continue;
-      // An idle connection appears responsive until its first request has been unanswered for a while.
-      const bool is_untested =
-          target.acknowledged_chunk_count == 0 &&
-          elapsed_ - target.last_event_time <= kSilenceThreshold + 2 * kStallCheckInterval;
-      if (target.state == TargetState::kWritten || (!is_untested && peers.is_responsive(target.address)))
+    if (context_.peers.get_local_worker_id() == 0 || unreachable_worker_ids_.empty()) return false;
+    return std::ranges::none_of(targets_, [&](const Target& target) {
+      if (!is_remote(target) || target.state == TargetState::kFailed ||
+          unreachable_worker_ids_.contains(target.address.worker_id()))
         return false;
-      has_remote_target = true;
-    }
-    return has_remote_target && peers.get_local_worker_id() != 0;
+      return target.state == TargetState::kWritten || unreachable_worker_ids_.size() < kIsolationTargetCount;
+    });
   }
 
   void check_stalls() {
     elapsed_ += kStallCheckInterval;
-    isolation_duration_ = is_isolated() ? isolation_duration_ + kStallCheckInterval : Duration();
-    if (isolation_duration_ >= kIsolationTimeout) {
-      return finish_write(make_error(
-          ErrorCode::kUnavailable, "cannot store a block: no other worker has answered worker {} for {:g} s",
-          context_.peers.get_local_worker_id(), to_seconds(isolation_duration_)));
+    if (is_isolated()) {
+      return finish_write(make_error(ErrorCode::kUnavailable,
+                                     "cannot store a block: no other worker has answered worker {} ({})",
+                                     context_.peers.get_local_worker_id(), last_error_.message()));
     }
     const bool is_disk_full = last_error_.code() == ErrorCode::kResourceExhausted;
     const bool is_writing = std::ranges::count(targets_, TargetState::kWriting, &Target::state) > 0;
@@ -268,7 +304,12 @@ class ReplicatedWrite final : public Operation {
                                      chunks_.get_size_bytes(), required_domain_count_,
                                      last_error_.message()));
     }
-    for (const Target& target : targets_) {
+    for (Target& target : targets_) {
+      if (target.state == TargetState::kWriting && !target.is_lagging && hedge_count_ < kMaximumHedgeCount &&
+          has_fallen_behind(target)) {
+        target.is_lagging = true;
+        ++hedge_count_;
+      }
       if (is_stalled(target)) avoided_worker_ids_.insert(target.address.worker_id());
     }
     targets_.remove_if([&](const Target& target) {
@@ -293,6 +334,8 @@ class ReplicatedWrite final : public Operation {
   std::list<Target> targets_;
   std::map<uint32_t, size_t> furthest_chunk_counts_;  ///< By worker.
   std::set<uint32_t> avoided_worker_ids_;
+  std::set<uint32_t> unreachable_worker_ids_;  ///< Since the latest acknowledgement of another worker.
+  int hedge_count_ = 0;
   Status last_error_{ErrorCode::kUnavailable, "too few workers with the required labels answer"};
   Duration elapsed_{};
   Duration isolation_duration_{};

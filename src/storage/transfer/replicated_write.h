@@ -6,7 +6,7 @@
 
 namespace lockstep::storage {
 
-/// Implements StorageService::write_block, also for clients. A target that stalls is not abandoned: another
+/// Implements StorageService::write_block, also for clients. A target that lags is not abandoned: another
 /// one is added, and the first `write.replication_factor` failure domains to finish complete the write.
 /// `on_written` may destroy the operation.
 [[nodiscard]] PendingOperation write_replicated_block(TransferContext& context, BlockWrite write,

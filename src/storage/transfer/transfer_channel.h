@@ -12,10 +12,15 @@ inline std::string make_transfer_hello(uint32_t worker_id) {
   return fmt::format("lockstep-storage/1 worker {}", worker_id);
 }
 
+inline Status add_worker_context(const Status& status, uint32_t worker_id) {
+  return status.ok() ? status : status.with_context(fmt::format("worker {}", worker_id));
+}
+
 struct TransferResult {
   Status status;
   std::vector<uint32_t> missing_range_indexes;
   Payload payload;
+  bool is_unreachable = false;  ///< The request failed because nothing reaches the worker.
 };
 
 using TransferCallback = std::function<void(TransferResult)>;

@@ -3,6 +3,7 @@
 
 #include "proto/storage_control.pb.h"
 #include "storage/transfer/peer_pool.h"
+#include "storage/transfer/slow_worker_set.h"
 
 namespace lockstep::storage {
 
@@ -13,11 +14,11 @@ struct TransferContext {
   PeerPool peers;
   /// Asks the catalog. The callback runs once, after the call has returned.
   std::function<void(wire::Lookup, LookupCallback)> send_lookup;
-  /// A read fails when one of its blocks has had no responsive holder for this time.
-  Duration read_timeout{};
-  /// A read fails as soon as the catalog knows no holder, because the coordinator can recompute the data.
-  bool fails_without_holder = false;
-  std::function<bool()> may_be_cut_off;  ///< See StorageServiceOptions.
+  /// How long a client's read waits for a holder to return. Without it, as in a worker, a read fails as soon
+  /// as no holder is reachable, because the coordinator can repeat the work elsewhere.
+  std::optional<Duration> holder_wait_timeout;
+  SlowWorkerSet slow_targets;  ///< Of writes.
+  SlowWorkerSet slow_holders;  ///< Of reads.
 
   struct CachedTargets {
     wire::TargetList targets;
