@@ -41,6 +41,11 @@ class Gang : public StageContext {
   /// Returns when the latest save_checkpoint is acknowledged.
   virtual Status wait_for_checkpoint() = 0;
 
+  /// Reports that this rank has computed `work_amount` units, such as frames, in `busy_duration` of wall time
+  /// without waits for other nodes. Call it once per round. Stage::replaces_stragglers compares the reports
+  /// of each node's first rank to find slow machines.
+  virtual void report_work(double /*work_amount*/, Duration /*busy_duration*/) {}
+
   /// The round of the last checkpoint that was acknowledged before this attempt, or 0 if there is none.
   /// The restore functions read that checkpoint, and return kNotFound without one. Call them before the
   /// first save_checkpoint, which replaces it.

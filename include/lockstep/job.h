@@ -86,14 +86,20 @@ struct Stage {
   /// If nonzero, each process may write to each of this many partitions: a shuffle.
   /// Otherwise process i writes partition i, and a consumer's task i waits only for it: a narrow edge.
   uint32_t output_partition_count = 0;
-  bool is_output = false;          ///< Commits the output durably, for Client::open_output.
-  std::string saved_name;          ///< Also keeps the output under this name until it is deleted.
+  bool is_output = false;  ///< Commits the output durably, for Client::open_output.
+  std::string saved_name;  ///< Also keeps the output under this name until it is deleted.
+  /// A gang counts these two kinds of failure since its last acknowledged checkpoint.
   uint32_t max_user_failures = 3;  ///< A gang that fails with kInvalidArgument is not retried.
   uint32_t max_infrastructure_failures = 20;
-  uint32_t max_attempts = 0;    ///< If nonzero, limits the sum of both kinds of failure.
+  uint32_t max_attempts = 0;    ///< If nonzero, limits all failures of both kinds together.
   bool reserves_slots = false;  ///< A gang reserves its slots at submission, before its input is complete.
   Duration collective_timeout = std::chrono::minutes(30);
   std::optional<StatefulService> stateful_service;
+  /// If nonzero, an attempt of a gang starts with as few as this many ranks when healthy workers are short.
+  /// The rank count can then differ between attempts, so a checkpoint must have no rank_state.
+  uint32_t minimum_rank_count = 0;
+  /// Restarts a gang from its last checkpoint without a slow worker, if that is predicted to save time.
+  bool replaces_stragglers = false;
 };
 
 struct Job {

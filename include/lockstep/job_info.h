@@ -113,6 +113,8 @@ struct WorkerInfo {
   std::string rack;
   uint64_t storage_used_bytes = 0;
   uint64_t storage_free_bytes = 0;  ///< Within the worker's quota and its file system.
+  std::string health;               ///< "healthy", "degraded" or "quarantined".
+  std::string health_reason;        ///< The evidence. Empty for a healthy worker.
 };
 
 struct ClusterInfo {

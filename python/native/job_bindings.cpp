@@ -48,6 +48,8 @@ void bind_definitions(py::module_& module) {
       .def_readwrite("max_user_failures", &Stage::max_user_failures)
       .def_readwrite("max_infrastructure_failures", &Stage::max_infrastructure_failures)
       .def_readwrite("reserves_slots", &Stage::reserves_slots)
+      .def_readwrite("minimum_rank_count", &Stage::minimum_rank_count)
+      .def_readwrite("replaces_stragglers", &Stage::replaces_stragglers)
       .def_readwrite("collective_timeout", &Stage::collective_timeout);
   py::class_<Job>(module, "Job")
       .def(py::init<>())
@@ -136,6 +138,8 @@ void bind_snapshots(py::module_& module) {
       .def_readonly("rack", &WorkerInfo::rack)
       .def_readonly("storage_used_bytes", &WorkerInfo::storage_used_bytes)
       .def_readonly("storage_free_bytes", &WorkerInfo::storage_free_bytes)
+      .def_readonly("health", &WorkerInfo::health)
+      .def_readonly("health_reason", &WorkerInfo::health_reason)
       .def_readonly("state", &WorkerInfo::state);
   py::class_<ClusterInfo>(module, "ClusterInfo")
       .def_readonly("coordinators", &ClusterInfo::coordinators)

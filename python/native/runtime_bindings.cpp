@@ -44,6 +44,10 @@ void bind_gang(py::module_& module) {
   py::class_<Gang, StageContext>(module, "Gang")
       .def_property_readonly("communicator", &Gang::communicator)
       .def_property_readonly("restored_round", &Gang::restored_round)
+      .def("report_work",
+           [](Gang& gang, double work_amount, double busy_seconds) {
+             gang.report_work(work_amount, from_seconds(busy_seconds));
+           })
       .def(
           "get_partition_count",
           [](Gang& gang, size_t input_index) { return unwrap(gang.get_partition_sizes(input_index)).size(); })

@@ -92,6 +92,8 @@ Json convert_worker(const WorkerInfo& worker) {
           {"rack", worker.rack},
           {"storage_used_bytes", worker.storage_used_bytes},
           {"storage_free_bytes", worker.storage_free_bytes},
+          {"health", worker.health},
+          {"health_reason", worker.health_reason},
           {"labels", worker.labels}};
 }
 

@@ -99,13 +99,14 @@ void print_text(const ClusterInfo& cluster) {
         make_row(coordinator.address, coordinator.is_leader ? "leader" : "standby", coordinator.pid));
   }
   print_table(rows);
-  rows = {
-      make_row("WORKER", "STATE", "HOST", "PID", "SLOTS", "FREE", "USED_GB", "FREE_GB", "RACK", "LABELS")};
+  rows = {make_row("WORKER", "STATE", "HEALTH", "HOST", "PID", "SLOTS", "FREE", "USED_GB", "FREE_GB", "RACK",
+                   "LABELS")};
   for (const WorkerInfo& worker : cluster.workers) {
     std::string labels;
     for (const std::string& label : worker.labels) labels += (labels.empty() ? "" : ",") + label;
-    rows.push_back(make_row(worker.worker_id, worker.state, worker.host, worker.pid, worker.slot_count,
-                            worker.free_slot_count, format_gigabytes(worker.storage_used_bytes),
+    rows.push_back(make_row(worker.worker_id, worker.state, worker.health, worker.host, worker.pid,
+                            worker.slot_count, worker.free_slot_count,
+                            format_gigabytes(worker.storage_used_bytes),
                             format_gigabytes(worker.storage_free_bytes), worker.rack, labels));
   }
   fmt::print("\n");
@@ -114,6 +115,10 @@ void print_text(const ClusterInfo& cluster) {
              cluster.stream_replication_factor);
   fmt::print("{}", prefix_lines("Dashboard: ", cluster.dashboard_url));
   for (const std::string& warning : cluster.warnings) fmt::print("Warning: {}\n", warning);
+  for (const WorkerInfo& worker : cluster.workers) {
+    if (!worker.health_reason.empty())
+      fmt::print("Worker {} is {}: {}\n", worker.worker_id, worker.health, worker.health_reason);
+  }
 }
 
 void print_text(const JobInfo& job) {

@@ -88,6 +88,8 @@ WorkerInfo convert_worker(const proto::WorkerInfo& worker) {
       .rack = worker.address().rack(),
       .storage_used_bytes = worker.storage_used_bytes(),
       .storage_free_bytes = worker.storage_free_bytes(),
+      .health = worker.health(),
+      .health_reason = worker.health_reason(),
   };
 }
 

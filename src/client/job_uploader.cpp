@@ -85,6 +85,8 @@ Status JobUploader::add_stage(const Job& job, const Stage& stage, uint32_t progr
   message.set_max_infrastructure_failures(stage.max_infrastructure_failures);
   message.set_max_attempts(stage.max_attempts);
   message.set_reserves_slots(stage.reserves_slots);
+  message.set_minimum_rank_count(stage.minimum_rank_count);
+  message.set_replaces_stragglers(stage.replaces_stragglers);
   message.set_collective_timeout_seconds(to_seconds(stage.collective_timeout));
   if (const std::optional<StatefulService>& service = stage.stateful_service) {
     proto::StatefulService& service_message = *message.mutable_stateful_service();

@@ -63,6 +63,7 @@ class ProcessContext : public Interface {
   }
 
   WorkerChannel& channel() const { return channel_; }
+  ProgressReporter& progress_reporter() { return progress_; }
 
  private:
   WorkerChannel& channel_;

@@ -4,6 +4,7 @@ namespace lockstep {
 namespace {
 
 constexpr Duration kReportInterval = std::chrono::milliseconds(50);
+constexpr Duration kWorkReportInterval = std::chrono::milliseconds(500);
 constexpr size_t kMaximumPreviewPixelCount = size_t{1} << 20;
 
 }  // namespace
@@ -18,6 +19,19 @@ void ProgressReporter::report_progress(const Progress& progress) {
   message.mutable_progress()->set_total_count(progress.total_count);
   message.mutable_progress()->mutable_metrics()->insert(progress.metrics.begin(), progress.metrics.end());
   // Progress is advisory, and the next request reports a broken socket.
+  static_cast<void>(channel_.send_message(message));
+}
+
+void ProgressReporter::report_work(double work_amount, Duration busy_duration) {
+  const TimePoint now = Clock::now();
+  if (!work_start_time_) work_start_time_ = now - busy_duration;
+  unreported_work_.set_work_amount(unreported_work_.work_amount() + work_amount);
+  unreported_work_.set_busy_seconds(unreported_work_.busy_seconds() + to_seconds(busy_duration));
+  if (now - *work_start_time_ < kWorkReportInterval) return;
+  unreported_work_.set_elapsed_seconds(to_seconds(now - *work_start_time_));
+  work_start_time_ = now;
+  proto::ProcessMessage message;
+  message.mutable_work()->Swap(&unreported_work_);
   static_cast<void>(channel_.send_message(message));
 }
 

@@ -101,10 +101,20 @@ class GangContext final : public ProcessContext<Gang> {
   }
 
   Status save_checkpoint(uint64_t round, const CheckpointState& state) override {
+    if (command_.stage().minimum_rank_count() > 0 && !state.rank_state.empty()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "a stage with minimum_rank_count cannot save rank_state, because the next attempt "
+                        "may have another rank count");
+    }
     return checkpoint_writer_.save_checkpoint(round, state);
   }
   Status wait_for_checkpoint() override { return checkpoint_writer_.wait_for_checkpoint(); }
   uint64_t restored_round() const override { return command_.restored_round(); }
+
+  void report_work(double work_amount, Duration busy_duration) override {
+    if (command_.stage().replaces_stragglers() && communicator_.local_rank() == 0)
+      progress_reporter().report_work(work_amount, busy_duration);
+  }
 
   Result<std::string> restore_shared_state() override {
     LOCKSTEP_RETURN_IF_ERROR(check_restore_point());

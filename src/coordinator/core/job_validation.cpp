@@ -119,16 +119,29 @@ class JobValidator {
     if (stage.has_stateful_service()) LOCKSTEP_RETURN_IF_ERROR(validate_stateful_service(stage));
     LOCKSTEP_ASSIGN_OR_RETURN(PartitionCount count, resolve_process_count(stage));
     stage.set_process_count(count.value);
-    if (stage.kind() == proto::STAGE_KIND_GANG) {
-      const auto& labels = spec_.required_labels();
-      LOCKSTEP_RETURN_IF_ERROR(scheduler_.check_gang_size(count.value, {labels.begin(), labels.end()}));
-    }
+    LOCKSTEP_RETURN_IF_ERROR(validate_gang_options(stage));
     const bool is_service = stage.kind() == proto::STAGE_KIND_SERVICE;
     LOCKSTEP_RETURN_IF_ERROR(check_limit("process_count", count.value,
                                          is_service ? kMaximumServiceInstanceCount : kMaximumPartitionCount));
     if (stage.output_partition_count() > 0) count = {stage.output_partition_count()};
     output_partition_counts_.push_back(std::move(count));
     return {};
+  }
+
+  Status validate_gang_options(const proto::Stage& stage) const {
+    const uint32_t minimum_count = stage.minimum_rank_count();
+    if (stage.kind() != proto::STAGE_KIND_GANG) {
+      if (minimum_count == 0 && !stage.replaces_stragglers()) return {};
+      return make_error(ErrorCode::kInvalidArgument,
+                        "minimum_rank_count and replaces_stragglers require a gang stage");
+    }
+    if (minimum_count > stage.process_count()) {
+      return make_error(ErrorCode::kInvalidArgument, "minimum_rank_count {} exceeds rank_count {}",
+                        minimum_count, stage.process_count());
+    }
+    const auto& labels = spec_.required_labels();
+    return scheduler_.check_gang_size(minimum_count > 0 ? minimum_count : stage.process_count(),
+                                      {labels.begin(), labels.end()});
   }
 
   Status validate_stage_fields(const proto::Stage& stage) const {

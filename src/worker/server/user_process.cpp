@@ -120,16 +120,20 @@ proto::Failure UserProcess::make_exit_failure(ProcessExit exit) {
   if (exit.is_success()) message += " before its stage function returned";
   if (exit.exit_status == kExecFailureExitStatus && !log_tail_.empty())
     message += fmt::format(": {}", get_last_line(log_tail_));
-  return make_failure({ErrorCode::kInternal, message}, !is_external_signal(exit.signal_number));
+  const bool is_killed = is_external_signal(exit.signal_number);
+  proto::Failure failure = make_failure({ErrorCode::kInternal, message}, /*is_user_failure=*/!is_killed);
+  failure.set_is_killed(is_killed);
+  return failure;
 }
 
 void UserProcess::handle_frame(Frame frame) {
   proto::ProcessMessage message;
   if (!message.ParseFromString(frame.bytes)) return report_protocol_error("malformed message");
-  if (message.has_progress() || message.has_preview()) {
+  if (message.has_progress() || message.has_preview() || message.has_work()) {
     proto::ProcessOutput output = make_output();
     output.set_allocated_progress(message.release_progress());
     output.set_allocated_preview(message.release_preview());
+    output.set_allocated_work(message.release_work());
     return context_.output.forward_output(std::move(output));
   }
   std::shared_ptr(assignment_)->on_message(message, std::move(frame.descriptors));
