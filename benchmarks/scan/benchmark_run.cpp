@@ -3,6 +3,7 @@
 #include <cmath>
 #include <csignal>
 #include <future>
+#include <set>
 
 #include "ptycho/formats/files/probe_file.h"
 #include "ptycho/job/cluster_session.h"
@@ -59,7 +60,6 @@ class WorkloadRun {
         workload_(workload),
         options_(options),
         pipeline_{.name = generate_unique_name("bench"),
-                  .receiver = {.receivers_per_socket = options.receivers_per_socket},
                   .reconstruction = workload.reconstruction,
                   .concurrent_scan_count = options.concurrent_scan_count} {
     for (uint32_t index = 0; index < options.sender_hosts.size(); ++index) {
@@ -67,8 +67,7 @@ class WorkloadRun {
     }
   }
 
-  /// Returns the number of receivers.
-  Result<uint32_t> start_pipeline(const Simulators& simulators) {
+  Status start_pipeline(const Simulators& simulators) {
     std::map<std::string, std::string> position_files;
     for (size_t index = 0; workload_.reconstructs && index < simulators.size(); ++index) {
       pipeline_.positions = fmt::format("{}.csv", kSeriesPlaceholder);
@@ -86,11 +85,7 @@ class WorkloadRun {
     ProgressLine progress;
     LOCKSTEP_RETURN_IF_ERROR(wait_for_pipeline_start(client_, pipeline_, job_id_, progress));
     progress.print_message("waiting for the senders to generate their frames");
-    LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, get_pipeline_job(client_, job_id_));
-    const uint32_t receiver_count = job.stages.front().process_count;
-    LOCKSTEP_RETURN_IF_ERROR(
-        arm_senders(options_.sender_hosts, receiver_count / pipeline_.get_socket_count()));
-    return receiver_count;
+    return arm_senders(options_.sender_hosts, 1);
   }
 
   Result<std::vector<ScanMeasurement>> measure_scans() {
@@ -120,7 +115,7 @@ class WorkloadRun {
       if (scan.job_id != JobId()) LOCKSTEP_RETURN_IF_ERROR(client_.cancel_job(scan.job_id));
       LOCKSTEP_RETURN_IF_ERROR(StoredScan(client_, scan.name).delete_datasets());
     }
-    return client_.delete_dataset(pipeline_.name);
+    return PipelineStore(client_, pipeline_.name).delete_state();
   }
 
  private:
@@ -132,7 +127,7 @@ class WorkloadRun {
       if (scan.status().code() == ErrorCode::kNotFound) return false;
       LOCKSTEP_RETURN_IF_ERROR(scan.status());
       if (!scan->error.empty()) return make_error(ErrorCode::kInternal, "{}: {}", scan_name, scan->error);
-      return scan->seal_time > 0;
+      return workload_.reconstructs ? scan->is_submitted() : scan->seal_time > 0;
     }));
     return scan;
   }
@@ -184,7 +179,7 @@ Result<RunMeasurement> measure_under_load(const ClusterSession& session, Workloa
   std::set<std::string> hosts;
   for (const WorkerInfo& worker : cluster.workers) hosts.insert(worker.host);
   RunMeasurement measurement{.worker_count = cluster.workers.size(), .host_count = hosts.size()};
-  LOCKSTEP_ASSIGN_OR_RETURN(measurement.receiver_count, run.start_pipeline(simulators));
+  LOCKSTEP_RETURN_IF_ERROR(run.start_pipeline(simulators));
   std::unique_ptr<load::BackgroundLoad> background;
   if (options.occupancy > 0) {
     fmt::print(stderr, "starting the background load\n");

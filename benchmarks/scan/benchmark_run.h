@@ -10,7 +10,6 @@ namespace lockstep::ptycho {
 struct RunOptions {
   std::filesystem::path cluster_file;     ///< If it is empty, the run starts a temporary cluster.
   std::vector<std::string> sender_hosts;  ///< If it is empty, the run starts local senders.
-  uint32_t receivers_per_socket = ReceiverOptions().receivers_per_socket;
   uint32_t concurrent_scan_count = PipelineOptions().concurrent_scan_count;
   double occupancy = load::BackgroundLoadOptions().occupancy;
   std::vector<std::string> background_labels;
@@ -31,7 +30,6 @@ struct ScanMeasurement {
 
 struct RunMeasurement {
   std::vector<ScanMeasurement> scans;
-  size_t receiver_count = 0;
   size_t worker_count = 0;
   size_t host_count = 0;  ///< Of the workers.
   std::optional<load::OccupancyReport> occupancy;

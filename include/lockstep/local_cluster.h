@@ -47,6 +47,8 @@ class TemporaryCluster {
   virtual ~TemporaryCluster() = default;
 
   virtual const std::filesystem::path& get_directory() const = 0;
+  /// While this is set, the cluster is only stopped, and start_local_cluster can start it again.
+  virtual Status set_keeps_directory(bool keeps_directory) = 0;
   /// The value for ClientOptions::cluster_file. Its user is an administrator.
   std::filesystem::path get_client_file() const { return get_directory() / "client.toml"; }
 };

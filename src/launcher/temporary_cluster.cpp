@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "common/log.h"
 #include "launcher/local_nodes.h"
@@ -14,9 +15,12 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kDirectoryPrefix = "lockstep-temporary-";
+/// A file, because the watchdog must also know that the directory stays.
+constexpr std::string_view kKeepFileName = "keep";
 
 Status delete_cluster(const fs::path& directory) {
   std::error_code error;
+  if (fs::exists(directory / kKeepFileName, error)) return stop_nodes(directory);
   // Without the definition, a launch that is still in progress cannot start nodes after the stop.
   fs::remove(get_definition_file(directory), error);
   LOCKSTEP_RETURN_IF_ERROR(stop_nodes(directory));
@@ -51,6 +55,15 @@ class OwnedCluster final : public TemporaryCluster {
   }
 
   const fs::path& get_directory() const override { return directory_; }
+
+  Status set_keeps_directory(bool keeps_directory) override {
+    const fs::path path = directory_ / kKeepFileName;
+    std::error_code error;
+    if (!keeps_directory) fs::remove(path, error);
+    if (error || (keeps_directory && !std::ofstream(path)))
+      return make_errno_error("cannot update " + path.string());
+    return {};
+  }
 
  private:
   fs::path directory_;

@@ -1,1 +1,1 @@
-lockstep_add_test(ptycho_pipeline_test lockstep_ptycho_detector)
+lockstep_add_test(ptycho_pipeline_test lockstep_ptycho_control)

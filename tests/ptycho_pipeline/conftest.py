@@ -25,7 +25,8 @@ def expected_image(shared_cluster, small_scan):
 def start_detector(small_scan):
     """A function that returns a new ScriptedDetector with the frames of the small scan."""
     with contextlib.ExitStack() as stack:
-        yield lambda: stack.enter_context(contextlib.closing(ScriptedDetector(small_scan.read_frames())))
+        frames = small_scan.read_frames()
+        yield lambda *options: stack.enter_context(contextlib.closing(ScriptedDetector(frames, *options)))
 
 
 @pytest.fixture

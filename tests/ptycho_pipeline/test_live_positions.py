@@ -1,4 +1,4 @@
-"""Live positions in a pipeline. acquisition_log_test.cpp tests the pairing in simulated time."""
+"""Live positions in a pipeline. position_pairing_test.cpp tests the pairing rule."""
 
 import socket
 import struct
@@ -118,7 +118,7 @@ def test_ambiguous_positions_are_kept(start_beamline, publisher, reconstruct_aga
     assert reconstruct_again(scans[1], "--positions", name) == expected_image
 
 
-def test_positions_survive_the_controller(start_beamline, publisher, expected_image):
+def test_positions_survive_the_gateway_and_the_controller(start_beamline, publisher, expected_image):
     def send_half(first_index):
         detector.send_frames(1, range(first_index, first_index + 50))
         pipeline.wait_for_frames(first_index + 50)

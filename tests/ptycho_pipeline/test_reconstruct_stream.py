@@ -2,14 +2,14 @@
 
 import pytest
 
-from support.cluster import kill_process, run_lockstep, wait_until
+from support.cluster import ClusterClient, kill_process, run_lockstep
 from support.scans import SMALL_SCAN_ARGUMENTS, read_image, start_simulator, wait_for_failure, wait_for_report
 
 
 @pytest.mark.parametrize(
     "simulator_arguments, settings",
     [
-        (["--compression=bslz4", "--receivers=3"], {"receivers": 3}),
+        (["--compression=bslz4"], {}),
         (["--format=v1", "--socket-type=pub"], {"socket_type": "pub"}),
         ([], {"retain": "cropped", "beam_center": "40,48"}),
     ],
@@ -37,12 +37,8 @@ def test_joins_unordered_and_repeated_frames_of_two_sockets(
     start_detector, start_reconstruction, expected_image, result_path
 ):
     first, second = start_detector(), start_detector()
-    process = start_reconstruction(first.address, second.address, receivers=2, drain_timeout=2)
-    first.wait_for_connections(2)
-    second.wait_for_connections(2)
-    first.send_frames(1, range(10))
-    first.send_series(1, reversed(range(15, 60)))
-    first.send_frames(1, range(10, 15))
+    process = start_reconstruction(first.address, second.address)
+    first.send_series(1, [*range(10), *reversed(range(10, 60))])
     second.send_series(1, range(57, 100))
     assert wait_for_report(process)["frame_counts"]["duplicate"] == 3
     assert read_image(result_path) == expected_image
@@ -60,29 +56,23 @@ def test_skips_an_earlier_series_and_ends_without_an_end_message(start_detector,
     assert wait_for_report(earlier_series)["frame_counts"]["used"] == 3
 
 
-def wait_for_receiver_pid(cluster, pipeline_name):
-    (job,) = (job for job in cluster.list_jobs() if job["name"] == f"pipeline {pipeline_name}")
-
-    def list_pids():
-        tasks = cluster.get_job(job["job_id"])["stages"][0]["running_tasks"]
-        return [task["pid"] for task in tasks if task["pid"]]
-
-    return wait_until(list_pids)[0]
+def get_gateway_pid(cluster, pipeline_name):
+    return cluster.run_json("pipeline", "status", pipeline_name)["gateways"][0]["pid"]
 
 
-def test_start_message_lost_with_its_receiver_fails_the_command(
+def test_start_message_lost_with_its_gateway_fails_the_command(
     shared_cluster, start_detector, start_reconstruction
 ):
     detector = start_detector()
     process = start_reconstruction(detector.address, name="lost")
     detector.wait_for_connections(1)
-    # The start message and the first 10 frames count as lost with this receiver.
-    kill_process(wait_for_receiver_pid(shared_cluster, "lost"))
+    # The start message and the first 10 frames count as lost with this gateway.
+    kill_process(get_gateway_pid(shared_cluster, "lost"))
     detector.wait_for_connections(1)
     detector.send_frames(1, range(10, 100))
     detector.send_end(1)
     error = wait_for_failure(process)
-    for expected_text in ("a receiver failed", "lost/1-test", "--energy", "--distance", "--pixel-size"):
+    for expected_text in ("a gateway failed", "lost/1-test", "--energy", "--distance", "--pixel-size"):
         assert expected_text in error
     process = start_reconstruction("lost/1-test", energy=10_000, distance=2, pixel_size=75e-6)
     counts = wait_for_report(process)["frame_counts"]
@@ -99,7 +89,7 @@ def test_waits_for_the_next_series_after_joining_during_a_series(
     detector.send_end(1)
     assert any("without a start message" in line for line in process.stderr)
     # A failure after the end of series 1 is not the cause of its missing start message.
-    kill_process(wait_for_receiver_pid(shared_cluster, "joined"))
+    kill_process(get_gateway_pid(shared_cluster, "joined"))
     detector.wait_for_connections(1)
     assert shared_cluster.run_json("pipeline", "status", "joined")["state"] == "running"
     detector.send_series(2)
@@ -147,7 +137,7 @@ def test_position_count_mismatch_keeps_the_frames(
     "address, settings, expected_error",
     [
         ("tcp://127.0.0.1", {}, "is not tcp://HOST:PORT"),
-        (None, {"socket_type": "pub", "receivers": 2}, "--receivers must be 1"),
+        (None, {"gateway_labels": "absent"}, "no live worker has the labels 'absent'"),
         (None, {"retain": "cropped"}, "requires --crop and --beam-center"),
         (None, {"positions": "udp://"}, "expected pandabox://HOST"),
         (None, {"ranks": 33}, "33 ranks exceeds the 32 slots"),
@@ -156,6 +146,22 @@ def test_position_count_mismatch_keeps_the_frames(
 def test_refuses_invalid_options(start_detector, start_reconstruction, address, settings, expected_error):
     process = start_reconstruction(address or start_detector().address, **settings)
     assert expected_error in wait_for_failure(process)
+
+
+def test_temporary_cluster_keeps_a_live_scan(shared_cluster, small_scan, expected_image, result_path):
+    address = start_simulator(shared_cluster, *SMALL_SCAN_ARGUMENTS)
+    arguments = small_scan.get_arguments(output=result_path, crop=32, name="kept")
+    failure = run_lockstep("reconstruct", address, *arguments, check=False)
+    (directory,) = result_path.parent.glob("lockstep-temporary-*")
+    assert failure.returncode == 1 and str(directory) in failure.stderr
+    run_lockstep("cluster", "start", "--directory", directory)
+    try:
+        cluster = ClusterClient(directory / "client.toml")
+        (scan,) = cluster.run_json("pipeline", "status", "kept")["scans"]
+        cluster.run("reconstruct", scan["name"], *small_scan.get_arguments(output=result_path))
+    finally:
+        run_lockstep("cluster", "stop", "--directory", directory)
+    assert read_image(result_path) == expected_image
 
 
 def test_requires_positions(start_detector, result_path):

@@ -6,15 +6,14 @@ import signal
 
 import pytest
 
-import lockstep
-from support.cluster import is_process_running, kill_process, run_lockstep, wait_until
+from support.cluster import is_process_running, run_lockstep, wait_until
 from support.scans import read_image
 from support.standing_pipeline import Pipeline
 
 
 def test_handles_complete_short_and_empty_series(start_detector, start_pipeline, expected_image, result_path):
     detector = start_detector()
-    pipeline = start_pipeline(detector=[detector.address], receivers=3)
+    pipeline = start_pipeline(detector=[detector.address])
     repeated = pipeline.cluster.run("pipeline", "start", pipeline.definition_path, check=False)
     assert "already running" in repeated.stderr
     detector.send_series(1)
@@ -24,6 +23,7 @@ def test_handles_complete_short_and_empty_series(start_detector, start_pipeline,
     scans = sorted(pipeline.wait_for_scans(4), key=lambda scan: scan["name"])
     assert [scan["error"] for scan in scans] == ["", "", "the series ended without a frame", ""]
     assert pipeline.read_used_frames(2) == list(range(40))
+    assert scans[1]["frame_counts"]["missing"] == 60 and "60 of 100 frames are missing" in scans[1]["warning"]
     assert read_image(pipeline.output_directory / "4-test.h5") == expected_image
     pipeline.cluster.run("pipeline", "export", scans[0]["name"], "--output", result_path)
     assert read_image(result_path) == expected_image
@@ -62,7 +62,7 @@ def test_replaced_controller_exits_while_its_worker_is_paused(
     pipeline = Pipeline(cluster, tmp_path, small_scan.get_settings(detector=start_detector().address))
 
     def find_controller():
-        tasks = cluster.get_job(pipeline.job_id)["stages"][1]["running_tasks"]
+        tasks = cluster.get_job(pipeline.job_id)["stages"][-1]["running_tasks"]
         return next((task for task in tasks if task["pid"]), None)
 
     controller = wait_until(find_controller)
@@ -97,6 +97,8 @@ def test_different_frames_with_one_index_fail_the_scan(start_detector, start_pip
     assert "two different frames with index 7" in scan["error"]
     attempts = pipeline.cluster.get_job(scan["job_id"])["stages"][-1]["attempts"]
     assert sum("index 7" in attempt["abort_reason"] for attempt in attempts) == 1
+    datasets = pipeline.cluster.run_json("data", "list", scan["name"])["datasets"]
+    assert [dataset["is_sealed"] for dataset in datasets] == [True, True]
 
 
 def test_result_file_of_a_deleted_scan_is_kept(start_detector, start_pipeline, expected_image):
@@ -111,10 +113,10 @@ def test_result_file_of_a_deleted_scan_is_kept(start_detector, start_pipeline, e
     assert read_image(new_path) == expected_image
 
 
-def test_replaces_a_receiver_and_the_controller_during_a_scan(start_detector, start_pipeline, expected_image):
+def test_replaces_a_gateway_and_the_controller_during_a_scan(start_detector, start_pipeline, expected_image):
     detector = start_detector()
-    pipeline = start_pipeline(detector=detector.address, receivers=2)
-    detector.wait_for_connections(2)
+    pipeline = start_pipeline(detector=detector.address)
+    detector.wait_for_connections(1)
     detector.send_start(1)
     detector.send_frames(1, range(50))
     pipeline.wait_for_frames(50)
@@ -162,20 +164,68 @@ def test_stop_during_a_scan_reconstructs_its_frames(start_detector, start_pipeli
     assert pipeline.read_used_frames(1) == list(range(50))
 
 
-@pytest.mark.parametrize("is_stopped, idle_timeout", [(False, 1), (True, 600)])
-def test_unreported_scan_of_a_failed_receiver_ends(start_detector, start_pipeline, is_stopped, idle_timeout):
-    pipeline = start_pipeline(detector=start_detector().address, idle_timeout=idle_timeout)
-    cluster = pipeline.cluster
-    # A receiver leaves this state if it fails between create_stream and its next report.
-    with lockstep.connect(cluster.client_file) as client:
-        client.create_stream(f"{pipeline.name}/1-test", is_raw=True, idle_timeout_seconds=idle_timeout)
-    kill_process(wait_until(lambda: cluster.get_job(pipeline.job_id)["stages"][0]["running_tasks"][0]["pid"]))
-    if is_stopped:
-        cluster.run("pipeline", "stop", pipeline.name)
-    wait_until(lambda: cluster.run_json("pipeline", "status", pipeline.name)["scans"][0]["state"] == "stored")
+def test_series_is_complete_without_an_end_message(start_detector, start_pipeline, expected_image):
+    detector = start_detector()
+    pipeline = start_pipeline(detector=detector.address, idle_timeout=600)
+    detector.send_start(1)
+    detector.send_frames(1, range(100))
+    (scan,) = pipeline.wait_for_scans(1)
+    assert read_image(scan["result_file"]) == expected_image
+    detector.send_end(1)
+    assert pipeline.cluster.run_json("pipeline", "stop", pipeline.name)["scans"] == [scan]
 
 
-def test_scan_survives_the_leader_and_the_worker_of_its_receiver(
+def test_lost_start_message_uses_the_previous_geometry_with_a_warning(
+    start_detector, start_pipeline, expected_image
+):
+    detector = start_detector()
+    pipeline = start_pipeline(detector=detector.address)
+    detector.send_series(1)
+    pipeline.wait_for_scans(1)
+    detector.send_frames(2, range(100))
+    detector.send_end(2)
+    scan = pipeline.wait_for_scans(2)[1]
+    assert "start message did not arrive" in scan["warning"]
+    assert read_image(scan["result_file"]) == expected_image
+
+
+def test_burst_of_series_is_stored_in_order(start_detector, shared_cluster, tmp_path):
+    detector = start_detector()
+    pipeline = Pipeline(shared_cluster, tmp_path, {"detector": detector.address})
+    for series_number in range(50):
+        detector.send_series(series_number, range(2))
+    scans = shared_cluster.run_json("pipeline", "stop", pipeline.name)["scans"]
+    assert [scan["name"] for scan in scans] == [f"{pipeline.name}/{number}-test" for number in range(50)]
+    assert {scan["warning"] for scan in scans} == {"only 2 of 100 frames are stored"}
+
+
+def test_retention_deletes_only_scans_that_succeeded(start_detector, start_pipeline, expected_image):
+    detector = start_detector()
+    pipeline = start_pipeline(detector=detector.address, retention_days=1.5 / 86400)
+    detector.send_series(1, [])
+    detector.send_series(2)
+    wait_until((pipeline.output_directory / "2-test.png").exists)
+    assert pipeline.wait_for_scans(1)[0]["state"] == "failed"
+    assert read_image(pipeline.output_directory / "2-test.h5") == expected_image
+
+
+def test_new_job_finishes_the_scan_of_a_cancelled_one(start_detector, start_pipeline, expected_image):
+    detector = start_detector()
+    pipeline = start_pipeline(detector=detector.address)
+    detector.wait_for_connections(1)
+    detector.send_start(1)
+    detector.send_frames(1, range(50))
+    pipeline.wait_for_frames(50)
+    pipeline.cluster.run("job", "cancel", pipeline.job_id)
+    detector.wait_for_disconnections(1)
+    pipeline = start_pipeline(detector=detector.address)
+    detector.wait_for_connections(1)
+    detector.send_frames(1, range(50, 100))
+    detector.send_end(1)
+    assert read_image(pipeline.wait_for_scans(1)[0]["result_file"]) == expected_image
+
+
+def test_scan_survives_the_leader_and_the_worker_of_its_gateway(
     start_cluster, start_detector, small_scan, expected_image, tmp_path
 ):
     cluster, detector = start_cluster(coordinator_count=3), start_detector()
@@ -186,8 +236,8 @@ def test_scan_survives_the_leader_and_the_worker_of_its_receiver(
     cluster.kill_node(cluster.get_leader_name())
     detector.send_frames(1, range(30, 60))
     pipeline.wait_for_frames(60)
-    (receiver,) = wait_until(lambda: cluster.get_job(pipeline.job_id)["stages"][0]["running_tasks"])
-    cluster.kill_node(f"worker-{receiver['worker_id']}")
+    gateway = pipeline.get_status()["gateways"][0]
+    cluster.kill_node(f"worker-{gateway['worker_id']}")
     detector.wait_for_connections(1)
     detector.send_frames(1, range(60, 100))
     detector.send_end(1)

@@ -87,11 +87,12 @@ def bind_socket(socket_type):
 class ScriptedDetector:
     """Sends single Stream V2 messages, encoded without any code of Lockstep."""
 
-    def __init__(self, frames):
+    def __init__(self, frames, socket_type=zmq.PUSH):
         self.frames = frames
-        self.socket, self.address = bind_socket(zmq.PUSH)
+        self.socket, self.address = bind_socket(socket_type)
         monitor_address = f"inproc://{self.address}"
-        self._monitor = self.socket.get_monitor_socket(zmq.EVENT_HANDSHAKE_SUCCEEDED, monitor_address)
+        self._event_counts = {zmq.EVENT_HANDSHAKE_SUCCEEDED: 0, zmq.EVENT_DISCONNECTED: 0}
+        self._monitor = self.socket.get_monitor_socket(sum(self._event_counts), monitor_address)
         self._monitor.rcvtimeo = self.socket.rcvtimeo
 
     def close(self):
@@ -100,8 +101,10 @@ class ScriptedDetector:
         self.socket.close()
 
     def wait_for_connections(self, connection_count):
-        for _ in range(connection_count):
-            recv_monitor_message(self._monitor)
+        self._consume_events(zmq.EVENT_HANDSHAKE_SUCCEEDED, connection_count)
+
+    def wait_for_disconnections(self, connection_count):
+        self._consume_events(zmq.EVENT_DISCONNECTED, connection_count)
 
     def send_start(self, series_number):
         frame_count, height, width = self.frames.shape
@@ -122,6 +125,11 @@ class ScriptedDetector:
         self.send_start(series_number)
         self.send_frames(series_number, frame_indices)
         self.send_end(series_number)
+
+    def _consume_events(self, event, event_count):
+        while self._event_counts[event] < event_count:
+            self._event_counts[recv_monitor_message(self._monitor)["event"]] += 1
+        self._event_counts[event] -= event_count
 
     def _send_message(self, message_type, series_number, **fields):
         header = {"type": message_type, "series_id": series_number, "series_unique_id": "test"}

@@ -16,11 +16,14 @@ class Pipeline:
         self.definition_path.write_text("".join(f"{key} = {json.dumps(settings[key])}\n" for key in settings))
         self.job_id = cluster.run_json("pipeline", "start", self.definition_path)["job_id"]
 
+    def get_status(self):
+        return self.cluster.run_json("pipeline", "status", self.name)
+
     def wait_for_scans(self, scan_count):
         """Return the scans once there are `scan_count` and all have succeeded or failed."""
 
         def list_finished_scans():
-            scans = self.cluster.run_json("pipeline", "status", self.name)["scans"]
+            scans = self.get_status()["scans"]
             if len(scans) == scan_count and all(scan["state"] in ("succeeded", "failed") for scan in scans):
                 return scans
 
@@ -30,7 +33,7 @@ class Pipeline:
         """Return once the latest scan has a job and `frame_count` durable frames."""
 
         def has_frames():
-            scans = self.cluster.run_json("pipeline", "status", self.name)["scans"]
+            scans = self.get_status()["scans"]
             return scans and scans[-1]["frame_count"] == frame_count and scans[-1]["job_id"] > 0
 
         wait_until(has_frames)
@@ -43,5 +46,5 @@ class Pipeline:
         return self.cluster.run_json("data", "list", f"{self.name}/positions/")["datasets"]
 
     def kill_services(self):
-        for stage in self.cluster.get_job(self.job_id)["stages"]:
-            kill_process(stage["running_tasks"][0]["pid"])
+        kill_process(self.get_status()["gateways"][0]["pid"])
+        kill_process(self.cluster.get_job(self.job_id)["stages"][-1]["running_tasks"][0]["pid"])

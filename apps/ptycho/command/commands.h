@@ -43,6 +43,7 @@ struct PipelineCommandOptions {
 };
 
 Status run_pipeline_start_command(const GlobalOptions& global, const PipelineCommandOptions& options);
+Status run_pipeline_update_command(const GlobalOptions& global, const PipelineCommandOptions& options);
 Status run_pipeline_status_command(const GlobalOptions& global, const PipelineCommandOptions& options);
 Status run_pipeline_stop_command(const GlobalOptions& global, const PipelineCommandOptions& options);
 Status run_pipeline_export_command(const GlobalOptions& global, const PipelineCommandOptions& options);

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "ptycho/command/pipeline_file.h"
 #include "ptycho/command/report.h"
 #include "ptycho/pipeline/pipeline_job.h"
@@ -9,27 +11,72 @@ Result<std::unique_ptr<Client>> connect_client(const GlobalOptions& global) {
   return Client::connect({.cluster_file = global.cluster_file});
 }
 
-Result<PipelineState> read_pipeline_state(Client& client, const std::string& name) {
-  Result<PipelineState> state = PipelineStore(client, name).read_state();
-  if (state.ok() ? state->job_id != JobId() : state.status().code() != ErrorCode::kNotFound) return state;
+Status make_unknown_pipeline_error(const std::string& name) {
   return make_error(ErrorCode::kNotFound, "no pipeline is named {}", name);
 }
 
 std::string_view get_state_name(const ScanStatus& scan) {
-  if (!scan.is_finished) {
-    return scan.is_sealed && scan.job_id != JobId() && scan.error.empty() ? "reconstructing" : "receiving";
-  }
+  if (!scan.is_finished && scan.seal_time == 0) return "receiving";
+  if (!scan.is_finished) return scan.job_id == JobId() ? "queued" : "reconstructing";
   if (!scan.error.empty()) return "failed";
   return scan.job_id == JobId() ? "stored" : "succeeded";
 }
 
-}  // namespace
+Report make_scan_entry(const ScanStatus& scan) {
+  const bool has_result = scan.result.is_delivered;
+  std::vector<std::string> warnings = has_result ? scan.result.warnings : scan.warnings;
+  FrameCounts counts =
+      has_result ? scan.result.frame_counts : FrameCounts{.expected = scan.announced_frame_count};
+  if (!has_result && scan.seal_time > 0 && scan.frame_count < counts.expected) {
+    counts.missing = counts.expected - scan.frame_count;
+    warnings.push_back(fmt::format("only {} of {} frames are stored", scan.frame_count, counts.expected));
+  }
+  return {{"name", scan.name},
+          {"state", get_state_name(scan)},
+          {"version", scan.version},
+          {"is_provisional", scan.is_provisional},
+          {"frame_count", scan.frame_count},
+          {"size_bytes", scan.size_bytes},
+          {"job_id", scan.job_id.value},
+          {"frame_counts", make_frame_report(counts)},
+          {"result_file", scan.result.file},
+          {"error", scan.error},
+          {"warning", fmt::format("{}", fmt::join(warnings, "; "))}};
+}
 
-Status run_pipeline_start_command(const GlobalOptions& global, const PipelineCommandOptions& options) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const PipelineOptions pipeline, read_pipeline_file(options.target));
-  LOCKSTEP_RETURN_IF_ERROR(validate_pipeline_options(pipeline).with_context(options.target));
+std::string_view get_state_name(const GatewayReport& gateway, bool is_reachable) {
+  if (!is_reachable) return "unreachable";
+  if (gateway.is_capturing) return gateway.is_connected ? "connected" : "connecting";
+  return gateway.is_leaving ? "leaving" : "standby";
+}
+
+/// The gateways that read a socket come first.
+Report make_gateway_entries(const PipelineState& state) {
+  std::multimap<std::tuple<bool, bool, uint32_t, bool>, Report> entries;
+  for (const auto& [id, gateway] : state.gateways) {
+    if (gateway.has_stopped) continue;
+    entries.emplace(
+        std::tuple(!state.is_reachable(id), !gateway.is_capturing, gateway.socket_index, gateway.is_standby),
+        Report{{"socket_index", gateway.socket_index},
+               {"state", get_state_name(gateway, state.is_reachable(id))},
+               {"worker_id", gateway.worker_id},
+               {"pid", gateway.pid},
+               {"spool_bytes", gateway.spool_bytes},
+               {"spool_free_bytes", gateway.spool_free_bytes},
+               {"spool_capacity_seconds",
+                gateway.spool_capacity_seconds > 0 ? Report(gateway.spool_capacity_seconds) : Report()}});
+  }
+  Report report = Report::array();
+  for (const auto& [key, entry] : entries) report.push_back(entry);
+  return report;
+}
+
+Status submit_pipeline_file(const GlobalOptions& global, const std::string& path, bool is_update) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const PipelineOptions pipeline, read_pipeline_file(path));
+  LOCKSTEP_RETURN_IF_ERROR(validate_pipeline_options(pipeline).with_context(path));
   LOCKSTEP_ASSIGN_OR_RETURN(const auto client, connect_client(global));
-  LOCKSTEP_ASSIGN_OR_RETURN(const JobId job_id, submit_pipeline(*client, pipeline));
+  LOCKSTEP_ASSIGN_OR_RETURN(const JobId job_id, is_update ? update_pipeline(*client, pipeline)
+                                                          : submit_pipeline(*client, pipeline));
   {
     ProgressLine progress;
     LOCKSTEP_RETURN_IF_ERROR(wait_for_pipeline_start(*client, pipeline, job_id, progress));
@@ -38,38 +85,52 @@ Status run_pipeline_start_command(const GlobalOptions& global, const PipelineCom
   return {};
 }
 
+}  // namespace
+
+Status run_pipeline_start_command(const GlobalOptions& global, const PipelineCommandOptions& options) {
+  return submit_pipeline_file(global, options.target, false);
+}
+
+Status run_pipeline_update_command(const GlobalOptions& global, const PipelineCommandOptions& options) {
+  return submit_pipeline_file(global, options.target, true);
+}
+
 Status run_pipeline_status_command(const GlobalOptions& global, const PipelineCommandOptions& options) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto client, connect_client(global));
-  LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, read_pipeline_state(*client, options.target));
+  LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, PipelineStore(*client, options.target).read_state());
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<ScanStatus> scans, list_scans(*client, options.target));
-  const Result<JobInfo> job = get_pipeline_job(*client, state.job_id);
-  const bool is_running = job.ok() && !job->has_ended();
+  if (state.job_id == JobId() && scans.empty()) return make_unknown_pipeline_error(options.target);
+  LOCKSTEP_ASSIGN_OR_RETURN(const bool is_running, is_job_active(*client, state.job_id));
+  std::string error = state.get_error();
+  if (!is_running && state.job_id != JobId() && !state.controller.has_stopped)
+    error = get_pipeline_job(*client, state.job_id).status().message();
   Report report{{"name", options.target},
                 {"job_id", state.job_id.value},
                 {"state", !is_running         ? "stopped"
                           : state.is_stopping ? "stopping"
                                               : "running"},
-                {"error", (job.ok() ? state.check_messages() : job.status()).message()},
+                {"error", error},
+                {"warnings", state.list_warnings()},
+                {"gateways", make_gateway_entries(state)},
                 {"scans", Report::array()}};
-  for (const ScanStatus& scan : scans) {
-    report["scans"].push_back({{"name", scan.name},
-                               {"state", get_state_name(scan)},
-                               {"frame_count", scan.frame_count},
-                               {"size_bytes", scan.size_bytes},
-                               {"job_id", scan.job_id.value},
-                               {"error", scan.error},
-                               {"warning", scan.warning}});
-  }
+  for (const ScanStatus& scan : scans) report["scans"].push_back(make_scan_entry(scan));
   print_report(global, report);
   return {};
 }
 
 Status run_pipeline_stop_command(const GlobalOptions& global, const PipelineCommandOptions& options) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto client, connect_client(global));
-  LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, read_pipeline_state(*client, options.target));
-  LOCKSTEP_RETURN_IF_ERROR(PipelineStore(*client, options.target).request_stop());
+  const PipelineStore store(*client, options.target);
+  LOCKSTEP_ASSIGN_OR_RETURN(PipelineState state, store.read_state());
+  if (state.job_id == JobId()) return make_unknown_pipeline_error(options.target);
+  LOCKSTEP_RETURN_IF_ERROR(store.request_stop());
   fmt::print(stderr, "waiting for job {} to finish its scans\n", state.job_id);
-  LOCKSTEP_RETURN_IF_ERROR(wait_for_success(*client, state.job_id).status());
+  LOCKSTEP_RETURN_IF_ERROR(wait_until([&]() -> Result<bool> {
+    LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, get_pipeline_job(*client, state.job_id));
+    LOCKSTEP_ASSIGN_OR_RETURN(state, store.read_state());
+    // The job stays for the frames of an unreachable gateway, of which the status warns.
+    return job.has_ended() || (state.controller.is_drained && !state.controller.has_stopped);
+  }));
   return run_pipeline_status_command(global, options);
 }
 
@@ -78,8 +139,9 @@ Status run_pipeline_export_command(const GlobalOptions& global, const PipelineCo
   LOCKSTEP_ASSIGN_OR_RETURN(const ScanStatus status, read_scan_status(*client, options.target));
   ScanResult result;
   LOCKSTEP_ASSIGN_OR_RETURN(result.scan, read_submitted_scan(*client, status));
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto reader,
-                            client->open_dataset(StoredScan(*client, status.name).get_result_name()));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const auto reader,
+      client->open_dataset(StoredScan(*client, status.get_stream_name()).get_result_name()));
   LOCKSTEP_ASSIGN_OR_RETURN(result.solution, read_solver_result(*reader, result.scan.expected_frame_count));
   LOCKSTEP_RETURN_IF_ERROR(write_result_files(options.output_path, result, global.command_line));
   print_report(global, make_output_report(options.output_path));
@@ -88,6 +150,7 @@ Status run_pipeline_export_command(const GlobalOptions& global, const PipelineCo
 
 Status run_pipeline_delete_command(const GlobalOptions& global, const PipelineCommandOptions& options) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto client, connect_client(global));
+  LOCKSTEP_RETURN_IF_ERROR(seal_abandoned_scan(*client, options.target));
   LOCKSTEP_ASSIGN_OR_RETURN(const ScanStatus status, read_scan_status(*client, options.target));
   if (!status.is_sealed)
     return make_error(ErrorCode::kFailedPrecondition, "{} is still being written", status.name);

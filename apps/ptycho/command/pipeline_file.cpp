@@ -12,6 +12,8 @@ namespace lockstep::ptycho {
 namespace {
 
 constexpr uint64_t kMaximumFileSizeBytes = 1 << 20;
+constexpr double kSecondsPerDay = 24 * 3600;
+constexpr double kMaximumRetentionDays = 36500;
 
 /// `option` is empty for an element of an array.
 Status append_arguments(const std::string& option, const toml::node& node,
@@ -53,6 +55,10 @@ Result<PipelineOptions> parse_pipeline(std::string_view text) {
   parser.add_option("--detector", options.detector_addresses)->required();
   parser.add_option("--output-directory", options.output_directory);
   parser.add_flag("--reuse-probe", options.reuses_probe);
+  parser
+      .add_option_function<double>(
+          "--retention-days", [&](double days) { options.retention = from_seconds(days * kSecondsPerDay); })
+      ->check(CLI::Range(1 / kSecondsPerDay, kMaximumRetentionDays));
   add_concurrent_scans_option(parser, options.concurrent_scan_count);
   add_pipeline_options(parser, options);
   try {

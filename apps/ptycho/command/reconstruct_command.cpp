@@ -17,13 +17,14 @@ namespace {
 constexpr uint32_t kMaximumTemporaryWorkerCount = 64;
 
 /// A temporary cluster has a spare worker, and by default runs one rank per core.
-Result<ClusterSession> open_cluster(const GlobalOptions& global, ReconstructionOptions& options) {
+Result<ClusterSession> open_cluster(const GlobalOptions& global, ReconstructionOptions& options,
+                                    const std::filesystem::path& temporary_parent_directory = {}) {
   uint32_t& rank_count = options.parameters.rank_count;
   if (global.cluster_file.empty() && rank_count == 0) rank_count = count_usable_cores();
   LocalClusterOptions cluster;
   cluster.worker_count =
       std::clamp(rank_count / cluster.slot_count + 2, cluster.worker_count, kMaximumTemporaryWorkerCount);
-  return ClusterSession::open(global.cluster_file, cluster);
+  return ClusterSession::open(global.cluster_file, cluster, temporary_parent_directory);
 }
 
 Result<std::vector<Translation>> read_given_translations(const PipelineOptions& options) {
@@ -79,18 +80,21 @@ Result<ScanResult> reconstruct_stored_scan(const GlobalOptions& global, const st
   };
   if (global.cluster_file.empty()) return make_not_found_error(names.front());
   LOCKSTEP_ASSIGN_OR_RETURN(const auto client, Client::connect({.cluster_file = global.cluster_file}));
+  std::vector<std::string> versions;
   for (const std::string& name : names) {
-    if (client->get_dataset(name).status().code() == ErrorCode::kNotFound) return make_not_found_error(name);
+    const Status status = seal_abandoned_scan(*client, name);
+    if (!status.ok()) return status.code() == ErrorCode::kNotFound ? make_not_found_error(name) : status;
+    LOCKSTEP_ASSIGN_OR_RETURN(versions.emplace_back(), StoredScan(*client, name).find_latest_version());
   }
   LOCKSTEP_ASSIGN_OR_RETURN(auto translations,
                             is_stored_acquisition_name(options.positions)
-                                ? read_stored_acquisition(*client, options.positions, names.front())
+                                ? read_stored_acquisition(*client, options.positions, versions.front())
                                 : read_given_translations(options));
   const bool is_combined = names.size() > 1;
-  const StoredScan scan(*client, is_combined ? generate_unique_name("combined") : names.front());
+  const StoredScan scan(*client, is_combined ? generate_unique_name("combined") : versions.front());
   ProgressLine progress;
   const auto reconstruct_scan = [&]() -> Result<ScanResult> {
-    if (is_combined) LOCKSTEP_RETURN_IF_ERROR(scan.copy_scans(names, options.reconstruction.labels));
+    if (is_combined) LOCKSTEP_RETURN_IF_ERROR(scan.copy_scans(versions, options.reconstruction.labels));
     LOCKSTEP_ASSIGN_OR_RETURN(
         SubmittedScan submitted,
         submit_stored_scan(*client, scan, std::move(translations), options.reconstruction));
@@ -102,14 +106,50 @@ Result<ScanResult> reconstruct_stored_scan(const GlobalOptions& global, const st
   return result;
 }
 
-Status write_outputs(const GlobalOptions& global, const std::filesystem::path& path,
-                     const ScanResult& result) {
-  LOCKSTEP_RETURN_IF_ERROR(write_result_files(path, result, global.command_line));
+void print_result(const GlobalOptions& global, const std::filesystem::path& path, const ScanResult& result) {
   Report report{{"source", result.scan.source}};
   report.update(make_scan_report(result));
   report.update(make_output_report(path));
   print_report(global, report);
-  return {};
+}
+
+Result<ScanResult> wait_for_live_result(Client& client, const ScanStatus& scan, ProgressLine& progress) {
+  if (!scan.error.empty()) return make_input_error("{}", scan.error);
+  LOCKSTEP_ASSIGN_OR_RETURN(const SubmittedScan submitted, read_submitted_scan(client, scan));
+  Result<ScanResult> result = wait_for_result(client, submitted, progress);
+  if (result.ok() || !check_interruption().ok()) return result;
+  // The controller records the cause before it ends a job.
+  LOCKSTEP_ASSIGN_OR_RETURN(const ScanStatus status, read_scan_status(client, scan.name));
+  return status.error.empty() ? result.status() : make_input_error("{}", status.error);
+}
+
+/// Writes each version of the result, so that a provisional one is usable while its gateway is awaited.
+Result<ScanResult> write_live_results(const GlobalOptions& global, const std::filesystem::path& path,
+                                      Client& client, ScanStatus scan) {
+  ProgressLine progress;
+  while (true) {
+    progress.print_message(fmt::format("stored {} frames as {}", scan.frame_count, scan.name));
+    LOCKSTEP_ASSIGN_OR_RETURN(ScanResult result, wait_for_live_result(client, scan, progress));
+    LOCKSTEP_ASSIGN_OR_RETURN(const ScanStatus current, read_scan_status(client, scan.name));
+    const bool is_provisional = mark_if_provisional(current, result);
+    LOCKSTEP_RETURN_IF_ERROR(write_result_files(path, result, global.command_line));
+    if (!is_provisional) return result;
+    LOCKSTEP_ASSIGN_OR_RETURN(const bool has_next_version, wait_for_next_version(client, scan, progress));
+    if (!has_next_version) return result;
+  }
+}
+
+Status receive_and_reconstruct(const GlobalOptions& global, const ReconstructOptions& options,
+                               Client& client) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const LiveScan scan, receive_live_scan(client, options.pipeline));
+  const Result<ScanResult> result = write_live_results(global, options.output_path, client, scan.status);
+  if (result.status().code() != ErrorCode::kDeadlineExceeded)
+    delete_live_pipeline(client, options.pipeline.name);
+  if (!result.ok())
+    return scan.message_status.ok() ? result.status()
+                                    : scan.message_status.with_context(result.status().message());
+  print_result(global, options.output_path, *result);
+  return scan.message_status.with_context("the image was written, but the gateways discarded input");
 }
 
 Status reconstruct_live_scan(const GlobalOptions& global, ReconstructOptions& options) {
@@ -121,30 +161,20 @@ Status reconstruct_live_scan(const GlobalOptions& global, ReconstructOptions& op
   if (!is_position_url(pipeline.positions))
     pipeline.positions = std::filesystem::absolute(pipeline.positions);
   LOCKSTEP_RETURN_IF_ERROR(validate_pipeline_options(pipeline));
-  LOCKSTEP_ASSIGN_OR_RETURN(const ClusterSession session, open_cluster(global, pipeline.reconstruction));
-  Client& client = *session.client;
-  std::optional<ProgressLine> progress(std::in_place);
-  if (session.temporary_cluster)
-    progress->print_message("the frames will be deleted with it; use --cluster to keep them");
-  LOCKSTEP_ASSIGN_OR_RETURN(const LiveScan scan, receive_live_scan(client, pipeline, *progress));
-  progress->print_message(fmt::format("stored {} frames as {}", scan.status.frame_count, scan.status.name));
-  const auto get_result = [&]() -> Result<ScanResult> {
-    if (!scan.status.error.empty()) return make_input_error("{}", scan.status.error);
-    LOCKSTEP_ASSIGN_OR_RETURN(const SubmittedScan submitted, read_submitted_scan(client, scan.status));
-    Result<ScanResult> result = wait_for_result(client, submitted, *progress);
-    if (result.status().code() != ErrorCode::kCancelled) return result;
-    // The controller records the cause before it cancels a job.
-    LOCKSTEP_ASSIGN_OR_RETURN(const ScanStatus status, read_scan_status(client, scan.status.name));
-    return status.error.empty() ? result.status() : make_input_error("{}", status.error);
-  };
-  const Result<ScanResult> result = get_result();
-  progress.reset();
-  if (result.status().code() != ErrorCode::kDeadlineExceeded) delete_live_pipeline(client, pipeline.name);
-  if (!result.ok())
-    return scan.message_status.ok() ? result.status()
-                                    : scan.message_status.with_context(result.status().message());
-  LOCKSTEP_RETURN_IF_ERROR(write_outputs(global, options.output_path, *result));
-  return scan.message_status.with_context("the image was written, but the receivers discarded input");
+  LOCKSTEP_ASSIGN_OR_RETURN(const ClusterSession session,
+                            open_cluster(global, pipeline.reconstruction,
+                                         std::filesystem::absolute(options.output_path).parent_path()));
+  if (!session.temporary_cluster) return receive_and_reconstruct(global, options, *session.client);
+  // The cluster has the only copy of the frames, however this process ends.
+  TemporaryCluster& cluster = *session.temporary_cluster;
+  LOCKSTEP_RETURN_IF_ERROR(cluster.set_keeps_directory(true));
+  fmt::print(stderr,
+             "the frames will stay in {0}; to use them, run `lockstep cluster start --directory {0}`\n",
+             cluster.get_directory().native());
+  Status status = receive_and_reconstruct(global, options, *session.client);
+  const Result<std::vector<DatasetInfo>> datasets = session.client->list_datasets();
+  if (datasets.ok() && datasets->empty()) LOCKSTEP_RETURN_IF_ERROR(cluster.set_keeps_directory(false));
+  return status;
 }
 
 }  // namespace
@@ -163,7 +193,9 @@ Status run_reconstruct_command(const GlobalOptions& global, ReconstructOptions o
   LOCKSTEP_ASSIGN_OR_RETURN(const ScanResult result,
                             is_file ? reconstruct_file(global, source, options.pipeline)
                                     : reconstruct_stored_scan(global, options.sources, options.pipeline));
-  return write_outputs(global, options.output_path, result);
+  LOCKSTEP_RETURN_IF_ERROR(write_result_files(options.output_path, result, global.command_line));
+  print_result(global, options.output_path, result);
+  return {};
 }
 
 }  // namespace lockstep::ptycho

@@ -3,18 +3,6 @@
 namespace lockstep::ptycho {
 namespace {
 
-Report make_frame_report(const FrameAccounting& frames) {
-  Report counts_by_reason = Report::object();
-  uint64_t rejected_count = 0;
-  for (const auto& [reason, indices] : frames.rejected_indices) {
-    counts_by_reason[reason] = indices.size();
-    rejected_count += indices.size();
-  }
-  return {{"expected", frames.expected_count},   {"used", frames.used_count},
-          {"rejected", rejected_count},          {"missing", frames.missing_indices.size()},
-          {"duplicate", frames.duplicate_count}, {"rejected_by_reason", counts_by_reason}};
-}
-
 bool is_blank(const Report& value) {
   return value.is_string() ? value.get_ref<const std::string&>().empty() : value.empty();
 }
@@ -35,9 +23,17 @@ std::string format_value(const Report& value) {
 
 }  // namespace
 
+Report make_frame_report(const FrameCounts& counts) {
+  uint64_t rejected_count = 0;
+  for (const auto& [reason, count] : counts.rejected_by_reason) rejected_count += count;
+  return {{"expected", counts.expected},   {"used", counts.used},
+          {"rejected", rejected_count},    {"missing", counts.missing},
+          {"duplicate", counts.duplicate}, {"rejected_by_reason", counts.rejected_by_reason}};
+}
+
 Report make_scan_report(const ScanResult& result) {
   Report report{{"job_id", result.scan.job_id.value},
-                {"frame_counts", make_frame_report(result.solution.frame_accounting)},
+                {"frame_counts", make_frame_report(count_frames(result.solution.frame_accounting))},
                 {"error", result.solution.error},
                 {"attempt_count", result.attempt_count},
                 {"scan_to_result_seconds", result.scan_to_result_seconds}};
@@ -48,6 +44,16 @@ Report make_scan_report(const ScanResult& result) {
                                      {"outlier", pixels.outliers.size()}};
   if (const std::optional<Position> center = result.solution.beam_center)
     report["found_beam_center"] = {{"row", center->row}, {"column", center->column}};
+  if (const std::optional<ModelSummary>& model = result.solution.model) {
+    Report& entry = report["model"] = {{"probe_modes", result.solution.probe.mode_count},
+                                       {"position_mode", get_position_mode_name(model->position_mode)},
+                                       {"position_axes", format_axis_mapping(model->position_axes)},
+                                       {"noise_floor", model->noise_floor},
+                                       {"featureless_error", model->featureless_error}};
+    if (model->normalized_defocus)
+      entry["defocus"] = result.scan.geometry.convert_to_defocus(*model->normalized_defocus);
+    if (model->held_out_error) entry["held_out_error"] = *model->held_out_error;
+  }
   report["warnings"] = result.warnings;
   return report;
 }

@@ -4,12 +4,13 @@
 #include <nlohmann/json.hpp>
 
 #include "ptycho/command/commands.h"
-#include "ptycho/job/scan_result.h"
+#include "ptycho/pipeline/pipeline_state.h"
 
 namespace lockstep::ptycho {
 
 using Report = nlohmann::ordered_json;
 
+Report make_frame_report(const FrameCounts& counts);
 Report make_scan_report(const ScanResult& result);
 /// Names the files of write_result_files.
 Report make_output_report(const std::filesystem::path& result_path);

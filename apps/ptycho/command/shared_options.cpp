@@ -68,19 +68,13 @@ void add_filter_options(CLI::App& command, ReconstructionOptions& options) {
                    "Use the pixels and frames that the scan's statistics would exclude");
 }
 
-void add_receiver_options(CLI::App& command, ReceiverOptions& options) {
+void add_gateway_options(CLI::App& command, GatewayOptions& options, std::vector<std::string>& labels) {
   command.option_defaults()->group("Detector stream");
   add_socket_type_option(command, options.socket_type);
-  add_receiver_count_option(command, options.receivers_per_socket);
-  command
-      .add_option("--queue-frames", options.queue_frame_count, "The number of frames that a receiver buffers")
-      ->check(CLI::Range(1, 1'000'000));
+  command.add_option("--gateway-labels", labels, "Run the gateways on workers with all these labels")
+      ->delimiter(',');
   add_choice_option(command, "--retain", options.retains_only_crop, {{"whole", false}, {"cropped", true}},
                     "The part of each frame to store");
-  add_seconds_option(command, "--drain-timeout", options.drain_timeout,
-                     "Seconds to wait for late frames after the end message");
-  add_seconds_option(command, "--stall-timeout", options.stall_timeout,
-                     "Seconds to wait for a silent connection that probably holds a missing frame");
   add_seconds_option(command, "--idle-timeout", options.idle_timeout,
                      "Seconds without a frame that end a series with no end message");
 }
@@ -99,14 +93,6 @@ void add_socket_type_option(CLI::App& command, DetectorSocketType& socket_type) 
   add_choice_option(command, "--socket-type", socket_type,
                     {{"push", DetectorSocketType::kPush}, {"pub", DetectorSocketType::kPublish}},
                     "The type of the detector's ZeroMQ socket");
-}
-
-void add_receiver_count_option(CLI::App& command, uint32_t& receivers_per_socket) {
-  command
-      .add_option("--receivers", receivers_per_socket,
-                  "Receivers for each socket; by default one per machine, up to 8")
-      ->check(CLI::Range(1, 64))
-      ->default_str("");
 }
 
 void add_concurrent_scans_option(CLI::App& command, uint32_t& concurrent_scan_count) {
@@ -129,7 +115,8 @@ void add_solver_options(CLI::App& command, ReconstructionOptions& options) {
                     {{"region", AllreduceMode::kRegion}, {"dense", AllreduceMode::kDense}},
                     "Whether a node exchanges only its own part of the image");
   command
-      .add_option("--probe-modes", solver.probe_mode_count, "The default is that of the initial probe, or 1")
+      .add_option("--probe-modes", solver.probe_mode_count,
+                  "The default is that of --probe; without it, trials select the count")
       ->check(CLI::Range(1u, kMaximumProbeModeCount))
       ->default_str("");
   add_choice_option(command, "--position-mode", solver.position_mode,
@@ -137,7 +124,7 @@ void add_solver_options(CLI::App& command, ReconstructionOptions& options) {
                      {"whole", PositionMode::kWhole},
                      {"subpixel", PositionMode::kSubpixel},
                      {"refined", PositionMode::kRefined}},
-                    "automatic rounds positions, but refines them if --probe-modes exceeds 1");
+                    "automatic: selected by trials; with --probe, whole unless --probe-modes exceeds 1");
   command.add_option("--momentum", solver.momentum,
                      "The fraction of the previous step to add, from 0 to below 1");
   command.add_option("--priority", options.parameters.priority, "A higher priority runs first");
@@ -154,7 +141,7 @@ void add_pipeline_options(CLI::App& command, PipelineOptions& options) {
   add_position_options(command, options);
   add_geometry_options(command, reconstruction.parameters.geometry);
   add_filter_options(command, reconstruction);
-  add_receiver_options(command, options.receiver);
+  add_gateway_options(command, options.gateway, options.gateway_labels);
 }
 
 }  // namespace lockstep::ptycho

@@ -23,13 +23,12 @@ CLI::Option* add_seconds_option(CLI::App& command, const std::string& name, Dura
                                 const std::string& description);
 
 void add_socket_type_option(CLI::App& command, DetectorSocketType& socket_type);
-void add_receiver_count_option(CLI::App& command, uint32_t& receivers_per_socket);
 void add_concurrent_scans_option(CLI::App& command, uint32_t& concurrent_scan_count);
 
 /// Adds the options of the solver and its job.
 void add_solver_options(CLI::App& command, ReconstructionOptions& options);
 
-/// Adds those, and the options of the positions, geometry, filter and receivers.
+/// Adds those, and the options of the positions, geometry, filter and gateways.
 void add_pipeline_options(CLI::App& command, PipelineOptions& options);
 
 }  // namespace lockstep::ptycho

@@ -27,7 +27,9 @@ void add_pipeline_commands(CommandLine& command_line) {
       command.add_option("--output", options.output_path)->required();
   };
   add_command("start", "file", run_pipeline_start_command, "Start the pipeline that a TOML file defines");
-  add_command("status", "name", run_pipeline_status_command, "List a pipeline's scans");
+  add_command("update", "file", run_pipeline_update_command,
+              "Apply a changed TOML file to a running pipeline");
+  add_command("status", "name", run_pipeline_status_command, "List a pipeline's gateways and scans");
   add_command("stop", "name", run_pipeline_stop_command, "Stop receiving, and finish the received scans");
   add_command("export", "scan", run_pipeline_export_command, "Write the result file of a pipeline's scan");
   add_command("delete", "scan", run_pipeline_delete_command, "Delete a stored scan and its result");
@@ -39,7 +41,7 @@ void add_pipeline_commands(CommandLine& command_line) {
 int main(int argument_count, char** arguments) {
   using namespace lockstep::ptycho;
   lockstep::serve_functions(
-      {.task_functions = {{kReceiverFunctionName, run_receiver}, {kControllerFunctionName, run_controller}}});
+      {.task_functions = {{kGatewayFunctionName, run_gateway}, {kControllerFunctionName, run_controller}}});
   CommandLine command_line;
   add_scan_commands(command_line);
   add_pipeline_commands(command_line);

@@ -33,7 +33,6 @@ PhaseSeconds compute_phase_seconds(const ScanResult& result, const StageInfo& so
 
 std::vector<std::string> collect_warnings(const SubmittedScan& scan, const SolverResult& solution) {
   std::vector<std::string> warnings = scan.warnings;
-  if (!scan.warning.empty()) warnings.push_back(scan.warning);
   const FrameAccounting& frames = solution.frame_accounting;
   if (!frames.missing_indices.empty()) {
     warnings.push_back(fmt::format("{} of {} frames are missing; the first missing index is {}",

@@ -16,7 +16,6 @@ struct SubmittedScan {
   uint64_t expected_frame_count = 0;
   double end_time = 0;                ///< The source had sent its last frame.
   double seal_time = 0;               ///< Every frame was durable, and the stream was sealed.
-  std::string warning;                ///< As in ScanStatus.
   std::vector<std::string> warnings;  ///< From the acquisition of the scan.
   bool is_queued = false;             ///< As in ScanStatus.
 };

@@ -10,10 +10,6 @@
 namespace lockstep::ptycho {
 namespace {
 
-Status ignore_not_found(Status status) {
-  return status.code() == ErrorCode::kNotFound ? Status() : std::move(status);
-}
-
 Status append_durable_record(Client& client, const std::string& stream_name, std::string_view record) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto writer, client.open_stream_writer(stream_name));
   LOCKSTEP_RETURN_IF_ERROR(writer->append_record(to_bytes(record)).status());
@@ -24,7 +20,7 @@ Status copy_records(Client& client, const std::string& source, const std::string
                     const std::vector<std::string>& labels) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto reader, client.open_dataset(source));
   LOCKSTEP_RETURN_IF_ERROR(client.create_stream(target, {.required_labels = labels}));
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto writer, client.open_stream_writer(target));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto writer, client.open_stream_writer(target, {.writer_name = source}));
   LOCKSTEP_RETURN_IF_ERROR(reader->visit_records([&](ByteSpan record) {
     LOCKSTEP_RETURN_IF_ERROR(check_interruption());
     return writer->append_record(record).status();
@@ -63,14 +59,32 @@ Result<ScanDescription> StoredScan::read_description() const {
   return description;
 }
 
+Status StoredScan::copy_frames(const std::string& source, const std::vector<std::string>& labels) const {
+  return copy_records(*client_, source, name_, labels);
+}
+
+Status StoredScan::copy_description(const std::string& source, const std::vector<std::string>& labels) const {
+  const std::string source_name = StoredScan(*client_, source).get_description_name();
+  return ignore_not_found(copy_records(*client_, source_name, get_description_name(), labels));
+}
+
 Status StoredScan::copy_scans(std::span<const std::string> sources,
                               const std::vector<std::string>& labels) const {
-  for (const std::string& source : sources)
-    LOCKSTEP_RETURN_IF_ERROR(copy_records(*client_, source, name_, labels));
-  const std::string description_name = StoredScan(*client_, sources.front()).get_description_name();
-  LOCKSTEP_RETURN_IF_ERROR(
-      ignore_not_found(copy_records(*client_, description_name, get_description_name(), labels)));
+  for (const std::string& source : sources) LOCKSTEP_RETURN_IF_ERROR(copy_frames(source, labels));
+  LOCKSTEP_RETURN_IF_ERROR(copy_description(sources.front(), labels));
   return seal_streams();
+}
+
+Result<std::string> StoredScan::find_latest_version() const {
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<DatasetInfo> datasets,
+                            client_->list_datasets(get_version_prefix()));
+  std::string name = name_;
+  for (const DatasetInfo& dataset : datasets) {
+    // The list is sorted by name, so a longer or later one has a higher number.
+    if (dataset.is_sealed && dataset.name.rfind('/') == name_.size() && dataset.name.size() >= name.size())
+      name = dataset.name;
+  }
+  return name;
 }
 
 Status StoredScan::seal_streams() const {
@@ -79,9 +93,21 @@ Status StoredScan::seal_streams() const {
 }
 
 Status StoredScan::delete_datasets() const {
+  LOCKSTEP_RETURN_IF_ERROR(delete_datasets_with_prefix(*client_, get_version_prefix()));
   for (const std::string& name : {get_result_name(), get_probe_name(), get_description_name(), name_}) {
     LOCKSTEP_RETURN_IF_ERROR(ignore_not_found(client_->delete_dataset(name)));
   }
+  return {};
+}
+
+Status ignore_not_found(Status status) {
+  return status.code() == ErrorCode::kNotFound ? Status() : std::move(status);
+}
+
+Status delete_datasets_with_prefix(Client& client, const std::string& name_prefix) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<DatasetInfo> datasets, client.list_datasets(name_prefix));
+  for (const DatasetInfo& dataset : datasets)
+    LOCKSTEP_RETURN_IF_ERROR(ignore_not_found(client.delete_dataset(dataset.name)));
   return {};
 }
 

@@ -29,17 +29,29 @@ class StoredScan {
   /// Creates the probe's stream if necessary, also if there is no `probe` to append.
   Status store_initial_probe(const std::optional<Probe>& probe, const std::vector<std::string>& labels) const;
 
+  /// Adds the records of the sealed scan `source`, and creates the stream if necessary.
+  Status copy_frames(const std::string& source, const std::vector<std::string>& labels) const;
+  Status copy_description(const std::string& source, const std::vector<std::string>& labels) const;
   /// Creates and seals this scan, with the frames of all `sources` and the description of the first.
   Status copy_scans(std::span<const std::string> sources, const std::vector<std::string>& labels) const;
 
+  /// Returns the name of the latest sealed version, which also has the frames that arrived late.
+  Result<std::string> find_latest_version() const;
+
   /// Seals the frames and the description.
   Status seal_streams() const;
+  /// Also deletes the later versions.
   Status delete_datasets() const;
 
  private:
+  std::string get_version_prefix() const { return name_ + "/version-"; }
+
   Client* client_;
   std::string name_;
 };
+
+Status ignore_not_found(Status status);
+Status delete_datasets_with_prefix(Client& client, const std::string& name_prefix);
 
 /// Returns "`prefix`-DATE-TIME-RANDOM".
 std::string generate_unique_name(std::string_view prefix);

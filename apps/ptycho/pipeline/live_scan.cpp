@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 namespace lockstep::ptycho {
 namespace {
@@ -11,20 +12,21 @@ namespace {
 constexpr Duration kMalformedStreamTimeout = std::chrono::seconds(3);
 
 constexpr Duration kStopTimeout = std::chrono::seconds(5);
+constexpr Duration kNextVersionTimeout = std::chrono::seconds(30);
 
-/// Returns kDataLoss if a receiver failure explains a missing start message and no other series is in
+/// Returns kDataLoss if a gateway failure explains a missing start message and no other series is in
 /// progress.
-Status check_start_messages(const std::vector<ScanStatus>& scans, const PipelineState& state) {
+Status check_start_messages(const std::vector<ScanStatus>& scans) {
   const auto is_skipped = [](const ScanStatus& scan) { return scan.is_finished && !scan.is_selected(); };
-  if (state.count_receiver_restarts() == 0 || !std::ranges::all_of(scans, is_skipped)) return {};
+  if (!std::ranges::all_of(scans, is_skipped)) return {};
   const ScanStatus* largest_scan = nullptr;
   for (const ScanStatus& scan : scans) {
-    if (scan.is_drained_without_restart) continue;
+    if (!scan.follows_gateway_failure || scan.frame_count == 0) continue;
     if (largest_scan == nullptr || scan.frame_count > largest_scan->frame_count) largest_scan = &scan;
   }
   if (largest_scan == nullptr) return {};
   return make_error(ErrorCode::kDataLoss,
-                    "a receiver failed before the detector's start message was durable; {0} frames are "
+                    "a gateway failed before the detector's start message was durable; {0} frames are "
                     "stored as {1}; run `lockstep reconstruct {1}` with --positions, --energy, --distance "
                     "and --pixel-size",
                     largest_scan->frame_count, largest_scan->name);
@@ -54,13 +56,18 @@ class LiveScanMonitor {
     LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, store_.read_state());
     scan.message_status = state.check_messages();
     // A failed scan is reported only once its positions are stored, so that it can be reconstructed again.
-    if (scan.status.error.empty() ? scan.status.seal_time > 0 : scan.status.is_finished) return true;
-    LOCKSTEP_RETURN_IF_ERROR(check_start_messages(scans, state));
+    if (scan.status.error.empty() ? scan.status.is_submitted() : scan.status.is_finished) return true;
+    // An unreachable gateway may still deliver the start message.
+    if (std::ranges::none_of(scans, &ScanStatus::is_provisional)) provisional_time_ = Clock::now();
+    if (std::ranges::none_of(scans, &ScanStatus::is_provisional) ||
+        Clock::now() > provisional_time_ + kNextVersionTimeout)
+      LOCKSTEP_RETURN_IF_ERROR(check_start_messages(scans));
     if (job.has_ended()) {
       return scan.message_status.ok() ? Status(ErrorCode::kCancelled, "the pipeline was stopped")
                                       : scan.message_status;
     }
-    const uint64_t message_count = job.stages.front().progress.completed_count;
+    uint64_t message_count = 0;
+    for (const auto& [id, gateway] : state.gateways) message_count += gateway.message_count;
     if (std::exchange(message_count_, message_count) != message_count || scan.message_status.ok()) {
       stop_time_ = Clock::now() + kMalformedStreamTimeout;
     }
@@ -86,13 +93,15 @@ class LiveScanMonitor {
   const PipelineStore store_;
   uint64_t message_count_ = 0;
   TimePoint stop_time_ = Clock::now() + kMalformedStreamTimeout;
+  TimePoint provisional_time_ = Clock::now();  ///< Since when a scan has been provisional.
   bool has_printed_error_ = false;
   std::set<std::string> skipped_scan_names_;
 };
 
 }  // namespace
 
-Result<LiveScan> receive_live_scan(Client& client, PipelineOptions options, ProgressLine& progress) {
+Result<LiveScan> receive_live_scan(Client& client, PipelineOptions options) {
+  ProgressLine progress;
   options.stops_after_first_scan = true;
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<ScanStatus> earlier_scans, list_scans(client, options.name));
   if (!earlier_scans.empty()) {
@@ -113,11 +122,24 @@ Result<LiveScan> receive_live_scan(Client& client, PipelineOptions options, Prog
   return status;
 }
 
+Result<bool> wait_for_next_version(Client& client, ScanStatus& scan, ProgressLine& progress) {
+  const uint32_t version = scan.version;
+  const TimePoint deadline = Clock::now() + kNextVersionTimeout;
+  LOCKSTEP_RETURN_IF_ERROR(wait_until([&]() -> Result<bool> {
+    LOCKSTEP_ASSIGN_OR_RETURN(scan, read_scan_status(client, scan.name));
+    if (scan.version > version) return scan.is_submitted() || scan.is_finished;
+    if (!scan.is_provisional || Clock::now() > deadline) return true;
+    progress.show_text("waiting for a gateway that may hold further frames");
+    return false;
+  }));
+  return scan.version > version;
+}
+
 void delete_live_pipeline(Client& client, const std::string& name) {
   const Result<PipelineState> state = PipelineStore(client, name).read_state();
   if (!state.ok()) return;
   const Result<JobInfo> job = client.wait_for_job(state->job_id, kStopTimeout);
-  if (job.ok() && job->has_ended()) std::ignore = client.delete_dataset(name);
+  if (job.ok() && job->has_ended()) std::ignore = PipelineStore(client, name).delete_state();
 }
 
 }  // namespace lockstep::ptycho

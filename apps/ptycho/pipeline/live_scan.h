@@ -7,12 +7,16 @@ namespace lockstep::ptycho {
 
 struct LiveScan {
   ScanStatus status;
-  Status message_status;  ///< An error if the receivers have discarded malformed messages.
+  Status message_status;  ///< An error if the gateways have discarded malformed messages.
 };
 
-/// Returns once the first series with a start message is sealed and has a job. If the client ends earlier
-/// without cancelling, the cluster still stores and reconstructs the series.
-Result<LiveScan> receive_live_scan(Client& client, PipelineOptions options, ProgressLine& progress);
+/// Returns once the first series with a start message is sealed and has a job, or has failed. If the client
+/// ends earlier without cancelling, the cluster still stores and reconstructs the series.
+Result<LiveScan> receive_live_scan(Client& client, PipelineOptions options);
+
+/// Waits for a limited time while the scan is provisional. Returns whether `scan` now describes a later
+/// version that has a job or has failed.
+Result<bool> wait_for_next_version(Client& client, ScanStatus& scan, ProgressLine& progress);
 
 /// Deletes the state of that pipeline, but not its scan, if its services end within a few seconds. Call it
 /// after the scan's job has ended.

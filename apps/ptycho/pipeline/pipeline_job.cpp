@@ -1,5 +1,7 @@
 #include "ptycho/pipeline/pipeline_job.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <charconv>
 
@@ -17,13 +19,14 @@ namespace {
 
 constexpr uint64_t kMaximumFileSizeBytes = uint64_t{1} << 30;
 constexpr size_t kMaximumNameLength = 100;
-constexpr uint32_t kMaximumReceiverCount = 256;
-constexpr uint32_t kMaximumDefaultReceiversPerSocket = 8;
+constexpr uint32_t kMaximumSocketCount = 16;
+constexpr uint32_t kGatewaysPerSocket = 2;
+constexpr Duration kStandbyStartTimeout = std::chrono::seconds(10);
 constexpr uint32_t kStandingPipelineFailureLimit = 1'000'000;
 
 bool uploads_position_file(const PipelineOptions& options) {
   return !options.positions.empty() && !is_position_url(options.positions) &&
-         options.positions.find(kSeriesPlaceholder) == std::string::npos;
+         !options.has_position_file_per_series();
 }
 
 Status validate_detector_address(std::string_view address) {
@@ -35,41 +38,41 @@ Status validate_detector_address(std::string_view address) {
   return make_input_error("the detector address {} is not tcp://HOST:PORT", quote_input(address));
 }
 
-Status validate_receiver_options(const PipelineOptions& options) {
+Status validate_gateway_options(const PipelineOptions& options) {
   for (const std::string& address : options.detector_addresses) {
     LOCKSTEP_RETURN_IF_ERROR(validate_detector_address(address));
     if (std::ranges::count(options.detector_addresses, address) > 1) {
       return make_input_error("the detector address {} occurs twice; see --receivers", address);
     }
   }
-  if (const uint32_t count = std::max(options.get_socket_count(), options.get_receiver_count());
-      count == 0 || count > kMaximumReceiverCount) {
-    return make_input_error("there are {} receivers, expected 1 to {}", count, kMaximumReceiverCount);
-  }
-  if (options.receiver.socket_type == DetectorSocketType::kPublish &&
-      options.receiver.receivers_per_socket > 1) {
-    return make_input_error(
-        "--receivers must be 1 with --socket-type pub, which sends each frame to every receiver");
-  }
+  if (const uint32_t count = options.get_socket_count(); count == 0 || count > kMaximumSocketCount)
+    return make_input_error("there are {} detector addresses, expected 1 to {}", count, kMaximumSocketCount);
   const GeometryOptions& geometry = options.reconstruction.parameters.geometry;
-  if (options.receiver.retains_only_crop && (geometry.crop_size == 0 || !geometry.beam_center)) {
+  if (options.gateway.retains_only_crop && (geometry.crop_size == 0 || !geometry.beam_center)) {
     return make_input_error("--retain cropped requires --crop and --beam-center");
   }
   return {};
 }
 
-/// A PUSH socket skips a full connection, so receivers on further machines absorb a slow path
-/// (journal/series-coordination.md).
-Result<uint32_t> select_receivers_per_socket(Client& client, const PipelineOptions& options) {
-  if (options.receiver.receivers_per_socket > 0) return options.receiver.receivers_per_socket;
-  if (options.receiver.socket_type == DetectorSocketType::kPublish) return 1u;
+std::vector<std::string> get_gateway_labels(const PipelineOptions& options, uint32_t socket_index) {
+  if (options.gateway_labels.empty()) return options.reconstruction.labels;
+  std::vector<std::string> labels = options.gateway_labels;
+  for (std::string& label : labels) label = replace_placeholder(label, kSocketPlaceholder, socket_index);
+  return labels;
+}
+
+/// Returns the lowest count among the sockets.
+Result<size_t> count_gateway_workers(Client& client, const PipelineOptions& options) {
   LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, client.get_cluster());
-  std::set<std::string> hosts;
-  for (const WorkerInfo& worker : cluster.workers) {
-    if (is_usable_worker(worker, options.reconstruction.labels)) hosts.insert(worker.host);
+  auto count = std::ssize(cluster.workers);
+  for (uint32_t socket_index = 0; socket_index < options.get_socket_count(); ++socket_index) {
+    const std::vector<std::string> labels = get_gateway_labels(options, socket_index);
+    const auto is_usable = [&](const WorkerInfo& worker) { return is_usable_worker(worker, labels); };
+    count = std::min(count, std::ranges::count_if(cluster.workers, is_usable));
+    if (count == 0 && !labels.empty())
+      return make_input_error("no live worker has the labels '{}' for a gateway", fmt::join(labels, ","));
   }
-  const uint32_t receiver_count = std::min(static_cast<uint32_t>(hosts.size()), kMaximumReceiverCount);
-  return std::clamp(receiver_count / options.get_socket_count(), 1u, kMaximumDefaultReceiversPerSocket);
+  return static_cast<size_t>(count);
 }
 
 /// Replaces `path` with the name of its copy in `program`.
@@ -94,20 +97,68 @@ Status attach_files(Program& program, PipelineOptions& options) {
   return {};
 }
 
-/// Deletes the state of an earlier pipeline of this name, but not its scans.
-Status delete_previous_state(Client& client, const std::string& name) {
-  const Result<DatasetInfo> stream = client.get_dataset(name);
-  if (!stream.ok()) return stream.status().code() == ErrorCode::kNotFound ? Status() : stream.status();
-  LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, PipelineStore(client, name).read_state());
-  if (state.job_id == JobId())
-    return make_error(ErrorCode::kAlreadyExists, "a dataset named {} already exists", name);
-  const Result<JobInfo> job = client.wait_for_job(state.job_id, Duration());
-  if (!job.ok() && job.status().code() != ErrorCode::kNotFound) return job.status();
-  if (job.ok() && !job->has_ended()) {
-    return make_error(ErrorCode::kAlreadyExists, "pipeline {} is already running as job {}", name,
+Result<Job> make_pipeline_job(PipelineOptions options, std::map<std::string, std::string> further_files) {
+  Job job{.name = "pipeline " + options.name, .required_labels = options.reconstruction.labels};
+  Stage stage{.kind = StageKind::kService, .program = {.files = std::move(further_files)}};
+  LOCKSTEP_RETURN_IF_ERROR(attach_files(stage.program, options));
+  stage.max_infrastructure_failures = kStandingPipelineFailureLimit;
+  if (!options.stops_after_first_scan) stage.max_user_failures = kStandingPipelineFailureLimit;
+  for (options.socket_index = 0; options.socket_index < options.get_socket_count(); ++options.socket_index) {
+    Stage& gateway = job.stages.emplace_back(stage);
+    gateway.name = fmt::format("{}-{}", kGatewayFunctionName, options.socket_index);
+    gateway.function = kGatewayFunctionName;
+    gateway.parameters = encode_pipeline_options(options);
+    gateway.process_count = kGatewaysPerSocket;
+    gateway.stateful_service = {.state_name = fmt::format("{}-{}", gateway.name, options.name),
+                                .required_labels = get_gateway_labels(options, options.socket_index)};
+  }
+  stage.function = kControllerFunctionName;
+  stage.parameters = encode_pipeline_options(options);
+  stage.process_count = 1;
+  job.add_stage(std::move(stage));
+  return job;
+}
+
+Result<JobId> submit_services(Client& client, PipelineOptions options,
+                              std::map<std::string, std::string> further_files, bool is_update) {
+  LOCKSTEP_RETURN_IF_ERROR(validate_pipeline_options(options));
+  if (!options.positions.empty()) LOCKSTEP_RETURN_IF_ERROR(check_rank_count(client, options.reconstruction));
+  LOCKSTEP_RETURN_IF_ERROR(count_gateway_workers(client, options).status());
+  const PipelineStore store(client, options.name);
+  LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, store.read_state());
+  LOCKSTEP_ASSIGN_OR_RETURN(const bool has_job, is_job_active(client, state.job_id));
+  if (is_update && (!has_job || state.is_stopping))
+    return make_error(ErrorCode::kNotFound, "no pipeline named {} is running; use `pipeline start`",
+                      options.name);
+  if (!is_update && has_job && !(state.is_stopping && state.controller.is_drained)) {
+    return make_error(ErrorCode::kAlreadyExists,
+                      "pipeline {} is already running as job {}; use `pipeline update`", options.name,
                       state.job_id);
   }
-  return client.delete_dataset(name);
+  LOCKSTEP_ASSIGN_OR_RETURN(const Job job, make_pipeline_job(std::move(options), std::move(further_files)));
+  if (state.is_stopping) LOCKSTEP_RETURN_IF_ERROR(store.withdraw_stop_request());
+  LOCKSTEP_ASSIGN_OR_RETURN(const JobId job_id, client.submit_job(job));
+  LOCKSTEP_RETURN_IF_ERROR(store.set_job_id(job_id));
+  return job_id;
+}
+
+/// Returns what the pipeline's start still waits for, or an empty text.
+std::string describe_start_wait(const PipelineState& state, const PipelineOptions& options, JobId job_id,
+                                size_t gateways_per_socket) {
+  for (uint32_t socket_index = 0; socket_index < options.get_socket_count(); ++socket_index) {
+    size_t gateway_count = 0;
+    bool is_capturing = false;
+    bool has_positions = socket_index > 0 || !is_position_url(options.positions);
+    for (const auto& [id, gateway] : state.gateways) {
+      if (gateway.job_id != job_id || gateway.socket_index != socket_index || gateway.is_leaving) continue;
+      ++gateway_count;
+      is_capturing |= gateway.is_capturing;
+      has_positions |= gateway.is_position_source_connected;
+    }
+    if (!is_capturing || gateway_count < gateways_per_socket) return "starting the gateways";
+    if (!has_positions) return "connecting to " + options.positions;
+  }
+  return state.controller.job_id == job_id ? "" : "starting the controller";
 }
 
 }  // namespace
@@ -118,11 +169,14 @@ Status validate_pipeline_options(const PipelineOptions& options) {
     return make_input_error("the name {} must have 1 to {} characters and no '/'", quote_input(options.name),
                             kMaximumNameLength);
   }
-  LOCKSTEP_RETURN_IF_ERROR(validate_receiver_options(options));
+  LOCKSTEP_RETURN_IF_ERROR(validate_gateway_options(options));
   const ReconstructionOptions& reconstruction = options.reconstruction;
   if (!reconstruction.probe_path.empty())
     LOCKSTEP_RETURN_IF_ERROR(read_probe_file(reconstruction.probe_path).status());
   if (!reconstruction.mask_path.empty()) LOCKSTEP_RETURN_IF_ERROR(check_input_path(reconstruction.mask_path));
+  // An update must not replace a running pipeline by one whose gateways fail.
+  if (is_position_url(options.positions))
+    LOCKSTEP_RETURN_IF_ERROR(validate_position_source(options.positions, options.position_stream));
   if (uploads_position_file(options)) {
     LOCKSTEP_RETURN_IF_ERROR(
         read_position_file(options.positions, options.position_stream.metres_per_unit).status());
@@ -132,30 +186,11 @@ Status validate_pipeline_options(const PipelineOptions& options) {
 
 Result<JobId> submit_pipeline(Client& client, PipelineOptions options,
                               std::map<std::string, std::string> further_files) {
-  LOCKSTEP_RETURN_IF_ERROR(validate_pipeline_options(options));
-  if (!options.positions.empty()) LOCKSTEP_RETURN_IF_ERROR(check_rank_count(client, options.reconstruction));
-  LOCKSTEP_ASSIGN_OR_RETURN(options.receiver.receivers_per_socket,
-                            select_receivers_per_socket(client, options));
-  Stage stage{.kind = StageKind::kService, .program = {.files = std::move(further_files)}};
-  LOCKSTEP_RETURN_IF_ERROR(attach_files(stage.program, options));
-  stage.parameters = encode_pipeline_options(options);
-  if (!options.stops_after_first_scan) {
-    stage.max_user_failures = stage.max_infrastructure_failures = kStandingPipelineFailureLimit;
-  }
-  Job job{.name = "pipeline " + options.name,
-          .stages = {stage, stage},
-          .required_labels = options.reconstruction.labels};
-  job.stages[0].function = kReceiverFunctionName;
-  job.stages[0].process_count = options.get_receiver_count();
-  job.stages[1].function = kControllerFunctionName;
-  job.stages[1].process_count = 1;
+  return submit_services(client, std::move(options), std::move(further_files), false);
+}
 
-  LOCKSTEP_RETURN_IF_ERROR(delete_previous_state(client, options.name));
-  LOCKSTEP_RETURN_IF_ERROR(client.create_stream(options.name));
-  const Result<JobId> job_id = client.submit_job(job);
-  LOCKSTEP_RETURN_IF_ERROR(job_id.ok() ? PipelineStore(client, options.name).set_job_id(*job_id)
-                                       : client.delete_dataset(options.name));
-  return job_id;
+Result<JobId> update_pipeline(Client& client, PipelineOptions options) {
+  return submit_services(client, std::move(options), {}, true);
 }
 
 Result<JobInfo> get_pipeline_job(Client& client, JobId job_id) {
@@ -166,17 +201,18 @@ Result<JobInfo> get_pipeline_job(Client& client, JobId job_id) {
 
 Status wait_for_pipeline_start(Client& client, const PipelineOptions& options, JobId job_id,
                                ProgressLine& progress) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const size_t worker_count, count_gateway_workers(client, options));
+  const TimePoint standby_deadline = Clock::now() + kStandbyStartTimeout;
   return wait_until([&]() -> Result<bool> {
     LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, get_pipeline_job(client, job_id));
     LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, PipelineStore(client, options.name).read_state());
-    if (state.receivers.size() < job.stages.front().process_count) {
-      progress.show_text(fmt::format("job {}: {}", job_id,
-                                     job.wait_reason.empty() ? "starting the receivers" : job.wait_reason));
-      return false;
-    }
-    if (!state.is_controller_ready && is_position_url(options.positions))
-      progress.show_text("connecting to " + options.positions);
-    return state.is_controller_ready || state.is_stopping;
+    const size_t gateways_per_socket =
+        Clock::now() < standby_deadline ? std::min<size_t>(worker_count, kGatewaysPerSocket) : 1;
+    const std::string wait_reason = describe_start_wait(state, options, job_id, gateways_per_socket);
+    if (wait_reason.empty() || state.is_stopping || state.job_id > job_id) return true;
+    progress.show_text(
+        fmt::format("job {}: {}", job_id, job.wait_reason.empty() ? wait_reason : job.wait_reason));
+    return false;
   });
 }
 

@@ -1,4 +1,4 @@
-// Starts a pipeline as a job of two service stages.
+// Starts a pipeline as a job of service stages.
 #pragma once
 
 #include "ptycho/job/job_monitor.h"
@@ -16,10 +16,14 @@ Status validate_pipeline_options(const PipelineOptions& options);
 Result<JobId> submit_pipeline(Client& client, PipelineOptions options,
                               std::map<std::string, std::string> further_files = {});
 
+/// Submits a job whose services take over the scans and sockets of the running pipeline of this name.
+/// Returns kNotFound if there is none.
+Result<JobId> update_pipeline(Client& client, PipelineOptions options);
+
 /// Returns the job of a pipeline, or its error if it has failed or was cancelled.
 Result<JobInfo> get_pipeline_job(Client& client, JobId job_id);
 
-/// Returns once every receiver runs and the position source is connected.
+/// Returns once the services run and the position source is connected.
 Status wait_for_pipeline_start(Client& client, const PipelineOptions& options, JobId job_id,
                                ProgressLine& progress);
 

@@ -9,8 +9,9 @@ template <typename Options, typename Visitor>
 void visit_fields(Options& options, const Visitor& visitor) {
   auto& reconstruction = options.reconstruction;
   auto& stream = options.position_stream;
-  visitor(options.name, options.detector_addresses, options.receiver, options.positions, stream.x_channel,
-          stream.y_channel, stream.metres_per_unit, stream.samples_per_frame, options.reuses_probe,
+  visitor(options.name, options.detector_addresses, options.gateway, options.gateway_labels,
+          options.socket_index, options.retention, options.positions, stream.x_channel, stream.y_channel,
+          stream.metres_per_unit, stream.samples_per_frame, options.reuses_probe,
           options.concurrent_scan_count, options.stops_after_first_scan, options.output_directory,
           reconstruction.parameters, reconstruction.labels, reconstruction.probe_path,
           reconstruction.mask_path, reconstruction.solver_program);
@@ -43,6 +44,12 @@ void read_field(FieldReader& reader, Value& value) {
 }
 
 }  // namespace
+
+std::string replace_placeholder(std::string text, std::string_view placeholder, uint64_t number) {
+  for (size_t offset = 0; (offset = text.find(placeholder)) != std::string::npos;)
+    text.replace(offset, placeholder.size(), std::to_string(number));
+  return text;
+}
 
 std::string encode_pipeline_options(const PipelineOptions& options) {
   std::string encoded;

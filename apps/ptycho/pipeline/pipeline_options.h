@@ -11,26 +11,26 @@ namespace lockstep::ptycho {
 enum class DetectorSocketType : uint8_t { kPush, kPublish };
 
 /// Trivially copyable.
-struct ReceiverOptions {
+struct GatewayOptions {
   DetectorSocketType socket_type = DetectorSocketType::kPush;
   bool retains_only_crop = false;
-  uint32_t receivers_per_socket = 0;  ///< 0 lets submit_pipeline select a count for the cluster.
-  uint32_t queue_frame_count = 512;  ///< The messages that a receiver buffers before it applies backpressure.
-  /// After the end message, a receiver waits until it has had no frame of the series for this time.
-  Duration drain_timeout = std::chrono::milliseconds(200);
-  /// The further wait for a silent connection that probably holds a missing frame.
-  Duration stall_timeout = std::chrono::seconds(30);
   /// A series without an end message ends when no frame arrives for this time.
   Duration idle_timeout = std::chrono::seconds(60);
 };
 
 /// In a positions path, this stands for the series number.
 inline constexpr std::string_view kSeriesPlaceholder = "{series}";
+/// In a gateway label, this stands for the index of the detector address.
+inline constexpr std::string_view kSocketPlaceholder = "{socket}";
+
+std::string replace_placeholder(std::string text, std::string_view placeholder, uint64_t number);
 
 struct PipelineOptions {
   std::string name;  ///< The scans are stored as "`name`/SERIES".
   std::vector<std::string> detector_addresses;
-  ReceiverOptions receiver;
+  GatewayOptions gateway;
+  std::vector<std::string> gateway_labels;  ///< If it is empty, gateways use the labels of `reconstruction`.
+  uint32_t socket_index = 0;  ///< In the parameters of a gateway stage, selects its detector address.
   /// A CSV file, a path with kSeriesPlaceholder or a URL. If it is empty, scans are only stored.
   std::string positions;
   PositionStreamOptions position_stream;
@@ -41,9 +41,13 @@ struct PipelineOptions {
   uint32_t concurrent_scan_count = 1;
   bool stops_after_first_scan = false;
   std::filesystem::path output_directory;  ///< On the workers. If it is empty, no file is written.
+  std::optional<Duration> retention;       ///< If it is empty, no scan is ever deleted.
 
   uint32_t get_socket_count() const { return static_cast<uint32_t>(detector_addresses.size()); }
-  uint32_t get_receiver_count() const { return get_socket_count() * receiver.receivers_per_socket; }
+  bool subscribes() const { return gateway.socket_type == DetectorSocketType::kPublish; }
+  bool has_position_file_per_series() const {
+    return positions.find(kSeriesPlaceholder) != std::string::npos;
+  }
 };
 
 /// Returns the value for Stage::parameters. Only the same executable can decode it.

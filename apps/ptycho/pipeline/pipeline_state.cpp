@@ -1,200 +1,256 @@
 #include "ptycho/pipeline/pipeline_state.h"
 
-#include <algorithm>
-#include <nlohmann/json.hpp>
+#include "ptycho/control/record_encoding.h"
 
 namespace lockstep::ptycho {
-
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ConnectionTail, ordinals, is_empty)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TimeRange, earliest, latest)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SeriesTiming, first_frame_index, last_frame_index, first_frame_time,
-                                   last_frame_time, follows_idle_socket)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SeriesReport, start_time, end_time, is_superseded, is_repeated, is_drained,
-                                   tail, has_stored_indices, timing, timing_report_time)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReceiverReport, has_stopped, restart_count,
-                                                malformed_message_count, malformed_message_error, series)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanStatus, job_id.value, end_time, seal_time, error, warning,
-                                                is_drained_without_restart, timing, has_live_positions,
-                                                position_file_time, is_queued, is_finished)
-
 namespace {
 
-constexpr char kJobIdKey[] = "job_id";
-constexpr char kControllerIdKey[] = "controller_id";
-constexpr char kControllerKey[] = "is_controller_ready";
-constexpr std::string_view kReceiverKeyPrefix = "receiver/";
-constexpr char kScanStatusKey[] = "status/1";
-constexpr size_t kMaximumUniqueIdLength = 64;
+constexpr char kCommandName[] = "command";
+constexpr std::string_view kControllerPrefix = "controller-";
+constexpr std::string_view kGatewayPrefix = "gateway-";
+constexpr char kRecordKey[] = "record/1";
+constexpr char kFirstStatusKey[] = "status/1";
+constexpr std::string_view kStatusKeyPrefix = "status/2/";
 
-Status write_attribute(Client& client, std::string_view stream_name, std::string_view key,
-                       const nlohmann::json& value) {
-  return client.set_stream_attribute(stream_name, key,
-                                     value.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace));
+uint64_t parse_hexadecimal(std::string_view text) {
+  return std::strtoull(std::string(text).c_str(), nullptr, 16);
 }
 
-/// Leaves `value` unchanged if the attribute is absent.
-template <typename Value>
-Status read_attribute(const DatasetInfo& stream, const std::string& key, Value& value) {
-  const auto entry = stream.attributes.find(key);
-  try {
-    if (entry != stream.attributes.end()) nlohmann::json::parse(entry->second).get_to(value);
-    return {};
-  } catch (const nlohmann::json::exception& error) {
-    return make_error(ErrorCode::kDataLoss, "attribute {} of stream {}: {}", key, stream.name, error.what());
+Status create_or_replace_record(Client& client, const std::string& name, const std::string& text) {
+  Status status = client.set_stream_attribute(name, kRecordKey, text);
+  if (status.code() != ErrorCode::kNotFound) return status;
+  return client.create_stream(name, {.attributes = {{kRecordKey, text}}});
+}
+
+void copy_stream_fields(const DatasetInfo& stream, ScanStatus& status) {
+  status.frame_count = std::max(status.frame_count, stream.record_count);
+  status.size_bytes = std::max(status.size_bytes, stream.size_bytes);
+  status.creation_time = stream.creation_time;
+  status.is_sealed = stream.is_sealed && stream.name == status.get_stream_name();
+}
+
+Result<ScanStatus> convert_to_scan_status(Client& client, const DatasetInfo& stream) {
+  Result<ScanStatus> status = ScanStatus();
+  for (const auto& [key, text] : stream.attributes) {
+    if (key == kFirstStatusKey || key.starts_with(kStatusKeyPrefix))
+      status = decode_control_record<ScanStatus>(text);
   }
-}
-
-Result<ScanStatus> convert_to_scan_status(const DatasetInfo& stream) {
-  ScanStatus status{.name = stream.name,
-                    .frame_count = stream.record_count,
-                    .size_bytes = stream.size_bytes,
-                    .creation_time = stream.creation_time,
-                    .is_sealed = stream.is_sealed};
-  LOCKSTEP_RETURN_IF_ERROR(read_attribute(stream, kScanStatusKey, status));
+  LOCKSTEP_RETURN_IF_ERROR(status.status().with_context("the status of " + stream.name));
+  status->name = stream.name;
+  if (status->start_time == 0) status->start_time = stream.creation_time;
+  copy_stream_fields(stream, *status);
+  if (status->version == 1) return status;
+  const Result<DatasetInfo> version = client.get_dataset(status->get_stream_name());
+  LOCKSTEP_RETURN_IF_ERROR(ignore_not_found(version.status()));
+  if (version.ok()) copy_stream_fields(*version, *status);
   return status;
 }
 
 }  // namespace
 
-std::set<std::string> PipelineState::list_open_scans() const {
-  std::set<std::string> scan_names;
-  for (const auto& [index, receiver] : receivers) {
-    for (const auto& [name, report] : receiver.series) scan_names.insert(name);
-  }
-  return scan_names;
-}
-
-SeriesReport PipelineState::combine_reports(const std::string& scan_name, uint32_t first_index,
-                                            uint32_t end_index) const {
-  SeriesReport combined{.has_stored_indices = true};
-  uint32_t drained_count = 0;
-  for (const auto& [index, receiver] : receivers) {
-    if (index < first_index || index >= end_index) continue;
-    const auto entry = receiver.series.find(scan_name);
-    const SeriesReport report = entry == receiver.series.end() ? SeriesReport() : entry->second;
-    combined.start_time = std::max(combined.start_time, report.start_time);
-    combined.end_time = std::max(combined.end_time, report.end_time);
-    combined.has_stored_indices &= report.has_stored_indices;
-    combined.is_superseded |= report.is_superseded;
-    combined.is_repeated |= report.is_repeated;
-    drained_count += report.is_drained || receiver.has_stopped ? 1 : 0;
-  }
-  combined.is_drained = drained_count == end_index - first_index;
-  return combined;
-}
-
-SocketTails PipelineState::list_tails(const std::string& scan_name, uint32_t receivers_per_socket) const {
-  SocketTails tails;
-  for (const auto& [index, receiver] : receivers) {
-    tails.resize(index / receivers_per_socket + 1);
-    const auto entry = receiver.series.find(scan_name);
-    if (entry != receiver.series.end()) tails.back().push_back(entry->second.tail);
-  }
-  return tails;
-}
-
 Status PipelineState::check_messages() const {
   uint64_t message_count = 0;
   std::string error;
-  for (const auto& [index, receiver] : receivers) {
-    message_count += receiver.malformed_message_count;
-    if (error.empty()) error = receiver.malformed_message_error;
+  for (const auto& [id, gateway] : gateways) {
+    message_count += gateway.malformed_message_count;
+    if (error.empty()) error = gateway.malformed_message_error;
   }
   if (message_count == 0) return {};
   return make_error(ErrorCode::kInvalidArgument, "{} malformed detector message{}: {}", message_count,
                     message_count == 1 ? "" : "s", error);
 }
 
-uint32_t PipelineState::count_receiver_restarts() const {
-  uint32_t restart_count = 0;
-  for (const auto& [index, receiver] : receivers) restart_count += receiver.restart_count;
-  return restart_count;
+std::string PipelineState::get_error() const {
+  if (!controller.error.empty()) return controller.error;
+  for (const auto& [id, gateway] : gateways) {
+    if (!gateway.forwarding_error.empty() && is_reachable(id))
+      return fmt::format("the gateway on worker {} keeps frames in its spool: {}", gateway.worker_id,
+                         gateway.forwarding_error);
+  }
+  return check_messages().message();
+}
+
+bool PipelineState::is_reachable(GatewayId gateway_id) const {
+  return std::ranges::count(controller.unreachable_gateway_ids, gateway_id) == 0;
+}
+
+std::vector<std::string> PipelineState::list_warnings() const {
+  std::vector<std::string> warnings;
+  for (const auto& [id, gateway] : gateways) {
+    const std::string subject = fmt::format("the gateway on worker {}", gateway.worker_id);
+    if (!is_reachable(id) && gateway.may_hold_messages())
+      warnings.push_back(subject + " is unreachable, and its spool may hold frames");
+    for (const std::string& warning : gateway.warnings)
+      warnings.push_back(fmt::format("{}: {}", subject, warning));
+  }
+  return warnings;
+}
+
+std::string PipelineStore::get_controller_name(uint64_t epoch) const {
+  return fmt::format("{}{}{:016x}", prefix_, kControllerPrefix, epoch);
+}
+
+std::string PipelineStore::get_gateway_name(GatewayId gateway_id) const {
+  return fmt::format("{}{}{:016x}", prefix_, kGatewayPrefix, gateway_id);
+}
+
+Status PipelineStore::merge_dataset(const DatasetInfo& dataset, PipelineState& state) const {
+  const std::string_view name = std::string_view(dataset.name).substr(prefix_.size());
+  const auto attribute = dataset.attributes.find(kRecordKey);
+  if (attribute == dataset.attributes.end()) return {};
+  const std::string& text = attribute->second;
+  if (name == kCommandName) {
+    state.is_stopping = dataset.is_sealed;
+    state.job_id = std::max(state.job_id, JobId{parse_hexadecimal(text)});
+  } else if (name.starts_with(kGatewayPrefix)) {
+    const GatewayId id = parse_hexadecimal(name.substr(kGatewayPrefix.size()));
+    LOCKSTEP_ASSIGN_OR_RETURN(state.gateways[id], decode_control_record<GatewayReport>(text));
+  } else if (name.starts_with(kControllerPrefix)) {
+    // The datasets come in the order of their names, which is that of the epochs.
+    state.controller_epoch = parse_hexadecimal(name.substr(kControllerPrefix.size()));
+    LOCKSTEP_ASSIGN_OR_RETURN(state.controller, decode_control_record<ControllerRecord>(text));
+    state.job_id = std::max(state.job_id, state.controller.job_id);
+  }
+  return {};
 }
 
 Result<PipelineState> PipelineStore::read_state() const {
-  LOCKSTEP_ASSIGN_OR_RETURN(const DatasetInfo stream, client_->get_dataset(name_));
-  PipelineState state{.is_stopping = stream.is_sealed};
-  LOCKSTEP_RETURN_IF_ERROR(read_attribute(stream, kJobIdKey, state.job_id.value));
-  LOCKSTEP_RETURN_IF_ERROR(read_attribute(stream, kControllerIdKey, state.controller_id));
-  LOCKSTEP_RETURN_IF_ERROR(read_attribute(stream, kControllerKey, state.is_controller_ready));
-  for (const auto& [key, value] : stream.attributes) {
-    if (!key.starts_with(kReceiverKeyPrefix)) continue;
-    const auto index = static_cast<uint32_t>(std::strtoul(&key[kReceiverKeyPrefix.size()], nullptr, 10));
-    LOCKSTEP_RETURN_IF_ERROR(read_attribute(stream, key, state.receivers[index]));
-  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<DatasetInfo> datasets, client_->list_datasets(prefix_));
+  PipelineState state;
+  for (const DatasetInfo& dataset : datasets)
+    LOCKSTEP_RETURN_IF_ERROR(merge_dataset(dataset, state).with_context(dataset.name));
+  return state;
+}
+
+Result<PipelineState> PipelineStore::wait_for_state(Duration timeout) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const DatasetChanges changes,
+                            client_->wait_for_dataset_changes(prefix_, cursor_, timeout));
+  cursor_ = changes.next_cursor;
+  if (changes.is_full_listing) watched_datasets_.clear();
+  for (const std::string& name : changes.deleted_names) watched_datasets_.erase(name);
+  for (const DatasetInfo& dataset : changes.datasets) watched_datasets_[dataset.name] = dataset;
+  PipelineState state;
+  for (const auto& [name, dataset] : watched_datasets_)
+    LOCKSTEP_RETURN_IF_ERROR(merge_dataset(dataset, state).with_context(name));
   return state;
 }
 
 Status PipelineStore::set_job_id(JobId job_id) const {
-  return write_attribute(*client_, name_, kJobIdKey, job_id.value);
+  return create_or_replace_record(*client_, prefix_ + kCommandName, fmt::format("{:x}", job_id.value));
 }
 
-Status PipelineStore::set_controller_id(uint64_t controller_id) const {
-  return write_attribute(*client_, name_, kControllerIdKey, controller_id);
+Status PipelineStore::withdraw_stop_request() const {
+  return client_->delete_dataset(prefix_ + kCommandName);
 }
 
-Status PipelineStore::set_controller_ready() const {
-  return write_attribute(*client_, name_, kControllerKey, true);
+Status PipelineStore::request_stop() const {
+  LOCKSTEP_RETURN_IF_ERROR(
+      client_->create_stream(prefix_ + kCommandName, {.attributes = {{kRecordKey, "0"}}}));
+  return client_->seal_stream(prefix_ + kCommandName);
 }
 
-Status PipelineStore::set_receiver_report(uint32_t receiver_index, const ReceiverReport& report) const {
-  return write_attribute(*client_, name_, fmt::format("{}{}", kReceiverKeyPrefix, receiver_index), report);
+Status PipelineStore::begin_epoch(uint64_t epoch, const ControllerRecord& record) const {
+  const std::string name = get_controller_name(epoch);
+  LOCKSTEP_RETURN_IF_ERROR(
+      client_->create_stream(name, {.attributes = {{kRecordKey, encode_control_record(record)}}}));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto datasets,
+                            client_->list_datasets(prefix_ + std::string(kControllerPrefix)));
+  for (const DatasetInfo& dataset : datasets) {
+    if (dataset.name < name)
+      LOCKSTEP_RETURN_IF_ERROR(ignore_not_found(client_->delete_dataset(dataset.name)));
+  }
+  return {};
 }
 
-Status PipelineStore::request_stop() const { return client_->seal_stream(name_); }
+Status PipelineStore::save_record(uint64_t epoch, const ControllerRecord& record) const {
+  return client_->set_stream_attribute(get_controller_name(epoch), kRecordKey, encode_control_record(record));
+}
+
+Status PipelineStore::save_report(GatewayId gateway_id, const GatewayReport& report) const {
+  return create_or_replace_record(*client_, get_gateway_name(gateway_id), encode_control_record(report));
+}
+
+Status PipelineStore::delete_report(GatewayId gateway_id) const {
+  return ignore_not_found(client_->delete_dataset(get_gateway_name(gateway_id)));
+}
+
+Status PipelineStore::delete_state() const { return delete_datasets_with_prefix(*client_, prefix_); }
 
 Result<ScanStatus> read_scan_status(Client& client, const std::string& scan_name) {
   LOCKSTEP_ASSIGN_OR_RETURN(const DatasetInfo stream, client.get_dataset(scan_name));
-  return convert_to_scan_status(stream);
+  return convert_to_scan_status(client, stream);
 }
 
-Status write_scan_status(Client& client, const ScanStatus& status) {
-  return write_attribute(client, status.name, kScanStatusKey, status);
+Status write_scan_status(Client& client, const ScanStatus& status, uint64_t controller_epoch) {
+  return client.set_stream_attribute(status.name,
+                                     fmt::format("{}{:016x}", kStatusKeyPrefix, controller_epoch),
+                                     encode_control_record(status));
 }
 
-Result<std::vector<ScanStatus>> list_scans(Client& client, const std::string& pipeline_name) {
-  LOCKSTEP_ASSIGN_OR_RETURN(std::vector<DatasetInfo> datasets, client.list_datasets(pipeline_name + "/"));
-  std::ranges::stable_sort(datasets, {}, &DatasetInfo::creation_time);
+Result<std::vector<ScanStatus>> list_scans(Client& client, const std::string& pipeline_name,
+                                           std::string_view series_prefix) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<DatasetInfo> datasets,
+                            client.list_datasets(fmt::format("{}/{}", pipeline_name, series_prefix)));
   std::vector<ScanStatus> scans;
   for (const DatasetInfo& dataset : datasets) {
     if (dataset.name.rfind('/') != pipeline_name.size()) continue;
-    LOCKSTEP_ASSIGN_OR_RETURN(scans.emplace_back(), convert_to_scan_status(dataset));
+    LOCKSTEP_ASSIGN_OR_RETURN(scans.emplace_back(), convert_to_scan_status(client, dataset));
   }
+  std::ranges::stable_sort(scans, {}, &ScanStatus::start_time);
   return scans;
 }
 
 Result<SubmittedScan> read_submitted_scan(Client& client, const ScanStatus& status) {
   LOCKSTEP_ASSIGN_OR_RETURN(const ScanDescription description,
-                            StoredScan(client, status.name).read_description());
+                            StoredScan(client, status.get_stream_name()).read_description());
   if (!description.geometry) {
-    return make_error(ErrorCode::kNotFound, "no pipeline has reconstructed the scan {}", status.name);
+    return make_error(ErrorCode::kNotFound, "no pipeline has reconstructed the scan {}",
+                      status.get_stream_name());
   }
   return SubmittedScan{.source = status.name,
-                       .series = description.metadata.series,
+                       .series = description.metadata.series.value_or(status.series),
                        .job_id = status.job_id,
                        .geometry = *description.geometry,
                        .expected_frame_count = description.get_frame_count(),
                        .end_time = status.end_time,
                        .seal_time = status.seal_time,
-                       .warning = status.warning,
+                       .warnings = status.warnings,
                        .is_queued = status.is_queued};
 }
 
-std::string make_scan_name(std::string_view pipeline_name, const SeriesId& series, uint32_t generation) {
-  std::string unique_id = series.unique_id.substr(0, kMaximumUniqueIdLength);
-  std::ranges::replace_if(
-      unique_id, [](unsigned char character) { return std::isalnum(character) == 0; }, '-');
-  return fmt::format("{}/{}{}{}{}", pipeline_name, series.number, unique_id.empty() ? "" : "-", unique_id,
-                     generation > 1 ? fmt::format("_{}", generation) : "");
+bool mark_if_provisional(const ScanStatus& status, ScanResult& result) {
+  const bool is_outdated = status.job_id != result.scan.job_id;
+  if (!(status.is_provisional || is_outdated) || result.solution.frame_accounting.missing_indices.empty())
+    return false;
+  result.warnings.emplace_back(
+      "the result is provisional: a gateway may hold the missing frames, and the scan is solved again if "
+      "they arrive");
+  return true;
 }
 
-std::string_view get_series_number(std::string_view scan_name) {
-  scan_name.remove_prefix(scan_name.rfind('/') + 1);
-  return scan_name.substr(0, scan_name.find_first_of("-_"));
+FrameCounts count_frames(const FrameAccounting& frames) {
+  FrameCounts counts{frames.expected_count, frames.used_count, frames.missing_indices.size(),
+                     frames.duplicate_count};
+  for (const auto& [reason, indices] : frames.rejected_indices)
+    counts.rejected_by_reason[reason] = indices.size();
+  return counts;
 }
 
-bool is_first_generation(std::string_view scan_name) {
-  return scan_name.find('_', scan_name.rfind('/')) == std::string_view::npos;
+Result<bool> is_job_active(Client& client, JobId job_id) {
+  if (job_id == JobId()) return false;
+  const Result<JobInfo> job = client.wait_for_job(job_id, Duration());
+  LOCKSTEP_RETURN_IF_ERROR(ignore_not_found(job.status()));
+  return job.ok() && !job->has_ended();
+}
+
+Status seal_abandoned_scan(Client& client, const std::string& scan_name) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const DatasetInfo stream, client.get_dataset(scan_name));
+  if (stream.is_sealed) return {};
+  LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state,
+                            PipelineStore(client, scan_name.substr(0, scan_name.find('/'))).read_state());
+  if (state.job_id == JobId()) return {};
+  LOCKSTEP_ASSIGN_OR_RETURN(const bool is_active, is_job_active(client, state.job_id));
+  return is_active ? Status() : client.seal_stream(scan_name);
 }
 
 }  // namespace lockstep::ptycho

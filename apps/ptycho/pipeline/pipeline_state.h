@@ -1,111 +1,73 @@
-// What the services of a pipeline tell each other through stream attributes (docs/formats/stored-scan.md).
+// Stores the records of a pipeline's services as stream attributes (docs/formats/pipeline-protocol.md).
 #pragma once
 
-#include <set>
-
-#include "ptycho/formats/messages/detector_message.h"
+#include "ptycho/control/scan_status.h"
 #include "ptycho/job/scan_result.h"
 #include "ptycho/job/stored_scan.h"
-#include "ptycho/pipeline/stall_detection.h"
-#include "ptycho/positions/arrival_clock.h"
 
 namespace lockstep::ptycho {
 
-/// One receiver's view of an unsealed scan. Times are in seconds since the Unix epoch, or 0.
-struct SeriesReport {
-  double start_time = 0;            ///< It received the start message, whose metadata is now stored.
-  double end_time = 0;              ///< It received the end message.
-  bool is_superseded = false;       ///< It received the start message of a later series.
-  bool is_repeated = false;         ///< A later series on its socket has the same identifier.
-  bool is_drained = false;          ///< The series has ended on its socket, and all its frames are durable.
-  ConnectionTail tail;              ///< Set only while it is drained.
-  bool has_stored_indices = false;  ///< The description lists all its frames.
-  SeriesTiming timing;              ///< Set only with live positions.
-  double timing_report_time = 0;    ///< Lets the controller compare the two clocks.
-
-  friend bool operator==(const SeriesReport&, const SeriesReport&) = default;
-};
-
-struct ReceiverReport {
-  bool has_stopped = false;
-  uint32_t restart_count = 0;  ///< The number of failed predecessors with this instance index.
-  uint64_t malformed_message_count = 0;
-  std::string malformed_message_error;         ///< Of the latest one.
-  std::map<std::string, SeriesReport> series;  ///< By scan name.
-
-  friend bool operator==(const ReceiverReport&, const ReceiverReport&) = default;
-};
-
 struct PipelineState {
-  JobId job_id;                ///< Of the services.
-  uint64_t controller_id = 0;  ///< A random number of the controller that started last.
-  bool is_controller_ready = false;
+  JobId job_id;  ///< Of the latest services. 0 if the pipeline has no state.
   bool is_stopping = false;
-  std::map<uint32_t, ReceiverReport> receivers;  ///< By instance index.
+  uint64_t controller_epoch = 0;  ///< Of the controller that started last.
+  ControllerRecord controller;
+  GatewayReports gateways;
 
-  /// Returns the names that any receiver reports.
-  std::set<std::string> list_open_scans() const;
-  /// Combines the reports of the receivers from `first_index` to before `end_index`: the latest times, and
-  /// whether all are drained and have stored their indices.
-  SeriesReport combine_reports(const std::string& scan_name, uint32_t first_index, uint32_t end_index) const;
-  /// Omits the receivers that do not report the scan.
-  SocketTails list_tails(const std::string& scan_name, uint32_t receivers_per_socket) const;
-  /// Returns kInvalidArgument if a receiver has discarded a message.
+  /// Returns kInvalidArgument if a gateway has discarded a message.
   Status check_messages() const;
-  uint32_t count_receiver_restarts() const;
+  /// Returns why frames are not being stored, or else why a message was discarded, or an empty text.
+  std::string get_error() const;
+  bool is_reachable(GatewayId gateway_id) const;
+  /// Returns what needs an operator's attention, such as a spool that is filling.
+  std::vector<std::string> list_warnings() const;
 };
 
 /// A handle to the state of one pipeline, which must not outlive its Client.
 class PipelineStore {
  public:
-  PipelineStore(Client& client, std::string name) : client_(&client), name_(std::move(name)) {}
+  PipelineStore(Client& client, const std::string& name) : client_(&client), prefix_(name + "/control/") {}
 
   Result<PipelineState> read_state() const;
+  /// Returns once the state has changed since the previous call, or after `timeout`. Not thread-safe.
+  Result<PipelineState> wait_for_state(Duration timeout);
+
   Status set_job_id(JobId job_id) const;
-  Status set_controller_id(uint64_t controller_id) const;
-  Status set_controller_ready() const;
-  Status set_receiver_report(uint32_t receiver_index, const ReceiverReport& report) const;
+  Status withdraw_stop_request() const;
   Status request_stop() const;
+  /// Saves the first record of a controller. No earlier controller can save one afterwards.
+  Status begin_epoch(uint64_t epoch, const ControllerRecord& record) const;
+  Status save_record(uint64_t epoch, const ControllerRecord& record) const;
+  Status save_report(GatewayId gateway_id, const GatewayReport& report) const;
+  Status delete_report(GatewayId gateway_id) const;
+  /// Deletes everything but the scans and positions. The pipeline's job must have ended.
+  Status delete_state() const;
 
  private:
+  std::string get_controller_name(uint64_t epoch) const;
+  std::string get_gateway_name(GatewayId gateway_id) const;
+  Status merge_dataset(const DatasetInfo& dataset, PipelineState& state) const;
+
   Client* client_;
-  std::string name_;
-};
-
-/// The attributes of a scan that a pipeline has received.
-struct ScanStatus {
-  std::string name;
-  JobId job_id;  ///< 0 until the job is submitted.
-  double end_time = 0;
-  double seal_time = 0;
-  std::string error;
-  std::string warning;  ///< Says that frames which the detector sent may be absent from a result.
-  /// All receivers drained the scan before any of them was restarted.
-  bool is_drained_without_restart = false;
-  SeriesTiming timing;  ///< Set at the seal, and only with live positions.
-  bool has_live_positions = false;
-  int64_t position_file_time = 0;  ///< Identifies the version of the series' own position file.
-  bool is_queued = false;          ///< At the seal, earlier scans still needed the solver.
-  bool is_finished = false;        ///< The controller has nothing more to do.
-  uint64_t frame_count = 0;        ///< Including duplicates. Not stored.
-  uint64_t size_bytes = 0;         ///< Of one replica. Not stored.
-  double creation_time = 0;        ///< Not stored.
-  bool is_sealed = false;          ///< Not stored.
-
-  /// Returns whether the controller has tried to reconstruct the scan.
-  bool is_selected() const { return job_id != JobId() || !error.empty(); }
+  std::string prefix_;
+  DatasetCursor cursor_;
+  std::map<std::string, DatasetInfo> watched_datasets_;
 };
 
 Result<ScanStatus> read_scan_status(Client& client, const std::string& scan_name);
-Status write_scan_status(Client& client, const ScanStatus& status);
-/// Oldest first.
-Result<std::vector<ScanStatus>> list_scans(Client& client, const std::string& pipeline_name);
+/// Readers use the status with the highest `controller_epoch`.
+Status write_scan_status(Client& client, const ScanStatus& status, uint64_t controller_epoch);
+/// Lists the scans whose name begins with "`pipeline_name`/`series_prefix`", oldest first.
+Result<std::vector<ScanStatus>> list_scans(Client& client, const std::string& pipeline_name,
+                                           std::string_view series_prefix = {});
 /// Requires a scan that has a job.
 Result<SubmittedScan> read_submitted_scan(Client& client, const ScanStatus& status);
-
-/// `generation` counts from 1, and distinguishes the series of a detector that repeats an identifier.
-std::string make_scan_name(std::string_view pipeline_name, const SeriesId& series, uint32_t generation);
-std::string_view get_series_number(std::string_view scan_name);
-bool is_first_generation(std::string_view scan_name);
+/// Returns whether a later version of the scan may replace `result`, and adds that to its warnings.
+bool mark_if_provisional(const ScanStatus& status, ScanResult& result);
+FrameCounts count_frames(const FrameAccounting& frames);
+/// Returns false for a job that has ended or does not exist.
+Result<bool> is_job_active(Client& client, JobId job_id);
+/// Seals the scan if its pipeline's job has ended without doing so.
+Status seal_abandoned_scan(Client& client, const std::string& scan_name);
 
 }  // namespace lockstep::ptycho

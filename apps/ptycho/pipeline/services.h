@@ -1,18 +1,19 @@
-// The two service stages of a pipeline's job. Their parameters are encode_pipeline_options.
+// The service stages of a pipeline's job: one for each detector socket, and then the controller's.
 #pragma once
 
 #include "lockstep/stage_context.h"
 
 namespace lockstep::ptycho {
 
-inline constexpr char kReceiverFunctionName[] = "receive";
+inline constexpr char kGatewayFunctionName[] = "gateway";
 inline constexpr char kControllerFunctionName[] = "control";
 
-/// Appends the frames from one connection to a detector socket to the streams of their series.
-/// Progress::completed_count is the number of messages.
-Status run_receiver(Task& task);
+/// Spools the messages of one socket and forwards them to the streams of their scans. The instance with
+/// task_index 1 is the standby. The parameters are encode_pipeline_options, with the stage's socket_index.
+Status run_gateway(Task& task);
 
-/// Submits a job for each series, seals its streams and writes its result file.
+/// Submits a job for each series, seals its streams and writes its result file. The parameters are
+/// encode_pipeline_options.
 Status run_controller(Task& task);
 
 }  // namespace lockstep::ptycho

@@ -3,18 +3,16 @@
 
 #include "lockstep/client.h"
 #include "ptycho/formats/messages/position_parser.h"
-#include "ptycho/positions/arrival_clock.h"
 
 namespace lockstep::ptycho {
 
-struct StoredPositionEvent {
-  PositionEvent event;
-  TimeRange time;
-};
+std::string encode_position_event(const PositionEvent& event, double arrival_time);
+Result<PositionEvent> parse_position_event(ByteSpan record);
 
-std::string encode_position_event(const StoredPositionEvent& stored);
-/// In the order of arrival.
-Result<std::vector<StoredPositionEvent>> read_position_events(Client& client, const std::string& stream_name);
+/// Adds the translations of a stream to `translations`, in which an unknown one is NaN.
+/// Returns kInvalidArgument if they disagree about a frame.
+Status merge_stored_acquisition(Client& client, const std::string& stream_name,
+                                std::vector<Translation>& translations);
 
 /// Returns whether `text` is PIPELINE/positions/NUMBER, or several such names separated by commas.
 bool is_stored_acquisition_name(const std::string& text);

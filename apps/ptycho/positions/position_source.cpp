@@ -14,6 +14,12 @@ using Events = std::vector<PositionEvent>;
 constexpr std::string_view kSchemeSeparator = "://";
 constexpr uint16_t kPandaboxDataPort = 8889;
 
+/// Returns the scheme and the address.
+std::pair<std::string_view, std::string_view> split_url(std::string_view url) {
+  const std::string_view scheme = url.substr(0, url.find(kSchemeSeparator));
+  return {scheme, url.substr(std::min(url.size(), scheme.size() + kSchemeSeparator.size()))};
+}
+
 ByteSpan get_bytes(const zmq::message_t& message) { return to_bytes(message.to_string_view()); }
 
 /// Owns the socket and converts the exceptions of cppzmq.
@@ -153,19 +159,22 @@ class PandaboxSource final : public SocketSource {
 
 bool is_position_url(std::string_view text) { return text.find(kSchemeSeparator) != std::string_view::npos; }
 
-bool queues_messages(std::string_view url) { return url.starts_with("pull+"); }
-
-Result<std::unique_ptr<PositionSource>> PositionSource::connect(std::string_view url,
-                                                                const PositionStreamOptions& options) {
+Status validate_position_source(std::string_view url, const PositionStreamOptions& options) {
   LOCKSTEP_RETURN_IF_ERROR(validate_position_stream_options(options));
-  const std::string_view scheme = url.substr(0, url.find(kSchemeSeparator));
-  const std::string_view address = url.substr(std::min(url.size(), scheme.size() + kSchemeSeparator.size()));
+  const auto [scheme, address] = split_url(url);
   if (address.empty() ||
       (scheme != "pandabox" && scheme != "tcp" && scheme != "sub+tcp" && scheme != "pull+tcp")) {
     return make_input_error(
         "the position source is {}, expected pandabox://HOST, tcp://HOST:PORT or pull+tcp://HOST:PORT",
         quote_input(url));
   }
+  return {};
+}
+
+Result<std::unique_ptr<PositionSource>> PositionSource::connect(std::string_view url,
+                                                                const PositionStreamOptions& options) {
+  LOCKSTEP_RETURN_IF_ERROR(validate_position_source(url, options));
+  const auto [scheme, address] = split_url(url);
   std::string endpoint = fmt::format("tcp://{}", address);
   try {
     if (scheme == "pandabox") {
@@ -173,7 +182,7 @@ Result<std::unique_ptr<PositionSource>> PositionSource::connect(std::string_view
       return std::make_unique<PandaboxSource>(endpoint, options);
     }
     LOCKSTEP_ASSIGN_OR_RETURN(auto parser, make_json_position_parser(options));
-    return std::make_unique<JsonSource>(queues_messages(url) ? zmq::socket_type::pull : zmq::socket_type::sub,
+    return std::make_unique<JsonSource>(scheme == "pull+tcp" ? zmq::socket_type::pull : zmq::socket_type::sub,
                                         endpoint, std::move(parser));
   } catch (const zmq::error_t& error) {
     return make_input_error("cannot connect to the position source {}: {}", quote_input(url), error.what());

@@ -8,8 +8,8 @@ namespace lockstep::ptycho {
 /// Returns whether `text` is a URL instead of a file's path.
 bool is_position_url(std::string_view text);
 
-/// Returns whether the source at `url` keeps the messages that it cannot deliver.
-bool queues_messages(std::string_view url);
+/// Returns kInvalidArgument if PositionSource::connect does not support `url` or `options`.
+Status validate_position_source(std::string_view url, const PositionStreamOptions& options);
 
 /// Connects and reconnects in the background. Not thread-safe.
 class PositionSource {

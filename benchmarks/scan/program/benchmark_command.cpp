@@ -58,7 +58,6 @@ Report summarize_pipeline(const std::vector<ScanMeasurement>& scans, std::vector
 
 void add_cluster_figures(const Workload& workload, const RunMeasurement& run, Report& report) {
   if (workload.reconstructs) report["rank_count"] = workload.reconstruction.parameters.rank_count;
-  report["receiver_count"] = run.receiver_count;
   report["worker_count"] = run.worker_count;
   report["peak_memory_bytes"] = run.peak_memory_bytes;
   if (const auto& occupancy = run.occupancy) {

@@ -21,7 +21,6 @@ void add_workload_options(CLI::App& command, WorkloadOptions& options) {
 void add_run_options(CLI::App& command, BenchmarkOptions& options) {
   RunOptions& run = options.run;
   command.option_defaults()->group("Senders and background load");
-  add_receiver_count_option(command, run.receivers_per_socket);
   command
       .add_option("--sender-hosts", run.sender_hosts, "Use senders on these hosts instead of starting any")
       ->delimiter(',');

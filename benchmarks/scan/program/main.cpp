@@ -33,7 +33,7 @@ void add_benchmark_commands(CommandLine& command_line) {
 int main(int argument_count, char** arguments) {
   using namespace lockstep::ptycho;
   lockstep::serve_functions(
-      {.task_functions = {{kReceiverFunctionName, run_receiver}, {kControllerFunctionName, run_controller}}});
+      {.task_functions = {{kGatewayFunctionName, run_gateway}, {kControllerFunctionName, run_controller}}});
   CommandLine command_line;
   add_benchmark_commands(command_line);
   return command_line.run_command(argument_count, arguments);

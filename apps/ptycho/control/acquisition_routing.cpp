@@ -1,0 +1,100 @@
+#include "ptycho/control/acquisition_routing.h"
+
+#include <cmath>
+
+namespace lockstep::ptycho {
+namespace {
+
+/// Older acquisitions stay stored, but are no longer paired.
+constexpr size_t kMaximumAcquisitionCount = 128;
+
+bool has_claimed(const ActiveScan& scan, const Acquisition& acquisition) {
+  return std::ranges::count(scan.get_status().position_stream_names, acquisition.stream_name) > 0;
+}
+
+double get_observed_until_time(const GatewayTable& gateways, const Routes& routes) {
+  double time = HUGE_VAL;
+  for (const auto& [id, gateway] : gateways) {
+    const GatewayReport& report = gateway.report;
+    if (report.socket_index != 0 || !report.is_capturing || !gateway.is_reachable()) continue;
+    time = std::min({time, report.frames.indexed_until_time, report.positions.indexed_until_time});
+    for (const Part& part : report.frames.parts) {
+      if (!routes.contains(part.id)) time = std::min(time, part.start_time);
+    }
+  }
+  return time;
+}
+
+std::string get_position_error(const GatewayTable& gateways) {
+  for (const auto& [id, gateway] : gateways) {
+    if (gateway.is_reachable() && gateway.report.is_capturing && !gateway.report.position_error.empty())
+      return gateway.report.position_error;
+  }
+  return {};
+}
+
+}  // namespace
+
+void route_acquisitions(const ControllerOptions& options, const GatewayTable& gateways,
+                        std::span<ActiveScan* const> scans, ControllerRecord& record) {
+  std::vector<Acquisition>& acquisitions = record.acquisitions;
+  for (const auto& [id, gateway] : gateways) {
+    for (const Part& part : gateway.report.positions.parts) {
+      Route& route = record.routes[part.id];
+      route.is_released |= part.is_stored || (!part.is_open() && part.data.is_empty());
+      if (route.stream_name.empty() && !part.data.is_empty()) {
+        route.stream_name = fmt::format("{}/positions/{}", options.pipeline_name, ++record.acquisition_count);
+        acquisitions.push_back({route.stream_name, id});
+      }
+      const auto entry = std::ranges::find(acquisitions, route.stream_name, &Acquisition::stream_name);
+      if (entry != acquisitions.end()) entry->part = part;
+    }
+  }
+  std::erase_if(acquisitions, [&](const Acquisition& acquisition) {
+    return std::ranges::any_of(
+        scans, [&](const ActiveScan* scan) { return has_claimed(*scan, acquisition) && scan->is_saved(); });
+  });
+  if (acquisitions.size() > kMaximumAcquisitionCount)
+    acquisitions.erase(acquisitions.begin(), acquisitions.end() - kMaximumAcquisitionCount);
+}
+
+std::optional<Pairing> claim_acquisitions(const ControllerOptions& options, const GatewayTable& gateways,
+                                          std::span<ActiveScan* const> scans, const ActiveScan& scan,
+                                          ControllerRecord& record, double observed_time) {
+  std::vector<Acquisition> unclaimed = record.acquisitions;
+  PairingEvidence evidence{.observed_until_time = get_observed_until_time(gateways, record.routes),
+                           .last_unpaired_time = record.last_unpaired_time,
+                           .idle_timeout_seconds = options.idle_timeout_seconds};
+  // After an outage, the spool of positions may be further behind than the spool of frames.
+  if (evidence.observed_until_time < scan.get_status().end_time) return std::nullopt;
+  for (const ActiveScan* other : scans) {
+    if (other->needs_pairing()) evidence.waiting_scans.push_back(&other->get_status());
+    std::erase_if(unclaimed,
+                  [&](const Acquisition& acquisition) { return has_claimed(*other, acquisition); });
+  }
+  evidence.acquisitions = unclaimed;
+  const std::string source_error = get_position_error(gateways);
+  evidence.has_timed_out = scan.get_idle_seconds(observed_time) >= options.idle_timeout_seconds ||
+                           (record.is_stopping && std::isinf(evidence.observed_until_time)) ||
+                           (unclaimed.empty() && !source_error.empty()) ||
+                           !scan.get_status().position_stream_names.empty();
+  std::optional<Pairing> pairing = pair_positions(scan.get_status(), evidence);
+  if (!pairing) return std::nullopt;
+  if (!pairing->error.empty()) {
+    if (!source_error.empty()) pairing->error += ": " + source_error;
+    record.last_unpaired_time = scan.get_status().end_time;
+    return pairing;
+  }
+  bool is_stored = true;
+  for (const Acquisition& acquisition : unclaimed) {
+    const auto route = record.routes.find(acquisition.part.id);
+    if (route == record.routes.end() ||
+        std::ranges::count(pairing->stream_names, acquisition.stream_name) == 0)
+      continue;
+    route->second.has_ended = true;
+    is_stored &= acquisition.part.is_stored || !gateways.at(acquisition.gateway_id).is_reachable();
+  }
+  return is_stored ? pairing : std::nullopt;
+}
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,220 @@
+#include "ptycho/control/active_scan.h"
+
+#include <fmt/format.h>
+
+namespace lockstep::ptycho {
+namespace {
+
+/// A scan overtakes an earlier one whose input stays incomplete for this time (journal/consecutive-scans.md).
+constexpr double kOvertakeSeconds = 5;
+/// In a backlog, only this many waiting scans have a job that filters their frames.
+constexpr uint32_t kPreparedScanCount = 2;
+/// A save fails if a user has deleted the scan, whose remaining parts then need a new one.
+constexpr double kDeletionCheckSeconds = 5;
+
+}  // namespace
+
+ActiveScan::ActiveScan(const ControllerOptions& options, ScanStatus status, bool is_stored,
+                       double observed_time)
+    : options_(&options),
+      status_(std::move(status)),
+      is_sealing_(status_.is_sealed),
+      activity_time_(observed_time),
+      save_time_(observed_time) {
+  if (!is_stored) return;
+  saved_status_ = status_;
+  if (status_.version == 1 || is_sealing_) completed_steps_.insert(Step::kCreateStream);
+}
+
+bool ActiveScan::accepts_frames() const {
+  return completed_steps_.contains(Step::kCreateStream) && !is_sealing_;
+}
+
+bool ActiveScan::needs_solver() const {
+  return !status_.is_finished && status_.error.empty() && !status_.result.is_delivered &&
+         !completed_steps_.contains(Step::kWaitForJob);
+}
+
+bool ActiveScan::needs_pairing() const {
+  return options_->position_origin == PositionOrigin::kLive && !status_.is_finished && !status_.is_paired &&
+         (!is_sealed() || status_.frame_count > 0);
+}
+
+void ActiveScan::merge_part(GatewayId gateway_id, uint32_t socket_index, const Part& part,
+                            double observed_time) {
+  const auto source = status_.sources.find(gateway_id);
+  if (source == status_.sources.end() || part.end_time > source->second.end_time ||
+      part.data.end_index > source->second.frames.end_index) {
+    activity_time_ = observed_time;
+  }
+  status_.merge_part(gateway_id, socket_index, part);
+}
+
+bool ActiveScan::ensure_part_saved(GatewayId gateway_id, uint32_t socket_index, const Part& part) {
+  ScanStatus merged = saved_status_;
+  merged.merge_part(gateway_id, socket_index, part);
+  needs_save_ |= merged != saved_status_;
+  return merged == saved_status_;
+}
+
+void ActiveScan::set_provisional(bool is_provisional) {
+  needs_save_ |= std::exchange(status_.is_provisional, is_provisional) != is_provisional;
+}
+
+void ActiveScan::apply_pairing(const Pairing& pairing, bool is_selected) {
+  needs_save_ = true;
+  status_.is_paired = true;
+  if (pairing.error.empty()) {
+    std::ranges::copy(pairing.stream_names, std::back_inserter(status_.position_stream_names));
+    if (!pairing.warning.empty() && status_.pairing_warning.empty())
+      status_.warnings.push_back(status_.pairing_warning = pairing.warning);
+  }
+  // A later version keeps the positions of the earlier ones, whether or not it finds more.
+  if (!status_.position_stream_names.empty()) return;
+  std::string message = pairing.error;
+  if (!pairing.stream_names.empty()) {
+    message += fmt::format(
+        "; the nearest unused positions are kept as {}; select the right ones with `lockstep reconstruct {} "
+        "--positions NAME`",
+        fmt::join(pairing.stream_names, ", "), status_.name);
+  }
+  if (is_selected) return record_error(std::move(message));
+  status_.warnings.push_back(std::move(message));
+}
+
+void ActiveScan::begin_next_version(double observed_time) {
+  ScanStatus next = status_;
+  ++next.version;
+  next.job_id = {};
+  next.seal_time = 0;
+  next.error.clear();
+  std::erase_if(next.warnings, [&](const std::string& warning) { return warning != next.pairing_warning; });
+  next.result = {.file = status_.result.file};
+  next.is_provisional = true;
+  next.is_finished = next.is_sealed = next.is_paired = next.has_positions = false;
+  ActiveScan scan(*options_, std::move(next), false, observed_time);
+  scan.saved_status_ = std::move(saved_status_);
+  *this = std::move(scan);
+}
+
+bool ActiveScan::has_turn(const ScanContext& context) {
+  if (context.earlier_scan_count < options_->concurrent_scan_count) return true;
+  if (!is_input_complete()) return false;
+  if (!ready_time_) ready_time_ = context.observed_time;
+  return context.observed_time >= *ready_time_ + kOvertakeSeconds &&
+         context.earlier_ready_count < options_->concurrent_scan_count;
+}
+
+std::optional<Step> ActiveScan::select_step(const ScanContext& context) {
+  const auto is_pending = [&](Step step) { return !completed_steps_.contains(step); };
+  if (is_pending(Step::kCreateStream)) return Step::kCreateStream;
+  if (!is_sealed() && (is_sealing_ || context.completeness != Completeness::kIncomplete))
+    return Step::kSealFrames;
+
+  const bool has_job = status_.job_id != JobId();
+  const bool needs_result =
+      (context.is_selected || has_job) && status_.error.empty() && !status_.result.is_delivered;
+  // A job would use the live positions that a later version inherits, without those that arrive late.
+  const bool awaits_positions =
+      status_.version > 1 && options_->position_origin == PositionOrigin::kLive && !status_.has_positions;
+  const bool can_plan_job =
+      !awaits_positions && (is_sealed() || (status_.has_metadata && !job_needs_frames_));
+  if (needs_result && !has_job && can_plan_job &&
+      context.earlier_ready_count < options_->concurrent_scan_count + kPreparedScanCount) {
+    return Step::kSubmitJob;
+  }
+  if (needs_result && has_job && is_pending(Step::kStartSolver) && has_turn(context))
+    return Step::kStartSolver;
+  if (!is_sealed() || needs_pairing()) return std::nullopt;
+  // Live positions cannot be read again, so a failed scan stores them too.
+  const bool needs_file = needs_result && options_->position_origin == PositionOrigin::kFile;
+  if (!status_.has_positions && is_pending(Step::kStorePositions) &&
+      (needs_file || !status_.position_stream_names.empty())) {
+    return Step::kStorePositions;
+  }
+  if (needs_result && !has_job) return std::nullopt;
+  if (is_pending(Step::kSealDescription)) return Step::kSealDescription;
+  if (!needs_result) return Step::kCleanUp;
+  if (is_pending(Step::kStartSolver)) return std::nullopt;
+  return is_pending(Step::kWaitForJob) ? Step::kWaitForJob : Step::kDeliverResult;
+}
+
+std::optional<Step> ActiveScan::begin_next_step(const ScanContext& context) {
+  const std::optional<Step> step = status_.is_finished ? std::nullopt : select_step(context);
+  // A later controller must know each version that has a stream, and must not need what kCleanUp deletes.
+  // A client that sees a job end must find its cause.
+  const bool ends_job = step == Step::kCleanUp || (step == Step::kSealDescription && !status_.error.empty());
+  if ((status_.is_finished || ends_job || saved_status_.version != status_.version) && !is_saved()) {
+    needs_save_ = true;
+    return std::nullopt;
+  }
+  if (step == Step::kSealFrames) {
+    is_sealing_ = true;
+    status_.is_provisional = context.completeness != Completeness::kComplete;
+    status_.is_queued = context.earlier_scan_count >= options_->concurrent_scan_count;
+  }
+  return step;
+}
+
+bool ActiveScan::begin_save(double observed_time) {
+  const bool is_check_due = accepts_frames() && observed_time >= save_time_ + kDeletionCheckSeconds;
+  if (!(std::exchange(needs_save_, false) && !is_saved()) && !is_check_due) return false;
+  save_time_ = observed_time;
+  return true;
+}
+
+void ActiveScan::record_error(std::string error) {
+  if (status_.error.empty()) status_.error = std::move(error);
+}
+
+void ActiveScan::handle_seal(uint64_t frame_count, double unix_time) {
+  status_.seal_time = unix_time;
+  status_.frame_count = frame_count;
+  if (!status_.has_metadata) {
+    status_.warnings.emplace_back(
+        "the detector's start message did not arrive; a pipeline uses the geometry of its previous series, "
+        "if "
+        "there is one");
+  } else if (frame_count == 0 && options_->position_origin != PositionOrigin::kNone) {
+    record_error("the series ended without a frame");
+  }
+  if (frame_count < status_.announced_frame_count && !status_.has_end_message) {
+    status_.warnings.push_back(fmt::format("the series ended after {} of {} frames without an end message",
+                                           frame_count, status_.announced_frame_count));
+  }
+}
+
+bool ActiveScan::handle_outcome(const Operation& operation, const Outcome& outcome, double observed_time,
+                                double unix_time) {
+  const Step step = operation.step;
+  if (step == Step::kSaveStatus && outcome.status.ok()) {
+    saved_status_ = operation.scan;
+    return true;
+  }
+  needs_save_ = true;
+  if (!outcome.status.ok()) {
+    if (outcome.is_transient_failure() || step == Step::kSaveStatus || step == Step::kCreateStream)
+      return false;
+    if (step == Step::kSubmitJob && !is_sealed() && outcome.status.code() == ErrorCode::kFailedPrecondition) {
+      job_needs_frames_ = true;
+      return true;
+    }
+    // The control system may write the position file of a series after the scan.
+    if (step == Step::kStorePositions && options_->position_origin == PositionOrigin::kFile &&
+        get_idle_seconds(observed_time) < options_->idle_timeout_seconds) {
+      return false;
+    }
+    // A dataset that stays behind does not invalidate the result.
+    if (step != Step::kCleanUp) record_error(outcome.status.message());
+  }
+  completed_steps_.insert(step);
+  status_.has_positions |= outcome.has_positions;
+  if (outcome.position_file_time != 0) status_.position_file_time = outcome.position_file_time;
+  if (step == Step::kSubmitJob) status_.job_id = outcome.job_id;
+  if (step == Step::kSealFrames) handle_seal(outcome.frame_count, unix_time);
+  if (step == Step::kDeliverResult && outcome.status.ok()) status_.result = outcome.result;
+  if (step == Step::kCleanUp) status_.is_finished = true;
+  return true;
+}
+
+}  // namespace lockstep::ptycho

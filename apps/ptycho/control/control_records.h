@@ -1,0 +1,167 @@
+// What the gateways and the controller of a pipeline tell each other (docs/formats/pipeline-protocol.md).
+// Times are in seconds since the Unix epoch, on the clock of the gateway that captured the messages.
+#pragma once
+
+#include <algorithm>
+#include <map>
+
+#include "ptycho/formats/scan_metadata.h"
+
+namespace lockstep::ptycho {
+
+/// The indices and arrival times of some frames or position samples.
+struct Extent {
+  uint64_t first_index = 0;
+  uint64_t end_index = 0;
+  double first_time = 0;
+  double last_time = 0;
+
+  bool is_empty() const { return end_index == 0; }
+  void merge_extent(const Extent& other);
+
+  friend bool operator==(const Extent&, const Extent&) = default;
+};
+
+struct PartId {
+  uint64_t spool_id = 0;
+  uint64_t first_sequence_number = 0;
+
+  friend auto operator<=>(const PartId&, const PartId&) = default;
+};
+
+/// Why a part has no further records. The values are stored.
+enum class PartEnd {
+  kOpen = 0,
+  kEndMessage = 1,
+  kLastFrame = 2,    ///< The last announced frame has arrived.
+  kNextStart = 3,    ///< Another series or acquisition has begun.
+  kInterrupted = 4,  ///< The series may continue in another part.
+};
+
+/// Consecutive records of one spool that belong to one series, or to one acquisition of positions.
+struct Part {
+  PartId id;
+  uint64_t end_sequence_number = 0;
+  bool has_series = false;  ///< False for positions that name no series.
+  SeriesId series;
+  bool has_start = false;
+  uint64_t announced_frame_count = 0;
+  double start_time = 0;  ///< Of its first record.
+  double end_time = 0;    ///< Of its last record.
+  Extent data;
+  uint64_t rising_count = 0;  ///< Of the frames whose index exceeds all earlier ones, which are distinct.
+  uint64_t index_digest = 0;  ///< Equal for parts with the same frame indices.
+  PartEnd end = PartEnd::kOpen;
+  bool is_start_stored = false;
+  bool is_stored = false;  ///< It has ended, and the cluster has acknowledged all its records.
+
+  bool is_open() const { return end == PartEnd::kOpen; }
+  bool has_all_frames() const {
+    return rising_count > 0 && rising_count == announced_frame_count && rising_count == data.end_index;
+  }
+
+  friend bool operator==(const Part&, const Part&) = default;
+};
+
+struct SpoolReport {
+  uint64_t spool_id = 0;
+  uint64_t end_sequence_number = 0;  ///< Every earlier record is in `parts` or was released.
+  double indexed_until_time = 0;     ///< So is every message that arrived before this time.
+  std::vector<Part> parts;           ///< In the order of arrival.
+
+  friend bool operator==(const SpoolReport&, const SpoolReport&) = default;
+};
+
+/// The identity of a gateway's spool of detector messages.
+using GatewayId = uint64_t;
+
+struct GatewayReport {
+  uint64_t revision = 0;  ///< Changes with each report.
+  JobId job_id;
+  uint32_t socket_index = 0;
+  bool is_standby = false;
+  uint32_t worker_id = 0;
+  uint32_t pid = 0;
+  std::string heartbeat_host;
+  uint16_t heartbeat_port = 0;
+
+  bool is_capturing = false;  ///< It may have or receive messages that this report omits.
+  bool is_connected = false;
+  bool is_position_source_connected = false;
+  bool is_leaving = false;       ///< It stops once another gateway reads its socket.
+  bool follows_failure = false;  ///< It was restarted, or has taken over from a silent gateway.
+  bool has_stopped = false;
+  uint64_t answered_query_number = 0;
+  SpoolReport frames;
+  SpoolReport positions;
+
+  uint64_t message_count = 0;
+  uint64_t malformed_message_count = 0;
+  std::string malformed_message_error;  ///< Of the latest one.
+  std::string forwarding_error;         ///< Why records stay in the spool.
+  std::string position_error;           ///< Since the latest valid position.
+  uint64_t spool_bytes = 0;
+  uint64_t spool_free_bytes = 0;
+  double spool_capacity_seconds = 0;  ///< At the latest data rate. 0 if that is unknown.
+  std::vector<std::string> warnings;
+
+  bool has_parts() const { return !frames.parts.empty() || !positions.parts.empty(); }
+  bool may_hold_messages() const { return is_capturing || has_parts(); }
+
+  friend bool operator==(const GatewayReport&, const GatewayReport&) = default;
+};
+
+using GatewayReports = std::map<GatewayId, GatewayReport>;
+
+/// What a gateway must do with a part.
+struct Route {
+  std::string scan_name;     ///< Empty for positions.
+  std::string stream_name;   ///< Empty while the part must stay in the spool.
+  bool has_ended = false;    ///< The series has ended elsewhere, so the part ends at its next pause.
+  bool is_released = false;  ///< The cluster has everything that the part contains.
+
+  friend bool operator==(const Route&, const Route&) = default;
+};
+
+using Routes = std::map<PartId, Route>;
+
+/// A part with positions that no scan has claimed.
+struct Acquisition {
+  std::string stream_name;
+  GatewayId gateway_id = 0;
+  Part part;
+
+  friend bool operator==(const Acquisition&, const Acquisition&) = default;
+};
+
+struct ControllerRecord {
+  JobId job_id;
+  uint32_t socket_count = 0;
+  std::vector<std::string> active_scan_names;  ///< In the order in which they are solved.
+  Routes routes;
+  /// A gateway answers once its report has the messages that were in transit when it read this number.
+  uint64_t query_number = 0;
+  std::vector<Acquisition> acquisitions;
+  uint64_t acquisition_count = 0;
+  bool is_pairing = false;  ///< A scan waits for positions, so the gateways that record them must report.
+  double last_unpaired_time = 0;  ///< Of the last frame of the latest series without positions.
+  std::string last_described_scan_name;
+  std::string last_solved_scan_name;
+  std::string first_scan_name;  ///< Of the first series with a start message.
+  std::string error;            ///< Of an operation that the controller keeps repeating.
+  std::vector<GatewayId> unreachable_gateway_ids;
+  bool is_stopping = false;
+  bool is_drained = false;  ///< It is stopping, and only unreachable gateways can have further frames.
+  bool has_stopped = false;
+
+  friend bool operator==(const ControllerRecord&, const ControllerRecord&) = default;
+};
+
+inline void Extent::merge_extent(const Extent& other) {
+  if (other.is_empty()) return;
+  *this = is_empty() ? other
+                     : Extent{std::min(first_index, other.first_index), std::max(end_index, other.end_index),
+                              std::min(first_time, other.first_time), std::max(last_time, other.last_time)};
+}
+
+}  // namespace lockstep::ptycho

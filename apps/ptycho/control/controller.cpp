@@ -1,0 +1,284 @@
+#include "ptycho/control/controller.h"
+
+#include "ptycho/control/acquisition_routing.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+/// A longer interval between two calls of handle_reports is an outage, which says nothing about a gateway.
+constexpr double kMaximumObservedIntervalSeconds = 0.5;
+constexpr double kRetryDelaySeconds = 0.2;
+/// After this silence, a gateway no longer makes results provisional. Its frames are still accepted.
+constexpr double kGatewayExpirySeconds = 3600;
+
+}  // namespace
+
+Controller::Controller(ControllerOptions options, ControllerRecord record)
+    : options_(std::move(options)), record_(record), saved_record_(std::move(record)) {}
+
+std::vector<Operation> Controller::handle_reports(const GatewayReports& reports, bool is_stopping,
+                                                  double now) {
+  const double elapsed_seconds =
+      std::clamp(now - last_report_time_.value_or(now), 0.0, kMaximumObservedIntervalSeconds);
+  last_report_time_ = now;
+  observed_time_ += elapsed_seconds;
+  record_.is_stopping = is_stopping;
+  update_gateway_table(gateways_, reports, saved_record_, elapsed_seconds);
+  return advance_state();
+}
+
+std::vector<Operation> Controller::handle_outcome(const Operation& operation, const Outcome& outcome,
+                                                  double now) {
+  const OperationKey key = get_key(operation.step, operation.scan.name);
+  running_operations_.erase(key);
+  retries_.erase(key);
+  if (!apply_outcome(operation, outcome, now)) {
+    const bool is_awaited_file = operation.step == Step::kStorePositions && !outcome.is_transient_failure();
+    const Status error =
+        operation.scan.name.empty() ? outcome.status : outcome.status.with_context(operation.scan.name);
+    retries_[key] = {observed_time_ + kRetryDelaySeconds, is_awaited_file ? "" : error.message()};
+  }
+  return advance_state();
+}
+
+Controller::OperationKey Controller::get_key(Step step, const std::string& scan_name) {
+  return {step <= Step::kCleanUp ? Step::kCreateStream : step, scan_name};
+}
+
+bool Controller::can_start(Step step, const std::string& scan_name) const {
+  const OperationKey key = get_key(step, scan_name);
+  const auto retry = retries_.find(key);
+  return !running_operations_.contains(key) &&
+         (retry == retries_.end() || retry->second.time <= observed_time_);
+}
+
+void Controller::start_operation(Operation operation) {
+  if (!can_start(operation.step, operation.scan.name)) return;
+  running_operations_.insert(get_key(operation.step, operation.scan.name));
+  new_operations_.push_back(std::move(operation));
+}
+
+bool Controller::apply_outcome(const Operation& operation, const Outcome& outcome, double now) {
+  const std::string& name = operation.scan.name;
+  const bool needs_stream = operation.step == Step::kLoadScan || operation.step == Step::kSaveStatus;
+  if (needs_stream && outcome.status.code() == ErrorCode::kNotFound) {
+    remove_scan(name);  // A user has deleted it.
+    return true;
+  }
+  if (operation.step <= Step::kSaveStatus) {
+    const auto entry = scans_.find(name);
+    if (operation.step == Step::kWaitForJob && outcome.status.ok())
+      record_.last_solved_scan_name = operation.scan.get_stream_name();
+    return entry == scans_.end() ||
+           entry->second.scan.handle_outcome(operation, outcome, observed_time_, now);
+  }
+  // A write that timed out may have applied.
+  if (operation.step == Step::kSaveRecord)
+    saved_record_ = outcome.status.ok() ? operation.record : ControllerRecord();
+  if (!outcome.status.ok()) return false;
+  if (operation.step == Step::kLoadScan) activate_scan(outcome.scans.at(0), true);
+  if (operation.step == Step::kLoadSeries) unrouted_series_[name] = outcome.scans;
+  return true;
+}
+
+std::vector<Operation> Controller::advance_state() {
+  if (load_active_scans()) {
+    route_parts();
+    pair_scans();
+    advance_scans();
+    advance_pipeline();
+  }
+  record_.error.clear();
+  for (const auto& [key, retry] : retries_) {
+    if (record_.error.empty()) record_.error = retry.error;
+  }
+  if (can_start(Step::kSaveRecord) && record_ != saved_record_)
+    start_operation({.step = Step::kSaveRecord, .record = record_});
+  return std::exchange(new_operations_, {});
+}
+
+bool Controller::load_active_scans() {
+  if (scans_.size() == record_.active_scan_names.size()) return true;
+  for (const std::string& name : record_.active_scan_names) {
+    if (!scans_.contains(name)) start_operation({.step = Step::kLoadScan, .scan = {.name = name}});
+  }
+  return false;
+}
+
+Controller::Entry& Controller::activate_scan(const ScanStatus& status, bool is_stored) {
+  if (std::ranges::count(record_.active_scan_names, status.name) == 0)
+    record_.active_scan_names.push_back(status.name);
+  Entry entry{ActiveScan(options_, status, is_stored, observed_time_), ScanInput(options_)};
+  return scans_.try_emplace(status.name, std::move(entry)).first->second;
+}
+
+void Controller::remove_scan(const std::string& name) {
+  scans_.erase(name);
+  std::erase(record_.active_scan_names, name);
+  std::erase_if(record_.routes, [&](const auto& entry) { return entry.second.scan_name == name; });
+  std::erase_if(retries_, [&](const auto& entry) { return entry.first.second == name; });
+}
+
+Controller::Entry* Controller::find_or_create_scan(const ReportedPart& reported) {
+  const SeriesId& series = reported.part->series;
+  const auto& stored = unrouted_series_[make_scan_name(options_.pipeline_name, series, 1)];
+  if (!stored) return nullptr;
+  std::vector<const ScanStatus*> candidates;
+  std::string name;
+  for (uint32_t generation = 1;; ++generation) {
+    name = make_scan_name(options_.pipeline_name, series, generation);
+    const auto active = scans_.find(name);
+    if (active == scans_.end() && generation > stored->size()) break;
+    candidates.push_back(active != scans_.end() ? &active->second.scan.get_status()
+                                                : &(*stored)[generation - 1]);
+  }
+  const ScanStatus* selected = select_scan(candidates, reported, options_.idle_timeout_seconds);
+  if (selected != nullptr) return &activate_scan(*selected, true);
+  // A step of a deleted scan of this name may still be running.
+  if (scans_.size() >= kMaximumActiveScanCount || !can_start(Step::kCreateStream, name)) return nullptr;
+  return &activate_scan({.name = name}, false);
+}
+
+void Controller::attach_part(Entry& entry, const ReportedPart& reported) {
+  const Part& part = *reported.part;
+  entry.parts.push_back(reported);
+  entry.scan.merge_part(reported.gateway_id, reported.socket_index, part, observed_time_);
+  if (!part.has_start) return;
+  if (record_.first_scan_name.empty()) record_.first_scan_name = entry.scan.get_status().name;
+  for (auto& [name, other] : scans_) {
+    if (&other != &entry && !other.scan.is_sealing() && !other.scan.get_status().sources.empty() &&
+        is_followed_by(other.scan.get_status(), reported)) {
+      other.input.handle_later_series(reported.socket_index);
+    }
+  }
+}
+
+void Controller::route_parts() {
+  for (auto& [name, entry] : scans_) entry.parts.clear();
+  std::set<PartId> reported_ids;
+  std::set<std::string> unrouted_names;
+  for (const auto& [id, gateway] : gateways_) {
+    for (const Part& part : gateway.report.positions.parts) reported_ids.insert(part.id);
+    // The parts of a gateway get their routes in order, which keeps the order of the scans.
+    bool is_blocked = false;
+    for (const Part& part : gateway.report.frames.parts) {
+      reported_ids.insert(part.id);
+      const ReportedPart reported{id, gateway.report.socket_index, options_.subscribes,
+                                  gateway.is_reachable(), &part};
+      const auto route = record_.routes.find(part.id);
+      if (route != record_.routes.end()) {
+        attach_part(scans_.at(route->second.scan_name), reported);
+      } else if (Entry* entry = is_blocked ? nullptr : find_or_create_scan(reported)) {
+        record_.routes[part.id].scan_name = entry->scan.get_status().name;
+        attach_part(*entry, reported);
+      } else {
+        is_blocked = true;
+        const std::string name = make_scan_name(options_.pipeline_name, part.series, 1);
+        unrouted_names.insert(name);
+        if (!unrouted_series_[name])
+          start_operation({.step = Step::kLoadSeries, .scan = {.name = name, .series = part.series}});
+      }
+    }
+  }
+  std::erase_if(record_.routes, [&](const auto& entry) { return !reported_ids.contains(entry.first); });
+  std::erase_if(unrouted_series_, [&](const auto& entry) {
+    return !unrouted_names.contains(entry.first) &&
+           !running_operations_.contains({Step::kLoadSeries, entry.first});
+  });
+}
+
+bool Controller::is_selected(const ScanStatus& status) const {
+  if (options_.position_origin == PositionOrigin::kNone) return false;
+  if (options_.stops_after_first_scan) return status.name == record_.first_scan_name;
+  return status.has_metadata || status.seal_time == 0 ||
+         (status.frame_count > 0 && !record_.last_described_scan_name.empty());
+}
+
+void Controller::pair_scans() {
+  std::vector<ActiveScan*> scans;
+  scans.reserve(scans_.size());
+  for (const std::string& name : record_.active_scan_names) scans.push_back(&scans_.at(name).scan);
+  route_acquisitions(options_, gateways_, scans, record_);
+  record_.is_pairing = false;
+  for (ActiveScan* scan : scans) {
+    if (!scan->needs_pairing() || scan->get_status().seal_time == 0) continue;
+    const auto pairing = claim_acquisitions(options_, gateways_, scans, *scan, record_, observed_time_);
+    if (pairing) scan->apply_pairing(*pairing, is_selected(scan->get_status()));
+    record_.is_pairing |= !pairing;
+  }
+}
+
+bool Controller::advance_scan(Entry& entry, ScanContext context) {
+  ActiveScan& scan = entry.scan;
+  const ScanStatus& status = scan.get_status();
+  context.completeness = entry.input.update_routes(scan, entry.parts, gateways_, record_, observed_time_);
+  const bool may_get_part =
+      unrouted_series_.contains(make_scan_name(options_.pipeline_name, status.series, 1));
+  if (may_get_part) context.completeness = Completeness::kIncomplete;
+  const auto follows_failure = [](const auto& gateway) { return gateway.second.report.follows_failure; };
+  if (!scan.is_sealing() && std::ranges::any_of(gateways_, follows_failure)) scan.set_gateway_failure();
+  if (entry.input.has_late_part()) {
+    scan.set_provisional(true);
+    if (status.is_finished) scan.begin_next_version(observed_time_);
+    context.completeness = Completeness::kIncomplete;
+  } else if (scan.is_sealing() && (context.completeness == Completeness::kComplete ||
+                                   (status.result.is_delivered && status.result.frame_counts.missing == 0))) {
+    scan.set_provisional(false);
+  }
+
+  if (const auto step =
+          can_start(Step::kCreateStream, status.name) ? scan.begin_next_step(context) : std::nullopt) {
+    // A reservation that waits for its turn could hold the slots that an earlier scan needs.
+    start_operation({.step = *step,
+                     .scan = status,
+                     .earlier_scan_name = step == Step::kSubmitJob ? record_.last_described_scan_name
+                                                                   : record_.last_solved_scan_name,
+                     .reserves_slots = context.earlier_scan_count < options_.concurrent_scan_count});
+    if (step == Step::kSealFrames && status.has_metadata && status.version == 1)
+      record_.last_described_scan_name = status.name;
+  }
+  if (scan.has_dataset() && can_start(Step::kSaveStatus, status.name) && scan.begin_save(observed_time_))
+    start_operation({.step = Step::kSaveStatus, .scan = status});
+  const bool awaits_gateway = status.is_provisional && scans_.size() < kMaximumActiveScanCount / 2;
+  return !status.is_finished || !scan.is_saved() || !can_start(Step::kSaveStatus, status.name) ||
+         !entry.parts.empty() || may_get_part || awaits_gateway;
+}
+
+void Controller::advance_scans() {
+  ScanContext context{.observed_time = observed_time_};
+  std::vector<std::string> finished_names;
+  for (const std::string& name : record_.active_scan_names) {
+    Entry& entry = scans_.at(name);
+    context.is_selected = is_selected(entry.scan.get_status());
+    if (!advance_scan(entry, context)) finished_names.push_back(name);
+    if (!context.is_selected || !entry.scan.needs_solver()) continue;
+    ++context.earlier_scan_count;
+    if (entry.scan.is_input_complete()) ++context.earlier_ready_count;
+  }
+  for (const std::string& name : finished_names) remove_scan(name);
+}
+
+void Controller::advance_pipeline() {
+  if (options_.stops_after_first_scan && !record_.is_stopping && !record_.first_scan_name.empty()) {
+    const auto first = scans_.find(record_.first_scan_name);
+    if (first == scans_.end() ||
+        (first->second.scan.get_status().seal_time > 0 && !first->second.scan.needs_pairing()))
+      start_operation({.step = Step::kRequestStop});
+  }
+  const auto is_finished = [](const auto& entry) {
+    return entry.second.scan.get_status().is_finished && entry.second.scan.is_saved();
+  };
+  record_.is_drained = record_.is_stopping && std::ranges::all_of(scans_, is_finished);
+  record_.unreachable_gateway_ids.clear();
+  bool may_get_messages = false;
+  for (const auto& [id, gateway] : gateways_) {
+    if (!gateway.is_reachable()) record_.unreachable_gateway_ids.push_back(id);
+    record_.is_drained &= gateway.report.has_stopped || !gateway.is_reachable();
+    may_get_messages |= gateway.report.may_hold_messages();
+    if (gateway.report.has_stopped ? !record_.is_stopping : gateway.silent_seconds > kGatewayExpirySeconds)
+      start_operation({.step = Step::kDeleteReport, .gateway_id = id});
+  }
+  record_.has_stopped = record_.is_drained && !may_get_messages;
+}
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,76 @@
+// The state machine that turns the gateways' parts into scans and results
+// (docs/formats/pipeline-protocol.md).
+#pragma once
+
+#include "ptycho/control/scan_input.h"
+
+namespace lockstep::ptycho {
+
+/// Each handler returns operations, which the driver runs concurrently and answers with handle_outcome.
+/// `now` is in seconds since the Unix epoch. Not thread-safe.
+class Controller {
+ public:
+  /// Further series wait in the gateways' spools.
+  static constexpr size_t kMaximumActiveScanCount = 600;
+
+  /// `record` is the one that the cluster has.
+  Controller(ControllerOptions options, ControllerRecord record);
+  Controller(const Controller&) = delete;
+
+  /// Takes the current reports. Call it after each change, and a few times a second while a coordinator
+  /// confirms that nothing has changed.
+  std::vector<Operation> handle_reports(const GatewayReports& reports, bool is_stopping, double now);
+  std::vector<Operation> handle_outcome(const Operation& operation, const Outcome& outcome, double now);
+
+ private:
+  struct Entry {
+    ActiveScan scan;
+    ScanInput input;
+    std::vector<ReportedPart> parts;  ///< Valid during advance_state.
+  };
+
+  /// Operations with the same key run one at a time.
+  using OperationKey = std::pair<Step, std::string>;
+
+  struct Retry {
+    double time = 0;
+    std::string error;
+  };
+
+  static OperationKey get_key(Step step, const std::string& scan_name);
+  bool can_start(Step step, const std::string& scan_name = {}) const;
+  void start_operation(Operation operation);
+  /// Returns false if the operation must be repeated.
+  bool apply_outcome(const Operation& operation, const Outcome& outcome, double now);
+
+  std::vector<Operation> advance_state();
+  bool load_active_scans();
+  Entry& activate_scan(const ScanStatus& status, bool is_stored);
+  void remove_scan(const std::string& name);
+  /// Returns null while the earlier scans of the series are being loaded.
+  Entry* find_or_create_scan(const ReportedPart& reported);
+  void route_parts();
+  void attach_part(Entry& entry, const ReportedPart& reported);
+  bool is_selected(const ScanStatus& status) const;
+  void pair_scans();
+  /// Returns whether the scan stays active.
+  bool advance_scan(Entry& entry, ScanContext context);
+  void advance_scans();
+  void advance_pipeline();
+
+  const ControllerOptions options_;
+  ControllerRecord record_;
+  ControllerRecord saved_record_;
+  GatewayTable gateways_;
+  std::map<std::string, Entry> scans_;
+  /// The stored generations of each series with a part that has no route, by the name of its first
+  /// generation. Empty until they are loaded.
+  std::map<std::string, std::optional<std::vector<ScanStatus>>> unrouted_series_;
+  std::set<OperationKey> running_operations_;
+  std::map<OperationKey, Retry> retries_;
+  std::vector<Operation> new_operations_;
+  std::optional<double> last_report_time_;
+  double observed_time_ = 0;
+};
+
+}  // namespace lockstep::ptycho

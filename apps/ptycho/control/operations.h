@@ -1,0 +1,67 @@
+// What the controller asks its driver to do. Every operation can be repeated, also by a later controller.
+#pragma once
+
+#include "ptycho/control/scan_status.h"
+
+namespace lockstep::ptycho {
+
+enum class PositionOrigin { kNone, kFile, kLive };
+
+struct ControllerOptions {
+  std::string pipeline_name;
+  uint32_t socket_count = 1;
+  bool subscribes = false;
+  PositionOrigin position_origin = PositionOrigin::kFile;
+  double idle_timeout_seconds = 60;
+  uint32_t concurrent_scan_count = 1;
+  bool stops_after_first_scan = false;
+};
+
+enum class Step {
+  // The steps of one version of a scan.
+  kCreateStream,     ///< A later version starts with the previous description.
+  kSubmitJob,        ///< Also stores the positions, if their file exists.
+  kSealFrames,       ///< A later version first gets the previous frames.
+  kStorePositions,   ///< From their file, or from ScanStatus::position_stream_names.
+  kSealDescription,  ///< Completes the input of a job that joins the positions late.
+  kStartSolver,      ///< Seals the initial probe, so that the gang starts once its frames are complete.
+  kWaitForJob,
+  kDeliverResult,
+  kCleanUp,  ///< Cancels the job of a failed scan, and deletes the datasets that are no longer needed.
+
+  kSaveStatus,
+  kLoadScan,    ///< Reads the status of ScanStatus::name.
+  kLoadSeries,  ///< Reads the status of each generation of ScanStatus::series.
+  kSaveRecord,
+  kDeleteReport,
+  kRequestStop,
+};
+
+struct Operation {
+  Step step = Step::kSaveRecord;
+  ScanStatus scan;
+  /// For kSubmitJob, the scan whose metadata replaces a lost start message. For kStartSolver, the latest
+  /// solved scan.
+  std::string earlier_scan_name;
+  bool reserves_slots = false;  ///< Of kSubmitJob.
+  ControllerRecord record;      ///< Of kSaveRecord.
+  GatewayId gateway_id = 0;     ///< Of kDeleteReport.
+};
+
+struct Outcome {
+  Status status;
+  std::vector<ScanStatus> scans;   ///< Of kLoadScan and kLoadSeries.
+  JobId job_id;                    ///< Of kSubmitJob.
+  bool has_positions = false;      ///< Of kSubmitJob and kStorePositions.
+  int64_t position_file_time = 0;  ///< Of the same steps.
+  uint64_t frame_count = 0;        ///< Of kSealFrames.
+  ResultSummary result;            ///< Of kDeliverResult.
+
+  /// Returns whether the operation must be repeated, because the cluster is unreachable or full.
+  bool is_transient_failure() const {
+    return status.code() == ErrorCode::kUnavailable || status.code() == ErrorCode::kDeadlineExceeded ||
+           status.code() == ErrorCode::kResourceExhausted || status.code() == ErrorCode::kAborted;
+  }
+};
+
+}  // namespace lockstep::ptycho

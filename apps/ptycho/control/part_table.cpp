@@ -1,0 +1,137 @@
+#include "ptycho/control/part_table.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+using Kind = RecordSummary::Kind;
+
+/// Lets an end message that directly follows the last frame join the same part.
+constexpr double kCompletePauseSeconds = 0.05;
+/// A relay may reorder frames, so the last index does not show at once that the missing ones are lost.
+constexpr double kIncompletePauseSeconds = 1;
+/// Short series are uploaded concurrently, which hides their round trips. Long ones are uploaded in order.
+constexpr uint64_t kMaximumRecordsBeforeUpload = 1024;
+
+/// The finalizer of SplitMix64.
+uint64_t hash_index(uint64_t index) {
+  index = (index ^ (index >> 30)) * 0xbf58476d1ce4e5b9;
+  index = (index ^ (index >> 27)) * 0x94d049bb133111eb;
+  return index ^ (index >> 31);
+}
+
+}  // namespace
+
+const Part* PartTable::find_part(PartId id) const {
+  const auto part = std::ranges::find(report_.parts, id, &Part::id);
+  return part == report_.parts.end() ? nullptr : &*part;
+}
+
+Part* PartTable::find_open_part() {
+  return !report_.parts.empty() && report_.parts.back().is_open() ? &report_.parts.back() : nullptr;
+}
+
+void PartTable::end_part(PartEnd end) {
+  if (Part* part = find_open_part()) part->end = end;
+}
+
+PartEnd PartTable::find_boundary(const Part& part, const RecordSummary& record) const {
+  // The frames of a part keep their sequence numbers in the stream, which allows no gap.
+  if (record.kind == Kind::kOther || record.sequence_number != part.end_sequence_number)
+    return PartEnd::kInterrupted;
+  if (record.kind == Kind::kStart) return PartEnd::kNextStart;
+  const bool changes_series = part.has_series && record.series && *record.series != part.series;
+  if (content_ == SpoolContent::kFrames) return changes_series ? PartEnd::kInterrupted : PartEnd::kOpen;
+  // A position source need not send start messages.
+  const bool repeats_index = record.kind == Kind::kData && record.first_index < part.data.end_index;
+  return changes_series || repeats_index ? PartEnd::kNextStart : PartEnd::kOpen;
+}
+
+bool PartTable::add_record(const RecordSummary& record) {
+  if (const Part* part = find_open_part()) end_part(find_boundary(*part, record));
+  if (record.kind != Kind::kOther && find_open_part() == nullptr) {
+    if (report_.parts.size() >= kMaximumPartCount) return false;
+    report_.parts.push_back({.id = {report_.spool_id, record.sequence_number},
+                             .has_start = record.kind == Kind::kStart,
+                             .announced_frame_count = record.announced_frame_count,
+                             .start_time = record.arrival_time});
+  }
+  report_.end_sequence_number = record.sequence_number + 1;
+  report_.indexed_until_time = record.arrival_time;
+  if (record.kind == Kind::kOther) return true;
+
+  Part& part = report_.parts.back();
+  part.end_sequence_number = report_.end_sequence_number;
+  part.end_time = record.arrival_time;
+  if (record.series && !std::exchange(part.has_series, true)) part.series = *record.series;
+  if (record.kind == Kind::kEnd) part.end = PartEnd::kEndMessage;
+  if (record.kind != Kind::kData) return true;
+  if (record.first_index >= part.data.end_index) part.rising_count += record.end_index - record.first_index;
+  part.index_digest += hash_index(record.end_index);
+  part.data.merge_extent({record.first_index, record.end_index, record.arrival_time, record.arrival_time});
+  return true;
+}
+
+void PartTable::advance_time(double time) {
+  report_.indexed_until_time = time;
+  const Part* part = find_open_part();
+  if (part == nullptr) return;
+  const double pause_seconds = time - part->end_time;
+  if (part->announced_frame_count > 0 && part->data.end_index == part->announced_frame_count &&
+      pause_seconds >= (part->has_all_frames() ? kCompletePauseSeconds : kIncompletePauseSeconds)) {
+    return end_part(PartEnd::kLastFrame);
+  }
+  const auto route = routes_.find(part->id);
+  if (route != routes_.end() && route->second.has_ended && pause_seconds >= kTransitSeconds) interrupt_part();
+}
+
+void PartTable::set_routes(Routes routes) {
+  routes_ = std::move(routes);
+  for (const auto& [id, route] : routes_) {
+    if (!route.is_released) continue;
+    std::erase_if(report_.parts, [id = id](const Part& part) { return part.id == id; });
+    acknowledged_sequence_numbers_.erase(id);
+  }
+}
+
+std::string PartTable::get_upload_stream(PartId id) const {
+  uint64_t earlier_record_count = 0;
+  for (const Part& part : report_.parts) {
+    const auto route = routes_.find(part.id);
+    if (part.is_stored || route == routes_.end() || route->second.stream_name.empty()) continue;
+    if (part.id == id) return route->second.stream_name;
+    earlier_record_count += part.end_sequence_number - get_acknowledged_sequence_number(part.id);
+    if (earlier_record_count > kMaximumRecordsBeforeUpload) break;
+  }
+  return {};
+}
+
+void PartTable::handle_start_stored(PartId id) {
+  for (Part& part : report_.parts) part.is_start_stored |= part.id == id;
+}
+
+void PartTable::handle_acknowledgement(PartId id, uint64_t end_sequence_number) {
+  if (find_part(id) != nullptr) acknowledged_sequence_numbers_[id] = end_sequence_number;
+}
+
+void PartTable::handle_part_stored(PartId id) {
+  for (Part& part : report_.parts) part.is_stored |= part.id == id;
+}
+
+void PartTable::handle_report_published(const SpoolReport& report) {
+  published_sequence_number_ = report.end_sequence_number;
+}
+
+uint64_t PartTable::get_acknowledged_sequence_number(PartId id) const {
+  const auto entry = acknowledged_sequence_numbers_.find(id);
+  return entry == acknowledged_sequence_numbers_.end() ? id.first_sequence_number : entry->second;
+}
+
+uint64_t PartTable::get_release_sequence_number() const {
+  // After a restart, the table is rebuilt from the published report and the records that follow it.
+  const auto part = std::ranges::find(report_.parts, false, &Part::is_stored);
+  return part == report_.parts.end()
+             ? published_sequence_number_
+             : std::min(published_sequence_number_, get_acknowledged_sequence_number(part->id));
+}
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,240 @@
+#include "ptycho/control/position_pairing.h"
+
+#include <cmath>
+
+namespace lockstep::ptycho {
+namespace {
+
+/// The difference between the arrivals of a frame and its sample that buffering in the sources explains.
+constexpr double kBufferingSeconds = 1;
+/// For this time, a series or an acquisition without a partner may mean that one source is a scan late.
+constexpr double kSuspicionSeconds = 60;
+constexpr size_t kNearestAcquisitionCount = 3;
+
+/// The parts that one gateway has of one acquisition.
+struct Chain {
+  std::vector<const Acquisition*> parts;
+  Extent samples;
+
+  const Part& get_last_part() const { return parts.back()->part; }
+  bool names_series() const { return get_last_part().has_series; }
+  bool may_continue() const {
+    return get_last_part().is_open() || get_last_part().end == PartEnd::kInterrupted;
+  }
+};
+
+std::map<GatewayId, std::vector<Chain>> join_parts(std::span<const Acquisition> acquisitions) {
+  std::map<GatewayId, std::vector<Chain>> chains_by_gateway;
+  for (const Acquisition& acquisition : acquisitions) {
+    std::vector<Chain>& chains = chains_by_gateway[acquisition.gateway_id];
+    const Part& part = acquisition.part;
+    if (chains.empty() || !chains.back().may_continue() ||
+        chains.back().get_last_part().series != part.series ||
+        part.data.first_index < chains.back().samples.end_index) {
+      chains.emplace_back();
+    }
+    chains.back().parts.push_back(&acquisition);
+    chains.back().samples.merge_extent(part.data);
+  }
+  return chains_by_gateway;
+}
+
+/// The arrival times of a series, on the clock of one gateway if that has seen the whole series.
+class SeriesInterval {
+ public:
+  SeriesInterval(const ScanStatus& scan, GatewayId gateway_id) {
+    const auto own = scan.sources.find(gateway_id);
+    const bool has_whole_series = own != scan.sources.end() && own->second.has_start && own->second.has_ended;
+    for (const auto& [id, source] : scan.sources) {
+      if (!has_whole_series || id == gateway_id || source.socket_index != 0)
+        frames_.merge_extent(source.frames);
+    }
+    // A sample can precede its frame by the exposure time.
+    const uint64_t period_count = std::max<uint64_t>(2, frames_.end_index - frames_.first_index) - 1;
+    tolerance_ =
+        kBufferingSeconds + (frames_.last_time - frames_.first_time) / static_cast<double>(period_count);
+  }
+
+  const Extent& get_frames() const { return frames_; }
+  /// After this time, no further acquisition or series can compete for the pairing.
+  double get_decision_time() const { return frames_.last_time + 2 * tolerance_; }
+  double get_distance_seconds(const Extent& samples) const {
+    return std::max({0.0, samples.first_time - frames_.last_time, frames_.first_time - samples.last_time});
+  }
+  bool contains(const Extent& samples) const {
+    return samples.first_time >= frames_.first_time - tolerance_ &&
+           samples.last_time <= frames_.last_time + tolerance_;
+  }
+  bool is_concurrent_with(const Extent& samples) const {
+    return contains(samples) && samples.last_time - samples.first_time > tolerance_;
+  }
+  bool ends_with(const Extent& samples) const {
+    return contains(samples) && samples.last_time >= frames_.last_time - tolerance_;
+  }
+
+ private:
+  Extent frames_;
+  double tolerance_ = 0;
+};
+
+struct Match {
+  const Chain* chain = nullptr;
+  std::string message;  ///< A warning, or without `chain` the error.
+};
+
+/// Searches the acquisitions of one gateway.
+class ChainMatcher {
+ public:
+  ChainMatcher(const ScanStatus& scan, const PairingEvidence& evidence, GatewayId gateway_id,
+               std::span<const Chain> chains)
+      : scan_(scan),
+        evidence_(evidence),
+        gateway_id_(gateway_id),
+        chains_(chains),
+        series_(scan, gateway_id) {}
+
+  /// Returns nothing while later messages can change the result.
+  std::optional<Match> find_match() const {
+    if (Match match = match_by_number(); match.chain != nullptr || !match.message.empty()) return match;
+    if (std::ranges::all_of(chains_, &Chain::names_series)) return Match();
+    const auto concurrent = select_unnamed_chains(&SeriesInterval::is_concurrent_with);
+    if (concurrent.size() > 1) return Match{nullptr, "several acquisitions arrived during the series"};
+    if (concurrent.size() == 1) {
+      return Match{concurrent[0],
+                   follows_unpaired_input()
+                       ? "the positions were paired by their arrival times, but an earlier "
+                         "series or acquisition has no partner; check that no source is a scan late"
+                       : ""};
+    }
+    if (!evidence_.has_timed_out && evidence_.observed_until_time < series_.get_decision_time()) return {};
+    return match_by_end_time();
+  }
+
+ private:
+  template <typename Predicate>
+  std::vector<const Chain*> select_chains(const Predicate& predicate) const {
+    std::vector<const Chain*> selected;
+    for (const Chain& chain : chains_) {
+      if (predicate(chain)) selected.push_back(&chain);
+    }
+    return selected;
+  }
+
+  std::vector<const Chain*> select_unnamed_chains(bool (SeriesInterval::*relation)(const Extent&)
+                                                      const) const {
+    return select_chains(
+        [&](const Chain& chain) { return !chain.names_series() && (series_.*relation)(chain.samples); });
+  }
+
+  template <typename Predicate>
+  bool has_other_scan(const Predicate& predicate) const {
+    return std::ranges::any_of(evidence_.waiting_scans, [&](const ScanStatus* other) {
+      return other->name != scan_.name && predicate(*other, SeriesInterval(*other, gateway_id_));
+    });
+  }
+
+  Match match_by_number() const {
+    auto chains = select_chains([&](const Chain& chain) {
+      const double distance = series_.get_distance_seconds(chain.samples);
+      return chain.names_series() && chain.get_last_part().series.number == scan_.series.number &&
+             distance <= evidence_.idle_timeout_seconds &&
+             !has_other_scan([&](const ScanStatus& other, const SeriesInterval& interval) {
+               return other.series.number == scan_.series.number &&
+                      interval.get_distance_seconds(chain.samples) < distance;
+             });
+    });
+    if (chains.empty()) return {};
+    if (chains.size() > 1)
+      std::erase_if(chains, [&](const Chain* chain) { return !series_.contains(chain->samples); });
+    if (chains.size() == 1) return {chains[0]};
+    return {nullptr, fmt::format("several acquisitions have series_id {}", scan_.series.number)};
+  }
+
+  Match match_by_end_time() const {
+    const auto chains = select_unnamed_chains(&SeriesInterval::ends_with);
+    if (chains.empty()) return {nullptr, "no acquisition arrived together with the series"};
+    if (chains.size() > 1) return {nullptr, "several acquisitions ended together with the series"};
+    if (has_other_scan(
+            [&](const auto&, const auto& interval) { return interval.ends_with(chains[0]->samples); }))
+      return {nullptr, "another series ended together with the same acquisition"};
+    if (follows_unpaired_input())
+      return {nullptr, "an earlier series or acquisition has no partner, so one source may be a scan late"};
+    return {chains[0]};
+  }
+
+  bool follows_unpaired_input() const {
+    const Extent& frames = series_.get_frames();
+    const auto is_recent = [&](double time) {
+      return time > 0 && time > frames.first_time - kSuspicionSeconds && time <= frames.last_time;
+    };
+    const auto is_unpaired_chain = [&](const Chain& chain) {
+      return is_recent(chain.samples.last_time) && !series_.is_concurrent_with(chain.samples) &&
+             !series_.ends_with(chain.samples) && !has_other_scan([&](const auto&, const auto& interval) {
+               return interval.contains(chain.samples);
+             });
+    };
+    const auto is_unpaired_series = [&](const ScanStatus&, const SeriesInterval& interval) {
+      return is_recent(interval.get_frames().last_time) &&
+             std::ranges::none_of(chains_,
+                                  [&](const Chain& chain) { return interval.contains(chain.samples); });
+    };
+    return is_recent(evidence_.last_unpaired_time) || std::ranges::any_of(chains_, is_unpaired_chain) ||
+           has_other_scan(is_unpaired_series);
+  }
+
+  const ScanStatus& scan_;
+  const PairingEvidence& evidence_;
+  const GatewayId gateway_id_;
+  const std::span<const Chain> chains_;
+  const SeriesInterval series_;
+};
+
+Pairing make_failure(std::string error, const Extent& frames, std::span<const Acquisition> acquisitions) {
+  std::multimap<double, std::string> names_by_distance;
+  for (const Acquisition& acquisition : acquisitions)
+    names_by_distance.emplace(std::abs(acquisition.part.data.last_time - frames.last_time),
+                              acquisition.stream_name);
+  Pairing pairing{.error = std::move(error)};
+  for (const auto& [distance, name] : names_by_distance) {
+    if (pairing.stream_names.size() < kNearestAcquisitionCount) pairing.stream_names.push_back(name);
+  }
+  return pairing;
+}
+
+}  // namespace
+
+std::optional<Pairing> pair_positions(const ScanStatus& scan, const PairingEvidence& evidence) {
+  Extent frames;
+  for (const auto& [id, source] : scan.sources) frames.merge_extent(source.frames);
+  Pairing pairing;
+  Extent samples;
+  bool has_ended = false;
+  bool has_end_message = false;
+  std::string error;
+  for (const auto& [gateway_id, chains] : join_parts(evidence.acquisitions)) {
+    const std::optional<Match> match = ChainMatcher(scan, evidence, gateway_id, chains).find_match();
+    if (!match) return std::nullopt;
+    if (!match->message.empty()) (match->chain == nullptr ? error : pairing.warning) = match->message;
+    if (match->chain == nullptr) continue;
+    for (const Acquisition* part : match->chain->parts) pairing.stream_names.push_back(part->stream_name);
+    samples.merge_extent(match->chain->samples);
+    has_end_message |= match->chain->get_last_part().end == PartEnd::kEndMessage;
+    has_ended |= !match->chain->may_continue();
+  }
+  if (samples.is_empty()) {
+    if (error.empty() && !evidence.has_timed_out) return std::nullopt;
+    return make_failure(error.empty() ? "no positions arrived for the series" : error, frames,
+                        evidence.acquisitions);
+  }
+  const bool is_short = samples.end_index < frames.end_index;
+  if (is_short && !has_ended && !evidence.has_timed_out) return std::nullopt;
+  const uint64_t frame_count = std::max(scan.announced_frame_count, frames.end_index);
+  if (samples.end_index > frame_count || (is_short && has_end_message)) {
+    return make_failure(fmt::format("the series has {} frames, but its acquisition has {} positions",
+                                    frame_count, samples.end_index),
+                        frames, evidence.acquisitions);
+  }
+  return pairing;
+}
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,94 @@
+#include "ptycho/control/scan_selection.h"
+
+#include <cmath>
+
+namespace lockstep::ptycho {
+namespace {
+
+/// The largest difference between the clocks of two gateways. A detector takes longer to restart.
+constexpr double kClockToleranceSeconds = 5;
+/// The frames that other sockets may have sent since a pause.
+constexpr uint64_t kMaximumIndexGap = 16;
+
+double get_distance_seconds(const ScanStatus& scan, const Part& part) {
+  if (scan.sources.empty()) return 0;
+  return std::max({0.0, part.start_time - scan.end_time, scan.start_time - part.end_time});
+}
+
+/// A socket sends one start message for each series, before its other messages.
+bool accepts_start(const ScanStatus& scan, const ReportedPart& reported) {
+  const Part& part = *reported.part;
+  if (const auto own = scan.sources.find(reported.gateway_id); own != scan.sources.end())
+    return own->second.first_sequence_number == part.id.first_sequence_number;
+  return std::ranges::all_of(scan.sources, [&](const auto& entry) {
+    const ScanSource& source = entry.second;
+    if (source.socket_index != reported.socket_index) return true;
+    const double delay_seconds = part.start_time - source.start_time;
+    return source.has_start ? reported.is_subscriber && std::abs(delay_seconds) <= kClockToleranceSeconds
+                            : delay_seconds <= kClockToleranceSeconds;
+  });
+}
+
+/// Without a unique_id, frames after a long pause may be those of a new series whose start message was lost.
+bool accepts_continuation(const ScanStatus& scan, const ReportedPart& reported) {
+  const Part& part = *reported.part;
+  if (!part.series.unique_id.empty() || get_distance_seconds(scan, part) <= kClockToleranceSeconds)
+    return true;
+  if (part.data.is_empty()) return true;
+  Extent frames;
+  for (const auto& [id, source] : scan.sources) frames.merge_extent(source.frames);
+  if (part.data.first_index > frames.end_index + kMaximumIndexGap ||
+      (scan.announced_frame_count > 0 && part.data.end_index > scan.announced_frame_count)) {
+    return false;
+  }
+  return std::ranges::all_of(scan.sources, [&](const auto& entry) {
+    const ScanSource& source = entry.second;
+    return !source.has_ended &&
+           (source.socket_index != reported.socket_index || source.frames.end_index <= part.data.first_index);
+  });
+}
+
+bool accepts_part(const ScanStatus& scan, const ReportedPart& reported, double idle_timeout_seconds) {
+  if (scan.sources.empty()) return !scan.is_sealed && scan.frame_count == 0;
+  if (!reported.part->has_start) return accepts_continuation(scan, reported);
+  return get_distance_seconds(scan, *reported.part) <= idle_timeout_seconds + kClockToleranceSeconds &&
+         accepts_start(scan, reported);
+}
+
+}  // namespace
+
+const ScanStatus* select_scan(std::span<const ScanStatus* const> candidates, const ReportedPart& reported,
+                              double idle_timeout_seconds) {
+  const Part& part = *reported.part;
+  const ScanStatus* nearest = nullptr;
+  for (const ScanStatus* scan : candidates) {
+    if (!accepts_part(*scan, reported, idle_timeout_seconds)) continue;
+    if (nearest == nullptr || get_distance_seconds(*scan, part) <= get_distance_seconds(*nearest, part))
+      nearest = scan;
+  }
+  return nearest;
+}
+
+bool is_followed_by(const ScanStatus& scan, const ReportedPart& reported) {
+  const auto own = scan.sources.find(reported.gateway_id);
+  return own != scan.sources.end()
+             ? own->second.first_sequence_number < reported.part->id.first_sequence_number
+             : scan.end_time < reported.part->start_time;
+}
+
+bool is_stored_by_peer(const ScanStatus& scan, const ReportedPart& reported) {
+  const Part& part = *reported.part;
+  if (!reported.is_subscriber || part.is_open() || (part.has_start && !scan.has_metadata)) return false;
+  return std::ranges::any_of(scan.sources, [&](const auto& entry) {
+    const ScanSource& peer = entry.second;
+    if (entry.first == reported.gateway_id || peer.socket_index != reported.socket_index ||
+        peer.stored_digest == 0) {
+      return false;
+    }
+    const bool has_superset = scan.has_all_frames && part.data.end_index <= scan.announced_frame_count;
+    return part.start_time <= peer.end_time + kClockToleranceSeconds &&
+           (has_superset || peer.stored_digest == part.index_digest);
+  });
+}
+
+}  // namespace lockstep::ptycho

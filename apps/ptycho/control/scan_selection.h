@@ -1,0 +1,28 @@
+// Decides to which scan a part belongs, although a detector can repeat its series identifiers.
+#pragma once
+
+#include "ptycho/control/scan_status.h"
+
+namespace lockstep::ptycho {
+
+/// A part in a gateway's report.
+struct ReportedPart {
+  GatewayId gateway_id = 0;
+  uint32_t socket_index = 0;
+  bool is_subscriber = false;  ///< Other gateways get the same messages.
+  bool is_reachable = true;
+  const Part* part = nullptr;
+};
+
+/// Returns the scan that is nearest in time among those that the part can belong to, or null.
+/// `candidates` are the scans with the part's series identifier, oldest first.
+const ScanStatus* select_scan(std::span<const ScanStatus* const> candidates, const ReportedPart& reported,
+                              double idle_timeout_seconds);
+
+/// Returns whether the start message of `reported`, which is a part of another scan, was sent after `scan`.
+bool is_followed_by(const ScanStatus& scan, const ReportedPart& reported);
+
+/// Returns whether another subscriber of a PUB socket has stored the frames of a part that has ended.
+bool is_stored_by_peer(const ScanStatus& scan, const ReportedPart& reported);
+
+}  // namespace lockstep::ptycho

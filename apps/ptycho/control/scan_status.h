@@ -1,0 +1,93 @@
+// The record of one scan of a pipeline (docs/formats/stored-scan.md).
+#pragma once
+
+#include "ptycho/control/control_records.h"
+
+namespace lockstep::ptycho {
+
+/// What one gateway has captured of a scan.
+struct ScanSource {
+  uint32_t socket_index = 0;
+  uint64_t first_sequence_number = 0;
+  bool has_start = false;
+  bool has_ended = false;
+  double start_time = 0;
+  double end_time = 0;
+  Extent frames;
+  uint64_t rising_count = 0;   ///< Of its largest part.
+  uint64_t stored_digest = 0;  ///< Part::index_digest of its first part, once that is stored.
+
+  friend bool operator==(const ScanSource&, const ScanSource&) = default;
+};
+
+struct FrameCounts {
+  uint64_t expected = 0;
+  uint64_t used = 0;
+  uint64_t missing = 0;
+  uint64_t duplicate = 0;
+  std::map<std::string, uint64_t> rejected_by_reason;
+
+  friend bool operator==(const FrameCounts&, const FrameCounts&) = default;
+};
+
+struct ResultSummary {
+  bool is_delivered = false;
+  FrameCounts frame_counts;
+  std::vector<std::string> warnings;  ///< Includes ScanStatus::warnings.
+  std::string file;
+
+  friend bool operator==(const ResultSummary&, const ResultSummary&) = default;
+};
+
+struct ScanStatus {
+  std::string name;
+  SeriesId series;
+  std::map<GatewayId, ScanSource> sources;
+  uint64_t announced_frame_count = 0;
+  double start_time = 0;  ///< Of the first message.
+  double end_time = 0;    ///< Of the last message.
+  bool has_metadata = false;
+  bool has_end_message = false;
+  bool has_all_frames = false;  ///< One stored part has every announced frame.
+
+  uint32_t version = 1;  ///< Rises when frames arrive after the seal.
+  JobId job_id;          ///< 0 until the job of this version is submitted.
+  double seal_time = 0;
+  std::string error;
+  std::vector<std::string> warnings;
+  bool is_provisional = false;  ///< A gateway may hold frames that this version lacks.
+  bool is_paired = false;       ///< This version has decided about its live positions.
+  bool has_positions = false;
+  std::vector<std::string> position_stream_names;  ///< Of the live positions that it has claimed.
+  std::string pairing_warning;
+  int64_t position_file_time = 0;  ///< Identifies the version of the series' own position file.
+  bool is_queued = false;          ///< At the seal, earlier scans still needed the solver.
+  bool follows_gateway_failure = false;
+  ResultSummary result;
+  bool is_finished = false;  ///< The controller has nothing more to do for this version.
+
+  // These describe the stream of this version, and are not stored.
+  uint64_t frame_count = 0;  ///< Including duplicates.
+  uint64_t size_bytes = 0;   ///< Of one replica.
+  double creation_time = 0;
+  bool is_sealed = false;
+
+  /// Returns whether the controller has tried to reconstruct the scan.
+  bool is_selected() const { return job_id != JobId() || !error.empty(); }
+  /// Returns whether the frames of this version are complete and have a job.
+  bool is_submitted() const { return seal_time > 0 && job_id != JobId(); }
+  /// Returns the name of the StoredScan of this version.
+  std::string get_stream_name() const;
+  /// Adds what `part` says about the scan. It can be repeated, also with a later state of the part.
+  void merge_part(GatewayId gateway_id, uint32_t socket_index, const Part& part);
+
+  friend bool operator==(const ScanStatus&, const ScanStatus&) = default;
+};
+
+/// Shortens the unique_id and replaces the characters that a scan's name does not allow.
+SeriesId normalize_series_id(const SeriesId& series);
+/// `generation` counts from 1, and distinguishes the series of a detector that repeats an identifier.
+std::string make_scan_name(std::string_view pipeline_name, const SeriesId& series, uint32_t generation);
+std::string make_version_name(std::string_view scan_name, uint32_t version);
+
+}  // namespace lockstep::ptycho

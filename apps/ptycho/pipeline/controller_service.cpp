@@ -1,0 +1,156 @@
+#include <thread>
+
+#include "ptycho/control/controller.h"
+#include "ptycho/pipeline/scan_operations.h"
+#include "ptycho/pipeline/scan_retention.h"
+#include "ptycho/pipeline/services.h"
+#include "ptycho/positions/position_source.h"
+#include "ptycho/stages/filter_stage.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+/// The resolution of the controller's timeouts.
+constexpr Duration kWatchTimeout = std::chrono::milliseconds(200);
+constexpr Duration kMaximumRetentionInterval = std::chrono::hours(1);
+
+/// A relative path names a file that was uploaded with the job.
+PipelineOptions resolve_paths(PipelineOptions options) {
+  ReconstructionOptions& reconstruction = options.reconstruction;
+  for (auto* path : {&reconstruction.probe_path, &reconstruction.mask_path, &reconstruction.solver_program}) {
+    if (!path->empty()) *path = get_program_file_path(*path);
+  }
+  if (!options.positions.empty() && !is_position_url(options.positions)) {
+    options.positions = get_program_file_path(options.positions);
+  }
+  return options;
+}
+
+ControllerOptions make_controller_options(const PipelineOptions& options) {
+  return {.pipeline_name = options.name,
+          .socket_count = options.get_socket_count(),
+          .subscribes = options.subscribes(),
+          .position_origin = options.positions.empty()            ? PositionOrigin::kNone
+                             : is_position_url(options.positions) ? PositionOrigin::kLive
+                                                                  : PositionOrigin::kFile,
+          .idle_timeout_seconds = to_seconds(options.gateway.idle_timeout),
+          .concurrent_scan_count = options.concurrent_scan_count,
+          .stops_after_first_scan = options.stops_after_first_scan};
+}
+
+Progress make_progress(const PipelineState& state) {
+  Progress progress;
+  std::map<std::string, double>& metrics = progress.metrics;
+  metrics["active_scans"] = static_cast<double>(state.controller.active_scan_names.size());
+  metrics["warnings"] =
+      static_cast<double>(state.list_warnings().size() + (state.get_error().empty() ? 0 : 1));
+  for (const auto& [id, gateway] : state.gateways) {
+    metrics["spool_bytes"] += static_cast<double>(gateway.spool_bytes);
+    const auto free_bytes = static_cast<double>(gateway.spool_free_bytes);
+    double& minimum_free_bytes = metrics.try_emplace("spool_free_bytes", free_bytes).first->second;
+    minimum_free_bytes = std::min(minimum_free_bytes, free_bytes);
+  }
+  return progress;
+}
+
+/// Runs a Controller. Each operation has a thread, which passes on its outcome when it ends.
+class ControllerDriver : public std::enable_shared_from_this<ControllerDriver> {
+ public:
+  ControllerDriver(std::unique_ptr<Client> client, PipelineOptions options, uint64_t epoch,
+                   const ControllerRecord& record)
+      : client_(std::move(client)),
+        options_(std::move(options)),
+        epoch_(epoch),
+        operations_(*client_, options_, epoch),
+        controller_(make_controller_options(options_), record) {}
+
+  Status run_until_stopped(Task& task) {
+    Status status = watch_gateways(task);
+    const std::lock_guard lock(mutex_);
+    has_ended_ = true;
+    return status;
+  }
+
+ private:
+  Status watch_gateways(Task& task) {
+    PipelineStore store(*client_, options_.name);
+    while (true) {
+      // If the cluster is unreachable from here, the coordinator starts a controller elsewhere.
+      LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, store.wait_for_state(kWatchTimeout));
+      if (state.controller.job_id > task.job_id()) return {};
+      // A paused worker cannot kill the controller that the coordinator has replaced.
+      if (state.controller_epoch != epoch_) return {ErrorCode::kAborted, "another controller has started"};
+      if (state.controller.has_stopped) return {};
+      task.report_progress(make_progress(state));
+      start_retention_if_due();
+      const std::lock_guard lock(mutex_);
+      start_operations(controller_.handle_reports(state.gateways, state.is_stopping, get_unix_time()));
+    }
+  }
+
+  /// An operation may wait for a job indefinitely, so its thread shares the driver and is never joined.
+  void start_operations(std::vector<Operation> operations) {
+    for (Operation& operation : operations) {
+      std::thread([driver = shared_from_this(), operation = std::move(operation)] {
+        const Outcome outcome = driver->operations_.run_operation(operation);
+        const std::lock_guard lock(driver->mutex_);
+        if (!driver->has_ended_)
+          driver->start_operations(driver->controller_.handle_outcome(operation, outcome, get_unix_time()));
+      }).detach();
+    }
+  }
+
+  void start_retention_if_due() {
+    if (!options_.retention || Clock::now() < next_retention_time_.load()) return;
+    next_retention_time_ = TimePoint::max();
+    std::thread([driver = shared_from_this(),
+                 interval = std::min(*options_.retention / 10, kMaximumRetentionInterval)] {
+      const Status status = delete_expired_scans(*driver->client_, driver->options_);
+      if (!status.ok()) fmt::print(stderr, "cannot delete expired scans: {}\n", status.message());
+      driver->next_retention_time_ = Clock::now() + interval;
+    }).detach();
+  }
+
+  const std::unique_ptr<Client> client_;
+  const PipelineOptions options_;
+  const uint64_t epoch_;
+  ScanOperations operations_;
+  std::atomic<TimePoint> next_retention_time_;
+  std::mutex mutex_;  ///< Guards the next two.
+  Controller controller_;
+  bool has_ended_ = false;
+};
+
+/// An earlier pipeline of this name may have left unused positions without a record.
+Result<uint64_t> find_last_acquisition_number(Client& client, const std::string& pipeline_name) {
+  const std::string prefix = pipeline_name + "/positions/";
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<DatasetInfo> streams, client.list_datasets(prefix));
+  uint64_t number = 0;
+  for (const DatasetInfo& stream : streams)
+    number = std::max<uint64_t>(number, std::strtoull(&stream.name[prefix.size()], nullptr, 10));
+  return number;
+}
+
+}  // namespace
+
+Status run_controller(Task& task) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const PipelineOptions options, decode_pipeline_options(task.parameters()));
+  LOCKSTEP_ASSIGN_OR_RETURN(auto client, Client::connect());
+  const PipelineStore store(*client, options.name);
+  LOCKSTEP_ASSIGN_OR_RETURN(PipelineState state, store.read_state());
+  ControllerRecord& record = state.controller;
+  if (record.job_id > task.job_id()) return {};
+  if (record.job_id == JobId()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(record.acquisition_count, find_last_acquisition_number(*client, options.name));
+  }
+  record.job_id = task.job_id();
+  record.socket_count = options.get_socket_count();
+  record.is_stopping = record.is_drained = record.has_stopped = false;
+  // The job keeps the epochs in the scans' statuses rising after the pipeline's state was deleted.
+  const uint64_t epoch = std::max(state.controller_epoch + 1, task.job_id().value << 24);
+  LOCKSTEP_RETURN_IF_ERROR(store.begin_epoch(epoch, record));
+  return std::make_shared<ControllerDriver>(std::move(client), resolve_paths(options), epoch, record)
+      ->run_until_stopped(task);
+}
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,45 @@
+// Datagrams by which the gateways of one socket learn that another is capturing.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <memory>
+
+#include "ptycho/control/control_records.h"
+
+namespace lockstep::ptycho {
+
+struct Heartbeat {
+  GatewayId receiver_id = 0;  ///< A random number that only readers of the pipeline's state know.
+  JobId job_id;
+  uint32_t is_standby = 0;
+  uint32_t is_connected = 0;
+};
+
+struct HeartbeatAddress {
+  sockaddr_storage storage{};
+  socklen_t size_bytes = 0;
+};
+
+/// May block on a name server.
+Result<HeartbeatAddress> resolve_heartbeat_address(const std::string& host, uint16_t port);
+
+/// A UDP socket. No method blocks.
+class HeartbeatSocket {
+ public:
+  /// Binds an ephemeral port of `host`.
+  static Result<std::shared_ptr<const HeartbeatSocket>> bind(const std::string& host);
+  explicit HeartbeatSocket(int descriptor) : descriptor_(descriptor) {}
+  HeartbeatSocket(const HeartbeatSocket&) = delete;
+  ~HeartbeatSocket();
+
+  uint16_t get_port() const;
+  void send_heartbeat(const HeartbeatAddress& address, const Heartbeat& heartbeat) const;
+  /// Returns the queued heartbeats for `receiver_id`.
+  std::vector<Heartbeat> receive_heartbeats(GatewayId receiver_id) const;
+
+ private:
+  int descriptor_;
+};
+
+}  // namespace lockstep::ptycho

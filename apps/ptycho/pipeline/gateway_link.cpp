@@ -1,0 +1,136 @@
+#include "ptycho/pipeline/gateway_link.h"
+
+#include "ptycho/control/gateway_table.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+constexpr Duration kWatchTimeout = std::chrono::milliseconds(250);
+constexpr Duration kReportCheckInterval = std::chrono::milliseconds(25);
+
+}  // namespace
+
+GatewayLink::GatewayLink(const PipelineOptions& options, Spool& frame_spool, Spool& position_spool,
+                         LocalGatewayState state)
+    : options_(options),
+      frame_spool_(frame_spool),
+      position_spool_(position_spool),
+      local_state_(std::move(state)),
+      heartbeat_socket_(HeartbeatSocket::bind(local_state_.report.heartbeat_host)),
+      watch_thread_([this](const std::stop_token& stop_token) { watch_pipeline(stop_token); }) {}
+
+void GatewayLink::set_local_state(LocalGatewayState state) {
+  const std::lock_guard lock(mutex_);
+  local_state_ = std::move(state);
+  if (!view_) return;
+  frame_forwarder_->set_capture_progress(local_state_.frames);
+  position_forwarder_->set_capture_progress(local_state_.positions);
+}
+
+std::shared_ptr<const ClusterView> GatewayLink::get_view() const {
+  const std::lock_guard lock(mutex_);
+  return view_;
+}
+
+Status GatewayLink::start_forwarding() {
+  LOCKSTEP_ASSIGN_OR_RETURN(client_, Client::connect());
+  LOCKSTEP_ASSIGN_OR_RETURN(PipelineState state, PipelineStore(*client_, options_.name).read_state());
+  if (const auto own = state.gateways.find(frame_spool_.get_identity()); own != state.gateways.end())
+    restored_report_ = own->second;
+  const std::vector<std::string>& labels = options_.reconstruction.labels;
+  frame_forwarder_.emplace(*client_, frame_spool_, SpoolContent::kFrames, restored_report_.frames, labels,
+                           report_signal_);
+  position_forwarder_.emplace(*client_, position_spool_, SpoolContent::kPositions, restored_report_.positions,
+                              labels, report_signal_);
+  apply_state(std::move(state));
+  report_thread_ = std::jthread([this](const std::stop_token& stop_token) { publish_reports(stop_token); });
+  return {};
+}
+
+void GatewayLink::watch_pipeline(const std::stop_token& stop_token) {
+  std::optional<PipelineStore> store;
+  std::string last_error;
+  const auto read_state = [&]() -> Status {
+    if (!store) {
+      LOCKSTEP_RETURN_IF_ERROR(start_forwarding());
+      store.emplace(*client_, options_.name);
+    }
+    LOCKSTEP_ASSIGN_OR_RETURN(PipelineState state, store->wait_for_state(kWatchTimeout));
+    apply_state(std::move(state));
+    return {};
+  };
+  while (!stop_token.stop_requested() && !has_stopped_) {
+    const Status status = read_state();
+    if (std::exchange(last_error, status.message()) != status.message() && !status.ok())
+      fmt::print(stderr, "messages stay in the spool: {}\n", status.message());
+    if (!status.ok()) std::this_thread::sleep_for(kWatchTimeout);
+  }
+}
+
+void GatewayLink::apply_state(PipelineState state) {
+  frame_forwarder_->set_routes(state.controller.routes);
+  position_forwarder_->set_routes(state.controller.routes);
+  ClusterView view{std::move(state), heartbeat_socket_.ok() ? *heartbeat_socket_ : nullptr};
+  const std::shared_ptr<const ClusterView> previous = get_view();
+  for (const auto& [id, peer] : view.pipeline.gateways) {
+    if (id == frame_spool_.get_identity() || peer.socket_index != options_.socket_index ||
+        peer.heartbeat_port == 0)
+      continue;
+    if (previous && previous->peer_addresses.contains(id) &&
+        previous->pipeline.gateways.at(id).heartbeat_port == peer.heartbeat_port) {
+      view.peer_addresses[id] = previous->peer_addresses.at(id);
+    } else if (const auto address = resolve_heartbeat_address(peer.heartbeat_host, peer.heartbeat_port);
+               address.ok()) {
+      view.peer_addresses[id] = *address;
+    }
+  }
+  const std::lock_guard lock(mutex_);
+  view_ = std::make_shared<const ClusterView>(std::move(view));
+  report_signal_.notify_waiters();
+}
+
+GatewayReport GatewayLink::make_report() {
+  std::unique_lock lock(mutex_);
+  GatewayReport report = local_state_.report;
+  if (!report.is_capturing) is_capture_announced_ = false;
+  const uint64_t query_number = view_->pipeline.controller.query_number;
+  lock.unlock();
+  report.malformed_message_count = restored_report_.malformed_message_count;
+  report.malformed_message_error = restored_report_.malformed_message_error;
+  frame_forwarder_->fill_report(report);
+  position_forwarder_->fill_report(report);
+  report.has_stopped &= !report.may_hold_messages();
+  report.answered_query_number = query_responder_.answer_query(report, query_number, get_unix_time());
+  if (heartbeat_socket_.ok()) {
+    report.heartbeat_port = (*heartbeat_socket_)->get_port();
+  } else {
+    report.warnings.push_back(heartbeat_socket_.status().message());
+  }
+  return report;
+}
+
+void GatewayLink::publish_reports(const std::stop_token& stop_token) {
+  const PipelineStore store(*client_, options_.name);
+  std::optional<GatewayReport> published;
+  uint64_t revision = restored_report_.revision;
+  TimePoint publication_time;
+  for (uint64_t change_count = 0; !stop_token.stop_requested() && !has_stopped_;) {
+    GatewayReport report = make_report();
+    if (!published || to_seconds(Clock::now() - publication_time) >=
+                          get_report_interval_seconds(*published, report, get_view()->pipeline.controller)) {
+      report.revision = ++revision;
+      publication_time = Clock::now();
+      published.reset();
+      if (store.save_report(frame_spool_.get_identity(), report).ok()) {
+        frame_forwarder_->handle_report_published(report.frames);
+        position_forwarder_->handle_report_published(report.positions);
+        is_capture_announced_ = report.is_capturing;
+        has_stopped_ = report.has_stopped;
+        published = std::move(report);
+      }
+    }
+    report_signal_.wait_for_change(change_count, published ? kReportCheckInterval : kWatchTimeout);
+  }
+}
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,71 @@
+// Everything in a gateway that talks to the cluster: its report, the controller's record and the uploads.
+#pragma once
+
+#include "ptycho/control/query_responder.h"
+#include "ptycho/pipeline/gateway_heartbeat.h"
+#include "ptycho/pipeline/pipeline_options.h"
+#include "ptycho/pipeline/pipeline_state.h"
+#include "ptycho/pipeline/spool_forwarder.h"
+
+namespace lockstep::ptycho {
+
+/// What a gateway knows without the cluster.
+struct LocalGatewayState {
+  GatewayReport report;  ///< Without the fields of the spools, the heartbeat port and the query.
+  CaptureProgress frames;
+  CaptureProgress positions;
+};
+
+/// What a gateway has last learned from the cluster.
+struct ClusterView {
+  PipelineState pipeline;
+  std::shared_ptr<const HeartbeatSocket> heartbeat_socket;  ///< Null if it cannot be bound.
+  std::map<GatewayId, HeartbeatAddress> peer_addresses;     ///< Of the other gateways of the socket.
+};
+
+/// Works in threads of its own, which retry through any outage. Only the destructor can block.
+class GatewayLink {
+ public:
+  /// The references must stay valid.
+  GatewayLink(const PipelineOptions& options, Spool& frame_spool, Spool& position_spool,
+              LocalGatewayState state);
+
+  void set_local_state(LocalGatewayState state);
+  /// Returns null until a coordinator has answered.
+  std::shared_ptr<const ClusterView> get_view() const;
+  /// Returns whether the latest report is published and has GatewayReport::is_capturing.
+  bool is_capture_announced() const { return is_capture_announced_; }
+  /// Returns whether the spools are empty and a report has said so, after GatewayReport::has_stopped was set.
+  bool has_stopped() const { return has_stopped_; }
+
+ private:
+  void watch_pipeline(const std::stop_token& stop_token);
+  Status start_forwarding();
+  void apply_state(PipelineState state);
+  void publish_reports(const std::stop_token& stop_token);
+  GatewayReport make_report();
+
+  const PipelineOptions& options_;
+  Spool& frame_spool_;
+  Spool& position_spool_;
+  ChangeSignal report_signal_;
+  std::atomic<bool> is_capture_announced_ = false;
+  std::atomic<bool> has_stopped_ = false;
+
+  mutable std::mutex mutex_;  ///< Guards the next two.
+  LocalGatewayState local_state_;
+  std::shared_ptr<const ClusterView> view_;
+
+  // Constant once `view_` is set.
+  std::unique_ptr<Client> client_;
+  GatewayReport restored_report_;
+  Result<std::shared_ptr<const HeartbeatSocket>> heartbeat_socket_;
+  std::optional<SpoolForwarder> frame_forwarder_;
+  std::optional<SpoolForwarder> position_forwarder_;
+
+  QueryResponder query_responder_;  ///< Only `report_thread_` uses it.
+  std::jthread report_thread_;
+  std::jthread watch_thread_;
+};
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,14 @@
+// Adds the positions of a series to its stored scan.
+#pragma once
+
+#include "ptycho/control/operations.h"
+#include "ptycho/pipeline/pipeline_options.h"
+
+namespace lockstep::ptycho {
+
+/// Reads the scan's position file or its claimed acquisitions, and adds them to the stored description and
+/// to `description`. Sets the position fields of `outcome`.
+Status store_positions(Client& client, const PipelineOptions& options, const ScanStatus& status,
+                       ScanDescription& description, Outcome& outcome);
+
+}  // namespace lockstep::ptycho

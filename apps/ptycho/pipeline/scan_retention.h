@@ -1,0 +1,12 @@
+// Deletes the old scans of a pipeline that has a retention period.
+#pragma once
+
+#include "ptycho/pipeline/pipeline_options.h"
+
+namespace lockstep::ptycho {
+
+/// Deletes the scans that were sealed more than PipelineOptions::retention ago. It keeps those that have
+/// failed, and those that the controller still works on.
+Status delete_expired_scans(Client& client, const PipelineOptions& options);
+
+}  // namespace lockstep::ptycho

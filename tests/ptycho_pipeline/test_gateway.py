@@ -1,0 +1,193 @@
+"""A pipeline's gateways under faults and maintenance. pipeline_simulation_test.cpp covers the orderings."""
+
+import concurrent.futures
+import contextlib
+import os
+import signal
+import threading
+import time
+
+import h5py
+import numpy as np
+import pytest
+import zmq
+
+from support.cluster import is_process_running, kill_process, wait_until
+from support.scans import read_image, wait_for_report
+from support.standing_pipeline import Pipeline
+
+
+@pytest.fixture
+def start_beamline(start_cluster, start_detector, small_scan, tmp_path):
+    """A function that returns a new cluster, a connected detector and their pipeline."""
+
+    def start_processes(**cluster_options):
+        cluster, detector = start_cluster(slot_count=3, **cluster_options), start_detector()
+        pipeline = Pipeline(cluster, tmp_path, small_scan.get_settings(detector=detector.address))
+        detector.wait_for_connections(1)
+        return cluster, detector, pipeline
+
+    return start_processes
+
+
+@contextlib.contextmanager
+def pause_process(pid):
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+def test_spool_keeps_scans_through_a_cluster_outage_and_a_gateway_restart(start_beamline, expected_image):
+    cluster, detector, pipeline = start_beamline()
+    gateway = pipeline.get_status()["gateways"][0]
+    worker_name = f"worker-{gateway['worker_id']}"
+    paused_names = [name for name in cluster.list_node_names() if name != worker_name]
+    for name in paused_names:
+        cluster.pause_node(name)
+    try:
+        detector.send_series(1)
+        detector.socket.send(b"the marker of a complete spool")
+        (directory,) = cluster.get_data_directory(worker_name).glob("**/job-*/frames")
+        wait_until(lambda: any(b"malformed" in path.read_bytes() for path in directory.iterdir()))
+        kill_process(gateway["pid"])
+        detector.wait_for_connections(1)
+        detector.send_series(2)
+    finally:
+        for name in paused_names:
+            cluster.resume_node(name)
+    scans = pipeline.wait_for_scans(2)
+    assert [scan["frame_count"] for scan in scans] == [100, 100]
+    assert [read_image(scan["result_file"]) for scan in scans] == [expected_image] * 2
+
+
+def test_result_is_provisional_while_a_paused_gateway_may_hold_frames(
+    start_detector, start_pipeline, expected_image
+):
+    detector = start_detector()
+    pipeline = start_pipeline(detector=detector.address)
+    detector.wait_for_connections(1)
+    detector.send_start(1)
+    detector.send_frames(1, range(40))
+    pipeline.wait_for_frames(40)
+    with pause_process(pipeline.get_status()["gateways"][0]["pid"]):
+        detector.wait_for_connections(1)
+        detector.wait_for_disconnections(1)
+        detector.send_frames(1, range(50, 100))
+        detector.send_end(1)
+        (scan,) = pipeline.wait_for_scans(1)
+        assert scan["is_provisional"] and scan["frame_counts"]["missing"] == 10
+        assert "provisional" in scan["warning"]
+        assert "unreachable" in pipeline.get_status()["warnings"][0]
+        detector.send_frames(1, range(40, 50))
+        wait_until(lambda: pipeline.get_status()["scans"][0]["version"] == 2)
+    (scan,) = pipeline.wait_for_scans(1)
+    assert not scan["is_provisional"] and "provisional" not in scan["warning"]
+    assert list(pipeline.output_directory.glob("*.h5")) == [pipeline.output_directory / "1-test.h5"]
+    assert read_image(scan["result_file"]) == expected_image
+
+
+def test_late_frames_reach_the_stored_scan(
+    start_detector, start_pipeline, start_reconstruction, expected_image, result_path
+):
+    detector = start_detector()
+    pipeline = start_pipeline(detector=detector.address)
+    detector.send_series(1, range(60))
+    for version, frame_indices in (2, range(60, 80)), (3, range(80, 100)):
+        pipeline.wait_for_scans(1)
+        detector.send_frames(1, frame_indices)
+        wait_until(lambda: pipeline.get_status()["scans"][0]["version"] >= version)
+    (scan,) = pipeline.wait_for_scans(1)
+    pipeline.cluster.run("pipeline", "export", scan["name"], "--output", result_path)
+    assert read_image(result_path) == expected_image
+    assert wait_for_report(start_reconstruction(scan["name"]))["frame_counts"]["used"] == 100
+    pipeline.cluster.run("pipeline", "delete", scan["name"])
+    assert pipeline.cluster.run_json("data", "list", scan["name"])["datasets"] == []
+
+
+def test_two_subscribers_store_once_and_survive_the_loss_of_one(
+    start_detector, start_pipeline, expected_image
+):
+    detector = start_detector(zmq.XPUB)
+    detector.socket.xpub_verbose = True
+    pipeline = start_pipeline(detector=detector.address, socket_type="pub")
+    assert [detector.socket.recv() for _ in range(2)] == [b"\x01"] * 2
+    detector.send_series(1, range(99))
+    assert pipeline.wait_for_scans(1)[0]["frame_count"] == 99
+    detector.send_start(2)
+    detector.send_frames(2, range(50))
+    kill_process(pipeline.get_status()["gateways"][0]["pid"])
+    detector.send_frames(2, range(50, 100))
+    detector.send_end(2)
+    assert read_image(pipeline.wait_for_scans(2)[1]["result_file"]) == expected_image
+
+
+def test_drain_restart_and_update_lose_no_frame_and_split_no_scan(start_beamline):
+    cluster, detector, pipeline = start_beamline(worker_count=5)
+    is_finished = threading.Event()
+
+    def send_series_until_finished():
+        series_count = 0
+        while not is_finished.wait(0.7):
+            series_count += 1
+            detector.send_start(series_count)
+            for index in range(100):
+                time.sleep(0.01)  # The exposure time.
+                detector.send_frames(series_count, [index])
+            detector.send_end(series_count)
+        return series_count
+
+    def wait_for_settled_gateways():
+        def find_primary():
+            gateways = pipeline.get_status()["gateways"]
+            return [gateway["state"] for gateway in gateways] == ["connected", "standby"] and gateways[0]
+
+        return wait_until(find_primary)
+
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        sending = executor.submit(send_series_until_finished)
+        try:
+            wait_until(lambda: pipeline.get_status()["scans"])
+            cluster.run("drain", wait_for_settled_gateways()["worker_id"])
+            wait_until(lambda: "drained" in [worker["state"] for worker in cluster.get_status()["workers"]])
+
+            worker_pid = cluster.get_node_pid(f"worker-{wait_for_settled_gateways()['worker_id']}")
+            os.kill(worker_pid, signal.SIGTERM)
+            wait_until(lambda: not is_process_running(worker_pid))
+            cluster.start()
+            wait_for_settled_gateways()
+
+            definition = pipeline.definition_path
+            definition.write_text(definition.read_text().replace("rounds = 20", "rounds = 3"))
+            cluster.run("pipeline", "update", definition)
+            assert cluster.wait_for_job(pipeline.job_id)["state"] == "succeeded"
+        finally:
+            is_finished.set()
+    series_count = sending.result() + 1
+    detector.send_series(series_count)
+    scans = pipeline.wait_for_scans(series_count)
+    assert {(scan["frame_count"], scan["frame_counts"]["used"]) for scan in scans} == {(100, 100)}
+    with h5py.File(scans[-1]["result_file"]) as result:
+        assert result["entry_1/process_1/configuration/round_count"][()] == b"3"
+
+
+def test_full_storage_is_reported_and_loses_no_frame(start_cluster, start_detector, tmp_path):
+    cluster = start_cluster(worker_count=1, start_arguments=["--storage-quota-bytes", 60_000_000])
+    detector = start_detector()
+    pipeline = Pipeline(cluster, tmp_path, {"detector": detector.address})
+    detector.frames = np.random.default_rng(1).integers(60_000, size=(100, 256, 256), dtype=np.uint16)
+
+    def find_settled_status():
+        status = pipeline.get_status()
+        stored_count = sum(scan["state"] == "stored" for scan in status["scans"])
+        return (status["error"] or stored_count == series_count) and status
+
+    for series_count in range(1, 6):
+        detector.send_series(series_count)
+        if (status := wait_until(find_settled_status))["error"]:
+            break
+    assert "keeps frames in its spool" in status["error"] and status["gateways"][0]["spool_bytes"] > 0
+    cluster.run("pipeline", "delete", status["scans"][0]["name"])
+    scans = cluster.run_json("pipeline", "stop", pipeline.name)["scans"]
+    assert [scan["frame_count"] for scan in scans] == [100] * (series_count - 1)
