@@ -1,2 +1,2 @@
-lockstep_add_test(ptycho_formats_test lockstep_ptycho_files lockstep_ptycho_filter lockstep_ptycho_positions
+lockstep_add_test(ptycho_formats_test lockstep_ptycho_files lockstep_ptycho_stages lockstep_ptycho_positions
                   lockstep_ptycho_simulation)

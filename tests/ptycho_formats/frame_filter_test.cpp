@@ -61,6 +61,18 @@ TEST_F(FrameFilterTest, KeepsWideCountsApartFromFlags) {
   }
 }
 
+TEST_F(FrameFilterTest, RecognizesTheFlagsOfOtherTypes) {
+  EXPECT_THAT(filter_pixels<uint32_t>({INT32_MAX, INT32_MAX - 1, 1 << 30, 0, 0, 0}, PixelType::kUint32),
+              ElementsAre(-1, -1, 1 << 30, 0, 0, 0));
+  EXPECT_THAT(filter_pixels<float>({0x1p31, 0x1p32, -0x1p31, 0x1p64, 0x1p33, -2}, PixelType::kFloat32),
+              ElementsAre(-1, -1, -1, -1, 0x1p33, -1));
+}
+
+TEST_F(FrameFilterTest, TakesNegativeNoiseForZero) {
+  EXPECT_THAT(filter_pixels<float>({-1, -2, -3, -0.5, 1, 2}, PixelType::kFloat32),
+              ElementsAre(0, 0, 0, 0, 1, 2));
+}
+
 TEST_F(FrameFilterTest, CropsTheDarkFrameAndTheMaskWithTheFrame) {
   metadata_.mean_dark_frame = {0, 0.5, 9, 0, 1, 0};
   metadata_.masked_pixels = {0, 5};
@@ -81,6 +93,11 @@ TEST_F(FrameFilterTest, OrientsTheFrameAroundTheBeam) {
   for (const auto& [orientation, expected] : cases) {
     geometry_options_ = {.detector_orientation = *parse_axis_mapping(orientation)};
     EXPECT_EQ(filter_pixels({1, 2, 3, 4, 5, 6}), expected) << orientation;
+    for (size_t index = 0; index < expected.size(); ++index) {
+      const Position pixel =
+          make_scan_geometry(metadata_, geometry_options_)->convert_to_detector_pixel(index);
+      EXPECT_EQ(3 * pixel.row + pixel.column + 1, expected[index]) << orientation;
+    }
     geometry_options_.crop_size = 2;
     geometry_options_.beam_center = Position{0, 1};
     EXPECT_EQ(filter_pixels({1, 2, 3, 4, 5, 6}).back(), 2) << orientation;
@@ -98,10 +115,10 @@ TEST_F(FrameFilterTest, AppliesTheUsersThresholds) {
   EXPECT_EQ(get_rejection_reason(1, {9, 51, 0, 0, 0, 0}), "blank");
 }
 
-TEST_F(FrameFilterTest, DefaultsRejectExactlyTheSimulatedDefects) {
+TEST_F(FrameFilterTest, DefaultsRejectOnlySaturatedAndZeroFrames) {
   options_ = {};
   for (const auto& [signal_count, background_count] :
-       {std::pair{460'000.0, 0.01}, {460'000, 5}, {1000, 0.01}, {460'000, 0}}) {
+       {std::pair{460'000.0, 0.01}, {460'000, 5}, {100, 0.01}, {460'000, 0}}) {
     const auto simulator = *ScanSimulator::create({.frame_count = 100,
                                                    .detector_shape = {130, 140},
                                                    .object_size = 200,
@@ -114,9 +131,10 @@ TEST_F(FrameFilterTest, DefaultsRejectExactlyTheSimulatedDefects) {
     for (uint64_t frame_index = 0; frame_index < 100; ++frame_index) {
       simulator->generate_frame(frame_index, counts);
       const FrameDefect defect = simulator->get_defect(frame_index);
-      EXPECT_EQ(get_rejection_reason(frame_index, counts), defect == FrameDefect::kBlank       ? "blank"
-                                                           : defect == FrameDefect::kSaturated ? "saturated"
-                                                                                               : "")
+      EXPECT_EQ(get_rejection_reason(frame_index, counts),
+                defect == FrameDefect::kBlank && background_count == 0 ? "blank"
+                : defect == FrameDefect::kSaturated                    ? "saturated"
+                                                                       : "")
           << signal_count << " counts over " << background_count;
     }
   }

@@ -27,6 +27,19 @@ TEST(PositionFileTest, ReadsTablesAsUsersSaveThem) {
   }
 }
 
+TEST(PositionFileTest, SortsRowsByTheirIndex) {
+  for (const std::string name :
+       {"frame", "Index", "idx", "FrameNumber", "image_id", "Point No.", "Nr", "i", ""}) {
+    EXPECT_EQ(describe_table(name + ",x,y\n2,3,4\n3,5,6\n1,1,2\n", 1e-3), "0:(1,2) 1:(3,4) 2:(5,6)") << name;
+  }
+  for (const std::string_view text :
+       {"x,y,index\n3,4,1.000\n1,2,0.000\n", "# index x y\n1.0e+00 3 4\n0.0e+00 1 2\n",
+        ",frame,x,y\n0,1,3,4\n1,0,1,2\n", "i,j,x,y\n0,0,1,2\n0,1,3,4\n", "#,x,y\n1,3,4\n0,1,2\n",
+        "x,y,I\n1,2,90210\n3,4,88000\n"}) {
+    EXPECT_EQ(describe_table(text, 1e-3), "0:(1,2) 1:(3,4)") << text;
+  }
+}
+
 TEST(PositionFileTest, OptionOverridesTheUnits) {
   EXPECT_EQ(describe_table("x [nm],y\n1,2\n", 1e-3), "0:(1,2)");
 }
@@ -37,7 +50,12 @@ TEST(PositionFileTest, NamesTheCauseOfAnError) {
       {"", "no line names the columns x and y"},
       {"1,2\n3,4\n", "no line names the columns x and y"},
       {"x (in),y (in)\n1,2\n", "no line names the columns x and y"},
-      {"Frame,x,y\n1,0,0\n3,1,1\n", "line 3: frame is 3, expected 2"},
+      {"Frame,x,y\n1,0,0\n3,1,1\n", R"("Frame" omits the number 2)"},
+      {"index,x,y\n1,0,0\n1,1,1\n", "has the number 1 twice"},
+      {"index,x,y\n0,0,0\n,1,1\n", "expected a frame number"},
+      {"point,x,y\n4,0,0\n0,1,1\n2,2,2\n", "omits the number 1"},
+      {"shot,x,y\n2,0,0\n0,1,1\n3,2,2\n1,3,3\n", R"("shot" numbers the rows in another order)"},
+      {"id,point,x,y\n0,1,0,0\n1,0,1,1\n", "number the rows in different orders"},
       {"x,y\n", "no positions"},
       {"x,y,x_um\n1,2,3\n", "more than one x column"},
       {"x,y\n1,2\n3\n", R"(line 3: y is "")"},

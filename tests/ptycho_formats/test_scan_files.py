@@ -31,6 +31,8 @@ CXI_DEVIATIONS = {
         DETECTOR + "distance": None,
         DETECTOR + "corner_position": ([-50, 70, scan.DISTANCE * 1000], "mm"),
     },
+    "stale_corner_position": {DETECTOR + "corner_position": [25 * scan.PIXEL_SIZE, 20 * scan.PIXEL_SIZE, 2]},
+    "one_beam_center_coordinate": {DETECTOR + "beam_center_x": 15.0},
     "nxcxi_ptycho_raster": {
         "entry_1/definition": "NXcxi_ptycho",
         SOURCE + "energy": (3.0, "GeV"),
@@ -79,6 +81,7 @@ MALFORMED_CXI = {
     "must be along x and y": SKEWED_BASIS,
     "corner_position has the shape": {DETECTOR + "corner_position": [1.0, 2.0]},
     "check the units of the positions": {TRANSLATION: (TRANSLATIONS, "um")},
+    "the frames do not overlap": {TRANSLATION: TRANSLATIONS * 50},
     "mask has the shape (30, 24)": {DETECTOR + "mask": MASK.T},
     "each side must be": {DETECTOR + "data": {"shape": (12, 10**6, 10**6), "dtype": "u2", "chunks": True}},
     "expected 1 to": {TRANSLATION: {"shape": (10**12, 3), "dtype": "f8", "chunks": True}},
@@ -117,7 +120,9 @@ def write_eiger_files(directory, is_virtual):
         detector + ("distance" if is_virtual else "detector_distance"): (scan.DISTANCE, "m"),
         detector + "x_pixel_size": (scan.PIXEL_SIZE, "m"),
         detector + "y_pixel_size": (scan.PIXEL_SIZE, "m"),
-        detector + ("threshold_1_channel" if is_virtual else "detectorSpecific") + "/pixel_mask": MASK,
+        detector + ("threshold_2_channel" if is_virtual else "detectorSpecific") + "/pixel_mask": MASK,
+        detector + "threshold_1_channel/pixel_mask": MASK[::-1] if is_virtual else None,
+        "entry/data/channel": ["threshold_2", "threshold_1"] if is_virtual else None,
     }
     layout = h5py.VirtualLayout((scan.FRAME_COUNT, 2, *MASK.shape), "u4")
     links = {}

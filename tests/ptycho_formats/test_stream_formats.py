@@ -4,6 +4,8 @@ import json
 from concurrent.futures import ThreadPoolExecutor
 
 import cbor2
+import h5py
+import numpy as np
 import pytest
 import zmq
 
@@ -112,6 +114,28 @@ def test_stream_v1_without_header_detail(start_sender, tmp_path, reconstruct, as
     options += ["--positions", scan.write_positions(tmp_path)]
     options += ["--mask", scan.write_npy(tmp_path / "mask.npy", scan.MASK)]
     assert_reference_image(reconstruct(start_detector(start_sender, messages), *options))
+
+
+def test_stream_v2_with_two_channels_and_an_off_centre_beam(start_sender, tmp_path, reconstruct):
+    def encode_channels(values, tag):
+        arrays = {"difference": values[::-1], "threshold_2": values}
+        return {
+            name: cbor2.CBORTag(40, [array.shape, cbor2.CBORTag(tag, array.tobytes())])
+            for name, array in arrays.items()
+        }
+
+    frames = np.roll(scan.FRAMES, (2, -4), (1, 2))
+    start, *images, end = (cbor2.loads(parts[0]) for parts in make_stream_v2())
+    start |= {"channels": ["threshold_2", "difference"], "pixel_mask": encode_channels(scan.MASK, 70)}
+    for image, frame in zip(images, frames):
+        image["data"] = encode_channels(frame, 69)
+    detector = start_detector(start_sender, [[cbor2.dumps(message)] for message in (start, *images, end)])
+    result_path = reconstruct(detector, "--positions", scan.write_positions(tmp_path))
+    source = scan.write_cxi(tmp_path, {scan.DETECTOR + "data": frames})
+    expected_path = reconstruct(source, "--beam-center", "14,11")
+    with h5py.File(result_path) as result, h5py.File(expected_path) as expected:
+        for name in ("entry_1/detector/beam_center", "entry_1/object/data"):
+            np.testing.assert_array_equal(result[name], expected[name])
 
 
 def test_json_positions(start_sender, reconstruct, assert_reference_image):

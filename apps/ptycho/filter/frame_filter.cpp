@@ -11,16 +11,6 @@
 namespace lockstep::ptycho {
 namespace {
 
-/// Counts the pairs of photons that share a pixel. Under a uniform background of any level, that count has a
-/// known mean and an equal variance; a diffraction pattern has far more pairs (journal/frame-filter.md).
-bool is_uniform_background(const FrameStatistics& statistics) {
-  constexpr double kStandardDeviationCount = 6;
-  const double pair_count = (statistics.square_sum - statistics.sum) / 2;
-  const double expected_pair_count =
-      statistics.sum * (statistics.sum - 1) / (2 * static_cast<double>(statistics.valid_pixel_count));
-  return pair_count <= expected_pair_count + kStandardDeviationCount * (std::sqrt(expected_pair_count) + 1);
-}
-
 class CroppingFilter final : public FrameFilter {
  public:
   CroppingFilter(const ScanMetadata& metadata, const ScanGeometry& geometry, const FilterOptions& options,
@@ -83,6 +73,8 @@ class CroppingFilter final : public FrameFilter {
       auto& counts = std::get<std::vector<uint16_t>>(window_buffers_);
       counts.resize(pixels.size(), kMaskedPixel<uint16_t>);
       if (!has_dark_frame_ && narrow_counts(pixels, counts)) return filter_pixels(output, counts);
+    } else if constexpr (std::is_same_v<Pixel, float>) {
+      mask_negative_flags<float>(pixels);
     }
     dark_frame_.resize(pixels.size());
     intensities_.resize(pixels.size());
@@ -92,8 +84,8 @@ class CroppingFilter final : public FrameFilter {
   }
 
   template <typename Pixel>
-  bool encode_record(const Output& output, const FrameStatistics& statistics, std::vector<Pixel>& pixels) {
-    if (const auto reason = find_rejection_reason(statistics)) {
+  bool encode_record(const Output& output, const PixelTotals& totals, std::vector<Pixel>& pixels) {
+    if (const auto reason = find_rejection_reason(totals)) {
       output.record = encode_rejection_record(output.frame_index, *reason);
       return false;
     }
@@ -102,14 +94,11 @@ class CroppingFilter final : public FrameFilter {
     return true;
   }
 
-  std::optional<std::string_view> find_rejection_reason(const FrameStatistics& statistics) const {
-    const double saturated_fraction = static_cast<double>(statistics.saturated_pixel_count) /
-                                      static_cast<double>(frame_shape_.pixel_count());
+  std::optional<std::string_view> find_rejection_reason(const PixelTotals& totals) const {
+    const double saturated_fraction =
+        static_cast<double>(totals.saturated_pixel_count) / static_cast<double>(frame_shape_.pixel_count());
     if (saturated_fraction > options_.maximum_saturated_fraction) return "saturated";
-    const bool is_blank = options_.minimum_count ? statistics.sum < *options_.minimum_count
-                                                 : statistics.sum == 0 || (!statistics.has_fractions &&
-                                                                           is_uniform_background(statistics));
-    if (is_blank) return "blank";
+    if (options_.minimum_count ? totals.sum < *options_.minimum_count : totals.sum == 0) return "blank";
     return std::nullopt;
   }
 

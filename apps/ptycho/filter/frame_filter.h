@@ -10,7 +10,7 @@ namespace lockstep::ptycho {
 /// Trivially copyable.
 struct FilterOptions {
   /// A frame is blank if the valid pixels of its crop sum to less. Without a value, a frame is blank if the
-  /// crop is zero or its counts are indistinguishable from a uniform background.
+  /// crop is zero, and the solver finds the other blank frames from the statistics of the scan.
   std::optional<double> minimum_count;
   std::optional<double> saturation_value;  ///< Overrides the metadata.
   /// A frame is saturated if a larger fraction of its crop exceeds the saturation value.

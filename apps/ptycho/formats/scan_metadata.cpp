@@ -33,6 +33,8 @@ void clear_unset_values(ScanMetadata& metadata) {
   visit_optional_fields(metadata, []<typename Value>(std::optional<Value>& field) {
     if (field == Value{}) field.reset();
   });
+  if (metadata.beam_center && (metadata.beam_center->row == 0 || metadata.beam_center->column == 0))
+    metadata.beam_center.reset();
 }
 
 Status validate_scan_metadata(const ScanMetadata& metadata) {
@@ -76,6 +78,7 @@ std::string encode_scan_metadata(const ScanMetadata& metadata) {
     writer.write_values(metadata.series->number);
     writer.write_array(metadata.series->unique_id);
   }
+  if (metadata.is_beam_center_inferred) writer.write_values(uint8_t{1});
   return record;
 }
 
@@ -99,6 +102,7 @@ Result<ScanMetadata> decode_scan_metadata(ByteSpan record) {
     reader.read_values(series.number);
     reader.read_array(series.unique_id);
   }
+  metadata.is_beam_center_inferred = to_string_view(reader.get_remaining_bytes()).starts_with(1);
   LOCKSTEP_RETURN_IF_ERROR(reader.get_status("scan metadata"));
   LOCKSTEP_RETURN_IF_ERROR(validate_scan_metadata(metadata));
   return metadata;

@@ -49,6 +49,8 @@ struct ScanMetadata {
   std::vector<uint32_t> masked_pixels;  ///< Row-major indices, in any order.
   std::vector<float> mean_dark_frame;   ///< Empty, or one value per detector pixel.
   std::optional<SeriesId> series;       ///< Set by the receiver of a live scan.
+  /// `beam_center` follows from the detector's position, which is stale if the frames were cropped later.
+  bool is_beam_center_inferred = false;
 
   friend bool operator==(const ScanMetadata&, const ScanMetadata&) = default;
 };

@@ -14,11 +14,11 @@ constexpr Duration kFileUpdateInterval = std::chrono::seconds(1);
 bool is_terminal() { return ::isatty(STDERR_FILENO) != 0; }
 
 std::string describe_progress(const JobInfo& job) {
-  const StageInfo& filter = job.stages.front();
   const StageInfo& solver = job.stages.back();
-  if (solver.attempts.empty() && filter.state != JobState::kSucceeded) {
-    return fmt::format("job {}: filtered {} of {} segments", job.job_id, filter.succeeded_task_count,
-                       filter.process_count);
+  for (const StageInfo& stage : job.stages) {
+    if (!solver.attempts.empty() || &stage == &solver || stage.state == JobState::kSucceeded) continue;
+    return fmt::format("job {}: {} has finished {} of {} tasks", job.job_id, stage.name,
+                       stage.succeeded_task_count, stage.process_count);
   }
   if (!solver.wait_reason.empty()) return fmt::format("job {}: {}", job.job_id, solver.wait_reason);
   const auto error = solver.progress.metrics.find("error");

@@ -9,7 +9,9 @@
 #include "ptycho/formats/files/probe_file.h"
 #include "ptycho/formats/input_error.h"
 #include "ptycho/solver/records/input_records.h"
+#include "ptycho/stages/beam_stages.h"
 #include "ptycho/stages/filter_stage.h"
+#include "ptycho/stages/position_checks.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -26,18 +28,6 @@ Result<uint32_t> select_rank_count(Client& client, const ReconstructionOptions& 
   return static_cast<uint32_t>(std::clamp<uint64_t>(frame_count / kDefaultFramesPerRank, 1, limit));
 }
 
-/// Detects a wrong unit, such as an energy in keV, which would otherwise give an image without an error.
-Status check_position_extent(std::span<const Position> positions, const ScanGeometry& geometry) {
-  const auto is_near_first = [&](Position position) {
-    return std::hypot(position.row - positions[0].row, position.column - positions[0].column) < 2;
-  };
-  if (positions.size() < 2 || !std::ranges::all_of(positions, is_near_first)) return {};
-  return make_input_error(
-      "all {} positions are within 2 object pixels of {:.3g} m of the first; check the units of the "
-      "positions, the energy (eV), the distance (m) and the pixel size (m)",
-      positions.size(), geometry.object_pixel_width);
-}
-
 Result<FilterPlan> make_filter_plan(const ScanDescription& description, const ReconstructionOptions& options,
                                     uint32_t rank_count) {
   FilterPlan plan{.metadata = description.metadata, .options = options.parameters.filter};
@@ -48,7 +38,7 @@ Result<FilterPlan> make_filter_plan(const ScanDescription& description, const Re
   plan.positions = convert_to_positions(plan.geometry, description.translations);
   std::vector<Position> known_positions = plan.positions;
   std::erase_if(known_positions, [](Position position) { return std::isnan(position.row); });
-  LOCKSTEP_RETURN_IF_ERROR(check_position_extent(known_positions, plan.geometry));
+  LOCKSTEP_RETURN_IF_ERROR(check_positions(known_positions, plan.geometry));
   plan.grid = make_tile_grid(known_positions, rank_count);
   return plan;
 }
@@ -63,14 +53,28 @@ Result<std::optional<Probe>> select_initial_probe(const std::filesystem::path& p
                           frame_shape.width);
 }
 
+/// Returns the stage whose output is the beam centre. It ends after the scan, which therefore delays the
+/// filter.
+StageIndex add_beam_stages(Job& job, const StoredScan& scan, const Program& program) {
+  const StageIndex profiles = job.add_stage({.program = program,
+                                             .function = kMeasureBeamFunctionName,
+                                             .inputs = {{StreamSource{scan.get_name()}}},
+                                             .output_partition_count = 1});
+  return job.add_stage({.program = program, .function = kLocateBeamFunctionName, .inputs = {{profiles}}});
+}
+
 /// Returns the stage whose output is partitioned by tile.
-StageIndex add_filter_stages(Job& job, const StoredScan& scan, const FilterPlan& plan, Program program) {
+StageIndex add_filter_stages(Job& job, const StoredScan& scan, const FilterPlan& plan,
+                             const GeometryOptions& options, Program program) {
   program.files[kFilterPlanFileName] = encode_filter_plan(plan);
+  std::vector<Input> inputs{{StreamSource{scan.get_name()}}};
+  if (!options.beam_center && (!plan.metadata.beam_center || plan.metadata.is_beam_center_inferred))
+    inputs.push_back({.source = add_beam_stages(job, scan, program), .is_broadcast = true});
   const bool has_positions = !plan.positions.empty();
   const StageIndex filter =
       job.add_stage({.program = program,
                      .function = kFilterFunctionName,
-                     .inputs = {{StreamSource{scan.get_name()}}},
+                     .inputs = std::move(inputs),
                      .output_partition_count = has_positions ? plan.grid.get_partition_count() : 0});
   if (has_positions) return filter;
   return job.add_stage(
@@ -109,6 +113,9 @@ Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredSc
   LOCKSTEP_ASSIGN_OR_RETURN(const std::optional<Probe> probe,
                             select_initial_probe(options.probe_path, geometry.frame_shape));
   SolverParameters parameters = options.parameters.solver;
+  parameters.axis_convention = make_axis_convention(geometry, options.parameters.geometry);
+  parameters.screening.rejects_blank_frames = !plan.options.minimum_count;
+  parameters.screening.maximum_saturated_fraction = plan.options.maximum_saturated_fraction;
   if (const std::optional<double> defocus = options.parameters.defocus) {
     parameters.normalized_defocus =
         normalize_defocus(*defocus, geometry.wavelength, geometry.object_pixel_width);
@@ -119,7 +126,7 @@ Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredSc
   Job job{.name = "reconstruct " + scan.get_name(),
           .priority = options.parameters.priority,
           .required_labels = options.labels};
-  std::vector<Input> inputs{{add_filter_stages(job, scan, plan, program)}};
+  std::vector<Input> inputs{{add_filter_stages(job, scan, plan, options.parameters.geometry, program)}};
   if (probe)
     inputs.push_back({.source = UploadedDataset{{{encode_probe_record(*probe)}}}, .is_broadcast = true});
   job.add_stage({.kind = StageKind::kGang,

@@ -9,9 +9,7 @@ namespace {
 constexpr size_t kSegmentSizeBytes = size_t{4} << 20;
 
 Result<SubmittedScan> submit_job(Client& client, const StoredScan& scan, const ScanDescription& description,
-                                 const ReconstructionOptions& options) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const ReconstructionJob reconstruction,
-                            make_reconstruction_job(client, scan, description, options));
+                                 const ReconstructionJob& reconstruction) {
   const double submit_time = get_unix_time();
   LOCKSTEP_ASSIGN_OR_RETURN(const JobId job_id, client.submit_job(reconstruction.job));
   return SubmittedScan{.source = scan.get_name(),
@@ -22,8 +20,9 @@ Result<SubmittedScan> submit_job(Client& client, const StoredScan& scan, const S
                        .end_time = submit_time};
 }
 
-Status upload_frames(Client& client, const ScanFile& file, const StoredScan& scan, SubmittedScan& submitted,
-                     ProgressLine& progress) {
+/// Returns the Unix time at which the last frame was sent.
+Result<double> upload_frames(Client& client, const ScanFile& file, const StoredScan& scan,
+                             ProgressLine& progress) {
   LOCKSTEP_ASSIGN_OR_RETURN(
       const auto writer,
       client.open_stream_writer(scan.get_name(), {.segment_size_bytes = kSegmentSizeBytes}));
@@ -31,17 +30,15 @@ Status upload_frames(Client& client, const ScanFile& file, const StoredScan& sca
   std::string record;
   for (uint64_t frame_index = 0; frame_index < frame_count; ++frame_index) {
     LOCKSTEP_RETURN_IF_ERROR(check_interruption());
-    progress.show_text(
-        fmt::format("job {}: sent {} of {} frames", submitted.job_id, frame_index, frame_count));
+    progress.show_text(fmt::format("sent {} of {} frames", frame_index, frame_count));
     LOCKSTEP_ASSIGN_OR_RETURN(const FrameView frame, file.reader->read_frame(frame_index));
     encode_stored_frame({frame_index, frame}, record);
     LOCKSTEP_RETURN_IF_ERROR(writer->append_record(to_bytes(record)).status());
   }
-  submitted.end_time = get_unix_time();
+  const double end_time = get_unix_time();
   LOCKSTEP_RETURN_IF_ERROR(writer->close());
   LOCKSTEP_RETURN_IF_ERROR(scan.seal_streams());
-  submitted.seal_time = get_unix_time();
-  return {};
+  return end_time;
 }
 
 }  // namespace
@@ -64,16 +61,18 @@ Result<SubmittedScan> submit_scan_file(Client& client, const ScanFile& file, con
                                        const ReconstructionOptions& options, ProgressLine& progress) {
   // The first write would wait for workers with a mistyped label.
   if (!options.labels.empty()) LOCKSTEP_RETURN_IF_ERROR(check_rank_count(client, options));
+  LOCKSTEP_ASSIGN_OR_RETURN(const ReconstructionJob reconstruction,
+                            make_reconstruction_job(client, scan, file.description, options));
   LOCKSTEP_RETURN_IF_ERROR(client.create_stream(scan.get_name(), {.required_labels = options.labels}));
   for (const std::string& record : {encode_metadata_record(file.description.metadata),
                                     encode_translations_record(0, file.description.translations)}) {
     LOCKSTEP_RETURN_IF_ERROR(scan.append_description_record(record, options.labels));
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(SubmittedScan submitted, submit_job(client, scan, file.description, options));
-  const Status status = upload_frames(client, file, scan, submitted, progress);
-  if (status.ok()) return submitted;
-  std::ignore = client.cancel_job(submitted.job_id);
-  return status;
+  LOCKSTEP_ASSIGN_OR_RETURN(const double end_time, upload_frames(client, file, scan, progress));
+  LOCKSTEP_ASSIGN_OR_RETURN(SubmittedScan submitted,
+                            submit_job(client, scan, file.description, reconstruction));
+  submitted.seal_time = std::exchange(submitted.end_time, end_time);
+  return submitted;
 }
 
 Result<SubmittedScan> submit_stored_scan(Client& client, const StoredScan& scan,
@@ -87,7 +86,9 @@ Result<SubmittedScan> submit_stored_scan(Client& client, const StoredScan& scan,
   if (description.translations.empty()) {
     return make_input_error("--positions is required: the stored scan {} has no positions", scan.get_name());
   }
-  return submit_job(client, scan, description, options);
+  LOCKSTEP_ASSIGN_OR_RETURN(const ReconstructionJob reconstruction,
+                            make_reconstruction_job(client, scan, description, options));
+  return submit_job(client, scan, description, reconstruction);
 }
 
 }  // namespace lockstep::ptycho

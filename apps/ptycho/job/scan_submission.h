@@ -17,7 +17,8 @@ struct ScanFile {
 Result<ScanFile> open_scan_file(const std::filesystem::path& path, std::vector<Translation> translations,
                                 const GeometryOptions& geometry, std::optional<double> metres_per_unit);
 
-/// Submits the job, then copies `file` to `scan` and seals it. After an error, the job is cancelled.
+/// Copies `file` to `scan` and seals it, and only then submits the job, so that a killed client leaves no job
+/// that waits for frames.
 Result<SubmittedScan> submit_scan_file(Client& client, const ScanFile& file, const StoredScan& scan,
                                        const ReconstructionOptions& options, ProgressLine& progress);
 

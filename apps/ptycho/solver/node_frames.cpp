@@ -1,11 +1,11 @@
 #include "ptycho/solver/node_frames.h"
 
-#include <array>
 #include <cmath>
 #include <numeric>
 
+#include "ptycho/solver/input_screening.h"
 #include "ptycho/solver/node_memory.h"
-#include "ptycho/solver/rank_input.h"
+#include "ptycho/solver/reduce_fields.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -13,6 +13,8 @@ namespace {
 /// The range of a frame's total intensity in which the kernels' single-precision arithmetic is accurate.
 constexpr double kMinimumMeanFrameIntensity = 1e-3;
 constexpr double kMaximumFrameIntensity = 1e12;
+/// A higher rate of outlier frames indicates a fault of the experiment.
+constexpr int64_t kFramesPerExpectedOutlier = 20;
 
 /// Sums over frames. The intensity is in fixed point, so that the order of the frames has no effect.
 struct FrameTotals {
@@ -20,6 +22,7 @@ struct FrameTotals {
 
   int64_t rejection_count = 0;
   int64_t duplicate_count = 0;
+  int64_t outlier_count = 0;
   int64_t frame_count = 0;
   int64_t whole_intensity = 0;
   int64_t fractional_intensity = 0;
@@ -48,27 +51,11 @@ struct Extent {
 
 struct FrameExtents {
   Extent row, column, height, width, kind;
-};
 
-/// Reduces a struct whose fields are all of type `Field`.
-template <typename Field, typename Struct>
-Result<Struct> reduce_fields(Communicator& communicator, const Struct& value, Reduction reduction) {
-  auto fields = std::bit_cast<std::array<Field, sizeof(Struct) / sizeof(Field)>>(value);
-  LOCKSTEP_RETURN_IF_ERROR(communicator.allreduce<Field>(fields, reduction));
-  return std::bit_cast<Struct>(fields);
-}
-
-Result<FrameExtents> reduce_extents(Communicator& communicator, const RankInput& input) {
-  FrameExtents extents;
-  for (const OwnedInputRecord& frame : input.frames) {
-    extents.row.include_value(frame.view.position.row);
-    extents.column.include_value(frame.view.position.column);
-    extents.height.include_value(frame.view.shape.height);
-    extents.width.include_value(frame.view.shape.width);
-    extents.kind.include_value(static_cast<double>(frame.view.kind));
+  FrameShape get_frame_shape() const {
+    return {static_cast<uint32_t>(height.maximum), static_cast<uint32_t>(width.maximum)};
   }
-  return reduce_fields<double>(communicator, extents, Reduction::kMaximum);
-}
+};
 
 /// Collective. Returns the error for an input without frames, with the rejections of all ranks.
 Status describe_empty_input(Communicator& communicator, const RankInput& input) {
@@ -90,14 +77,44 @@ Status describe_empty_input(Communicator& communicator, const RankInput& input) 
   return {ErrorCode::kInvalidArgument, message};
 }
 
+/// Collective. Fails unless there are frames, and all have one shape.
+Result<FrameExtents> reduce_extents(Communicator& communicator, const RankInput& input) {
+  FrameExtents extents;
+  for (const OwnedInputRecord& frame : input.frames) {
+    extents.row.include_value(frame.view.position.row);
+    extents.column.include_value(frame.view.position.column);
+    extents.height.include_value(frame.view.shape.height);
+    extents.width.include_value(frame.view.shape.width);
+    extents.kind.include_value(static_cast<double>(frame.view.kind));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(extents, reduce_fields<double>(communicator, extents, Reduction::kMaximum));
+  if (extents.height.maximum < 0) return describe_empty_input(communicator, input);
+  if (extents.height.get_minimum() == extents.height.maximum &&
+      extents.width.get_minimum() == extents.width.maximum)
+    return extents;
+  return make_error(ErrorCode::kInvalidArgument, "the frames' shapes vary from {} x {} to {} x {}",
+                    extents.height.get_minimum(), extents.width.get_minimum(), extents.height.maximum,
+                    extents.width.maximum);
+}
+
+/// Collective. Also writes the excluded pixels and the beam centre to the output.
+Result<RankInput> read_screened_input(Gang& gang) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const SolverParameters parameters, decode_solver_parameters(gang.parameters()));
+  LOCKSTEP_ASSIGN_OR_RETURN(RankInput input, read_rank_input(gang));
+  LOCKSTEP_ASSIGN_OR_RETURN(const FrameExtents extents, reduce_extents(gang.communicator(), input));
+  LOCKSTEP_ASSIGN_OR_RETURN(ExcludedPixels pixels, screen_input(gang.communicator(), parameters.screening,
+                                                                extents.get_frame_shape(), input));
+  if (gang.rank() != 0) pixels.defective_indices.clear();
+  if (pixels != ExcludedPixels{})
+    LOCKSTEP_RETURN_IF_ERROR(gang.write_record(to_bytes(encode_excluded_pixels_record(pixels))));
+  if (input.beam_center)
+    LOCKSTEP_RETURN_IF_ERROR(
+        gang.write_record(to_bytes(encode_beam_center_output_record(*input.beam_center))));
+  return input;
+}
+
 /// Returns everything but the frame count and the intensity.
 Result<ScanSummary> summarize_extents(const FrameExtents& extents) {
-  if (extents.height.get_minimum() != extents.height.maximum ||
-      extents.width.get_minimum() != extents.width.maximum) {
-    return make_error(ErrorCode::kInvalidArgument, "the frames' shapes vary from {} x {} to {} x {}",
-                      extents.height.get_minimum(), extents.width.get_minimum(), extents.height.maximum,
-                      extents.width.maximum);
-  }
   const Position origin{extents.row.get_minimum(), extents.column.get_minimum()};
   const Position extent{extents.row.maximum - origin.row, extents.column.maximum - origin.column};
   const double height = std::floor(extent.row) + 2 * kMaximumCorrectionPixels + extents.height.maximum;
@@ -111,8 +128,7 @@ Result<ScanSummary> summarize_extents(const FrameExtents& extents) {
         kMaximumObjectPixelCount);
   }
   const bool has_intensities = extents.kind.maximum == static_cast<double>(InputRecordKind::kIntensityFrame);
-  return ScanSummary{.frame_shape = {static_cast<uint32_t>(extents.height.maximum),
-                                     static_cast<uint32_t>(extents.width.maximum)},
+  return ScanSummary{.frame_shape = extents.get_frame_shape(),
                      .origin = origin,
                      .position_extent = extent,
                      .pixel_type = has_intensities ? PixelType::kIntensity : PixelType::kCount};
@@ -155,9 +171,8 @@ Status validate_totals(const ScanSummary& scan) {
 
 Result<NodeFrames> load_node_frames(Gang& gang) {
   Communicator& communicator = gang.communicator();
-  LOCKSTEP_ASSIGN_OR_RETURN(RankInput input, read_rank_input(gang));
+  LOCKSTEP_ASSIGN_OR_RETURN(RankInput input, read_screened_input(gang));
   LOCKSTEP_ASSIGN_OR_RETURN(const FrameExtents extents, reduce_extents(communicator, input));
-  if (extents.height.maximum < 0) return describe_empty_input(communicator, input);
 
   NodeFrames frames;
   ScanSummary& scan = frames.scan;
@@ -170,8 +185,9 @@ Result<NodeFrames> load_node_frames(Gang& gang) {
 
   const std::vector<uint32_t> order =
       make_frame_kernel(frames.kernel_kind, scan.frame_shape, 1)->make_pixel_order();
-  FrameTotals totals{std::ssize(frames.rank_frames.rejected_frames),
-                     static_cast<int64_t>(input.duplicate_count)};
+  FrameTotals totals{
+      std::ssize(frames.rank_frames.rejected_frames), static_cast<int64_t>(input.duplicate_count),
+      std::ranges::count(frames.rank_frames.rejected_frames, kOutlierReason, &RejectedFrame::reason)};
   for (const auto& [bytes, frame, record_index] : input.frames) {
     LOCKSTEP_ASSIGN_OR_RETURN(const double intensity,
                               decode_frame(frame, order, scan.pixel_type, frames.get_pixels(index)));
@@ -194,6 +210,14 @@ Result<NodeFrames> load_node_frames(Gang& gang) {
   scan.duplicate_count = totals.duplicate_count;
   scan.mean_frame_intensity = totals.get_mean_intensity();
   LOCKSTEP_RETURN_IF_ERROR(validate_totals(scan));
+  if (gang.rank() == 0 &&
+      totals.outlier_count > std::max<int64_t>(1, totals.frame_count / kFramesPerExpectedOutlier)) {
+    LOCKSTEP_RETURN_IF_ERROR(gang.write_record(
+        to_bytes(encode_warning_record(fmt::format("{} frames are far brighter or dimmer than the others and "
+                                                   "were rejected as outliers; check the beam and the "
+                                                   "exposure, or give --keep-outliers",
+                                                   totals.outlier_count)))));
+  }
   return frames;
 }
 

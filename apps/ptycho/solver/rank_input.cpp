@@ -78,6 +78,8 @@ Result<RankInput> read_rank_input(Gang& gang) {
       // A frame sorts before the rejections with its index, because the kind is the first byte that differs.
       if (record.kind == InputRecordKind::kRejection) {
         input.rejected_frames.push_back({record.frame_index, std::string(to_string_view(record.payload))});
+      } else if (record.kind == InputRecordKind::kBeamCenter) {
+        input.beam_center = record.position;
       } else if (index > 0 && records[index - 1].view.frame_index == record.frame_index) {
         ++input.duplicate_count;
       } else {

@@ -17,6 +17,7 @@ struct RankInput {
   std::vector<OwnedInputRecord> frames;  ///< Without duplicates, also across ranks.
   std::vector<RejectedFrame> rejected_frames;
   uint64_t duplicate_count = 0;
+  std::optional<Position> beam_center;  ///< Set on the rank that read the beam centre record.
 };
 
 /// The records of input 0 are ordered by partition, frame index and content. Each node takes a range of them

@@ -7,9 +7,47 @@
 #include "ptycho/solver/records/input_records.h"
 #include "ptycho/solver/records/serialization.h"
 #include "ptycho/stages/frame_cropper.h"
+#include "ptycho/stages/position_checks.h"
 
 namespace lockstep::ptycho {
 namespace {
+
+/// Gives the solver's input `record` its position, and writes it to the partition of that position.
+Status write_to_tile(Task& task, const FilterPlan& plan, std::string& record) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const InputRecord parsed, parse_input_record(to_bytes(record)));
+  if (parsed.kind == InputRecordKind::kBeamCenter)
+    return task.write_record(plan.grid.get_partition_count() - 1, to_bytes(record));
+  if (parsed.frame_index >= plan.positions.size() || std::isnan(plan.positions[parsed.frame_index].row)) {
+    return task.write_record(parsed.frame_index % plan.grid.get_partition_count(),
+                             to_bytes(encode_rejection_record(parsed.frame_index, "no_position")));
+  }
+  const Position position = plan.positions[parsed.frame_index];
+  if (parsed.kind != InputRecordKind::kRejection) set_frame_record_position(position, record);
+  return task.write_record(plan.grid.get_partition_index(position), to_bytes(record));
+}
+
+Status write_filtered_record(Task& task, const FilterPlan& plan, std::string& record) {
+  return plan.positions.empty() ? task.write_record(to_bytes(record)) : write_to_tile(task, plan, record);
+}
+
+Status apply_found_beam_center(Task& task, FilterPlan& plan) {
+  return task.open_input(1)->visit_records([&](ByteSpan input) -> Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(const InputRecord center, parse_input_record(input));
+    plan.geometry = move_beam(plan.geometry, center.position);
+    std::string record(to_string_view(input));
+    return task.task_index() == 0 ? write_filtered_record(task, plan, record) : Status();
+  });
+}
+
+}  // namespace
+
+std::string encode_filter_plan(const FilterPlan& plan) {
+  std::string content;
+  FieldWriter writer(content);
+  writer.write_values(plan.geometry, plan.options, plan.grid);
+  writer.write_array(plan.positions);
+  return content + encode_scan_metadata(plan.metadata);
+}
 
 Result<FilterPlan> read_filter_plan() {
   const std::filesystem::path path = get_program_file_path(kFilterPlanFileName);
@@ -24,28 +62,6 @@ Result<FilterPlan> read_filter_plan() {
   return plan;
 }
 
-/// Gives the solver's input `record` its position, and writes it to the partition of that position.
-Status write_to_tile(Task& task, const FilterPlan& plan, std::string& record) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const InputRecord parsed, parse_input_record(to_bytes(record)));
-  if (parsed.frame_index >= plan.positions.size() || std::isnan(plan.positions[parsed.frame_index].row)) {
-    return task.write_record(parsed.frame_index % plan.grid.get_partition_count(),
-                             to_bytes(encode_rejection_record(parsed.frame_index, "no_position")));
-  }
-  const Position position = plan.positions[parsed.frame_index];
-  if (parsed.kind != InputRecordKind::kRejection) set_frame_record_position(position, record);
-  return task.write_record(plan.grid.get_partition_index(position), to_bytes(record));
-}
-
-}  // namespace
-
-std::string encode_filter_plan(const FilterPlan& plan) {
-  std::string content;
-  FieldWriter writer(content);
-  writer.write_values(plan.geometry, plan.options, plan.grid);
-  writer.write_array(plan.positions);
-  return content + encode_scan_metadata(plan.metadata);
-}
-
 std::filesystem::path get_program_file_path(const std::filesystem::path& name) {
   const char* directory = std::getenv("LOCKSTEP_PROGRAM_DIRECTORY");
   LOCKSTEP_CHECK(directory != nullptr);
@@ -53,7 +69,8 @@ std::filesystem::path get_program_file_path(const std::filesystem::path& name) {
 }
 
 Status run_filter_task(Task& task) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const FilterPlan plan, read_filter_plan());
+  LOCKSTEP_ASSIGN_OR_RETURN(FilterPlan plan, read_filter_plan());
+  if (task.input_count() > 1) LOCKSTEP_RETURN_IF_ERROR(apply_found_beam_center(task, plan));
   LOCKSTEP_ASSIGN_OR_RETURN(const auto filter,
                             FrameFilter::create(plan.metadata, plan.geometry, plan.options));
   FrameCropper cropper;
@@ -68,7 +85,7 @@ Status run_filter_task(Task& task) {
       fmt::print(stderr, "frame {} is rejected as corrupt: {}\n", stored.frame_index, status.message());
       record = encode_rejection_record(stored.frame_index, "corrupt");
     }
-    return plan.positions.empty() ? task.write_record(to_bytes(record)) : write_to_tile(task, plan, record);
+    return write_filtered_record(task, plan, record);
   });
 }
 
@@ -76,6 +93,7 @@ Status run_join_task(Task& task) {
   LOCKSTEP_ASSIGN_OR_RETURN(FilterPlan plan, read_filter_plan());
   LOCKSTEP_ASSIGN_OR_RETURN(const ScanDescription description, read_scan_description(*task.open_input(1)));
   plan.positions = convert_to_positions(plan.geometry, description.translations);
+  if (task.task_index() == 0) LOCKSTEP_RETURN_IF_ERROR(check_positions(plan.positions, plan.geometry));
   std::string record;
   return task.open_input(0)->visit_records([&](ByteSpan input) {
     record = to_string_view(input);

@@ -24,11 +24,14 @@ struct FilterPlan {
 };
 
 std::string encode_filter_plan(const FilterPlan& plan);
+/// Reads the plan of the calling task.
+Result<FilterPlan> read_filter_plan();
 
 /// Returns the path of an entry of Program::files, in a process that a worker started.
 std::filesystem::path get_program_file_path(const std::filesystem::path& name);
 
-/// Input 0: stored frames. Output: the solver's input records; by tile if the plan has positions.
+/// Input 0: stored frames. Input 1 (optional, broadcast): the output of run_locate_beam_task.
+/// Output: the solver's input records; by tile if the plan has positions.
 Status run_filter_task(Task& task);
 
 /// Input 0: the output of run_filter_task without positions. Input 1 (broadcast): the scan's description.

@@ -26,18 +26,10 @@ std::optional<FrameEncoding> find_filter_encoding(const Hdf5Handle& properties) 
   return std::nullopt;
 }
 
-/// PILATUS detectors mark gaps with -1 and defects with -2. A lower value shows that a background was
-/// subtracted instead, and that the negative pixels are noise.
-void convert_signed_pixels(std::span<int32_t> pixels) {
-  constexpr int32_t kMaskedBits = -1;
-  const int32_t replacement = std::ranges::min(pixels) >= -2 ? kMaskedBits : 0;
-  std::ranges::replace_if(
-      pixels, [](int32_t pixel) { return pixel < 0; }, replacement);
-}
-
 }  // namespace
 
-Result<FrameDataset> FrameDataset::create(Hdf5Dataset dataset, SecondAxis second_axis) {
+Result<FrameDataset> FrameDataset::create(Hdf5Dataset dataset, SecondAxis second_axis,
+                                          std::optional<double> underload_value) {
   const std::span<const uint64_t> sizes = dataset.get_shape();
   const std::string description = fmt::format("{} has the shape {}", dataset.get_path(), format_shape(sizes));
   if (sizes.size() != 3 && sizes.size() != 4)
@@ -49,18 +41,17 @@ Result<FrameDataset> FrameDataset::create(Hdf5Dataset dataset, SecondAxis second
                             make_detector_shape(sizes[sizes.size() - 2], sizes.back()));
   const uint64_t frames_per_row =
       sizes.size() == 4 && second_axis == SecondAxis::kRasterColumn ? sizes[1] : 1;
-  return FrameDataset(std::move(dataset), shape, frames_per_row);
+  return FrameDataset(std::move(dataset), shape, frames_per_row, underload_value);
 }
 
-FrameDataset::FrameDataset(Hdf5Dataset dataset, FrameShape shape, uint64_t frames_per_row)
-    : dataset_(std::move(dataset)), shape_(shape), frames_per_row_(frames_per_row) {
+FrameDataset::FrameDataset(Hdf5Dataset dataset, FrameShape shape, uint64_t frames_per_row,
+                           std::optional<double> underload_value)
+    : dataset_(std::move(dataset)),
+      shape_(shape),
+      frames_per_row_(frames_per_row),
+      converter_(dataset_, shape, underload_value) {
   const Hdf5Handle type(H5Dget_type(dataset_.get_id()));
-  if (H5Tget_class(type.get()) == H5T_INTEGER) {
-    is_signed_ = H5Tget_sign(type.get()) != H5T_SGN_NONE;
-    const size_t size = is_signed_ ? sizeof(int32_t) : H5Tget_size(type.get());
-    pixel_type_ = size == 1 ? PixelType::kUint8 : size == 2 ? PixelType::kUint16 : PixelType::kUint32;
-  }
-  frame_size_bytes_ = shape_.pixel_count() * get_pixel_size_bytes(pixel_type_);
+  frame_size_bytes_ = shape_.pixel_count() * get_pixel_size_bytes(get_pixel_type());
 
   const Hdf5Handle properties(H5Dget_create_plist(dataset_.get_id()));
   if (H5Pget_layout(properties.get()) != H5D_CHUNKED) return;
@@ -69,7 +60,7 @@ FrameDataset::FrameDataset(Hdf5Dataset dataset, FrameShape shape, uint64_t frame
   frames_per_batch_ =
       std::clamp<uint64_t>(chunk_shape[get_frame_axis()], 1, kMaximumBatchSizeBytes / frame_size_bytes_);
   if (chunk_shape == get_batch_shape(1) &&
-      H5Tequal(type.get(), make_hdf5_pixel_type(pixel_type_).get()) > 0) {
+      H5Tequal(type.get(), make_hdf5_pixel_type(get_pixel_type()).get()) > 0) {
     chunk_encoding_ = find_filter_encoding(properties);
   }
 }
@@ -78,12 +69,17 @@ Result<FrameView> FrameDataset::read_frame(uint64_t frame_index) {
   LOCKSTEP_CHECK(frame_index < get_frame_count());
   if (const std::optional<FrameView> chunk = read_chunk(frame_index)) {
     LOCKSTEP_RETURN_IF_ERROR(validate_frame(*chunk));
-    return *chunk;
+    if (!converter_.changes_pixels()) return *chunk;
+    std::vector<std::byte> buffer;
+    LOCKSTEP_ASSIGN_OR_RETURN(const FrameView frame, decompress_frame(*chunk, buffer));
+    chunk_.assign(frame.bytes.begin(), frame.bytes.end());
+    converter_.convert_frame(chunk_);
+    return FrameView{shape_, get_pixel_type(), FrameEncoding::kRaw, chunk_};
   }
   if (frame_index - first_batch_index_ >= batch_frame_count_)
     LOCKSTEP_RETURN_IF_ERROR(read_batch(frame_index));
   const ByteSpan pixels(&batch_[(frame_index - first_batch_index_) * frame_size_bytes_], frame_size_bytes_);
-  return FrameView{shape_, pixel_type_, FrameEncoding::kRaw, pixels};
+  return FrameView{shape_, get_pixel_type(), FrameEncoding::kRaw, pixels};
 }
 
 std::vector<hsize_t> FrameDataset::get_frame_coordinates(uint64_t frame_index) const {
@@ -110,7 +106,7 @@ std::optional<FrameView> FrameDataset::read_chunk(uint64_t frame_index) {
   uint32_t skipped_filters = 0;
   if (H5Dread_chunk(dataset_.get_id(), H5P_DEFAULT, start.data(), &skipped_filters, chunk_.data()) < 0)
     return std::nullopt;
-  return FrameView{shape_, pixel_type_, skipped_filters == 0 ? *chunk_encoding_ : FrameEncoding::kRaw,
+  return FrameView{shape_, get_pixel_type(), skipped_filters == 0 ? *chunk_encoding_ : FrameEncoding::kRaw,
                    chunk_};
 }
 
@@ -121,10 +117,10 @@ Status FrameDataset::read_batch(uint64_t frame_index) {
       std::min(frames_per_batch_ - start[axis] % frames_per_batch_, dataset_.get_shape()[axis] - start[axis]);
   batch_frame_count_ = 0;
   batch_.resize(frame_count * frame_size_bytes_);
-  const Hdf5Handle type = is_signed_ ? make_hdf5_type<int32_t>() : make_hdf5_pixel_type(pixel_type_);
+  const Hdf5Handle type = converter_.make_memory_type();
   LOCKSTEP_RETURN_IF_ERROR(dataset_.read_hyperslab(start, get_batch_shape(frame_count), type, batch_.data()));
-  for (size_t offset = 0; is_signed_ && offset < batch_.size(); offset += frame_size_bytes_) {
-    convert_signed_pixels({reinterpret_cast<int32_t*>(&batch_[offset]), shape_.pixel_count()});
+  for (size_t offset = 0; offset < batch_.size(); offset += frame_size_bytes_) {
+    converter_.convert_frame({&batch_[offset], frame_size_bytes_});
   }
   first_batch_index_ = frame_index;
   batch_frame_count_ = frame_count;

@@ -1,7 +1,7 @@
 // Reads the frames of one HDF5 dataset.
 #pragma once
 
-#include "ptycho/formats/files/hdf5_reader.h"
+#include "ptycho/formats/files/pixel_converter.h"
 
 namespace lockstep::ptycho {
 
@@ -13,11 +13,12 @@ enum class SecondAxis {
 
 class FrameDataset {
  public:
-  static Result<FrameDataset> create(Hdf5Dataset dataset, SecondAxis second_axis);
+  static Result<FrameDataset> create(Hdf5Dataset dataset, SecondAxis second_axis,
+                                     std::optional<double> underload_value);
 
   uint64_t get_frame_count() const { return dataset_.get_shape().front() * frames_per_row_; }
   FrameShape get_frame_shape() const { return shape_; }
-  PixelType get_pixel_type() const { return pixel_type_; }
+  PixelType get_pixel_type() const { return converter_.get_pixel_type(); }
   /// Returns the number of frames in the fewest chunks that exceed `size_bytes` without compression.
   uint64_t count_frames_in_whole_chunks(size_t size_bytes) const {
     return (1 + size_bytes / (frames_per_batch_ * frame_size_bytes_)) * frames_per_batch_;
@@ -27,7 +28,8 @@ class FrameDataset {
   Result<FrameView> read_frame(uint64_t frame_index);
 
  private:
-  FrameDataset(Hdf5Dataset dataset, FrameShape shape, uint64_t frames_per_row);
+  FrameDataset(Hdf5Dataset dataset, FrameShape shape, uint64_t frames_per_row,
+               std::optional<double> underload_value);
 
   /// Returns the axis along which consecutive frames lie.
   size_t get_frame_axis() const { return frames_per_row_ > 1 ? 1 : 0; }
@@ -39,9 +41,8 @@ class FrameDataset {
   Hdf5Dataset dataset_;
   FrameShape shape_;
   uint64_t frames_per_row_;
-  PixelType pixel_type_ = PixelType::kFloat32;
+  PixelConverter converter_;
   size_t frame_size_bytes_ = 0;
-  bool is_signed_ = false;
   std::optional<FrameEncoding> chunk_encoding_;  ///< Set if each chunk is one frame in that encoding.
   uint64_t frames_per_batch_ = 1;                ///< Frames that share a chunk are read together.
   uint64_t first_batch_index_ = 0;

@@ -21,6 +21,22 @@ std::string read_name(Function function, Arguments... arguments) {
   return name.data();
 }
 
+/// `read_element` reads one element of `type` into its argument. Returns "" unless that is a string.
+template <typename Function>
+std::string read_text(const Hdf5Handle& type, Function read_element) {
+  if (H5Tget_class(type.get()) != H5T_STRING) return "";
+  if (H5Tis_variable_str(type.get()) <= 0) {
+    std::string padded_text(H5Tget_size(type.get()), '\0');
+    read_element(padded_text.data());
+    return padded_text.substr(0, padded_text.find('\0'));
+  }
+  char* characters = nullptr;
+  read_element(&characters);
+  std::string text = characters == nullptr ? "" : characters;
+  H5free_memory(characters);
+  return text;
+}
+
 void allow_time_for_path(const std::filesystem::path& path) {
   std::error_code error;
   const uint64_t size_bytes = std::filesystem::file_size(path, error);
@@ -54,17 +70,19 @@ std::string Hdf5Dataset::read_text_attribute(const char* name) const {
   const Hdf5Handle attribute(H5Aopen(get_id(), name, H5P_DEFAULT));
   const Hdf5Handle type(H5Aget_type(attribute.get()));
   const Hdf5Handle space(H5Aget_space(attribute.get()));
-  if (H5Tget_class(type.get()) != H5T_STRING || H5Sget_simple_extent_npoints(space.get()) != 1) return "";
-  if (H5Tis_variable_str(type.get()) <= 0) {
-    std::string padded_text(H5Tget_size(type.get()), '\0');
-    H5Aread(attribute.get(), type.get(), padded_text.data());
-    return padded_text.substr(0, padded_text.find('\0'));
-  }
-  char* characters = nullptr;
-  H5Aread(attribute.get(), type.get(), &characters);
-  std::string text = characters == nullptr ? "" : characters;
-  H5free_memory(characters);
-  return text;
+  if (H5Sget_simple_extent_npoints(space.get()) != 1) return "";
+  return read_text(type, [&](void* buffer) { H5Aread(attribute.get(), type.get(), buffer); });
+}
+
+std::string Hdf5Dataset::read_first_text() const {
+  if (shape_.size() > 1) return "";
+  const Hdf5Handle type(H5Dget_type(get_id()));
+  const hsize_t start = 0;
+  const hsize_t count = 1;
+  return read_text(type, [&](void* buffer) {
+    std::ignore = shape_.empty() ? read_selection(type, H5S_ALL, H5S_ALL, buffer)
+                                 : read_hyperslab({&start, 1}, {&count, 1}, type, buffer);
+  });
 }
 
 std::vector<VirtualSource> Hdf5Dataset::list_virtual_sources() const {
@@ -159,6 +177,11 @@ Status Hdf5Reader::check_virtual_sources(const Hdf5Dataset& dataset) {
     }
   }
   return {};
+}
+
+Result<Hdf5Dataset> open_virtual_source(const VirtualSource& source) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const Hdf5Reader file, Hdf5Reader::open(source.file_path));
+  return file.open_dataset(source.dataset_path);
 }
 
 }  // namespace lockstep::ptycho

@@ -39,6 +39,9 @@ class Hdf5Dataset {
   /// Returns "" unless the attribute is one string.
   std::string read_text_attribute(const char* name) const;
 
+  /// Returns the first element of a scalar or one-dimensional dataset of strings, and otherwise "".
+  std::string read_first_text() const;
+
   /// Omits the numbered sources of an unlimited dataset, which ends at the last one that exists.
   std::vector<VirtualSource> list_virtual_sources() const;
 
@@ -72,5 +75,7 @@ class Hdf5Reader {
 
   Hdf5Handle file_;
 };
+
+Result<Hdf5Dataset> open_virtual_source(const VirtualSource& source);
 
 }  // namespace lockstep::ptycho

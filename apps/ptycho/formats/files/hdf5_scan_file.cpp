@@ -41,25 +41,19 @@ Result<std::vector<Translation>> read_translation_dataset(const Hdf5Dataset& dat
   return translations;
 }
 
-Result<Hdf5Dataset> open_source(const VirtualSource& source) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const Hdf5Reader file, Hdf5Reader::open(source.file_path));
-  return file.open_dataset(source.dataset_path);
-}
-
-/// Returns whether `source` puts all frames of a dataset, unchanged, at consecutive indices of `dataset`.
+/// Returns whether `source` puts all frames of a dataset at consecutive indices of `dataset`.
 bool maps_whole_frames(const VirtualSource& source, const Hdf5Dataset& dataset) {
   std::vector<uint64_t> shape;
   for (size_t axis = 0; axis < dataset.get_shape().size(); ++axis) {
     shape.push_back(source.last_coordinates[axis] - source.first_coordinates[axis] + 1);
   }
-  const Result<Hdf5Dataset> frames = open_source(source);
+  const Result<Hdf5Dataset> frames = open_virtual_source(source);
   const Result<uint64_t> element_count = count_array_elements(shape, source.element_count);
   if (!frames.ok() || !element_count.ok() ||
       !std::equal(shape.end() - 2, shape.end(), dataset.get_shape().end() - 2))
     return false;
   if (shape.size() > frames->get_shape().size() && shape[1] == 1) shape.erase(shape.begin() + 1);
-  return frames->get_shape() == shape && H5Tequal(Hdf5Handle(H5Dget_type(frames->get_id())).get(),
-                                                  Hdf5Handle(H5Dget_type(dataset.get_id())).get()) > 0;
+  return frames->get_shape() == shape;
 }
 
 /// Returns the datasets that `dataset` concatenates, or nothing if it is not such a virtual dataset.
@@ -101,6 +95,11 @@ Status Hdf5ScanFile::list_sources() {
 
 Status Hdf5ScanFile::index_datasets() {
   LOCKSTEP_RETURN_IF_ERROR(list_sources());
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto underload, file_.find_dataset(layout_.underload_value));
+  if (underload) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto values, underload->read_values<double>(kMaximumScanFrameCount));
+    underload_value_ = values.front();
+  }
   for (size_t index = 0; index < sources_.size(); ++index) {
     LOCKSTEP_RETURN_IF_ERROR(select_dataset(index));
     const FrameShape shape = dataset_->get_frame_shape();
@@ -143,8 +142,9 @@ Status Hdf5ScanFile::select_dataset(size_t index) {
   const VirtualSource& source = sources_[index];
   LOCKSTEP_ASSIGN_OR_RETURN(Hdf5Dataset dataset, source.file_path.empty()
                                                      ? file_.open_dataset(source.dataset_path)
-                                                     : open_source(source));
-  LOCKSTEP_ASSIGN_OR_RETURN(dataset_, FrameDataset::create(std::move(dataset), layout_.second_axis));
+                                                     : open_virtual_source(source));
+  LOCKSTEP_ASSIGN_OR_RETURN(dataset_,
+                            FrameDataset::create(std::move(dataset), layout_.second_axis, underload_value_));
   dataset_index_ = index;
   return {};
 }

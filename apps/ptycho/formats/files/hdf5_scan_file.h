@@ -27,6 +27,7 @@ class Hdf5ScanFile {
 
   Hdf5Reader file_;
   ScanLayout layout_;
+  std::optional<double> underload_value_;
   ScanMetadata frame_metadata_;                ///< Only the count, the shape and the pixel type.
   std::vector<VirtualSource> sources_;         ///< An empty file_path means `file_`.
   std::vector<uint64_t> first_frame_indices_;  ///< Of each dataset.

@@ -4,6 +4,8 @@
 
 #include "ptycho/formats/files/array_shape.h"
 #include "ptycho/formats/files/mask_array.h"
+#include "ptycho/formats/files/pixel_converter.h"
+#include "ptycho/formats/invalid_pixels.h"
 #include "ptycho/formats/text.h"
 #include "ptycho/formats/units.h"
 
@@ -104,15 +106,23 @@ Result<std::vector<float>> read_mean_dark_frame(const Hdf5Dataset& dataset, Fram
     return make_input_error("{} has the shape {}, but the frames are {} x {}", dataset.get_path(),
                             format_shape(shape), detector.height, detector.width);
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto values, dataset.read_values<float>(kMaximumDarkValueCount));
+  LOCKSTEP_ASSIGN_OR_RETURN(auto values, dataset.read_values<float>(kMaximumDarkValueCount));
+  const PixelConverter converter(dataset, detector, std::nullopt);
   std::vector<double> sums(detector.pixel_count());
-  const size_t frame_count = values.size() / sums.size();
-  for (size_t frame_index = 0; frame_index < frame_count; ++frame_index) {
-    for (size_t index = 0; index < sums.size(); ++index)
-      sums[index] += values[frame_index * sums.size() + index];
+  std::vector<double> counts(sums.size());
+  for (size_t offset = 0; offset < values.size(); offset += sums.size()) {
+    const std::span<float> pixels(&values[offset], sums.size());
+    converter.flag_invalid_pixels(pixels);
+    for (size_t index = 0; index < sums.size(); ++index) {
+      if (is_flag(pixels[index])) continue;
+      sums[index] += pixels[index];
+      ++counts[index];
+    }
   }
-  for (double& sum : sums) sum /= static_cast<double>(frame_count);
-  return std::vector<float>(sums.begin(), sums.end());
+  // A pixel without a valid dark value gets NaN, which makes it invalid in every frame.
+  std::vector<float> means(sums.size());
+  std::ranges::transform(sums, counts, means.begin(), std::divides());
+  return means;
 }
 
 /// An unreadable value is an error only if no option replaces it.
@@ -177,8 +187,9 @@ Status apply_corner_position(const Hdf5Dataset& dataset, Position pixel_size, Sc
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const double factor, read_length_unit(dataset));
   if (!metadata.detector_distance && corner[2] > 0) metadata.detector_distance = corner[2] * factor;
-  if (!metadata.beam_center)
-    metadata.beam_center = find_axis_pixel({corner[0] * factor, corner[1] * factor}, pixel_size, metadata);
+  if (metadata.beam_center) return {};
+  metadata.beam_center = find_axis_pixel({corner[0] * factor, corner[1] * factor}, pixel_size, metadata);
+  metadata.is_beam_center_inferred = metadata.beam_center.has_value();
   return {};
 }
 
@@ -209,8 +220,14 @@ Status read_scan_metadata(const Hdf5Reader& file, const ScanLayout& layout, cons
     LOCKSTEP_ASSIGN_OR_RETURN(metadata.mean_dark_frame,
                               read_mean_dark_frame(*dark_frames, metadata.detector_shape));
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto mask, file.find_dataset(layout.mask));
-  return mask ? apply_mask_array(*mask, layout.mask_defect_bits, metadata) : Status();
+  for (const std::string& path : layout.mask) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto mask, file.find_dataset({path}));
+    if (mask) LOCKSTEP_RETURN_IF_ERROR(apply_mask_array(*mask, layout.mask_defect_bits, metadata));
+  }
+  std::vector<uint32_t>& indices = metadata.masked_pixels;
+  std::ranges::sort(indices);
+  indices.erase(std::unique(indices.begin(), indices.end()), indices.end());
+  return {};
 }
 
 }  // namespace lockstep::ptycho

@@ -5,7 +5,7 @@
 #include <cmath>
 
 #include "ptycho/formats/files/file_io.h"
-#include "ptycho/formats/files/position_table_header.h"
+#include "ptycho/formats/files/position_table_order.h"
 #include "ptycho/formats/input_error.h"
 #include "ptycho/formats/text.h"
 #include "ptycho/formats/units.h"
@@ -74,6 +74,7 @@ class PositionTableParser {
     LOCKSTEP_ASSIGN_OR_RETURN(const auto header, parse_position_table_header(line));
     if (!header) return header_ ? parse_row(line) : Status();
     header_ = header;
+    order_ = PositionTableOrder(header->extra_columns);
     header_line_ = line;
     return {};
   }
@@ -91,7 +92,7 @@ class PositionTableParser {
       translation.x *= metres_per_unit.value_or(header_->columns[0].metres_per_unit);
       translation.y *= metres_per_unit.value_or(header_->columns[1].metres_per_unit);
     }
-    return std::move(translations_);
+    return order_.sort_translations(std::move(translations_));
   }
 
  private:
@@ -125,20 +126,8 @@ class PositionTableParser {
     }
     if (unit_count > 0) return {};
     translations_.push_back({values[0], values[1]});
-    const size_t frame_column_index = header_->frame_column_index.value_or(fields.size());
-    return frame_column_index < fields.size() ? check_frame_number(fields[frame_column_index]) : Status();
-  }
-
-  /// A table that was sorted or filtered would give frames the positions of others.
-  Status check_frame_number(std::string_view field) {
-    const std::optional<double> number = NumberParser().parse_number(field);
-    if (translations_.size() == 1) first_frame_number_ = number;
-    if (!number || !first_frame_number_) return {};
-    const double expected = *first_frame_number_ + static_cast<double>(translations_.size() - 1);
-    // A number with a thousands separator parses as a fraction.
-    if (*number == expected || *number == expected / 1000) return {};
-    return make_input_error("frame is {}, expected {}; the table needs one row per frame, in order", *number,
-                            expected);
+    order_.add_row(fields);
+    return {};
   }
 
   /// A spreadsheet's error value, such as #N/A or #REF!, is not a comment.
@@ -151,7 +140,7 @@ class PositionTableParser {
   std::optional<PositionTableHeader> header_;
   std::string_view header_line_;
   NumberParser numbers_;
-  std::optional<double> first_frame_number_;
+  PositionTableOrder order_;
   std::vector<Translation> translations_;
 };
 

@@ -33,13 +33,21 @@ std::vector<PositionColumn> find_columns(const std::vector<std::string_view>& na
   return columns;
 }
 
-std::optional<size_t> find_frame_column(const std::vector<std::string_view>& names) {
-  for (size_t index = 0; index < names.size(); ++index) {
-    std::vector<std::string> words = split_column_name(names[index]);
-    if (words.size() == 2 && (words[1] == "index" || words[1] == "number")) words.pop_back();
-    if (words.size() == 1 && words[0] == "frame") return index;
+ColumnRole find_column_role(std::string_view name) {
+  constexpr std::string_view kSuffixes[] = {"", "index", "idx", "number", "num", "no", "nr", "id", "#"};
+  constexpr std::pair<std::string_view, ColumnRole> kStems[] = {
+      {"frame", ColumnRole::kFrame},       {"index", ColumnRole::kIndex},     {"idx", ColumnRole::kIndex},
+      {"image", ColumnRole::kCounter},     {"img", ColumnRole::kCounter},     {"point", ColumnRole::kCounter},
+      {"scanpoint", ColumnRole::kCounter}, {"trigger", ColumnRole::kCounter}, {"step", ColumnRole::kCounter},
+      {"i", ColumnRole::kCounter},         {"n", ColumnRole::kCounter},       {"", ColumnRole::kCounter}};
+  if (name.empty()) return ColumnRole::kUnnamed;
+  std::string letters;
+  for (const std::string& word : split_column_name(name)) letters += word;
+  for (const auto& [stem, role] : kStems) {
+    if (letters.starts_with(stem) && std::ranges::count(kSuffixes, letters.substr(stem.size())) > 0)
+      return role;
   }
-  return std::nullopt;
+  return ColumnRole::kUnknown;
 }
 
 /// Makes one name of "x" and "(um)", which a space has separated.
@@ -87,8 +95,12 @@ Result<std::optional<PositionTableHeader>> parse_position_table_header(std::stri
       return make_input_error("the header {} has more than one {} column", quote_input(line),
                               x_columns.size() > 1 ? 'x' : 'y');
     }
-    return PositionTableHeader{
-        separator, names.size(), {x_columns.front(), y_columns.front()}, find_frame_column(names)};
+    PositionTableHeader header{separator, names.size(), {x_columns.front(), y_columns.front()}};
+    for (size_t index = 0; index < names.size(); ++index) {
+      if (std::ranges::count(header.columns, index, &PositionColumn::index) == 0)
+        header.extra_columns.push_back({index, std::string(names[index]), find_column_role(names[index])});
+    }
+    return header;
   }
   return std::nullopt;
 }

@@ -11,23 +11,41 @@ namespace {
 
 constexpr uint32_t kCxiSignalBit = 0x1000;
 
-ScanLayout make_eiger_layout() {
-  const std::string detector = "/entry/instrument/detector/";
+constexpr std::string_view kNexusDetector = "/entry/instrument/detector/";
+
+/// Returns the group of the channel at index 0 of the frames. An older file has no such group.
+Result<std::string> find_channel_group(const Hdf5Reader& file) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto channels, file.find_dataset({"/entry/data/channel"}));
+  const std::string first_name = channels ? channels->read_first_text() : "";
+  const auto make_path = [](std::string_view name) {
+    return fmt::format("{}{}_channel", kNexusDetector, name);
+  };
+  if (!first_name.empty()) return make_path(first_name);
+  for (const char* name : {"threshold_1", "threshold_2", "threshold_3", "threshold_4"}) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const bool exists, file.has_link(make_path(name)));
+    if (exists) return make_path(name);
+  }
+  return make_path("difference");
+}
+
+ScanLayout make_eiger_layout(const std::string& channel) {
+  const std::string detector(kNexusDetector);
   const std::string specific = detector + "detectorSpecific/";
-  return {
-      .frames = {"/entry/data/data"},
-      .wavelength = {"/entry/instrument/beam/incident_wavelength"},
-      .photon_energy = {specific + "photon_energy"},
-      .detector_distance = {detector + "detector_distance", detector + "distance"},
-      .pixel_height = {detector + "y_pixel_size"},
-      .pixel_width = {detector + "x_pixel_size"},
-      .beam_row = {detector + "beam_center_y"},
-      .beam_column = {detector + "beam_center_x"},
-      .saturation_value = {detector + "saturation_value", specific + "countrate_correction_count_cutoff"},
-      .mask = {detector + "threshold_1_channel/pixel_mask", detector + "pixel_mask", specific + "pixel_mask"},
-      .second_axis = SecondAxis::kChannel,
-      .mask_defect_bits = kNexusDefectBits,
-      .metres_per_wavelength_unit = kMetresPerAngstrom};
+  return {.frames = {"/entry/data/data"},
+          .wavelength = {"/entry/instrument/beam/incident_wavelength"},
+          .photon_energy = {specific + "photon_energy"},
+          .detector_distance = {detector + "detector_distance", detector + "distance"},
+          .pixel_height = {detector + "y_pixel_size"},
+          .pixel_width = {detector + "x_pixel_size"},
+          .beam_row = {detector + "beam_center_y"},
+          .beam_column = {detector + "beam_center_x"},
+          .saturation_value = {channel + "/saturation_value", detector + "saturation_value",
+                               specific + "countrate_correction_count_cutoff"},
+          .underload_value = {channel + "/underload_value", detector + "underload_value"},
+          .mask = {channel + "/pixel_mask", detector + "pixel_mask", specific + "pixel_mask"},
+          .second_axis = SecondAxis::kChannel,
+          .mask_defect_bits = kNexusDefectBits,
+          .metres_per_wavelength_unit = kMetresPerAngstrom};
 }
 
 }  // namespace
@@ -47,6 +65,7 @@ ScanLayout make_cxi_layout(bool has_beam_group) {
           .beam_row = {detector + "beam_center_y"},
           .beam_column = {detector + "beam_center_x"},
           .saturation_value = {detector + "saturation_value"},
+          .underload_value = {detector + "underload_value"},
           .basis_vectors = {detector + "basis_vectors"},
           .corner_position = {detector + "corner_position"},
           .mask = {detector + "mask"},
@@ -57,7 +76,10 @@ ScanLayout make_cxi_layout(bool has_beam_group) {
 Result<ScanLayout> detect_scan_layout(const Hdf5Reader& file) {
   LOCKSTEP_ASSIGN_OR_RETURN(const bool has_cxi_entry, file.has_link("/entry_1"));
   LOCKSTEP_ASSIGN_OR_RETURN(const bool has_nexus_entry, file.has_link("/entry"));
-  if (has_nexus_entry && !has_cxi_entry) return make_eiger_layout();
+  if (has_nexus_entry && !has_cxi_entry) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::string channel, find_channel_group(file));
+    return make_eiger_layout(channel);
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(const bool has_beam_group, file.has_link("/entry_1/instrument_1/beam_1"));
   return make_cxi_layout(has_beam_group);
 }

@@ -19,9 +19,10 @@ struct ScanLayout {
   Paths beam_row;
   Paths beam_column;
   Paths saturation_value;
+  Paths underload_value;
   Paths basis_vectors;
   Paths corner_position;
-  Paths mask;
+  Paths mask;  ///< All of these apply.
   Paths dark_frames;
   SecondAxis second_axis = SecondAxis::kRasterColumn;
   uint32_t mask_defect_bits = 0;

@@ -16,9 +16,18 @@ Result<uint64_t> get_required_unsigned(const CborItem& fields, std::string_view 
   return make_input_error("{} is absent or not an unsigned integer", key);
 }
 
-/// Returns the value for the first channel, which is the lowest enabled threshold.
-const CborItem* find_first_channel(const CborItem& channels) {
-  return channels.kind == Kind::kMap && !channels.children.empty() ? &channels.children[1] : nullptr;
+/// Returns the name of the lowest threshold, or else of any channel, among the elements of an array or the
+/// keys of a map. A CBOR map has no defined order, so only the names can match a mask with its images.
+std::string_view select_channel(const CborItem& channels) {
+  const auto get_sort_key = [](std::string_view name) {
+    return std::pair(!name.starts_with("threshold"), name);
+  };
+  std::string_view selected;
+  for (size_t index = 0; index < channels.children.size(); index += channels.kind == Kind::kMap ? 2 : 1) {
+    const std::string_view name = channels.children[index].get_text();
+    if (index == 0 || get_sort_key(name) < get_sort_key(selected)) selected = name;
+  }
+  return selected;
 }
 
 /// Sets the encoding and the bytes of `frame` from the content of a typed array.
@@ -98,9 +107,11 @@ Result<ScanMetadata> parse_start(const CborItem& fields) {
   }
   parse_geometry(fields, metadata);
   // Detector simulators send an untagged placeholder instead of a mask.
-  const CborItem* mask_item = find_first_channel(fields.get_field("pixel_mask"));
-  if (mask_item != nullptr && mask_item->kind == Kind::kTag) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const FrameView mask, parse_pixel_array(*mask_item));
+  const CborItem& masks = fields.get_field("pixel_mask");
+  const CborItem& channels = fields.get_field("channels");
+  const CborItem& mask_item = masks.get_field(select_channel(channels.children.empty() ? masks : channels));
+  if (mask_item.kind == Kind::kTag) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const FrameView mask, parse_pixel_array(mask_item));
     LOCKSTEP_RETURN_IF_ERROR(apply_stream_mask(mask, metadata));
   }
   return metadata;
@@ -121,9 +132,10 @@ Result<DetectorMessage> parse_stream_v2_message(ByteSpan bytes) {
   } else if (type == "image") {
     message.kind = DetectorMessageKind::kImage;
     LOCKSTEP_ASSIGN_OR_RETURN(message.frame_index, get_required_unsigned(fields, "image_id"));
-    const CborItem* pixels = find_first_channel(fields.get_field("data"));
-    if (pixels == nullptr) return make_input_error("image {} has no channel in data", message.frame_index);
-    LOCKSTEP_ASSIGN_OR_RETURN(message.frame, parse_pixel_array(*pixels));
+    const CborItem& channels = fields.get_field("data");
+    if (channels.kind != Kind::kMap || channels.children.empty())
+      return make_input_error("image {} has no channel in data", message.frame_index);
+    LOCKSTEP_ASSIGN_OR_RETURN(message.frame, parse_pixel_array(channels.get_field(select_channel(channels))));
   } else if (type != "end") {
     return make_input_error("type is {}, expected start, image or end", quote_input(type));
   }

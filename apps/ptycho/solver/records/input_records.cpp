@@ -97,28 +97,37 @@ void append_pixels(std::span<const Pixel> pixels, std::string& record) {
   append_block(last_block.data(), record);
 }
 
-template <typename StoredPixel, typename Pixel>
-Result<double> decode_pixels(const InputRecord& frame, std::span<const uint32_t> pixel_order,
-                             Pixel invalid_value, std::span<Pixel> pixels) {
-  LOCKSTEP_CHECK(pixel_order.size() == frame.shape.pixel_count());
+/// Calls `visit(index, value)` for each nonzero pixel.
+template <typename StoredPixel, typename Visitor>
+Status visit_pixels(const InputRecord& frame, Visitor visit) {
   const auto make_corruption_error = [&] {
     return make_error(ErrorCode::kInvalidArgument, "the pixels of frame {} are corrupt", frame.frame_index);
   };
+  const size_t pixel_count = frame.shape.pixel_count();
   ByteSpan input = frame.payload;
-  std::conditional_t<std::is_integral_v<StoredPixel>, uint64_t, double> sum = 0;
-  for (size_t block_start = 0; block_start < pixel_order.size(); block_start += kBlockPixelCount) {
+  for (size_t block_start = 0; block_start < pixel_count; block_start += kBlockPixelCount) {
     uint64_t mask = 0;
     if (!read_value(input, mask)) return make_corruption_error();
     for (; mask != 0; mask &= mask - 1) {
       const size_t index = block_start + std::countr_zero(mask);
       StoredPixel value = 0;
-      if (index >= pixel_order.size() || !read_pixel(input, value)) return make_corruption_error();
-      const bool is_valid = is_valid_pixel(value);
-      pixels[pixel_order[index]] = is_valid ? static_cast<Pixel>(value) : invalid_value;
-      if (is_valid) sum += value;
+      if (index >= pixel_count || !read_pixel(input, value)) return make_corruption_error();
+      visit(static_cast<uint32_t>(index), value);
     }
   }
-  if (!input.empty()) return make_corruption_error();
+  return input.empty() ? Status() : make_corruption_error();
+}
+
+template <typename StoredPixel, typename Pixel>
+Result<double> decode_pixels(const InputRecord& frame, std::span<const uint32_t> pixel_order,
+                             Pixel invalid_value, std::span<Pixel> pixels) {
+  LOCKSTEP_CHECK(pixel_order.size() == frame.shape.pixel_count());
+  std::conditional_t<std::is_integral_v<StoredPixel>, uint64_t, double> sum = 0;
+  LOCKSTEP_RETURN_IF_ERROR(visit_pixels<StoredPixel>(frame, [&](uint32_t index, StoredPixel value) {
+    const bool is_valid = is_valid_pixel(value);
+    pixels[pixel_order[index]] = is_valid ? static_cast<Pixel>(value) : invalid_value;
+    if (is_valid) sum += value;
+  }));
   return static_cast<double>(sum);
 }
 
@@ -162,6 +171,12 @@ std::string encode_rejection_record(uint64_t frame_index, std::string_view reaso
   return record.append(reason);
 }
 
+std::string encode_beam_center_record(Position beam_center) {
+  std::string record;
+  FieldWriter(record).write_values(InputRecordKind::kBeamCenter, uint64_t{UINT64_MAX}, beam_center);
+  return record;
+}
+
 std::string encode_probe_record(const Probe& probe) {
   std::string record;
   FieldWriter writer(record);
@@ -195,9 +210,11 @@ Result<InputRecord> parse_input_record(ByteSpan record) {
   const bool is_frame =
       parsed.kind == InputRecordKind::kCountFrame || parsed.kind == InputRecordKind::kIntensityFrame;
   if (is_frame) reader.read_values(parsed.position, parsed.shape);
+  if (parsed.kind == InputRecordKind::kBeamCenter) reader.read_values(parsed.position);
   LOCKSTEP_RETURN_IF_ERROR(reader.get_status("solver's input record"));
   parsed.payload = reader.get_remaining_bytes();
-  if (parsed.kind == InputRecordKind::kRejection) return parsed;
+  if (parsed.kind == InputRecordKind::kRejection || parsed.kind == InputRecordKind::kBeamCenter)
+    return parsed;
   if (!is_frame) {
     return make_error(ErrorCode::kInvalidArgument, "the solver's input record has the unknown kind {}",
                       static_cast<int>(parsed.kind));
@@ -208,6 +225,15 @@ Result<InputRecord> parse_input_record(ByteSpan record) {
                       parsed.position.row, parsed.position.column, parsed.frame_index);
   }
   return parsed;
+}
+
+Status decode_nonzero_pixels(const InputRecord& frame, std::vector<NonzeroPixel>& pixels) {
+  pixels.clear();
+  const auto append_pixel = [&](uint32_t index, auto value) {
+    pixels.push_back({index, is_valid_pixel(value) ? static_cast<float>(value) : kInvalidIntensity});
+  };
+  return frame.kind == InputRecordKind::kCountFrame ? visit_pixels<uint16_t>(frame, append_pixel)
+                                                    : visit_pixels<float>(frame, append_pixel);
 }
 
 Result<double> decode_frame_pixels(const InputRecord& frame, std::span<const uint32_t> pixel_order,

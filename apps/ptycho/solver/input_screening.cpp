@@ -1,0 +1,212 @@
+#include "ptycho/solver/input_screening.h"
+
+#include "ptycho/solver/frame_classifier.h"
+#include "ptycho/solver/isolated_pixels.h"
+#include "ptycho/solver/reduce_fields.h"
+#include "ptycho/solver/typical_frame.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+/// A spike exceeds both its own typical intensity and its neighbours by this factor.
+constexpr float kSpikeContrast = 16;
+/// A spike with a smaller fraction of a frame's total does not affect the image.
+constexpr double kMinimumSpikeFraction = 1e-3;
+/// Spikes in most frames are single photons on an integrating detector. An outlier exceeds them by this
+/// factor.
+constexpr double kCommonSpikeRatio = 8;
+/// A frame with more outlier pixels is an outlier as a whole.
+constexpr size_t kMaximumOutlierPixelCount = 100;
+
+struct ScanDistribution {
+  FrameDistribution frames;
+  FrameDistribution::Histogram largest_spikes{};  ///< Of each frame; level 0 without a spike.
+};
+
+struct ScreenedFrame {
+  FrameMeasurement measurement;
+  std::vector<NonzeroPixel> spikes;  ///< By ascending index.
+};
+
+/// Compares single frames with the typical frame.
+class FrameInspector {
+ public:
+  explicit FrameInspector(TypicalFrame typical)
+      : typical_(std::move(typical)), is_in_beam_(find_beam_area(typical_)) {
+    for (size_t index = 0; index < is_in_beam_.size(); ++index) {
+      if (typical_.intensities[index] < 0) continue;
+      typical_total_ += typical_.intensities[index];
+      ++valid_pixel_count_;
+      beam_pixel_count_ += is_in_beam_[index] ? 1 : 0;
+    }
+  }
+
+  double get_typical_total() const { return typical_total_; }
+
+  Result<ScreenedFrame> inspect_frame(const InputRecord& frame) {
+    LOCKSTEP_RETURN_IF_ERROR(decode_nonzero_pixels(frame, pixels_));
+    return ScreenedFrame{measure_pixels(frame.kind == InputRecordKind::kCountFrame), find_spikes()};
+  }
+
+  /// The new record equals that of a frame whose `indices` were masked.
+  Status invalidate_pixels(std::span<const uint32_t> indices, OwnedInputRecord& frame) {
+    if (indices.empty()) return {};
+    LOCKSTEP_RETURN_IF_ERROR(decode_nonzero_pixels(frame.view, pixels_));
+    expand_pixels();
+    for (const uint32_t index : indices) intensities_[index] = kInvalidIntensity;
+    encode_frame_record(frame.view.frame_index, frame.view.position, frame.view.shape, intensities_, record_);
+    const ByteSpan bytes = to_bytes(record_);
+    frame.bytes.assign(bytes.begin(), bytes.end());
+    LOCKSTEP_ASSIGN_OR_RETURN(frame.view, parse_input_record(frame.bytes));
+    return {};
+  }
+
+ private:
+  void expand_pixels() {
+    intensities_.assign(typical_.intensities.size(), 0);
+    for (const auto [index, intensity] : pixels_) intensities_[index] = intensity;
+  }
+
+  FrameMeasurement measure_pixels(bool has_photon_counts) const {
+    FrameMeasurement measurement;
+    double beam_total = 0;
+    double pair_count = 0;
+    double invalid_count = 0;
+    for (const auto [index, intensity] : pixels_) {
+      const float typical_intensity = typical_.intensities[index];
+      if (typical_intensity < 0) continue;
+      // A frame with a few saturated pixels must not appear dim.
+      const double value = intensity < 0 ? typical_intensity : intensity;
+      invalid_count += intensity < 0 ? 1 : 0;
+      measurement.total += value;
+      beam_total += is_in_beam_[index] ? value : 0;
+      pair_count += value * (value - 1) / 2;
+    }
+    const double area_ratio = beam_pixel_count_ / std::max(valid_pixel_count_ - beam_pixel_count_, 1.0);
+    const double background = area_ratio * (measurement.total - beam_total);
+    measurement.signal = beam_total - background;
+    measurement.background_variance = (1 + area_ratio) * background;
+    measurement.saturated_fraction = invalid_count / static_cast<double>(typical_.intensities.size());
+    if (has_photon_counts) {
+      // Under a uniform background of any level, the pair count has this mean and an equal variance.
+      const double expected_count =
+          measurement.total * std::max(measurement.total - 1, 0.0) / (2 * std::max(valid_pixel_count_, 1.0));
+      measurement.pair_excess = (pair_count - expected_count) / (std::sqrt(expected_count) + 1);
+    }
+    return measurement;
+  }
+
+  std::vector<NonzeroPixel> find_spikes() {
+    std::vector<uint32_t> indices;
+    bool is_expanded = false;
+    for (const auto [index, intensity] : pixels_) {
+      const float typical_intensity = typical_.intensities[index];
+      if (intensity <= kSpikeContrast * (typical_intensity + 1) ||
+          intensity <= kMinimumSpikeFraction * typical_total_)
+        continue;
+      if (!std::exchange(is_expanded, true)) expand_pixels();
+      std::ranges::copy(find_isolated_cluster({typical_.shape, intensities_}, index, kSpikeContrast),
+                        std::back_inserter(indices));
+    }
+    std::ranges::sort(indices);
+    std::vector<NonzeroPixel> spikes;
+    for (const uint32_t index : indices) {
+      if (spikes.empty() || spikes.back().index != index) spikes.push_back({index, intensities_[index]});
+    }
+    return spikes;
+  }
+
+  TypicalFrame typical_;
+  std::vector<bool> is_in_beam_;
+  double typical_total_ = 0;
+  double valid_pixel_count_ = 0;
+  double beam_pixel_count_ = 0;
+  std::vector<NonzeroPixel> pixels_;  ///< Of the current frame.
+  std::vector<float> intensities_;
+  std::string record_;
+};
+
+Result<ScanDistribution> reduce_distribution(Communicator& communicator,
+                                             std::span<const ScreenedFrame> frames) {
+  ScanDistribution distribution;
+  for (const auto& [measurement, spikes] : frames) {
+    distribution.frames.add_frame(measurement);
+    const float largest =
+        spikes.empty() ? 0 : std::ranges::max(spikes, {}, &NonzeroPixel::intensity).intensity;
+    ++distribution.largest_spikes[convert_to_level(largest)];
+  }
+  return reduce_fields<int32_t>(communicator, distribution, Reduction::kSum);
+}
+
+/// Invalidates the spikes above `threshold`, and leaves only these in `screened.spikes`.
+Status exclude_spikes(double threshold, FrameInspector& inspector, OwnedInputRecord& frame,
+                      ScreenedFrame& screened) {
+  std::erase_if(screened.spikes, [&](NonzeroPixel spike) { return spike.intensity <= threshold; });
+  if (screened.spikes.empty()) return {};
+  std::vector<uint32_t> indices(screened.spikes.size());
+  std::ranges::transform(screened.spikes, indices.begin(), &NonzeroPixel::index);
+  LOCKSTEP_RETURN_IF_ERROR(inspector.invalidate_pixels(indices, frame));
+  LOCKSTEP_ASSIGN_OR_RETURN(const ScreenedFrame corrected, inspector.inspect_frame(frame.view));
+  screened.measurement = corrected.measurement;
+  return {};
+}
+
+std::optional<std::string_view> find_rejection_reason(const ScreenedFrame& screened,
+                                                      const FrameClassifier& classifier,
+                                                      const ScreeningOptions& options) {
+  const FrameMeasurement& frame = screened.measurement;
+  if (screened.spikes.size() > kMaximumOutlierPixelCount) return kOutlierReason;
+  if (frame.saturated_fraction > options.maximum_saturated_fraction) return "saturated";
+  if (classifier.is_blank(frame)) {
+    if (options.rejects_blank_frames) return "blank";
+  } else if (!options.keeps_outliers && classifier.is_outlier(frame)) {
+    return kOutlierReason;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<ExcludedPixels> screen_input(Communicator& communicator, ScreeningOptions options, FrameShape shape,
+                                    RankInput& input) {
+  LOCKSTEP_ASSIGN_OR_RETURN(TypicalFrame typical, compute_typical_frame(communicator, input.frames, shape));
+  const uint64_t scan_frame_count = typical.frame_count;
+  options.keeps_outliers |= scan_frame_count < kMinimumScreenedFrameCount;
+  ExcludedPixels excluded;
+  if (!options.keeps_outliers) excluded.defective_indices = find_defective_pixels(typical);
+  for (const uint32_t index : excluded.defective_indices) typical.intensities[index] = kInvalidIntensity;
+
+  const bool scan_has_pattern = has_diffraction_pattern(typical);
+  FrameInspector inspector(std::move(typical));
+  std::vector<OwnedInputRecord> frames = std::exchange(input.frames, {});
+  std::vector<ScreenedFrame> screened(frames.size());
+  for (size_t index = 0; index < frames.size(); ++index) {
+    LOCKSTEP_RETURN_IF_ERROR(inspector.invalidate_pixels(excluded.defective_indices, frames[index]));
+    LOCKSTEP_ASSIGN_OR_RETURN(screened[index], inspector.inspect_frame(frames[index].view));
+    if (options.keeps_outliers) screened[index].spikes.clear();
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(ScanDistribution distribution, reduce_distribution(communicator, screened));
+
+  if (std::cmp_less(distribution.largest_spikes[0], scan_frame_count)) {
+    const double common_spike = convert_to_intensity(find_quantile_level(distribution.largest_spikes, 0.5));
+    const double threshold = std::min(kCommonSpikeRatio * common_spike, inspector.get_typical_total());
+    for (size_t index = 0; index < frames.size(); ++index)
+      LOCKSTEP_RETURN_IF_ERROR(exclude_spikes(threshold, inspector, frames[index], screened[index]));
+    LOCKSTEP_ASSIGN_OR_RETURN(distribution, reduce_distribution(communicator, screened));
+  }
+
+  const FrameClassifier classifier(distribution.frames, scan_has_pattern);
+  for (size_t index = 0; index < frames.size(); ++index) {
+    const uint64_t frame_index = frames[index].view.frame_index;
+    if (const auto reason = find_rejection_reason(screened[index], classifier, options)) {
+      input.rejected_frames.push_back({frame_index, std::string(*reason)});
+      continue;
+    }
+    for (const NonzeroPixel spike : screened[index].spikes)
+      excluded.outliers.push_back({frame_index, spike.index});
+    input.frames.push_back(std::move(frames[index]));
+  }
+  return excluded;
+}
+
+}  // namespace lockstep::ptycho

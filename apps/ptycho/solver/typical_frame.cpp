@@ -1,0 +1,154 @@
+#include "ptycho/solver/typical_frame.h"
+
+#include <atomic>
+#include <numeric>
+
+#include "ptycho/solver/frame_classifier.h"
+#include "ptycho/solver/isolated_pixels.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+/// The far field of a probe that is at most half as wide as the frame has a contrast below 5.
+constexpr float kHotPixelContrast = 10;
+/// A pixel that is zero in every frame is dead if its neighbours have this intensity.
+constexpr float kDeadPixelNeighbourIntensity = 10;
+
+/// None of these overflows with kMaximumUsedFrameCount frames.
+struct PixelSums {
+  uint32_t level_sum = 0;
+  uint32_t invalid_count = 0;
+  uint32_t flag_count = 0;
+};
+
+/// Returns whether `intensity` is one of the two largest values of an integer with 8 to 24 bits.
+bool is_possible_flag(float intensity) {
+  if (intensity < 254 || intensity >= 0x1p24F) return false;
+  const auto count = static_cast<uint32_t>(intensity);
+  return static_cast<float>(count) == intensity && std::has_single_bit((count | 1) + 1);
+}
+
+Status add_frames(std::span<const OwnedInputRecord> frames, std::span<PixelSums> sums) {
+  std::vector<NonzeroPixel> pixels;
+  for (const OwnedInputRecord& frame : frames) {
+    LOCKSTEP_RETURN_IF_ERROR(decode_nonzero_pixels(frame.view, pixels));
+    for (const auto [index, intensity] : pixels) {
+      sums[index].level_sum += convert_to_level(intensity);
+      sums[index].invalid_count += intensity < 0;
+      sums[index].flag_count += is_possible_flag(intensity);
+    }
+  }
+  return {};
+}
+
+void add_atomically(uint32_t term, uint32_t& sum) {
+  if (term != 0) std::atomic_ref(sum).fetch_add(term, std::memory_order_relaxed);
+}
+
+/// The direct beam of an unfocused probe, or the zero order of a zone plate, can be a single pixel.
+bool is_near_center(FrameShape shape, uint32_t index) {
+  const auto is_near_middle = [](int64_t coordinate, int64_t side) {
+    return std::abs(coordinate - side / 2) <= std::max<int64_t>(2, side / 32);
+  };
+  return is_near_middle(index / shape.width, shape.height) &&
+         is_near_middle(index % shape.width, shape.width);
+}
+
+}  // namespace
+
+Result<TypicalFrame> compute_typical_frame(Communicator& communicator,
+                                           std::span<const OwnedInputRecord> frames, FrameShape shape) {
+  const size_t pixel_count = shape.pixel_count();
+  std::vector<PixelSums> rank_sums(pixel_count);
+  LOCKSTEP_RETURN_IF_ERROR(add_frames(frames, rank_sums));
+
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const SharedBuffer buffer,
+      communicator.allocate_node_buffer(pixel_count * sizeof(PixelSums) + sizeof(uint32_t)));
+  const std::span<PixelSums> sums = buffer.as_span<PixelSums>();
+  uint32_t& frame_count = buffer.as_span<uint32_t>().back();
+  add_atomically(static_cast<uint32_t>(frames.size()), frame_count);
+  for (size_t index = 0; index < pixel_count; ++index) {
+    add_atomically(rank_sums[index].level_sum, sums[index].level_sum);
+    add_atomically(rank_sums[index].invalid_count, sums[index].invalid_count);
+    add_atomically(rank_sums[index].flag_count, sums[index].flag_count);
+  }
+  LOCKSTEP_RETURN_IF_ERROR(communicator.start_node_allreduce(buffer.as_span<uint32_t>()).wait());
+
+  TypicalFrame typical{shape, frame_count, std::vector(pixel_count, kInvalidIntensity)};
+  for (uint32_t index = 0; index < pixel_count; ++index) {
+    const uint32_t valid_count = frame_count - sums[index].invalid_count;
+    if (sums[index].flag_count > 0.75 * frame_count) {
+      typical.stuck_indices.push_back(index);
+    } else if (valid_count > frame_count / 2) {
+      typical.intensities[index] =
+          convert_to_intensity(static_cast<double>(sums[index].level_sum) / valid_count);
+    }
+  }
+  return typical;
+}
+
+std::vector<uint32_t> find_defective_pixels(const TypicalFrame& typical) {
+  const IntensityImage image{typical.shape, typical.intensities};
+  std::vector<uint32_t> indices = typical.stuck_indices;
+  for (uint32_t index = 0; index < image.values.size(); ++index) {
+    if (image.values[index] == 0) {
+      if (compute_neighbour_median(image, index) >= kDeadPixelNeighbourIntensity) indices.push_back(index);
+      continue;
+    }
+    const float contrast = is_near_center(image.shape, index) ? kExtremeContrast : kHotPixelContrast;
+    std::ranges::copy(find_isolated_cluster(image, index, contrast), std::back_inserter(indices));
+  }
+  std::ranges::sort(indices);
+  indices.erase(std::unique(indices.begin(), indices.end()), indices.end());
+  return indices;
+}
+
+bool has_diffraction_pattern(const TypicalFrame& typical) {
+  double count = 0;
+  double sum = 0;
+  double square_sum = 0;
+  double product_sum = 0;
+  for (size_t index = 1; index < typical.intensities.size(); ++index) {
+    const double left = typical.intensities[index - 1];
+    const double right = typical.intensities[index];
+    if (left < 0 || right < 0) continue;
+    ++count;
+    sum += (left + right) / 2;
+    square_sum += (left * left + right * right) / 2;
+    product_sum += left * right;
+  }
+  // The correlation coefficient of independent pixels has a standard deviation of 1 / sqrt(count).
+  return (count * product_sum - sum * sum) * std::sqrt(count) >
+         kSignificance * (count * square_sum - sum * sum);
+}
+
+std::vector<bool> find_beam_area(const TypicalFrame& typical) {
+  // Single pixels would include the background's photon noise in the area.
+  constexpr uint32_t kCellSide = 4;
+  const auto [height, width] = typical.shape;
+  const uint32_t cells_per_row = width / kCellSide + 1;
+  const auto visit_valid_pixels = [&](auto visit) {
+    for (uint32_t row = 0, index = 0; row < typical.shape.height; ++row) {
+      for (uint32_t column = 0; column < typical.shape.width; ++column, ++index) {
+        if (typical.intensities[index] >= 0)
+          visit(index, row / kCellSide * cells_per_row + column / kCellSide);
+      }
+    }
+  };
+  std::vector<double> sums(size_t{height / kCellSide + 1} * cells_per_row);
+  std::vector<double> counts(sums.size());
+  visit_valid_pixels([&](uint32_t index, uint32_t cell) {
+    sums[cell] += typical.intensities[index];
+    ++counts[cell];
+  });
+  const double total = std::accumulate(sums.begin(), sums.end(), 0.0);
+  const double valid_count = std::accumulate(counts.begin(), counts.end(), 0.0);
+  std::vector<bool> is_in_beam(typical.intensities.size());
+  visit_valid_pixels([&](uint32_t index, uint32_t cell) {
+    is_in_beam[index] = sums[cell] * valid_count > total * counts[cell];
+  });
+  return is_in_beam;
+}
+
+}  // namespace lockstep::ptycho

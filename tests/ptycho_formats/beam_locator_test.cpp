@@ -1,0 +1,52 @@
+#include "ptycho/filter/beam_locator.h"
+
+#include <cmath>
+#include <functional>
+
+#include "ptycho/simulation/random_generator.h"
+#include "ptycho_formats/test_inputs.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+constexpr FrameShape kShape{150, 200};
+constexpr Position kDefaultCenter{75, 100};
+
+/// The detector has a module gap at rows 44 to 47, a hot column and a hot pixel.
+Position locate_beam(Position center, const std::function<double(double)>& get_mean_count) {
+  RandomGenerator random(1, 0);
+  BeamProfile profile(kShape);
+  for (int frame_index = 0; frame_index < 64; ++frame_index) {
+    std::vector<NonzeroPixel> pixels;
+    for (uint32_t index = 0; index < kShape.pixel_count(); ++index) {
+      const uint32_t row = index / kShape.width;
+      const uint32_t column = index % kShape.width;
+      auto count = static_cast<float>(
+          random.draw_poisson(0.01 + get_mean_count(std::hypot(row - center.row, column - center.column))));
+      if (column == 5 || index == 29'000) count = 1e8;
+      if (row / 4 == 11) count = kInvalidIntensity;
+      if (count != 0) pixels.push_back({index, count});
+    }
+    profile.add_frame(pixels);
+  }
+  return find_beam_center(profile, kDefaultCenter);
+}
+
+double get_ring_count(double radius) { return radius > 18 && radius < 28 ? 500 : 0; }
+
+TEST(BeamLocatorTest, FindsWideNarrowAndWeakBeams) {
+  constexpr Position kCenter{35, 140};
+  EXPECT_EQ(locate_beam(kCenter, get_ring_count), kCenter);
+  EXPECT_EQ(locate_beam(kCenter, [](double radius) { return 1e5 * std::exp(-radius * radius); }), kCenter);
+  EXPECT_EQ(locate_beam(kCenter, [](double radius) { return 0.3 * std::exp(-radius * radius / 100); }),
+            kCenter);
+}
+
+TEST(BeamLocatorTest, KeepsTheDefaultCenterWithoutABeamOrNearOne) {
+  EXPECT_EQ(locate_beam({}, [](double) { return 0; }), kDefaultCenter);
+  EXPECT_EQ(locate_beam({77, 99}, get_ring_count), kDefaultCenter);
+  EXPECT_EQ(locate_beam({79, 99}, get_ring_count), (Position{79, 99}));
+}
+
+}  // namespace
+}  // namespace lockstep::ptycho
