@@ -27,7 +27,12 @@ void HealthReporter::start_test(const proto::TestWorker& test, TimePoint now) {
 
 void HealthReporter::handle_machine_measured(const proto::MachineReport& report) {
   is_measuring_machine_ = false;
-  unreported_measurement_ = report;
+  add_measurement(report);
+}
+
+void HealthReporter::add_measurement(const proto::MachineReport& report) {
+  if (!unreported_measurement_) unreported_measurement_.emplace();
+  unreported_measurement_->MergeFrom(report);
 }
 
 proto::Heartbeat HealthReporter::make_heartbeat(TimePoint now) {

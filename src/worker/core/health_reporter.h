@@ -14,6 +14,8 @@ class HealthReporter {
 
   void start_test(const proto::TestWorker& test, TimePoint now);
   void handle_machine_measured(const proto::MachineReport& report);
+  /// Adds values that the worker has observed during its own work.
+  void add_measurement(const proto::MachineReport& report);
   /// Returns the evidence since the previous call.
   proto::Heartbeat make_heartbeat(TimePoint now);
 

@@ -35,6 +35,7 @@ class WorkerMachine {
   void handle_message(proto::CoordinatorMessage message, TimePoint now);
   /// Returns the datagram to send to the source address, if any.
   std::optional<proto::Datagram> handle_datagram(const proto::Datagram& datagram, TimePoint now);
+  void add_measurement(const proto::MachineReport& report) { health_.add_measurement(report); }
   void handle_machine_measured(const proto::MachineReport& report) {
     health_.handle_machine_measured(report);
   }

@@ -243,7 +243,8 @@ class WorkerServer final : public WorkerHost {
                                   .listen_host = configuration_.listen_host,
                                   .port = configuration_.storage_port,
                                   .data_key = configuration_.data_key,
-                                  .quota_bytes = configuration_.storage_quota_bytes};
+                                  .quota_bytes = configuration_.storage_quota_bytes,
+                                  .link_monitor = &link_monitor_};
     options.send_report = [this](proto::StorageReport report) {
       proto::WorkerEvent event;
       *event.mutable_storage() = std::move(report);
@@ -258,8 +259,17 @@ class WorkerServer final : public WorkerHost {
       tick_timer_.start_periodic(interval, [this] { handle_tick(); });
   }
 
+  void report_disk_speed() {
+    const DiskSpeed speed = storage_->take_disk_speed();
+    proto::MachineReport report;
+    report.set_disk_bytes_per_second(static_cast<float>(speed.write_bytes_per_second));
+    report.set_disk_sync_seconds(static_cast<float>(to_seconds(speed.sync_latency)));
+    if (report.ByteSizeLong() > 0) machine_->add_measurement(report);
+  }
+
   void handle_tick() {
     const TimePoint now = Clock::now();
+    report_disk_speed();
     machine_->handle_tick(now);
     supervisor_.handle_tick(now);
     executors_.kill_expired_executors(now);
