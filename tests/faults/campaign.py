@@ -1,7 +1,7 @@
 """Runs a fault scenario on clusters in network namespaces and reports every violated promise.
 
 Usage, in the tests directory: python3 -m faults.campaign SCENARIO --directory NEW_DIRECTORY [OPTION...]
-It needs the built programs, iproute2, and either root or unprivileged user namespaces.
+It needs the built programs, iproute2, nftables, and either root or unprivileged user namespaces.
 """
 
 import argparse
@@ -25,6 +25,7 @@ SCENARIOS = {
     "timing": scenarios.run_timed_faults,
     "leaks": scenarios.run_leak_test,
     "saturation": scenarios.run_saturation_test,
+    "slow-links": scenarios.run_slow_link_test,
 }
 
 
@@ -56,6 +57,7 @@ def run_scenario(options):
     runner = JobRunner(NamespaceCluster(directory), directory, options.isolated_seed)
     try:
         SCENARIOS[options.scenario](runner, options)
+        scenarios.check_aborts_and_quarantines(runner)
     except Exception:
         runner.record_check("scenario", [traceback.format_exc()])
 

@@ -237,6 +237,24 @@ def check_task_results(history):
             yield f"{len(origins)} versions of the tag stage's output are mixed in {reader}"
 
 
+def check_causes(faults, aborts, quarantines):
+    """Require one of a cluster's injected `faults` for each of its aborts and quarantines."""
+    for abort in aborts:
+        if not any(can_cause_abort(fault, abort) for fault in faults):
+            yield f"an attempt of job {abort['job_id']} was aborted without a failure: {abort['reason']}"
+    for quarantine in quarantines:
+        worker = f"worker-{quarantine['worker_id']}"
+        if not any(worker in fault["workers"] and fault["time"] <= quarantine["time"] for fault in faults):
+            yield f"{worker} was quarantined without a fault: {quarantine['reason']}"
+
+
+def can_cause_abort(fault, abort):
+    is_of_another_job = fault["scope"] in ("process", "job") and fault["job_id"] != abort["job_id"]
+    deadline = fault["end_time"] + ABORT_LIMIT_SECONDS
+    is_recent = fault["time"] - CLOCK_TOLERANCE_SECONDS <= abort["time"] <= deadline
+    return is_recent and fault["scope"] != "slowdown" and not is_of_another_job
+
+
 def find_committed_attempt_number(history):
     attempts = history.get_attempts()
     return next((attempt["attempt_number"] for attempt in attempts if attempt["state"] == "committed"), None)

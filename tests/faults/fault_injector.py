@@ -8,6 +8,15 @@ from faults.namespace_cluster import HEAD_NUMBERS
 from support.cluster import wait_until
 
 
+def list_affected_workers(scope, target):
+    return {
+        "process": [target.worker],
+        "worker": [target.worker],
+        "link": [target.worker, target.peer_worker],
+        "cluster": target.cluster.workers,
+    }.get(scope, [])
+
+
 class FaultInjector:
     """Create it before the job starts, because finding the leaders takes longer than most phases."""
 
@@ -47,6 +56,9 @@ class FaultInjector:
                 if target is not targets[0]:
                     time.sleep(self._plan.interval_seconds)
                 start_time = time.time()
+                scope = FAULT_KINDS[name].scope
+                workers = list_affected_workers(scope, target)
+                faults.enter_context(self._cluster.record_fault(scope, workers, target.job_id))
                 faults.enter_context(FAULT_KINDS[name].inject(target))
                 on_injected(FAULT_KINDS[name], target, start_time)
             if self._plan.duration_seconds is not None:

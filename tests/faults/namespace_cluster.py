@@ -1,9 +1,13 @@
 """A cluster of separate machines, each a network namespace, deployed as in docs/operations.md."""
 
 import contextlib
+import math
 import os
+import re
 import signal
 import subprocess
+import time
+from datetime import datetime
 
 from faults.etcd_client import EtcdClient
 from faults.network import Network
@@ -46,6 +50,7 @@ class NamespaceCluster(ClusterClient):
         self.coordinators = [f"coordinator-{number}" for number in HEAD_NUMBERS]
         self.nodes = self.etcd_members + self.coordinators + self.workers
         self.network = Network(self.heads + self.workers)
+        self.faults = []
         self._processes = {}
         addresses = [self.network.get_address(head) for head in self.heads]
         run_lockstep(
@@ -89,6 +94,23 @@ class NamespaceCluster(ClusterClient):
         yield
         for node in nodes:
             self.start_node(node)
+
+    @contextlib.contextmanager
+    def record_fault(self, scope, workers, job_id=None):
+        """Add a fault that lasts from entry to exit to `faults`."""
+        fault = dict(scope=scope, workers=workers, job_id=job_id, time=time.time(), end_time=math.inf)
+        self.faults.append(fault)
+        yield
+        fault["end_time"] = time.time()
+
+    def read_coordinator_events(self, message):
+        """Yield the time and the fields of each line with `message` in the coordinators' logs."""
+        for node in self.coordinators:
+            for line in (self.directory / f"logs/{node}.log").read_text().splitlines():
+                if f'message="{message}"' in line:
+                    fields = re.findall(r'(\w+)=("(?:[^"\\]|\\.)*"|\S+)', line)
+                    event = {key: int(value) if value.isdigit() else value for key, value in fields}
+                    yield dict(event, time=datetime.fromisoformat(event["time"]).timestamp())
 
     def swap_in_old_disk(self, node):
         """Give a killed node the data that it had at its previous swap, or at the start of the cluster."""

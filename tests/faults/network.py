@@ -71,13 +71,28 @@ class Network:
         yield
         self._run_ip(ROUTER, [f"rule delete {rule} blackhole" for rule in rules])
 
-    def limit_bandwidth(self, machine, megabits_per_second):
-        """Limit both directions of the machine's link, with a queue of 50 ms."""
-        for namespace, device in ((ROUTER, machine), (machine, "eth0")):
-            arguments = (
-                f"qdisc add dev {device} root tbf rate {megabits_per_second}mbit burst 256k latency 50ms"
-            )
-            run_program(*self.get_command_prefix(namespace), "tc", *arguments.split())
+    @contextlib.contextmanager
+    def lose_packets(self, machine, loss_percent):
+        """Drop random packets in both directions of the machine's link."""
+        rules = [
+            f"{direction} {machine} numgen random mod 100 < {loss_percent} drop;"
+            for direction in ("iifname", "oifname")
+        ]
+        chain = f"chain forward {{ type filter hook forward priority 0; {' '.join(rules)} }}"
+        run_program(*self.get_command_prefix(ROUTER), "nft", f"table ip loss {{ {chain}; }}")
+        yield
+        run_program(*self.get_command_prefix(ROUTER), "nft", "delete table ip loss")
+
+    def limit_bandwidth(self, machine, megabits_per_second, queue_seconds=0.05):
+        """Limit both directions of the machine's link."""
+        options = f"tbf rate {megabits_per_second}mbit burst 256k latency {queue_seconds}s"
+        self._change_queues(machine, "add", *options.split())
+
+    @contextlib.contextmanager
+    def limit_bandwidth_temporarily(self, machine, megabits_per_second, queue_seconds):
+        self.limit_bandwidth(machine, megabits_per_second, queue_seconds)
+        yield
+        self._change_queues(machine, "delete")
 
     def count_sent_bytes(self, machine):
         lines = run_program(*self.get_command_prefix(machine), "cat", "/proc/net/dev").stdout.splitlines()
@@ -87,6 +102,11 @@ class Network:
         """Return the machines to which the process `pid` has a TCP connection."""
         hosts = {entry.remote_address[0] for entry in list_tcp_sockets(pid)}
         return [machine for machine in self.machines if self.get_address(machine) in hosts]
+
+    def _change_queues(self, machine, action, *options):
+        for namespace, device in ((ROUTER, machine), (machine, "eth0")):
+            command = ["tc", "qdisc", action, "dev", device, "root", *options]
+            run_program(*self.get_command_prefix(namespace), *command)
 
     def _get_gateway(self, machine):
         return self.get_address(machine).removesuffix("2") + "1"

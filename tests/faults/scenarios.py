@@ -8,7 +8,7 @@ import time
 from collections import Counter
 
 from faults import link_load
-from faults.checker import check_history
+from faults.checker import check_causes, check_history
 from faults.fault_plan import GANG_PHASES, FaultPlan, draw_plan
 from faults.image_trial import ImageTrials
 from faults.leaks import check_for_leaks, count_resources, count_resources_and_blocks
@@ -149,3 +149,26 @@ def run_saturation_test(runner, options):
     runner.record_check(
         "saturation", violations, pause_count=len(leaders), link_utilization=sent_megabits / capacity
     )
+
+
+def run_slow_link_test(runner, options):
+    """A gang on all workers, one of which has a slow or lossy link. Nothing may abort."""
+    cluster = runner.cluster
+    parameters = dict(DEFAULT_PARAMETERS, rank_count=len(cluster.workers) * cluster.slot_count, round_count=4)
+    slowdowns = [
+        lambda worker: cluster.network.limit_bandwidth_temporarily(worker, 10, queue_seconds=0.1),
+        lambda worker: cluster.network.limit_bandwidth_temporarily(worker, 10, queue_seconds=1),
+        lambda worker: cluster.network.lose_packets(worker, loss_percent=5),
+    ]
+    for _, slow_link in zip(iterate_within_limits(options), itertools.cycle(slowdowns)):
+        worker = runner.generator.choice(cluster.workers)
+        with cluster.record_fault("slowdown", [worker]), slow_link(worker):
+            runner.run_job("slow", parameters).delete_stream()
+
+
+def check_aborts_and_quarantines(runner):
+    cluster = runner.cluster
+    changes = cluster.read_coordinator_events("worker health changed")
+    quarantines = [change for change in changes if change["health"] == "quarantined"]
+    aborts = cluster.read_coordinator_events("attempt fenced")
+    runner.record_check("causes", list(check_causes(cluster.faults, aborts, quarantines)))

@@ -3,7 +3,7 @@
 import pytest
 
 from faults import oracle
-from faults.checker import check_history
+from faults.checker import check_causes, check_history
 from faults.history import History
 from faults.workload_job import DEFAULT_PARAMETERS
 
@@ -165,3 +165,21 @@ def test_rejects_a_changed_read(history, promise, dataset, change):
 def test_rejects_a_changed_attempt(history, promise, attempt_index, change):
     history.get_attempts()[attempt_index].update(change)
     assert promise in get_violated_promises(history)
+
+
+@pytest.mark.parametrize(
+    "change, expected_count",
+    [
+        ({}, 0),
+        (dict(scope="slowdown"), 1),
+        (dict(scope="process", job_id=2), 1),
+        (dict(end_time=104), 1),
+        (dict(workers=["worker-4"]), 1),
+        (dict(time=116), 2),
+    ],
+    ids=str,
+)
+def test_requires_a_cause_for_each_abort_and_quarantine(change, expected_count):
+    fault = dict(scope="worker", job_id=1, workers=["worker-3"], time=100, end_time=110) | change
+    abort, quarantine = dict(time=115, job_id=1, reason=""), dict(time=115, worker_id=3, reason="")
+    assert len(list(check_causes([fault], [abort], [quarantine]))) == expected_count

@@ -97,15 +97,21 @@ void SimulatedGangNode::launch_ranks() {
 
 void SimulatedGangNode::start_ranks(proto::GangData data) {
   world_.checker.record_user_code_entry(machine_.launch(), data.restored_round());
-  schedule_step(100ms, [this, data = std::move(data)] {
-    if (const Status status = load_data(data); !status.ok())
-      return machine_.handle_failure(make_infrastructure_failure(status));
-    enter_fence();
+  start_loading(std::move(data), world_.kernel.get_time() + HealthTimeouts().worker_timeout);
+}
+
+void SimulatedGangNode::start_loading(proto::GangData data, TimePoint deadline) {
+  schedule_step(100ms, [this, data = std::move(data), deadline] {
+    const Status status = load_data(data);
+    if (status.ok()) return enter_fence();
+    if (world_.kernel.get_time() < deadline) return start_loading(data, deadline);
+    machine_.handle_failure(make_infrastructure_failure(status));
   });
 }
 
 Status SimulatedGangNode::load_data(const proto::GangData& data) {
   const MachineId reader = get_worker_machine(worker_id_);
+  input_ = {};
   for (const proto::Manifest& manifest : data.inputs()) {
     LOCKSTEP_ASSIGN_OR_RETURN(const Sections sections, read_sections(world_, reader, manifest));
     input_.add_value(sum_sections(sections));

@@ -43,6 +43,8 @@ class SimulatedGangNode final : public GangHost {
 
   void schedule_step(Duration maximum_delay, Action action);
   void connect_to_peer(uint32_t node_index);
+  /// Like a real reader, it waits for silent holders until `deadline`.
+  void start_loading(proto::GangData data, TimePoint deadline);
   Status load_data(const proto::GangData& data);
   std::string describe_state() const;
   void enter_fence();

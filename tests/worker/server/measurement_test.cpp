@@ -1,0 +1,44 @@
+#include "support/status_matchers.h"
+#include "worker/server/machine_calibration.h"
+#include "worker/server/throughput_meter.h"
+
+namespace lockstep {
+namespace {
+
+using namespace std::chrono_literals;
+
+TEST(ThroughputMeterTest, GivesTheDeliveryRateToTheMonitor) {
+  EventLoop loop;
+  LinkMonitor monitor({1}, /*seed=*/2, nullptr, Clock::now());
+  GangPort port(loop, "key", [](AttemptId) { return false; });
+  ThroughputMeter meter(loop, port, monitor);
+  proto::WorkerAddress peer;
+  peer.set_worker_id(2);
+  peer.set_host("127.0.0.1");
+  peer.set_gang_port(*port.start_listening({peer.host()}, nullptr));
+  monitor.add_peer(peer);
+  // On a loaded machine, the connection can take longer than a measurement may.
+  Timer repetition_timer(loop);
+  repetition_timer.start_periodic(2s, [&] { meter.measure_peers({peer}); });
+  meter.measure_peers({peer});
+  proto::HealthReport report;
+  ASSERT_TRUE(loop.run_until([&] { return (report = monitor.take_report()).links_size() > 0; }, 60s));
+  RecordProperty("bytes_per_second", std::to_string(report.links(0).delivery_bytes_per_second()));
+  EXPECT_GT(report.links(0).delivery_bytes_per_second(), 0);
+}
+
+TEST(MachineCalibrationTest, MeasuresTheCpuAndTheDisk) {
+  const proto::MachineReport report = calibrate_machine(2, testing::TempDir(), {});
+  RecordProperty("cpu_share", std::to_string(report.cpu_share()));
+  EXPECT_THAT(report.cpu_share(), testing::AllOf(testing::Gt(0), testing::Le(1)));
+  EXPECT_GT(report.cpu_operations_per_second(), 0);
+  EXPECT_GT(report.disk_sync_seconds(), 0);
+  EXPECT_GT(report.disk_bytes_per_second(), 0);
+}
+
+TEST(MachineCalibrationTest, ReportsNothingWithoutSlotsAndAWritableDirectory) {
+  EXPECT_EQ(calibrate_machine(0, testing::TempDir() + "/missing/directory", {}).ByteSizeLong(), 0);
+}
+
+}  // namespace
+}  // namespace lockstep
