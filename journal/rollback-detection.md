@@ -32,3 +32,27 @@ counted as the end of the previous term.
 Reading the code showed a second gap: a worker delays the file write by 0.5 s and dropped it at a clean shutdown. It now flushes it.
 
 `rollback_detector_test.cpp` makes the revisions repeat deterministically. The integration test changed only in the file's name.
+
+## Garbage collection waits for evidence
+
+A new leader began to delete unreferenced blocks 10 s after its election. Only three workers knew the latest position. If they
+booted later than that, the others had already deleted every replica of the datasets that etcd had forgotten, so a rollback
+that restoring the right disk would have undone became a permanent loss.
+
+| Option | Result |
+|---|---|
+| A longer delay | Rejected: machines can take any time to return after a power loss |
+| Wait for every worker | Rejected: among 1,400 machines one is always down, and the disks would fill |
+| Every worker persists a position after each write that names its blocks | Exact for each worker. Rejected by estimate: 400 more fsyncs for each checkpoint, on the disks that the checkpoint needs |
+| Derive the witnesses from the worker records | Rejected: an unverified leader marks the missing witnesses lost, and its successor would then ask others |
+| Record the witnesses in etcd, and wait for two of the three | Chosen. A normal failover is not delayed |
+
+An old store names old witnesses, so a replaced witness also records the write that replaced it. An empty store names none, so
+each worker records one position at its first registration. The 10 s delay remains only for clients to renew their leases.
+
+## One writer
+
+Job records and storage records had two writers with the same logic. They now share `TransactionWriter`. This removes the
+second revision from the comparison of positions, the rule that held back the catalog's first write, and the transaction
+source in every driver. A commit can now wait for one storage transaction in flight; in return, concurrent job and storage
+updates share a transaction. Neither effect was measured.

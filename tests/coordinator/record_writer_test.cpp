@@ -36,8 +36,7 @@ class RecordWriterTest : public testing::Test {
   MemoryDatabase database_;
   const Revision epoch_ =
       database_.execute_transaction({.puts = {{compare_leader_epoch(0).key, ""}}}).revision;
-  LogicalClock clock_{TimePoint(), 0};
-  RecordWriter writer_{clock_, epoch_, RecordSnapshot()};
+  RecordWriter writer_{epoch_, RecordSnapshot()};
 };
 
 TEST_F(RecordWriterTest, GroupsUpdatesWithinTheOperationLimit) {
@@ -70,10 +69,20 @@ TEST_F(RecordWriterTest, DeletesChunkedRecordThatIsStillQueued) {
   EXPECT_TRUE(database_.read_prefix(kKey).entries.empty());
 }
 
+TEST_F(RecordWriterTest, AppliesPutsAndDeletionsOfOneKeyInOrder) {
+  writer_.submit_mutation({.puts = {{"storage/a", "1"}, {"storage/b", "1"}}});
+  writer_.submit_mutation({.deletes = {{.key = "storage/", .is_prefix = true}}});
+  writer_.submit_mutation({.puts = {{"storage/b", "2"}}});
+  EXPECT_EQ(execute_all_transactions(writer_), 2);
+  EXPECT_THAT(database_.read_prefix("storage/").entries,
+              testing::ElementsAre(MetadataEntry{"storage/b", "2", writer_.get_last_write_revision()}));
+}
+
 TEST_F(RecordWriterTest, SuccessorDeletesChunksOfInterruptedWrite) {
   writer_.put_record(kKey, make_record(4'000'000, 'a'));
   ASSERT_TRUE(execute_next_transaction(writer_));
-  RecordWriter successor(clock_, epoch_, *read_snapshot());
+  RecordWriter successor(epoch_, *read_snapshot());
+  successor.delete_orphan_chunks(*read_snapshot());
   EXPECT_EQ(execute_all_transactions(successor), 1);
   EXPECT_TRUE(database_.read_prefix(kKey).entries.empty());
 }
@@ -83,7 +92,7 @@ TEST_F(RecordWriterTest, DelayedCopyOfRepeatedTransactionHasNoEffect) {
   const Transaction delayed = writer_.take_transaction().value();
   ASSERT_OK(writer_.handle_result({.outcome = TransactionOutcome::kUnknown}));
   writer_.put_record(kKey, make_record(1, 'b'));
-  clock_.set_time(TimePoint() + std::chrono::milliseconds(100));
+  writer_.allow_retry();
   EXPECT_EQ(execute_all_transactions(writer_), 2);
   EXPECT_EQ(database_.execute_transaction(delayed).outcome, TransactionOutcome::kRejected);
 }

@@ -57,5 +57,55 @@ TEST_F(RollbackDetectorTest, AcceptsWorkerThatMissedTerms) {
   }
 }
 
+/// The witnesses are workers 1, 3 and 5. Worker 2 has a block that the store does not refer to.
+class WitnessTest : public testing::Test {
+ protected:
+  void fail_over_without(const std::vector<uint32_t>& worker_ids) {
+    for (const uint32_t worker_id : worker_ids) cluster_.get_worker(worker_id).is_silent = true;
+    proto::BlockId& block_id = *cluster_.get_worker(2).blocks[kBlockId].mutable_id();
+    block_id.set_writer_id(kBlockId);
+    block_id.set_unique_id(kBlockId);
+    ASSERT_OK(cluster_.fail_over());
+  }
+
+  bool keeps_block_for_a_minute() {
+    cluster_.advance_time(std::chrono::minutes(1));
+    return cluster_.get_worker(2).blocks.contains(kBlockId);
+  }
+
+  static constexpr uint64_t kBlockId = 777;
+  ScriptedCluster cluster_{/*worker_count=*/5};
+};
+
+TEST_F(WitnessTest, KeepsBlocksUntilALateWitnessRevealsTheRollback) {
+  const MemoryDatabase old_database = cluster_.get_database();
+  ASSERT_OK(cluster_.submit_job(make_job({{.process_count = 1}})).status());
+  cluster_.get_database() = old_database;
+  for (int term = 0; term < 2; ++term) {
+    fail_over_without({1, 3, 5});
+    EXPECT_TRUE(keeps_block_for_a_minute());
+  }
+  for (const uint32_t worker_id : {1, 3}) {
+    cluster_.get_worker(worker_id).write_position.Clear();
+    cluster_.connect_worker(worker_id);
+  }
+  EXPECT_TRUE(keeps_block_for_a_minute());
+  cluster_.connect_worker(5);
+  EXPECT_THAT(cluster_.get_stop_reason(), HasError(ErrorCode::kDataLoss, "lost acknowledged writes"));
+}
+
+TEST_F(WitnessTest, DeletesGarbageOnceTwoWitnessesHaveRegistered) {
+  fail_over_without({1, 3});
+  EXPECT_TRUE(keeps_block_for_a_minute());
+  cluster_.connect_worker(3);
+  EXPECT_FALSE(keeps_block_for_a_minute());
+}
+
+TEST_F(WitnessTest, AnyWorkerRevealsAnEmptyStore) {
+  cluster_.get_database() = MemoryDatabase();
+  fail_over_without({1, 3, 4, 5});
+  EXPECT_THAT(cluster_.get_stop_reason(), HasError(ErrorCode::kDataLoss, "lost acknowledged writes"));
+}
+
 }  // namespace
 }  // namespace lockstep

@@ -52,7 +52,7 @@ Revision ScriptedCluster::elect_successor() {
 }
 
 Status ScriptedCluster::fail_over() {
-  transactions_.clear();
+  transaction_.reset();
   are_transactions_held_ = false;
   stop_reason_ = {};
   ++options_.seed;
@@ -93,17 +93,16 @@ void ScriptedCluster::deliver_messages() {
       ScriptedWorker& worker = get_worker(worker_ids_by_connection_.at(connection_id));
       if (worker.connection_id == connection_id) worker.connection_id.reset();
     }
-    std::ranges::move(effects.transactions, std::back_inserter(transactions_));
-    if (worker_messages_.empty() && (transactions_.empty() || are_transactions_held_)) return;
+    if (effects.transaction) transaction_ = std::move(effects.transaction);
+    if (worker_messages_.empty() && (!transaction_ || are_transactions_held_)) return;
 
     for (const auto& [connection_id, message] : std::exchange(worker_messages_, {})) {
       core_->handle_worker_message(connection_id, message, now_);
     }
     if (are_transactions_held_) continue;
-    for (const auto& [source, transaction] : std::exchange(transactions_, {})) {
-      const TransactionResult result = database_.execute_transaction(transaction);
-      core_->handle_transaction_result(source, hidden_outcome_count_-- > 0 ? TransactionResult() : result,
-                                       now_);
+    if (const auto transaction = std::exchange(transaction_, {})) {
+      const TransactionResult result = database_.execute_transaction(*transaction);
+      core_->handle_transaction_result(hidden_outcome_count_-- > 0 ? TransactionResult() : result, now_);
     }
   }
 }

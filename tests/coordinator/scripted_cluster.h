@@ -106,7 +106,7 @@ class ScriptedCluster {
   std::map<ConnectionId, uint32_t> worker_ids_by_connection_;
   std::deque<std::pair<ConnectionId, proto::WorkerMessage>> worker_messages_;
   std::map<uint64_t, proto::ClientResponse> responses_;
-  std::vector<CoordinatorEffects::PendingTransaction> transactions_;
+  std::optional<Transaction> transaction_;
   bool are_transactions_held_ = false;
   int hidden_outcome_count_ = 0;
   uint64_t last_identifier_ = 0;

@@ -21,7 +21,7 @@ const CatalogOptions kCatalogOptions{.repair_delay = 200ms, .deletion_delay = 0s
 LoopbackCluster::LoopbackCluster(uint32_t worker_count, uint64_t quota_bytes)
     : worker_count_(worker_count),
       quota_bytes_(quota_bytes),
-      catalog_(elect_catalog(database_, kCatalogOptions, Clock::now())) {
+      catalog_(elect_catalog(database_, transaction_writer_, kCatalogOptions, Clock::now())) {
   timer_.start_periodic(20ms, [this] {
     catalog_->advance_time(Clock::now());
     apply_effects();
@@ -105,7 +105,7 @@ void LoopbackCluster::cut_off_worker(uint32_t worker_id) {
 
 void LoopbackCluster::fail_over_catalog() {
   run_on_loop(loop_, [this] {
-    catalog_ = elect_catalog(database_, kCatalogOptions, Clock::now());
+    catalog_ = elect_catalog(database_, transaction_writer_, kCatalogOptions, Clock::now());
     for (auto& [worker_id, worker] : workers_) {
       if (worker.service) connect_worker(worker);
     }
@@ -148,8 +148,9 @@ void LoopbackCluster::apply_effects() {
     for (const CatalogEffects::Response& response : effects.responses) {
       response_callbacks_.extract(response.request_id).mapped()(response.response);
     }
-    if (!effects.transaction) return;
-    catalog_->handle_transaction_result(database_.execute_transaction(*effects.transaction));
+    const std::optional<Transaction> transaction = transaction_writer_.take_transaction();
+    if (!transaction) return;
+    std::ignore = transaction_writer_.handle_result(database_.execute_transaction(*transaction));
   }
 }
 

@@ -59,6 +59,7 @@ class LoopbackCluster {
   uint64_t quota_bytes_;
   EventLoop loop_;
   MemoryDatabase database_;
+  TransactionWriter transaction_writer_{0, 0};
   std::unique_ptr<StorageCatalog> catalog_;
   std::map<uint32_t, Worker> workers_;
   std::map<uint64_t, StorageClientOptions::ResponseCallback> response_callbacks_;

@@ -32,7 +32,7 @@ class StorageCatalogTest : public testing::Test {
   }
 
   void fail_over_catalog() {
-    catalog_ = elect_catalog(database_, {.stream_replication_factor = 2}, now_);
+    catalog_ = elect_catalog(database_, transaction_writer_, {.stream_replication_factor = 2}, now_);
     for (uint32_t worker_id = 1; worker_id <= 4; ++worker_id)
       connect_empty_worker(make_worker_address(worker_id));
   }
@@ -114,8 +114,9 @@ class StorageCatalogTest : public testing::Test {
       std::ranges::copy(effects.changed_retentions, std::back_inserter(changed_retentions_));
       for (const CatalogEffects::SaveResult& result : effects.save_results)
         save_statuses_.push_back(result.status);
-      if (!effects.transaction) return;
-      catalog_->handle_transaction_result(database_.execute_transaction(*effects.transaction));
+      const std::optional<Transaction> transaction = transaction_writer_.take_transaction();
+      if (!transaction) return;
+      std::ignore = transaction_writer_.handle_result(database_.execute_transaction(*transaction));
     }
   }
 
@@ -126,6 +127,7 @@ class StorageCatalogTest : public testing::Test {
   }
 
   MemoryDatabase database_;
+  TransactionWriter transaction_writer_{0, 0};
   TimePoint now_;
   bool answers_fences_ = false;
   std::map<uint32_t, uint64_t> segment_record_counts_;  ///< By worker.
@@ -180,7 +182,8 @@ TEST_F(StorageCatalogTest, DeletesABlockOfALiveWriterAfterItsLastRetention) {
 }
 
 TEST_F(StorageCatalogTest, DeposedLeaderDeletesNothing) {
-  elect_catalog(database_, {}, now_);
+  TransactionWriter successor_writer(0, 0);
+  elect_catalog(database_, successor_writer, {}, now_);
   report_replica(1);
   advance_time(100s);
   EXPECT_THAT(deleting_worker_ids_, ElementsAre());
@@ -337,7 +340,7 @@ TEST_F(StorageCatalogTest, SavesADatasetOfSeveralTransactionsOncePerSource) {
 
 TEST_F(StorageCatalogTest, InterruptedSaveLeavesNothing) {
   catalog_->save_dataset(11, "result", "alice", make_manifest({}, 70'000), {});
-  database_.execute_transaction(catalog_->take_effects().transaction.value());
+  database_.execute_transaction(transaction_writer_.take_transaction().value());
   fail_over_catalog();
   apply_effects();
   EXPECT_EQ(catalog_->find_dataset("result"), nullptr);
@@ -346,7 +349,7 @@ TEST_F(StorageCatalogTest, InterruptedSaveLeavesNothing) {
 
 TEST_F(StorageCatalogTest, RefusesRecordsOfAnotherFormatVersion) {
   const MetadataSnapshot snapshot{.entries = {{"storage/draining/1", "\x08\x02"}}};
-  EXPECT_THAT(StorageCatalog::load({}, snapshot, now_),
+  EXPECT_THAT(StorageCatalog::load({}, snapshot, transaction_writer_, now_),
               HasError(ErrorCode::kFailedPrecondition, "version 2"));
 }
 

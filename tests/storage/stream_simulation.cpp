@@ -54,6 +54,7 @@ void StreamSimulation::run_steps(Duration duration, const Event& on_step) {
       apply_catalog_effects();
     }
     now_ = step_time;
+    transaction_writer_.allow_retry();
     catalog_->advance_time(now_);
     on_step();
     poll_writer();
@@ -144,8 +145,8 @@ void StreamSimulation::inject_fault() {
 
 void StreamSimulation::fail_over_catalog() {
   ++leader_number_;
-  catalog_ =
-      elect_catalog(database_, {.seed = random_engine_(), .repair_delay = 2s, .deletion_delay = 0s}, now_);
+  catalog_ = elect_catalog(database_, transaction_writer_,
+                           {.seed = random_engine_(), .repair_delay = 2s, .deletion_delay = 0s}, now_);
   for (auto& [worker_id, worker] : workers_) {
     worker.is_connected = false;
     ++worker.connection_number;
@@ -156,7 +157,7 @@ void StreamSimulation::fail_over_catalog() {
 
 void StreamSimulation::apply_catalog_effects() {
   const CatalogEffects effects = catalog_->take_effects();
-  if (effects.transaction) execute_transaction(*effects.transaction);
+  if (const auto transaction = transaction_writer_.take_transaction()) execute_transaction(*transaction);
   for (const CatalogEffects::Command& command : effects.commands) {
     const Worker& worker = workers_.at(command.worker_id.value);
     send_message(fmt::format("command {} {}", command.worker_id, worker.connection_number),
@@ -179,7 +180,7 @@ void StreamSimulation::apply_catalog_effects() {
 void StreamSimulation::execute_transaction(const Transaction& transaction) {
   const auto deliver_result = [this, leader_number = leader_number_](const TransactionResult& result) {
     schedule_event(draw_duration(20ms), [this, leader_number, result] {
-      if (leader_number == leader_number_) catalog_->handle_transaction_result(result);
+      if (leader_number == leader_number_) std::ignore = transaction_writer_.handle_result(result);
     });
   };
   if (!draw_chance(0.05)) {

@@ -75,6 +75,7 @@ class StreamSimulation {
   std::map<std::string, TimePoint> last_delivery_times_;
 
   MemoryDatabase database_;
+  TransactionWriter transaction_writer_{0, 0};
   std::unique_ptr<StorageCatalog> catalog_;
   uint64_t leader_number_ = 0;
   std::map<uint64_t, std::pair<wire::CatalogRequest, std::function<void(const wire::CatalogResponse&)>>>

@@ -7,12 +7,14 @@
 
 namespace lockstep::storage {
 
-/// Deposes the previous leader of `database`, and loads the catalog of the next one.
-inline std::unique_ptr<StorageCatalog> elect_catalog(MemoryDatabase& database, CatalogOptions options,
-                                                     TimePoint now) {
-  options.epoch = database.execute_transaction({.puts = {{compare_leader_epoch(1).key, "test"}}}).revision;
-  options.seed += options.epoch;
-  return StorageCatalog::load(options, database.read_prefix(kStorageKeyPrefix), now).value();
+/// Deposes the previous leader of `database`, and loads the catalog of the next one. Replaces `writer`.
+inline std::unique_ptr<StorageCatalog> elect_catalog(MemoryDatabase& database, TransactionWriter& writer,
+                                                     CatalogOptions options, TimePoint now) {
+  const TransactionResult election = database.execute_transaction(
+      {.puts = {{compare_leader_epoch(1).key, "test"}}, .reads = {kSequenceKey}});
+  writer = TransactionWriter(election.revision, election.reads[0].value_or(MetadataEntry()).revision);
+  options.seed += election.revision;
+  return StorageCatalog::load(options, database.read_prefix(kStorageKeyPrefix), writer, now).value();
 }
 
 /// Each worker is a failure domain.

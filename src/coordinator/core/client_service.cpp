@@ -57,8 +57,7 @@ Status ClientService::open_session(Caller caller, const PeerIdentity& identity,
   response.mutable_session()->set_user(session.principal.user);
   response.mutable_session()->set_data_key(context_.options.data_key);
   // A client that comes from a newer leader must not read the older state of a deposed one.
-  context_.writer.call_when_leadership_confirmed(
-      [this, caller, response] { send_response(caller, response); });
+  context_.writer.submit_barrier([this, caller, response] { send_response(caller, response); });
   return {};
 }
 
@@ -230,8 +229,7 @@ void ClientService::send_error(Caller caller, const Status& error) {
     return;
   }
   // A deposed leader does not know what its successor has created.
-  context_.writer.call_when_leadership_confirmed(
-      [this, caller, response] { send_response(caller, response); });
+  context_.writer.submit_barrier([this, caller, response] { send_response(caller, response); });
 }
 
 }  // namespace lockstep::coordinator

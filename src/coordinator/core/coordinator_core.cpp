@@ -9,12 +9,13 @@ namespace {
 
 class LeaderCore final : public CoordinatorCore {
  public:
-  LeaderCore(const CoordinatorOptions& options, const RecordSnapshot& snapshot,
+  LeaderCore(const CoordinatorOptions& options, std::unique_ptr<RecordWriter> writer,
              std::unique_ptr<StorageCatalog> catalog, TimePoint now)
-      : context_(options, snapshot, std::move(catalog), now) {}
+      : context_(options, std::move(writer), std::move(catalog), now) {}
 
   Status load_records(const RecordSnapshot& snapshot) {
     LOCKSTEP_RETURN_IF_ERROR(context_.rollback_detector.start_term(snapshot));
+    context_.writer.delete_orphan_chunks(snapshot);
     LOCKSTEP_RETURN_IF_ERROR(context_.membership.load_records(snapshot));
     LOCKSTEP_RETURN_IF_ERROR(clients_.load_token_key(snapshot));
     workers_.start_recovery();
@@ -52,21 +53,15 @@ class LeaderCore final : public CoordinatorCore {
     clients_.handle_connection_closed(connection_id);
   }
 
-  void handle_transaction_result(TransactionSource source, const TransactionResult& result,
-                                 TimePoint now) override {
+  void handle_transaction_result(const TransactionResult& result, TimePoint now) override {
     context_.clock.set_time(now);
-    if (source == TransactionSource::kStorage) {
-      context_.catalog->handle_transaction_result(result);
-    } else if (leadership_error_.ok()) {
-      leadership_error_ = context_.writer.handle_result(result);
-    }
-    if (context_.rollback_detector.is_term_durable())
-      context_.membership.distribute_position(context_.rollback_detector.get_durable_position());
+    if (leadership_error_.ok()) leadership_error_ = context_.writer.handle_result(result);
   }
 
   void advance_time(TimePoint now) override {
     context_.clock.set_time(now);
     context_.clock.record_tick();
+    context_.writer.allow_retry();
     context_.catalog->advance_time(now);
     workers_.check_workers();
     if (context_.membership.is_leader_isolated())
@@ -84,10 +79,9 @@ class LeaderCore final : public CoordinatorCore {
       jobs_.apply_decisions(context_.scheduler.make_decisions(context_.clock.get_time()));
     update_plans();
     clients_.answer_waiting_requests();
-    if (auto transaction = context_.writer.take_transaction()) {
-      context_.outbox.add_transaction(TransactionSource::kJobs, std::move(*transaction));
-    }
+    context_.rollback_detector.distribute_position(context_.membership);
     CoordinatorEffects effects = context_.outbox.take_effects();
+    effects.transaction = context_.writer.take_transaction();
     effects.stop_reason =
         leadership_error_.ok() ? context_.rollback_detector.get_rollback_error() : leadership_error_;
     return effects;
@@ -108,7 +102,6 @@ class LeaderCore final : public CoordinatorCore {
 
   void apply_catalog_effects() {
     CatalogEffects effects = context_.catalog->take_effects();
-    if (effects.transaction) start_catalog_transaction(std::move(*effects.transaction));
     send_catalog_messages(effects);
     for (const RetentionId retention_id : effects.changed_retentions) {
       const auto entry = context_.retained_manifests.find(retention_id);
@@ -120,14 +113,6 @@ class LeaderCore final : public CoordinatorCore {
       if (JobController* job = jobs_.find_controller(stage.job_id))
         job->handle_save_result(stage.stage_index, result.status);
     }
-  }
-
-  void start_catalog_transaction(Transaction transaction) {
-    auto start = [this, transaction = std::move(transaction)]() mutable {
-      context_.outbox.add_transaction(TransactionSource::kStorage, std::move(transaction));
-    };
-    if (context_.rollback_detector.is_term_durable()) return start();
-    context_.writer.call_when_durable(std::move(start));
   }
 
   void send_catalog_messages(CatalogEffects& effects) {
@@ -158,13 +143,13 @@ Result<std::unique_ptr<CoordinatorCore>> CoordinatorCore::load(const Coordinator
                                                                const MetadataSnapshot& snapshot,
                                                                TimePoint now) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto records, coordinator::RecordSnapshot::decode(snapshot));
-  const CatalogOptions catalog_options{.epoch = options.epoch,
-                                       .seed = options.seed,
+  const CatalogOptions catalog_options{.seed = options.seed,
                                        .unix_time_seconds = options.unix_time_seconds,
                                        .replication_factor = options.replication_factor,
                                        .stream_replication_factor = options.stream_replication_factor};
-  LOCKSTEP_ASSIGN_OR_RETURN(auto catalog, StorageCatalog::load(catalog_options, snapshot, now));
-  auto core = std::make_unique<coordinator::LeaderCore>(options, records, std::move(catalog), now);
+  auto writer = std::make_unique<coordinator::RecordWriter>(options.epoch, records);
+  LOCKSTEP_ASSIGN_OR_RETURN(auto catalog, StorageCatalog::load(catalog_options, snapshot, *writer, now));
+  auto core = std::make_unique<coordinator::LeaderCore>(options, std::move(writer), std::move(catalog), now);
   LOCKSTEP_RETURN_IF_ERROR(core->load_records(records));
   return core;
 }

@@ -31,8 +31,7 @@ class CoordinatorCore {
   /// Ignores a connection that is unknown or already closed.
   virtual void handle_connection_closed(ConnectionId connection_id, TimePoint now) = 0;
   /// Call once for each emitted transaction, whatever its outcome.
-  virtual void handle_transaction_result(TransactionSource source, const TransactionResult& result,
-                                         TimePoint now) = 0;
+  virtual void handle_transaction_result(const TransactionResult& result, TimePoint now) = 0;
   /// Call every 50 to 100 ms. A much longer interval between calls counts as a pause of this process.
   virtual void advance_time(TimePoint now) = 0;
 

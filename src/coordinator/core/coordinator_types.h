@@ -59,24 +59,17 @@ struct CoordinatorOptions {
   JobRetentionOptions job_retention;
 };
 
-/// Each source has at most one transaction in flight.
-enum class TransactionSource { kJobs, kStorage };
-
 /// No effect waits for another: the core emits a frame only when the records that it depends on are durable.
 struct CoordinatorEffects {
   struct OutgoingFrame {
     ConnectionId connection_id;
     std::string bytes;  ///< A CoordinatorMessage for a worker, or a ClientResponse for a client.
   };
-  struct PendingTransaction {
-    TransactionSource source = TransactionSource::kJobs;
-    Transaction transaction;
-  };
 
   std::vector<OutgoingFrame> frames;
   std::vector<ConnectionId> closed_connections;  ///< To be closed after `frames` are sent.
-  std::vector<PendingTransaction> transactions;
-  std::vector<std::string> log_lines;  ///< Events for the operator, as "event: key=value ...".
+  std::optional<Transaction> transaction;        ///< One is in flight until handle_transaction_result.
+  std::vector<std::string> log_lines;            ///< Events for the operator, as "event: key=value ...".
   /// If this is an error, the driver discards the core and closes all connections. kUnavailable means that
   /// another should lead. kDataLoss means that the metadata store was rolled back, and the process exits.
   Status stop_reason;

@@ -4,14 +4,15 @@
 
 namespace lockstep::coordinator {
 
-CoreContext::CoreContext(const CoordinatorOptions& coordinator_options, const RecordSnapshot& snapshot,
+CoreContext::CoreContext(const CoordinatorOptions& coordinator_options,
+                         std::unique_ptr<RecordWriter> record_writer,
                          std::unique_ptr<StorageCatalog> storage_catalog, TimePoint now)
     : options(coordinator_options),
       clock(now, options.unix_time_seconds),
-      writer(clock, options.epoch, snapshot),
+      owned_writer(std::move(record_writer)),
       outbox(options.epoch),
       catalog(std::move(storage_catalog)),
-      rollback_detector(options.seed, writer, *catalog),
+      rollback_detector(options.seed, writer, *catalog, outbox),
       membership(options, clock, writer, outbox, scheduler, *catalog) {}
 
 AttemptId CoreContext::generate_attempt_id() {

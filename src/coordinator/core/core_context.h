@@ -22,7 +22,7 @@ struct CoreCounters {
 };
 
 struct CoreContext {
-  CoreContext(const CoordinatorOptions& coordinator_options, const RecordSnapshot& snapshot,
+  CoreContext(const CoordinatorOptions& coordinator_options, std::unique_ptr<RecordWriter> record_writer,
               std::unique_ptr<StorageCatalog> storage_catalog, TimePoint now);
 
   /// Returns a nonzero pseudorandom identifier that depends on options.seed.
@@ -30,7 +30,8 @@ struct CoreContext {
 
   const CoordinatorOptions options;
   LogicalClock clock;
-  RecordWriter writer;
+  const std::unique_ptr<RecordWriter> owned_writer;  ///< Created before `catalog`, which refers to it.
+  RecordWriter& writer = *owned_writer;
   Outbox outbox;
   Scheduler scheduler;
   std::unique_ptr<StorageCatalog> catalog;

@@ -25,9 +25,6 @@ class Outbox {
                     std::string_view shared_fields = {});
   void send_response(ConnectionId connection_id, const proto::ClientResponse& response);
   void close_connection(ConnectionId connection_id);
-  void add_transaction(TransactionSource source, Transaction transaction) {
-    effects_.transactions.push_back({source, std::move(transaction)});
-  }
   void add_log_line(std::string line) { effects_.log_lines.push_back(std::move(line)); }
 
   CoordinatorEffects take_effects();

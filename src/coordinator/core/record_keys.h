@@ -11,8 +11,8 @@ inline constexpr uint32_t kRecordFormatVersion = 1;
 /// Separates a record's key from the suffix of one of its chunks.
 inline constexpr char kChunkSeparator = '#';
 
-inline constexpr char kSequenceKey[] = "coordinator/sequence";
 inline constexpr char kTermHistoryKey[] = "coordinator/term_history";
+inline constexpr char kWitnessesKey[] = "coordinator/witnesses";
 inline constexpr char kRollbackKey[] = "coordinator/rollback";
 inline constexpr char kTokenKeyRecordKey[] = "coordinator/token_key";
 inline constexpr char kJobCounterKey[] = "coordinator/job_counter";

@@ -2,6 +2,7 @@
 
 #include "coordinator/core/coordinator_types.h"
 #include "coordinator/core/record_keys.h"
+#include "metadata/transaction_writer.h"
 #include "proto/records.pb.h"
 
 namespace lockstep::coordinator {

@@ -1,15 +1,17 @@
 #include "coordinator/core/rollback_detector.h"
 
+#include <fmt/ranges.h>
+
 #include "coordinator/core/record_keys.h"
 
 namespace lockstep::coordinator {
 namespace {
 
 constexpr int kMaximumEndedTermCount = 1000;
+constexpr size_t kWitnessCount = 3;
 
 bool is_at_or_before(const proto::WritePosition& position, const proto::WritePosition& end) {
-  return position.job_revision() <= end.job_revision() &&
-         position.storage_revision() <= end.storage_revision();
+  return position.job_revision() <= end.job_revision();
 }
 
 }  // namespace
@@ -32,6 +34,28 @@ Status RollbackDetector::start_term(const RecordSnapshot& snapshot) {
   history_.set_latest_term_id(term_id_);
   writer_.put_record(kTermHistoryKey, history_);
   writer_.call_when_durable([this] { is_term_durable_ = true; });
+  return load_witnesses(snapshot);
+}
+
+Status RollbackDetector::load_witnesses(const RecordSnapshot& snapshot) {
+  proto::WitnessesRecord witnesses;
+  for (const std::string& key : snapshot.list_keys(kWorkerKeyPrefix)) {
+    proto::WorkerRecord worker;
+    LOCKSTEP_RETURN_IF_ERROR(snapshot.parse_record(key, worker));
+    if (worker.is_lost()) continue;
+    candidate_ids_.insert({worker.address().worker_id()});
+    if (candidate_ids_.size() <= kWitnessCount) witnesses.add_worker_ids(worker.address().worker_id());
+  }
+  // Release 0.1.0 wrote no record, and sent the positions to the first workers.
+  if (snapshot.bodies.contains(kWitnessesKey))
+    LOCKSTEP_RETURN_IF_ERROR(snapshot.parse_record(kWitnessesKey, witnesses));
+  for (const uint32_t worker_id : witnesses.worker_ids()) awaited_witness_ids_.insert({worker_id});
+  if (awaited_witness_ids_.empty()) return {};
+  witness_ids_ = awaited_witness_ids_;
+  required_witness_count_ = (witness_ids_.size() + 1) / 2;
+  catalog_.set_deletion_suspended(true);
+  outbox_.add_log_line(fmt::format("garbage collection suspended: witness_worker_ids={} required_count={}",
+                                   fmt::join(witnesses.worker_ids(), ","), required_witness_count_));
   return {};
 }
 
@@ -39,7 +63,7 @@ proto::WritePosition RollbackDetector::get_durable_position() const {
   proto::WritePosition position;
   position.set_term_id(term_id_);
   position.set_job_revision(writer_.get_last_write_revision());
-  position.set_storage_revision(catalog_.get_last_write_revision());
+  position.set_storage_revision(writer_.get_last_write_revision());
   return position;
 }
 
@@ -54,9 +78,66 @@ bool RollbackDetector::contains_position(const proto::WritePosition& position) c
 }
 
 Status RollbackDetector::check_position(WorkerId worker_id, const proto::WritePosition& position) {
-  if (contains_position(position)) return {};
+  if (!contains_position(position)) return record_rollback(worker_id, position);
+  needs_selection_ |= candidate_ids_.insert(worker_id).second;
+  // Every worker records one position, so that it reveals a store that is older than its first block.
+  const bool has_position = position.job_revision() > 0;
+  if (!has_position || witness_ids_.contains(worker_id)) recipient_ids_.insert(worker_id);
+  if (awaited_witness_ids_.erase(worker_id) > 0) {
+    confirming_witness_count_ += has_position ? 1 : 0;
+    resume_deletion_if_verified();
+  }
+  return {};
+}
+
+void RollbackDetector::resume_deletion_if_verified() {
+  if (has_unknown_position_) return;
+  // Once every witness has answered, even with an empty disk, there is no further evidence to wait for.
+  if (confirming_witness_count_ < required_witness_count_ && !awaited_witness_ids_.empty()) return;
+  awaited_witness_ids_.clear();
+  catalog_.set_deletion_suspended(false);
+  outbox_.add_log_line(
+      fmt::format("garbage collection resumed: confirming_witness_count={}", confirming_witness_count_));
+}
+
+void RollbackDetector::distribute_position(Membership& membership) {
+  if (!is_term_durable_) return;
+  needs_selection_ |= std::ranges::any_of(witness_ids_, [&](WorkerId id) { return membership.is_lost(id); });
+  // Replacing the witnesses of an unverified store would hide their evidence from the next leader.
+  if (needs_selection_ && awaited_witness_ids_.empty()) select_witnesses(membership);
+  if (std::exchange(distributed_revision_, writer_.get_last_write_revision()) !=
+      writer_.get_last_write_revision())
+    recipient_ids_.insert(witness_ids_.begin(), witness_ids_.end());
+  for (const WorkerId worker_id : std::exchange(recipient_ids_, {})) {
+    proto::Command command;
+    *command.mutable_record_position() = get_durable_position();
+    membership.send_command(worker_id, command);
+  }
+}
+
+void RollbackDetector::select_witnesses(const Membership& membership) {
+  needs_selection_ = false;
+  std::erase_if(candidate_ids_, [&](WorkerId worker_id) { return membership.is_lost(worker_id); });
+  if (candidate_ids_.empty()) return;
+  // Workers with consecutive identifiers tend to share a rack.
+  const std::set<WorkerId> selected_ids{*candidate_ids_.begin(),
+                                        *std::next(candidate_ids_.begin(), std::ssize(candidate_ids_) / 2),
+                                        *candidate_ids_.rbegin()};
+  if (selected_ids == witness_ids_) return;
+  proto::WitnessesRecord record;
+  for (const WorkerId worker_id : selected_ids) record.add_worker_ids(worker_id.value);
+  writer_.put_record(kWitnessesKey, record);
+  // If the store loses this record, the next leader asks the previous witnesses.
+  writer_.call_when_durable([this, previous_ids = std::exchange(witness_ids_, selected_ids)] {
+    recipient_ids_.insert(previous_ids.begin(), previous_ids.end());
+  });
+}
+
+Status RollbackDetector::record_rollback(WorkerId worker_id, const proto::WritePosition& position) {
+  has_unknown_position_ = true;
+  catalog_.set_deletion_suspended(true);
   // Either this leader has a successor, and the write is rejected, or the store has lost the position.
-  const Revision revision = std::max(position.job_revision(), position.storage_revision());
+  const Revision revision = position.job_revision();
   proto::RollbackRecord record;
   record.set_description(
       fmt::format("etcd has lost acknowledged writes: worker {} has recorded revision {} of leadership term "

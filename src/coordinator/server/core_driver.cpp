@@ -98,7 +98,7 @@ void CoreDriver::schedule_effects() {
 
 void CoreDriver::apply_effects() {
   CoordinatorEffects effects = core_->take_effects();
-  for (auto& pending : effects.transactions) execute_transaction(std::move(pending));
+  if (effects.transaction) execute_transaction(std::move(*effects.transaction));
   for (auto& frame : effects.frames) {
     const auto peer = peers_.find(frame.connection_id);
     if (peer != peers_.end()) peer->second.connection->send(std::move(frame.bytes));
@@ -108,14 +108,13 @@ void CoreDriver::apply_effects() {
   if (!effects.stop_reason.ok()) on_stopped_(effects.stop_reason);
 }
 
-void CoreDriver::execute_transaction(CoordinatorEffects::PendingTransaction pending) {
-  const auto on_result = [this, source = pending.source,
-                          count = stopped_core_count_](const TransactionResult& result) {
+void CoreDriver::execute_transaction(Transaction transaction) {
+  const auto on_result = [this, count = stopped_core_count_](const TransactionResult& result) {
     if (count != stopped_core_count_) return;
-    core_->handle_transaction_result(source, result, Clock::now());
+    core_->handle_transaction_result(result, Clock::now());
     schedule_effects();
   };
-  store_.execute_transaction(std::move(pending.transaction), on_result);
+  store_.execute_transaction(std::move(transaction), on_result);
 }
 
 }  // namespace lockstep::coordinator

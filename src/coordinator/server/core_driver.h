@@ -41,7 +41,7 @@ class CoreDriver {
   /// Applies the core's effects after the events that are already pending.
   void schedule_effects();
   void apply_effects();
-  void execute_transaction(CoordinatorEffects::PendingTransaction pending);
+  void execute_transaction(Transaction transaction);
 
   EventLoop& loop_;
   const TlsContext tls_context_;

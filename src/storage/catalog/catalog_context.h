@@ -3,21 +3,21 @@
 
 #include <random>
 
-#include "storage/catalog/metadata_log.h"
+#include "metadata/transaction_writer.h"
 #include "storage/catalog/storage_catalog.h"
 #include "storage/catalog/worker_table.h"
 
 namespace lockstep::storage {
 
 struct CatalogContext {
-  CatalogContext(const CatalogOptions& catalog_options, const MetadataSnapshot& snapshot)
-      : options(catalog_options), log(options.epoch, snapshot), random_engine(options.seed) {}
+  CatalogContext(const CatalogOptions& catalog_options, TransactionWriter& writer)
+      : options(catalog_options), log(writer), random_engine(options.seed) {}
 
   /// Returns a random nonzero identifier.
   uint64_t generate_id() { return std::max<uint64_t>(random_engine(), 1); }
 
   CatalogOptions options;
-  MetadataLog log;
+  TransactionWriter& log;
   std::mt19937_64 random_engine;
   WorkerTable workers;
   CatalogEffects effects;

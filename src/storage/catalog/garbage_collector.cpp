@@ -80,6 +80,7 @@ void GarbageCollector::collect_garbage() {
   if (context_.uptime < std::max(next_collection_time_, context_.options.deletion_delay)) return;
   next_collection_time_ = context_.uptime + kCollectionInterval;
   expire_leases();
+  if (is_suspended_) return;
   std::vector<BlockKey> keys;
   while (!candidates_.empty() && keys.size() < kMaximumCollectionBlockCount) {
     const BlockKey key = candidates_.extract(candidates_.begin()).value();
@@ -92,6 +93,7 @@ void GarbageCollector::collect_garbage() {
 }
 
 void GarbageCollector::delete_blocks(const std::vector<BlockKey>& keys) {
+  if (is_suspended_) return candidates_.insert(keys.begin(), keys.end());
   for (const BlockKey key : keys) {
     if (!is_garbage(key)) continue;
     for (const ReplicaEntry& replica : blocks_.find_block(key)->replicas) {

@@ -17,6 +17,9 @@ class GarbageCollector {
   /// Leases the blocks for long enough that the client that receives `manifest` can renew its session.
   void lease_manifest(const proto::Manifest& manifest);
 
+  void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
+  bool is_suspended() const { return is_suspended_; }
+
   /// Queues a changed block for deletion if it is unprotected.
   void examine_block(BlockKey key);
   /// Expires leases and deletes the queued blocks, if a collection is due.
@@ -43,6 +46,7 @@ class GarbageCollector {
   std::unordered_map<uint64_t, size_t> lease_counts_;  ///< By writer identifier.
   std::set<BlockKey> candidates_;
   Duration next_collection_time_{};
+  bool is_suspended_ = false;
 };
 
 }  // namespace lockstep::storage

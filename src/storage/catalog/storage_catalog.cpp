@@ -16,16 +16,18 @@ constexpr Duration kMaximumTimeStep = std::chrono::seconds(1);
 constexpr size_t kSpareTargetCount = 3;
 /// Below the frame limit of client connections.
 constexpr size_t kMaximumResponseSizeBytes = size_t{60} << 20;
+/// Written by release 0.1.0. Its value is not a record.
+constexpr std::string_view kObsoleteSequenceKey = "storage/sequence";
 
 class Catalog final : public StorageCatalog {
  public:
-  Catalog(const CatalogOptions& options, const MetadataSnapshot& snapshot, TimePoint now)
-      : context_(options, snapshot), last_time_(now) {}
+  Catalog(const CatalogOptions& options, TransactionWriter& writer, TimePoint now)
+      : context_(options, writer), last_time_(now) {}
 
   Status restore_snapshot(const MetadataSnapshot& snapshot) {
     std::vector<wire::CatalogRecord> dataset_records;
     for (const MetadataEntry& entry : snapshot.entries) {
-      if (!entry.key.starts_with(kStorageKeyPrefix) || entry.key == kSequenceKey) continue;
+      if (!entry.key.starts_with(kStorageKeyPrefix) || entry.key == kObsoleteSequenceKey) continue;
       LOCKSTEP_ASSIGN_OR_RETURN(wire::CatalogRecord record, parse_catalog_record(entry));
       if (record.has_draining_worker_id()) {
         context_.workers.set_draining({record.draining_worker_id()}, true);
@@ -42,7 +44,6 @@ class Catalog final : public StorageCatalog {
     context_.uptime += std::min(elapsed, kMaximumTimeStep);
     context_.unix_time_seconds += to_seconds(elapsed);
     context_.has_started = true;
-    context_.log.allow_retry();
     datasets_.advance_all_streams();
     examine_changed_blocks();
     collector_.collect_garbage();
@@ -53,7 +54,6 @@ class Catalog final : public StorageCatalog {
     repair_.start_due_copies();
     datasets_.answer_due_watches();
     CatalogEffects effects = std::exchange(context_.effects, {});
-    effects.transaction = context_.log.poll_transaction();
     for (const auto& [worker_id, body] : context_.workers.take_commands()) {
       effects.commands.push_back({.worker_id = worker_id});
       effects.commands.back().command.set_body(body.SerializeAsString());
@@ -66,12 +66,6 @@ class Catalog final : public StorageCatalog {
     names.erase(std::unique(names.begin(), names.end()), names.end());
     return effects;
   }
-
-  void handle_transaction_result(const TransactionResult& result) override {
-    context_.log.handle_result(result);
-  }
-
-  Revision get_last_write_revision() const override { return context_.log.get_last_write_revision(); }
 
   void handle_request(const StorageCaller& caller, const proto::StorageRequest& envelope) override {
     wire::CatalogRequest request;
@@ -149,6 +143,7 @@ class Catalog final : public StorageCatalog {
     return is_drained ? DrainState::kDrained : DrainState::kDraining;
   }
 
+  void set_deletion_suspended(bool is_suspended) override { collector_.set_suspended(is_suspended); }
   void add_writer(uint64_t writer_id) override { collector_.add_writer(writer_id); }
   void remove_writer(uint64_t writer_id) override { collector_.remove_writer(writer_id); }
 
@@ -206,6 +201,7 @@ class Catalog final : public StorageCatalog {
     std::map<std::string, double> metrics;
     blocks_.add_metrics(metrics);
     repair_.add_metrics(metrics);
+    metrics["lockstep_storage_deletion_suspended"] = collector_.is_suspended() ? 1 : 0;
     space_.add_metrics(metrics, context_.uptime);
     return metrics;
   }
@@ -290,8 +286,8 @@ namespace lockstep {
 
 Result<std::unique_ptr<StorageCatalog>> StorageCatalog::load(const CatalogOptions& options,
                                                              const MetadataSnapshot& snapshot,
-                                                             TimePoint now) {
-  auto catalog = std::make_unique<storage::Catalog>(options, snapshot, now);
+                                                             TransactionWriter& writer, TimePoint now) {
+  auto catalog = std::make_unique<storage::Catalog>(options, writer, now);
   LOCKSTEP_RETURN_IF_ERROR(catalog->restore_snapshot(snapshot));
   return catalog;
 }

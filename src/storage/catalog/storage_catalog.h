@@ -8,7 +8,7 @@
 #include "common/identifiers.h"
 #include "common/principal.h"
 #include "health/health_state.h"
-#include "metadata/transaction.h"
+#include "metadata/transaction_writer.h"
 #include "proto/common.pb.h"
 #include "proto/storage.pb.h"
 
@@ -21,10 +21,9 @@ inline constexpr std::string_view kStorageKeyPrefix = "storage/";
 using RetentionId = Identifier<struct RetentionTag>;
 
 struct CatalogOptions {
-  Revision epoch = 0;               ///< The catalog adds compare_leader_epoch(epoch) to its transactions.
-  uint64_t seed = 0;                ///< Random, and different for each leader.
-  double unix_time_seconds = 0;     ///< The wall-clock time at the `now` of StorageCatalog::load.
-  uint32_t replication_factor = 3;  ///< Saved datasets and uploads.
+  uint64_t seed = 0;                       ///< Random, and different for each leader.
+  double unix_time_seconds = 0;            ///< The wall-clock time at the `now` of StorageCatalog::load.
+  uint32_t replication_factor = 3;         ///< Saved datasets and uploads.
   uint32_t stream_replication_factor = 2;  ///< Streams.
   /// The replicas of a disconnected worker are replaced after this time.
   Duration repair_delay = std::chrono::seconds(10);
@@ -92,9 +91,7 @@ struct CatalogEffects {
     Status status;
   };
 
-  /// Execute it and pass the result, whatever its outcome, to handle_transaction_result. One is in flight.
-  std::optional<Transaction> transaction;
-  std::vector<Command> commands;  ///< These and `responses` do not wait for `transaction`.
+  std::vector<Command> commands;
   std::vector<Response> responses;
   std::vector<RetentionId> changed_retentions;  ///< is_readable or is_durable may have changed.
   std::vector<std::string> changed_datasets;    ///< Created, grown, sealed, failed or deleted.
@@ -108,16 +105,16 @@ class StorageCatalog {
  public:
   /// Ignores the entries of `snapshot` outside kStorageKeyPrefix. Before the first advance_time, the owner
   /// adds every unfenced writer and retains every manifest that its own durable records name.
+  /// The owner executes the transactions of `writer`, which must outlive the catalog.
   static Result<std::unique_ptr<StorageCatalog>> load(const CatalogOptions& options,
-                                                      const MetadataSnapshot& snapshot, TimePoint now);
+                                                      const MetadataSnapshot& snapshot,
+                                                      TransactionWriter& writer, TimePoint now);
   virtual ~StorageCatalog() = default;
 
   /// Call about every 100 ms.
   virtual void advance_time(TimePoint now) = 0;
   /// Cheap when there are no effects.
   virtual CatalogEffects take_effects() = 0;
-  virtual void handle_transaction_result(const TransactionResult& result) = 0;
-  virtual Revision get_last_write_revision() const = 0;
   virtual void handle_request(const StorageCaller& caller, const proto::StorageRequest& request) = 0;
 
   /// Call for each accepted RegisterWorker. The worker's inventory follows through handle_report.
@@ -132,6 +129,8 @@ class StorageCatalog {
   /// Durable, and set by a client's request. Only a worker with kNone gets new work.
   virtual DrainState get_drain_state(WorkerId worker_id) const = 0;
 
+  /// While `is_suspended`, no block is deleted as garbage.
+  virtual void set_deletion_suspended(bool is_suspended) = 0;
   /// Protects the blocks of an attempt that were never retained. Call before launching the attempt.
   virtual void add_writer(uint64_t writer_id) = 0;
   /// Call once no further block of the attempt can be published: it is durably fenced or has been retained.

@@ -140,21 +140,20 @@ void SimulatedCoordinator::apply_effects() {
   for (const std::string& line : effects.log_lines)
     world_.kernel.print_trace("coordinator {}: {}", machine_, line);
   load_.frame_count += effects.frames.size();
-  load_.transaction_count += effects.transactions.size();
   for (auto& [connection_id, bytes] : effects.frames) {
     if (const auto socket = sockets_.find(connection_id); socket != sockets_.end())
       socket->second->send_frame(std::move(bytes));
   }
   for (const ConnectionId connection_id : effects.closed_connections) sockets_.erase(connection_id);
-  for (CoordinatorEffects::PendingTransaction& pending : effects.transactions) {
-    execute_transaction(
-        std::move(pending.transaction),
-        [this, source = pending.source, generation = core_generation_](const TransactionResult& result) {
-          if (generation != core_generation_) return;
-          if (result.outcome == TransactionOutcome::kRejected)
-            world_.kernel.count_branch("leader's transaction rejected");
-          call_core([&] { core_->handle_transaction_result(source, result, world_.kernel.get_time()); });
-        });
+  if (effects.transaction) {
+    ++load_.transaction_count;
+    execute_transaction(std::move(*effects.transaction), [this, generation = core_generation_](
+                                                             const TransactionResult& result) {
+      if (generation != core_generation_) return;
+      if (result.outcome == TransactionOutcome::kRejected)
+        world_.kernel.count_branch("leader's transaction rejected");
+      call_core([&] { core_->handle_transaction_result(result, world_.kernel.get_time()); });
+    });
   }
   if (effects.stop_reason.ok()) return;
   world_.kernel.check_invariant(effects.stop_reason.code() == ErrorCode::kUnavailable,
