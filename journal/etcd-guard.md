@@ -38,3 +38,19 @@ The procedure itself needed no change. The tests found these instead:
 - **A single member's rollback is noticed only at the next write.** An idle leader keeps its state in memory. Its
   next transaction fails the comparison with its own last revision; it then reloads, and stops at the first worker
   that remembers a later commit. Nothing is acknowledged in between, so we left it.
+
+## A configuration error is not a bad disk
+
+The guard took every exit before the first write for bad data. With `ETCD_NAME` in its environment, etcd refuses the
+conflicting flag and exits, so the guard removed an intact member from the cluster, and a second replacement deleted the
+only saved copy.
+
+| Option | Result |
+|---|---|
+| Only clear the environment | Done, but it leaves unknown flags, a port in use, file permissions and a full disk |
+| Tell the causes apart by exit status | Rejected: Go uses status 2 for both a panic and an unknown flag |
+| Match etcd's log messages | Rejected: they differ by version and kind of corruption, and a missed one blocks a needed replacement |
+| Start etcd on an empty directory as a control, then try the data once more | Chosen. It costs nothing on a normal start |
+
+The control must not use the member's ports: a coordinator would find an empty store there. It cannot see a downgraded
+executable, which starts on an empty directory, so the guard also compares its version with a serving member's.

@@ -8,6 +8,7 @@
 #include "common/file.h"
 #include "common/log.h"
 #include "etcd_guard/etcd_command.h"
+#include "etcd_guard/installation_check.h"
 #include "etcd_guard/membership.h"
 #include "etcd_guard/status_service.h"
 #include "etcd_guard/write_ahead_log.h"
@@ -24,7 +25,6 @@ constexpr milliseconds kWaitingPollInterval{50};
 constexpr milliseconds kStartingPollInterval{10};
 constexpr milliseconds kServingPollInterval{250};
 constexpr milliseconds kShutdownTimeout{500};
-constexpr milliseconds kPortReleaseTimeout{5000};
 
 bool has_marker(const EtcdConfiguration& configuration, const char* name) {
   return ::access((configuration.data_directory / name).c_str(), F_OK) == 0;
@@ -45,28 +45,14 @@ bool is_serving(const std::optional<MemberStatus>& status) {
   return status && status->state == MemberState::kServing;
 }
 
-/// The etcd process of a killed guard takes a moment to exit, and its log can grow until then.
-Status wait_for_free_ports(const EtcdConfiguration& configuration) {
-  const TimePoint deadline = Clock::now() + kPortReleaseTimeout;
-  const EtcdMember& member = configuration.get_own_member();
-  EventLoop loop;
-  for (const uint16_t port : {member.client_endpoint.port, member.peer_endpoint.port}) {
-    while (true) {
-      const Status status = TcpListener::listen(loop, {configuration.listen_host, port}, nullptr).status();
-      if (status.ok()) break;
-      if (status.code() != ErrorCode::kAlreadyExists || Clock::now() >= deadline) return status;
-      std::this_thread::sleep_for(kStartingPollInterval);
-    }
-  }
-  return {};
-}
-
-/// Keeps the latest discarded data for diagnosis.
-Status discard_member_data(const fs::path& data_directory) {
+/// Renames the member's data to the first unused `replaced-member-N`, so that no saved copy is overwritten.
+Status archive_member_data(const fs::path& data_directory) {
   std::error_code error;
   if (!fs::exists(data_directory / "member", error)) return {};
-  fs::remove_all(data_directory / "replaced-member", error);
-  if (!error) fs::rename(data_directory / "member", data_directory / "replaced-member", error);
+  fs::path archive;
+  for (int number = 1; archive.empty() || fs::exists(archive, error); ++number)
+    archive = data_directory / fmt::format("replaced-member-{}", number);
+  fs::rename(data_directory / "member", archive, error);
   if (error) return make_error(ErrorCode::kInternal, "{}: {}", data_directory.string(), error.message());
   return sync_directory(data_directory);
 }
@@ -103,8 +89,7 @@ class Guard {
       if (!etcd.wait_for_exit(kShutdownTimeout)) etcd.send_signal(SIGKILL);
       const int wait_status = etcd.reap();
       LOCKSTEP_RETURN_IF_ERROR(status);
-      LOCKSTEP_RETURN_IF_ERROR(check_replacement_is_due(wait_status));
-      status_.position = {};
+      LOCKSTEP_RETURN_IF_ERROR(handle_exit(wait_status));
       set_state(MemberState::kWaiting);
     }
   }
@@ -151,9 +136,10 @@ class Guard {
   }
 
   Status replace_member(const EtcdMember& server) {
+    LOCKSTEP_RETURN_IF_ERROR(check_version(executable_, configuration_, server));
     log_warning("replacing etcd member: member={} peer={}", configuration_.get_own_member().name,
                 server.name);
-    LOCKSTEP_RETURN_IF_ERROR(discard_member_data(configuration_.data_directory));
+    LOCKSTEP_RETURN_IF_ERROR(archive_member_data(configuration_.data_directory));
     LOCKSTEP_ASSIGN_OR_RETURN(joined_cluster_, replace_own_member(configuration_, server));
     return remove_marker(configuration_, kReplacementMarkerName);
   }
@@ -173,18 +159,32 @@ class Guard {
     return {};
   }
 
-  // With an old or corrupt disk, etcd panics or exits before it serves. A new member that does so has another
-  // defect, which a further replacement would not remove.
-  Status check_replacement_is_due(int wait_status) const {
-    if (has_marker(configuration_, kReplacementMarkerName)) return {};
+  /// Returns success if the guard starts etcd again, and clears the log position if the data is unusable.
+  Status handle_exit(int wait_status) {
+    if (has_marker(configuration_, kReplacementMarkerName)) {
+      status_.position = {};
+      return {};
+    }
     if (WIFSIGNALED(wait_status)) {
       return make_error(ErrorCode::kUnavailable, "etcd was killed by signal {}", WTERMSIG(wait_status));
     }
-    if (configuration_.members.size() > 1 && !is_serving(status_) && !joined_cluster_ &&
-        !status_.is_bootstrapping) {
-      return {};
+    // With an old or corrupt disk, etcd panics or exits before it serves. A new member that does so has
+    // another defect, which a further replacement would not remove.
+    if (configuration_.members.size() == 1 || is_serving(status_) || joined_cluster_ ||
+        status_.is_bootstrapping) {
+      return make_error(ErrorCode::kInternal, "etcd exited with status {}", WEXITSTATUS(wait_status));
     }
-    return make_error(ErrorCode::kInternal, "etcd exited with status {}", WEXITSTATUS(wait_status));
+    if (const Status status = check_installation(executable_, configuration_); !status.ok()) {
+      return make_error(status.code(), "etcd exited with status {}, and the member's data is kept: {}",
+                        WEXITSTATUS(wait_status), status.message());
+    }
+    // The cause of the first failure, such as a port in use, may have ended before the check.
+    if (std::exchange(has_failed_to_start_, true)) {
+      status_.position = {};
+    } else {
+      LOCKSTEP_ASSIGN_OR_RETURN(status_.position, read_log_position(configuration_.data_directory));
+    }
+    return {};
   }
 
   const EtcdConfiguration& configuration_;
@@ -194,6 +194,7 @@ class Guard {
   StatusServer server_;
   sigset_t signals_;
   std::optional<std::string> joined_cluster_;
+  bool has_failed_to_start_ = false;
 };
 
 }  // namespace
@@ -206,6 +207,7 @@ Status bootstrap_member(const EtcdConfiguration& configuration) {
 }
 
 Status run_member(const EtcdConfiguration& configuration, bool forces_new_cluster) {
+  clear_inherited_environment();
   LOCKSTEP_ASSIGN_OR_RETURN(const fs::path executable, locate_executable("etcd"));
   LOCKSTEP_ASSIGN_OR_RETURN(const TlsContext context, TlsContext::load(configuration.credentials));
   LOCKSTEP_RETURN_IF_ERROR(wait_for_free_ports(configuration));

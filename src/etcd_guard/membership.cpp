@@ -43,6 +43,10 @@ Result<std::string> replace_member(etcd::MemberConnection& connection, const Etc
   return initial_cluster;
 }
 
+Status make_response_error(const EtcdMember& server, const Json::exception& error) {
+  return make_error(ErrorCode::kInternal, "unexpected response of {}: {}", server.name, error.what());
+}
+
 }  // namespace
 
 Status commit_empty_write(const EtcdConfiguration& configuration, const EtcdMember& server) {
@@ -51,12 +55,23 @@ Status commit_empty_write(const EtcdConfiguration& configuration, const EtcdMemb
   return connection->send_request("/v3/kv/deleterange", R"({"key": "dW51c2Vk"})").status();
 }
 
+Result<std::string> query_member_version(const EtcdConfiguration& configuration, const EtcdMember& server) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto connection, connect_to_member(configuration, server));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string response,
+                            connection->send_request("/v3/maintenance/status", "{}"));
+  try {
+    return Json::parse(response).at("version").get<std::string>();
+  } catch (const Json::exception& error) {
+    return make_response_error(server, error);
+  }
+}
+
 Result<std::string> replace_own_member(const EtcdConfiguration& configuration, const EtcdMember& server) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto connection, connect_to_member(configuration, server));
   try {
     return replace_member(*connection, configuration.get_own_member());
   } catch (const Json::exception& error) {
-    return make_error(ErrorCode::kInternal, "unexpected response of {}: {}", server.name, error.what());
+    return make_response_error(server, error);
   }
 }
 

@@ -8,6 +8,9 @@ namespace lockstep::etcd_guard {
 /// Returns once `server` has applied a new log entry, which changes no key.
 Status commit_empty_write(const EtcdConfiguration& configuration, const EtcdMember& server);
 
+/// Returns the etcd version that `server` runs, such as "3.4.23".
+Result<std::string> query_member_version(const EtcdConfiguration& configuration, const EtcdMember& server);
+
 /// Removes the configuration's own member through `server` and adds it under a new member ID.
 /// Returns the value for its --initial-cluster. Can be repeated after a failure at any step.
 Result<std::string> replace_own_member(const EtcdConfiguration& configuration, const EtcdMember& server);

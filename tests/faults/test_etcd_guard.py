@@ -1,11 +1,13 @@
 """Real etcd members keep an acknowledged write when one returns with an old, empty or corrupt disk."""
 
+import os
 import shutil
+import socket
 
 import pytest
 
 from faults.etcd_client import EtcdClient
-from support.cluster import is_process_running, run_lockstep, run_program, wait_until
+from support.cluster import is_process_running, make_environment, run_lockstep, run_program, wait_until
 
 KEY = "test/acknowledged"
 
@@ -19,7 +21,7 @@ def start_member(cluster, number, *options):
     """Start only this member, with an empty log file."""
     arguments = ["etcd", "run", "--config", cluster.directory / f"nodes/etcd-{number}.toml", *options]
     with open(cluster.directory / f"logs/etcd-{number}.log", "w") as log:
-        return cluster.start_command(*arguments, stdout=log, stderr=log)
+        return cluster.start_command(*arguments, stdout=log, stderr=log, env=make_environment())
 
 
 def save_disk(cluster, node_name):
@@ -65,13 +67,61 @@ def test_member_is_replaced_on_request_and_after_corruption(cluster):
     wait_until(lambda: etcd.put_key(1, KEY))
     old_ids = [wait_until(lambda: etcd.get_member_id(number)) for number in (1, 2)]
 
-    run_lockstep("etcd", "replace", "--config", cluster.directory / "nodes/etcd-1.toml")
+    for _ in range(2):
+        run_lockstep("etcd", "replace", "--config", cluster.directory / "nodes/etcd-1.toml")
+    assert len(list(cluster.get_data_directory("etcd-1").glob("replaced-member-*/snap/db"))) == 2
     cluster.kill_node("etcd-2")
     (cluster.get_data_directory("etcd-2") / "member/snap/db").write_bytes(b"corrupt" * 10_000)
     cluster.start()
 
     assert_all_members_have_the_key(etcd)
     assert {wait_until(lambda: etcd.get_member_id(number)) for number in (1, 2)}.isdisjoint(old_ids)
+
+
+def install_etcd_wrapper(monkeypatch, directory, script):
+    """Put a shell script in front of etcd, which it can call as $etcd."""
+    directory.mkdir()
+    (directory / "etcd").write_text(f"#!/bin/sh\netcd={shutil.which('etcd')}\n{script}\n")
+    (directory / "etcd").chmod(0o755)
+    monkeypatch.setenv("PATH", str(directory), prepend=os.pathsep)
+
+
+def test_configuration_errors_do_not_replace_an_intact_member(cluster, monkeypatch, tmp_path):
+    etcd = EtcdClient(cluster.directory)
+    member_id = wait_until(lambda: etcd.get_member_id(2))
+    cluster.kill_node("etcd-2")
+
+    with monkeypatch.context() as patch:
+        install_etcd_wrapper(patch, tmp_path / "unknown-flag", 'exec $etcd --unknown-flag "$@"')
+        assert start_member(cluster, 2).wait(timeout=60) == 1
+        assert "does not start with an empty data directory either" in cluster.read_log("etcd-2")
+
+    with monkeypatch.context() as patch:
+        script = 'case "$*" in --version) echo Version: 3.3.0;; *=trial*) exec $etcd "$@";; *) exit 1;; esac'
+        install_etcd_wrapper(patch, tmp_path / "earlier-version", script)
+        guard = start_member(cluster, 2)
+        wait_until(lambda: "has version 3.3, but" in cluster.read_log("etcd-2"))
+        guard.terminate()
+        guard.wait(timeout=60)
+
+    with monkeypatch.context() as patch:
+        script = f'mkdir {tmp_path}/has-failed && exit 1; exec $etcd "$@"'
+        install_etcd_wrapper(patch, tmp_path / "transient-failure", script)
+        patch.setenv("ETCD_NAME", "inherited")
+        patch.setenv("ETCD_FORCE_NEW_CLUSTER", "true")
+        start_member(cluster, 2)
+    wait_until(lambda: "etcd member is serving" in cluster.read_log("etcd-2"))
+    assert wait_until(lambda: etcd.get_member_id(2)) == member_id
+    assert not list(cluster.get_data_directory("etcd-2").glob("replaced-member*"))
+
+
+def test_etcd_inherits_no_proxy_variable(start_cluster, monkeypatch, tmp_path):
+    install_etcd_wrapper(monkeypatch, tmp_path / "wrapper", f'env > {tmp_path}/variables; exec $etcd "$@"')
+    with socket.create_server(("127.0.0.1", 0)) as proxy:
+        for name in ("HTTPS_PROXY", "https_proxy", "ALL_PROXY"):
+            monkeypatch.setenv(name, f"http://127.0.0.1:{proxy.getsockname()[1]}")
+        start_cluster(worker_count=1).run("run", "--ranks", 1, "--", "true")
+    assert "_proxy=" not in (tmp_path / "variables").read_text().lower()
 
 
 def test_override_recovers_from_the_loss_of_two_disks(cluster):

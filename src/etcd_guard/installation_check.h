@@ -1,0 +1,25 @@
+// Separates defects of this machine's etcd installation and configuration from defects of a member's data.
+#pragma once
+
+#include "cluster/etcd_configuration.h"
+
+namespace lockstep::etcd_guard {
+
+/// Removes the variables that etcd must not inherit, such as ETCD_NAME, HTTPS_PROXY and GODEBUG, from this
+/// process. Call it while the process has one thread.
+void clear_inherited_environment();
+
+/// Returns an error if the member's client or peer port stays in use. The etcd process of a killed guard
+/// takes a moment to exit, and its log can grow until then.
+Status wait_for_free_ports(const EtcdConfiguration& configuration);
+
+/// Returns success if the member's ports are free, its files are accessible, and `executable` starts with the
+/// same flags and credentials on an empty directory of the same disk. It does not modify the member's data.
+Status check_installation(const std::filesystem::path& executable, const EtcdConfiguration& configuration);
+
+/// Returns kFailedPrecondition if `executable` is of an earlier release series than the member `server`. It
+/// would refuse intact data, and could not join the cluster.
+Status check_version(const std::filesystem::path& executable, const EtcdConfiguration& configuration,
+                     const EtcdMember& server);
+
+}  // namespace lockstep::etcd_guard
