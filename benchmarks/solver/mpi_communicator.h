@@ -38,6 +38,7 @@ class MpiCommunicator final : public Communicator {
   Status node_barrier() override { return {}; }
   Status set_tuning(const CollectiveTuning&) override { return {}; }
 
+  void set_stall_timeout(Duration) override {}
   void set_background_progress(bool) override {}
 
   Status run(const Collective& collective) override {

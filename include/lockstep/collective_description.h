@@ -36,6 +36,9 @@ struct Collective {
   std::span<const uint64_t> output_counts;  ///< Elements of `type`, for each rank.
   uint32_t peer = 0;
   uint32_t tag = 0;
+  /// With kByte, the get_type_digest of the elements. Ranks must agree on it, like on `type`. A message
+  /// with kByte and 0 is untyped, and matches any type.
+  uint16_t type_digest = 0;
 };
 
 }  // namespace lockstep

@@ -136,6 +136,11 @@ class Communicator {
   /// which saves the wakeups of a thread. A node's first rank executes its node allreduces, and its last rank
   /// its region allreduces. Disable it on a rank that does not compute between a start and a wait.
   virtual void set_background_progress(bool is_enabled) = 0;
+  /// Not collective. The attempt fails, and is retried, if this rank stays in its own code for `timeout`
+  /// while another rank waits for it in a collective. Time in which it waits for the engine or for a CPU does
+  /// not count, so slow links and overload cause no failure. Zero, the default, leaves only the stage's
+  /// collective timeout.
+  virtual void set_stall_timeout(Duration timeout) = 0;
 
   /// Runs `collective` to completion.
   virtual Status run(const Collective& collective) = 0;
@@ -240,6 +245,7 @@ class Communicator {
     collective.input = std::as_bytes(input);
     collective.output = std::as_writable_bytes(output);
     collective.type = get_data_type<T>();
+    collective.type_digest = get_type_digest<T>();
     return collective;
   }
 };

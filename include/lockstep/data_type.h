@@ -5,6 +5,7 @@
 #include <concepts>
 #include <cstddef>
 #include <cstdint>
+#include <string_view>
 #include <type_traits>
 
 namespace lockstep {
@@ -42,6 +43,26 @@ constexpr DataType get_data_type() {
   if (std::same_as<T, std::complex<float>>) return DataType::kComplex64;
   if (std::same_as<T, std::complex<double>>) return DataType::kComplex128;
   return DataType::kByte;
+}
+
+/// Identifies an element type that is moved as kByte by its name, which is NumPy's for a number: "uint16".
+constexpr uint16_t compute_type_digest(std::string_view type_name) {
+  uint32_t hash = 0;
+  for (const char character : type_name) hash = (hash ^ static_cast<uint8_t>(character)) * 16'777'619;
+  return static_cast<uint16_t>(hash % UINT16_MAX + 1);
+}
+
+/// Returns the digest of `T`, or 0 if `T` is `std::byte` or `char`, or has a DataType other than kByte.
+template <typename T>
+consteval uint16_t get_type_digest() {
+  if (get_data_type<T>() != DataType::kByte) return 0;
+  if (std::same_as<T, std::byte> || std::same_as<T, char>) return 0;
+  if (std::same_as<T, uint8_t>) return compute_type_digest("uint8");
+  if (std::same_as<T, bool>) return compute_type_digest("bool");
+  if (std::same_as<T, int8_t>) return compute_type_digest("int8");
+  if (std::same_as<T, int16_t>) return compute_type_digest("int16");
+  if (std::same_as<T, uint16_t>) return compute_type_digest("uint16");
+  return compute_type_digest(__PRETTY_FUNCTION__);
 }
 
 template <typename T>

@@ -83,6 +83,7 @@ class ArrayCollective {
       return;
     }
     // Other elements, such as uint16 pixels or structures, are moved as bytes.
+    collective_.type_digest = compute_type_digest(dtype.attr("__str__")().cast<std::string>());
     for (uint64_t& count : input_counts_) count *= dtype.itemsize();
     for (uint64_t& count : output_counts_) count *= dtype.itemsize();
   }

@@ -100,6 +100,8 @@ class GangCommunicator final : public RuntimeCommunicator {
     engine_.set_background_progress(is_enabled);
   }
 
+  void set_stall_timeout(Duration timeout) override { log_.set_stall_timeout(timeout); }
+
   Status run(const Collective& collective) override {
     Operation operation;
     LOCKSTEP_RETURN_IF_ERROR(prepare_operation(collective, context_.topology, operation));

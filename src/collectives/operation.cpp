@@ -121,6 +121,10 @@ Status prepare_operation(const Collective& collective, const Topology& topology,
   OperationArguments& arguments = operation.record.arguments;
   arguments = {static_cast<OperationKind>(kind), static_cast<uint8_t>(collective.type)};
   const bool has_peer = is_one_of(kind, kSend, kReceive);
+  // A collective has no untyped form, so its bytes and uint8 are one type.
+  if (collective.type == DataType::kByte &&
+      (has_peer || collective.type_digest != get_type_digest<uint8_t>()))
+    arguments.type_digest = collective.type_digest;
   if (is_one_of(kind, kReduce, kBroadcast, kGather, kScatter)) arguments.root = collective.root;
   operation.root = has_peer ? collective.peer : arguments.root;
   if (operation.root >= topology.rank_count) {

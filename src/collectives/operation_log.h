@@ -21,6 +21,8 @@ class OperationLog {
     return latest_;
   }
 
+  void set_stall_timeout(Duration timeout) { page_.write_stall_timeout(topology_.local_rank, timeout); }
+
   void begin_wait(std::optional<uint32_t> awaited_peer = {}) {
     page_.write_waiting(topology_.local_rank, true, awaited_peer);
   }

@@ -199,6 +199,29 @@ TEST_P(MismatchTest, DetectsDifferentTypesOfEqualSize) {
   EXPECT_THAT(outcomes, Contains(HasError(kInvalidArgument, "type=int32")));
 }
 
+/// Rank 0 passes one `First` and rank 1 one `Second`.
+template <typename First, typename Second>
+std::vector<Status> exchange_values(const Placement& placement, bool is_message) {
+  return run_failing_gang(placement, [is_message](Communicator& communicator) {
+    std::array<First, 1> first{};
+    std::array<Second, 1> second{};
+    if (communicator.rank() == 0)
+      return is_message ? communicator.send<First>(first, 1) : communicator.broadcast<First>(first, 0);
+    return is_message ? communicator.receive<Second>(second, 0) : communicator.broadcast<Second>(second, 0);
+  });
+}
+
+TEST_P(MismatchTest, DoesNotReinterpretElementsOfAnotherType) {
+  for (const bool is_message : {false, true}) {
+    EXPECT_THAT((exchange_values<double, int64_t>(GetParam(), is_message)[1]),
+                AllOf(HasError(kInvalidArgument, "type=float64"), HasError(kInvalidArgument, "type=int64")));
+    EXPECT_THAT((exchange_values<int16_t, uint16_t>(GetParam(), is_message)[1]),
+                AllOf(HasError(kInvalidArgument, "type=int16"), HasError(kInvalidArgument, "type=uint16")));
+    EXPECT_THAT((exchange_values<std::array<float, 3>, std::array<int32_t, 3>>(GetParam(), is_message)[1]),
+                HasError(kInvalidArgument, "type=opaque"));
+  }
+}
+
 TEST_P(MismatchTest, DetectsDifferentAllToAllCounts) {
   const auto outcomes = run_failing_gang(GetParam(), [](Communicator& communicator) {
     const std::vector<uint64_t> counts{1, 2};

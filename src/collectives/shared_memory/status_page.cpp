@@ -3,6 +3,8 @@
 #include <array>
 #include <atomic>
 
+#include "lockstep/data_type.h"
+
 namespace lockstep {
 namespace {
 
@@ -16,13 +18,16 @@ struct StoredRecord {
   std::atomic<uint64_t> count;
 };
 
+/// Stored programs of earlier releases use this layout, so new fields go into the padding at the end.
 struct alignas(64) RankEntry {
   std::atomic<uint64_t> entered_sequence_number;
   std::atomic<uint64_t> completed_sequence_number;
   std::atomic<uint32_t> is_waiting;
   std::atomic<uint32_t> awaited_peer_plus_one;
   std::array<StoredRecord, StatusPage::kHistoryLength> history;
+  std::atomic<Duration> stall_timeout;
 };
+static_assert(sizeof(RankEntry) == 1088);
 
 struct KindFormat {
   std::string_view name;
@@ -61,6 +66,15 @@ std::string_view get_name(std::span<const std::string_view> names, size_t index)
   return index < names.size() ? names[index] : "invalid";
 }
 
+std::string describe_type(const OperationArguments& arguments) {
+  if (arguments.data_type != 0 || arguments.type_digest == 0)
+    return std::string(get_name(kTypeNames, arguments.data_type));
+  for (const char* name : {"bool", "int8", "uint8", "int16", "uint16", "float16"}) {
+    if (compute_type_digest(name) == arguments.type_digest) return name;
+  }
+  return fmt::format("opaque_{:04x}", arguments.type_digest);
+}
+
 RankEntry& get_entry(const MemoryMapping& mapping, uint32_t local_rank) {
   LOCKSTEP_CHECK(local_rank * sizeof(RankEntry) < mapping.bytes().size());
   return reinterpret_cast<RankEntry*>(mapping.bytes().data())[local_rank];
@@ -78,22 +92,23 @@ Result<NodeFiles> create_node_files(uint32_t local_rank_count) {
 
 uint64_t pack_arguments(const OperationArguments& arguments) {
   return static_cast<uint64_t>(arguments.kind) | uint64_t{arguments.data_type} << 8 |
-         uint64_t{arguments.reduction} << 16 | uint64_t{arguments.root} << 32;
+         uint64_t{arguments.reduction} << 12 | uint64_t{arguments.type_digest} << 16 |
+         uint64_t{arguments.root} << 32;
 }
 
 OperationArguments unpack_arguments(uint64_t packed, uint64_t count) {
-  return {static_cast<OperationKind>(packed & 0xff), static_cast<uint8_t>(packed >> 8),
-          static_cast<uint8_t>(packed >> 16), static_cast<uint32_t>(packed >> 32), count};
+  return {static_cast<OperationKind>(packed & 0xff), static_cast<uint8_t>(packed >> 8 & 0xf),
+          static_cast<uint8_t>(packed >> 12 & 0xf),  static_cast<uint16_t>(packed >> 16),
+          static_cast<uint32_t>(packed >> 32),       count};
 }
 
 std::string describe_arguments(const OperationArguments& arguments) {
   const auto kind_index = static_cast<size_t>(arguments.kind);
   if (kind_index >= std::size(kKindFormats)) return fmt::format("invalid operation {}", kind_index);
   const KindFormat& format = kKindFormats[kind_index];
-  return fmt::format(
-      "{}({})", format.name,
-      fmt::format(fmt::runtime(format.parameters), arguments.count, get_name(kTypeNames, arguments.data_type),
-                  get_name(kReductionNames, arguments.reduction), arguments.root));
+  return fmt::format("{}({})", format.name,
+                     fmt::format(fmt::runtime(format.parameters), arguments.count, describe_type(arguments),
+                                 get_name(kReductionNames, arguments.reduction), arguments.root));
 }
 
 uint64_t extend_hash(uint64_t hash, uint64_t value) {
@@ -116,7 +131,8 @@ Result<StatusPage> StatusPage::map_file(int descriptor, uint32_t local_rank_coun
 RankStatus StatusPage::read_status(uint32_t local_rank) const {
   const RankEntry& entry = get_entry(mapping_, local_rank);
   RankStatus status{.completed_sequence_number = entry.completed_sequence_number,
-                    .is_waiting = entry.is_waiting != 0};
+                    .is_waiting = entry.is_waiting != 0,
+                    .stall_timeout = entry.stall_timeout};
   if (const uint32_t peer_plus_one = entry.awaited_peer_plus_one) status.awaited_peer = peer_plus_one - 1;
   for (int attempt = 0; attempt < kMaximumReadAttemptCount; ++attempt) {
     if (const auto record = find_record(local_rank, entry.entered_sequence_number)) {
@@ -149,6 +165,10 @@ void StatusPage::write_entered(uint32_t local_rank, const OperationRecord& recor
 
 void StatusPage::write_completed(uint32_t local_rank, uint64_t sequence_number) {
   get_entry(mapping_, local_rank).completed_sequence_number.store(sequence_number, std::memory_order_release);
+}
+
+void StatusPage::write_stall_timeout(uint32_t local_rank, Duration timeout) {
+  get_entry(mapping_, local_rank).stall_timeout.store(timeout, std::memory_order_release);
 }
 
 void StatusPage::write_waiting(uint32_t local_rank, bool is_waiting, std::optional<uint32_t> awaited_peer) {

@@ -37,8 +37,9 @@ enum class OperationKind : uint8_t {
 /// The arguments on which all ranks must agree. Unused fields are zero.
 struct OperationArguments {
   OperationKind kind{};
-  uint8_t data_type = 0;
-  uint8_t reduction = 0;
+  uint8_t data_type : 4 = 0;
+  uint8_t reduction : 4 = 0;
+  uint16_t type_digest = 0;
   uint32_t root = 0;
   uint64_t count = 0;  ///< Elements, a digest of several counts, a plan or a round, depending on `kind`.
 
@@ -70,6 +71,7 @@ struct RankStatus {
   /// False while the rank computes, also if it has asynchronous operations that it has not waited for.
   bool is_waiting = false;
   std::optional<uint32_t> awaited_peer;  ///< The other rank, if it waits for a send or a receive.
+  Duration stall_timeout{};              ///< The argument of Communicator::set_stall_timeout.
 };
 
 /// Each rank writes its own entry from one thread. Reads never block, whatever state a writer is in.
@@ -86,6 +88,7 @@ class StatusPage {
   void write_entered(uint32_t local_rank, const OperationRecord& record);
   void write_completed(uint32_t local_rank, uint64_t sequence_number);
   void write_waiting(uint32_t local_rank, bool is_waiting, std::optional<uint32_t> awaited_peer = {});
+  void write_stall_timeout(uint32_t local_rank, Duration timeout);
 
  private:
   explicit StatusPage(MemoryMapping mapping) : mapping_(std::move(mapping)) {}

@@ -13,6 +13,17 @@ OperationRecord get_record(const MessageHeader& header) {
   return {header.sequence_number, header.hash, unpack_arguments(header.packed_arguments, header.count)};
 }
 
+bool is_untyped(const OperationArguments& arguments) {
+  return arguments.data_type == 0 && arguments.type_digest == 0;
+}
+
+bool has_matching_type(const MessageHeader& left, const MessageHeader& right) {
+  const OperationArguments first = get_record(left).arguments;
+  const OperationArguments second = get_record(right).arguments;
+  if (is_untyped(first) || is_untyped(second)) return true;
+  return first.data_type == second.data_type && first.type_digest == second.type_digest;
+}
+
 void fill_buffers(Transfer& receive, ByteSpan bytes) {
   while (!bytes.empty()) {
     const iovec& buffer = receive.buffers[receive.buffer_index];
@@ -195,6 +206,11 @@ bool Peer::accept_header(Transfer& receive, const MessageHeader& header) {
   if (header.hash != expected.hash) {
     executor_.report_error(
         make_mismatch_error(own_rank_, get_record(expected), peer_rank_, get_record(header)));
+  } else if (header.sequence_number == 0 && !has_matching_type(header, expected)) {
+    executor_.report_error(make_error(
+        ErrorCode::kInvalidArgument, "type mismatch for tag {}: rank {} called {}, but rank {} called {}",
+        header.tag, peer_rank_, describe_arguments(get_record(header).arguments), own_rank_,
+        describe_arguments(get_record(expected).arguments)));
   } else if (header.size_bytes > expected.size_bytes ||
              (header.size_bytes < expected.size_bytes && !receive.accepts_shorter_message)) {
     executor_.report_error(make_error(
