@@ -1,18 +1,22 @@
 """The program of a Python job: how the client packages it, and how tasks and ranks run it."""
 import gc
+import inspect
 import io
 import os
 import pickle
+import site
 import sys
+import sysconfig
 import traceback
 import zipfile
 from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
+import cloudpickle
 import numpy as np
 
-from . import _native
+from . import _bootstrap, _native
 from ._plan import StageCode
 from ._serialization import serialize_value
 from .errors import LockstepError
@@ -48,13 +52,24 @@ def archive_local_modules() -> bytes:
     return content.getvalue()
 
 
+def build_environment(executable: str, variables: dict[str, str]) -> dict[str, str]:
+    """Return the environment for `executable`. Only the client's interpreter gets the client's packages."""
+    search_path = [Path(os.path.abspath(entry)) for entry in sys.path]
+    if executable != sys.executable:
+        installed = [*site.getsitepackages(), site.getusersitepackages(), sysconfig.get_path("stdlib")]
+        search_path = [entry for entry in search_path if not any(map(entry.is_relative_to, installed))]
+    python_path = os.pathsep.join(map(str, search_path))
+    return {**THREAD_LIMITS, "PYTHONPATH": python_path, **variables, "PYTHONHASHSEED": "0"}
+
+
 def build_program(stages: list[StageCode], interpreter: str, environment: dict[str, str]) -> _native.Program:
+    directories = [str(Path(module_file).parents[1]) for module_file in (cloudpickle.__file__, __file__)]
+    arguments = (sysconfig.get_python_version(), *directories)
     program = _native.Program()
     program.executable = ""
-    program.arguments = [interpreter, "-c", f"import {__name__} as executor; executor.serve_stages()"]
+    program.arguments = [interpreter, "-c", f"{inspect.getsource(_bootstrap)}\nstart_executor{arguments!r}"]
     program.files = {CODE_FILE_NAME: serialize_value(stages), MODULES_FILE_NAME: archive_local_modules()}
-    search_path = os.pathsep.join(map(os.path.abspath, sys.path))
-    program.environment = {**THREAD_LIMITS, "PYTHONPATH": search_path, **environment, "PYTHONHASHSEED": "0"}
+    program.environment = build_environment(interpreter, environment)
     program.working_directory = os.getcwd()
     return program
 

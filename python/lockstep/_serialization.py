@@ -1,12 +1,14 @@
 """Python records are stored in batches: each byte record of the engine is one pickled sequence."""
+import copy
 import io
 import pickle
 from collections.abc import Iterable, Iterator
-from itertools import chain, islice
+from itertools import chain
 from typing import Any
 
 import cloudpickle
 
+from . import _native
 from .errors import InvalidArgumentError
 
 BATCH_SIZE_BYTES = 1 << 20
@@ -32,6 +34,27 @@ def serialize_value(value: object, reused_buffer: io.BytesIO | None = None) -> b
     return content.getvalue()
 
 
+def _copy_object(value: object) -> object:
+    try:
+        return copy.deepcopy(value)
+    except (TypeError, RuntimeError):
+        return value  # An open file or a generator can still pass between the operators of one stage.
+
+
+# A producer may modify a record after yielding it, so whatever holds a record while it requests the next one
+# holds a copy.
+_copier = _native.RecordCopier(_copy_object)
+
+
+def copy_records(records: Iterable[Any]) -> Iterator[Any]:
+    return map(_copier.copy_record, records)
+
+
+def copy_batch(records: Iterator[Any], maximum_length: int, maximum_size_bytes: int) -> list[Any]:
+    """Return copies of the next records, up to the one that reaches either limit."""
+    return _copier.copy_batch(records, maximum_length, maximum_size_bytes)
+
+
 def serialize_records(records: Iterable[object]) -> Iterator[bytes]:
     """Yield batches whose length adapts to the records' size."""
     if isinstance(records, range):
@@ -39,7 +62,7 @@ def serialize_records(records: Iterable[object]) -> Iterator[bytes]:
         return
     iterator = iter(records)
     batch_length = 1
-    while batch := list(islice(iterator, batch_length)):
+    while batch := copy_batch(iterator, batch_length, BATCH_SIZE_BYTES):
         content = serialize_value(batch)
         yield content
         fitting_length = max(1, len(batch) * BATCH_SIZE_BYTES // len(content))

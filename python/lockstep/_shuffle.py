@@ -3,63 +3,36 @@
 Keys are hashed into many more buckets than there are partitions. The engine routes, groups and spills
 batches by bucket, so a reducer holds one bucket in memory and no key is serialized by itself.
 """
-import dataclasses
-import datetime
-import enum
-import numbers
-import pathlib
-import uuid
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
-from itertools import islice
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import chain, count, islice
 from typing import Any
 
-import numpy as np
-
 from . import _native
-from ._serialization import deserialize_batch, serialize_value
+from ._keys import PRIMITIVE_KEY_TYPES, hash_key, normalize_key, normalize_keys
+from ._serialization import BATCH_SIZE_BYTES, copy_batch, deserialize_batch, serialize_value
 
 Pair = tuple[Any, Any]
 Combiner = Callable[[Any, Any], Any]
 
 BUCKETS_PER_PARTITION = 64
 BUFFER_SIZE_BYTES = 16 << 20
+COPY_BATCH_LENGTH = 64
 INITIAL_BUFFER_LENGTH = 16
 MAXIMUM_BUFFER_LENGTH = 1 << 20
-
-# Their hashes are equal in all processes of a job, which share PYTHONHASHSEED.
-_PRIMITIVE_KEY_TYPES = frozenset({int, str, bytes, float, bool})
-_OTHER_KEY_TYPES = (
-    numbers.Number, str, bytes, np.generic, enum.Enum, uuid.UUID, pathlib.PurePath,
-    datetime.date, datetime.time, datetime.timedelta,
-)
-
-
-def hash_key(key: Any) -> int:
-    """Return a hash that is equal for equal keys in every process, which hash(None) is not."""
-    if type(key) in _PRIMITIVE_KEY_TYPES:
-        return hash(key)
-    if isinstance(key, tuple):
-        return hash(tuple(map(hash_key, key)))
-    if key is None:
-        return 0
-    if isinstance(key, _OTHER_KEY_TYPES):
-        return hash(key)
-    if isinstance(key, frozenset):
-        return hash(frozenset(map(hash_key, key)))
-    if dataclasses.is_dataclass(key):
-        compared_fields = (field for field in dataclasses.fields(key) if field.compare)
-        return hash_key(tuple(getattr(key, field.name) for field in compared_fields))
-    raise TypeError(
-        f"a key of type {type(key).__name__} has no hash that is stable across processes; use numbers, "
-        "strings, bytes, dates, enums, None, or tuples, frozensets and frozen dataclasses of them"
-    )
 
 
 def adapt_buffer_length(buffer_length: int, size_bytes: int) -> int:
     """Return how many records to buffer, after `buffer_length` of them serialized to `size_bytes`."""
     fitting_length = max(1, buffer_length * BUFFER_SIZE_BYTES // size_bytes)
     return min(fitting_length, 16 * buffer_length, MAXIMUM_BUFFER_LENGTH)
+
+
+def copy_pair_batches(pairs: Iterator[Pair]) -> Iterator[Iterable[Pair]]:
+    """Yield batches of copied pairs with normalized keys."""
+    while batch := copy_batch(pairs, COPY_BATCH_LENGTH, BATCH_SIZE_BYTES):
+        keys, values = zip(*batch, strict=True)
+        yield zip(normalize_keys(keys), values)
 
 
 def combine_pairs(pairs: Iterable[Pair], combiner: Combiner, key_limit: int | None = None) -> dict[Any, Any]:
@@ -80,7 +53,7 @@ def bucket_pairs(
 ) -> Iterator[tuple[bytes, bytes]]:
     """Yield (bucket, batch). A batch records the consumer's `input_index`, to tell a join's sides apart."""
     bucket_count = BUCKETS_PER_PARTITION * partition_count + 1  # Odd, because integers hash to themselves.
-    iterator = iter(pairs)
+    iterator = chain.from_iterable(copy_pair_batches(iter(pairs)))
     buffer_length = INITIAL_BUFFER_LENGTH
     while True:
         buffered: Iterable[Pair] = islice(iterator, buffer_length)
@@ -88,7 +61,7 @@ def bucket_pairs(
             buffered = combine_pairs(iterator, combiner, buffer_length).items()
         buckets: defaultdict[int, tuple[list[Any], list[Any]]] = defaultdict(lambda: ([], []))
         for key, value in buffered:
-            key_hash = hash(key) if type(key) in _PRIMITIVE_KEY_TYPES else hash_key(key)
+            key_hash = hash(key) if type(key) in PRIMITIVE_KEY_TYPES else hash_key(key)
             keys, values = buckets[key_hash % bucket_count]
             keys.append(key)
             values.append(value)
@@ -102,10 +75,11 @@ def bucket_pairs(
         buffer_length = adapt_buffer_length(buffer_length, size_bytes)
 
 
-def read_buckets(*readers: _native.RecordReader) -> Iterator[Iterator[tuple[int, list[Any], list[Any]]]]:
+def read_buckets(*readers: _native.RecordReader) -> Iterator[Iterator[tuple[int, Sequence[Any], list[Any]]]]:
     groups = _native.group_pairs(readers)
     while groups.advance_key():
-        yield map(deserialize_batch, groups)
+        batches = map(deserialize_batch, groups)
+        yield ((input_index, normalize_keys(keys), values) for input_index, keys, values in batches)
 
 
 def reduce_buckets(reader: _native.RecordReader, combiner: Combiner) -> Iterator[Pair]:
@@ -114,7 +88,7 @@ def reduce_buckets(reader: _native.RecordReader, combiner: Combiner) -> Iterator
         yield from combine_pairs(pairs, combiner).items()
 
 
-def extend_groups(groups: dict[Any, list[Any]], keys: list[Any], values: list[Any]) -> None:
+def extend_groups(groups: dict[Any, list[Any]], keys: Sequence[Any], values: list[Any]) -> None:
     for key, value in zip(keys, values):
         groups[key].append(value)
 
@@ -145,19 +119,21 @@ def join_buckets(left_reader: _native.RecordReader, right_reader: _native.Record
 def join_broadcast(left_pairs: Iterable[Pair], right_pairs: Iterable[Pair]) -> Iterator[Pair]:
     right_groups: dict[Any, list[Any]] = defaultdict(list)
     for key, value in right_pairs:
-        right_groups[key].append(value)
-    return match_pairs(left_pairs, right_groups)
+        right_groups[normalize_key(key)].append(value)
+    return match_pairs(((normalize_key(key), value) for key, value in left_pairs), right_groups)
 
 
 def write_partitions(
     task: _native.Task, records: Iterable[Any], partition_count: int, partitioner: Callable[[Any], int] | None
 ) -> None:
     """Write each record to the partition that `partitioner` selects, or else round-robin."""
-    indexed_records = enumerate(records, task.task_index)
+    iterator = iter(records)
+    indices = count(task.task_index)
     buffer_length = INITIAL_BUFFER_LENGTH
     while True:
         partitions = defaultdict(list)
-        for index, record in islice(indexed_records, buffer_length):
+        batch = copy_batch(iterator, buffer_length, BUFFER_SIZE_BYTES)
+        for record, index in zip(batch, indices):
             partitions[partitioner(record) if partitioner else index % partition_count].append(record)
         if not partitions:
             return
@@ -165,7 +141,7 @@ def write_partitions(
         for partition_index, partition in partitions.items():
             if not 0 <= partition_index < partition_count:
                 raise ValueError(f"partitioner returned {partition_index} for {partition_count} partitions")
-            batch = serialize_value(partition)
-            size_bytes += len(batch)
-            task.write_record(batch, partition_index)
-        buffer_length = adapt_buffer_length(buffer_length, size_bytes)
+            content = serialize_value(partition)
+            size_bytes += len(content)
+            task.write_record(content, partition_index)
+        buffer_length = adapt_buffer_length(len(batch), size_bytes)

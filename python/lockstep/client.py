@@ -13,7 +13,7 @@ import numpy as np
 
 from . import _files, _native
 from ._plan import Source
-from ._serialization import serialize_records
+from ._serialization import copy_records, serialize_records
 from .dataset import Dataset, check_positive
 from .errors import FailedPreconditionError
 from .job import Job, JobOptions, Output
@@ -52,7 +52,7 @@ class Client:
 
     def parallelize(self, records: Iterable[T], partition_count: int | None = None) -> Dataset[T]:
         """Divide `records`, in order, into partitions of equal length."""
-        sequence = records if isinstance(records, (range, list, tuple)) else list(records)
+        sequence = records if isinstance(records, (range, list, tuple)) else list(copy_records(records))
         if partition_count is None:
             partition_count = max(1, min(len(sequence), self.get_default_partition_count()))
         check_positive("partition_count", partition_count)

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from . import _native, _shuffle
 from ._plan import Node, Operator, OperatorFunction
-from ._serialization import deserialize_records
+from ._serialization import copy_records, deserialize_records
 from .gang import Gang
 from .job import Job, JobOptions, Output
 
@@ -26,10 +26,7 @@ def check_positive(name: str, value: int) -> int:
 
 
 class Dataset(Generic[T]):
-    """A recipe for records. Each action (collect, count, reduce, save, submit) runs it as a new job.
-
-    Records are serialized in batches, so a function must not modify a record after producing it.
-    """
+    """A recipe for records. Each action (collect, count, reduce, save, submit) runs it as a new job."""
 
     def __init__(self, client: "Client", node: Node, partition_count: int | None = None) -> None:
         self._client = client
@@ -51,12 +48,14 @@ class Dataset(Generic[T]):
         )
 
     def map_partitions(self, function: Callable[[Iterator[T]], Iterable[U]]) -> "Dataset[U]":
-        return self._transform("map_partitions", lambda _, records: iter(function(records)))
+        return self._transform("map_partitions", lambda _, records: iter(function(copy_records(records))))
 
     def batch(self, size: int) -> "Dataset[list[T]]":
         """Group consecutive records of each partition into lists of at most `size`."""
         check_positive("size", size)
-        return self._transform("batch", lambda _, records: iter(lambda: list(islice(records, size)), []))
+        return self._transform(
+            "batch", lambda _, records: iter(lambda: list(copy_records(islice(records, size))), [])
+        )
 
     def repartition(
         self, partition_count: int, partitioner: Callable[[T], int] | None = None
@@ -196,6 +195,7 @@ class Dataset(Generic[T]):
         """Merge all records, of which there must be one or more, with an associative `function`."""
 
         def reduce_partition(_: object, records: Iterator[T]) -> list[T]:
+            records = copy_records(records)
             return [functools.reduce(function, records, first) for first in list(islice(records, 1))]
 
         partial_results: list[T] = self._transform("reduce", reduce_partition).collect()

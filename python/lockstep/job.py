@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from . import _native
-from ._executor import build_program
+from ._executor import build_environment, build_program
 from ._plan import Operator, Plan, PlannedStage
 from ._progress import ProgressDisplay
 from ._serialization import deserialize_records
@@ -54,6 +54,8 @@ def _build_stage(planned: PlannedStage, python: _native.Program, options: JobOpt
     stage.program = python
     if last_operator.command:
         stage.program.arguments = list(last_operator.command)
+        if Path(last_operator.command[0]).is_absolute():
+            stage.program.environment = build_environment(last_operator.command[0], options.environment)
         stage.program.files = {}
         stage.program.uses_runtime = False
     else:

@@ -14,6 +14,7 @@ namespace py = pybind11;
 
 void bind_jobs(py::module_& module);
 void bind_client(py::module_& module);
+void bind_records(py::module_& module);
 void bind_runtime(py::module_& module);
 void bind_collectives(py::module_& module);
 

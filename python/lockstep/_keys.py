@@ -1,0 +1,71 @@
+"""Equality and hashes of shuffle keys that are the same in every process."""
+import copy
+import dataclasses
+import datetime
+import enum
+import math
+import numbers
+import pathlib
+import uuid
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+
+from . import _native
+
+# Their hashes are equal in all processes of a job, which share PYTHONHASHSEED.
+PRIMITIVE_KEY_TYPES = frozenset({int, str, bytes, bool})
+_OTHER_KEY_TYPES = (
+    float, numbers.Number, str, bytes, np.generic, enum.Enum, uuid.UUID, pathlib.PurePath,
+    datetime.date, datetime.time, datetime.timedelta,
+)
+_CANONICAL_NAT_BY_TYPE = {np.datetime64: np.datetime64("NaT"), np.timedelta64: np.timedelta64("NaT")}
+
+
+def _list_compared_fields(key: Any) -> list[Any]:
+    # dataclasses.fields finds none in a class that cloudpickle 2.2.0, in Debian 12, has sent by value.
+    fields = key.__dataclass_fields__.values()
+    return [field for field in fields if field.compare and field._field_type.name == "_FIELD"]
+
+
+def normalize_key(key: Any) -> Any:
+    """Replace each NaN or NaT in `key` with one object, which a dictionary then finds by identity."""
+    if _native.is_plain_key(key):
+        return key
+    if isinstance(key, _OTHER_KEY_TYPES):
+        return key if key == key else _CANONICAL_NAT_BY_TYPE.get(type(key), math.nan)
+    if isinstance(key, (tuple, frozenset)):
+        elements = [normalize_key(element) for element in key]
+        is_unchanged = all(new is old for new, old in zip(elements, key))
+        return key if is_unchanged else getattr(key, "_make", type(key))(elements)
+    for field in _list_compared_fields(key) if dataclasses.is_dataclass(key) else ():
+        value = normalize_key(getattr(key, field.name))
+        if value is not getattr(key, field.name):
+            key = copy.copy(key)
+            object.__setattr__(key, field.name, value)
+    return key
+
+
+def normalize_keys(keys: Sequence[Any]) -> Sequence[Any]:
+    return keys if _native.is_plain_key(tuple(keys)) else [normalize_key(key) for key in keys]
+
+
+def hash_key(key: Any) -> int:
+    """Return a hash that is equal for equal keys in every process, which hash(None) and hash(NaN) are not."""
+    if type(key) in PRIMITIVE_KEY_TYPES:
+        return hash(key)
+    if isinstance(key, tuple):
+        return hash(tuple(map(hash_key, key)))
+    if key is None:
+        return 0
+    if isinstance(key, _OTHER_KEY_TYPES):
+        return hash(key) if key == key else 0
+    if isinstance(key, frozenset):
+        return hash(frozenset(map(hash_key, key)))
+    if dataclasses.is_dataclass(key):
+        return hash_key(tuple(getattr(key, field.name) for field in _list_compared_fields(key)))
+    raise TypeError(
+        f"a key of type {type(key).__name__} has no hash that is stable across processes; use numbers, "
+        "strings, bytes, dates, enums, None, or tuples, frozensets and frozen dataclasses of them"
+    )
