@@ -63,3 +63,18 @@ within a second is never fsynced.
 The cluster can acknowledge a record that the spool then loses in a power failure. Reusing its sequence number would make the cluster drop a new
 frame as a duplicate. A new identity for each process would avoid that, but each restart would then look like another gateway. Instead each
 opening takes a new range of numbers. The fsync of that range delays the first read, not the first append, so a slow disk does not lengthen a restart.
+
+## Frames lost by each fault
+
+`python3 -m faults.gateway_trial` in `tests/`, one run each: five workers in network namespaces, and 30 frames a second from a sender that queues
+0.5 s for each connection and drops every other message at once. A lasting fault ends 2.8 s later, after the end message.
+
+| Fault of the connected gateway | Seconds of frames lost on PUSH | On PUB |
+|---|---|---|
+| Its process is killed | 0.10 | 0 |
+| Its worker is killed | 0.13 | 0 |
+| Its process is paused | 0 | 0 |
+| Its machine is cut off from everything, as if destroyed | 0.90 | 0 |
+| It is cut off from the coordinators; from the other workers; its worker is paused | 0; 0; 0 | |
+
+The pause probably lost nothing only because these 15 kB frames fit in the kernel's buffers. At a high rate, expect the loss of the cut.

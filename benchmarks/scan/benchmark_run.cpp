@@ -7,6 +7,7 @@
 
 #include "ptycho/formats/files/probe_file.h"
 #include "ptycho/job/cluster_session.h"
+#include "ptycho/pipeline/live_scan.h"
 #include "ptycho/pipeline/pipeline_job.h"
 #include "scan/memory_monitor.h"
 
@@ -23,8 +24,8 @@ std::string format_position_table(std::span<const Translation> translations) {
   return text;
 }
 
-Status destroy_gang_worker(Client& client, JobId job_id) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, client.get_job(job_id));
+/// Returns the worker's ID.
+Result<uint32_t> destroy_gang_worker(Client& client, const JobInfo& job) {
   LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, client.get_cluster());
   const std::vector<ProcessInfo>& ranks = job.stages.back().attempts.back().ranks;
   for (const WorkerInfo& worker : cluster.workers) {
@@ -32,16 +33,9 @@ Status destroy_gang_worker(Client& client, JobId job_id) {
     if (::kill(static_cast<int>(worker.pid), SIGKILL) != 0) return make_errno_error("cannot kill a worker");
     std::error_code error;  // The worker's processes may create files until the signal arrives.
     std::filesystem::remove_all(worker.data_directory, error);
-    return {};
+    return worker.worker_id;
   }
-  return make_error(ErrorCode::kFailedPrecondition, "job {} has no running worker to kill", job_id);
-}
-
-Result<size_t> count_gang_workers(Client& client, JobId job_id) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, client.get_job(job_id));
-  std::set<uint32_t> worker_ids;
-  for (const ProcessInfo& rank : job.stages.back().attempts.back().ranks) worker_ids.insert(rank.worker_id);
-  return worker_ids.size();
+  return make_error(ErrorCode::kFailedPrecondition, "job {} has no running worker to kill", job.job_id);
 }
 
 /// Moves the time by which the senders were late from the first phase to a phase of its own.
@@ -62,6 +56,7 @@ class WorkloadRun {
         pipeline_{.name = generate_unique_name("bench"),
                   .reconstruction = workload.reconstruction,
                   .concurrent_scan_count = options.concurrent_scan_count} {
+    pipeline_.gateway_labels = options.gateway_labels;
     for (uint32_t index = 0; index < options.sender_hosts.size(); ++index) {
       pipeline_.detector_addresses.push_back(get_sender_address(options.sender_hosts[index], index));
     }
@@ -132,19 +127,28 @@ class WorkloadRun {
     return scan;
   }
 
-  Result<ScanResult> wait_for_image(const ScanMeasurement& scan) {
+  Result<ScanResult> wait_for_image(ScanMeasurement& scan) {
     LOCKSTEP_ASSIGN_OR_RETURN(SubmittedScan submitted, read_submitted_scan(client_, scan.stored));
     submitted.end_time = scan.scheduled_end_time;
     ProgressLine progress;
     const JobObserver show_progress = make_progress_observer(progress);
-    std::optional<uint32_t> kill_round = options_.kill_round;
+    AttemptRecorder recorder;
     const auto observe_job = [&](const JobInfo& job) -> Status {
-      if (!kill_round || job.stages.back().progress.completed_count < *kill_round) return show_progress(job);
-      kill_round.reset();
-      return destroy_gang_worker(client_, job.job_id);
+      recorder.observe_job(job);
+      if (!options_.kill_round || scan.killed_worker_id ||
+          job.stages.back().progress.completed_count < *options_.kill_round)
+        return show_progress(job);
+      LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job_with_ranks, client_.get_job(job.job_id));
+      recorder.observe_job(job_with_ranks);
+      LOCKSTEP_ASSIGN_OR_RETURN(scan.killed_worker_id, destroy_gang_worker(client_, job_with_ranks));
+      return {};
     };
     LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, wait_for_success(client_, submitted.job_id, observe_job));
-    return read_scan_result(client_, submitted, job);
+    Result<ScanResult> result = read_scan_result(client_, submitted, job);
+    LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job_with_ranks, client_.get_job(job.job_id));
+    recorder.observe_job(job_with_ranks);
+    scan.attempts = recorder.get_attempts();
+    return result;
   }
 
   Result<ScanMeasurement> measure_scan(size_t scan_index, double start_time) {
@@ -154,8 +158,12 @@ class WorkloadRun {
     LOCKSTEP_ASSIGN_OR_RETURN(scan.stored,
                               wait_for_seal(make_scan_name(pipeline_.name, {scan_index + 1}, 1)));
     if (workload_.reconstructs) {
-      LOCKSTEP_ASSIGN_OR_RETURN(scan.result, wait_for_image(scan));
-      LOCKSTEP_ASSIGN_OR_RETURN(scan.gang_worker_count, count_gang_workers(client_, scan.stored.job_id));
+      // The frames of a gateway that was unreachable lead to another version of the image.
+      ProgressLine progress;
+      for (bool has_new_version = true; has_new_version;) {
+        LOCKSTEP_ASSIGN_OR_RETURN(scan.result, wait_for_image(scan));
+        LOCKSTEP_ASSIGN_OR_RETURN(has_new_version, wait_for_next_version(client_, scan.stored, progress));
+      }
       return scan;
     }
     LOCKSTEP_ASSIGN_OR_RETURN(const auto reader, client_.open_dataset(scan.stored.name));
@@ -178,7 +186,10 @@ Result<RunMeasurement> measure_under_load(const ClusterSession& session, Workloa
   LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, session.client->get_cluster());
   std::set<std::string> hosts;
   for (const WorkerInfo& worker : cluster.workers) hosts.insert(worker.host);
-  RunMeasurement measurement{.worker_count = cluster.workers.size(), .host_count = hosts.size()};
+  RunMeasurement measurement{.socket_count = options.sender_hosts.size(),
+                             .worker_count = cluster.workers.size(),
+                             .host_count = hosts.size()};
+  for (const WorkerInfo& worker : cluster.workers) measurement.slot_count += worker.slot_count;
   LOCKSTEP_RETURN_IF_ERROR(run.start_pipeline(simulators));
   std::unique_ptr<load::BackgroundLoad> background;
   if (options.occupancy > 0) {
@@ -207,10 +218,20 @@ Result<RunMeasurement> run_workload(const Workload& workload, const Simulators& 
     return Status(ErrorCode::kInvalidArgument,
                   "--kill-round destroys a worker, so it cannot be used with a given cluster");
   }
+  if (const uint32_t round_count = workload.reconstruction.parameters.solver.round_count;
+      options.kill_round >= round_count)
+    return make_error(ErrorCode::kInvalidArgument, "--kill-round {} must be below --rounds {}",
+                      *options.kill_round, round_count);
+  if (options.sender_hosts.size() > workload.maximum_socket_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--sender-hosts has {} entries, but the preset allows at most {}",
+                      options.sender_hosts.size(), workload.maximum_socket_count);
+  }
   std::unique_ptr<LocalSenders> senders;
   if (options.sender_hosts.empty()) {
-    const auto sender_count =
-        static_cast<uint32_t>(std::ceil(workload.get_bytes_per_second() / kBytesPerSecondPerSender));
+    const auto sender_count = std::min(
+        workload.maximum_socket_count,
+        static_cast<uint32_t>(std::ceil(workload.get_bytes_per_second() / kBytesPerSecondPerSender)));
     LOCKSTEP_ASSIGN_OR_RETURN(senders, LocalSenders::start(workload, simulators, sender_count));
     options.sender_hosts = senders->get_hosts();
   }

@@ -3,6 +3,7 @@
 
 #include "load/background_load.h"
 #include "ptycho/pipeline/pipeline_state.h"
+#include "scan/run_conditions.h"
 #include "scan/senders.h"
 
 namespace lockstep::ptycho {
@@ -13,9 +14,11 @@ struct RunOptions {
   uint32_t concurrent_scan_count = PipelineOptions().concurrent_scan_count;
   double occupancy = load::BackgroundLoadOptions().occupancy;
   std::vector<std::string> background_labels;
+  std::vector<std::string> gateway_labels;
   /// When the solver reaches this round, a worker of its gang is killed and its data is deleted.
   std::optional<uint32_t> kill_round;
-  double start_time = 0;  ///< The earliest start of the schedule, in seconds since the Unix epoch.
+  bool has_external_fault = false;  ///< The operator injects a fault during the run.
+  double start_time = 0;            ///< The earliest start of the schedule, in seconds since the Unix epoch.
 };
 
 struct ScanMeasurement {
@@ -24,13 +27,16 @@ struct ScanMeasurement {
   SentScan sent;
   ScanStatus stored;
   std::optional<ScanResult> result;  ///< Its times start at scheduled_end_time.
-  size_t gang_worker_count = 0;      ///< Of the committed attempt.
-  uint64_t stored_checksum = 0;      ///< Without a result: as in pregenerate_frames, of the stored frames.
+  std::vector<AttemptMeasurement> attempts;
+  std::optional<uint32_t> killed_worker_id;
+  uint64_t stored_checksum = 0;  ///< Without a result: as in pregenerate_frames, of the stored frames.
 };
 
 struct RunMeasurement {
   std::vector<ScanMeasurement> scans;
+  size_t socket_count = 0;
   size_t worker_count = 0;
+  uint64_t slot_count = 0;
   size_t host_count = 0;  ///< Of the workers.
   std::optional<load::OccupancyReport> occupancy;
   uint64_t peak_memory_bytes =

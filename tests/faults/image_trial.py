@@ -5,18 +5,28 @@ import subprocess
 import time
 
 from faults.fault_injector import FaultInjector
+from faults.fault_kinds import FAULT_KINDS
+from faults.gateway_trial import may_lose_frames
 from faults.network import CLIENT_MACHINE
-from support.cluster import DEFAULT_TIMEOUT_SECONDS, LOCKSTEP, get_gang_stage, run_lockstep, run_program
+from support.cluster import (
+    DEFAULT_TIMEOUT_SECONDS,
+    LOCKSTEP,
+    get_gang_stage,
+    run_lockstep,
+    run_program,
+    wait_until,
+)
 
 SOURCES = ("file", "stored_scan", "zeromq")
 FRAME_COUNT = 300
 SCAN_SECONDS = 1.5
+GATEWAY_ISOLATION_SECONDS = 10
 SCAN_ARGUMENTS = ["--frames", FRAME_COUNT, "--object-size", 256, "--probe-size", 64, "--defect-fraction", 0]
 SCAN_ARGUMENTS += ["--detector-height", 80, "--detector-width", 96]
 COMPARED_DATASETS = ("object/data", "probe/data", "frames/frame_index")
 STORED_SCAN_NAME = "reference"
 GEOMETRY_ARGUMENTS = ["--energy", 10_000, "--distance", 2, "--pixel-size", 75e-6]
-LOST_START_ERROR = "a receiver failed before the detector's start message was durable"
+LOST_START_ERROR = "a gateway failed before the detector's start message was durable"
 
 
 def read_image(result_file):
@@ -47,10 +57,11 @@ class ImageTrials:
         self._solver_seconds = gang["end_time"] - gang["start_time"]
 
     def run_reconstruction(self, source):
-        """For a cluster whose faults are injected from outside."""
+        """For a cluster whose faults are injected from outside, and may therefore hit a gateway."""
         name = self._runner.generate_name(source)
         command = self._start_reconstruction(*self._open_source(source, name))
-        self._record_result(source, name, command, *command.communicate(timeout=DEFAULT_TIMEOUT_SECONDS))
+        output, errors = command.communicate(timeout=DEFAULT_TIMEOUT_SECONDS)
+        self._record_result(name, command, output, errors, allows_loss=source == "zeromq")
 
     def run_trial(self, plan, source):
         """The faults occur at a random time, and the phase of `plan` is ignored."""
@@ -64,27 +75,40 @@ class ImageTrials:
             None, process, {f"worker-{entry['worker_id']}" for entry in processes}
         )
         faults = []
+        gateways = self._list_gateways(name) if source == "zeromq" else []
+        planned_faults = list(zip(plan.kinds, targets))
+        allows_loss = any(may_lose_frames(kind, target, gateways) for kind, target in planned_faults)
+        gateway_workers = {f"worker-{gateway['worker_id']}" for gateway in gateways}
 
         def record_fault(kind, _target, start_time):
             phase = f"image_{stage_kind}" if command.poll() is None else "ended"
             faults.append(dict(kind=kind.name, phase=phase, time=start_time, abort_seconds=None))
 
         with injector.inject_faults(targets, record_fault):
-            output, errors = command.communicate(timeout=DEFAULT_TIMEOUT_SECONDS)
+            # The frames in the spool of an isolated gateway can arrive only after the fault has ended.
+            isolates_gateway = any(
+                FAULT_KINDS[kind].scope in ("worker", "link") and target.worker in gateway_workers
+                for kind, target in planned_faults
+            )
+            if isolates_gateway:
+                time.sleep(GATEWAY_ISOLATION_SECONDS)
+            else:
+                command.communicate(timeout=DEFAULT_TIMEOUT_SECONDS)
+        output, errors = command.communicate(timeout=DEFAULT_TIMEOUT_SECONDS)
         if source == "zeromq":
             self._simulator.kill()
             self._simulator.communicate()
         self._cluster.wait_until_healthy()
-        self._record_result(source, name, command, output, errors, plan=vars(plan), faults=faults)
+        self._record_result(name, command, output, errors, allows_loss, plan=vars(plan), faults=faults)
 
-    def _record_result(self, source, name, command, output, errors, **fields):
+    def _record_result(self, name, command, output, errors, allows_loss, **fields):
         violations = [f"reconstruct exited with {command.returncode}: {errors.splitlines()[-1:]}"]
         if command.returncode == 0:
             report = json.loads(output)
             fields.update(frame_counts=report["frame_counts"], job_id=report["job_id"])
             fields.update(duration_seconds=report["scan_to_result_seconds"])
-            violations = list(self._check_result(source, name, report["frame_counts"]))
-        elif source == "zeromq" and LOST_START_ERROR in errors:
+            violations = list(self._check_result(name, report, allows_loss))
+        elif allows_loss and LOST_START_ERROR in errors:
             fields["frame_counts"], violations = self._reconstruct_without_start_message(name, errors)
             fields["is_start_message_lost"] = True
         self._runner.record_result("image", name=name, violations=violations, **fields)
@@ -108,11 +132,14 @@ class ImageTrials:
         datasets = self._cluster.run_json("data", "list", f"{pipeline_name}/")["datasets"]
         return max(datasets, key=lambda dataset: dataset["record_count"])
 
-    def _check_result(self, source, name, frame_counts):
+    def _check_result(self, name, report, allows_loss):
+        frame_counts = report["frame_counts"]
         image = read_image(self._result_file)
         missing_count = frame_counts["missing"]
-        if frame_counts["used"] + missing_count != FRAME_COUNT or (missing_count > 0 and source != "zeromq"):
+        if frame_counts["used"] + missing_count != FRAME_COUNT or (missing_count > 0 and not allows_loss):
             yield f"the frame counts of {FRAME_COUNT} sent frames are {frame_counts}"
+        if missing_count > 0 and not report["warnings"]:
+            yield f"no warning reports the {missing_count} missing frames"
         expected_image = self._expected_image
         if missing_count > 0:  # A fault-free run on the stored scan uses every durable frame.
             scan_name = self._find_largest_scan(name)["name"]
@@ -129,17 +156,18 @@ class ImageTrials:
             "simulate", *SCAN_ARGUMENTS, "--bind", address, "--frame-rate", FRAME_COUNT / SCAN_SECONDS
         )
         address = self._simulator.stderr.readline().split()[-1]
-        return [
-            address,
-            "--name",
-            name,
-            "--positions",
-            self._positions_file,
-            "--receivers",
-            2,
-            "--idle-timeout",
-            10,
-        ]
+        return [address, "--name", name, "--positions", self._positions_file, "--idle-timeout", 10]
+
+    def _list_gateways(self, name):
+        """Return the gateways that read the detector's socket, once the pipeline has started them."""
+
+        def list_capturing_gateways():
+            result = self._cluster.run("--json", "pipeline", "status", name, check=False)
+            gateways = json.loads(result.stdout)["gateways"] if result.returncode == 0 else []
+            return [gateway for gateway in gateways if gateway["state"] != "standby"]
+
+        wait_until(lambda: self._simulator.poll() is not None or list_capturing_gateways())
+        return list_capturing_gateways()
 
     def _list_running_stages(self):
         """Yield the kind and the processes of each stage of the reconstruction that has processes."""

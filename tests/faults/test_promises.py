@@ -32,11 +32,15 @@ TOLERATED_PLANS = """
 
 
 @pytest.fixture
-def run_plans(tmp_path_factory):
-    """A function that returns the result of each plan's trial, and fails if a promise is violated."""
+def require_namespaces():
     probe = run_program(*make_isolated_command("ip", "link", "add", "type", "veth"), check=False)
     if probe.returncode != 0:
         pytest.skip(f"cannot create namespaces: {probe.stderr}")
+
+
+@pytest.fixture
+def run_plans(tmp_path_factory, require_namespaces):
+    """A function that returns the result of each plan's trial, and fails if a promise is violated."""
 
     def run_campaign(scenario, plans):
         directory = tmp_path_factory.mktemp("faults")
@@ -61,6 +65,14 @@ def test_gang_aborts_and_keeps_the_promises(run_plans, group):
 def test_gang_survives_and_keeps_the_promises(run_plans):
     for plan, result in run_plans("listed", TOLERATED_PLANS).items():
         assert not result["abort_reasons"], plan
+
+
+def test_only_an_interrupted_push_gateway_loses_frames_and_reports_them(tmp_path, require_namespaces):
+    trials = ["push:kill_process", "push:partition_worker", "push:partition_worker_from_heads"]
+    trials += ["pub:pause_process", "pub:partition_worker"]
+    command = [sys.executable, "-m", "faults.gateway_trial", tmp_path, *trials]
+    result = run_program(*command, cwd=REPOSITORY_DIRECTORY / "tests", timeout_seconds=900)
+    assert len(result.stdout.splitlines()) == len(trials)
 
 
 def test_image_of_each_source_equals_the_fault_free_image(run_plans):

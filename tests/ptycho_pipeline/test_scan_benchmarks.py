@@ -14,6 +14,9 @@ def test_scan_survives_a_destroyed_worker():
     report = json.loads(run_lockstep("bench", "scan", *arguments).stdout)
     assert report["attempt_count"] >= 2
     assert report["image_error"] <= 0.06
+    assert (report["socket_count"], report["ingest"]["lost_frame_count"]) == (1, 0)
+    assert (report["parameters"]["round_count"], report["parameters"]["kill_round"]) == (1000, 20)
+    assert {attempt["rank_count"] for attempt in report["attempts"]} == {report["rank_count"]}
     assert report["occupancy"]["maximum"] > 0.6
     assert sum(report["phase_seconds"].values()) == pytest.approx(report["scan_to_result_seconds"], abs=1e-3)
     assert set(report["roofline_seconds"]) < set(report["phase_seconds"])

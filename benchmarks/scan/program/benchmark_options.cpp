@@ -15,6 +15,8 @@ void add_workload_options(CLI::App& command, WorkloadOptions& options) {
   command.add_option("--object-size", options.object_size, "Replaces the side of the preset's image");
   command.add_option("--rate", options.gigabytes_per_second, "Replaces the preset's data rate, in GB/s")
       ->check(CLI::Range(0.001, 40.0));
+  command.add_flag("--compress", options.compresses_frames,
+                   "Send bitshuffle-LZ4; --rate still counts pixel bytes");
   command.add_option("--background", options.background_count, "The mean background count per pixel");
 }
 
@@ -28,6 +30,10 @@ void add_run_options(CLI::App& command, BenchmarkOptions& options) {
                      "Run as the sender on this entry of --sender-hosts");
   command.add_option("--sender-interface", options.sender_interface,
                      "The address or interface that this sender binds");
+  command.add_option("--gateway-labels", run.gateway_labels, "The labels of the gateways' workers")
+      ->delimiter(',');
+  command.add_flag("--external-fault", run.has_external_fault,
+                   "You inject a fault, so 90% of the ranks suffice");
   command.add_option("--start-time", run.start_time, "Send no frame before this Unix time");
   command
       .add_option("--background-load", run.occupancy,

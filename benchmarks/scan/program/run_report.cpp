@@ -1,0 +1,66 @@
+#include "scan/program/run_report.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+template <typename Value>
+Report to_report(const std::optional<Value>& value) {
+  return value ? Report(*value) : Report();
+}
+
+}  // namespace
+
+Report make_parameter_report(const BenchmarkOptions& options, const Workload& workload) {
+  constexpr const char* kPresetNames[] = {"small", "host", "facility"};
+  const SimulationOptions& scan = workload.scans.front().simulation;
+  const ReconstructionParameters& job = workload.reconstruction.parameters;
+  const SolverParameters& solver = job.solver;
+  const RunOptions& run = options.run;
+  return {{"preset", kPresetNames[static_cast<size_t>(options.workload.preset)]},
+          {"scale", options.workload.scale},
+          {"seed", scan.seed},
+          {"frame_count", scan.frame_count},
+          {"detector_height", scan.detector_shape.height},
+          {"detector_width", scan.detector_shape.width},
+          {"crop", job.geometry.crop_size},
+          {"object_size", scan.object_size},
+          {"signal_count", scan.signal_count},
+          {"background_count", scan.background_count},
+          {"defect_fraction", scan.defect_fraction},
+          {"masked_pixel_fraction", scan.masked_pixel_fraction},
+          {"frames_per_second", workload.frames_per_second},
+          {"compresses_frames", workload.compresses_frames},
+          {"scan_count", workload.scans.size()},
+          {"period_seconds",
+           workload.scans.size() > 1 ? Report(to_seconds(options.workload.scan_period)) : Report()},
+          {"concurrent_scan_count", run.concurrent_scan_count},
+          {"rank_count", job.rank_count},
+          {"priority", job.priority},
+          {"round_count", solver.round_count},
+          {"checkpoint_interval", solver.checkpoint_interval},
+          {"allreduce", solver.allreduce_mode == AllreduceMode::kDense ? "dense" : "region"},
+          {"probe_mode_count", std::max(solver.probe_mode_count, 1U)},
+          {"position_mode", get_position_mode_name(solver.position_mode)},
+          {"momentum", solver.momentum},
+          {"labels", workload.reconstruction.labels},
+          {"gateway_labels", run.gateway_labels},
+          {"background_load", run.occupancy},
+          {"background_labels", run.background_labels},
+          {"kill_round", to_report(run.kill_round)},
+          {"has_external_fault", run.has_external_fault}};
+}
+
+Report make_attempt_report(std::span<const AttemptMeasurement> attempts) {
+  Report report = Report::array();
+  for (const AttemptMeasurement& attempt : attempts) {
+    report.push_back({{"attempt_number", attempt.info.attempt_number},
+                      {"rank_count", attempt.info.ranks.size()},
+                      {"computing_rank_count", to_report(attempt.computing_rank_count)},
+                      {"worker_count", attempt.count_workers()},
+                      {"restored_round", attempt.info.restored_round},
+                      {"abort_reason", attempt.info.abort_reason}});
+  }
+  return report;
+}
+
+}  // namespace lockstep::ptycho
