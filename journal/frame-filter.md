@@ -36,3 +36,8 @@ values have no photon statistics, and are blank only if they are zero.
   can be checked against the file directly, and no pixel moves.
 - **A crop may extend beyond the detector.** The outside is invalid, so the probe's shape does not depend on the beam
   centre.
+
+## Later change
+
+The pair test rejected real frames of low-dose scans. It has moved to the solver, which combines it with the statistics of
+the whole scan: see [outlier-screening.md](outlier-screening.md).

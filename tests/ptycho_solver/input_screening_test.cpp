@@ -156,7 +156,8 @@ TEST_F(InputScreeningTest, TreatsDefectivePixelsAsMasked) {
                                                              {cluster, 900},
                                                              {column, 5000},
                                                              {gap, 65535},
-                                                             {gap, 255}};
+                                                             {gap, 255},
+                                                             {gap, 0}};
   for (const auto& [indices, intensity] : defects) {
     const Reasons expected = simulate_frames(460'000, 0.01, 0.05);
     set_in_all_frames(indices, intensity);

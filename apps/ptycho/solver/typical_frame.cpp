@@ -13,6 +13,7 @@ namespace {
 constexpr float kHotPixelContrast = 10;
 /// A pixel that is zero in every frame is dead if its neighbours have this intensity.
 constexpr float kDeadPixelNeighbourIntensity = 10;
+constexpr float kLitLineIntensity = 1;
 
 /// None of these overflows with kMaximumUsedFrameCount frames.
 struct PixelSums {
@@ -54,6 +55,39 @@ bool is_near_center(FrameShape shape, uint32_t index) {
          is_near_middle(index % shape.width, shape.width);
 }
 
+/// Returns for each row or column whether it lies in an empty band between two lit lines: a module gap of a
+/// detector that sends masked pixels as zeros. `maxima` has the greatest intensity of each line.
+std::vector<bool> find_dead_lines(std::span<const float> maxima) {
+  std::vector<bool> is_dead(maxima.size());
+  size_t previous = 0;
+  for (size_t line = 1; line < maxima.size(); ++line) {
+    if (maxima[line] <= 0) continue;
+    const bool is_between_lit_lines = std::min(maxima[previous], maxima[line]) >= kLitLineIntensity;
+    while (++previous < line) is_dead[previous] = is_between_lit_lines;
+  }
+  return is_dead;
+}
+
+std::vector<uint32_t> find_zeroed_gaps(const IntensityImage& image) {
+  const auto [height, width] = image.shape;
+  std::vector<float> row_maxima(height);
+  std::vector<float> column_maxima(width);
+  for (uint32_t row = 0, index = 0; row < height; ++row) {
+    for (uint32_t column = 0; column < width; ++column, ++index) {
+      row_maxima[row] = std::max(row_maxima[row], image.values[index]);
+      column_maxima[column] = std::max(column_maxima[column], image.values[index]);
+    }
+  }
+  const std::vector<bool> is_dead_row = find_dead_lines(row_maxima);
+  const std::vector<bool> is_dead_column = find_dead_lines(column_maxima);
+  std::vector<uint32_t> indices;
+  for (uint32_t index = 0; index < image.values.size(); ++index) {
+    if (image.values[index] == 0 && (is_dead_row[index / width] || is_dead_column[index % width]))
+      indices.push_back(index);
+  }
+  return indices;
+}
+
 }  // namespace
 
 Result<TypicalFrame> compute_typical_frame(Communicator& communicator,
@@ -90,7 +124,8 @@ Result<TypicalFrame> compute_typical_frame(Communicator& communicator,
 
 std::vector<uint32_t> find_defective_pixels(const TypicalFrame& typical) {
   const IntensityImage image{typical.shape, typical.intensities};
-  std::vector<uint32_t> indices = typical.stuck_indices;
+  std::vector<uint32_t> indices = find_zeroed_gaps(image);
+  std::ranges::copy(typical.stuck_indices, std::back_inserter(indices));
   for (uint32_t index = 0; index < image.values.size(); ++index) {
     if (image.values[index] == 0) {
       if (compute_neighbour_median(image, index) >= kDeadPixelNeighbourIntensity) indices.push_back(index);
