@@ -37,7 +37,9 @@ class LoadGenerator final : public BackgroundLoad {
   Status fill_cluster() {
     LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, clients_.front()->get_cluster());
     slot_count_ = count_live_slots(cluster);
-    target_task_count_ = static_cast<int64_t>(std::ceil(options_.occupancy * slot_count_));
+    target_task_count_ =
+        static_cast<int64_t>(std::max(std::round(options_.occupancy * slot_count_),
+                                      std::ceil((options_.occupancy - kStartTolerance) * slot_count_)));
     job_task_count_ = std::max<int64_t>(1, static_cast<int64_t>(kJobSlotFraction * slot_count_));
     if (const uint32_t usable_count = count_live_slots(cluster, options_.required_labels);
         usable_count < std::max<int64_t>(target_task_count_, 1)) {
