@@ -40,8 +40,11 @@ def test_reconstructs_the_siemens_star(shared_cluster, test_data_directory, resu
 
 def test_estimates_the_probe_of_the_siemens_star(shared_cluster, test_data_directory, result_path):
     scan_path = test_data_directory / "siemens-star/scan.cxi"
-    report = shared_cluster.run_json("reconstruct", scan_path, "--ranks", 8, "--output", result_path)
-    assert report["error"] <= 0.024
+    arguments = ["--ranks", 8, "--rounds", 50, "--output", result_path]
+    report = shared_cluster.run_json("reconstruct", scan_path, *arguments)
+    assert report["error"] <= 0.0100
+    assert report["model"]["defocus"] == pytest.approx(9e-4, rel=0.1)
+    assert report["warnings"] == []
 
 
 @pytest.mark.parametrize("rank_count, mode", [(1, "region"), (5, "region"), (8, "region"), (19, "dense")])

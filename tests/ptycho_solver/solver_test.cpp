@@ -95,6 +95,18 @@ TEST_F(SolverTest, CorrectsAWrongPosition) {
   EXPECT_NEAR(actual.column + result.origin.column, expected.column, 0.3);
 }
 
+TEST_F(SolverTest, CorrectsAMirroredAxisThatANarrowerProbeNearlyFits) {
+  simulate_scan(100, 128, 270);
+  for (std::vector<std::string>& partition : stage_.inputs[0].partitions) {
+    for (std::string& record : partition) {
+      const InputRecord frame = parse_input_record(to_bytes(record)).value();
+      if (frame.kind != InputRecordKind::kRejection)
+        set_frame_record_position({frame.position.row, -frame.position.column}, record);
+    }
+  }
+  EXPECT_LT(get_image_error(run_gang({1}, {}).value()), 0.06);
+}
+
 TEST_F(SolverTest, AcceptsNodesAndRanksWithoutFrames) {
   add_uniform_frame({0, 0}, {5, 40}, 2.5f);
   add_uniform_frame({70, -3}, {5, 40}, 3);

@@ -17,17 +17,12 @@ LOCKSTEP_VECTOR_CLONES void move_sums(int32_t* __restrict source, int32_t* __res
   for (size_t index = 0; index < count; ++index) destination[index] += std::exchange(source[index], 0);
 }
 
-/// Selects a quarter of the frames by a hash of their positions.
-bool is_validation_frame(const Rectangle& area) {
-  constexpr uint64_t kHashFactor = 0x9E37'79B9'7F4A'7C15;
-  return (area.row * kHashFactor + area.column) * kHashFactor >> 62 == 0;
-}
-
 }  // namespace
 
 GradientPass::GradientPass(const NodeState& state)
     : state_(&state),
-      kernel_(make_frame_kernel(state.frames.kernel_kind, state.frames.scan.frame_shape, state.mode_count)),
+      kernel_(
+          make_frame_kernel(state.frames.kernel_kind, state.frames.scan.frame_shape, state.model.mode_count)),
       node_tiles_(state.region.tiling.get_touched_tiles(state.region.bounds)) {}
 
 Result<GradientPass> GradientPass::create(Communicator& communicator, const NodeState& state) {
@@ -131,19 +126,21 @@ float GradientPass::process_frame(size_t frame_index, std::span<int32_t> object_
                          .object_quantization = state_->get_object_quantization(),
                          .probe_quantization = state_->get_probe_quantization()};
   const Position shift{position.row - area.row, position.column - area.column};
-  const bool is_held_out = frame_usage_ == FrameUsage::kHoldOut && is_validation_frame(area);
-  if (is_held_out) operands.object_quantization.limit = operands.probe_quantization.limit = 0;
-  const float error = shift == Position{} && !position_refiner_ ? kernel_->accumulate_gradients(operands)
-                                                                : process_shifted_frame(shift, operands);
+  const bool is_held_out = frame_index >= state_->get_fitted_positions().size();
+  const bool is_shifted = shift != Position{} || position_refiner_;
+  if (is_held_out) operands.object_quantization.limit = 0;
+  if (is_held_out && !is_shifted) operands.probe_quantization.limit = 0;
+  const float error = is_shifted ? process_shifted_frame(shift, operands, is_held_out)
+                                 : kernel_->accumulate_gradients(operands);
   if (position_refiner_) position_refiner_->refine_position(frame_index, shifted_modes_);
-  return is_held_out || frame_usage_ == FrameUsage::kAll ? error : 0;
+  return is_held_out || !state_->held_out_frame_count ? error : 0;
 }
 
 // The frame sees the shifted probe, so its probe term is shifted back before it is added.
-float GradientPass::process_shifted_frame(Position shift, FrameOperands operands) {
+float GradientPass::process_shifted_frame(Position shift, FrameOperands operands, bool is_held_out) {
   const size_t mode_block_count = state_->get_probe_layout().get_block_count();
   const auto shift_modes = [&](Position distance) {
-    for (size_t mode = 0; mode < state_->mode_count; ++mode) {
+    for (size_t mode = 0; mode < state_->model.mode_count; ++mode) {
       kernel_->shift_mode(distance, &shifted_modes_[mode * mode_block_count]);
     }
   };
@@ -159,6 +156,7 @@ float GradientPass::process_shifted_frame(Position shift, FrameOperands operands
   for (size_t index = 0; index < values.size(); ++index)
     values[index] = static_cast<float>(std::exchange(terms[index], 0));
   shift_modes({-shift.row, -shift.column});
+  if (is_held_out) return error;
   const std::span<int32_t> sums = get_block_values(std::span(probe_sums, shifted_terms_.size()));
   const Quantization rounding{1, operands.probe_quantization.limit};
   for (size_t index = 0; index < values.size(); ++index)

@@ -6,11 +6,6 @@
 
 namespace lockstep::ptycho {
 
-enum class FrameUsage {
-  kAll,      ///< Every frame adds to the gradients and to the error.
-  kHoldOut,  ///< A fixed quarter of the frames adds only to the error, and the others only to the gradients.
-};
-
 /// A node has one computing rank for each core that it can use, and each has an accumulator. They are its
 /// last ranks, so the rank that executes the region allreduce has the sums in its cache. See
 /// journal/solver-round.md.
@@ -32,7 +27,6 @@ class GradientPass {
 
   bool is_computing_rank() const { return accumulator_index_ < accumulators_.size(); }
   bool has_interior_frames() const { return !interior_.frame_indices.empty(); }
-  void set_frame_usage(FrameUsage usage) { frame_usage_ = usage; }
 
  private:
   /// Accumulator 0 stands for the node's sums themselves, and is empty.
@@ -62,7 +56,7 @@ class GradientPass {
   /// Returns the frame's error.
   float process_frame(size_t frame_index, std::span<int32_t> object_sums, std::span<SumBlock> probe_sums);
   /// Leaves the frame's term of the probe's gradient in `shifted_modes_`.
-  float process_shifted_frame(Position shift, FrameOperands operands);
+  float process_shifted_frame(Position shift, FrameOperands operands, bool is_held_out);
   /// Returns the `changed_tiles` in row `row` of `tiles`.
   std::span<bool> get_changed_tiles(const Accumulator& accumulator, const Rectangle& tiles,
                                     int64_t row) const;
@@ -81,7 +75,6 @@ class GradientPass {
   SharedBuffer buffer_;
   uint64_t pass_index_ = 0;
   std::optional<PositionRefiner> position_refiner_;
-  FrameUsage frame_usage_ = FrameUsage::kAll;
   std::vector<ComplexBlock>
       shifted_modes_;  ///< Scratch memory for sub-pixel positions, like `shifted_terms_`.
   std::vector<SumBlock> shifted_terms_;

@@ -1,6 +1,7 @@
 #include "ptycho/solver/initial_probe.h"
 
 #include <numbers>
+#include <numeric>
 
 #include "ptycho/solver/fft/fourier_transform.h"
 #include "ptycho/solver/node_memory.h"
@@ -12,6 +13,8 @@ namespace {
 constexpr double kMeanFrameScale = 0x1p38;
 /// The intensity of each added mode, relative to the first.
 constexpr double kAddedModeIntensity = 0.05;
+/// The limit of the dark field, relative to the amplitude of the pixel that receives the median photon.
+constexpr float kDarkFieldAmplitude = 0.2f;
 
 /// Replaces each negative value with the mean of its left and upper neighbours.
 void fill_invalid_pixels(FrameShape shape, std::span<float> values) {
@@ -156,9 +159,21 @@ Probe estimate_probe(std::span<const float> mean_amplitudes, FrameShape shape, d
   return probe;
 }
 
-double compute_defocus_scale(std::span<const float> mean_amplitudes, FrameShape shape) {
-  const double side = std::min(shape.height, shape.width);
-  return side / std::max(compute_moments(mean_amplitudes, shape).radius, 1 / side);
+std::vector<float> remove_dark_field(std::span<const float> mean_amplitudes) {
+  std::vector<float> amplitudes(mean_amplitudes.begin(), mean_amplitudes.end());
+  std::ranges::sort(amplitudes);
+  std::vector<double> cumulative_intensities(amplitudes.size());
+  std::transform_inclusive_scan(amplitudes.begin(), amplitudes.end(), cumulative_intensities.begin(),
+                                std::plus(), [](double amplitude) { return amplitude * amplitude; });
+  const auto median = std::ranges::lower_bound(cumulative_intensities, cumulative_intensities.back() / 2);
+  const float threshold = kDarkFieldAmplitude * amplitudes[median - cumulative_intensities.begin()];
+  std::ranges::replace_copy_if(
+      mean_amplitudes, amplitudes.begin(), [&](float amplitude) { return amplitude < threshold; }, 0.0f);
+  return amplitudes;
+}
+
+double compute_rms_frequency(std::span<const float> mean_amplitudes, FrameShape shape) {
+  return std::max(compute_moments(mean_amplitudes, shape).radius, 1.0 / std::min(shape.height, shape.width));
 }
 
 Result<Probe> prepare_probe(Probe probe, uint32_t mode_count, double intensity) {

@@ -12,9 +12,11 @@ Result<std::vector<float>> compute_mean_amplitudes(Communicator& communicator, c
 /// Returns the beam whose far field has `mean_amplitudes`, at `normalized_defocus` from its focus.
 Probe estimate_probe(std::span<const float> mean_amplitudes, FrameShape shape, double normalized_defocus);
 
-/// Returns the normalized defocus at which the RMS radius of the beam's geometric shadow equals the frame's
-/// shorter side.
-double compute_defocus_scale(std::span<const float> mean_amplitudes, FrameShape shape);
+/// Returns `mean_amplitudes` without the faint pixels, whose light the object has usually scattered.
+std::vector<float> remove_dark_field(std::span<const float> mean_amplitudes);
+
+/// Returns the RMS radius of the far field in cycles per object pixel, but at least one detector pixel.
+double compute_rms_frequency(std::span<const float> mean_amplitudes, FrameShape shape);
 
 /// Returns `probe` with `mode_count` modes and the total intensity `intensity`. Surplus modes are dropped,
 /// and missing ones are weak modulations of the first. Returns kInvalidArgument if it is zero or not finite.

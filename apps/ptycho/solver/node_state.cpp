@@ -15,7 +15,8 @@ constexpr float kRelativeStep = 0.25f;
 
 /// The modes share the residual, and each one's terms are rounded separately.
 float get_residual_step(const NodeState& state) {
-  return kRelativeStep * state.scalars->residual_amplitude / std::sqrt(static_cast<float>(state.mode_count));
+  return kRelativeStep * state.scalars->residual_amplitude /
+         std::sqrt(static_cast<float>(state.model.mode_count));
 }
 
 }  // namespace
@@ -30,7 +31,7 @@ Quantization NodeState::get_object_quantization() const {
   const auto probe_amplitude =
       static_cast<float>(std::sqrt(frames.scan.mean_frame_intensity / frames.scan.frame_shape.pixel_count()));
   return make_quantization(kMaximumRelativeTerm * scalars->peak_intensity,
-                           uint64_t{region.maximum_overlap} * mode_count,
+                           uint64_t{region.maximum_overlap} * model.mode_count,
                            get_residual_step(*this) * probe_amplitude);
 }
 
@@ -46,16 +47,18 @@ Request NodeState::start_object_allreduce(Communicator& communicator) const {
 }
 
 Result<NodeState> allocate_node_state(Communicator& communicator, const SolverParameters& parameters,
-                                      NodeFrames frames, uint32_t mode_count) {
-  NodeState state{.parameters = parameters, .frames = std::move(frames), .mode_count = mode_count};
+                                      const NodeFrames& input, const ScanModel& model) {
+  NodeState state{.parameters = parameters, .model = model};
+  LOCKSTEP_ASSIGN_OR_RETURN(state.frames, place_frames(communicator, input, model.placement));
   LOCKSTEP_ASSIGN_OR_RETURN(state.region,
                             plan_object_region(communicator, state.frames, parameters.allreduce_mode));
   const ScanSummary& scan = state.frames.scan;
   const size_t padded_pixel_count = state.get_probe_layout().get_block_count() * kBlockSize;
-  const size_t block_count = mode_count * state.get_probe_layout().get_block_count();
-  const bool refines_positions = parameters.resolve_position_mode() == PositionMode::kRefined;
+  const size_t block_count = model.mode_count * state.get_probe_layout().get_block_count();
+  const bool refines_positions = model.placement.position_mode == PositionMode::kRefined;
 
   NodeArrayAllocator replicated;
+  replicated.add_value(state.saved_model);
   replicated.add_value(state.scalars);
   replicated.add_array(state.probe, block_count);
   replicated.add_array(state.probe_velocity, block_count);

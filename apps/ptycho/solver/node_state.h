@@ -5,6 +5,7 @@
 
 #include "ptycho/solver/object_region.h"
 #include "ptycho/solver/probe_sums.h"
+#include "ptycho/solver/scan_model.h"
 
 namespace lockstep::ptycho {
 
@@ -21,9 +22,13 @@ struct NodeState {
   SolverParameters parameters;
   NodeFrames frames;
   ObjectRegion region;
-  uint32_t mode_count = 0;
+  ScanModel model;
+  /// Set in a trial: this many last frames add only to the error, and the others only to the gradients.
+  std::optional<size_t> held_out_frame_count;
 
   // Identical on all nodes, and stored together in `replicated_buffer`: a checkpoint's shared state.
+  ScanModel* saved_model =
+      nullptr;  ///< In a checkpoint: `model`. It comes first, because it determines the rest.
   ReplicatedScalars* scalars = nullptr;
   std::span<ComplexBlock> probe;
   std::span<ComplexBlock> probe_velocity;
@@ -53,6 +58,9 @@ struct NodeState {
 
   ProbeLayout get_probe_layout() const {
     return {frames.scan.frame_shape.height, frames.scan.frame_shape.width};
+  }
+  std::span<const Position> get_fitted_positions() const {
+    return frames.positions.first(frames.positions.size() - held_out_frame_count.value_or(0));
   }
   Position get_position(size_t frame_index) const {
     const Position position = frames.positions[frame_index];
@@ -84,8 +92,8 @@ struct NodeState {
 /// bits. Consecutive integers stand for terms that are at least `minimum_step` apart.
 Quantization make_quantization(float maximum_term, uint64_t term_count, float minimum_step = 0);
 
-/// Collective. All arrays start as zeros.
+/// Collective. Places the frames of `input`. All arrays start as zeros.
 Result<NodeState> allocate_node_state(Communicator& communicator, const SolverParameters& parameters,
-                                      NodeFrames frames, uint32_t mode_count);
+                                      const NodeFrames& input, const ScanModel& model);
 
 }  // namespace lockstep::ptycho

@@ -38,7 +38,7 @@ Rectangle get_rank_area(const ObjectRegion& region, const Communicator& communic
 /// Adds each frame's illumination within `area` to the real parts of `object_sums`.
 void accumulate_object_weights(const NodeState& state, const Rectangle& area) {
   const FrameShape shape = state.frames.scan.frame_shape;
-  for (const Position& position : state.frames.positions) {
+  for (const Position& position : state.get_fitted_positions()) {
     const Rectangle frame = get_frame_area(position, shape);
     const Rectangle overlap = frame.intersect(area);
     const PlanarView<int32_t> sums = state.region.get_view(state.object_sums, frame);
@@ -66,7 +66,7 @@ void visit_weight_rows(const NodeState& state, const Rectangle& area, Visitor vi
 void accumulate_probe_weights(const NodeState& state, IndexRange rows, Quantization quantization,
                               std::span<int32_t> weights) {
   const FrameShape shape = state.frames.scan.frame_shape;
-  for (const Position& position : state.frames.positions) {
+  for (const Position& position : state.get_fitted_positions()) {
     const PlanarView<float> object = state.region.get_view(state.object, get_frame_area(position, shape));
     for (size_t row = rows.begin; row < rows.end; ++row) {
       const float* real = object.get_real_row(row);

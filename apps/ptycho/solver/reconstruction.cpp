@@ -1,5 +1,6 @@
 #include "ptycho/solver/reconstruction.h"
 
+#include "ptycho/solver/initial_probe.h"
 #include "ptycho/solver/preconditioners.h"
 #include "ptycho/solver/updates.h"
 
@@ -29,9 +30,8 @@ Result<Reconstruction> Reconstruction::create(Gang& gang, const NodeState& state
   return reconstruction;
 }
 
-Status Reconstruction::start_from_probe(const Probe& probe, FrameUsage frame_usage) {
+Status Reconstruction::start_from_probe(Probe probe) {
   round_ = 0;
-  gradient_pass_.set_frame_usage(frame_usage);
   if (communicator_->local_rank() == 0) {
     std::ranges::fill(state_->replicated_buffer.as_span<int32_t>(), 0);
     std::ranges::fill(state_->object_sums, 0);
@@ -41,6 +41,8 @@ Status Reconstruction::start_from_probe(const Probe& probe, FrameUsage frame_usa
     for (const Rectangle& patch : state_->region.patches) reset_object_patch(*state_, patch);
   }
   if (communicator_->rank() == 0) {
+    LOCKSTEP_ASSIGN_OR_RETURN(probe, prepare_probe(std::move(probe), state_->model.mode_count,
+                                                   state_->frames.scan.mean_frame_intensity));
     std::ranges::copy(convert_to_blocks(probe), state_->probe.begin());
     analyze_probe(*state_, 0);
   }
@@ -48,10 +50,9 @@ Status Reconstruction::start_from_probe(const Probe& probe, FrameUsage frame_usa
   return communicator_->start_node_allreduce(state_->replicated_buffer.as_span<int32_t>()).wait();
 }
 
-Status Reconstruction::restore_checkpoint() {
-  round_ = static_cast<uint32_t>(gang_->restored_round());
+Status Reconstruction::restore_checkpoint(std::string_view shared_state) {
+  round_ = static_cast<uint32_t>(gang_->restored_round() - state_->model.discarded_round_count);
   if (communicator_->local_rank() == 0) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const std::string shared_state, gang_->restore_shared_state());
     const MutableByteSpan destination = state_->replicated_buffer.bytes();
     if (shared_state.size() != destination.size()) {
       return make_error(ErrorCode::kDataLoss, "the checkpoint's shared state has {} bytes, expected {}",
@@ -76,6 +77,7 @@ Status Reconstruction::prepare_checkpoint() {
   LOCKSTEP_RETURN_IF_ERROR(save_position_corrections(*communicator_, *state_));
   if (communicator_->rank() != 0) return {};
   LOCKSTEP_RETURN_IF_ERROR(wait_for_sums());
+  *state_->saved_model = state_->model;
   std::ranges::copy(state_->get_probe_sums(round_ - 1).get_values().first(state_->saved_probe_sums.size()),
                     state_->saved_probe_sums.begin());
   return {};
@@ -94,7 +96,7 @@ Status Reconstruction::save_checkpoint() {
           state_->region.make_array_patches(array, state_->region.owned_patches);
     }
   }
-  LOCKSTEP_RETURN_IF_ERROR(gang_->save_checkpoint(round_, checkpoint));
+  LOCKSTEP_RETURN_IF_ERROR(gang_->save_checkpoint(state_->model.discarded_round_count + round_, checkpoint));
   if (communicator_->local_rank() == 0) counters_->checkpoint_copy.finish_and_wait(checkpoint_count_, 1, 1);
   ++checkpoint_count_;
   return {};

@@ -14,9 +14,11 @@ class Reconstruction {
   /// `gang` and `state` must outlive the result.
   static Result<Reconstruction> create(Gang& gang, const NodeState& state);
 
-  /// Starts at round 0 with a uniform object and rank 0's `probe`. Other ranks' `probe` is ignored.
-  Status start_from_probe(const Probe& probe, FrameUsage frame_usage);
-  Status restore_checkpoint();
+  /// Starts at round 0 with a uniform object and rank 0's `probe`, after prepare_probe. Other ranks' `probe`
+  /// is ignored.
+  Status start_from_probe(Probe probe);
+  /// Only local rank 0 passes the checkpoint's `shared_state`.
+  Status restore_checkpoint(std::string_view shared_state);
 
   /// Processes the frames and starts the allreduces of this round's gradients.
   Status compute_gradients();
@@ -32,6 +34,7 @@ class Reconstruction {
 
   /// The number of completed rounds.
   uint32_t get_round() const { return round_; }
+  bool is_computing_rank() const { return gradient_pass_.is_computing_rank(); }
   /// Since the start or the restore. Only node 0 has the times of the frames.
   const RoundStatistics& get_statistics() const { return counters_->statistics; }
 

@@ -1,8 +1,10 @@
 #include "ptycho/solver/solver.h"
 
-#include "ptycho/solver/frame_placement.h"
+#include "ptycho/solver/model_selection.h"
 #include "ptycho/solver/node_cores.h"
 #include "ptycho/solver/previews.h"
+#include "ptycho/solver/reconstruction.h"
+#include "ptycho/solver/solver_output.h"
 #include "ptycho/solver/starting_point.h"
 
 namespace lockstep::ptycho {
@@ -12,6 +14,9 @@ constexpr uint32_t kPreviewInterval = 25;
 /// The rounds that a preview's allreduce overlaps. A round starts up to 5 allreduces, and the engine allows
 /// 64 after one that has not been waited for.
 constexpr uint32_t kPreviewDelay = 5;
+/// A rank has hung if it keeps its peers waiting for this multiple of its longest round.
+constexpr int kStallTimeoutFactor = 20;
+constexpr Duration kMinimumStallTimeout = std::chrono::seconds(5);
 
 /// Attributes all elapsed time to named phases.
 class PhaseTimer {
@@ -29,11 +34,13 @@ class PhaseTimer {
   std::map<std::string, double> seconds_{{"checkpoint", 0}};
 };
 
-void report_progress(Gang& gang, const NodeState& state, const Reconstruction& reconstruction, double error) {
+void report_progress(Gang& gang, const NodeState& state, const Reconstruction& reconstruction,
+                     int32_t computing_rank_count, double error) {
   gang.report_progress({.completed_count = reconstruction.get_round(),
                         .total_count = state.parameters.round_count,
                         .metrics = {{"error", error},
                                     {"slowest_rank", reconstruction.get_statistics().slowest_rank},
+                                    {"computing_rank_count", computing_rank_count},
                                     {"used_frame_count", state.frames.scan.frame_count},
                                     {"rejected_frame_count", state.frames.scan.rejection_count},
                                     {"duplicate_frame_count", state.frames.scan.duplicate_count}}});
@@ -43,108 +50,116 @@ void report_progress(Gang& gang, const NodeState& state, const Reconstruction& r
 Result<double> run_rounds(Gang& gang, const NodeState& state, Reconstruction& reconstruction,
                           PhaseTimer& timer) {
   LOCKSTEP_ASSIGN_OR_RETURN(PreviewPublisher previews, PreviewPublisher::create(gang, state));
+  int32_t computing_rank_count = reconstruction.is_computing_rank() ? 1 : 0;
+  LOCKSTEP_RETURN_IF_ERROR(gang.communicator().allreduce(std::span(&computing_rank_count, 1)));
   const uint32_t round_count = state.parameters.round_count;
   const uint32_t checkpoint_interval = state.parameters.checkpoint_interval;
-  for (uint32_t round = reconstruction.get_round(); round < round_count; ++round) {
+  const uint32_t first_round = reconstruction.get_round();
+  Duration stall_timeout = kMinimumStallTimeout;
+  for (uint32_t round = first_round; round < round_count; ++round) {
+    const TimePoint round_start_time = Clock::now();
     // A round's error is known when its probe gradient has been applied.
     if (gang.rank() == 0 && round >= 2)
-      report_progress(gang, state, reconstruction, state.error_history[round - 2]);
+      report_progress(gang, state, reconstruction, computing_rank_count, state.error_history[round - 2]);
     if (round > 0 && round % kPreviewInterval == 0) LOCKSTEP_RETURN_IF_ERROR(previews.update_previews());
     if (round % kPreviewInterval == kPreviewDelay)
       LOCKSTEP_RETURN_IF_ERROR(previews.publish_pending_previews());
     LOCKSTEP_RETURN_IF_ERROR(reconstruction.compute_gradients());
-    if (checkpoint_interval > 0 && round % checkpoint_interval == 0 && round > gang.restored_round()) {
+    if (checkpoint_interval > 0 && round % checkpoint_interval == 0 && round > first_round) {
       LOCKSTEP_RETURN_IF_ERROR(reconstruction.prepare_checkpoint());
       timer.end_phase("compute");
       LOCKSTEP_RETURN_IF_ERROR(reconstruction.save_checkpoint());
       timer.end_phase("checkpoint");
     }
     LOCKSTEP_RETURN_IF_ERROR(reconstruction.apply_gradients());
+    stall_timeout =
+        std::max<Duration>(stall_timeout, kStallTimeoutFactor * (Clock::now() - round_start_time));
+    gang.communicator().set_stall_timeout(stall_timeout);
   }
+  gang.communicator().set_stall_timeout({});
   LOCKSTEP_RETURN_IF_ERROR(previews.update_previews());
   LOCKSTEP_ASSIGN_OR_RETURN(const double error, reconstruction.compute_final_error());
   LOCKSTEP_RETURN_IF_ERROR(previews.publish_pending_previews());
-  if (gang.rank() == 0) report_progress(gang, state, reconstruction, error);
+  if (gang.rank() == 0) report_progress(gang, state, reconstruction, computing_rank_count, error);
   timer.end_phase("compute");
   return error;
 }
 
-Status write_owned_patches(Gang& gang, const NodeState& state) {
-  std::vector<Complex> values;
-  for (const Rectangle& patch : state.region.owned_patches) {
-    const PlanarView<float> object = state.region.get_view(state.object, patch);
-    values.clear();
-    for (int64_t row = 0; row < patch.row_count; ++row) {
-      for (int64_t column = 0; column < patch.column_count; ++column) {
-        values.emplace_back(object.get_real_row(row)[column], object.get_imaginary_row(row)[column]);
-      }
-    }
-    LOCKSTEP_RETURN_IF_ERROR(gang.write_record(
-        to_bytes(encode_object_patch_record(state.frames.scan.object_shape, patch, values))));
-  }
-  return {};
+std::map<std::string, double> compute_phase_seconds(const PhaseTimer& timer,
+                                                    const RoundStatistics& statistics) {
+  std::map<std::string, double> seconds = timer.get_seconds();
+  seconds.merge(statistics.get_seconds());
+  seconds["collectives"] = to_seconds(statistics.object_wait + statistics.probe_wait);
+  seconds["compute"] -= seconds["collectives"];
+  return seconds;
 }
 
-std::string encode_rank_frames(const NodeState& state) {
-  FrameList frames = state.frames.rank_frames;
-  size_t index = state.frames.first_rank_frame;
-  for (UsedFrame& frame : frames.used_frames) frame.position = state.get_position(index++);
-  return encode_frame_list_record(frames);
+struct SolverInput {
+  SolverParameters parameters;
+  NodeFrames frames;
+  FrameStatistics statistics;
+  GivenProbe given;
+};
+
+/// Returns the model of `state`, with a validation if `fit` needs one.
+Result<ScanModel> review_model(Gang& gang, const SolverInput& input, const NodeState& state,
+                               const FitQuality& fit) {
+  ScanModel model = state.model;
+  if (model.validation || !fit.needs_validation()) return model;
+  LOCKSTEP_ASSIGN_OR_RETURN(const TrialSample sample,
+                            select_trial_sample(gang.communicator(), input.frames, input.statistics));
+  if (!sample.supports_trials()) return model;
+  const Probe final_probe =
+      gang.rank() == 0 ? convert_to_probe(state.probe, input.frames.scan.frame_shape) : Probe();
+  LOCKSTEP_RETURN_IF_ERROR(
+      validate_model(gang, sample, input.parameters, input.given.probe, final_probe, model));
+  return model;
 }
 
-/// Collective over the node. Its first rank writes the `record` of every rank, so that the output has one
-/// nonempty partition, and one replicated block, per node.
-Status write_through_first_rank(Gang& gang, std::string_view record) {
-  Communicator& communicator = gang.communicator();
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<size_t> offsets,
-                            compute_node_offsets(communicator, record.size()));
-  LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer, communicator.allocate_node_buffer(offsets.back()));
-  std::ranges::copy(to_bytes(record), &buffer.bytes()[offsets[communicator.local_rank()]]);
-  LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
-  if (communicator.local_rank() != 0) return {};
-  for (size_t rank = 0; rank < communicator.local_rank_count(); ++rank) {
-    LOCKSTEP_RETURN_IF_ERROR(
-        gang.write_record(buffer.bytes().subspan(offsets[rank], offsets[rank + 1] - offsets[rank])));
+/// Runs the rounds and writes the output. If they had the wrong axes, it returns a new start instead.
+Result<std::optional<StartingPoint>> reconstruct_scan(Gang& gang, const SolverInput& input,
+                                                      StartingPoint start, PhaseTimer& timer) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const NodeState state, allocate_node_state(gang.communicator(), input.parameters,
+                                                                       input.frames, start.model));
+  LOCKSTEP_ASSIGN_OR_RETURN(Reconstruction reconstruction, Reconstruction::create(gang, state));
+  LOCKSTEP_RETURN_IF_ERROR(start.shared_state
+                               ? reconstruction.restore_checkpoint(*std::exchange(start.shared_state, {}))
+                               : reconstruction.start_from_probe(std::move(start.probe)));
+  bind_to_node_core(gang.communicator());
+  timer.end_phase("setup");
+
+  LOCKSTEP_ASSIGN_OR_RETURN(const double error, run_rounds(gang, state, reconstruction, timer));
+  const FitQuality fit{error, input.statistics.error_scale,
+                       compute_coverage(input.frames.scan, state.probe_intensity), input.given.coverage};
+  LOCKSTEP_ASSIGN_OR_RETURN(ScanModel model, review_model(gang, input, state, fit));
+  timer.end_phase("setup");
+  if (model.placement.axes != state.model.placement.axes) {
+    model.discarded_round_count = input.parameters.round_count;
+    return std::optional(StartingPoint{model, input.given.probe});
   }
-  return {};
+  LOCKSTEP_RETURN_IF_ERROR(write_solver_output(
+      gang, state, model, fit, compute_phase_seconds(timer, reconstruction.get_statistics())));
+  return std::optional<StartingPoint>();
 }
 
 }  // namespace
 
 Status run_solver(Gang& gang) {
   PhaseTimer timer;
-  LOCKSTEP_ASSIGN_OR_RETURN(const SolverParameters parameters, decode_solver_parameters(gang.parameters()));
-  LOCKSTEP_ASSIGN_OR_RETURN(const NodeFrames input, load_node_frames(gang));
-  LOCKSTEP_ASSIGN_OR_RETURN(NodeFrames frames,
-                            place_frames(gang.communicator(), input, {parameters.resolve_position_mode()}));
-  LOCKSTEP_ASSIGN_OR_RETURN(const GivenProbe given, read_given_probe(gang, frames.scan.frame_shape));
+  SolverInput input;
+  LOCKSTEP_ASSIGN_OR_RETURN(input.parameters, decode_solver_parameters(gang.parameters()));
+  LOCKSTEP_ASSIGN_OR_RETURN(input.frames, load_node_frames(gang));
+  LOCKSTEP_ASSIGN_OR_RETURN(input.given, read_given_probe(gang, input.frames.scan));
   timer.end_phase("input");
 
-  const uint32_t mode_count =
-      parameters.probe_mode_count > 0 ? parameters.probe_mode_count : std::max(given.mode_count, 1u);
-  LOCKSTEP_ASSIGN_OR_RETURN(const NodeState state, allocate_node_state(gang.communicator(), parameters,
-                                                                       std::move(frames), mode_count));
-  LOCKSTEP_ASSIGN_OR_RETURN(Reconstruction reconstruction, Reconstruction::create(gang, state));
-  LOCKSTEP_RETURN_IF_ERROR(initialize_reconstruction(gang, state, given, reconstruction));
-  bind_to_node_core(gang.communicator());
-  timer.end_phase("setup");
-
-  LOCKSTEP_ASSIGN_OR_RETURN(const double error, run_rounds(gang, state, reconstruction, timer));
-
-  LOCKSTEP_RETURN_IF_ERROR(write_through_first_rank(gang, encode_rank_frames(state)));
-  if (gang.communicator().local_rank() == 0) LOCKSTEP_RETURN_IF_ERROR(write_owned_patches(gang, state));
-  if (gang.rank() != 0) return {};
-  SolverResult summary{.probe = convert_to_probe(state.probe, state.frames.scan.frame_shape),
-                       .origin = state.frames.scan.origin,
-                       .error = error,
-                       .error_history = {state.error_history.begin(), state.error_history.end()},
-                       .phase_seconds = timer.get_seconds()};
-  const RoundStatistics& statistics = reconstruction.get_statistics();
-  summary.phase_seconds.merge(statistics.get_seconds());
-  const double collective_seconds = to_seconds(statistics.object_wait + statistics.probe_wait);
-  summary.phase_seconds["collectives"] = collective_seconds;
-  summary.phase_seconds["compute"] -= collective_seconds;
-  return gang.write_record(to_bytes(encode_summary_record(summary)));
+  LOCKSTEP_ASSIGN_OR_RETURN(input.statistics, compute_frame_statistics(gang.communicator(), input.frames));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      std::optional<StartingPoint> start,
+      select_starting_point(gang, input.parameters, input.frames, input.statistics, input.given));
+  while (start) {
+    LOCKSTEP_ASSIGN_OR_RETURN(start, reconstruct_scan(gang, input, std::move(*start), timer));
+  }
+  return {};
 }
 
 }  // namespace lockstep::ptycho

@@ -1,64 +1,49 @@
 #include "ptycho/solver/starting_point.h"
 
+#include <array>
+
+#include "ptycho/solver/fit_diagnosis.h"
 #include "ptycho/solver/initial_probe.h"
+#include "ptycho/solver/model_selection.h"
 
 namespace lockstep::ptycho {
 namespace {
 
-/// The range of the trials' RMS beam radii, as fractions of the frame's side.
-constexpr double kMinimumTrialRadius = 0.015;
-constexpr double kMaximumTrialRadius = 0.4;
-/// The ratio of consecutive trials. The error is low only within about 20% of the true defocus.
-constexpr double kTrialRatio = 1.25;
-constexpr int kRefinementCount = 2;
-
-/// Calls `make_probe` on rank 0 only.
-Status start_from_probe(Gang& gang, const NodeState& state, Reconstruction& reconstruction,
-                        FrameUsage frame_usage, const std::function<Probe()>& make_probe) {
-  Probe probe;
-  if (gang.rank() == 0) {
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        probe, prepare_probe(make_probe(), state.mode_count, state.frames.scan.mean_frame_intensity));
+Result<StartingPoint> read_checkpoint_model(Gang& gang) {
+  static_assert(std::is_trivially_copyable_v<ScanModel>);
+  Communicator& communicator = gang.communicator();
+  LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer, communicator.allocate_node_buffer(sizeof(ScanModel)));
+  std::string shared_state;
+  if (communicator.local_rank() == 0) {
+    LOCKSTEP_ASSIGN_OR_RETURN(shared_state, gang.restore_shared_state());
+    if (shared_state.size() < sizeof(ScanModel)) {
+      return make_error(ErrorCode::kDataLoss, "the checkpoint's shared state has only {} bytes",
+                        shared_state.size());
+    }
+    std::ranges::copy(to_bytes(shared_state).first(sizeof(ScanModel)), buffer.bytes().begin());
   }
-  return reconstruction.start_from_probe(probe, frame_usage);
+  LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
+  return StartingPoint{.model = buffer.as_span<ScanModel>()[0], .shared_state = std::move(shared_state)};
 }
 
-/// Returns the defocus with which one round best predicts the frames that it did not use. The error of the
-/// used frames would favour a small probe, whose frames do not overlap (journal/solver-defocus-search.md).
-Result<double> search_defocus(double defocus_scale,
-                              const std::function<Status(double, FrameUsage)>& start_from_defocus,
-                              Reconstruction& reconstruction) {
-  double best_error = HUGE_VAL;
-  double best_defocus = 0;
-  const auto run_trials = [&](std::initializer_list<double> candidates) -> Status {
-    for (const double defocus : candidates) {
-      LOCKSTEP_RETURN_IF_ERROR(start_from_defocus(defocus, FrameUsage::kHoldOut));
-      LOCKSTEP_RETURN_IF_ERROR(reconstruction.compute_gradients());
-      LOCKSTEP_RETURN_IF_ERROR(reconstruction.apply_gradients());
-      LOCKSTEP_ASSIGN_OR_RETURN(const double error, reconstruction.compute_final_error());
-      if (error < best_error) std::tie(best_error, best_defocus) = std::pair(error, defocus);
-    }
-    return {};
-  };
-  LOCKSTEP_RETURN_IF_ERROR(run_trials({0}));
-  const double step_count = std::log(kMaximumTrialRadius / kMinimumTrialRadius) / std::log(kTrialRatio);
-  for (int step = 0; step <= std::lround(step_count); ++step) {
-    const double defocus = kMinimumTrialRadius * std::pow(kTrialRatio, step) * defocus_scale;
-    LOCKSTEP_RETURN_IF_ERROR(run_trials({defocus, -defocus}));
-  }
-  double ratio = kTrialRatio;
-  for (int refinement = 0; refinement < kRefinementCount && best_defocus != 0; ++refinement) {
-    ratio = std::sqrt(ratio);
-    LOCKSTEP_RETURN_IF_ERROR(run_trials({best_defocus / ratio, best_defocus * ratio}));
-  }
-  return best_defocus;
+/// Returns the model that needs no trial.
+ScanModel make_default_model(const SolverParameters& parameters, const GivenProbe& given) {
+  PositionMode position_mode = parameters.position_mode;
+  if (position_mode == PositionMode::kAutomatic)
+    position_mode = parameters.probe_mode_count > 1 ? PositionMode::kRefined : PositionMode::kWhole;
+  return {.placement = {.position_mode = position_mode,
+                        .pixel_aspect_ratio = parameters.axis_convention.pixel_aspect_ratio},
+          .mode_count =
+              parameters.probe_mode_count > 0 ? parameters.probe_mode_count : std::max(given.mode_count, 1u)};
 }
 
 }  // namespace
 
-Result<GivenProbe> read_given_probe(Gang& gang, FrameShape frame_shape) {
+Result<GivenProbe> read_given_probe(Gang& gang, const ScanSummary& scan) {
+  const FrameShape frame_shape = scan.frame_shape;
   GivenProbe given;
   if (gang.input_count() < 2) return given;
+  std::array<double, 2> summary{};
   if (gang.rank() == 0) {
     LOCKSTEP_RETURN_IF_ERROR(gang.open_input(1)->visit_records([&](ByteSpan record) -> Status {
       LOCKSTEP_ASSIGN_OR_RETURN(given.probe, decode_probe_record(record));
@@ -67,32 +52,33 @@ Result<GivenProbe> read_given_probe(Gang& gang, FrameShape frame_shape) {
                         "the probe is {} x {}, but the cropped frames are {} x {}", given.probe.shape.height,
                         given.probe.shape.width, frame_shape.height, frame_shape.width);
     }));
-    given.mode_count = given.probe.mode_count;
+    summary = {static_cast<double>(given.probe.mode_count),
+               compute_coverage(scan, compute_probe_intensity(given.probe))};
   }
-  LOCKSTEP_RETURN_IF_ERROR(gang.communicator().broadcast(std::span(&given.mode_count, 1), 0));
+  LOCKSTEP_RETURN_IF_ERROR(gang.communicator().broadcast(std::span<double>(summary), 0));
+  given.mode_count = static_cast<uint32_t>(summary[0]);
+  if (given.mode_count > 0) given.coverage = summary[1];
   return given;
 }
 
-Status initialize_reconstruction(Gang& gang, const NodeState& state, const GivenProbe& given,
-                                 Reconstruction& reconstruction) {
-  if (gang.restored_round() > 0) return reconstruction.restore_checkpoint();
-  if (given.mode_count > 0) {
-    return start_from_probe(gang, state, reconstruction, FrameUsage::kAll, [&] { return given.probe; });
-  }
+Result<StartingPoint> select_starting_point(Gang& gang, const SolverParameters& parameters,
+                                            const NodeFrames& frames, const FrameStatistics& statistics,
+                                            const GivenProbe& given) {
+  if (gang.restored_round() > 0) return read_checkpoint_model(gang);
+  StartingPoint start{make_default_model(parameters, given), given.probe};
+  if (given.mode_count > 0) return start;
 
-  const FrameShape shape = state.frames.scan.frame_shape;
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<float> amplitudes,
-                            compute_mean_amplitudes(gang.communicator(), state.frames));
-  const auto start_from_defocus = [&](double defocus, FrameUsage frame_usage) {
-    return start_from_probe(gang, state, reconstruction, frame_usage,
-                            [&] { return estimate_probe(amplitudes, shape, defocus); });
-  };
-  if (state.parameters.normalized_defocus) {
-    return start_from_defocus(*state.parameters.normalized_defocus, FrameUsage::kAll);
+                            compute_mean_amplitudes(gang.communicator(), frames));
+  LOCKSTEP_ASSIGN_OR_RETURN(const TrialSample sample,
+                            select_trial_sample(gang.communicator(), frames, statistics));
+  if (sample.supports_trials()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(start.probe, select_model(gang, sample, parameters, amplitudes, start.model));
+    return start;
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const double defocus, search_defocus(compute_defocus_scale(amplitudes, shape),
-                                                                 start_from_defocus, reconstruction));
-  return start_from_defocus(defocus, FrameUsage::kAll);
+  const double defocus = start.model.normalized_defocus.emplace(parameters.normalized_defocus.value_or(0));
+  if (gang.rank() == 0) start.probe = estimate_probe(amplitudes, frames.scan.frame_shape, defocus);
+  return start;
 }
 
 }  // namespace lockstep::ptycho

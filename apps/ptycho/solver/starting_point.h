@@ -1,20 +1,30 @@
 // Selects the state with which an attempt starts: a checkpoint, a given probe or an estimated one.
 #pragma once
 
-#include "ptycho/solver/reconstruction.h"
+#include "ptycho/solver/frame_statistics.h"
+#include "ptycho/solver/scan_model.h"
 
 namespace lockstep::ptycho {
 
 struct GivenProbe {
-  uint32_t mode_count = 0;  ///< Equal on all ranks; 0 if no probe is given.
-  Probe probe;              ///< Only on rank 0.
+  uint32_t mode_count = 0;         ///< Equal on all ranks; 0 if no probe is given.
+  std::optional<double> coverage;  ///< From compute_coverage. Equal on all ranks.
+  Probe probe;                     ///< Only on rank 0.
 };
 
-/// Collective. Reads the optional input 1. Returns kInvalidArgument if its shape is not `frame_shape`.
-Result<GivenProbe> read_given_probe(Gang& gang, FrameShape frame_shape);
+/// Collective. Reads the optional input 1. Returns kInvalidArgument if its shape is not the frames'.
+Result<GivenProbe> read_given_probe(Gang& gang, const ScanSummary& scan);
 
-/// Collective. Without a checkpoint, a probe and a defocus, it runs short trials to find the defocus.
-Status initialize_reconstruction(Gang& gang, const NodeState& state, const GivenProbe& given,
-                                 Reconstruction& reconstruction);
+struct StartingPoint {
+  ScanModel model;
+  Probe probe;  ///< Only on rank 0, and only without a checkpoint.
+  /// Set if the rounds resume from a checkpoint. Only local rank 0 has the bytes.
+  std::optional<std::string> shared_state;
+};
+
+/// Collective. Without a checkpoint and a given probe, it runs trials to select the model.
+Result<StartingPoint> select_starting_point(Gang& gang, const SolverParameters& parameters,
+                                            const NodeFrames& frames, const FrameStatistics& statistics,
+                                            const GivenProbe& given);
 
 }  // namespace lockstep::ptycho

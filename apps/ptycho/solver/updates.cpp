@@ -44,7 +44,7 @@ LOCKSTEP_VECTOR_CLONES float compute_probe_intensity(const NodeState& state) {
   LaneValues maxima{};
   for (size_t block = 0; block < block_count; ++block) {
     LaneValues intensities{};
-    for (size_t mode = 0; mode < state.mode_count; ++mode) {
+    for (size_t mode = 0; mode < state.model.mode_count; ++mode) {
       const ComplexBlock& values = state.probe[mode * block_count + block];
 #pragma omp simd
       for (size_t lane = 0; lane < kBlockSize; ++lane) {
@@ -64,10 +64,10 @@ LOCKSTEP_VECTOR_CLONES float compute_probe_intensity(const NodeState& state) {
 /// The error's curvature for a mode is proportional to its share of the intensity, so a weak mode needs a
 /// longer step. Where its far field dominates, the curvature is higher, which the square root allows for.
 std::vector<float> compute_mode_step_factors(const NodeState& state) {
-  if (state.mode_count == 1) return {1};
+  if (state.model.mode_count == 1) return {1};
   const size_t block_count = state.get_probe_layout().get_block_count();
   std::vector<double> intensities;
-  for (size_t mode = 0; mode < state.mode_count; ++mode) {
+  for (size_t mode = 0; mode < state.model.mode_count; ++mode) {
     const std::span<const ComplexBlock> blocks = state.probe.subspan(mode * block_count, block_count);
     intensities.push_back(compute_inner_product(blocks, blocks));
   }
@@ -142,7 +142,7 @@ LOCKSTEP_VECTOR_CLONES void update_probe(const NodeState& state, std::span<const
                                          float scale) {
   const size_t block_count = state.get_probe_layout().get_block_count();
   const std::vector<float> factors = compute_mode_step_factors(state);
-  for (size_t mode = 0; mode < state.mode_count; ++mode) {
+  for (size_t mode = 0; mode < state.model.mode_count; ++mode) {
     const size_t first_block = mode * block_count;
     const float inverse_scale = factors[mode] / scale;
     for (size_t block = 0; block < block_count; ++block) {

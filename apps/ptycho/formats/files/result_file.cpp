@@ -52,13 +52,6 @@ void write_image_group(const ImageGroup& image, const ScanGeometry& geometry, Hd
   writer.write_quantity(image.path + "/x_pixel_size", geometry.object_pixel_width, "m");
 }
 
-std::vector<float> compute_probe_intensity(const Probe& probe) {
-  std::vector<float> intensity(probe.shape.pixel_count());
-  for (size_t index = 0; index < probe.values.size(); ++index)
-    intensity[index % intensity.size()] += std::norm(probe.values[index]);
-  return intensity;
-}
-
 /// Returns the sum of `probe_intensity` over the used frames, at their nearest whole-pixel positions.
 std::vector<float> compute_illumination(const SolverResult& result, std::span<const float> probe_intensity) {
   const ComplexImage& object = result.object;

@@ -52,4 +52,12 @@ struct Probe {
   friend bool operator==(const Probe&, const Probe&) = default;
 };
 
+/// Returns the row-major intensity, summed over the modes.
+inline std::vector<float> compute_probe_intensity(const Probe& probe) {
+  std::vector<float> intensity(probe.shape.pixel_count());
+  for (size_t index = 0; index < probe.values.size(); ++index)
+    intensity[index % intensity.size()] += std::norm(probe.values[index]);
+  return intensity;
+}
+
 }  // namespace lockstep::ptycho

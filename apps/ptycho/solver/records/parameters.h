@@ -69,12 +69,6 @@ struct SolverParameters {
   ScreeningOptions screening;
   AxisConvention axis_convention;
 
-  /// Never returns kAutomatic.
-  PositionMode resolve_position_mode() const {
-    if (position_mode != PositionMode::kAutomatic) return position_mode;
-    return probe_mode_count > 1 ? PositionMode::kRefined : PositionMode::kWhole;
-  }
-
   friend bool operator==(const SolverParameters&, const SolverParameters&) = default;
 };
 

@@ -1,0 +1,105 @@
+#include "ptycho/solver/fit_diagnosis.h"
+
+#include <cmath>
+
+namespace lockstep::ptycho {
+namespace {
+
+// journal/solver-fit-diagnosis.md has the measurements behind these values.
+
+constexpr double kMinimumCoverage = 3;
+/// Of the final probe to the given one.
+constexpr double kMinimumCoverageRatio = 0.6;
+/// The unexplained fraction up to which a reconstruction needs no trial.
+constexpr double kMaximumTrustedFraction = 0.1;
+/// The unexplained fraction of a trial's held-out frames above which the image is unreliable. A trial is
+/// short and lacks some frames, so its fraction exceeds that of the reconstruction.
+constexpr double kMaximumHeldOutFraction = 0.6;
+
+std::string describe_axes(const ScanModel& model, const AxisConvention& convention) {
+  const AxisMapping axes = convention.convert_to_position_axes(*model.validation->better_axes);
+  std::string text =
+      fmt::format("the position axes {} fit the frames much better than {}; {}", format_axis_mapping(axes),
+                  format_axis_mapping(convention.convert_to_position_axes({})),
+                  convention.position_axes ? "correct --position-axes"
+                                           : "the image uses them, and --position-axes avoids their search");
+  const std::string opposite =
+      format_axis_mapping(compose_axis_mappings(axes, {.negates_x = true, .negates_y = true}));
+  return text +
+         fmt::format(
+             ". If the probe really has the opposite curvature, the axes are {} instead, which rotates "
+             "the image by 180 degrees and negates its phase",
+             opposite);
+}
+
+std::string describe_cause(const FitQuality& fit, const ScanModel& model,
+                           const SolverParameters& parameters) {
+  if (!model.validation) return "The scan has too few distinct positions to find the cause";
+  if (model.validation->better_axes && parameters.axis_convention.position_axes)
+    return "The likely cause is --position-axes";
+  const bool is_probe_estimated = model.normalized_defocus.has_value();
+  if (model.validation->unexplained_fraction <= kMaximumHeldOutFraction) {
+    return fmt::format(
+        "Neighbouring frames partly predict each other, so the likely causes are too few --rounds ({}), too "
+        "few "
+        "--probe-modes ({}), inexact positions (--position-mode is {}), or an inexact energy or distance",
+        parameters.round_count, model.mode_count, get_position_mode_name(model.placement.position_mode));
+  }
+  if (fit.given_coverage && *fit.given_coverage < kMinimumCoverage) {
+    return fmt::format(
+        "The likely cause is too little overlap: the beam covers a point in only {:.2g} frames; check the "
+        "step size "
+        "and the units of the positions",
+        *fit.given_coverage);
+  }
+  return fmt::format(
+      "Neighbouring frames do not predict each other, so the likely causes are positions of another scan or "
+      "in "
+      "another order, a wrong unit, energy or distance, or {}",
+      !is_probe_estimated             ? "a wrong --probe"
+      : parameters.normalized_defocus ? "a wrong --defocus"
+                                      : "too little overlap");
+}
+
+}  // namespace
+
+bool FitQuality::needs_validation() const {
+  return error_scale.get_unexplained_fraction(error) > kMaximumTrustedFraction ||
+         coverage < std::max(kMinimumCoverage, kMinimumCoverageRatio * given_coverage.value_or(0));
+}
+
+double compute_coverage(const ScanSummary& scan, std::span<const float> probe_intensity) {
+  double sum = 0;
+  double square_sum = 0;
+  for (const double intensity : probe_intensity) {
+    sum += intensity;
+    square_sum += intensity * intensity;
+  }
+  const double beam_area = sum * sum / square_sum;
+  const double beam_side = std::sqrt(beam_area);
+  return static_cast<double>(scan.frame_count) * beam_area /
+         ((scan.position_extent.row + beam_side) * (scan.position_extent.column + beam_side));
+}
+
+std::vector<std::string> diagnose_fit(const FitQuality& fit, const ScanModel& model,
+                                      const SolverParameters& parameters) {
+  std::vector<std::string> warnings;
+  const Validation validation = model.validation.value_or(Validation{});
+  std::string symptom;
+  if (!fit.error_scale.is_good_fit(fit.error)) {
+    symptom =
+        fmt::format("its error is {:.3g}, where noise alone gives {:.3g} and a featureless object {:.3g}",
+                    fit.error, fit.error_scale.noise_floor, fit.error_scale.featureless_error);
+  } else if (validation.unexplained_fraction > kMaximumHeldOutFraction) {
+    symptom = fmt::format("its error is {:.3g}, but {:.3g} for frames that a trial held out", fit.error,
+                          validation.held_out_error);
+  }
+  if (!symptom.empty()) {
+    warnings.push_back(fmt::format("the fit is poor, so the image is unreliable: {}. {}", symptom,
+                                   describe_cause(fit, model, parameters)));
+  }
+  if (validation.better_axes) warnings.push_back(describe_axes(model, parameters.axis_convention));
+  return warnings;
+}
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,28 @@
+// Judges a finished reconstruction and names the likely cause of a poor one (docs/solver.md).
+#pragma once
+
+#include "ptycho/solver/frame_statistics.h"
+#include "ptycho/solver/scan_model.h"
+
+namespace lockstep::ptycho {
+
+/// What is known about a reconstruction without a trial. Equal on all ranks.
+struct FitQuality {
+  double error = 0;
+  ErrorScale error_scale;
+  double coverage = 0;  ///< From compute_coverage, for the final probe.
+  /// The same for the given probe. Wrong positions shrink the final one.
+  std::optional<double> given_coverage;
+
+  /// Whether the error is high, or a small or shrunken probe lets the frames fit independently of each other.
+  bool needs_validation() const;
+};
+
+/// Returns the mean number of frames that illuminate a point between the scan's positions.
+double compute_coverage(const ScanSummary& scan, std::span<const float> probe_intensity);
+
+/// Returns the warnings about a reconstruction. A good one with the input's axes has none.
+std::vector<std::string> diagnose_fit(const FitQuality& fit, const ScanModel& model,
+                                      const SolverParameters& parameters);
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,164 @@
+#include "ptycho/solver/model_selection.h"
+
+#include "ptycho/solver/probe_search.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+// journal/solver-model-selection.md has the measurements behind these values.
+
+/// Long enough for the positions, which move from round 20, and for an added mode.
+constexpr uint32_t kModelTrialRoundCount = 60;
+/// A more expensive position mode, and each added probe mode, must reduce the held-out error to this
+/// fraction.
+constexpr double kRequiredErrorRatio = 0.94;
+/// Other axes must reduce the unexplained fraction to this multiple.
+constexpr double kRequiredAxesRatio = 0.7;
+constexpr uint32_t kModeCounts[] = {1, 2, 3, 5};
+
+Validation make_validation(const TrialSample& sample, double error, std::optional<AxisMapping> better_axes) {
+  return {error, sample.error_scale.get_unexplained_fraction(error), better_axes};
+}
+
+/// Returns the validation of the input's axes, whose held-out error is `input_error`, or of much better ones.
+///
+/// Negating both axes is equivalent to conjugating the far field of the probe. Unless the user has determined
+/// the probe's curvature, only one mapping of each such pair needs a trial.
+Result<Validation> compare_axes(const TrialSample& sample, double input_error, bool is_curvature_known,
+                                const std::function<Result<double>(AxisMapping)>& compute_error) {
+  Validation best = make_validation(sample, input_error, {});
+  if (sample.error_scale.is_good_fit(input_error)) return best;
+  // Above 1, a lower fraction shows less overfitting but no better prediction.
+  double limit = kRequiredAxesRatio * std::min(best.unexplained_fraction, 1.0);
+  for (uint8_t index = 1; index < kAxisMappingCount; ++index) {
+    const AxisMapping axes = unpack_axis_mapping(index);
+    if (axes.negates_y && !is_curvature_known) continue;
+    LOCKSTEP_ASSIGN_OR_RETURN(const double error, compute_error(axes));
+    const Validation candidate = make_validation(sample, error, axes);
+    if (candidate.unexplained_fraction >= limit) continue;
+    best = candidate;
+    limit = candidate.unexplained_fraction;
+  }
+  return best;
+}
+
+void set_validation(const SolverParameters& parameters, const TrialSample& sample, double input_error,
+                    const Validation& best, ScanModel& model) {
+  const bool changes_axes = best.better_axes && !parameters.axis_convention.position_axes;
+  model.validation = changes_axes ? best : make_validation(sample, input_error, best.better_axes);
+  if (changes_axes) model.placement.axes = *best.better_axes;
+}
+
+/// Sets the axes and the defocus of `model`, and returns the probe that their trial ended with.
+Result<Probe> select_probe_and_axes(Gang& gang, const TrialSample& sample, const SolverParameters& parameters,
+                                    std::span<const float> mean_amplitudes, ScanModel& model) {
+  std::vector<ProbeEstimate> estimates(kAxisMappingCount);
+  const auto compute_error = [&](AxisMapping axes) -> Result<double> {
+    ProbeEstimate& estimate = estimates[pack_axis_mapping(axes)];
+    const FramePlacement placement{PositionMode::kWhole, axes, model.placement.pixel_aspect_ratio};
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        estimate, search_probe(gang, sample, placement, mean_amplitudes, parameters.normalized_defocus));
+    return estimate.trial.error;
+  };
+  LOCKSTEP_ASSIGN_OR_RETURN(const double input_error, compute_error({}));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const Validation best,
+      compare_axes(sample, input_error, parameters.normalized_defocus.has_value(), compute_error));
+  set_validation(parameters, sample, input_error, best, model);
+  ProbeEstimate& estimate = estimates[pack_axis_mapping(model.placement.axes)];
+  model.normalized_defocus = estimate.normalized_defocus;
+  return std::move(estimate.trial.probe);
+}
+
+struct ModelCandidate {
+  PositionMode position_mode = PositionMode::kWhole;
+  uint32_t mode_count = 1;
+
+  friend auto operator<=>(const ModelCandidate&, const ModelCandidate&) = default;
+};
+
+/// Compares models by trials that all start from one probe, and runs each trial once.
+class ModelComparison {
+ public:
+  ModelComparison(Gang& gang, const TrialSample& sample, const FramePlacement& placement, Probe probe)
+      : gang_(&gang), sample_(&sample), placement_(placement), probe_(std::move(probe)) {}
+
+  /// `candidates` are in the order of their cost. Returns the last one that clearly beat the cheaper ones.
+  Result<ModelCandidate> select_candidate(std::span<const ModelCandidate> candidates) {
+    size_t best_index = 0;
+    // A beam that is incoherent along both axes may gain little from its second mode until it has the third.
+    for (size_t index = 0; index < candidates.size() && index <= best_index + 2; ++index) {
+      LOCKSTEP_RETURN_IF_ERROR(run_candidate(candidates[index]));
+      const uint32_t step_count =
+          std::max(1u, candidates[index].mode_count - candidates[best_index].mode_count);
+      const double limit =
+          std::pow(kRequiredErrorRatio, step_count) * get_trial(candidates[best_index]).error;
+      if (get_trial(candidates[index]).error < limit) best_index = index;
+    }
+    return candidates[best_index];
+  }
+
+  const TrialResult& get_trial(ModelCandidate candidate) const { return trials_.at(candidate); }
+
+ private:
+  Status run_candidate(ModelCandidate candidate) {
+    if (trials_.contains(candidate)) return {};
+    TrialOptions options{placement_, candidate.mode_count, kModelTrialRoundCount};
+    options.placement.position_mode = candidate.position_mode;
+    LOCKSTEP_ASSIGN_OR_RETURN(trials_[candidate], run_trial(*gang_, *sample_, options, probe_));
+    return {};
+  }
+
+  Gang* gang_;
+  const TrialSample* sample_;
+  FramePlacement placement_;
+  Probe probe_;
+  std::map<ModelCandidate, TrialResult> trials_;
+};
+
+}  // namespace
+
+Result<Probe> select_model(Gang& gang, const TrialSample& sample, const SolverParameters& parameters,
+                           std::span<const float> mean_amplitudes, ScanModel& model) {
+  LOCKSTEP_ASSIGN_OR_RETURN(Probe probe,
+                            select_probe_and_axes(gang, sample, parameters, mean_amplitudes, model));
+  ModelComparison comparison(gang, sample, model.placement, std::move(probe));
+  ModelCandidate best{parameters.position_mode,
+                      parameters.probe_mode_count > 0 ? parameters.probe_mode_count : kSearchModeCount};
+  std::vector<ModelCandidate> candidates{best};
+  if (parameters.position_mode == PositionMode::kAutomatic) {
+    candidates = {{PositionMode::kWhole, best.mode_count},
+                  {PositionMode::kSubpixel, best.mode_count},
+                  {PositionMode::kRefined, best.mode_count}};
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(best, comparison.select_candidate(candidates));
+  if (parameters.probe_mode_count == 0) {
+    candidates.clear();
+    for (const uint32_t mode_count : kModeCounts) candidates.push_back({best.position_mode, mode_count});
+    LOCKSTEP_ASSIGN_OR_RETURN(best, comparison.select_candidate(candidates));
+  }
+  const TrialResult& trial = comparison.get_trial(best);
+  model.placement.position_mode = best.position_mode;
+  model.mode_count = best.mode_count;
+  model.validation = make_validation(sample, trial.error, model.validation->better_axes);
+  return trial.probe;
+}
+
+Status validate_model(Gang& gang, const TrialSample& sample, const SolverParameters& parameters,
+                      const Probe& initial_probe, const Probe& final_probe, ScanModel& model) {
+  const auto compute_error = [&](AxisMapping axes) -> Result<double> {
+    TrialOptions options{model.placement, model.mode_count, kShortTrialRoundCount};
+    options.placement.axes = axes;
+    const auto get_probe = [&](size_t index) { return index == 0 ? initial_probe : final_probe; };
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<TrialResult> trials,
+                              run_trials(gang, sample, options, axes == AxisMapping{} ? 2 : 1, get_probe));
+    return std::ranges::min_element(trials, {}, &TrialResult::error)->error;
+  };
+  LOCKSTEP_ASSIGN_OR_RETURN(const double input_error, compute_error({}));
+  LOCKSTEP_ASSIGN_OR_RETURN(const Validation best,
+                            compare_axes(sample, input_error, /*is_curvature_known=*/true, compute_error));
+  set_validation(parameters, sample, input_error, best, model);
+  return {};
+}
+
+}  // namespace lockstep::ptycho

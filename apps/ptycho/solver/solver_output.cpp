@@ -1,0 +1,79 @@
+#include "ptycho/solver/solver_output.h"
+
+#include "ptycho/solver/node_memory.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+Status write_owned_patches(Gang& gang, const NodeState& state) {
+  std::vector<Complex> values;
+  for (const Rectangle& patch : state.region.owned_patches) {
+    const PlanarView<float> object = state.region.get_view(state.object, patch);
+    values.clear();
+    for (int64_t row = 0; row < patch.row_count; ++row) {
+      for (int64_t column = 0; column < patch.column_count; ++column) {
+        values.emplace_back(object.get_real_row(row)[column], object.get_imaginary_row(row)[column]);
+      }
+    }
+    LOCKSTEP_RETURN_IF_ERROR(gang.write_record(
+        to_bytes(encode_object_patch_record(state.frames.scan.object_shape, patch, values))));
+  }
+  return {};
+}
+
+std::string encode_rank_frames(const NodeState& state) {
+  FrameList frames = state.frames.rank_frames;
+  size_t index = state.frames.first_rank_frame;
+  for (UsedFrame& frame : frames.used_frames) frame.position = state.get_position(index++);
+  return encode_frame_list_record(frames);
+}
+
+/// Collective over the node. Its first rank writes the `record` of every rank, so that the output has one
+/// nonempty partition, and one replicated block, per node.
+Status write_through_first_rank(Gang& gang, std::string_view record) {
+  Communicator& communicator = gang.communicator();
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<size_t> offsets,
+                            compute_node_offsets(communicator, record.size()));
+  LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer, communicator.allocate_node_buffer(offsets.back()));
+  std::ranges::copy(to_bytes(record), &buffer.bytes()[offsets[communicator.local_rank()]]);
+  LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
+  if (communicator.local_rank() != 0) return {};
+  for (size_t rank = 0; rank < communicator.local_rank_count(); ++rank) {
+    LOCKSTEP_RETURN_IF_ERROR(
+        gang.write_record(buffer.bytes().subspan(offsets[rank], offsets[rank + 1] - offsets[rank])));
+  }
+  return {};
+}
+
+ModelSummary summarize_model(const ScanModel& model, const AxisConvention& convention,
+                             const ErrorScale& error_scale) {
+  ModelSummary summary{.position_mode = model.placement.position_mode,
+                       .position_axes = convention.convert_to_position_axes(model.placement.axes),
+                       .normalized_defocus = model.normalized_defocus,
+                       .noise_floor = error_scale.noise_floor,
+                       .featureless_error = error_scale.featureless_error};
+  if (model.validation) summary.held_out_error = model.validation->held_out_error;
+  return summary;
+}
+
+}  // namespace
+
+Status write_solver_output(Gang& gang, const NodeState& state, const ScanModel& model, const FitQuality& fit,
+                           std::map<std::string, double> phase_seconds) {
+  LOCKSTEP_RETURN_IF_ERROR(write_through_first_rank(gang, encode_rank_frames(state)));
+  if (gang.communicator().local_rank() == 0) LOCKSTEP_RETURN_IF_ERROR(write_owned_patches(gang, state));
+  if (gang.rank() != 0) return {};
+  for (const std::string& warning : diagnose_fit(fit, model, state.parameters)) {
+    LOCKSTEP_RETURN_IF_ERROR(gang.write_record(to_bytes(encode_warning_record(warning))));
+  }
+  LOCKSTEP_RETURN_IF_ERROR(gang.write_record(to_bytes(
+      encode_model_record(summarize_model(model, state.parameters.axis_convention, fit.error_scale)))));
+  const SolverResult summary{.probe = convert_to_probe(state.probe, state.frames.scan.frame_shape),
+                             .origin = state.frames.scan.origin,
+                             .error = fit.error,
+                             .error_history = {state.error_history.begin(), state.error_history.end()},
+                             .phase_seconds = std::move(phase_seconds)};
+  return gang.write_record(to_bytes(encode_summary_record(summary)));
+}
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,39 @@
+// Short reconstructions of a TrialSample. The searches and the model selection use the rounds only through
+// it.
+#pragma once
+
+#include <functional>
+
+#include "ptycho/solver/frame_placement.h"
+#include "ptycho/solver/trial_sample.h"
+
+namespace lockstep::ptycho {
+
+/// Long enough for a roughly right probe to correct itself.
+inline constexpr uint32_t kShortTrialRoundCount = 40;
+
+struct TrialOptions {
+  FramePlacement placement;
+  uint32_t mode_count = 1;
+  uint32_t round_count = 1;
+};
+
+struct TrialResult {
+  double error = HUGE_VAL;  ///< Of the held-out frames. Equal on all ranks.
+  Probe probe;              ///< After the last round. Only on rank 0.
+};
+
+/// Returns the initial probe of the trial with an index. Called only on rank 0.
+using TrialProbeFactory = std::function<Probe(size_t)>;
+
+/// Collective. Runs `trial_count` trials that differ only in their initial probe. Each starts with a uniform
+/// object. Requires sample.supports_trials().
+Result<std::vector<TrialResult>> run_trials(Gang& gang, const TrialSample& sample,
+                                            const TrialOptions& options, size_t trial_count,
+                                            const TrialProbeFactory& make_probe);
+
+/// Collective. Runs one trial with rank 0's `probe`.
+Result<TrialResult> run_trial(Gang& gang, const TrialSample& sample, const TrialOptions& options,
+                              const Probe& probe);
+
+}  // namespace lockstep::ptycho
