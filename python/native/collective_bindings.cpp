@@ -155,6 +155,7 @@ void bind_collectives(py::module_& module) {
       .def_property_readonly("local_rank", &Communicator::local_rank)
       .def_property_readonly("local_rank_count", &Communicator::local_rank_count)
       .def("allocate_buffer", allocate_buffer)
+      .def("set_stall_timeout", &Communicator::set_stall_timeout)
       .def("node_barrier", wrap_method(&Communicator::node_barrier))
       .def("run",
            [](Communicator& communicator, const ArrayCollective& collective) {

@@ -1,6 +1,9 @@
 #include "process/process_inspection.h"
 
+#include <unistd.h>
+
 #include <charconv>
+#include <sstream>
 
 #include "common/file.h"
 
@@ -50,6 +53,22 @@ std::vector<pid_t> list_children(pid_t pid) {
 
 std::optional<std::string> find_initial_variable(pid_t pid, std::string_view name) {
   return find_entry(read_proc_file(pid, "environ"), '\0', fmt::format("{}=", name));
+}
+
+std::optional<ThreadUsage> read_main_thread_usage(pid_t pid) {
+  // In proc(5), the state is field 3, after the parenthesized name, and the CPU times are fields 14 and 15.
+  const std::string text = read_proc_file(pid, fmt::format("task/{}/stat", pid));
+  std::istringstream fields(text.substr(text.rfind(')') + 1));
+  char state = 0;
+  fields >> state;
+  std::string skipped_field;
+  for (int number = 4; number < 14; ++number) fields >> skipped_field;
+  int64_t user_tick_count = 0;
+  int64_t system_tick_count = 0;
+  if (!(fields >> user_tick_count >> system_tick_count)) return std::nullopt;
+  const std::chrono::milliseconds cpu_time((user_tick_count + system_tick_count) * 1000 /
+                                           ::sysconf(_SC_CLK_TCK));
+  return ThreadUsage{state == 'R', cpu_time};
 }
 
 std::optional<SuspendedProcess> find_suspended_process(pid_t pid) {

@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <optional>
 #include <string>
 #include <vector>
@@ -15,6 +16,13 @@ std::vector<pid_t> list_children(pid_t pid);
 /// Returns the value that the variable `name` had when `pid`, or the process from which it forked, called
 /// exec.
 std::optional<std::string> find_initial_variable(pid_t pid, std::string_view name);
+
+struct ThreadUsage {
+  bool is_runnable = false;  ///< The thread runs, or waits for a CPU.
+  std::chrono::milliseconds cpu_time{};
+};
+
+std::optional<ThreadUsage> read_main_thread_usage(pid_t pid);
 
 /// Two equal samples show that the process has not run between them.
 struct SuspendedProcess {

@@ -7,6 +7,14 @@
 
 namespace lockstep {
 
+struct RankActivity {
+  /// The rank waits neither in a collective nor for a reply of its worker.
+  bool is_in_user_code = false;
+  bool is_runnable = false;  ///< It runs, or waits for a CPU.
+  Duration cpu_time{};
+  Duration stall_timeout{};  ///< The argument of Communicator::set_stall_timeout.
+};
+
 /// The I/O of one GangMachine: its ranks, their blocks and its connections to other nodes.
 /// No function calls a handle_ function of the machine before it returns.
 class GangHost {
@@ -38,6 +46,8 @@ class GangHost {
   /// Returns a value that changes whenever the rank makes progress in a collective, send or receive.
   virtual uint64_t get_progress_count(uint32_t local_rank) const = 0;
   virtual proto::CollectiveStatus get_collective_status(uint32_t local_rank) const = 0;
+  /// Called only for a rank that has made no progress since the previous tick.
+  virtual RankActivity get_rank_activity(uint32_t local_rank) const = 0;
 };
 
 }  // namespace lockstep

@@ -61,6 +61,7 @@ void GangMachine::handle_tick(TimePoint now) {
   }
   if (auto failure = detect_silence(is_node_blocked)) return handle_failure(std::move(*failure));
   if (auto failure = detect_stall(report)) return handle_failure(std::move(*failure));
+  if (topology_.is_root()) report_blocked_ranks(report);
   for (const uint32_t child : topology_.children()) send_ping(child, {});
   if (!topology_.is_root()) {
     send_ping(topology_.parent(), std::move(report));
@@ -68,6 +69,16 @@ void GangMachine::handle_tick(TimePoint now) {
              clock_.get_active_time() - commit_request_time_ >= kCommitRepeatInterval) {
     send_vote();
   }
+}
+
+void GangMachine::report_blocked_ranks(const StallReport& report) {
+  // It is repeated in every tick, so that a new leader learns of it.
+  const std::string description = describe_blocked_ranks(report);
+  if (!std::exchange(has_blocked_ranks_, !description.empty()) && description.empty()) return;
+  proto::WorkerEvent event;
+  event.mutable_gang_stalled()->set_attempt_id(launch_.attempt_id());
+  event.mutable_gang_stalled()->set_description(description);
+  callbacks_.send_to_coordinator(std::move(event));
 }
 
 std::optional<proto::Failure> GangMachine::detect_silence(bool is_node_blocked) {

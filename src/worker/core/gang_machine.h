@@ -89,6 +89,7 @@ class GangMachine {
  private:
   std::optional<proto::Failure> detect_silence(bool is_node_blocked);
   std::optional<proto::Failure> detect_stall(const StallReport& report) const;
+  void report_blocked_ranks(const StallReport& report);
   void send_ping(uint32_t node_index, StallReport report);
 
   // The start fence and key-value fences.
@@ -137,6 +138,7 @@ class GangMachine {
   GangLease lease_;
   RankProgress progress_;
   std::vector<StallReport> child_stall_reports_;
+  bool has_blocked_ranks_ = false;
   std::optional<proto::Failure> failure_;  ///< Absent if the coordinator ordered the abort.
 
   std::unique_ptr<GangHost> host_;  ///< Last, because it refers to this machine.

@@ -30,14 +30,18 @@ class RankProgress {
     Duration last_event_time{};
     uint64_t checkpoint_count = 0;
     bool has_finished = false;
+    Duration user_code_duration{};     ///< Since the last event, without the waits for a CPU.
+    std::optional<Duration> cpu_time;  ///< At the previous tick, if the rank was in its own code.
   };
 
+  static void measure_user_code(Rank& rank, const RankActivity& activity, Duration tick_duration);
   proto::RankState get_rank_state(const GangHost& host, uint32_t local_rank) const;
 
   const GangTopology& topology_;
   const KeyValueExchange& exchange_;
   const VoteCollector& votes_;
   std::vector<Rank> ranks_;
+  Duration last_tick_time_{};
 };
 
 }  // namespace lockstep

@@ -156,6 +156,26 @@ std::optional<proto::Failure> find_blocked_transfer(const StallReport& report,
       status.awaited_rank());
 }
 
+bool is_waiting_for_ranks(const proto::RankState& state) {
+  return state.collectives().is_waiting() || state.is_in_fence() || state.has_pending_checkpoint();
+}
+
+bool has_exceeded_stall_timeout(const proto::RankState& state) {
+  return state.exceeded_stall_timeout_seconds() > 0;
+}
+
+std::optional<proto::Failure> find_exceeded_stall_timeout(const StallReport& report) {
+  const auto group = std::ranges::find_if(report, has_exceeded_stall_timeout, &proto::StalledRanks::state);
+  if (group == report.end()) return std::nullopt;
+  const proto::StalledRanks waiting = select_ranks(report, is_waiting_for_ranks);
+  if (waiting.ranks().empty()) return std::nullopt;
+  return make_user_failure(make_error(ErrorCode::kDeadlineExceeded,
+                                      "stall timeout of {:.3g} s: {} stayed in user code while {} waited",
+                                      group->state().exceeded_stall_timeout_seconds(), describe_ranks(*group),
+                                      describe_ranks(waiting)),
+                           group->ranks(0));
+}
+
 }  // namespace
 
 void add_stalled_ranks(StallReport& report, const proto::StalledRanks& group) {
@@ -167,7 +187,9 @@ void add_stalled_ranks(StallReport& report, const proto::StalledRanks& group) {
     existing.mutable_ranks()->MergeFrom(group.ranks());
     return;
   }
-  if (report.size() < kMaximumStalledGroupCount) *report.Add() = group;
+  const bool is_blocked =
+      group.state().is_blocked_in_user_code() || has_exceeded_stall_timeout(group.state());
+  if (report.size() < (is_blocked ? 2 : 1) * kMaximumStalledGroupCount) *report.Add() = group;
 }
 
 std::optional<proto::Failure> diagnose_stall(const StallReport& report, Duration collective_timeout) {
@@ -181,7 +203,16 @@ std::optional<proto::Failure> diagnose_stall(const StallReport& report, Duration
     if (group.state().has_finished()) continue;
     if (auto failure = find_blocked_transfer(report, group, collective_timeout)) return failure;
   }
-  return std::nullopt;
+  return find_exceeded_stall_timeout(report);
+}
+
+std::string describe_blocked_ranks(const StallReport& report) {
+  const proto::StalledRanks blocked =
+      select_ranks(report, std::mem_fn(&proto::RankState::is_blocked_in_user_code));
+  if (blocked.ranks().empty()) return {};
+  const proto::StalledRanks waiting = select_ranks(report, is_waiting_for_ranks);
+  if (waiting.ranks().empty()) return {};
+  return fmt::format("the gang waits for user code in {}", describe_ranks(blocked));
 }
 
 }  // namespace lockstep

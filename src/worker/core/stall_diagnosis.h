@@ -9,7 +9,7 @@
 
 namespace lockstep {
 
-/// Bounds the groups of one report. Further groups are left out.
+/// Bounds the groups of one report. Further groups are left out, except as many blocked ones again.
 inline constexpr int kMaximumStalledGroupCount = 64;
 
 using StallReport = google::protobuf::RepeatedPtrField<proto::StalledRanks>;
@@ -18,7 +18,11 @@ using StallReport = google::protobuf::RepeatedPtrField<proto::StalledRanks>;
 void add_stalled_ranks(StallReport& report, const proto::StalledRanks& group);
 
 /// Returns a failure if two ranks called different collectives, if a rank waits for one that has finished,
-/// or if a rank has waited for longer than `collective_timeout`.
+/// or if a rank has waited for longer than `collective_timeout` or for one that has exceeded its stall
+/// timeout.
 std::optional<proto::Failure> diagnose_stall(const StallReport& report, Duration collective_timeout);
+
+/// Names the ranks that are blocked in their own code while others wait. Empty if there is none.
+std::string describe_blocked_ranks(const StallReport& report);
 
 }  // namespace lockstep

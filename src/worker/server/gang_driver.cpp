@@ -112,11 +112,20 @@ class GangDriver final : public GangHost {
            (status.is_waiting ? 1 : 0);
   }
 
+  RankActivity get_rank_activity(uint32_t local_rank) const override {
+    const RankStatus status = status_page_->read_status(local_rank);
+    if (status.is_waiting) return {};
+    RankActivity activity = ranks_[local_rank].get_activity();
+    activity.stall_timeout = status.stall_timeout;
+    return activity;
+  }
+
   proto::CollectiveStatus get_collective_status(uint32_t local_rank) const override {
     const RankStatus rank_status = status_page_->read_status(local_rank);
     const uint64_t entered_count = rank_status.entered.sequence_number;
     proto::CollectiveStatus status;
     status.set_entered_count(entered_count);
+    status.set_is_waiting(rank_status.is_waiting);
     // A rank that computes while an asynchronous collective is incomplete waits for no other rank.
     status.set_completed_count(rank_status.is_waiting ? rank_status.completed_sequence_number
                                                       : entered_count);

@@ -1,5 +1,6 @@
 #include "worker/server/rank_session.h"
 
+#include "process/process_inspection.h"
 #include "worker/core/failure.h"
 #include "worker/server/process_setup.h"
 
@@ -61,6 +62,14 @@ void RankSession::acknowledge_checkpoint() {
   process_.send_reply(*std::exchange(checkpoint_request_id_, std::nullopt));
 }
 
+RankActivity RankSession::get_activity() const {
+  if (reads_.has_pending_reads() || pending_write_count_ > 0 || checkpoint_request_id_ || on_fence_completed_)
+    return {};
+  const std::optional<ThreadUsage> usage = read_main_thread_usage(process_.pid());
+  if (!usage) return {};
+  return {.is_in_user_code = true, .is_runnable = usage->is_runnable, .cpu_time = usage->cpu_time};
+}
+
 void RankSession::fail_rank(const Status& status) {
   machine_.handle_failure(process_.make_failure(status, /*is_user_failure=*/true));
 }
@@ -108,8 +117,11 @@ void RankSession::handle_write(uint64_t request_id, proto::Write write,
   Result<MappedWrite> mapped_write = MappedWrite::map_write(std::move(write), descriptors);
   if (!mapped_write.ok()) return fail_rank(mapped_write.status());
   if (is_checkpoint) return data_.checkpoint->add_write(local_rank_, std::move(*mapped_write), [] {});
-  data_.output->add_write(local_rank_, std::move(*mapped_write),
-                          [this, request_id] { process_.send_reply(request_id); });
+  ++pending_write_count_;
+  data_.output->add_write(local_rank_, std::move(*mapped_write), [this, request_id] {
+    --pending_write_count_;
+    process_.send_reply(request_id);
+  });
 }
 
 void RankSession::handle_get(uint64_t request_id, const proto::Get& get) {

@@ -37,6 +37,8 @@ class RankSession {
   void enter_fence(const KeyValues& entries, Callback on_completed);
   void complete_fence() { std::exchange(on_fence_completed_, nullptr)(); }
   void acknowledge_checkpoint();
+  /// Inspects the process, unless one of its requests is unanswered. Leaves `stall_timeout` unset.
+  RankActivity get_activity() const;
   /// Aborts the attempt with a failure of user code in this rank.
   void fail_rank(const Status& status);
   void handle_exit(ProcessExit exit);
@@ -59,6 +61,7 @@ class RankSession {
   ReadServer reads_;
   Callback on_fence_completed_;
   std::optional<uint64_t> checkpoint_request_id_;
+  uint32_t pending_write_count_ = 0;
   bool needs_finish_;                    ///< The process uses the runtime, which may buffer output.
   std::optional<uint64_t> finish_hash_;  ///< Set by a successful Finish.
 };

@@ -19,6 +19,7 @@ class ReadServer {
   void serve_read(uint64_t request_id, const proto::Read& read,
                   const google::protobuf::RepeatedPtrField<proto::Manifest>& inputs,
                   const proto::Manifest* checkpoint);
+  bool has_pending_reads() const { return !operations_.empty(); }
   void cancel_reads() { operations_.clear(); }
 
  private:

@@ -31,6 +31,7 @@ class SimulatedGangNode final : public GangHost {
   void acknowledge_checkpoint() override;
   void stop_ranks(bool is_committed) override;
   uint64_t get_progress_count(uint32_t) const override { return round_; }
+  RankActivity get_rank_activity(uint32_t /*local_rank*/) const override { return {}; }
   proto::CollectiveStatus get_collective_status(uint32_t) const override { return {}; }
 
  private:

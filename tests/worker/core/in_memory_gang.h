@@ -38,6 +38,7 @@ struct RecordingGangHost : GangHost {
   void acknowledge_checkpoint() override { ++acknowledged_count; }
   void stop_ranks(bool /*is_committed*/) override { is_stopped = true; }
   uint64_t get_progress_count(uint32_t /*local_rank*/) const override { return progress_count; }
+  RankActivity get_rank_activity(uint32_t /*local_rank*/) const override { return {}; }
   proto::CollectiveStatus get_collective_status(uint32_t /*local_rank*/) const override {
     return collectives;
   }
