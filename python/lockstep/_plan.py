@@ -28,6 +28,8 @@ class Operator:
     output_partition_count: int = 0
     rank_count: int = 0
     reserves_slots: bool = False
+    minimum_rank_count: int = 0
+    replaces_stragglers: bool = False
     is_raw: bool = False  # The records are bytes, and are stored as they are.
     command: Sequence[str] = ()  # A program that runs instead of `function`.
 

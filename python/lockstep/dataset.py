@@ -121,12 +121,18 @@ class Dataset(Generic[T]):
         *,
         partitioner: Callable[[int], int] | None = None,
         reserves_slots: bool = False,
+        minimum_rank_count: int | None = None,
+        replaces_stragglers: bool = False,
     ) -> "Dataset[U]":
         """Run `function` on `rank_count` ranks that start, fail and commit together.
 
         `partitioner` maps an input partition's index to a rank; by default each rank gets consecutive
         partitions. With `reserves_slots`, the slots are reserved while the input is still being produced.
+        An attempt may have only `minimum_rank_count` ranks if healthy workers are short. With
+        `replaces_stragglers`, the gang restarts from its checkpoint without a slow worker if that saves time.
         """
+        if minimum_rank_count is not None:
+            check_positive("minimum_rank_count", minimum_rank_count)
         is_raw = self._node.is_raw
 
         def run_rank(context: _native.Gang, records: Iterator[Any]) -> Iterator[U]:
@@ -149,6 +155,8 @@ class Dataset(Generic[T]):
             [self._node],
             rank_count=check_positive("rank_count", rank_count),
             reserves_slots=reserves_slots,
+            minimum_rank_count=minimum_rank_count or 0,
+            replaces_stragglers=replaces_stragglers,
         )
         return Dataset(self._client, operator, rank_count)
 

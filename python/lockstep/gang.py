@@ -116,6 +116,10 @@ class Gang(Collectives[Array]):
         """Return when the latest save_checkpoint is acknowledged."""
         self._context.wait_for_checkpoint()
 
+    def report_work(self, work_amount: float, busy_seconds: float) -> None:
+        """Report one round's work and its time without waits, so that slow machines can be found."""
+        self._context.report_work(work_amount, busy_seconds)
+
     def restore_checkpoint(self, shared_state: object = None, rank_state: object = None) -> Checkpoint:
         """Return the last checkpoint of an earlier attempt, or else round 0 with the given initial state."""
         if self._context.restored_round == 0:

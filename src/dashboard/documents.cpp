@@ -36,7 +36,9 @@ Json convert_worker(const proto::WorkerInfo& worker) {
           {"host", worker.address().host()},
           {"slot_count", worker.slot_count()},
           {"free_slot_count", worker.free_slot_count()},
-          {"state", worker.state()}};
+          {"state", worker.state()},
+          {"health", worker.health()},
+          {"health_reason", worker.health_reason()}};
 }
 
 Json convert_attempt(const proto::AttemptInfo& attempt) {
@@ -151,6 +153,11 @@ std::string format_worker_metrics(const proto::ClusterInfo& cluster) {
       text += fmt::format("{}{{worker_id=\"{}\"}} {}\n", name, worker.address().worker_id(),
                           (worker.*get_value)());
     }
+  }
+  text += "# TYPE lockstep_worker_health gauge\n";
+  for (const proto::WorkerInfo& worker : cluster.workers()) {
+    text += fmt::format("lockstep_worker_health{{worker_id=\"{}\",health=\"{}\"}} 1\n",
+                        worker.address().worker_id(), worker.health());
   }
   return text;
 }

@@ -24,12 +24,15 @@ void reserve_from_ranking(const WaitingGang& gang, const WorkerRanking& ranking,
 
 void reserve_free_slots(SlotLedger& ledger, WaitingGang& gang, const WorkerTier& tier) {
   if (tier.free_slots.empty()) return;
-  const auto reserve_on_worker = [&](WorkerId worker_id) {
-    const WorkerSlots slots = limit_to_missing(gang, {worker_id, tier.free_slots.get_count(worker_id)});
+  const auto reserve_up_to = [&](WorkerId worker_id, uint32_t limit) {
+    const uint32_t remainder = limit - std::min(limit, gang.reservation.slots.get_count(worker_id));
+    const WorkerSlots slots =
+        limit_to_missing(gang, {worker_id, std::min(remainder, tier.free_slots.get_count(worker_id))});
     if (slots.slot_count > 0) ledger.reserve_free_slots(gang.reservation, slots);
   };
-  for (const auto& [weight, worker_id] : tier.suspicion_weights.get_entries()) reserve_on_worker(worker_id);
-  for (const WorkerId worker_id : gang.request.previous_workers) reserve_on_worker(worker_id);
+  for (const auto& [severity, worker_id] : tier.severities.get_entries())
+    reserve_up_to(worker_id, gang.rank_count);
+  for (const WorkerSlots& node : gang.request.previous_nodes) reserve_up_to(node.worker_id, node.slot_count);
   reserve_from_ranking(gang, tier.free_slots,
                        [&](WorkerSlots slots) { ledger.reserve_free_slots(gang.reservation, slots); });
 }
@@ -58,41 +61,43 @@ void reserve_task_slots(SlotLedger& ledger, WaitingGang& gang, const WorkerTier&
   reserve_from_ranking(gang, levels.at(priority), reserve);
 }
 
-/// Puts the new workers at the positions of the lost ones, so that the others keep their ranks and reuse
-/// their input.
-std::vector<WorkerSlots> order_workers(const WaitingGang& gang) {
-  const std::vector<WorkerId>& previous_workers = gang.request.previous_workers;
-  std::map<WorkerId, uint32_t> unordered;
-  for (const auto& [count, worker_id] : gang.reservation.slots.get_entries()) unordered[worker_id] = count;
-
-  std::vector<WorkerSlots> workers(unordered.size());
-  const size_t common_count = std::min(workers.size(), previous_workers.size());
-  for (size_t index = 0, offset = 0; index < common_count; ++index) {
-    if (const auto node = unordered.extract(previous_workers[index])) {
-      workers[index + offset] = {node.key(), node.mapped()};
-    } else {
-      offset = workers.size() - common_count;
-    }
+/// Raises the reservation's slots on one worker of `tier` to `node.slot_count`.
+void reserve_node(SlotLedger& ledger, Reservation& reservation, const WorkerTier& tier,
+                  std::span<Reservation* const> donors, WorkerSlots node) {
+  const auto select_slots = [&](const WorkerRanking& source) {
+    const uint32_t held_count = std::min(node.slot_count, reservation.slots.get_count(node.worker_id));
+    return WorkerSlots{node.worker_id,
+                       std::min(node.slot_count - held_count, source.get_count(node.worker_id))};
+  };
+  if (const WorkerSlots slots = select_slots(tier.free_slots); slots.slot_count > 0)
+    ledger.reserve_free_slots(reservation, slots);
+  for (Reservation* donor : donors) {
+    if (const WorkerSlots slots = select_slots(donor->slots); slots.slot_count > 0)
+      ledger.transfer_slots(*donor, reservation, slots);
   }
-  for (WorkerSlots& slots : workers) {
-    if (slots.slot_count > 0) continue;
-    const auto node = unordered.extract(unordered.begin());
-    slots = {node.key(), node.mapped()};
+  const auto& levels = tier.task_slots_by_priority;
+  for (auto level = levels.begin(); level != levels.end();) {
+    const int32_t priority = level->first;
+    if (const WorkerSlots slots = select_slots(level->second); slots.slot_count > 0)
+      ledger.reserve_task_slots(reservation, slots, priority);
+    level = levels.upper_bound(priority);  // The reservation may have erased `level`.
   }
-  return workers;
 }
 
 }  // namespace
 
+uint64_t count_reserved_slots(const Reservation& reservation, const WorkerTier& tier) {
+  uint64_t count = 0;
+  for (const auto& [slot_count, worker_id] : reservation.slots.get_entries())
+    count += tier.contains(worker_id) ? slot_count : 0;
+  return count;
+}
+
 bool can_complete_reservation(const WaitingGang& gang, const SlotSources& sources) {
   const uint32_t missing_count = gang.count_missing_slots();
   uint64_t available_count = 0;
-  for (const WorkerTier& tier : sources.tiers) {
-    available_count += tier.free_slots.get_total();
-    for (const auto& [priority, tasks] : tier.task_slots_by_priority) {
-      if (priority < gang.job->policy.priority) available_count += tasks.get_total();
-    }
-  }
+  for (const WorkerTier& tier : sources.tiers)
+    available_count += tier.count_available_slots(gang.job->policy.priority);
 
   // The totals decide most cases without a scan of the donors' workers.
   uint64_t upper_bound = available_count;
@@ -100,11 +105,8 @@ bool can_complete_reservation(const WaitingGang& gang, const SlotSources& source
   if (upper_bound < missing_count) return false;
 
   for (const Reservation* donor : sources.donors) {
-    for (const auto& [slot_count, worker_id] : donor->slots.get_entries()) {
-      if (available_count >= missing_count) return true;
-      for (const WorkerTier& tier : sources.tiers)
-        available_count += tier.contains(worker_id) ? slot_count : 0;
-    }
+    if (available_count >= missing_count) break;
+    for (const WorkerTier& tier : sources.tiers) available_count += count_reserved_slots(*donor, tier);
   }
   return available_count >= missing_count;
 }
@@ -120,6 +122,43 @@ void grow_reservation(SlotLedger& ledger, WaitingGang& gang, const SlotSources& 
       reserve_task_slots(ledger, gang, tier, lowest_priority);
     }
   }
+}
+
+uint32_t count_obtainable_slots(const WaitingGang& gang, const SlotSources& sources, WorkerId worker_id) {
+  uint32_t count = gang.reservation.slots.get_count(worker_id);
+  for (const WorkerTier& tier : sources.tiers) {
+    if (!tier.contains(worker_id)) continue;
+    count += tier.free_slots.get_count(worker_id);
+    for (const Reservation* donor : sources.donors) count += donor->slots.get_count(worker_id);
+    for (const auto& [priority, tasks] : tier.task_slots_by_priority)
+      count += priority < gang.job->policy.priority ? tasks.get_count(worker_id) : 0;
+  }
+  return count;
+}
+
+void move_reservation(SlotLedger& ledger, WaitingGang& gang, const SlotSources& sources,
+                      std::span<const WorkerSlots> nodes) {
+  Reservation& reservation = gang.reservation;
+  WorkerRanking excess_slots = reservation.slots;
+  for (const WorkerSlots& node : nodes) {
+    for (const WorkerTier& tier : sources.tiers) {
+      if (tier.contains(node.worker_id)) reserve_node(ledger, reservation, tier, sources.donors, node);
+    }
+    excess_slots.set_count(node.worker_id, reservation.slots.get_count(node.worker_id) - node.slot_count);
+  }
+  for (const WorkerSlots& slots : excess_slots.list_descending()) ledger.unreserve_slots(reservation, slots);
+}
+
+std::vector<WorkerSlots> list_unhealthy_slots(const Reservation& reservation) {
+  std::vector<WorkerSlots> workers;
+  for (const WorkerTier& tier : reservation.job->pool->tiers) {
+    for (const auto& [severity, worker_id] : tier.severities.get_entries()) {
+      if (const uint32_t count = reservation.slots.get_count(worker_id))
+        workers.push_back({worker_id, count});
+    }
+  }
+  std::ranges::reverse(workers);
+  return workers;
 }
 
 void compact_reservation(SlotLedger& ledger, Reservation& reservation,
@@ -143,11 +182,11 @@ void compact_reservation(SlotLedger& ledger, Reservation& reservation,
   }
 }
 
-void allocate_reservation(SlotLedger& ledger, WaitingGang& gang, SchedulingDecisions& decisions) {
+void allocate_reservation(SlotLedger& ledger, WaitingGang& gang, std::vector<WorkerSlots> nodes,
+                          SchedulingDecisions& decisions) {
   LOCKSTEP_CHECK(gang.count_missing_slots() == 0);
   Reservation& reservation = gang.reservation;
   const WorkerRanking& free_slots = gang.job->pool->tiers[WorkerPool::kHealthyTier].free_slots;
-  std::vector<WorkerSlots> workers = order_workers(gang);
   // A borrower survives if its worker has a free slot that the gang can use instead.
   for (const auto& [worker_id, task] : std::set(reservation.borrowers)) {
     if (free_slots.get_count(worker_id) > 0) {
@@ -157,8 +196,8 @@ void allocate_reservation(SlotLedger& ledger, WaitingGang& gang, SchedulingDecis
     }
   }
   ledger.clear_reservation(reservation);
-  const AllocationId allocation_id = ledger.allocate_gang(*gang.job, reservation.stage, workers);
-  decisions.gangs.push_back({allocation_id, reservation.stage, std::move(workers)});
+  const AllocationId allocation_id = ledger.allocate_gang(*gang.job, reservation.stage, nodes);
+  decisions.gangs.push_back({allocation_id, reservation.stage, std::move(nodes)});
 }
 
 }  // namespace lockstep::scheduling

@@ -13,18 +13,31 @@ struct SlotSources {
   std::span<Reservation* const> donors;  ///< In order of preference.
 };
 
+uint64_t count_reserved_slots(const Reservation& reservation, const WorkerTier& tier);
+
 /// Returns whether grow_reservation would complete the reservation.
 bool can_complete_reservation(const WaitingGang& gang, const SlotSources& sources);
 
 /// Reserves as many of the missing slots as `sources` have, on few workers.
 void grow_reservation(SlotLedger& ledger, WaitingGang& gang, const SlotSources& sources);
 
+/// Counts the slots of the worker that the gang has reserved or could take from `sources`.
+uint32_t count_obtainable_slots(const WaitingGang& gang, const SlotSources& sources, WorkerId worker_id);
+
+/// Changes the reservation to exactly `nodes`, each of which is within count_obtainable_slots.
+void move_reservation(SlotLedger& ledger, WaitingGang& gang, const SlotSources& sources,
+                      std::span<const WorkerSlots> nodes);
+
+/// Returns the reservation's slots on workers that are not healthy, the worst worker first.
+std::vector<WorkerSlots> list_unhealthy_slots(const Reservation& reservation);
+
 /// Exchanges slots on the reservation's least used workers for free slots of `freed_workers`, wherever that
 /// concentrates it. Repeated as tasks end, this moves a reservation onto whole workers without any eviction.
 void compact_reservation(SlotLedger& ledger, Reservation& reservation,
                          std::span<const WorkerId> freed_workers);
 
-/// Evicts the borrowers of the complete reservation and turns it into an allocation.
-void allocate_reservation(SlotLedger& ledger, WaitingGang& gang, SchedulingDecisions& decisions);
+/// Evicts the borrowers of the complete reservation and turns it into an allocation of `nodes`.
+void allocate_reservation(SlotLedger& ledger, WaitingGang& gang, std::vector<WorkerSlots> nodes,
+                          SchedulingDecisions& decisions);
 
 }  // namespace lockstep::scheduling

@@ -11,13 +11,9 @@ using scheduling::JobEntry;
 using scheduling::WaitingGang;
 using scheduling::WaitingStage;
 using scheduling::WorkerEntry;
+using scheduling::WorkerPool;
 
-// How strongly one failure implicates a worker. The weights add up while the worker stays suspect, so that a
-// worker that reports two different peers ranks after each of them.
-constexpr uint32_t kReporterWeight = 2;
-constexpr uint32_t kFailureWeight = 3;
-
-// Time alone changes decisions through timeouts, suspicions and the decay of usage.
+// Time alone changes decisions through timeouts and the decay of usage.
 constexpr Duration kTimerInterval = std::chrono::milliseconds(100);
 
 std::string describe_labels(const std::vector<std::string>& labels) {
@@ -27,15 +23,21 @@ std::string describe_labels(const std::vector<std::string>& labels) {
   return text;
 }
 
+std::string describe_unreachable_workers(const WorkerPool& pool) {
+  const size_t count = pool.tiers[WorkerPool::kUnreachableTier].total_slots.get_entries().size();
+  return count == 0 ? "" : fmt::format("; quarantined workers that their peers cannot reach: {}", count);
+}
+
 std::string describe_gang_wait(const WaitingGang& gang) {
-  const uint32_t rank_count = gang.request.rank_count;
+  const uint32_t rank_count = gang.rank_count;
   switch (gang.state) {
     case GangWaitState::kInputUnavailable:
       return "waiting for its input or checkpoint to be readable";
     case GangWaitState::kExceedsLiveCapacity:
-      return fmt::format("needs {} slots, but the live workers{} have {}", rank_count,
+      return fmt::format("needs {} slots, but the live workers{} have {}{}", rank_count,
                          describe_labels(gang.job->policy.required_labels),
-                         gang.job->pool->get_live_slot_count());
+                         gang.job->pool->get_live_slot_count(),
+                         describe_unreachable_workers(*gang.job->pool));
     case GangWaitState::kAccumulating:
       return fmt::format("first in the queue; has accumulated {} of {} slots",
                          gang.reservation.slots.get_total(), rank_count);
@@ -58,7 +60,6 @@ struct Scheduler::State {
   scheduling::WaitQueues queues;
   std::unordered_map<JobId, JobEntry> jobs;
   std::unordered_map<std::string, scheduling::UserShare> shares;
-  std::set<std::pair<TimePoint, WorkerId>> suspicion_deadlines;
   std::vector<StageKey> new_stages;  ///< Their request_time is not set yet.
   bool has_changed = false;
   TimePoint next_timer_time = TimePoint::min();
@@ -74,33 +75,6 @@ struct Scheduler::State {
     if (!keeps_reservations) ledger.clear_reservations_on_worker(worker.worker_id);
     workers.reindex_worker(worker);
     has_changed = true;
-  }
-
-  void set_suspicion_deadline(WorkerId worker_id, std::optional<TimePoint> deadline) {
-    WorkerEntry& worker = workers.get_or_add_worker(worker_id);
-    if (worker.suspicion_deadline) suspicion_deadlines.erase({*worker.suspicion_deadline, worker_id});
-    if (deadline) suspicion_deadlines.emplace(*deadline, worker_id);
-    worker.suspicion_deadline = deadline;
-    if (!deadline) {
-      worker.suspicion_weight = 0;
-      worker.has_suspect_link = false;
-    }
-    apply_worker_change(worker, !deadline);
-  }
-
-  void add_suspicion(WorkerId worker_id, TimePoint now, uint32_t weight, bool is_link_failure) {
-    WorkerEntry& worker = workers.get_or_add_worker(worker_id);
-    worker.suspicion_weight += weight;
-    const bool is_repeated = is_link_failure && std::exchange(worker.has_suspect_link, true);
-    const TimePoint deadline =
-        now + (is_repeated ? options.repeated_link_suspicion_duration : options.suspicion_duration);
-    set_suspicion_deadline(worker_id, std::max(deadline, worker.suspicion_deadline.value_or(deadline)));
-  }
-
-  void expire_suspicions(TimePoint now) {
-    while (!suspicion_deadlines.empty() && suspicion_deadlines.begin()->first <= now) {
-      set_suspicion_deadline(suspicion_deadlines.begin()->second, std::nullopt);
-    }
   }
 
   std::vector<StageKey> list_expired_stages(TimePoint now) const {
@@ -145,22 +119,10 @@ void Scheduler::set_worker_draining(WorkerId worker_id, bool is_draining) {
   state_->apply_worker_change(worker, worker.accepts_work());
 }
 
-void Scheduler::mark_worker_suspect(WorkerId worker_id, TimePoint now) {
-  state_->add_suspicion(worker_id, now, kFailureWeight, /*is_link_failure=*/false);
-}
-
-void Scheduler::mark_link_suspect(WorkerId reporter, WorkerId peer, TimePoint now) {
-  state_->add_suspicion(peer, now, kFailureWeight, /*is_link_failure=*/true);
-  state_->add_suspicion(reporter, now, kReporterWeight, /*is_link_failure=*/reporter != peer);
-}
-
-void Scheduler::clear_worker_suspicion(WorkerId worker_id) {
-  state_->set_suspicion_deadline(worker_id, std::nullopt);
-}
-
-bool Scheduler::is_worker_suspect(WorkerId worker_id) const {
-  const WorkerEntry* worker = state_->workers.find_worker(worker_id);
-  return worker != nullptr && worker->suspicion_deadline.has_value();
+void Scheduler::set_worker_condition(WorkerId worker_id, WorkerCondition condition) {
+  WorkerEntry& worker = state_->workers.get_or_add_worker(worker_id);
+  const WorkerCondition previous_condition = std::exchange(worker.condition, condition);
+  state_->apply_worker_change(worker, /*keeps_reservations=*/condition <= previous_condition);
 }
 
 uint32_t Scheduler::get_free_slot_count(WorkerId worker_id) const {
@@ -202,6 +164,11 @@ uint32_t Scheduler::get_used_slot_count(JobId job_id) const {
   return entry == state_->jobs.end() ? 0 : entry->second.used_slot_count;
 }
 
+uint64_t Scheduler::count_spare_slots(JobId job_id) const {
+  const JobEntry& job = state_->get_job(job_id);
+  return job.pool->tiers[WorkerPool::kHealthyTier].count_available_slots(job.policy.priority);
+}
+
 void Scheduler::set_task_demand(StageKey stage, uint32_t task_count) {
   if (!state_->queues.tasks.contains(stage)) {
     if (task_count == 0) return;
@@ -209,6 +176,14 @@ void Scheduler::set_task_demand(StageKey stage, uint32_t task_count) {
   }
   state_->queues.set_task_demand(state_->get_job(stage.job_id), stage, task_count);
   state_->has_changed = true;
+}
+
+void Scheduler::set_task_retries(StageKey stage, TaskRetries retries) {
+  auto& stages = state_->queues.services.contains(stage) ? state_->queues.services : state_->queues.tasks;
+  const auto entry = stages.find(stage);
+  if (entry == stages.end()) return;
+  if (retries.task_count == 0) entry->second.avoidance_start_time.reset();
+  entry->second.retries = std::move(retries);
 }
 
 void Scheduler::set_service_demand(StageKey stage, uint32_t instance_count) {
@@ -233,7 +208,10 @@ void Scheduler::request_gang(StageKey stage, const GangRequest& request) {
   WaitingGang& gang = entry->second;
   // The wait for slots and the wait for input each have the whole queue_timeout.
   if (is_new || request.is_ready != gang.request.is_ready) state_->new_stages.push_back(stage);
-  if (request.rank_count != gang.request.rank_count) state_->ledger.clear_reservation(gang.reservation);
+  if (request.rank_count != gang.request.rank_count) {
+    state_->ledger.clear_reservation(gang.reservation);
+    gang.rank_count = request.rank_count;
+  }
   gang.job = gang.reservation.job = &state_->get_job(stage.job_id);
   gang.reservation.stage = stage;
   gang.request = request;
@@ -246,6 +224,22 @@ void Scheduler::withdraw_gang(StageKey stage) {
   state_->ledger.clear_reservation(entry->second.reservation);
   state_->queues.gangs.erase(entry);
   state_->has_changed = true;
+}
+
+std::vector<WorkerId> Scheduler::list_reservation_workers(StageKey stage, size_t spare_count) const {
+  const auto entry = state_->queues.gangs.find(stage);
+  if (entry == state_->queues.gangs.end() || entry->second.reservation.slots.empty()) return {};
+  const WaitingGang& gang = entry->second;
+  std::vector<WorkerId> worker_ids;
+  for (const auto& [count, worker_id] : gang.reservation.slots.get_entries()) worker_ids.push_back(worker_id);
+  const size_t maximum_count = worker_ids.size() + spare_count;
+  scheduling::WorkerRanking spares = gang.job->pool->tiers[WorkerPool::kHealthyTier].free_slots;
+  while (!spares.empty() && worker_ids.size() < maximum_count) {
+    const WorkerId worker_id = spares.find_largest(0);
+    spares.set_count(worker_id, 0);
+    if (gang.reservation.slots.get_count(worker_id) == 0) worker_ids.push_back(worker_id);
+  }
+  return worker_ids;
 }
 
 void Scheduler::release_allocation(AllocationId allocation_id) {
@@ -270,7 +264,6 @@ AllocationId Scheduler::adopt_gang(StageKey stage, const std::vector<WorkerSlots
 SchedulingDecisions Scheduler::make_decisions(TimePoint now) {
   State& state = *state_;
   state.ledger.set_time(now);
-  state.expire_suspicions(now);
   const bool is_timer_due = now >= state.next_timer_time;
   if (!std::exchange(state.has_changed, false) && !is_timer_due) return {};
 
@@ -299,7 +292,8 @@ std::string Scheduler::get_wait_reason(StageKey stage) const {
   if (waiting == nullptr) return {};
   const std::string labels = describe_labels(waiting->job->policy.required_labels);
   if (queues.services.contains(stage) || waiting->job->pool->get_live_slot_count() == 0) {
-    return fmt::format("waiting for a live worker{}", labels);
+    return fmt::format("waiting for a live worker{}{}", labels,
+                       describe_unreachable_workers(*waiting->job->pool));
   }
   return fmt::format("{} tasks are waiting for free slots{}", queues.tasks.at(stage).process_count, labels);
 }

@@ -19,13 +19,8 @@ class Scheduler {
   /// Only a live worker that is not draining gets new work. Its allocations remain until they are released.
   void set_worker_live(WorkerId worker_id, bool is_live);
   void set_worker_draining(WorkerId worker_id, bool is_draining);
-  /// A stage uses a suspect worker only if the other live workers have too few slots in total, or after it
-  /// has waited for suspect_avoidance_timeout. A gang then takes the least suspect workers first.
-  void mark_worker_suspect(WorkerId worker_id, TimePoint now);
-  /// Marks both ends of a link that `reporter` found broken.
-  void mark_link_suspect(WorkerId reporter, WorkerId peer, TimePoint now);
-  void clear_worker_suspicion(WorkerId worker_id);
-  bool is_worker_suspect(WorkerId worker_id) const;
+  /// A reservation leaves a worker whose condition gets worse.
+  void set_worker_condition(WorkerId worker_id, WorkerCondition condition);
   /// Returns the slots that run nothing, reserved ones included.
   uint32_t get_free_slot_count(WorkerId worker_id) const;
 
@@ -37,10 +32,14 @@ class Scheduler {
   /// Withdraws the job's demand and releases its allocations. Ignores an unknown job.
   void remove_job(JobId job_id);
   uint32_t get_used_slot_count(JobId job_id) const;
+  /// Counts the slots of healthy workers that a gang of the job could take at once.
+  uint64_t count_spare_slots(JobId job_id) const;
 
   /// Sets how many one-slot tasks could start now. Each ProcessPlacement decrements the count.
   void set_task_demand(StageKey stage, uint32_t task_count);
-  /// The same for instances that use no slots. They are spread over the workers and never evicted.
+  /// Call after setting a demand. Placements on the avoided workers are meant for the stage's other tasks.
+  void set_task_retries(StageKey stage, TaskRetries retries);
+  /// Sets the demand for instances that use no slots. They are spread over the workers and never evicted.
   void set_service_demand(StageKey stage, uint32_t instance_count);
   /// Returns the workers with `required_labels` that accept work, the best for a service instance first. The
   /// caller records its choice with adopt_service.
@@ -51,6 +50,8 @@ class Scheduler {
   void request_gang(StageKey stage, const GangRequest& request);
   /// Withdraws the stage's request and reservation, if it has one.
   void withdraw_gang(StageKey stage);
+  /// Returns the workers of the stage's reservation, and up to `spare_count` that would replace them.
+  std::vector<WorkerId> list_reservation_workers(StageKey stage, size_t spare_count) const;
 
   /// Frees the slots. Ignores an allocation that is already released or evicted.
   void release_allocation(AllocationId allocation_id);

@@ -5,6 +5,7 @@
 #include <queue>
 
 #include "scheduler/gang_packing.h"
+#include "scheduler/node_layout.h"
 
 namespace lockstep::scheduling {
 namespace {
@@ -86,12 +87,39 @@ class SchedulingPass {
     for (const Candidate& holder : holders) later_reservations_.push_back(&holder.gang->reservation);
   }
 
-  std::span<const WorkerTier> select_tiers(const JobEntry& job, uint32_t slot_count,
-                                           Duration wait_duration) const {
-    const std::span<const WorkerTier> tiers = job.pool->tiers;
-    const bool avoids_suspects = wait_duration < options_.suspect_avoidance_timeout &&
-                                 tiers[WorkerPool::kHealthyTier].total_slots.get_total() >= slot_count;
-    return avoids_suspects ? tiers.first(1) : tiers;
+  /// Adds a worse tier only if the better ones have fewer than `slot_count` slots in total.
+  static std::span<const WorkerTier> select_tiers(const JobEntry& job, uint32_t slot_count,
+                                                  bool accepts_degraded) {
+    size_t tier_count = accepts_degraded ? 2 : 1;
+    while (tier_count < WorkerPool::kUnreachableTier && job.pool->count_slots(tier_count) < slot_count)
+      ++tier_count;
+    return std::span(job.pool->tiers).first(tier_count);
+  }
+
+  /// Selects the gang's rank count, and gives up the slots on unhealthy workers that it does not need.
+  void resize_gang(WaitingGang& gang) {
+    const GangRequest& request = gang.request;
+    const WorkerTier& healthy_tier = gang.job->pool->tiers[WorkerPool::kHealthyTier];
+    const std::vector<WorkerSlots> unhealthy_slots = list_unhealthy_slots(gang.reservation);
+    uint64_t obtainable_count =
+        gang.reservation.slots.get_total() + healthy_tier.count_available_slots(gang.job->policy.priority);
+    if (request.minimum_rank_count > 0) {
+      uint64_t healthy_count = healthy_tier.total_slots.get_total();
+      // A gang that has had its slots does not wait for other jobs again.
+      if (request.is_ready && (request.is_retry || gang.was_complete)) {
+        healthy_count = healthy_tier.count_available_slots(gang.job->policy.priority) +
+                        count_reserved_slots(gang.reservation, healthy_tier);
+        for (const Reservation* donor : later_reservations_)
+          healthy_count += count_reserved_slots(*donor, healthy_tier);
+      }
+      gang.rank_count = std::clamp<uint64_t>(healthy_count, request.minimum_rank_count, request.rank_count);
+    }
+    for (const WorkerSlots& slots : unhealthy_slots) {
+      if (obtainable_count <= gang.rank_count) break;
+      const uint32_t count = std::min<uint64_t>(slots.slot_count, obtainable_count - gang.rank_count);
+      ledger_.unreserve_slots(gang.reservation, {slots.worker_id, count});
+      obtainable_count -= count;
+    }
   }
 
   /// Returns whether an earlier gang of the job, which may produce the input of `stage`, needs slots.
@@ -108,13 +136,13 @@ class SchedulingPass {
     if (!request.is_ready && (!request.reserves_slots || has_waiting_producer_gang(gang.reservation.stage))) {
       return GangWaitState::kInputUnavailable;
     }
-    if (request.rank_count > gang.job->pool->get_live_slot_count())
-      return GangWaitState::kExceedsLiveCapacity;
+    if (gang.rank_count > gang.job->pool->get_live_slot_count()) return GangWaitState::kExceedsLiveCapacity;
     return std::nullopt;
   }
 
   void serve_gang(WaitingGang& gang) {
     std::erase(later_reservations_, &gang.reservation);
+    resize_gang(gang);
     if (const std::optional<GangWaitState> state = find_ineligibility(gang)) {
       gang.state = *state;
       gang.blocked_time.reset();
@@ -122,8 +150,9 @@ class SchedulingPass {
       return;
     }
     if (!gang.blocked_time) gang.blocked_time = now_;
-    const SlotSources sources{select_tiers(*gang.job, gang.request.rank_count, now_ - *gang.blocked_time),
-                              later_reservations_};
+    const SlotSources sources{
+        select_tiers(*gang.job, gang.rank_count, now_ - *gang.blocked_time >= options_.avoidance_timeout),
+        later_reservations_};
     if (can_complete_reservation(gang, sources)) {
       complete_gang(gang, sources);
     } else if (may_accumulate(gang)) {
@@ -137,17 +166,23 @@ class SchedulingPass {
   /// Destroys `gang` if it is ready.
   void complete_gang(WaitingGang& gang, const SlotSources& sources) {
     const bool held_slots = !gang.reservation.slots.empty();
+    const bool lacked_slots = gang.count_missing_slots() > 0;
+    std::vector<WorkerSlots> nodes;
+    if (gang.request.is_ready || lacked_slots) nodes = match_previous_nodes(gang, sources, workers_);
+    if (!nodes.empty()) move_reservation(ledger_, gang, sources, nodes);
     grow_reservation(ledger_, gang, sources);
     if (held_slots && !gang.request.is_retry) compact_reservation(ledger_, gang.reservation, freed_workers_);
     if (!gang.request.is_ready) {
       gang.blocked_time.reset();
-      if (gang.state != GangWaitState::kReserved)
+      gang.was_complete = true;
+      if (lacked_slots || gang.state != GangWaitState::kReserved)
         decisions_.reservations.push_back(
             {{}, gang.reservation.stage, gang.reservation.slots.list_descending()});
       admit_gang(gang, GangWaitState::kReserved);
       return;
     }
-    allocate_reservation(ledger_, gang, decisions_);
+    allocate_reservation(ledger_, gang, nodes.empty() ? order_reserved_workers(gang) : std::move(nodes),
+                         decisions_);
     queues_.gangs.erase(decisions_.gangs.back().stage);
   }
 
@@ -186,7 +221,7 @@ class SchedulingPass {
     for (const AllocationId other : gang.backfilled_gangs)
       backfilled_slot_count += ledger_.get_slot_count(other);
     if (backfilled_slot_count >= gang.count_missing_slots()) return 0;
-    const uint32_t rank_count = gang.request.rank_count;
+    const uint32_t rank_count = gang.rank_count;
     const uint64_t limit = std::min(static_cast<uint64_t>(options_.backfill_fraction * rank_count),
                                     gang.job->pool->get_live_slot_count() - rank_count);
     return limit - std::min(limit, backfilled_slot_count);
@@ -194,13 +229,13 @@ class SchedulingPass {
 
   /// Starts `gang` on slots of the accumulating gang. Destroys `gang` if it returns true.
   bool try_backfill(WaitingGang& gang, std::span<const WorkerTier> tiers) {
-    if (!gang.request.is_ready || gang.request.rank_count > backfill_slot_budget_ ||
+    if (!gang.request.is_ready || gang.rank_count > backfill_slot_budget_ ||
         gang.job->policy.priority < accumulating_gang_->job->policy.priority) {
       return false;
     }
     const std::array donors{&accumulating_gang_->reservation};
     if (!can_complete_reservation(gang, {tiers, donors})) return false;
-    backfill_slot_budget_ -= gang.request.rank_count;
+    backfill_slot_budget_ -= gang.rank_count;
     complete_gang(gang, {tiers, donors});
     accumulating_gang_->backfilled_gangs.push_back(decisions_.gangs.back().allocation_id);
     return true;
@@ -209,7 +244,7 @@ class SchedulingPass {
   /// Places one task, because each placement changes the user's position.
   void serve_task_queue(const std::set<StageKey>& queue) {
     const StageKey stage = *queue.begin();
-    const WaitingProcesses& tasks = queues_.tasks.at(stage);
+    WaitingProcesses& tasks = queues_.tasks.at(stage);
     const bool is_last_task = queue.size() == 1 && tasks.process_count == 1;
     if (!try_place_task(stage, tasks)) {
       blocked_task_jobs_.push_back(tasks.job);
@@ -218,13 +253,18 @@ class SchedulingPass {
     }
   }
 
-  bool try_place_task(StageKey stage, const WaitingProcesses& tasks) {
+  bool try_place_task(StageKey stage, WaitingProcesses& tasks) {
+    const auto tiers = select_tiers(*tasks.job, 1, /*accepts_degraded=*/true);
+    if (tasks.retries.task_count > 0) {
+      if (try_place_retry(stage, tasks, tiers)) return true;
+      if (should_delay_retries(tasks, tiers)) return false;
+    }
     for (Reservation* reservation : unready_reservations_) {
       if (reservation->job != tasks.job || reservation->idle_slots.empty()) continue;
       place_owner_task(stage, *reservation);
       return true;
     }
-    for (const WorkerTier& tier : select_tiers(*tasks.job, 1, tasks.get_stalled_duration(now_))) {
+    for (const WorkerTier& tier : tiers) {
       if (!tier.free_slots.empty()) {
         place_task(stage, tier.free_slots.find_best_fit(1).worker_id, nullptr);
         return true;
@@ -235,6 +275,32 @@ class SchedulingPass {
       }
     }
     return false;
+  }
+
+  bool try_place_retry(StageKey stage, WaitingProcesses& tasks, std::span<const WorkerTier> tiers) {
+    for (const WorkerTier& tier : tiers) {
+      const auto free_worker = tier.free_slots.find_first_except(tasks.retries.avoided_workers);
+      const auto reserved_worker = tier.idle_reserved_slots.find_first_except(tasks.retries.avoided_workers);
+      if (!free_worker && !reserved_worker) continue;
+      --tasks.retries.task_count;
+      if (free_worker) {
+        place_task(stage, *free_worker, nullptr);
+      } else {
+        place_task_on_reserved_slot(stage, *tasks.job, *reserved_worker);
+      }
+      return true;
+    }
+    return false;
+  }
+
+  /// Returns whether only retries remain, and they may still wait for a worker on which they have not failed.
+  bool should_delay_retries(WaitingProcesses& tasks, std::span<const WorkerTier> tiers) const {
+    if (tasks.process_count > tasks.retries.task_count) return false;
+    if (!tasks.avoidance_start_time) tasks.avoidance_start_time = now_;
+    return now_ - *tasks.avoidance_start_time < options_.avoidance_timeout &&
+           std::ranges::any_of(tiers, [&](const WorkerTier& tier) {
+             return tier.total_slots.find_first_except(tasks.retries.avoided_workers).has_value();
+           });
   }
 
   void place_task_on_reserved_slot(StageKey stage, const JobEntry& job, WorkerId worker_id) {
@@ -305,7 +371,10 @@ class SchedulingPass {
     for (auto& [stage, instances] : queues_.services) {
       for (const WorkerTier& tier : instances.job->pool->tiers) {
         for (; instances.process_count > 0 && !tier.service_loads.empty(); --instances.process_count) {
-          const WorkerId worker_id = tier.service_loads.find_last_smallest().worker_id;
+          WorkerId worker_id = tier.service_loads.find_last_smallest().worker_id;
+          if (const auto& avoided_workers = instances.retries.avoided_workers;
+              avoided_workers.contains(worker_id))
+            worker_id = tier.service_loads.find_first_except(avoided_workers).value_or(worker_id);
           decisions_.processes.push_back(
               {ledger_.allocate_service(*instances.job, stage, worker_id), stage, worker_id});
         }

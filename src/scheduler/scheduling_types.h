@@ -1,21 +1,18 @@
 // The inputs and outputs of the Scheduler.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
 #include "common/identifiers.h"
+#include "health/health_state.h"
 
 namespace lockstep {
 
 struct SchedulerOptions {
-  /// How long Scheduler::mark_worker_suspect lasts.
-  Duration suspicion_duration = std::chrono::seconds(30);
-  /// Replaces it from a suspect worker's second link failure on, because each one costs a gang several
-  /// seconds.
-  Duration repeated_link_suspicion_duration = std::chrono::minutes(10);
-  /// How long a stage waits for other slots before it accepts those of suspect workers.
-  Duration suspect_avoidance_timeout = std::chrono::seconds(3);
+  /// How long a stage waits for the slots of busy workers before it accepts a degraded or avoided one.
+  Duration avoidance_timeout = std::chrono::seconds(3);
   /// The half-life of past usage in a user's share.
   Duration usage_half_life = std::chrono::seconds(60);
   /// Later gangs may run on slots that the first blocked gang has accumulated, up to this fraction of its
@@ -58,7 +55,17 @@ struct GangRequest {
   bool is_ready = true;         ///< Whether the input and the restore point are readable.
   bool reserves_slots = false;  ///< Whether the gang accumulates and holds slots while it is not ready.
   bool is_retry = false;        ///< A retry precedes every unstarted gang of its priority.
-  std::vector<WorkerId> previous_workers;  ///< Preferred, in this order.
+  /// The nodes of the previous attempt. A retry keeps their rank counts and order if it can.
+  std::vector<WorkerSlots> previous_nodes;
+  std::set<WorkerId>
+      avoided_workers;              ///< Other workers take over their nodes if slots are available at once.
+  uint32_t minimum_rank_count = 0;  ///< 0: the gang needs rank_count slots.
+};
+
+/// The waiting tasks of a stage that have failed before, and the workers on which they failed.
+struct TaskRetries {
+  uint32_t task_count = 0;
+  std::set<WorkerId> avoided_workers;
 };
 
 /// One task or service instance may start on `worker_id`. The caller chooses which of the stage.
@@ -85,7 +92,7 @@ struct SchedulingDecisions {
   /// the stage's demand again, and does not count a failure.
   std::vector<ProcessPlacement> evictions;
   std::vector<GangPlacement> gangs;
-  /// Reservations that have just become complete. They have no allocation_id, and can still move.
+  /// Reservations that have just been completed or repaired. They have no allocation_id, and can still move.
   std::vector<GangPlacement> reservations;
   std::vector<ProcessPlacement> processes;
   /// Stages that waited for JobPolicy::queue_timeout while their job ran nothing. Their demand is withdrawn.

@@ -22,6 +22,8 @@ struct WaitingStage {
 /// Tasks or service instances.
 struct WaitingProcesses : WaitingStage {
   uint32_t process_count = 0;
+  TaskRetries retries;
+  std::optional<TimePoint> avoidance_start_time;  ///< Since when only retries have been waiting.
 };
 
 enum class GangWaitState {
@@ -34,6 +36,8 @@ enum class GangWaitState {
 
 struct WaitingGang : WaitingStage {
   GangRequest request;
+  uint32_t rank_count = 0;    ///< The size of the next attempt, which each pass selects within the request.
+  bool was_complete = false;  ///< Whether the reservation has ever been complete.
   Reservation reservation;
   GangWaitState state = GangWaitState::kQueued;
   /// Assigned when the gang first accumulates or reserves. From then on it replaces fair share in the order.
@@ -41,7 +45,7 @@ struct WaitingGang : WaitingStage {
   std::optional<TimePoint> blocked_time;  ///< Since when the gang has lacked slots.
   std::vector<AllocationId> backfilled_gangs;
 
-  uint32_t count_missing_slots() const { return request.rank_count - reservation.slots.get_total(); }
+  uint32_t count_missing_slots() const { return rank_count - reservation.slots.get_total(); }
 };
 
 struct WaitQueues {

@@ -59,4 +59,11 @@ WorkerSlots WorkerRanking::find_last_smallest() const {
   return {entry->second, entry->first};
 }
 
+std::optional<WorkerId> WorkerRanking::find_first_except(const std::set<WorkerId>& excluded_workers) const {
+  for (const auto& [count, worker_id] : entries_) {
+    if (!excluded_workers.contains(worker_id)) return worker_id;
+  }
+  return std::nullopt;
+}
+
 }  // namespace lockstep::scheduling

@@ -1,6 +1,7 @@
 // An index of workers by a count, such as their free slots.
 #pragma once
 
+#include <optional>
 #include <set>
 #include <unordered_map>
 
@@ -30,6 +31,8 @@ class WorkerRanking {
   WorkerId find_largest(size_t index) const;
   /// Returns the smallest count. Ties go to the highest worker_id.
   WorkerSlots find_last_smallest() const;
+  /// Returns the worker with the smallest count that is not in `excluded_workers`. The ranking may be empty.
+  std::optional<WorkerId> find_first_except(const std::set<WorkerId>& excluded_workers) const;
 
  private:
   Entries entries_;

@@ -35,7 +35,7 @@ void index_in_tier(WorkerTier& tier, const WorkerEntry& worker, bool is_member) 
   set_count(tier.total_slots, worker.slot_count);
   set_count(tier.free_slots, std::max<int64_t>(unclaimed_slot_count, 0));
   set_count(tier.idle_reserved_slots, worker.reserved_slot_count - worker.borrowed_slot_count);
-  set_count(tier.suspicion_weights, worker.suspicion_weight);
+  set_count(tier.severities, worker.condition.severity);
   set_count(tier.service_loads, worker.service_count + 1);
   // Evicting a task from an overcommitted worker would not free a slot.
   index_tasks(tier, worker, is_member && unclaimed_slot_count >= 0);
@@ -43,11 +43,27 @@ void index_in_tier(WorkerTier& tier, const WorkerEntry& worker, bool is_member) 
 
 void index_in_pool(WorkerPool& pool, const std::set<std::string>& labels, const WorkerEntry& worker) {
   const bool is_member = worker.accepts_work() && has_labels(worker, labels);
-  index_in_tier(pool.tiers[WorkerPool::kHealthyTier], worker, is_member && !worker.suspicion_deadline);
-  index_in_tier(pool.tiers[WorkerPool::kSuspectTier], worker, is_member && worker.suspicion_deadline);
+  const size_t tier_index = worker.condition.is_unreachable ? WorkerPool::kUnreachableTier
+                                                            : static_cast<size_t>(worker.condition.state);
+  for (size_t index = 0; index < pool.tiers.size(); ++index)
+    index_in_tier(pool.tiers[index], worker, is_member && index == tier_index);
 }
 
 }  // namespace
+
+uint64_t WorkerTier::count_available_slots(int32_t priority) const {
+  uint64_t count = free_slots.get_total();
+  for (const auto& [task_priority, tasks] : task_slots_by_priority) {
+    if (task_priority < priority) count += tasks.get_total();
+  }
+  return count;
+}
+
+uint64_t WorkerPool::count_slots(size_t tier_count) const {
+  uint64_t count = 0;
+  for (const WorkerTier& tier : std::span(tiers).first(tier_count)) count += tier.total_slots.get_total();
+  return count;
+}
 
 int64_t WorkerEntry::count_unclaimed_slots() const {
   int64_t count = int64_t{slot_count} - gang_slot_count - reserved_slot_count;

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 
 #include "scheduler/worker_ranking.h"
 
@@ -15,23 +16,26 @@ struct WorkerTier {
   WorkerRanking total_slots;
   WorkerRanking free_slots;
   WorkerRanking idle_reserved_slots;
-  WorkerRanking suspicion_weights;
+  WorkerRanking severities;
   WorkerRanking service_loads;  ///< The instance count plus one, so that every worker has an entry.
   std::map<int32_t, WorkerRanking> task_slots_by_priority;  ///< Without the tasks on reserved slots.
 
   bool contains(WorkerId worker_id) const { return total_slots.get_count(worker_id) > 0; }
+  /// Counts the free slots and those of tasks below `priority`.
+  uint64_t count_available_slots(int32_t priority) const;
 };
 
 /// The workers that have a set of labels. Jobs that require the same labels share one pool.
 struct WorkerPool {
   static constexpr size_t kHealthyTier = 0;
-  static constexpr size_t kSuspectTier = 1;
+  /// The preceding tiers are indexed by HealthState. Only service instances use this one.
+  static constexpr size_t kUnreachableTier = 3;
 
-  std::array<WorkerTier, 2> tiers;
+  std::array<WorkerTier, kUnreachableTier + 1> tiers;
 
-  uint64_t get_live_slot_count() const {
-    return tiers[kHealthyTier].total_slots.get_total() + tiers[kSuspectTier].total_slots.get_total();
-  }
+  /// Counts the slots of the first `tier_count` tiers.
+  uint64_t count_slots(size_t tier_count) const;
+  uint64_t get_live_slot_count() const { return count_slots(kUnreachableTier); }
 };
 
 struct Reservation;
@@ -42,9 +46,7 @@ struct WorkerEntry {
   std::set<std::string> labels;
   bool is_live = false;
   bool is_draining = false;
-  std::optional<TimePoint> suspicion_deadline;
-  uint32_t suspicion_weight = 0;
-  bool has_suspect_link = false;
+  WorkerCondition condition;
 
   uint32_t gang_slot_count = 0;
   uint32_t reserved_slot_count = 0;

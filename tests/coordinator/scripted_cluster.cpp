@@ -169,6 +169,7 @@ void ScriptedCluster::connect_worker(uint32_t worker_id) {
   proto::RegisterWorker& registration = *event.mutable_register_worker();
   registration.mutable_address()->set_worker_id(worker_id);
   registration.mutable_address()->set_failure_domain(std::to_string(worker_id));
+  registration.mutable_address()->set_host(fmt::format("host{}", worker_id));
   registration.set_slot_count(slot_count_);
   *registration.mutable_write_position() = worker.write_position;
   for (const auto& [attempt_id, gang] : worker.gangs) registration.add_gangs()->set_attempt_id(attempt_id);

@@ -55,65 +55,6 @@ TEST_F(PlacementTest, SkipsLostAndDrainingWorkers) {
   EXPECT_THAT(list_worker_ids(make_decisions().processes), ElementsAre(2));
 }
 
-TEST_F(PlacementTest, RetryReplacesOnlyItsSuspectWorker) {
-  add_workers({4, 4, 4, 4, 4, 4});
-  scheduler_.mark_worker_suspect({5}, now_);
-  const StageKey stage =
-      submit_gang({.rank_count = 12, .is_retry = true, .previous_workers = {{6}, {5}, {4}}});
-  EXPECT_THAT(list_worker_ids(expect_gang_start(stage).workers), ElementsAre(6, 1, 4));
-}
-
-TEST_F(PlacementTest, KeepsTheRanksOfSurvivorsWhenTwoWorkersReplaceOne) {
-  add_workers({4, 4, 4, 2, 2});
-  scheduler_.set_worker_live({2}, false);
-  const StageKey stage =
-      submit_gang({.rank_count = 12, .is_retry = true, .previous_workers = {{1}, {2}, {3}}});
-  EXPECT_THAT(list_worker_ids(expect_gang_start(stage).workers), ElementsAre(1, 4, 5, 3));
-}
-
-TEST_F(PlacementTest, UsesSuspectWorkerThatGangCannotAvoid) {
-  add_workers({4, 4});
-  scheduler_.mark_worker_suspect({1}, now_);
-  EXPECT_THAT(expect_gang_start(submit_gang({5})).workers,
-              ElementsAre(WorkerSlots{{1}, 1}, WorkerSlots{{2}, 4}));
-}
-
-TEST_F(PlacementTest, AcceptsSuspectWorkerAfterAvoidanceTimeout) {
-  add_workers({4, 4});
-  expect_gang_start(submit_gang({4}));
-  scheduler_.mark_worker_suspect({2}, now_);
-  submit_gang({4});
-  EXPECT_THAT(make_decisions().gangs, IsEmpty());
-  EXPECT_EQ(make_decisions(3s).gangs.size(), 1U);
-}
-
-TEST_F(PlacementTest, LeavesOutWorkerThatReportedSeveralPeers) {
-  add_workers({4, 4, 4});
-  for (const uint32_t peer_id : {2, 3}) scheduler_.mark_link_suspect({1}, {peer_id}, now_);
-  EXPECT_THAT(list_worker_ids(expect_gang_start(submit_gang({8})).workers), ElementsAre(2, 3));
-}
-
-TEST_F(PlacementTest, LaterGangAvoidsWorkerWithRepeatedLinkFailures) {
-  add_workers({4, 4, 4});
-  scheduler_.mark_link_suspect({1}, {2}, now_);
-  scheduler_.mark_link_suspect({3}, {1}, now_);
-  scheduler_.mark_worker_suspect({1}, now_);
-  make_decisions(599s);
-  EXPECT_FALSE(scheduler_.is_worker_suspect({2}));
-  EXPECT_THAT(list_worker_ids(expect_gang_start(submit_gang({8})).workers), ElementsAre(2, 3));
-  make_decisions(1s);
-  EXPECT_FALSE(scheduler_.is_worker_suspect({1}));
-}
-
-TEST_F(PlacementTest, SuspicionExpires) {
-  add_workers({1});
-  scheduler_.mark_worker_suspect({1}, now_);
-  make_decisions(29s);
-  EXPECT_TRUE(scheduler_.is_worker_suspect({1}));
-  make_decisions(1s);
-  EXPECT_FALSE(scheduler_.is_worker_suspect({1}));
-}
-
 TEST_F(PlacementTest, SpreadsServicesOverFullWorkers) {
   add_workers({1, 1, 1});
   expect_gang_start(submit_gang({3}));

@@ -5,7 +5,7 @@
 #include <map>
 #include <random>
 
-#include "scheduler/scheduler.h"
+#include "scheduler/scheduler_fixture.h"
 
 namespace lockstep {
 namespace {
@@ -34,7 +34,9 @@ class SchedulerModel {
     } else if (choice < 18) {
       set_worker_live(draw_entry(workers_).first, draw_below(3) > 0);
     } else if (choice < 19) {
-      scheduler_.mark_worker_suspect(draw_entry(workers_).first, now_);
+      auto& [worker_id, worker] = draw_entry(workers_);
+      worker.condition = std::array{WorkerCondition{}, kDegraded, kQuarantined, kUnreachable}[draw_below(4)];
+      scheduler_.set_worker_condition(worker_id, worker.condition);
     } else if (!jobs_.empty()) {
       remove_job(draw_entry(jobs_).first);
     }
@@ -43,9 +45,10 @@ class SchedulerModel {
 
   /// Without new jobs or faults, all demand must be served.
   void check_liveness() {
-    for (const auto& [worker_id, worker] : workers_) {
+    for (auto& [worker_id, worker] : workers_) {
       set_worker_live(worker_id, true);
-      scheduler_.clear_worker_suspicion(worker_id);
+      worker.condition = {};
+      scheduler_.set_worker_condition(worker_id, worker.condition);
     }
     while (!task_demands_.empty() || !gangs_.empty()) {
       while (!allocations_.empty()) end_allocation(allocations_.begin()->first, /*is_failure=*/false);
@@ -65,6 +68,7 @@ class SchedulerModel {
     bool has_label = false;
     bool is_live = true;
     uint32_t used_slot_count = 0;
+    WorkerCondition condition;
   };
 
   static std::vector<std::string> make_labels(bool has_label) {
@@ -119,7 +123,7 @@ class SchedulerModel {
     for (const WorkerSlots& slots : allocation.workers) {
       workers_.at(slots.worker_id).used_slot_count -= slots.slot_count;
       retry.rank_count += slots.slot_count;
-      retry.previous_workers.push_back(slots.worker_id);
+      retry.previous_nodes.push_back(slots);
     }
     if (!is_failure) return;
     if (allocation.stage.stage_index == 0) {
@@ -176,7 +180,7 @@ class SchedulerModel {
 
   void check_work_conservation() const {
     for (const auto& [worker_id, worker] : workers_) {
-      if (worker.used_slot_count == worker.slot_count || scheduler_.is_worker_suspect(worker_id)) continue;
+      if (worker.used_slot_count == worker.slot_count || worker.condition >= kQuarantined) continue;
       for (const auto& [stage, task_count] : task_demands_) EXPECT_FALSE(is_eligible(worker, stage));
     }
   }

@@ -10,6 +10,10 @@
 
 namespace lockstep {
 
+inline constexpr WorkerCondition kDegraded{HealthState::kDegraded, 1};
+inline constexpr WorkerCondition kQuarantined{HealthState::kQuarantined, 8};
+inline constexpr WorkerCondition kUnreachable{HealthState::kQuarantined, 9, true};
+
 class SchedulerFixture : public testing::Test {
  protected:
   void add_workers(const std::vector<uint32_t>& slot_counts, const std::vector<std::string>& labels = {}) {

@@ -107,6 +107,11 @@ void add_solver_options(CLI::App& command, ReconstructionOptions& options) {
   command.add_option("--ranks", options.parameters.rank_count, "The size of the gang")
       ->check(CLI::Range(1, 1'000'000))
       ->default_str("");
+  command
+      .add_option("--minimum-ranks", options.parameters.minimum_rank_count,
+                  "Continue with as few ranks as this when healthy workers are short; the image is the same")
+      ->check(CLI::Range(1, 1'000'000))
+      ->default_str("");
   command.add_option("--rounds", solver.round_count, "The number of rounds")
       ->check(CLI::Range(1u, kMaximumRoundCount));
   command.add_option("--checkpoint-interval", solver.checkpoint_interval,

@@ -91,9 +91,13 @@ Status check_rank_count(Client& client, const ReconstructionOptions& options) {
   const uint32_t slot_count = count_live_slots(cluster, options.labels);
   if (slot_count == 0 && !options.labels.empty())
     return make_input_error("no live worker with slots has the labels '{}'", fmt::join(options.labels, ","));
-  if (options.parameters.rank_count <= slot_count) return {};
-  return make_input_error("a gang of {} ranks exceeds the {} slots of the usable workers",
-                          options.parameters.rank_count, slot_count);
+  const ReconstructionParameters& parameters = options.parameters;
+  const uint32_t required_count = parameters.minimum_rank_count > 0
+                                      ? std::min(parameters.minimum_rank_count, parameters.rank_count)
+                                      : parameters.rank_count;
+  if (required_count <= slot_count) return {};
+  return make_input_error("a gang of {} ranks exceeds the {} slots of the usable workers", required_count,
+                          slot_count);
 }
 
 Status check_position_count(const ScanDescription& description) {
@@ -136,7 +140,9 @@ Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredSc
                  .inputs = std::move(inputs),
                  .process_count = rank_count,
                  .is_output = true,
-                 .reserves_slots = true});
+                 .reserves_slots = true,
+                 .minimum_rank_count = std::min(options.parameters.minimum_rank_count, rank_count),
+                 .replaces_stragglers = parameters.checkpoint_interval > 0});
   return ReconstructionJob{std::move(job), geometry, probe};
 }
 

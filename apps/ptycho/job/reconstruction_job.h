@@ -12,8 +12,9 @@ struct ReconstructionParameters {
   GeometryOptions geometry;
   FilterOptions filter;
   SolverParameters solver;
-  std::optional<double> defocus;  ///< In metres, for an estimated probe.
-  uint32_t rank_count = 0;        ///< 0 selects a count from the sizes of the scan and the cluster.
+  std::optional<double> defocus;    ///< In metres, for an estimated probe.
+  uint32_t rank_count = 0;          ///< 0 selects a count from the sizes of the scan and the cluster.
+  uint32_t minimum_rank_count = 0;  ///< Stage::minimum_rank_count.
   int32_t priority = 0;
 };
 

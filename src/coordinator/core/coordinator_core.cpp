@@ -17,6 +17,7 @@ class LeaderCore final : public CoordinatorCore {
     LOCKSTEP_RETURN_IF_ERROR(context_.rollback_detector.start_term(snapshot));
     context_.writer.delete_orphan_chunks(snapshot);
     LOCKSTEP_RETURN_IF_ERROR(context_.membership.load_records(snapshot));
+    LOCKSTEP_RETURN_IF_ERROR(context_.health_service.load_records(snapshot));
     LOCKSTEP_RETURN_IF_ERROR(clients_.load_token_key(snapshot));
     workers_.start_recovery();
     return jobs_.load_records(snapshot);

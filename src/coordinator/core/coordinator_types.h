@@ -36,18 +36,10 @@ struct CoordinatorOptions {
   Duration dashboard_token_lifetime{};
   HealthTimeouts timeouts;
 
-  /// A worker that is silent for this long gets no new work.
-  Duration worker_suspicion_timeout = std::chrono::milliseconds(1300);
-  /// A worker that is silent for this long is lost, and its attempts fail.
-  Duration worker_timeout = std::chrono::milliseconds(2500);
   /// When this many workers or all of them are silent at once, the likely cause is an overload, which
   /// restarting their work would increase, or a partition of the leader. Gangs have their own detectors.
+  /// The connection timeout then replaces worker_timeout and minimum_recovery_duration.
   size_t correlated_suspect_count = 8;
-  /// Replaces worker_timeout and minimum_recovery_duration in that case.
-  Duration correlated_worker_timeout = std::chrono::seconds(8);
-  /// A leader that hears none of its workers for this long resigns, because a standby may reach them.
-  /// By then, the workers have left it.
-  Duration isolation_timeout = std::chrono::milliseconds(3700);
   /// A new leader schedules once all known workers have reported. If some are missing, it waits at least the
   /// minimum, and up to the maximum while registrations keep arriving.
   Duration minimum_recovery_duration = std::chrono::seconds(3);

@@ -13,7 +13,7 @@ CoreContext::CoreContext(const CoordinatorOptions& coordinator_options,
       outbox(options.epoch),
       catalog(std::move(storage_catalog)),
       rollback_detector(options.seed, writer, *catalog, outbox),
-      membership(options, clock, writer, outbox, scheduler, *catalog) {}
+      membership(options, clock, writer, outbox, scheduler, *catalog, health) {}
 
 AttemptId CoreContext::generate_attempt_id() {
   const Fingerprint leader = combine_fingerprints(options.seed, options.epoch);

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "coordinator/core/attempt_index.h"
-#include "coordinator/core/membership.h"
+#include "coordinator/core/health_service.h"
 #include "coordinator/core/rollback_detector.h"
 
 namespace lockstep::coordinator {
@@ -36,8 +36,10 @@ struct CoreContext {
   Scheduler scheduler;
   std::unique_ptr<StorageCatalog> catalog;
   RollbackDetector rollback_detector;
+  WorkerHealth health{options.timeouts};
   Membership membership;
   AttemptIndex attempts;
+  HealthService health_service{*this};
   std::unordered_map<RetentionId, RetainedManifest*> retained_manifests;
   /// The workers that list each name in their UnusedStateDirectories.
   std::map<std::string, std::set<WorkerId>> unused_state_directories;

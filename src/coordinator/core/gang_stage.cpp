@@ -1,55 +1,45 @@
-// Planning, launch and description of gang attempts. Commits are in gang_stage_commit.cpp, and failures and
-// failover in gang_stage_recovery.cpp.
 #include "coordinator/core/gang_stage.h"
 
 #include <algorithm>
 
+#include "common/error_message.h"
+
 namespace lockstep::coordinator {
 namespace {
 
-constexpr int kMaximumRecordedAttemptCount = 100;
-constexpr size_t kMaximumWireUpReportSizeBytes = 4096;
+// Exiting ranks have a low priority, so launching their successors would delay the release of their memory.
+constexpr Duration kMaximumReleaseWait = std::chrono::milliseconds(250);
 
 uint32_t get_output_partition_count(const proto::Stage& spec) {
   return spec.output_partition_count() > 0 ? spec.output_partition_count() : spec.process_count();
 }
 
+proto::Failure make_worker_failure(WorkerId worker_id, const Status& error) {
+  proto::Failure failure = make_infrastructure_failure(error);
+  failure.set_suspect_worker_id(worker_id.value);
+  return failure;
+}
+
 }  // namespace
 
 GangStage::GangStage(const StageDefinition& definition)
-    : StageController(definition, get_output_partition_count(definition.spec)),
-      launch_timeout_(context_.clock),
-      retry_delay_(context_.clock),
-      release_wait_(context_.clock) {
+    : StageController(definition, get_output_partition_count(definition.spec)) {
   output_.set_fragment_count(1, /*is_final=*/true);
 }
 
-GangStage::~GangStage() {
-  while (!processes_.empty()) unregister_attempt(processes_.begin()->first);
-}
-
-bool GangStage::has_active_attempt() const {
-  if (history_.attempts().empty()) return false;
-  const proto::AttemptState state = history_.attempts().rbegin()->info().state();
-  return state == proto::ATTEMPT_STATE_LAUNCHING || state == proto::ATTEMPT_STATE_RUNNING;
-}
-
 bool GangStage::is_active_attempt(AttemptId attempt_id) const {
-  return has_active_attempt() && history_.attempts().rbegin()->attempt_id() == attempt_id.value;
+  return attempts_.has_active_attempt() && attempts_.get_last_attempt().attempt_id() == attempt_id.value;
 }
 
-proto::AttemptRecord& GangStage::get_attempt(AttemptId attempt_id) {
-  auto& attempts = *history_.mutable_attempts();
-  const auto attempt = std::find_if(
-      attempts.begin(), attempts.end(),
-      [&](const proto::AttemptRecord& record) { return record.attempt_id() == attempt_id.value; });
-  LOCKSTEP_CHECK(attempt != attempts.end());
-  return *attempt;
+bool GangStage::is_released() const {
+  return std::ranges::all_of(attempts_.get_history().attempts(), [this](const auto& attempt) {
+    return attempts_.is_released({attempt.attempt_id()});
+  });
 }
 
 void GangStage::plan_work() {
-  if (is_committed_ || has_active_attempt()) return;
-  if (Status status = check_failure_limits(); !status.ok()) {
+  if (is_committed_ || attempts_.has_active_attempt()) return;
+  if (Status status = retry_policy_.check_limits(attempts_.get_history()); !status.ok()) {
     owner_.fail_job(std::move(status));
     return;
   }
@@ -58,19 +48,19 @@ void GangStage::plan_work() {
 }
 
 void GangStage::request_slots() {
-  const bool is_retry = !history_.attempts().empty();
+  const bool is_retry = !attempts_.get_history().attempts().empty();
   const bool is_readable = inputs_.are_readable(kAllPartitions) && can_commit_producers() &&
-                           (!last_commit_ || last_commit_->is_readable());
+                           (!attempts_.get_last_commit() || attempts_.get_last_commit()->is_readable());
   if (!is_readable || ready_time_ == 0) ready_time_ = is_readable ? context_.clock.get_unix_time() : 0;
   GangRequest request{.rank_count = spec_.process_count(),
                       .is_ready = is_readable && !retry_delay_.is_pending() && !release_wait_.is_pending(),
                       .reserves_slots = (spec_.reserves_slots() && !owner_.is_waiting_for_lost_data()) ||
                                         (is_retry && is_readable),
-                      .is_retry = is_retry};
-  if (is_retry) {
-    for (const uint32_t worker_id : get_last_attempt().node_worker_ids())
-      request.previous_workers.push_back({worker_id});
-  }
+                      .is_retry = is_retry,
+                      .previous_nodes = attempts_.list_nodes(),
+                      .avoided_workers = retry_policy_.get_avoided_workers(),
+                      .minimum_rank_count = spec_.minimum_rank_count()};
+  health_monitor_.set_reservation_testing(request.reserves_slots && !is_readable);
   if (request.is_ready || request.reserves_slots) {
     context_.scheduler.request_gang(key_, request);
   } else {
@@ -80,53 +70,36 @@ void GangStage::request_slots() {
 
 std::string GangStage::describe_lost_data() const {
   if (is_committed_) return output_.describe_unreadable_request();
-  if (has_active_attempt() || !last_commit_ || last_commit_->is_readable()) return {};
+  if (attempts_.has_active_attempt() || !attempts_.get_last_commit() ||
+      attempts_.get_last_commit()->is_readable())
+    return {};
   return fmt::format("the checkpoint of round {} of stage \"{}\" is unreadable: {}",
-                     history_.acknowledged_round(), spec_.name(), last_commit_->describe_unreadable_block());
+                     attempts_.get_history().acknowledged_round(), spec_.name(),
+                     attempts_.get_last_commit()->describe_unreadable_block());
 }
 
 void GangStage::launch_attempt(const GangPlacement& placement) {
-  LOCKSTEP_CHECK(!is_committed_ && !has_active_attempt());
+  LOCKSTEP_CHECK(!is_committed_ && !attempts_.has_active_attempt());
   record_start();
-  ++context_.counters.gang_attempt_count;
-  allocation_id_ = placement.allocation_id;
-  const uint32_t attempt_number =
-      history_.attempts().empty() ? 1 : get_last_attempt().info().attempt_number() + 1;
-  if (history_.attempts_size() == kMaximumRecordedAttemptCount) {
-    unregister_attempt({history_.attempts(0).attempt_id()});
-    history_.mutable_attempts()->DeleteSubrange(0, 1);
-  }
-
-  const AttemptId attempt_id = context_.generate_attempt_id();
-  proto::AttemptRecord& attempt = *history_.add_attempts();
-  attempt.set_attempt_id(attempt_id.value);
-  attempt.set_input_fingerprint(inputs_.compute_fingerprint(kAllPartitions).value());
-  for (const WorkerSlots& node : placement.workers) {
-    attempt.add_node_worker_ids(node.worker_id.value);
-    attempt.add_node_rank_counts(node.slot_count);
-  }
-  proto::AttemptInfo& info = *attempt.mutable_info();
-  info.set_attempt_number(attempt_number);
-  info.set_restored_round(history_.acknowledged_round());
-  info.set_ready_time(std::exchange(ready_time_, 0));
-  info.set_allocation_time(context_.clock.get_unix_time());
-  register_attempt(attempt, /*has_processes=*/true);
+  stall_description_.clear();
+  const AttemptId attempt_id = attempts_.start_attempt(
+      placement, inputs_.compute_fingerprint(kAllPartitions).value(), std::exchange(ready_time_, 0));
+  health_monitor_.start_attempt(placement.workers);
 
   proto::GangData data;
   inputs_.add_manifests(kAllPartitions, *context_.catalog, *data.mutable_inputs());
-  if (last_commit_) {
-    *data.mutable_checkpoint() = last_commit_->get_manifest();
+  if (attempts_.get_last_commit()) {
+    *data.mutable_checkpoint() = attempts_.get_last_commit()->get_manifest();
     context_.catalog->fill_locations(*data.mutable_checkpoint());
-    data.set_restored_round(history_.acknowledged_round());
+    data.set_restored_round(attempts_.get_history().acknowledged_round());
   }
-  write_record();
   context_.writer.call_when_durable([this, attempt_id, data = std::move(data)]() mutable {
     if (is_active_attempt(attempt_id)) send_launches(std::move(data));
   });
 }
 
 void GangStage::send_launches(proto::GangData data) {
-  const proto::AttemptRecord& attempt = get_last_attempt();
+  const proto::AttemptRecord& attempt = attempts_.get_last_attempt();
   proto::Command shared_command;
   proto::LaunchGang& launch = *shared_command.mutable_launch_gang();
   launch.set_job_id(key_.job_id.value);
@@ -149,121 +122,221 @@ void GangStage::send_launches(proto::GangData data) {
     owner_.define_stage(worker_id, key_.stage_index);
     context_.membership.send_command(worker_id, command, shared_fields);
   }
-  launch_timeout_.start(context_.options.launch_timeout, [this] { handle_launch_timeout(); });
-}
-
-void GangStage::register_attempt(const proto::AttemptRecord& attempt, bool has_processes) {
-  const AttemptId attempt_id{attempt.attempt_id()};
-  AttemptProcesses& processes = processes_[attempt_id];
-  context_.attempts.add_attempt(attempt_id, *this);
-  if (!has_processes) return;
-  context_.catalog->add_writer(attempt_id.value);
-  for (const uint32_t worker_id : attempt.node_worker_ids()) {
-    processes.unreleased_workers.insert({worker_id});
-    context_.attempts.add_placement(attempt_id, {worker_id});
-  }
-}
-
-void GangStage::unregister_attempt(AttemptId attempt_id) {
-  for (const WorkerId worker_id : processes_.at(attempt_id).unreleased_workers) {
-    context_.attempts.remove_placement(attempt_id, worker_id);
-  }
-  context_.attempts.remove_attempt(attempt_id);
-  processes_.erase(attempt_id);
-}
-
-void GangStage::write_record() {
-  proto::GangRecord record;
-  *record.mutable_history() = history_;
-  if (last_commit_) *record.mutable_manifest() = last_commit_->get_manifest();
-  context_.writer.put_record(get_record_key(), record);
-  context_.writer.call_when_durable([this, history = std::move(*record.mutable_history())]() mutable {
-    durable_history_ = std::move(history);
-  });
-}
-
-void GangStage::end_attempt(proto::AttemptState state) {
-  proto::AttemptRecord& attempt = get_last_attempt();
-  attempt.mutable_info()->set_state(state);
-  attempt.mutable_info()->set_end_time(context_.clock.get_unix_time());
-  launch_timeout_.cancel();
-  context_.scheduler.release_allocation(allocation_id_);
-  write_record();
-  // Until then, a successor of this leader could still accept a commit of the attempt's blocks.
-  context_.writer.call_when_durable(
-      [&catalog = *context_.catalog, writer_id = attempt.attempt_id()] { catalog.remove_writer(writer_id); });
-}
-
-void GangStage::handle_launched(WorkerId worker_id, const proto::GangLaunched& launched) {
-  processes_.at({launched.attempt_id()})
-      .pids[worker_id]
-      .assign(launched.pids().begin(), launched.pids().end());
+  launch_timeout_.start(context_.options.launch_timeout,
+                        [this, attempt_id = AttemptId{attempt.attempt_id()}] {
+                          if (is_active_attempt(attempt_id)) handle_launch_timeout();
+                        });
 }
 
 void GangStage::handle_wired_up(const proto::GangWiredUp& wired_up) {
   if (!is_active_attempt({wired_up.attempt_id()})) return;
-  proto::AttemptRecord& attempt = get_last_attempt();
-  proto::AttemptInfo& info = *attempt.mutable_info();
-  const bool is_repetition = wired_up.has_completed_barrier() ? attempt.has_completed_barrier()
-                                                              : info.state() == proto::ATTEMPT_STATE_RUNNING;
-  if (is_repetition) return;
   launch_timeout_.cancel();
-  attempt.set_has_completed_barrier(wired_up.has_completed_barrier());
-  info.set_state(proto::ATTEMPT_STATE_RUNNING);
-  info.set_wire_up_seconds(context_.clock.get_unix_time() - info.allocation_time());
-  if (wired_up.ByteSizeLong() <= kMaximumWireUpReportSizeBytes) {
-    for (const auto& [name, seconds] : wired_up.phase_seconds())
-      (*info.mutable_wire_up_phase_seconds())[name] = seconds;
-  }
-  write_record();
+  attempts_.record_wire_up(wired_up);
+}
+
+void GangStage::handle_progress(WorkerId worker_id, const proto::Progress& progress) {
+  progress_ = progress;
+  if (const auto straggler = health_monitor_.record_progress(worker_id, progress))
+    replace_straggler(*straggler);
+}
+
+void GangStage::handle_stalled(const proto::GangStalled& stalled) {
+  if (is_active_attempt({stalled.attempt_id()})) stall_description_ = stalled.description();
 }
 
 void GangStage::handle_released(AttemptId attempt_id, WorkerId worker_id) {
-  AttemptProcesses& processes = processes_.at(attempt_id);
-  if (processes.unreleased_workers.erase(worker_id) == 0) return;
-  context_.attempts.remove_placement(attempt_id, worker_id);
-  if (!processes.unreleased_workers.empty()) return;
+  if (!attempts_.record_release(attempt_id, worker_id)) return;
   if (is_active_attempt(attempt_id)) {
     fail_attempt(
         make_infrastructure_failure({ErrorCode::kAborted, "all ranks ended without an output commit"}));
   }
-  processes.release_time = context_.clock.get_unix_time();
-  if (attempt_id.value == get_last_attempt().attempt_id()) release_wait_.cancel();
+  if (attempt_id.value == attempts_.get_last_attempt().attempt_id()) release_wait_.cancel();
   request_plan();
 }
 
-bool GangStage::is_released() const {
-  return std::ranges::all_of(processes_,
-                             [](const auto& entry) { return entry.second.unreleased_workers.empty(); });
-}
-
 void GangStage::add_details(DescriptionOptions options, proto::StageInfo& info) const {
-  const proto::GangHistory& history = options.includes_queued_records ? history_ : durable_history_;
   info.set_process_count(spec_.process_count());
-  info.set_acknowledged_round(history.acknowledged_round());
   *info.mutable_progress() = progress_;
-  for (const proto::AttemptRecord& attempt : history.attempts()) {
-    proto::AttemptInfo& attempt_info = *info.add_attempts();
-    attempt_info = attempt.info();
-    const auto processes = processes_.find({attempt.attempt_id()});
-    if (processes == processes_.end()) continue;
-    attempt_info.set_release_time(processes->second.release_time);
-    if (options.includes_processes) add_ranks(attempt, attempt_info);
-  }
+  attempts_.describe_attempts(options, info);
 }
 
-void GangStage::add_ranks(const proto::AttemptRecord& attempt, proto::AttemptInfo& info) const {
-  const auto& pids_by_worker = processes_.at({attempt.attempt_id()}).pids;
-  for (int node_index = 0; node_index < attempt.node_worker_ids_size(); ++node_index) {
-    const auto pids = pids_by_worker.find({attempt.node_worker_ids(node_index)});
-    for (uint32_t local_rank = 0; local_rank < attempt.node_rank_counts(node_index); ++local_rank) {
-      proto::ProcessInfo& rank = *info.add_ranks();
-      rank.set_index(info.ranks_size() - 1);
-      rank.set_worker_id(attempt.node_worker_ids(node_index));
-      if (pids != pids_by_worker.end() && local_rank < pids->second.size())
-        rank.set_pid(pids->second[local_rank]);
+void GangStage::handle_commit(WorkerId worker_id, const proto::CommitGang& commit) {
+  const AttemptId attempt_id{commit.attempt_id()};
+  if (is_active_attempt(attempt_id) && !are_producers_committed()) {
+    if (context_.is_recovering) {
+      deferred_commit_ = {worker_id, commit};
+      return;
+    }
+    owner_.update_plan();  // Fences the attempt if an earlier event of this batch has changed its input.
+  }
+  if (is_active_attempt(attempt_id) &&
+      commit.sequence_number() > attempts_.get_last_attempt().commit_count()) {
+    if (const Status status = validate_commit(commit); status.ok()) {
+      apply_commit(commit);
+    } else {
+      proto::Failure failure = make_infrastructure_failure(status.with_context("the commit was rejected"));
+      failure.set_is_user_failure(status.code() == ErrorCode::kInvalidArgument);
+      fail_attempt(failure);
     }
   }
+  answer_commit(context_, worker_id, commit, attempts_.get_commit_count(attempt_id));
+}
+
+bool GangStage::are_producers_committed() const {
+  return std::ranges::all_of(inputs_.edges, [](const StageInput& input) {
+    return input.producer == nullptr || input.producer->is_committed();
+  });
+}
+
+Status GangStage::validate_commit(const proto::CommitGang& commit) {
+  const proto::AttemptRecord& attempt = attempts_.get_last_attempt();
+  if (commit.sequence_number() != attempt.commit_count() + 1) {
+    return make_error(ErrorCode::kInternal, "sequence_number is {}, but {} is next", commit.sequence_number(),
+                      attempt.commit_count() + 1);
+  }
+  if (inputs_.compute_fingerprint(kAllPartitions) != attempt.input_fingerprint()) {
+    return make_error(ErrorCode::kAborted, "the attempt's input has changed");
+  }
+  if (!can_commit_producers()) {
+    return make_error(ErrorCode::kUnavailable, "the output of an earlier stage has to be computed again");
+  }
+  if (commit.is_output())
+    return validate_dataset_manifest(commit.manifest(), 0, output_.get_partition_count());
+  if (attempts_.get_last_commit() && commit.round() <= attempts_.get_history().acknowledged_round()) {
+    return make_error(ErrorCode::kInvalidArgument, "round {} does not exceed the acknowledged round {}",
+                      commit.round(), attempts_.get_history().acknowledged_round());
+  }
+  if (!are_producers_committed() && !inputs_.are_readable(kAllPartitions)) {
+    return make_error(ErrorCode::kUnavailable, "the input that a restored attempt would need is unreadable");
+  }
+  return validate_checkpoint_manifest(commit.manifest(), commit.expected_key_count());
+}
+
+void GangStage::apply_commit(const proto::CommitGang& commit) {
+  commit_producers();
+  stall_description_.clear();
+  retry_policy_.record_checkpoint(attempts_.get_history());
+  attempts_.record_commit(commit);
+  if (!commit.is_output()) {
+    if (const auto straggler = health_monitor_.record_checkpoint(commit.round()))
+      replace_straggler(*straggler);
+    return;
+  }
+  retry_policy_.record_success(attempts_.list_nodes());
+  end_time_ = context_.clock.get_unix_time();
+  mark_committed();
+  context_.writer.call_when_durable([this] { output_.set_fragment(0, make_output_manifest()); });
+  request_plan();
+}
+
+void GangStage::add_commit_counts(proto::EndedJobRecord& record) const {
+  for (const proto::AttemptRecord& attempt : attempts_.get_history().attempts()) {
+    if (attempt.commit_count() == 0) continue;
+    proto::EndedJobRecord::AttemptCommits& commits = *record.add_commits();
+    commits.set_attempt_id(attempt.attempt_id());
+    commits.set_commit_count(attempt.commit_count());
+  }
+}
+
+void GangStage::handle_failed(const proto::GangFailed& failed) {
+  if (is_active_attempt({failed.attempt_id()})) fail_attempt(truncate_failure(failed.failure()));
+}
+
+void GangStage::handle_attempt_lost(AttemptId attempt_id, WorkerId worker_id, const Status& cause) {
+  if (is_active_attempt(attempt_id)) fail_attempt(make_worker_failure(worker_id, cause));
+  handle_released(attempt_id, worker_id);
+}
+
+void GangStage::handle_launch_timeout() {
+  const double timeout_seconds = to_seconds(context_.options.launch_timeout);
+  if (const std::optional<WorkerId> worker_id = attempts_.find_unlaunched_worker()) {
+    const Status error =
+        make_error(ErrorCode::kDeadlineExceeded, "worker {} did not launch its ranks within {} s", *worker_id,
+                   timeout_seconds);
+    return fail_attempt(make_worker_failure(*worker_id, error));
+  }
+  fail_attempt(make_infrastructure_failure(make_error(
+      ErrorCode::kDeadlineExceeded, "the start fence did not complete within {} s", timeout_seconds)));
+}
+
+void GangStage::discard_stale_work() {
+  if (!attempts_.has_active_attempt() ||
+      inputs_.compute_fingerprint(kAllPartitions) == attempts_.get_last_attempt().input_fingerprint()) {
+    return;
+  }
+  fail_attempt(
+      make_infrastructure_failure({ErrorCode::kAborted, "the input was lost and has to be computed again"}));
+}
+
+void GangStage::stop_processes(const Status& cause) {
+  if (attempts_.has_active_attempt())
+    attempts_.fence_attempt(truncate_failure(make_infrastructure_failure(cause)));
+  health_monitor_.set_reservation_testing(false);
+  retry_delay_.cancel();
+  release_wait_.cancel();
+}
+
+void GangStage::fail_attempt(const proto::Failure& failure) {
+  retry_policy_.count_failure(failure, attempts_.get_history());
+  attempts_.fence_attempt(failure);
+  retry_delay_.start(retry_policy_.get_retry_delay(), [this] { request_plan(); });
+  if (!failure.has_suspect_worker_id() && !attempts_.is_released({attempts_.get_last_attempt().attempt_id()}))
+    release_wait_.start(kMaximumReleaseWait, [this] { request_plan(); });
+  request_plan();
+}
+
+void GangStage::replace_straggler(const Finding& straggler) {
+  if (!retry_policy_.allows_replacement(attempts_.get_history())) return;
+  const Status reason = make_error(ErrorCode::kAborted, "restarted to replace the straggler worker {}: {}",
+                                   straggler.worker_id, straggler.reason);
+  attempts_.fence_attempt(make_worker_failure(straggler.worker_id, reason), /*is_replaced=*/true);
+  request_plan();
+}
+
+Status GangStage::restore_record(const RecordSnapshot& snapshot) {
+  LOCKSTEP_RETURN_IF_ERROR(attempts_.restore_record(snapshot));
+  start_time_ = attempts_.get_history().attempts(0).info().allocation_time();
+  const proto::AttemptInfo& info = attempts_.get_last_attempt().info();
+  if (info.state() == proto::ATTEMPT_STATE_COMMITTED) {
+    is_committed_ = is_commit_durable_ = true;
+    end_time_ = info.end_time();
+    output_.set_fragment(0, make_output_manifest());
+  } else if (attempts_.has_active_attempt()) {
+    health_monitor_.start_attempt(attempts_.list_nodes());
+  }
+  return {};
+}
+
+void GangStage::finish_recovery() {
+  if (attempts_.has_active_attempt() &&
+      attempts_.get_last_attempt().info().state() == proto::ATTEMPT_STATE_LAUNCHING) {
+    fail_attempt(make_infrastructure_failure(
+        {ErrorCode::kAborted, "the leading coordinator changed during the launch"}));
+  }
+  if (attempts_.has_active_attempt() && !are_producers_committed() && !inputs_.are_readable(kAllPartitions)) {
+    fail_attempt(make_infrastructure_failure(
+        {ErrorCode::kAborted, "the input could not be verified after the leading coordinator changed"}));
+  }
+}
+
+void GangStage::handle_deferred_commit() {
+  if (const auto deferred = std::exchange(deferred_commit_, {}))
+    handle_commit(deferred->first, deferred->second);
+}
+
+void answer_commit(CoreContext& context, WorkerId worker_id, const proto::CommitGang& commit,
+                   uint64_t commit_count) {
+  proto::Command command;
+  proto::CommitResult& result = *command.mutable_commit_result();
+  result.set_attempt_id(commit.attempt_id());
+  result.set_sequence_number(commit.sequence_number());
+  if (commit.sequence_number() == 0 || commit.sequence_number() > commit_count) {
+    *result.mutable_error() = to_proto(make_error(ErrorCode::kAborted, "the attempt is fenced"));
+  }
+  context.writer.call_when_durable([&context, worker_id, command = std::move(command)]() mutable {
+    *command.mutable_commit_result()->mutable_position() = context.rollback_detector.get_durable_position();
+    context.membership.send_command(worker_id, command);
+  });
 }
 
 }  // namespace lockstep::coordinator

@@ -6,9 +6,6 @@ namespace lockstep::coordinator {
 namespace {
 
 constexpr Duration kMinimumAnswerInterval = std::chrono::milliseconds(700);
-constexpr Duration kIsolationDuration = std::chrono::seconds(10);
-constexpr Duration kCongestionDuration = std::chrono::seconds(60);
-constexpr size_t kPositionHolderCount = 3;
 constexpr uint32_t kMaximumSlotCount = 65'536;
 constexpr size_t kMaximumWorkerRecordSizeBytes = 16'384;
 
@@ -35,6 +32,8 @@ Status Membership::load_records(const RecordSnapshot& snapshot) {
     const WorkerId worker_id{record.address().worker_id()};
     Worker& worker = workers_[worker_id];
     worker.state = record.is_lost() ? State::kLost : State::kSuspect;
+    health_.set_worker_live(worker_id, false, clock_.get_active_time());
+    if (record.is_lost()) health_.record_worker_lost(worker_id);
     worker.record = std::move(record);
     update_resources(worker_id, worker);
   }
@@ -88,8 +87,6 @@ void Membership::record_activity(WorkerId worker_id) {
   Worker& worker = workers_.at(worker_id);
   worker.last_activity_time = clock_.get_active_time();
   last_activity_time_ = worker.last_activity_time;
-  if (worker.state == State::kSuspect)
-    worker.congestion_end_time = worker.last_activity_time + kCongestionDuration;
   set_state(worker_id, worker, State::kLive);
 }
 
@@ -122,14 +119,15 @@ void Membership::mark_worker_lost(WorkerId worker_id) {
   close_connection(worker);
   set_state(worker_id, worker, State::kLost);
   catalog_.disconnect_worker(worker_id);
+  health_.record_worker_lost(worker_id);
   worker.record.set_is_lost(true);
   writer_.put_record(make_worker_key(worker_id), worker.record);
 }
 
-void Membership::mark_worker_isolated(WorkerId worker_id) {
-  Worker& worker = workers_.at(worker_id);
-  worker.isolation_end_time = clock_.get_active_time() + kIsolationDuration;
-  update_catalog_suspicion(worker_id, worker);
+void Membership::publish_health(WorkerId worker_id) {
+  const WorkerCondition condition = health_.get_condition(worker_id);
+  scheduler_.set_worker_condition(worker_id, condition);
+  catalog_.set_worker_health(worker_id, is_live(worker_id) ? condition.state : HealthState::kQuarantined);
 }
 
 std::vector<WorkerId> Membership::check_workers() {
@@ -138,12 +136,8 @@ std::vector<WorkerId> Membership::check_workers() {
   for (auto& [worker_id, worker] : workers_) {
     if (worker.state == State::kLost) continue;
     update_draining(worker_id, worker);
-    if (worker.isolation_end_time && clock_.get_active_time() >= *worker.isolation_end_time) {
-      worker.isolation_end_time.reset();
-      update_catalog_suspicion(worker_id, worker);
-    }
     const Duration silence = clock_.get_active_time() - worker.last_activity_time;
-    if (silence >= options_.worker_suspicion_timeout) {
+    if (silence >= options_.timeouts.get_suspicion_timeout()) {
       set_state(worker_id, worker, State::kSuspect);
       suspects.push_back(worker_id);
     }
@@ -157,21 +151,21 @@ std::vector<WorkerId> Membership::check_workers() {
 
 bool Membership::has_recent_correlated_silence() const {
   return correlated_silence_time_ &&
-         clock_.get_active_time() - *correlated_silence_time_ <= options_.worker_timeout;
+         clock_.get_active_time() - *correlated_silence_time_ <= options_.timeouts.worker_timeout;
 }
 
 bool Membership::is_leader_isolated() const {
   return has_recent_correlated_silence() && last_activity_time_ &&
-         clock_.get_active_time() - *last_activity_time_ >= options_.isolation_timeout;
+         clock_.get_active_time() - *last_activity_time_ >=
+             options_.timeouts.worker_timeout + options_.timeouts.get_suspicion_timeout();
 }
 
 bool Membership::has_timed_out(const Worker& worker) const {
-  if (clock_.get_active_time() - worker.last_datagram_time < options_.worker_timeout)
+  if (clock_.get_active_time() - worker.last_datagram_time < options_.timeouts.worker_timeout)
     return clock_.get_active_time() - worker.last_activity_time >= options_.timeouts.get_connection_timeout();
   const bool is_correlated = worker.last_activity_time < correlated_silence_time_;
-  const int factor = worker.last_activity_time < worker.congestion_end_time ? 2 : 1;
   return clock_.get_active_time() - worker.last_activity_time >=
-         (is_correlated ? options_.correlated_worker_timeout : factor * options_.worker_timeout);
+         (is_correlated ? options_.timeouts.get_connection_timeout() : options_.timeouts.worker_timeout);
 }
 
 std::optional<WorkerId> Membership::find_worker(ConnectionId connection_id) const {
@@ -188,10 +182,10 @@ const proto::WorkerAddress& Membership::get_address(WorkerId worker_id) const {
   return workers_.at(worker_id).record.address();
 }
 
-std::vector<WorkerId> Membership::list_suspect_workers() const {
+std::vector<WorkerId> Membership::list_workers(State state) const {
   std::vector<WorkerId> worker_ids;
   for (const auto& [worker_id, worker] : workers_) {
-    if (worker.state == State::kSuspect) worker_ids.push_back(worker_id);
+    if (worker.state == state) worker_ids.push_back(worker_id);
   }
   return worker_ids;
 }
@@ -201,19 +195,6 @@ void Membership::send_command(WorkerId worker_id, const proto::Command& command,
   const auto entry = workers_.find(worker_id);
   if (entry == workers_.end() || !entry->second.connection) return;
   outbox_.send_command(*entry->second.connection, command, shared_fields);
-}
-
-void Membership::distribute_position(const proto::WritePosition& position) {
-  const std::pair revisions{position.job_revision(), position.storage_revision()};
-  if (std::exchange(distributed_revisions_, revisions) == revisions) return;
-  proto::Command command;
-  *command.mutable_record_position() = position;
-  size_t holder_count = 0;
-  for (const auto& [worker_id, worker] : workers_) {
-    if (worker.state != State::kLive) continue;
-    send_command(worker_id, command);
-    if (++holder_count == kPositionHolderCount) break;
-  }
 }
 
 void Membership::describe_workers(proto::ClusterInfo& info) const {
@@ -228,6 +209,8 @@ void Membership::describe_workers(proto::ClusterInfo& info) const {
     worker_info.set_slot_count(worker.record.slot_count());
     *worker_info.mutable_labels() = worker.record.labels();
     worker_info.set_state(get_state_name(worker_id, worker));
+    worker_info.set_health(get_health_name(health_.get_condition(worker_id).state));
+    worker_info.set_health_reason(health_.get_finding(worker_id).reason);
     if (worker.state == State::kLost) continue;
     worker_info.set_free_slot_count(scheduler_.get_free_slot_count(worker_id));
     const StorageSpace space = catalog_.get_worker_space(worker_id);
@@ -241,6 +224,11 @@ void Membership::describe_workers(proto::ClusterInfo& info) const {
   auto& metrics = *info.mutable_metrics();
   metrics["lockstep_workers"] = static_cast<double>(workers_.size());
   metrics["lockstep_live_workers"] = live_count;
+  for (const HealthState state : {HealthState::kDegraded, HealthState::kQuarantined}) {
+    const std::string name = get_health_name(state);
+    metrics[fmt::format("lockstep_{}_workers", name)] =
+        static_cast<double>(std::ranges::count(info.workers(), name, &proto::WorkerInfo::health));
+  }
   metrics["lockstep_slots"] = slot_count;
   metrics["lockstep_free_slots"] = free_slot_count;
 }
@@ -248,12 +236,8 @@ void Membership::describe_workers(proto::ClusterInfo& info) const {
 void Membership::set_state(WorkerId worker_id, Worker& worker, State state) {
   if (std::exchange(worker.state, state) == state) return;
   scheduler_.set_worker_live(worker_id, state == State::kLive);
-  update_catalog_suspicion(worker_id, worker);
-}
-
-void Membership::update_catalog_suspicion(WorkerId worker_id, const Worker& worker) {
-  const bool is_suspect = worker.state != State::kLive || worker.isolation_end_time;
-  catalog_.set_worker_health(worker_id, is_suspect ? HealthState::kQuarantined : HealthState::kHealthy);
+  health_.set_worker_live(worker_id, state == State::kLive, clock_.get_active_time());
+  publish_health(worker_id);
 }
 
 void Membership::update_resources(WorkerId worker_id, Worker& worker) {

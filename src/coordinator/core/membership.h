@@ -3,8 +3,10 @@
 
 #include <map>
 
+#include "coordinator/core/logical_clock.h"
 #include "coordinator/core/outbox.h"
 #include "coordinator/core/record_writer.h"
+#include "health/worker_health.h"
 #include "proto/records.pb.h"
 #include "scheduler/scheduler.h"
 #include "storage/catalog/storage_catalog.h"
@@ -15,13 +17,14 @@ namespace lockstep::coordinator {
 class Membership {
  public:
   Membership(const CoordinatorOptions& options, LogicalClock& clock, RecordWriter& writer, Outbox& outbox,
-             Scheduler& scheduler, StorageCatalog& catalog)
+             Scheduler& scheduler, StorageCatalog& catalog, WorkerHealth& health)
       : options_(options),
         clock_(clock),
         writer_(writer),
         outbox_(outbox),
         scheduler_(scheduler),
-        catalog_(catalog) {}
+        catalog_(catalog),
+        health_(health) {}
 
   /// Adds the workers that earlier leaders knew. Those that were not lost are suspect until they register.
   Status load_records(const RecordSnapshot& snapshot);
@@ -40,14 +43,15 @@ class Membership {
   /// Closes the worker's connection. The worker is suspect until it registers again or times out.
   void disconnect_worker(WorkerId worker_id);
   void mark_worker_lost(WorkerId worker_id);
-  /// The worker reports that it reaches no peer. For a while, readers and writers use other replicas.
-  void mark_worker_isolated(WorkerId worker_id);
-  /// Updates suspicion and draining. Returns the workers that have timed out and are not yet marked lost.
+  /// Passes the worker's current health to the scheduler and the catalog.
+  void publish_health(WorkerId worker_id);
+  /// Updates liveness and draining. Returns the workers that have timed out and are not yet marked lost.
   std::vector<WorkerId> check_workers();
   /// Whether all workers, or correlated_suspect_count of them, were silent within the last worker_timeout.
   bool has_recent_correlated_silence() const;
 
-  /// Whether this leader had several workers, and has heard none of them for isolation_timeout.
+  /// Whether this leader had several workers, and has heard none of them for 1.5 worker timeouts. A standby
+  /// may reach them.
   bool is_leader_isolated() const;
 
   std::optional<WorkerId> find_worker(ConnectionId connection_id) const;
@@ -57,13 +61,11 @@ class Membership {
   bool is_live(WorkerId worker_id) const { return workers_.at(worker_id).state == State::kLive; }
   bool is_lost(WorkerId worker_id) const { return workers_.at(worker_id).state == State::kLost; }
   const proto::WorkerAddress& get_address(WorkerId worker_id) const;
-  std::vector<WorkerId> list_suspect_workers() const;
+  std::vector<WorkerId> list_suspect_workers() const { return list_workers(State::kSuspect); }
+  std::vector<WorkerId> list_live_workers() const { return list_workers(State::kLive); }
 
   /// Drops the command if the worker has no connection; its next registration reconciles the difference.
   void send_command(WorkerId worker_id, const proto::Command& command, std::string_view shared_fields = {});
-
-  /// Has a few live workers store a new `position`, so that a later leader can detect a rollback of etcd.
-  void distribute_position(const proto::WritePosition& position);
 
   /// Adds the workers and their metrics to `info`.
   void describe_workers(proto::ClusterInfo& info) const;
@@ -78,14 +80,12 @@ class Membership {
     Duration last_activity_time{};
     Duration last_answer_time{};
     Duration last_datagram_time{};
-    Duration congestion_end_time{};  ///< Until then, a late heartbeat doubles the worker's timeout.
-    std::optional<Duration> isolation_end_time;
     bool is_draining = false;
   };
 
   bool has_timed_out(const Worker& worker) const;
   void set_state(WorkerId worker_id, Worker& worker, State state);
-  void update_catalog_suspicion(WorkerId worker_id, const Worker& worker);
+  std::vector<WorkerId> list_workers(State state) const;
   void update_resources(WorkerId worker_id, Worker& worker);
   void update_draining(WorkerId worker_id, Worker& worker);
   void close_connection(Worker& worker);
@@ -97,11 +97,11 @@ class Membership {
   Outbox& outbox_;
   Scheduler& scheduler_;
   StorageCatalog& catalog_;
+  WorkerHealth& health_;
   std::map<WorkerId, Worker> workers_;
   std::unordered_map<ConnectionId, WorkerId> worker_ids_by_connection_;
   std::optional<Duration> correlated_silence_time_;
   std::optional<Duration> last_activity_time_;  ///< Of any worker.
-  std::pair<Revision, Revision> distributed_revisions_;
 };
 
 }  // namespace lockstep::coordinator

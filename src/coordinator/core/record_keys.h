@@ -17,11 +17,16 @@ inline constexpr char kRollbackKey[] = "coordinator/rollback";
 inline constexpr char kTokenKeyRecordKey[] = "coordinator/token_key";
 inline constexpr char kJobCounterKey[] = "coordinator/job_counter";
 inline constexpr char kWorkerKeyPrefix[] = "coordinator/workers/";
+inline constexpr char kHealthKeyPrefix[] = "coordinator/health/";
 inline constexpr char kJobKeyPrefix[] = "coordinator/jobs/";
 inline constexpr char kEndedJobKeyPrefix[] = "coordinator/ended_jobs/";
 
 inline std::string make_worker_key(WorkerId worker_id) {
   return fmt::format("{}{:010}", kWorkerKeyPrefix, worker_id.value);
+}
+
+inline std::string make_health_key(WorkerId worker_id) {
+  return fmt::format("{}{:010}", kHealthKeyPrefix, worker_id.value);
 }
 
 inline std::string make_job_key(JobId job_id) { return fmt::format("{}{:016}", kJobKeyPrefix, job_id.value); }

@@ -1,7 +1,6 @@
 // Encodes the coordinator's records as mutations of the metadata store (docs/formats/records.md).
 #pragma once
 
-#include "coordinator/core/logical_clock.h"
 #include "coordinator/core/record_snapshot.h"
 #include "metadata/transaction_writer.h"
 

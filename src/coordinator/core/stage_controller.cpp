@@ -45,14 +45,6 @@ void StageController::record_start() {
   if (start_time_ == 0) start_time_ = context_.clock.get_unix_time();
 }
 
-bool StageController::is_retry_allowed(uint32_t user_failure_count,
-                                       uint32_t infrastructure_failure_count) const {
-  return user_failure_count < spec_.max_user_failures() &&
-         infrastructure_failure_count < spec_.max_infrastructure_failures() &&
-         (spec_.max_attempts() == 0 ||
-          user_failure_count + infrastructure_failure_count < spec_.max_attempts());
-}
-
 void StageController::update_missing_output() {
   const bool lacks_data = spec_.is_output() && !output_.is_readable(kAllPartitions);
   has_missing_output_ = !is_committed_ && (lacks_data || !can_commit_producers());

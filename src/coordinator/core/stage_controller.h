@@ -102,7 +102,6 @@ class StageController {
   bool is_worker_draining(WorkerId worker_id) const {
     return context_.catalog->get_drain_state(worker_id) != DrainState::kNone;
   }
-  bool is_retry_allowed(uint32_t user_failure_count, uint32_t infrastructure_failure_count) const;
   bool can_commit_producers() const;
   void commit_producers();
   /// Call after queuing the record that commits the stage.

@@ -6,6 +6,7 @@
 
 #include "common/error_message.h"
 #include "common/stateful_service.h"
+#include "coordinator/core/failure_counts.h"
 
 namespace lockstep::coordinator {
 namespace {
@@ -187,7 +188,7 @@ void StatefulServiceStage::handle_failure(const proto::TaskFinished& finished) {
       failure.is_user_failure() ? ++user_failure_count_ : ++infrastructure_failure_count_;
   const Attempt& attempt = attempts_.at({finished.attempt().attempt_id()});
   retry_times_[attempt.worker_id] = now + compute_retry_delay(failure_count + 1);
-  if (is_retry_allowed(user_failure_count_, infrastructure_failure_count_)) return;
+  if (FailureCounts{user_failure_count_, infrastructure_failure_count_}.allows_retry(spec_)) return;
   owner_.fail_job(
       to_status(failure.error())
           .with_context(fmt::format("instance {} of stage \"{}\" failed in attempt {} on worker {}",

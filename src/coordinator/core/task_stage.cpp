@@ -1,8 +1,13 @@
 // Planning, launch and acceptance of tasks. Failures and failover are in task_stage_recovery.cpp.
 #include "coordinator/core/task_stage.h"
 
+#include <ranges>
+
 namespace lockstep::coordinator {
 namespace {
+
+/// Retries are at the front of the queue. This many of its entries tell the scheduler which workers to avoid.
+constexpr size_t kRetryLookaheadCount = 16;
 
 std::optional<uint32_t> get_shuffle_partition_count(const proto::Stage& spec) {
   if (spec.output_partition_count() == 0) return std::nullopt;
@@ -91,12 +96,29 @@ void TaskStage::update_demand() {
   } else {
     context_.scheduler.set_task_demand(key_, count);
   }
+  TaskRetries retries;
+  for (const uint32_t task_index : queued_tasks_ | std::views::take(kRetryLookaheadCount)) {
+    const auto entry = failed_workers_.find(task_index);
+    if (entry == failed_workers_.end()) continue;
+    ++retries.task_count;
+    retries.avoided_workers.insert(entry->second.begin(), entry->second.end());
+  }
+  context_.scheduler.set_task_retries(key_, std::move(retries));
+}
+
+uint32_t TaskStage::dequeue_task(WorkerId worker_id) {
+  LOCKSTEP_CHECK(!queued_tasks_.empty());
+  auto entry = std::ranges::find_if(queued_tasks_, [&](uint32_t task_index) {
+    return !failed_workers_.contains(task_index) || !failed_workers_.at(task_index).contains(worker_id);
+  });
+  if (entry == queued_tasks_.end()) entry = queued_tasks_.begin();
+  const uint32_t task_index = *entry;
+  queued_tasks_.erase(entry);
+  return task_index;
 }
 
 void TaskStage::launch_task(const ProcessPlacement& placement) {
-  LOCKSTEP_CHECK(!queued_tasks_.empty());
-  const uint32_t task_index = queued_tasks_.front();
-  queued_tasks_.pop_front();
+  const uint32_t task_index = dequeue_task(placement.worker_id);
   update_demand();
   const AttemptId attempt_id = context_.generate_attempt_id();
   const Fingerprint input_fingerprint = inputs_.compute_fingerprint(task_index).value();
@@ -172,6 +194,7 @@ void TaskStage::handle_task_finished(const proto::TaskFinished& finished) {
   const Attempt attempt = remove_attempt(attempt_id);
   if (finished.has_failure()) {
     const proto::Failure failure = truncate_failure(finished.failure());
+    if (!failure.has_suspect_worker_id()) failed_workers_[attempt.task_index].insert(attempt.worker_id);
     handle_read_failure(attempt, failure);
     handle_failure(attempt, failure);
   } else if (context_.is_recovering) {
@@ -179,6 +202,7 @@ void TaskStage::handle_task_finished(const proto::TaskFinished& finished) {
     return;
   } else if (Result<proto::Manifest> manifest = make_task_manifest(finished, attempt.task_index);
              manifest.ok()) {
+    record_success(attempt);
     accept_output(attempt, finished.input_fingerprint(), std::move(*manifest));
   } else {
     owner_.fail_job(manifest.status());

@@ -1,6 +1,7 @@
 // A stage of independent tasks or service instances.
 #pragma once
 
+#include "coordinator/core/failure_counts.h"
 #include "coordinator/core/stage_controller.h"
 
 namespace lockstep::coordinator {
@@ -51,8 +52,8 @@ class TaskStage final : public StageController {
     TaskState state = TaskState::kIdle;
     bool is_needed = true;
     uint32_t attempt_count = 0;
-    uint32_t user_failure_count = 0;
-    uint32_t infrastructure_failure_count = 0;
+    FailureCounts failure_counts;
+    uint32_t kill_count = 0;
     uint32_t read_failure_count = 0;
     AttemptId attempt_id;               ///< While kRunning.
     Fingerprint input_fingerprint = 0;  ///< Of the accepted attempt.
@@ -74,6 +75,8 @@ class TaskStage final : public StageController {
   bool is_task_needed(uint32_t task_index) const;
   void queue_task_if_ready(uint32_t task_index);
   void update_demand();
+  /// Removes the first queued task that has not failed on the worker, or else the first.
+  uint32_t dequeue_task(WorkerId worker_id);
 
   void add_attempt(AttemptId attempt_id, Attempt attempt);
   Attempt remove_attempt(AttemptId attempt_id);
@@ -93,6 +96,8 @@ class TaskStage final : public StageController {
   void handle_divergence(uint32_t task_index);
   void handle_failure(const Attempt& attempt, const proto::Failure& failure);
   void handle_read_failure(const Attempt& attempt, const proto::Failure& failure);
+  /// Passes the workers on which the task failed and succeeded to the health table.
+  void record_success(const Attempt& attempt);
   void retry_task_after(uint32_t task_index, Duration delay);
 
   std::vector<Task> tasks_;
@@ -100,6 +105,7 @@ class TaskStage final : public StageController {
   std::map<AttemptId, Attempt> attempts_;
   std::unordered_map<AllocationId, AttemptId> attempt_ids_by_allocation_;
   std::map<uint32_t, ScheduledCall> retry_calls_;
+  std::map<uint32_t, std::set<WorkerId>> failed_workers_;  ///< By task index, until the task succeeds.
   std::map<uint32_t, proto::Progress> progress_by_task_;
   std::vector<proto::TaskFinished> reported_results_;
   std::vector<uint32_t> diverged_tasks_;

@@ -33,23 +33,34 @@ void TaskStage::handle_failure(const Attempt& attempt, const proto::Failure& fai
   ++context_.counters.task_failure_count;
   Task& task = tasks_[attempt.task_index];
   if (is_service() && context_.clock.get_active_time() - attempt.start_time > kServiceFailureResetDuration) {
-    task.user_failure_count = task.infrastructure_failure_count = 0;
+    task.failure_counts = {};
+    task.kill_count = 0;
   }
   // A service uses the network itself, so its own error may mean that its worker is cut off.
-  if (is_service()) context_.scheduler.mark_worker_suspect(attempt.worker_id, context_.clock.get_time());
+  if (is_service()) failed_workers_[attempt.task_index] = {attempt.worker_id};
   const bool is_user_failure = failure.is_user_failure();
-  const uint32_t failure_count =
-      is_user_failure ? ++task.user_failure_count : ++task.infrastructure_failure_count;
+  task.failure_counts.add_failure(failure, task.kill_count);
   Status error = to_status(failure.error())
                      .with_context(fmt::format("{} {} of stage \"{}\" failed in attempt {} on worker {}",
                                                is_service() ? "instance" : "task", attempt.task_index,
                                                spec_.name(), task.attempt_count, attempt.worker_id));
-  if (is_retry_allowed(task.user_failure_count, task.infrastructure_failure_count)) {
+  if (task.failure_counts.allows_retry(spec_)) {
     if (!is_user_failure && !is_service()) last_retried_failure_ = {attempt.task_index, error.message()};
-    retry_task_after(attempt.task_index, compute_retry_delay(failure_count));
+    retry_task_after(attempt.task_index,
+                     compute_retry_delay(is_user_failure ? task.failure_counts.user_count
+                                                         : task.failure_counts.infrastructure_count));
     return;
   }
   owner_.fail_job(std::move(error));
+}
+
+void TaskStage::record_success(const Attempt& attempt) {
+  if (const auto failures = failed_workers_.extract(attempt.task_index)) {
+    failures.mapped().erase(attempt.worker_id);
+    for (const WorkerId worker_id : failures.mapped())
+      context_.health.record_program_failure(worker_id, key_.job_id, context_.clock.get_active_time());
+  }
+  context_.health.record_program_success(attempt.worker_id);
 }
 
 void TaskStage::evict_drained_instances() {
@@ -85,16 +96,12 @@ void TaskStage::handle_read_failure(const Attempt& attempt, const proto::Failure
   Task& task = tasks_[attempt.task_index];
   const ErrorCode code = to_status(failure.error()).code();
   const bool is_read_failure = code == ErrorCode::kDataLoss || code == ErrorCode::kUnavailable;
-  if (is_read_failure || code == ErrorCode::kResourceExhausted || task.infrastructure_failure_count > 0) {
-    context_.scheduler.mark_worker_suspect(attempt.worker_id, context_.clock.get_time());
-  }
+  context_.health_service.attribute_failure(failure, attempt.worker_id);
+  if (code == ErrorCode::kResourceExhausted)
+    context_.health_service.record_worker_failure(attempt.worker_id, failure.error().message());
   if (!is_read_failure) return;
   const WorkerId suspect{failure.suspect_worker_id()};
-  if (context_.membership.is_known(suspect)) {
-    context_.scheduler.mark_worker_suspect(suspect, context_.clock.get_time());
-    if (suspect == attempt.worker_id) context_.membership.mark_worker_isolated(suspect);
-    owner_.discard_recomputable_output(suspect);
-  }
+  if (context_.membership.is_known(suspect)) owner_.discard_recomputable_output(suspect);
   if (++task.read_failure_count < kReadFailureLimit) return;
 
   for (Task& other_task : tasks_) other_task.read_failure_count = 0;

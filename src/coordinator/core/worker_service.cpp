@@ -131,6 +131,8 @@ void WorkerService::handle_event(WorkerId worker_id, const proto::WorkerEvent& e
   switch (event.event_case()) {
     case proto::WorkerEvent::kHeartbeat:
       context_.membership.answer_heartbeat(worker_id);
+      if (event.heartbeat().has_report())
+        context_.health_service.handle_report(worker_id, event.heartbeat().report());
       break;
     case proto::WorkerEvent::kGangLaunched:
       if (GangStage* stage = find_gang_stage(event.gang_launched().attempt_id())) {
@@ -145,6 +147,11 @@ void WorkerService::handle_event(WorkerId worker_id, const proto::WorkerEvent& e
     case proto::WorkerEvent::kGangFailed:
       if (GangStage* stage = find_gang_stage(event.gang_failed().attempt_id())) {
         stage->handle_failed(event.gang_failed());
+      }
+      break;
+    case proto::WorkerEvent::kGangStalled:
+      if (GangStage* stage = find_gang_stage(event.gang_stalled().attempt_id())) {
+        stage->handle_stalled(event.gang_stalled());
       }
       break;
     case proto::WorkerEvent::kGangReleased:
@@ -175,7 +182,7 @@ void WorkerService::handle_event(WorkerId worker_id, const proto::WorkerEvent& e
         context_.unused_state_directories[name].insert(worker_id);
       break;
     case proto::WorkerEvent::kProcessOutput:
-      handle_process_output(event.process_output());
+      handle_process_output(worker_id, event.process_output());
       break;
     case proto::WorkerEvent::kStorage:
       context_.catalog->handle_report(worker_id, event.storage());
@@ -194,13 +201,16 @@ void WorkerService::handle_commit(WorkerId worker_id, const proto::CommitGang& c
   }
 }
 
-void WorkerService::handle_process_output(const proto::ProcessOutput& output) {
+void WorkerService::handle_process_output(WorkerId worker_id, const proto::ProcessOutput& output) {
   const StageKey key{{output.job_id()}, output.stage_index()};
   if (jobs_.find_controller(key.job_id) == nullptr && jobs_.get_archive().find_job(key.job_id) == nullptr)
     return;
   for (const proto::LogChunk& chunk : output.logs()) jobs_.get_log_store().append_chunk(key.job_id, chunk);
   if (!output.logs().empty()) context_.updated_jobs.insert(key.job_id);
   if (output.has_preview()) jobs_.get_telemetry_store().set_preview(key, output.preview());
+  GangStage* gang = find_gang_stage(output.attempt_id());
+  const bool is_active_gang = gang != nullptr && gang->is_active_attempt({output.attempt_id()});
+  if (is_active_gang && output.has_work()) gang->handle_work(worker_id, output.work());
   if (!output.has_progress() || output.progress().ByteSizeLong() > kMaximumProgressSizeBytes) return;
 
   const AttemptId attempt_id{output.attempt_id()};
@@ -208,9 +218,8 @@ void WorkerService::handle_process_output(const proto::ProcessOutput& output) {
     stage->handle_progress(attempt_id, output.progress());
   if (StatefulServiceStage* service = find_stateful_stage(attempt_id.value))
     service->handle_progress(attempt_id, output.progress());
-  if (GangStage* stage = find_gang_stage(attempt_id.value);
-      stage != nullptr && stage->is_active_attempt(attempt_id)) {
-    stage->set_progress(output.progress());
+  if (is_active_gang) {
+    gang->handle_progress(worker_id, output.progress());
     jobs_.get_telemetry_store().add_progress(key, output.progress());
   }
 }
@@ -219,7 +228,7 @@ void WorkerService::handle_connection_closed(ConnectionId connection_id) {
   const std::optional<WorkerId> worker_id = context_.membership.find_worker(connection_id);
   if (!worker_id) return;
   // Healthy workers close their connections to a coordinator that is paused, overloaded or cut off.
-  if (context_.is_recovering || context_.clock.has_paused_within(context_.options.worker_timeout) ||
+  if (context_.is_recovering || context_.clock.has_paused_within(context_.options.timeouts.worker_timeout) ||
       context_.membership.has_recent_correlated_silence()) {
     context_.membership.disconnect_worker(*worker_id);
     if (context_.is_recovering) awaited_workers_.insert(*worker_id);
@@ -233,7 +242,7 @@ void WorkerService::check_workers() {
   if (context_.is_recovering) return;
   for (const WorkerId worker_id : timed_out_workers) {
     handle_worker_lost(worker_id, fmt::format("it sent no heartbeat for at least {} s",
-                                              to_seconds(context_.options.worker_timeout)));
+                                              to_seconds(context_.options.timeouts.worker_timeout)));
   }
 }
 
@@ -252,6 +261,11 @@ void WorkerService::handle_worker_lost(WorkerId worker_id, std::string_view reas
   ++context_.counters.worker_loss_count;
   context_.outbox.add_log_line(fmt::format("worker lost: worker_id={} reason={:?}", worker_id, reason));
   context_.membership.mark_worker_lost(worker_id);
+  // The restart of an idle worker has cost nothing, and a simultaneous loss has a common cause.
+  if (!context_.attempts.list_attempts(worker_id).empty() &&
+      !context_.membership.has_recent_correlated_silence())
+    context_.health_service.record_worker_failure(worker_id, fmt::format("it was lost because {}", reason));
+  context_.health_service.request_evaluation();
   report_log_gaps(worker_id);
   const Status cause = make_error(ErrorCode::kUnavailable, "worker {} is lost: {}", worker_id, reason);
   for (const AttemptId attempt_id : context_.attempts.list_attempts(worker_id)) {
@@ -265,7 +279,7 @@ void WorkerService::check_recovery() {
   Duration deadline = options.maximum_recovery_duration;
   if (last_report_time_) {
     const Duration minimum = awaited_workers_.size() >= options.correlated_suspect_count
-                                 ? options.correlated_worker_timeout
+                                 ? options.timeouts.get_connection_timeout()
                                  : options.minimum_recovery_duration;
     deadline = std::clamp(*last_report_time_ + kRecoveryIdleTimeout, minimum, deadline);
   }

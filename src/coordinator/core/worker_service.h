@@ -30,7 +30,7 @@ class WorkerService {
 
   void handle_event(WorkerId worker_id, const proto::WorkerEvent& event);
   void handle_commit(WorkerId worker_id, const proto::CommitGang& commit);
-  void handle_process_output(const proto::ProcessOutput& output);
+  void handle_process_output(WorkerId worker_id, const proto::ProcessOutput& output);
   /// Output that was in transit on a worker's connection is not sent again.
   void report_log_gaps(WorkerId worker_id);
   void handle_worker_lost(WorkerId worker_id, std::string_view reason);

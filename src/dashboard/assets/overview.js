@@ -54,17 +54,24 @@ function createSlotBar({jobs, metrics}) {
   return createSection("Slots by job", createElement("div", {class: "slots"}, segments));
 }
 
+function getDisplayedState(worker) {
+  return worker.state === "live" && worker.health !== "healthy" ? worker.health : worker.state;
+}
+
 function createWorkerGrid({workers}) {
   const cells = workers.map((worker) => createElement("div", {
     "class": "worker",
-    "data-state": worker.state,
+    "data-state": getDisplayedState(worker),
     "title": `worker ${worker.worker_id} on ${worker.host}: ${worker.state}, ` +
              `${worker.free_slot_count} of ${worker.slot_count} slots free`,
   }, createElement("span", {
     style: {height: formatPercentage(worker.slot_count - worker.free_slot_count, worker.slot_count)},
   })));
-  const states = new Set(workers.map((worker) => worker.state));
-  return createSection("Workers", createElement("div", {class: "workers"}, cells), createLegend([...states]));
+  const states = new Set(workers.map(getDisplayedState));
+  const findings = workers.filter((worker) => worker.health_reason).map((worker) =>
+    createElement("p", {}, `Worker ${worker.worker_id} on ${worker.host} is ${worker.health}: ${worker.health_reason}`));
+  return createSection(
+    "Workers", createElement("div", {class: "workers"}, cells), createLegend([...states]), ...findings);
 }
 
 function createQueue({jobs, time}) {

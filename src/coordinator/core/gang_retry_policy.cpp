@@ -1,0 +1,73 @@
+#include "coordinator/core/gang_retry_policy.h"
+
+#include "common/error_message.h"
+#include "coordinator/core/failure_counts.h"
+
+namespace lockstep::coordinator {
+namespace {
+
+constexpr int kMaximumReplacementCount = 3;
+constexpr double kReplacementWindowSeconds = 600;
+
+}  // namespace
+
+void GangRetryPolicy::count_failure(const proto::Failure& failure, proto::GangHistory& history) {
+  last_failure_code_ = to_status(failure.error()).code();
+  ++failure_count_;
+  FailureCounts counts{history.user_failure_count(), history.infrastructure_failure_count()};
+  counts.add_failure(failure, kill_counts_by_rank_[failure.process_index()]);
+  // Every attempt gets the same parameters and input.
+  const bool is_permanent = failure.is_user_failure() && last_failure_code_ == ErrorCode::kInvalidArgument;
+  history.set_user_failure_count(is_permanent ? spec_.max_user_failures() : counts.user_count);
+  history.set_infrastructure_failure_count(counts.infrastructure_count);
+
+  const WorkerId reporter_id{failure.reporting_worker_id()};
+  if (failure.has_suspect_worker_id()) {
+    context_.health_service.attribute_failure(failure, reporter_id);
+  } else if (context_.membership.is_known(reporter_id)) {
+    const bool is_repetition = !avoided_workers_.insert(reporter_id).second;
+    if (is_repetition && !failure.is_user_failure() && !failure.has_process_index())
+      context_.health_service.record_worker_failure(reporter_id, failure.error().message());
+  }
+}
+
+void GangRetryPolicy::record_checkpoint(proto::GangHistory& history) {
+  history.clear_user_failure_count();
+  history.clear_infrastructure_failure_count();
+  kill_counts_by_rank_.clear();
+  failure_count_ = 0;
+}
+
+void GangRetryPolicy::record_success(const std::vector<WorkerSlots>& nodes) {
+  for (const WorkerSlots& node : nodes) {
+    avoided_workers_.erase(node.worker_id);
+    context_.health.record_program_success(node.worker_id);
+  }
+  for (const WorkerId worker_id : avoided_workers_)
+    context_.health.record_program_failure(worker_id, job_id_, context_.clock.get_active_time());
+}
+
+Status GangRetryPolicy::check_limits(const proto::GangHistory& history) const {
+  if (history.attempts().empty()) return {};
+  const proto::AttemptInfo& info = history.attempts().rbegin()->info();
+  const int64_t failed_attempt_count =
+      info.attempt_number() - std::ranges::count_if(history.attempts(), [](const auto& attempt) {
+        return attempt.info().is_replaced();
+      });
+  const FailureCounts counts{history.user_failure_count(), history.infrastructure_failure_count()};
+  if (counts.allows_retry(spec_) &&
+      (spec_.max_attempts() == 0 || failed_attempt_count < spec_.max_attempts()))
+    return {};
+  return make_error(last_failure_code_, "gang stage \"{}\" failed in attempt {}: {}", spec_.name(),
+                    info.attempt_number(), info.abort_reason());
+}
+
+bool GangRetryPolicy::allows_replacement(const proto::GangHistory& history) const {
+  const double window_start_time = context_.clock.get_unix_time() - kReplacementWindowSeconds;
+  const auto is_recent_replacement = [&](const proto::AttemptRecord& attempt) {
+    return attempt.info().is_replaced() && attempt.info().end_time() > window_start_time;
+  };
+  return std::ranges::count_if(history.attempts(), is_recent_replacement) < kMaximumReplacementCount;
+}
+
+}  // namespace lockstep::coordinator

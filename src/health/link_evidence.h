@@ -1,0 +1,58 @@
+// Decides which end of a bad link is at fault, from the reports of all workers.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "health/finding.h"
+#include "proto/health.pb.h"
+
+namespace lockstep {
+
+/// The peers of each worker. Every link is listed at both ends.
+using LinkGraph = std::map<WorkerId, std::set<WorkerId>>;
+
+/// Times are the leader's active time.
+class LinkEvidence {
+ public:
+  /// A link counts only while `is_live` holds for both ends: a worker that the leader does not hear explains
+  /// all its bad links.
+  explicit LinkEvidence(std::function<bool(WorkerId)> is_live) : is_live_(std::move(is_live)) {}
+
+  void record_report(WorkerId reporter_id, const proto::LinkReport& report, Duration now);
+  /// An attempt has failed because of the link. Probes may still be answered.
+  void record_failure(WorkerId reporter_id, WorkerId peer_id, Duration now);
+  void remove_worker(WorkerId worker_id);
+
+  bool is_unanswered(WorkerId worker_id, WorkerId peer_id) const;
+  LinkGraph list_unreachable_links() const;
+  /// Discards expired evidence and evaluates the rest. A worker can have several findings.
+  std::vector<Finding> find_defects(Duration now);
+
+ private:
+  struct Link {
+    Duration report_time{};
+    proto::LinkState state = proto::LINK_STATE_REACHABLE;
+    std::optional<Duration> failure_time;
+    double packet_count = 0;  ///< This and the next count decay exponentially.
+    double lost_packet_count = 0;
+    double bytes_per_second = 0;
+    Duration rate_time{};
+    WorkerId rate_reporter_id;
+
+    bool has_failed() const { return failure_time || state == proto::LINK_STATE_UNREACHABLE; }
+  };
+
+  const Link& get_link(WorkerId worker_id, WorkerId peer_id) const;
+  LinkGraph select_links(const std::function<bool(const Link&)>& predicate) const;
+  void find_unanswered_links(size_t worker_count, std::vector<Finding>& findings) const;
+  void find_lossy_links(size_t worker_count, std::vector<Finding>& findings) const;
+  void find_slow_links(std::vector<Finding>& findings) const;
+
+  std::function<bool(WorkerId)> is_live_;
+  std::map<std::pair<WorkerId, WorkerId>, Link> links_;  ///< The lower identifier is first.
+};
+
+}  // namespace lockstep

@@ -1,0 +1,109 @@
+#include "scheduler/node_layout.h"
+
+#include <algorithm>
+
+namespace lockstep::scheduling {
+namespace {
+
+/// The smallest value is the best worker for a node.
+struct Candidate {
+  bool is_too_small = false;
+  WorkerCondition condition;
+  bool is_avoided = false;
+  bool needs_move = false;
+  bool has_previous_node = false;
+  uint32_t slot_count = 0;
+  WorkerId worker_id;
+
+  friend auto operator<=>(const Candidate&, const Candidate&) = default;
+};
+
+std::vector<Candidate> list_candidates(const WaitingGang& gang, const SlotSources& sources,
+                                       const WorkerTable& workers) {
+  std::map<WorkerId, bool> has_previous_node;
+  for (const WorkerSlots& node : gang.request.previous_nodes) has_previous_node[node.worker_id] = true;
+  for (const auto& [count, worker_id] : gang.reservation.slots.get_entries())
+    has_previous_node.try_emplace(worker_id);
+  for (const WorkerTier& tier : sources.tiers) {
+    for (const auto& [count, worker_id] : tier.total_slots.get_entries())
+      has_previous_node.try_emplace(worker_id);
+  }
+  std::vector<Candidate> candidates;
+  for (const auto& [worker_id, has_node] : has_previous_node) {
+    const uint32_t slot_count = count_obtainable_slots(gang, sources, worker_id);
+    if (slot_count == 0) continue;
+    candidates.push_back({.condition = workers.find_worker(worker_id)->condition,
+                          .is_avoided = gang.request.avoided_workers.contains(worker_id),
+                          .has_previous_node = has_node,
+                          .slot_count = slot_count,
+                          .worker_id = worker_id});
+  }
+  return candidates;
+}
+
+/// Moves `nodes`, which have equal sizes, to the best of `candidates`, and removes those. Returns false if
+/// too few are large enough.
+bool assign_workers(std::vector<WorkerSlots*> nodes, std::vector<Candidate>& candidates) {
+  const uint32_t slot_count = nodes.front()->slot_count;
+  std::set<WorkerId> current_workers;
+  for (const WorkerSlots* node : nodes) current_workers.insert(node->worker_id);
+  for (Candidate& candidate : candidates) {
+    candidate.is_too_small = candidate.slot_count < slot_count;
+    candidate.needs_move = !current_workers.contains(candidate.worker_id);
+  }
+  std::ranges::sort(candidates);
+  if (candidates.size() < nodes.size() || candidates[nodes.size() - 1].is_too_small) return false;
+
+  std::set<WorkerId> selected_workers;
+  for (const Candidate& candidate : std::span(candidates).first(nodes.size()))
+    selected_workers.insert(candidate.worker_id);
+  candidates.erase(candidates.begin(), candidates.begin() + std::ssize(nodes));
+  std::erase_if(nodes, [&](const WorkerSlots* node) { return selected_workers.erase(node->worker_id) > 0; });
+  for (WorkerSlots* node : nodes)
+    node->worker_id = selected_workers.extract(selected_workers.begin()).value();
+  return true;
+}
+
+}  // namespace
+
+std::vector<WorkerSlots> match_previous_nodes(const WaitingGang& gang, const SlotSources& sources,
+                                              const WorkerTable& workers) {
+  uint32_t previous_rank_count = 0;
+  for (const WorkerSlots& node : gang.request.previous_nodes) previous_rank_count += node.slot_count;
+  if (previous_rank_count != gang.rank_count) return {};
+
+  // A worker that fits a node fits all smaller ones too. If the largest nodes choose first, no choice
+  // therefore prevents an assignment that exists.
+  std::vector<WorkerSlots> nodes = gang.request.previous_nodes;
+  std::map<uint32_t, std::vector<WorkerSlots*>, std::greater<>> nodes_by_size;
+  for (WorkerSlots& node : nodes) nodes_by_size[node.slot_count].push_back(&node);
+  std::vector<Candidate> candidates = list_candidates(gang, sources, workers);
+  for (const auto& [slot_count, equal_nodes] : nodes_by_size) {
+    if (!assign_workers(equal_nodes, candidates)) return {};
+  }
+  return nodes;
+}
+
+std::vector<WorkerSlots> order_reserved_workers(const WaitingGang& gang) {
+  const std::vector<WorkerSlots>& previous_nodes = gang.request.previous_nodes;
+  std::map<WorkerId, uint32_t> unordered;
+  for (const auto& [count, worker_id] : gang.reservation.slots.get_entries()) unordered[worker_id] = count;
+
+  std::vector<WorkerSlots> workers(unordered.size());
+  const size_t common_count = std::min(workers.size(), previous_nodes.size());
+  for (size_t index = 0, offset = 0; index < common_count; ++index) {
+    if (const auto node = unordered.extract(previous_nodes[index].worker_id)) {
+      workers[index + offset] = {node.key(), node.mapped()};
+    } else {
+      offset = workers.size() - common_count;
+    }
+  }
+  for (WorkerSlots& slots : workers) {
+    if (slots.slot_count > 0) continue;
+    const auto node = unordered.extract(unordered.begin());
+    slots = {node.key(), node.mapped()};
+  }
+  return workers;
+}
+
+}  // namespace lockstep::scheduling

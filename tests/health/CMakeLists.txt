@@ -1,0 +1,1 @@
+lockstep_add_test(worker_health_test lockstep_health)

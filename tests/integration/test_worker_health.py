@@ -1,0 +1,74 @@
+"""Retries and minimum rank counts on real clusters."""
+
+import contextlib
+import os
+import signal
+
+import pytest
+
+import lockstep
+from support.cluster import get_gang_stage
+from support.python_client import connect_test_module
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(worker_count=4, slot_count=2)
+
+
+@pytest.fixture
+def client(cluster):
+    with connect_test_module(cluster, __name__) as client:
+        yield client
+
+
+def fail_on_first_worker(marker_path):
+    worker_id = os.environ["LOCKSTEP_WORKER_ID"]
+    with contextlib.suppress(FileExistsError):
+        os.symlink(worker_id, marker_path)
+    if os.readlink(marker_path) == worker_id:
+        raise OSError("device error")
+    return "succeeded"
+
+
+def test_retries_leave_defective_worker(client, tmp_path):
+    source = client.parallelize([0], partition_count=1)
+    gang = source.map_gang(lambda *_: [fail_on_first_worker(tmp_path / "gang")], 2)
+    assert gang.collect() == ["succeeded"] * 2
+    assert source.map(lambda _: fail_on_first_worker(tmp_path / "task")).collect() == ["succeeded"]
+
+
+def test_rank_that_is_always_killed_fails_job_after_three_attempts(cluster, client):
+    with pytest.raises(lockstep.JobFailedError, match="attempt 3"):
+        client.parallelize([0]).map_gang(lambda *_: os.kill(os.getpid(), signal.SIGKILL), 1).collect()
+    assert {worker["health"] for worker in cluster.get_status()["workers"]} == {"healthy"}
+
+
+def test_gang_continues_with_minimum_rank_count_after_worker_is_killed(cluster, client):
+    worker_pid = cluster.get_status()["workers"][-1]["pid"]
+
+    def sum_records(gang, records):
+        total = gang.allreduce(sum(records))
+        if gang.restore_checkpoint().round_number == 0:
+            gang.save_checkpoint(1, shared_state=total)
+            gang.wait_for_checkpoint()
+            if gang.rank == 0:
+                os.kill(worker_pid, signal.SIGKILL)
+            signal.pause()
+        yield total
+
+    numbers = client.parallelize(range(100), partition_count=10)
+    assert numbers.map_gang(sum_records, 8, minimum_rank_count=5).collect() == [4950] * 6
+    stage = get_gang_stage(cluster.get_job(cluster.list_jobs()[-1]["job_id"]))
+    assert stage["attempts"][-1]["restored_round"] == 1
+    worker = cluster.get_status()["workers"][-1]
+    assert worker["health"] == "degraded" and "lost" in worker["health_reason"]
+
+
+def test_minimum_rank_count_is_validated(client):
+    source = client.parallelize([0])
+    with pytest.raises(lockstep.LockstepError, match="minimum_rank_count 3 exceeds rank_count 2"):
+        source.map_gang(lambda *_: None, 2, minimum_rank_count=3).collect()
+    ranks = source.map_gang(lambda gang, _: gang.save_checkpoint(1, rank_state=1), 2, minimum_rank_count=1)
+    with pytest.raises(lockstep.JobFailedError, match="cannot save rank_state"):
+        ranks.collect()
