@@ -3,6 +3,7 @@
 import random
 
 from support.cluster import REPOSITORY_DIRECTORY, make_environment, run_program
+from support.scans import SmallScan
 
 SRUN = """#!/bin/bash
 while [[ $1 == --* || $1 =~ ^([0-9]+|none)$ ]]; do shift; done
@@ -13,7 +14,7 @@ wait
 """
 
 
-def test_script_runs_a_command_on_all_nodes_and_removes_the_cluster(tmp_path):
+def run_script(tmp_path, command):
     address = f"127.1.{random.randrange(256)}.{random.randrange(1, 255)}"
     for name, text in {"srun": SRUN, "hostname": f"#!/bin/sh\necho {address}\n"}.items():
         (tmp_path / name).write_text(text)
@@ -26,10 +27,22 @@ def test_script_runs_a_command_on_all_nodes_and_removes_the_cluster(tmp_path):
         "LOCKSTEP_INTERFACE": "lo",
     }
     environment |= {"PATH": f"{tmp_path}:{environment['PATH']}", "TMPDIR": str(directory)}
+    script = REPOSITORY_DIRECTORY / "deploy/slurm/run-with-cluster"
+    return run_program(script, "sh", "-c", command, env=environment, cwd=directory), directory
+
+
+def test_script_runs_a_command_on_all_nodes_and_removes_the_cluster(tmp_path):
     command = "lockstep status | grep --count live;"
     command += "lockstep run --ranks 3 -- sh -c 'echo done$SLURM_JOB_ID'"
-    script = REPOSITORY_DIRECTORY / "deploy/slurm/run-with-cluster"
-    result = run_program(script, "sh", "-c", command, env=environment, cwd=directory)
+    result, directory = run_script(tmp_path, command)
     assert result.stdout.split() == ["3", "done", "done", "done"]
     assert "worker started" not in result.stderr
     assert not any(directory.iterdir())
+
+
+def test_script_keeps_a_stored_scan(tmp_path):
+    scan = SmallScan.write_files(tmp_path)
+    arguments = " ".join(scan.get_arguments(name="live/1", output="result.h5", ranks=1, rounds=1))
+    result, directory = run_script(tmp_path, f"lockstep reconstruct {scan.scan_path} {arguments}")
+    assert "scans are kept" in result.stderr
+    assert len(list(directory.glob("*-data/worker-[123]"))) == 3 and any(directory.glob("*-data/etcd-1"))

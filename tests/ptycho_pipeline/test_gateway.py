@@ -188,6 +188,7 @@ def test_full_storage_is_reported_and_loses_no_frame(start_cluster, start_detect
         if (status := wait_until(find_settled_status))["error"]:
             break
     assert "keeps frames in its spool" in status["error"] and status["gateways"][0]["spool_bytes"] > 0
+    wait_until(lambda: any(pipeline.name in warning for warning in cluster.get_status()["warnings"]))
     cluster.run("pipeline", "delete", status["scans"][0]["name"])
     scans = cluster.run_json("pipeline", "stop", pipeline.name)["scans"]
     assert [scan["frame_count"] for scan in scans] == [100] * (series_count - 1)

@@ -38,7 +38,7 @@ Report make_scan_entry(const ScanStatus& scan) {
           {"frame_count", scan.frame_count},
           {"size_bytes", scan.size_bytes},
           {"job_id", scan.job_id.value},
-          {"frame_counts", make_frame_report(counts)},
+          {"frame_counts", scan.sources.empty() && scan.is_finished ? Report() : make_frame_report(counts)},
           {"result_file", scan.result.file},
           {"error", scan.error},
           {"warning", fmt::format("{}", fmt::join(warnings, "; "))}};
@@ -129,7 +129,8 @@ Status run_pipeline_stop_command(const GlobalOptions& global, const PipelineComm
     LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, get_pipeline_job(*client, state.job_id));
     LOCKSTEP_ASSIGN_OR_RETURN(state, store.read_state());
     // The job stays for the frames of an unreachable gateway, of which the status warns.
-    return job.has_ended() || (state.controller.is_drained && !state.controller.has_stopped);
+    return job.has_ended() ||
+           (state.controller.is_drained && !state.controller.unreachable_gateway_ids.empty());
   }));
   return run_pipeline_status_command(global, options);
 }

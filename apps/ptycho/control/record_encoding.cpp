@@ -28,9 +28,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ControllerRecord, job_id.value, 
                                                 last_described_scan_name, last_solved_scan_name,
                                                 first_scan_name, error, unreachable_gateway_ids, is_stopping,
                                                 is_drained, has_stopped)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanSource, socket_index, first_sequence_number, has_start,
-                                                has_ended, start_time, end_time, frames, rising_count,
-                                                stored_digest)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanSource, socket_index, first_sequence_number,
+                                                end_sequence_number, has_start, has_ended, start_time,
+                                                end_time, frames, rising_count, stored_digest)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FrameCounts, expected, used, missing, duplicate,
                                                 rejected_by_reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ResultSummary, is_delivered, frame_counts, warnings, file)

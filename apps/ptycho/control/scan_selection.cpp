@@ -20,6 +20,10 @@ bool accepts_start(const ScanStatus& scan, const ReportedPart& reported) {
   const Part& part = *reported.part;
   if (const auto own = scan.sources.find(reported.gateway_id); own != scan.sources.end())
     return own->second.first_sequence_number == part.id.first_sequence_number;
+  // A gateway that was cut off can report an old series after another has reported a new one of that number.
+  if (part.series.unique_id.empty() && !part.is_open() &&
+      scan.start_time > part.end_time + kClockToleranceSeconds)
+    return false;
   return std::ranges::all_of(scan.sources, [&](const auto& entry) {
     const ScanSource& source = entry.second;
     if (source.socket_index != reported.socket_index) return true;
@@ -35,6 +39,10 @@ bool accepts_continuation(const ScanStatus& scan, const ReportedPart& reported) 
   if (!part.series.unique_id.empty() || get_distance_seconds(scan, part) <= kClockToleranceSeconds)
     return true;
   if (part.data.is_empty()) return true;
+  // A gateway that was restarted may have missed a start message.
+  const auto own = scan.sources.find(reported.gateway_id);
+  if (own != scan.sources.end() && own->second.end_sequence_number < part.id.first_sequence_number)
+    return false;
   Extent frames;
   for (const auto& [id, source] : scan.sources) frames.merge_extent(source.frames);
   if (part.data.first_index > frames.end_index + kMaximumIndexGap ||

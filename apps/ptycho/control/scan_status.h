@@ -9,6 +9,7 @@ namespace lockstep::ptycho {
 struct ScanSource {
   uint32_t socket_index = 0;
   uint64_t first_sequence_number = 0;
+  uint64_t end_sequence_number = 0;
   bool has_start = false;
   bool has_ended = false;
   double start_time = 0;

@@ -78,8 +78,11 @@ class ControllerDriver : public std::enable_shared_from_this<ControllerDriver> {
       // If the cluster is unreachable from here, the coordinator starts a controller elsewhere.
       LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, store.wait_for_state(kWatchTimeout));
       if (state.controller.job_id > task.job_id()) return {};
-      // A paused worker cannot kill the controller that the coordinator has replaced.
-      if (state.controller_epoch != epoch_) return {ErrorCode::kAborted, "another controller has started"};
+      if (state.controller_epoch != epoch_) {
+        // A paused worker can neither kill the controller that was replaced nor receive its result.
+        fmt::print(stderr, "another controller has started\n");
+        std::_Exit(EXIT_FAILURE);
+      }
       if (state.controller.has_stopped) return {};
       task.report_progress(make_progress(state));
       start_retention_if_due();

@@ -196,7 +196,11 @@ Result<std::vector<ScanStatus>> list_scans(Client& client, const std::string& pi
     if (dataset.name.rfind('/') != pipeline_name.size()) continue;
     LOCKSTEP_ASSIGN_OR_RETURN(scans.emplace_back(), convert_to_scan_status(client, dataset));
   }
-  std::ranges::stable_sort(scans, {}, &ScanStatus::start_time);
+  // The messages of one read from a socket have the same arrival time.
+  std::ranges::stable_sort(scans, {}, [](const ScanStatus& scan) {
+    return std::pair(scan.start_time,
+                     scan.sources.empty() ? 0 : scan.sources.begin()->second.first_sequence_number);
+  });
   return scans;
 }
 

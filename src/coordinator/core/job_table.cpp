@@ -46,6 +46,9 @@ void add_service_metrics(const JobController& job, proto::ClusterInfo& cluster) 
   for (int index = 0; index < info.stages_size(); ++index) {
     if (info.stages(index).kind() != proto::STAGE_KIND_SERVICE) continue;
     for (const auto& [name, value] : info.stages(index).progress().metrics()) {
+      if (name == "warnings" && value > 0)
+        cluster.add_warnings(fmt::format("job {} ({}) needs attention: it reports {} warning(s)",
+                                         info.job_id(), info.name(), value));
       if (name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789_") != std::string::npos) continue;
       (*cluster.mutable_metrics())[fmt::format(R"(lockstep_service_{}{{job_id="{}",stage_index="{}"}})", name,
                                                info.job_id(), index)] = value;
