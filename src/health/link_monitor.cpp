@@ -337,6 +337,7 @@ bool LinkMonitor::record_probe_answer(Link& link, uint64_t probe_id, TimePoint n
   if (probe.empty()) return false;
   record_answer(link);
   const Duration round_trip_time = now - probe.mapped();
+  if (round_trip_time < kProbeInterval) link.last_fast_answer_time = clock_.get_active_time();
   if (round_trip_time >= 2 * kHeartbeatInterval) overload_time_ = clock_.get_active_time();
   const auto seconds = static_cast<float>(to_seconds(round_trip_time));
   const float previous_seconds = link.report.round_trip_seconds();
@@ -361,9 +362,9 @@ proto::Datagram LinkMonitor::answer_indirect_probe(const proto::WorkerAddress& t
   proto::Datagram::IndirectAnswer& answer = *datagram.mutable_indirect_answer();
   answer.set_target_worker_id(target.worker_id());
   const bool is_silent = link.wait && has_elapsed(link.wait->start_time, kHeartbeatInterval);
-  const Duration timeout = timeouts_.get_suspicion_timeout();
-  const bool is_certain =
-      is_silent ? has_elapsed(link.last_receive_time, timeout) : !has_elapsed(link.last_answer_time, timeout);
+  const bool is_certain = is_silent
+                              ? has_elapsed(link.last_receive_time, timeouts_.get_suspicion_timeout())
+                              : !has_elapsed(link.last_fast_answer_time, kHeartbeatInterval + kProbeInterval);
   if (is_certain && !is_overloaded()) answer.set_is_target_silent(is_silent);
   return datagram;
 }

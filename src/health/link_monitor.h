@@ -92,6 +92,7 @@ class LinkMonitor {
 
     std::optional<Duration> last_answer_time;
     std::optional<Duration> last_receive_time;  ///< Also of the probes of a peer that may be receiving late.
+    std::optional<Duration> last_fast_answer_time;  ///< To a probe. Messages arrive steadily at any delay.
     Duration last_probe_time{};
     std::map<uint64_t, TimePoint> unanswered_probes;
     uint64_t first_counted_probe_id = 0;  ///< Earlier probes may have been lost in a cut.

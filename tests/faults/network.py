@@ -94,6 +94,10 @@ class Network:
         yield
         self._change_queues(machine, "delete")
 
+    def set_mtu(self, machine, size_bytes):
+        self._run_ip(ROUTER, [f"link set {machine} mtu {size_bytes}"])
+        self._run_ip(machine, [f"link set eth0 mtu {size_bytes}"])
+
     def count_sent_bytes(self, machine):
         lines = run_program(*self.get_command_prefix(machine), "cat", "/proc/net/dev").stdout.splitlines()
         return next(int(line.split()[9]) for line in lines if "eth0:" in line)

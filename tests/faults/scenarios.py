@@ -18,6 +18,8 @@ from support.cluster import wait_until
 
 SHORT_PAUSE_SECONDS = 0.5
 SATURATED_LINK_MEGABITS_PER_SECOND = 200
+# The initial windows of a few connections then fill a queue of several seconds at once.
+LARGE_MTU_BYTES = 60_000
 
 
 def run_background_job(runner, generator, **overrides):
@@ -155,9 +157,11 @@ def run_slow_link_test(runner, options):
     """A gang on all workers, one of which has a slow or lossy link. Nothing may abort."""
     cluster = runner.cluster
     parameters = dict(DEFAULT_PARAMETERS, rank_count=len(cluster.workers) * cluster.slot_count, round_count=4)
+    for worker in cluster.workers:
+        cluster.network.set_mtu(worker, LARGE_MTU_BYTES)
     slowdowns = [
         lambda worker: cluster.network.limit_bandwidth_temporarily(worker, 10, queue_seconds=0.1),
-        lambda worker: cluster.network.limit_bandwidth_temporarily(worker, 10, queue_seconds=1),
+        lambda worker: cluster.network.limit_bandwidth_temporarily(worker, 10, queue_seconds=5),
         lambda worker: cluster.network.lose_packets(worker, loss_percent=5),
     ]
     for _, slow_link in zip(iterate_within_limits(options), itertools.cycle(slowdowns)):

@@ -130,6 +130,15 @@ TEST_F(LinkMonitorTest, AQueueThatGrowsToSecondsIsNoFailure) {
   EXPECT_GT(get_monitor().get_round_trip_time(kPeerId), 3s);
 }
 
+TEST_F(LinkMonitorTest, AWitnessThatOnlyGetsMessagesShowsNoCutLink) {
+  network_ = [](uint32_t, uint32_t target) -> Duration { return target == 2 ? 4s : 1ms; };
+  for (int tick = 0; tick < 60; ++tick) {
+    monitors_[2].record_message(kPeerId);
+    ASSERT_NE(get_monitor().watch_peer(make_address(2), 1min), proto::LINK_STATE_UNREACHABLE);
+    advance_time(kProbeInterval);
+  }
+}
+
 TEST_F(LinkMonitorTest, AnHourOfHeavyLossIsNoFailure) {
   drop_datagrams([this](uint32_t, uint32_t) { return random_() % 100 < 15; });
   EXPECT_FALSE(watch_peer_for(1h));

@@ -27,10 +27,14 @@ void CauseChecker::check_cause(const proto::LaunchGang& launch, const proto::Fai
                           launch.attempt_number(), launch.job_id(), failure.error().message());
 }
 
-void CauseChecker::check_quarantine(WorkerId worker_id, const std::string& reason) const {
+void CauseChecker::check_log_line(const std::string& line) const {
+  constexpr std::string_view kPrefix = "worker health changed: worker_id=";
+  if (!line.starts_with(kPrefix) || line.find(" health=quarantined") == std::string::npos) return;
+  kernel_.count_branch("worker quarantined");
+  const WorkerId worker_id{static_cast<uint32_t>(std::stoul(line.substr(kPrefix.size())))};
   kernel_.check_invariant(
       std::ranges::any_of(faults_, [&](const Fault& fault) { return fault.worker_ids.contains(worker_id); }),
-      "worker {} is quarantined without a fault: {}", worker_id, reason);
+      "a quarantine has no cause: {}", line);
 }
 
 bool CauseChecker::has_recent_failure(std::optional<WorkerId> worker_id) const {

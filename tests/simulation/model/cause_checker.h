@@ -22,8 +22,8 @@ class CauseChecker {
   void check_abort(const proto::LaunchGang& launch) const;
   /// A failure of one of the workers that it names must precede the abort cause in `failure`.
   void check_cause(const proto::LaunchGang& launch, const proto::Failure& failure) const;
-  /// A fault of this worker or of one of its links must precede its quarantine.
-  void check_quarantine(WorkerId worker_id, const std::string& reason) const;
+  /// A fault of a worker or of one of its links must precede the leader's line about its quarantine.
+  void check_log_line(const std::string& line) const;
 
  private:
   struct Fault {

@@ -137,8 +137,10 @@ void SimulatedCoordinator::measure_step(const Action& step) {
 void SimulatedCoordinator::apply_effects() {
   CoordinatorEffects effects;
   measure_step([&] { effects = core_->take_effects(); });
-  for (const std::string& line : effects.log_lines)
+  for (const std::string& line : effects.log_lines) {
     world_.kernel.print_trace("coordinator {}: {}", machine_, line);
+    world_.causes.check_log_line(line);
+  }
   load_.frame_count += effects.frames.size();
   for (auto& [connection_id, bytes] : effects.frames) {
     if (const auto socket = sockets_.find(connection_id); socket != sockets_.end())
