@@ -34,6 +34,8 @@ uses the coverage of the given probe. The Gaussian row is not detected, and the 
 
 That was still not enough. With the benchmark's wide Gaussian beam, a mirrored axis ended at 0.0095 against 0.0023, below both limits,
 and I noticed it only in the end-to-end case. A trial now starts at a fraction of 0.1, and also when the probe has lost 40% of its area.
+A smaller test scan then passed, but the case did not: its held-out frames also counted as a good fit, so no other axes were tried. I infer
+that the probe reverses its curvature along the mirrored axis. Other axes are now tried from a held-out fraction of 0.05.
 
 ## Axes
 

@@ -95,8 +95,8 @@ TEST_F(SolverTest, CorrectsAWrongPosition) {
   EXPECT_NEAR(actual.column + result.origin.column, expected.column, 0.3);
 }
 
-TEST_F(SolverTest, CorrectsAMirroredAxisThatANarrowerProbeNearlyFits) {
-  simulate_scan(100, 128, 270);
+TEST_F(SolverTest, CorrectsAMirroredAxisThatAnotherProbeNearlyFits) {
+  simulate_scan(200, 128, 330);
   for (std::vector<std::string>& partition : stage_.inputs[0].partitions) {
     for (std::string& record : partition) {
       const InputRecord frame = parse_input_record(to_bytes(record)).value();

@@ -14,6 +14,9 @@ constexpr uint32_t kModelTrialRoundCount = 60;
 constexpr double kRequiredErrorRatio = 0.94;
 /// Other axes must reduce the unexplained fraction to this multiple.
 constexpr double kRequiredAxesRatio = 0.7;
+/// The unexplained fraction up to which no other axes are tried. It is far below that of a poor fit, because
+/// an astigmatic probe can compensate for most of a mirrored axis.
+constexpr double kConclusiveFraction = 0.05;
 constexpr uint32_t kModeCounts[] = {1, 2, 3, 5};
 
 Validation make_validation(const TrialSample& sample, double error, std::optional<AxisMapping> better_axes) {
@@ -27,7 +30,7 @@ Validation make_validation(const TrialSample& sample, double error, std::optiona
 Result<Validation> compare_axes(const TrialSample& sample, double input_error, bool is_curvature_known,
                                 const std::function<Result<double>(AxisMapping)>& compute_error) {
   Validation best = make_validation(sample, input_error, {});
-  if (sample.error_scale.is_good_fit(input_error)) return best;
+  if (best.unexplained_fraction <= kConclusiveFraction) return best;
   // Above 1, a lower fraction shows less overfitting but no better prediction.
   double limit = kRequiredAxesRatio * std::min(best.unexplained_fraction, 1.0);
   for (uint8_t index = 1; index < kAxisMappingCount; ++index) {
