@@ -4,3 +4,6 @@ add_executable(bench-storage gang_benchmark.cpp interface_benchmark.cpp main.cpp
                stream_benchmark.cpp workload.cpp)
 target_link_libraries(bench-storage PRIVATE lockstep_launcher lockstep_runtime CLI11::CLI11)
 add_dependencies(bench-storage lockstep)
+
+add_executable(bench-catalog catalog_benchmark.cpp)
+target_link_libraries(bench-catalog PRIVATE lockstep_storage_catalog CLI11::CLI11)

@@ -10,18 +10,17 @@
 #include "storage/client/client_session.h"
 
 namespace lockstep::storage {
-namespace {
 
 using namespace std::chrono_literals;
 
-const CatalogOptions kCatalogOptions{.repair_delay = 200ms, .deletion_delay = 0s};
-
-}  // namespace
-
-LoopbackCluster::LoopbackCluster(uint32_t worker_count, uint64_t quota_bytes)
+LoopbackCluster::LoopbackCluster(uint32_t worker_count, uint64_t quota_bytes, uint64_t compaction_block_count)
     : worker_count_(worker_count),
       quota_bytes_(quota_bytes),
-      catalog_(elect_catalog(database_, transaction_writer_, kCatalogOptions, Clock::now())) {
+      catalog_options_{.stream_replication_factor = 2,
+                       .repair_delay = 200ms,
+                       .deletion_delay = 0s,
+                       .compaction_block_count = compaction_block_count},
+      catalog_(elect_catalog(database_, transaction_writer_, catalog_options_, Clock::now())) {
   timer_.start_periodic(20ms, [this] {
     catalog_->advance_time(Clock::now());
     apply_effects();
@@ -47,7 +46,6 @@ void LoopbackCluster::start_worker(uint32_t worker_id) {
       catalog_->handle_report({worker_id}, report);
       apply_effects();
     };
-    options.may_be_cut_off = [] { return true; };
     auto service = StorageService::start(loop_, std::move(options)).value();
     connect_worker(
         workers_[worker_id] = {make_worker_address(worker_id, service->get_port()), std::move(service)});
@@ -105,7 +103,7 @@ void LoopbackCluster::cut_off_worker(uint32_t worker_id) {
 
 void LoopbackCluster::fail_over_catalog() {
   run_on_loop(loop_, [this] {
-    catalog_ = elect_catalog(database_, transaction_writer_, kCatalogOptions, Clock::now());
+    catalog_ = elect_catalog(database_, transaction_writer_, catalog_options_, Clock::now());
     for (auto& [worker_id, worker] : workers_) {
       if (worker.service) connect_worker(worker);
     }

@@ -15,7 +15,8 @@ inline constexpr std::string_view kTestDataKey = "0123456789abcdef0123456789abcd
 /// Its loop runs on a background thread. All functions block, and are called on other threads.
 class LoopbackCluster {
  public:
-  explicit LoopbackCluster(uint32_t worker_count, uint64_t quota_bytes = 0);
+  explicit LoopbackCluster(uint32_t worker_count, uint64_t quota_bytes = 0,
+                           uint64_t compaction_block_count = UINT64_MAX);
   ~LoopbackCluster();
 
   void start_worker(uint32_t worker_id);
@@ -57,6 +58,7 @@ class LoopbackCluster {
   TemporaryDirectory directory_;
   uint32_t worker_count_;
   uint64_t quota_bytes_;
+  const CatalogOptions catalog_options_;
   EventLoop loop_;
   MemoryDatabase database_;
   TransactionWriter transaction_writer_{0, 0};

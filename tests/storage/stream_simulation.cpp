@@ -145,8 +145,10 @@ void StreamSimulation::inject_fault() {
 
 void StreamSimulation::fail_over_catalog() {
   ++leader_number_;
-  catalog_ = elect_catalog(database_, transaction_writer_,
-                           {.seed = random_engine_(), .repair_delay = 2s, .deletion_delay = 0s}, now_);
+  catalog_ = elect_catalog(
+      database_, transaction_writer_,
+      {.seed = random_engine_(), .stream_replication_factor = 2, .repair_delay = 2s, .deletion_delay = 0s},
+      now_);
   for (auto& [worker_id, worker] : workers_) {
     worker.is_connected = false;
     ++worker.connection_number;

@@ -214,6 +214,7 @@ void BlockTable::remove_replica(BlockKey key, WorkerId worker_id) {
 void BlockTable::refresh_block(BlockKey key, BlockEntry& block) {
   changed_blocks_.insert(key);
   if (block.replicas.empty() && block.retention_ids.empty() && !block.is_open_segment) {
+    update_totals(block);
     blocks_.erase(key);
     return;
   }
@@ -227,6 +228,7 @@ void BlockTable::refresh_block(BlockKey key, BlockEntry& block) {
   }
   const bool was_readable = std::exchange(block.is_readable, is_readable);
   const uint32_t previous_domain_count = std::exchange(block.durable_domain_count, durable_domains.size());
+  update_totals(block);
   if (was_readable == is_readable && previous_domain_count == block.durable_domain_count) return;
 
   for (const RetentionId retention_id : block.retention_ids) {
@@ -241,6 +243,21 @@ void BlockTable::refresh_block(BlockKey key, BlockEntry& block) {
       retention.is_urgent = false;
     }
   }
+}
+
+void BlockTable::update_totals(BlockEntry& block) {
+  const bool is_underreplicated = std::ranges::any_of(block.retention_ids, [&](RetentionId retention_id) {
+    return block.durable_domain_count < retentions_.at(retention_id).policy.replication_factor;
+  });
+  BlockTotals totals{.replica_count = static_cast<uint32_t>(block.replicas.size()),
+                     .unreadable_count = !block.retention_ids.empty() && !block.is_readable,
+                     .underreplicated_count = is_underreplicated};
+  for (const ReplicaEntry& replica : block.replicas) totals.replica_bytes += replica.size_bytes;
+  const BlockTotals previous = std::exchange(block.totals, totals);
+  totals_.replica_bytes += totals.replica_bytes - previous.replica_bytes;
+  totals_.replica_count += totals.replica_count - previous.replica_count;
+  totals_.unreadable_count += totals.unreadable_count - previous.unreadable_count;
+  totals_.underreplicated_count += totals.underreplicated_count - previous.underreplicated_count;
 }
 
 const BlockEntry* BlockTable::find_block(BlockKey key) const { return find_value(blocks_, key); }
@@ -276,18 +293,11 @@ bool BlockTable::has_replicas(WorkerId worker_id) const {
 }
 
 void BlockTable::add_metrics(std::map<std::string, double>& metrics) const {
-  double& replica_count = metrics["lockstep_storage_replicas"];
-  double& replica_bytes = metrics["lockstep_storage_replica_bytes"];
-  double& unreadable_count = metrics["lockstep_storage_unreadable_blocks"];
-  double& underreplicated_count = metrics["lockstep_storage_underreplicated_blocks"];
   metrics["lockstep_storage_blocks"] = static_cast<double>(blocks_.size());
-  for (const auto& [key, block] : blocks_) {
-    replica_count += static_cast<double>(block.replicas.size());
-    for (const ReplicaEntry& replica : block.replicas)
-      replica_bytes += static_cast<double>(replica.size_bytes);
-    unreadable_count += !block.retention_ids.empty() && !block.is_readable;
-    underreplicated_count += block.durable_domain_count < get_requirement(block).policy.replication_factor;
-  }
+  metrics["lockstep_storage_replicas"] = totals_.replica_count;
+  metrics["lockstep_storage_replica_bytes"] = static_cast<double>(totals_.replica_bytes);
+  metrics["lockstep_storage_unreadable_blocks"] = totals_.unreadable_count;
+  metrics["lockstep_storage_underreplicated_blocks"] = totals_.underreplicated_count;
 }
 
 }  // namespace lockstep::storage

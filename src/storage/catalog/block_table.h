@@ -17,6 +17,14 @@ struct ReplicaEntry {
   bool is_deleting = false;  ///< Its deletion is ordered and not yet confirmed.
 };
 
+/// The contribution of one block to the metrics, or their sum.
+struct BlockTotals {
+  uint64_t replica_bytes = 0;
+  uint32_t replica_count = 0;
+  uint32_t unreadable_count = 0;
+  uint32_t underreplicated_count = 0;
+};
+
 struct BlockEntry {
   /// The size and checksum are known while the block is retained.
   uint64_t size_bytes = 0;
@@ -30,6 +38,7 @@ struct BlockEntry {
   // Derived from `replicas`, and reflected in the counts of the block's retentions.
   bool is_readable = false;
   uint32_t durable_domain_count = 0;
+  BlockTotals totals;
 
   bool is_complete(const ReplicaEntry& replica) const {
     return !replica.is_deleting && replica.size_bytes >= size_bytes;
@@ -101,11 +110,13 @@ class BlockTable {
   void remove_replica(BlockKey key, WorkerId worker_id);
   /// Recomputes the derived state, and erases the block if nothing refers to it.
   void refresh_block(BlockKey key, BlockEntry& block);
+  void update_totals(BlockEntry& block);
 
   CatalogContext& context_;
   std::map<BlockKey, BlockEntry> blocks_;
   std::unordered_map<RetentionId, Retention> retentions_;
   std::unordered_map<WorkerId, WorkerBlocks> worker_blocks_;
+  BlockTotals totals_;
   uint64_t last_retention_id_ = 0;
   std::set<BlockKey> changed_blocks_;
   std::set<RetentionId> changed_retentions_;

@@ -32,6 +32,11 @@ PutOperation make_parts_put(uint64_t dataset_id, uint64_t first_part_index, cons
                   dataset_id, record);
 }
 
+PutOperation make_merged_parts_put(uint64_t dataset_id, const wire::PartsRecord& parts) {
+  // One transaction cannot put a key within a range that it deletes.
+  return {get_dataset_key_prefix(dataset_id) + "merged", make_parts_put(dataset_id, 0, parts).value};
+}
+
 PutOperation make_writer_put(uint64_t dataset_id, const wire::WriterRecord& writer) {
   wire::CatalogRecord record;
   *record.mutable_writer() = writer;
@@ -43,6 +48,14 @@ PutOperation make_draining_put(uint32_t worker_id) {
   wire::CatalogRecord record;
   record.set_draining_worker_id(worker_id);
   return make_put(fmt::format("{}draining/{}", kStorageKeyPrefix, worker_id), 0, record);
+}
+
+DeleteOperation make_parts_deletion(uint64_t dataset_id) {
+  return {.key = get_dataset_key_prefix(dataset_id) + "parts/", .is_prefix = true};
+}
+
+DeleteOperation make_writers_deletion(uint64_t dataset_id) {
+  return {.key = get_dataset_key_prefix(dataset_id) + "writers/", .is_prefix = true};
 }
 
 Result<wire::CatalogRecord> parse_catalog_record(const MetadataEntry& entry) {

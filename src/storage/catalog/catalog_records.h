@@ -11,8 +11,12 @@ std::string get_dataset_key_prefix(uint64_t dataset_id);
 
 PutOperation make_dataset_put(uint64_t dataset_id, const wire::DatasetRecord& dataset);
 PutOperation make_parts_put(uint64_t dataset_id, uint64_t first_part_index, const wire::PartsRecord& parts);
+/// Holds the whole manifest of a compacted dataset.
+PutOperation make_merged_parts_put(uint64_t dataset_id, const wire::PartsRecord& parts);
 PutOperation make_writer_put(uint64_t dataset_id, const wire::WriterRecord& writer);
 PutOperation make_draining_put(uint32_t worker_id);
+DeleteOperation make_parts_deletion(uint64_t dataset_id);
+DeleteOperation make_writers_deletion(uint64_t dataset_id);
 
 /// Returns kDataLoss for a malformed value and kFailedPrecondition for another format version.
 Result<wire::CatalogRecord> parse_catalog_record(const MetadataEntry& entry);

@@ -12,6 +12,8 @@ constexpr size_t kMaximumStreamOptionsSizeBytes = 4096;
 constexpr double kMaximumIdleTimeoutSeconds = 365.0 * 24 * 3600;
 /// One part must fit into a metadata transaction.
 constexpr size_t kMaximumPartSizeBytes = 1'000'000;
+/// For each call of advance_all_streams.
+constexpr size_t kMaximumCleanupCount = 100;
 
 Status make_missing_dataset_error(std::string_view name) {
   return make_error(ErrorCode::kNotFound, "dataset '{}' does not exist", name);
@@ -36,21 +38,28 @@ Result<wire::CatalogResponse> to_response(const Status& status) {
 
 void DatasetService::restore_records(const std::vector<wire::CatalogRecord>& records) {
   DatasetEntry* dataset = nullptr;
+  std::vector<const DatasetEntry*> sealed_datasets;
   std::set<uint64_t> incomplete_dataset_ids;
   for (const wire::CatalogRecord& record : records) {
     if (record.has_dataset()) {
       dataset = &datasets_.restore_dataset(record.dataset_id(), record.dataset());
-      if (dataset->record.state() == wire::DATASET_STATE_SEALED) continue;
-      open_streams_.try_emplace(dataset->id, context_, blocks_, datasets_, *dataset);
+      if (dataset->record.state() == wire::DATASET_STATE_SEALED) {
+        sealed_datasets.push_back(dataset);
+      } else {
+        open_streams_.try_emplace(dataset->id, context_, blocks_, datasets_, *dataset);
+      }
     } else if (dataset == nullptr || dataset->id != record.dataset_id()) {
       incomplete_dataset_ids.insert(record.dataset_id());
     } else if (record.has_parts()) {
       datasets_.restore_parts(*dataset, record.parts());
     } else if (OpenStream* stream = find_value(open_streams_, dataset->id)) {
       stream->restore_writer(record.writer());
+    } else {
+      uncleaned_stream_ids_.insert(dataset->id);
     }
   }
   datasets_.finish_restoring();
+  for (const DatasetEntry* sealed : sealed_datasets) compactor_.add_sealed_dataset(*sealed);
   // The previous leader failed while it was saving these.
   for (const uint64_t dataset_id : incomplete_dataset_ids) {
     context_.log.submit_mutation(
@@ -152,7 +161,8 @@ void DatasetService::save_dataset(wire::DatasetRecord record, const proto::Manif
     result.status = datasets_.check_new_name(record.name());
     if (result.status.ok()) result.status = check_part_sizes(manifest);
     record.set_state(wire::DATASET_STATE_SEALED);
-    if (result.status.ok()) datasets_.create_dataset(std::move(record), manifest);
+    if (result.status.ok())
+      compactor_.add_sealed_dataset(datasets_.create_dataset(std::move(record), manifest));
   }
   context_.log.submit_barrier([this, result] { context_.effects.save_results.push_back(result); });
 }
@@ -170,20 +180,11 @@ void DatasetService::open_dataset(const std::string& name, Responder respond) {
   });
 }
 
-void DatasetService::set_dataset_pinned(const std::string& name, JobId job_id, bool is_pinned) {
-  if (is_pinned) {
-    pins_.emplace(name, job_id);
-  } else {
-    pins_.erase({name, job_id});
-  }
-}
-
 Status DatasetService::delete_dataset(DatasetEntry& dataset) {
-  const auto pin = pins_.lower_bound({dataset.record.name(), {}});
-  if (pin != pins_.end() && pin->first == dataset.record.name() &&
-      dataset.record.state() == wire::DATASET_STATE_SEALED) {
+  const std::optional<JobId> job_id = datasets_.find_pinning_job(dataset.record.name());
+  if (job_id && dataset.record.state() == wire::DATASET_STATE_SEALED) {
     return make_error(ErrorCode::kFailedPrecondition, "dataset '{}' cannot be deleted until job {} has ended",
-                      pin->first, pin->second);
+                      dataset.record.name(), *job_id);
   }
   const Status error = make_missing_dataset_error(dataset.record.name());
   const auto stream = open_streams_.extract(dataset.id);
@@ -200,6 +201,11 @@ void DatasetService::handle_fenced_segment(WorkerId worker_id, const wire::Fence
 }
 
 void DatasetService::advance_all_streams() {
+  for (size_t count = 0; count < kMaximumCleanupCount && !uncleaned_stream_ids_.empty(); ++count) {
+    const uint64_t dataset_id = uncleaned_stream_ids_.extract(uncleaned_stream_ids_.begin()).value();
+    context_.log.submit_mutation({.deletes = {make_writers_deletion(dataset_id)}});
+  }
+  compactor_.advance_compactions();
   for (auto entry = open_streams_.begin(); entry != open_streams_.end();) advance_stream((entry++)->first);
 }
 
@@ -215,7 +221,10 @@ void DatasetService::advance_stream(uint64_t dataset_id) {
   } else {
     recovering_stream_ids_.erase(dataset_id);
   }
-  if (stream.is_sealed()) open_streams_.erase(dataset_id);
+  if (!stream.is_sealed()) return;
+  if (stream.has_writer_records()) uncleaned_stream_ids_.insert(dataset_id);
+  compactor_.add_sealed_dataset(stream.get_dataset());
+  open_streams_.erase(dataset_id);
 }
 
 }  // namespace lockstep::storage

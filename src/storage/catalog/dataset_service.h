@@ -1,6 +1,7 @@
 // Executes the requests that concern datasets and streams, and checks their ownership.
 #pragma once
 
+#include "storage/catalog/dataset_compactor.h"
 #include "storage/catalog/dataset_watches.h"
 #include "storage/catalog/garbage_collector.h"
 #include "storage/catalog/open_stream.h"
@@ -18,9 +19,13 @@ class DatasetService {
 
   void handle_request(const StorageCaller& caller, const wire::CatalogRequest& request, Responder respond);
   void save_dataset(wire::DatasetRecord record, const proto::Manifest& manifest);
-  void set_dataset_pinned(const std::string& name, JobId job_id, bool is_pinned);
+  void set_dataset_pinned(const std::string& name, JobId job_id, bool is_pinned) {
+    datasets_.set_pinned(name, job_id, is_pinned);
+  }
+  void handle_merge_result(const wire::MergeResult& result) { compactor_.handle_merge_result(result); }
   void handle_fenced_segment(WorkerId worker_id, const wire::FencedSegment& answer);
   void answer_due_watches() { watches_.answer_due_watches(); }
+  /// Also compacts sealed datasets.
   void advance_all_streams();
   /// Advances only the streams that wait for workers' reports.
   void advance_recovering_streams();
@@ -37,9 +42,11 @@ class DatasetService {
   GarbageCollector& collector_;
   DatasetTable datasets_;
   DatasetWatches watches_{context_, datasets_};
+  DatasetCompactor compactor_{context_, blocks_, collector_, datasets_};
   std::map<uint64_t, OpenStream> open_streams_;
   std::set<uint64_t> recovering_stream_ids_;
-  std::set<std::pair<std::string, JobId>> pins_;
+  /// Sealed streams that still have writer records. Deleting them later keeps the seal short.
+  std::set<uint64_t> uncleaned_stream_ids_;
 };
 
 /// Returns an empty response, or the error.

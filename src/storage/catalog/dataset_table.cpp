@@ -1,5 +1,7 @@
 #include "storage/catalog/dataset_table.h"
 
+#include <numeric>
+
 #include "common/error_message.h"
 #include "storage/catalog/catalog_records.h"
 #include "storage/format/containers.h"
@@ -153,14 +155,44 @@ void DatasetTable::append_parts(DatasetEntry& dataset, wire::PartsRecord parts, 
       [this, name = dataset.record.name(), parts = std::move(parts)] { publish_parts(name, parts.parts()); });
 }
 
+void DatasetTable::replace_parts(DatasetEntry& dataset, const wire::PartsRecord& parts) {
+  const std::vector<RetentionId> old_retention_ids = std::exchange(dataset.retention_ids, {});
+  const uint64_t old_record_count = std::exchange(dataset.record_count, 0);
+  dataset.part_count = dataset.size_bytes = 0;
+  retain_parts(dataset, parts);
+  LOCKSTEP_CHECK(dataset.record_count == old_record_count);
+  // The view changes at once, because the record of a job that is submitted now follows this mutation.
+  DatasetView& view = views_.at(dataset.record.name());
+  view.manifest = proto::Manifest();
+  view.manifest.set_partition_count(dataset.record.partition_count());
+  publish_parts(dataset.record.name(), parts.parts());
+  context_.log.submit_mutation(
+      {.puts = {make_merged_parts_put(dataset.id, parts)}, .deletes = {make_parts_deletion(dataset.id)}},
+      [this, old_retention_ids] {
+        for (const RetentionId id : old_retention_ids) blocks_.release_retention(id);
+      });
+}
+
+void DatasetTable::set_pinned(const std::string& name, JobId job_id, bool is_pinned) {
+  if (is_pinned) {
+    pins_.emplace(name, job_id);
+  } else {
+    pins_.erase({name, job_id});
+  }
+}
+
+std::optional<JobId> DatasetTable::find_pinning_job(const std::string& name) const {
+  const auto pin = pins_.lower_bound({name, {}});
+  return pin != pins_.end() && pin->first == name ? std::optional(pin->second) : std::nullopt;
+}
+
 void DatasetTable::retain_parts(DatasetEntry& dataset, const wire::PartsRecord& parts) {
   proto::Manifest manifest;
   for (const proto::Part& part : parts.parts()) {
     *manifest.add_parts()->mutable_block() = part.block();
     ++dataset.part_count;
     dataset.size_bytes += part.block().size_bytes();
-    for (const uint64_t record_count : part.section_record_counts()) dataset.record_count += record_count;
-    dataset.record_count -= part.duplicate_record_count();
+    dataset.record_count += count_distinct_records(part);
   }
   dataset.retention_ids.push_back(blocks_.retain_manifest(manifest, get_policy(dataset)));
 }
@@ -208,6 +240,11 @@ Status set_record_attribute(wire::DatasetRecord& record, const wire::Attribute& 
   }
   *(previous != nullptr ? previous : record.add_attributes()) = attribute;
   return {};
+}
+
+uint64_t count_distinct_records(const proto::Part& part) {
+  const auto& record_counts = part.section_record_counts();
+  return std::reduce(record_counts.begin(), record_counts.end()) - part.duplicate_record_count();
 }
 
 DatasetAccess get_dataset_access(const wire::DatasetRecord& record) {

@@ -53,6 +53,12 @@ class DatasetTable {
   void store_record(const DatasetEntry& dataset);
   /// Retains `parts` and appends them to the manifest, atomically with `mutation`.
   void append_parts(DatasetEntry& dataset, wire::PartsRecord parts, Mutation mutation);
+  /// Replaces the manifest of a durably sealed, unpinned dataset. `parts` are durable and have the same
+  /// records.
+  void replace_parts(DatasetEntry& dataset, const wire::PartsRecord& parts);
+
+  void set_pinned(const std::string& name, JobId job_id, bool is_pinned);
+  std::optional<JobId> find_pinning_job(const std::string& name) const;
 
  private:
   void retain_parts(DatasetEntry& dataset, const wire::PartsRecord& parts);
@@ -65,11 +71,13 @@ class DatasetTable {
   std::map<std::string, DatasetEntry, std::less<>> entries_;
   std::map<std::string, DatasetView, std::less<>> views_;
   std::vector<DatasetChange> changes_;
+  std::set<std::pair<std::string, JobId>> pins_;
   bool is_restoring_ = true;
 };
 
 /// Fails, without a change, if the attributes would exceed their limit.
 Status set_record_attribute(wire::DatasetRecord& record, const wire::Attribute& attribute);
+uint64_t count_distinct_records(const proto::Part& part);
 DatasetAccess get_dataset_access(const wire::DatasetRecord& record);
 Status check_read_permission(const Principal& principal, std::string_view name, const DatasetAccess& access);
 wire::DatasetSummary summarize_dataset(const DatasetEntry& dataset);

@@ -30,6 +30,8 @@ class OpenStream {
   void abandon_stream(const Status& error);
 
   bool is_sealed() const { return dataset_.record.state() == wire::DATASET_STATE_SEALED; }
+  const DatasetEntry& get_dataset() const { return dataset_; }
+  bool has_writer_records() const { return !writers_.empty(); }
   bool has_recovery() const { return recovering_writer_count_ > 0; }
 
  private:

@@ -121,6 +121,7 @@ class Catalog final : public StorageCatalog {
     for (const auto& replica : report.probed_replicas()) blocks_.apply_replica(worker_id, replica, true);
     for (const auto& result : report.copy_results()) repair_.handle_copy_result(worker_id, result);
     for (const auto& answer : report.fenced_segments()) datasets_.handle_fenced_segment(worker_id, answer);
+    for (const auto& result : report.merge_results()) datasets_.handle_merge_result(result);
     for (const auto& lookup : report.lookups()) {
       *context_.workers.get_command(worker_id).add_lookup_results() = answer_lookup(lookup, worker_id);
     }

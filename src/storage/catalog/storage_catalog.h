@@ -24,11 +24,13 @@ struct CatalogOptions {
   uint64_t seed = 0;                       ///< Random, and different for each leader.
   double unix_time_seconds = 0;            ///< The wall-clock time at the `now` of StorageCatalog::load.
   uint32_t replication_factor = 3;         ///< Saved datasets and uploads.
-  uint32_t stream_replication_factor = 2;  ///< Streams.
+  uint32_t stream_replication_factor = 3;  ///< Streams.
   /// The replicas of a disconnected worker are replaced after this time.
   Duration repair_delay = std::chrono::seconds(10);
   /// A new leader deletes nothing for this time, in which clients renew their leases.
   Duration deletion_delay = std::chrono::seconds(10);
+  /// The oldest fragmented datasets are compacted while all of them together have more blocks than this.
+  uint64_t compaction_block_count = 20'000;
 };
 
 struct ReplicationPolicy {

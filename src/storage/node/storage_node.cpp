@@ -1,6 +1,8 @@
 #include "storage/node/storage_node.h"
 
+#include "common/error_message.h"
 #include "common/log.h"
+#include "storage/transfer/part_merge.h"
 
 namespace lockstep::storage {
 namespace {
@@ -67,6 +69,28 @@ void StorageNode::handle_command(const proto::StorageCommand& envelope) {
   for (const wire::LookupResult& result : command.lookup_results()) {
     if (const auto entry = lookups_.extract(result.lookup_id())) entry.mapped().second(result);
   }
+  for (const wire::MergeParts& merge : command.merges()) start_merge(merge);
+}
+
+void StorageNode::start_merge(const wire::MergeParts& command) {
+  Result<PendingOperation> merge =
+      merge_parts(context_, command, std::bind_front(&StorageNode::finish_merge, this, command.writer_id()));
+  if (!merge.ok()) return finish_merge(command.writer_id(), merge.status());
+  merges_[command.writer_id()] = std::move(*merge);
+}
+
+void StorageNode::finish_merge(uint64_t writer_id, const Result<proto::Part>& part) {
+  wire::WorkerStorageReport report;
+  wire::MergeResult& result = *report.add_merge_results();
+  result.set_writer_id(writer_id);
+  if (part.ok()) {
+    *result.mutable_part() = *part;
+  } else {
+    log_info("block merge failed: reason={:?}", part.status().message());
+    *result.mutable_error() = to_proto(part.status());
+  }
+  send_report(report);
+  merges_.erase(writer_id);
 }
 
 void StorageNode::handle_transfer(const wire::TransferRequest& request, Payload payload,

@@ -28,6 +28,8 @@ class StorageNode {
 
  private:
   void handle_transfer(const wire::TransferRequest& request, Payload payload, TransferCallback on_result);
+  void start_merge(const wire::MergeParts& command);
+  void finish_merge(uint64_t writer_id, const Result<proto::Part>& part);
   void verify_replica(BlockKey key);
   void add_lookup(wire::Lookup lookup, LookupCallback on_result);
   void send_lookup(const wire::Lookup& lookup);
@@ -45,6 +47,7 @@ class StorageNode {
   DiskThread disk_thread_;
   ReplicaCopier copier_;
   TransferServer transfer_server_;
+  std::map<uint64_t, PendingOperation> merges_;  ///< By writer_id.
   Timer scrub_timer_;
   Timer spare_timer_{loop_};
 };

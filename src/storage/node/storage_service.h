@@ -24,8 +24,6 @@ struct StorageServiceOptions {
   /// Sends a report to the coordinator, in call order. Called only while the coordinator is connected.
   std::function<void(proto::StorageReport)> send_report;
   LinkMonitor* link_monitor = nullptr;  ///< Outlives the service. If it is null, the service runs its own.
-  /// Optional and thread-safe. While it returns true, a read fails after 3 s if no holder's host answers.
-  std::function<bool()> may_be_cut_off;
 };
 
 /// The outcome of a proto::Read.

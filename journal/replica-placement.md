@@ -1,0 +1,39 @@
+# Rack-safe replica placement
+
+## Problem
+
+Replicas went to a worker and its successors in ID order, and consecutive IDs usually share a rack. Cutting off eight
+neighbouring machines of 106 made both the frames and the checkpoint unreadable.
+
+## Options
+
+The counts are calculated, for 100 workers and three replicas. There are 161,700 triples of workers.
+
+| Placement | Triples whose loss is fatal | Survives 8 neighbours | Load |
+|---|---|---|---|
+| Successors, as before | 100 | No | Even |
+| Random | Eventually all | No: 1 block in 2,900 is lost | Uneven, and new connections for each checkpoint |
+| Disjoint sets of distant workers | 34 | Yes | Two workers get twice the load unless 3 divides the count |
+| Each worker with those a third and two thirds around the ring | 100 | Yes | Even |
+
+## Decision
+
+The last row. Disjoint sets were the first plan, but a checkpoint waits for its slowest disk, and with the default four
+workers two of them would have stored every block.
+
+One ordered penalty selects targets, spares and repair targets: failure domain, avoided or full, rack, degraded, distance,
+membership of the set. Rack precedes degraded, because a slow replica only costs time. Substitutes come from a fixed
+pseudo-random order for each set; the nearest acceptable worker would put all of them on the edge of a rack.
+
+Consecutive segments first advanced by the golden ratio of the ring. That was wrong: 0.618 is near 2/3, so each segment
+landed beside the previous one's set, and with four workers and two replicas on the same set. A test of full disks showed
+it. The step is now that ratio divided by the replication factor.
+
+Frames get three replicas. Gang input stays at two: the gang's first commit waits for those copies, and two distant
+replicas already survive a rack.
+
+## Limits
+
+- Existing blocks are not moved. Raising `stream_replication_factor` gives old frames a distant third replica.
+- The ring has only connected workers, so the sets shift when one leaves, and more triples become fatal over time.
+- Twelve workers on one host lose four neighbours in a test. Unit tests cover 25, 100 and 404 workers.

@@ -1,0 +1,143 @@
+#include "storage/catalog/dataset_compactor.h"
+
+namespace lockstep::storage {
+namespace {
+
+/// A worker holds a merged block in memory, and one task reads it.
+constexpr uint64_t kMergedBlockSizeBytes = uint64_t{64} << 20;
+constexpr size_t kMaximumCompactionCount = 2;
+/// These two keep the new manifest within one metadata transaction.
+constexpr uint64_t kMaximumDatasetSizeBytes = uint64_t{128} << 30;
+constexpr uint32_t kMaximumPartitionCount = 20'000;
+/// The result of a merge is lost if its worker restarts or reconnects.
+constexpr Duration kMergeTimeout = std::chrono::minutes(2);
+constexpr double kRetryDelaySeconds = 30;
+
+}  // namespace
+
+void DatasetCompactor::add_sealed_dataset(const DatasetEntry& dataset) {
+  if (dataset.part_count < 2 * (dataset.size_bytes / kMergedBlockSizeBytes + 1) ||
+      dataset.size_bytes > kMaximumDatasetSizeBytes ||
+      dataset.record.partition_count() > kMaximumPartitionCount) {
+    return;
+  }
+  queue_candidate(std::min(dataset.record.creation_time(), context_.unix_time_seconds),
+                  {dataset.record.name(), dataset.id, dataset.part_count});
+}
+
+void DatasetCompactor::queue_candidate(double due_time_seconds, Candidate candidate) {
+  queued_part_count_ += candidate.part_count;
+  queue_.emplace(due_time_seconds, std::move(candidate));
+}
+
+DatasetEntry* DatasetCompactor::find_dataset(const Candidate& candidate) {
+  DatasetEntry* dataset = datasets_.find_entry(candidate.name);
+  return dataset != nullptr && dataset->id == candidate.dataset_id && !dataset->record.has_error() ? dataset
+                                                                                                   : nullptr;
+}
+
+void DatasetCompactor::advance_compactions() {
+  // A new leader does not know all replicas yet.
+  if (context_.uptime < context_.options.repair_delay) return;
+  while (queued_part_count_ > context_.options.compaction_block_count &&
+         compactions_.size() < kMaximumCompactionCount &&
+         queue_.begin()->first <= context_.unix_time_seconds) {
+    compactions_.push_back({.candidate = std::move(queue_.extract(queue_.begin()).mapped())});
+    queued_part_count_ -= compactions_.back().candidate.part_count;
+  }
+  compactions_.remove_if([this](Compaction& compaction) {
+    const bool has_ended = advance_compaction(compaction);
+    if (has_ended) end_compaction(compaction);
+    return has_ended;
+  });
+}
+
+bool DatasetCompactor::advance_compaction(Compaction& compaction) {
+  DatasetEntry* dataset = find_dataset(compaction.candidate);
+  if (dataset == nullptr) return true;
+  const DatasetView* view = datasets_.find_view(compaction.candidate.name);
+  if (view == nullptr || view->dataset_id != dataset->id || !view->is_sealed) return false;
+
+  // A new leader resumes a job from the manifest of its stream.
+  compaction.has_failed |= datasets_.find_pinning_job(compaction.candidate.name).has_value();
+  const auto is_readable = std::bind_front(&BlockTable::is_readable, &blocks_);
+  compaction.has_failed |= !std::ranges::all_of(dataset->retention_ids, is_readable) ||
+                           !std::ranges::all_of(compaction.retention_ids, is_readable);
+  if (compaction.merge) {
+    compaction.has_failed |= context_.uptime >= compaction.merge->deadline ||
+                             context_.workers.find_worker(compaction.merge->worker_id) == nullptr;
+  }
+  while (!compaction.has_failed && !compaction.merge &&
+         compaction.next_part_index < view->manifest.parts_size())
+    compaction.has_failed = !start_next_merge(compaction, *dataset);
+  if (compaction.has_failed) return true;
+
+  if (compaction.merge ||
+      !std::ranges::all_of(compaction.retention_ids, std::bind_front(&BlockTable::is_durable, &blocks_))) {
+    return false;
+  }
+  datasets_.replace_parts(*dataset, compaction.new_parts);
+  return true;
+}
+
+bool DatasetCompactor::start_next_merge(Compaction& compaction, const DatasetEntry& dataset) {
+  const auto& parts = datasets_.find_view(dataset.record.name())->manifest.parts();
+  wire::MergeParts command;
+  proto::Manifest& sources = *command.mutable_sources();
+  uint64_t record_count = 0;
+  for (uint64_t size_bytes = 0; compaction.next_part_index < parts.size(); ++compaction.next_part_index) {
+    size_bytes += parts[compaction.next_part_index].block().size_bytes();
+    if (size_bytes > kMergedBlockSizeBytes && !sources.parts().empty()) break;
+    proto::Part& source = *sources.add_parts() = parts[compaction.next_part_index];
+    if (dataset.record.is_stream()) source.set_section_keys(0, compaction.new_parts.parts_size());
+    record_count += count_distinct_records(source);
+  }
+  if (sources.parts_size() == 1) {
+    add_new_part(compaction, dataset, sources.parts(0));
+    return true;
+  }
+
+  const ReplicationPolicy policy = datasets_.get_policy(dataset);
+  const auto targets = context_.workers.select_targets({.replication_factor = policy.replication_factor,
+                                                        .target_count = policy.replication_factor,
+                                                        .required_labels = policy.required_labels});
+  const auto is_usable = [](const WorkerEntry* worker) {
+    return worker->health == HealthState::kHealthy && !worker->is_full;
+  };
+  if (std::ranges::count_if(targets, is_usable) < policy.replication_factor) return false;
+  compaction.merge = {context_.generate_id(), targets[0]->get_id(), context_.uptime + kMergeTimeout,
+                      record_count};
+  collector_.add_writer(compaction.merge->writer_id);
+  blocks_.fill_locations(sources);
+  command.set_writer_id(compaction.merge->writer_id);
+  command.set_replication_factor(policy.replication_factor);
+  *command.mutable_required_labels() = dataset.record.required_labels();
+  *context_.workers.get_command(targets[0]->get_id()).add_merges() = std::move(command);
+  return true;
+}
+
+void DatasetCompactor::handle_merge_result(const wire::MergeResult& result) {
+  for (Compaction& compaction : compactions_) {
+    if (!compaction.merge || compaction.merge->writer_id != result.writer_id()) continue;
+    const DatasetEntry* dataset = find_dataset(compaction.candidate);
+    compaction.has_failed = dataset == nullptr || !result.has_part() ||
+                            count_distinct_records(result.part()) != compaction.merge->record_count;
+    if (!compaction.has_failed) add_new_part(compaction, *dataset, result.part());
+    collector_.remove_writer(result.writer_id());
+    compaction.merge.reset();
+  }
+}
+
+void DatasetCompactor::add_new_part(Compaction& compaction, const DatasetEntry& dataset, proto::Part part) {
+  compaction.retention_ids.push_back(blocks_.retain_block(part.block(), datasets_.get_policy(dataset)));
+  *compaction.new_parts.add_parts() = std::move(part);
+}
+
+void DatasetCompactor::end_compaction(const Compaction& compaction) {
+  if (compaction.merge) collector_.remove_writer(compaction.merge->writer_id);
+  for (const RetentionId retention_id : compaction.retention_ids) blocks_.release_retention(retention_id);
+  if (compaction.has_failed)
+    queue_candidate(context_.unix_time_seconds + kRetryDelaySeconds, compaction.candidate);
+}
+
+}  // namespace lockstep::storage
