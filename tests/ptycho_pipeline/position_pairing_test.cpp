@@ -98,6 +98,13 @@ TEST_F(PositionPairingTest, WarnsIfAnEarlierAcquisitionHasNoSeries) {
   EXPECT_THAT(pairing.warning, HasSubstr("has no partner"));
 }
 
+TEST_F(PositionPairingTest, IgnoresALateCopyOfAPairedAcquisition) {
+  evidence_.last_paired_time = 99;
+  add_acquisition("a", {0, 100, 89, 99});
+  add_acquisition("b", {0, 100, 100, 110});
+  EXPECT_THAT(get_paired_names(make_scan(2, {0, 100, 100, 110})), ElementsAre("b"));
+}
+
 TEST_F(PositionPairingTest, RefusesTheJoinedHalvesOfTwoAcquisitions) {
   add_acquisition("a", {0, 100, 100, 121});
   for (const double first_time : {100, 111})

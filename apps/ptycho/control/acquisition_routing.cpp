@@ -64,6 +64,7 @@ std::optional<Pairing> claim_acquisitions(const ControllerOptions& options, cons
   std::vector<Acquisition> unclaimed = record.acquisitions;
   PairingEvidence evidence{.observed_until_time = get_observed_until_time(gateways, record.routes),
                            .last_unpaired_time = record.last_unpaired_time,
+                           .last_paired_time = record.last_paired_time,
                            .idle_timeout_seconds = options.idle_timeout_seconds};
   // After an outage, the spool of positions may be further behind than the spool of frames.
   if (evidence.observed_until_time < scan.get_status().end_time) return std::nullopt;
@@ -94,7 +95,10 @@ std::optional<Pairing> claim_acquisitions(const ControllerOptions& options, cons
     route->second.has_ended = true;
     is_stored &= acquisition.part.is_stored || !gateways.at(acquisition.gateway_id).is_reachable();
   }
-  return is_stored ? pairing : std::nullopt;
+  if (!is_stored) return std::nullopt;
+  if (pairing->warning.empty())
+    record.last_paired_time = std::max(record.last_paired_time, scan.get_status().end_time);
+  return pairing;
 }
 
 }  // namespace lockstep::ptycho

@@ -145,6 +145,7 @@ struct ControllerRecord {
   uint64_t acquisition_count = 0;
   bool is_pairing = false;  ///< A scan waits for positions, so the gateways that record them must report.
   double last_unpaired_time = 0;  ///< Of the last frame of the latest series without positions.
+  double last_paired_time = 0;    ///< Of the latest series that got its positions without a warning.
   std::string last_described_scan_name;
   std::string last_solved_scan_name;
   std::string first_scan_name;  ///< Of the first series with a start message.

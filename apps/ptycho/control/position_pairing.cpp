@@ -168,10 +168,11 @@ class ChainMatcher {
       return time > 0 && time > frames.first_time - kSuspicionSeconds && time <= frames.last_time;
     };
     const auto is_unpaired_chain = [&](const Chain& chain) {
-      return is_recent(chain.samples.last_time) && !series_.is_concurrent_with(chain.samples) &&
-             !series_.ends_with(chain.samples) && !has_other_scan([&](const auto&, const auto& interval) {
-               return interval.contains(chain.samples);
-             });
+      // A gateway that was cut off reports its copies of acquisitions whose series are already paired.
+      return chain.samples.first_time > evidence_.last_paired_time && is_recent(chain.samples.last_time) &&
+             !series_.is_concurrent_with(chain.samples) && !series_.ends_with(chain.samples) &&
+             !has_other_scan(
+                 [&](const auto&, const auto& interval) { return interval.contains(chain.samples); });
     };
     const auto is_unpaired_series = [&](const ScanStatus&, const SeriesInterval& interval) {
       return is_recent(interval.get_frames().last_time) &&

@@ -11,6 +11,7 @@ struct PairingEvidence {
   /// The two lists have every message that arrived before this time.
   double observed_until_time = 0;
   double last_unpaired_time = 0;  ///< See ControllerRecord.
+  double last_paired_time = 0;    ///< See ControllerRecord.
   double idle_timeout_seconds = 0;
   bool has_timed_out = false;  ///< The scan cannot wait for further positions.
 };

@@ -25,9 +25,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Acquisition, stream_name, gatewa
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ControllerRecord, job_id.value, socket_count,
                                                 active_scan_names, routes, query_number, acquisitions,
                                                 acquisition_count, is_pairing, last_unpaired_time,
-                                                last_described_scan_name, last_solved_scan_name,
-                                                first_scan_name, error, unreachable_gateway_ids, is_stopping,
-                                                is_drained, has_stopped)
+                                                last_paired_time, last_described_scan_name,
+                                                last_solved_scan_name, first_scan_name, error,
+                                                unreachable_gateway_ids, is_stopping, is_drained, has_stopped)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanSource, socket_index, first_sequence_number,
                                                 end_sequence_number, has_start, has_ended, start_time,
                                                 end_time, frames, rising_count, stored_digest)

@@ -20,6 +20,8 @@ bool accepts_start(const ScanStatus& scan, const ReportedPart& reported) {
   const Part& part = *reported.part;
   if (const auto own = scan.sources.find(reported.gateway_id); own != scan.sources.end())
     return own->second.first_sequence_number == part.id.first_sequence_number;
+  // The arrival times of a subscriber that was paused are late.
+  if (reported.is_subscriber && !part.series.unique_id.empty()) return true;
   // A gateway that was cut off can report an old series after another has reported a new one of that number.
   if (part.series.unique_id.empty() && !part.is_open() &&
       scan.start_time > part.end_time + kClockToleranceSeconds)
@@ -94,7 +96,7 @@ bool is_stored_by_peer(const ScanStatus& scan, const ReportedPart& reported) {
       return false;
     }
     const bool has_superset = scan.has_all_frames && part.data.end_index <= scan.announced_frame_count;
-    return part.start_time <= peer.end_time + kClockToleranceSeconds &&
+    return (!part.series.unique_id.empty() || part.start_time <= peer.end_time + kClockToleranceSeconds) &&
            (has_superset || peer.stored_digest == part.index_digest);
   });
 }
