@@ -2,6 +2,8 @@
 
 [Path probes and the gang lease](path-probes.md) later replaced these timeouts for cut links and chained failures.
 
+The [link monitor](link-monitor.md) has since replaced the timeouts and the TCP probes. The gang lease remains.
+
 ## Problem
 
 A cut link must abort a gang within 10 s, with a goal of 3 s, and a slow link must abort nothing. Over TCP, both are silence.

@@ -1,5 +1,7 @@
 # Distinguishing a cut from a slow peer
 
+The [link monitor](link-monitor.md) has since replaced the timeouts and the TCP probes. The gang lease remains.
+
 ## Problem
 
 Over one TCP connection, a cut link, a retransmission backoff and an overloaded peer are all silence, so

@@ -224,7 +224,7 @@ std::optional<proto::AbortCause::Kind> LinkMonitor::evaluate_witnesses(const Lin
   }
   // A peer that receives late answers nobody, but its own probes arrive.
   if (confirmation_count == 0 || confirmation_count < answer_count ||
-      !has_elapsed(link.last_receive_time, timeouts_.get_suspicion_timeout())) {
+      !has_elapsed(link.last_receive_time, timeouts_.worker_timeout)) {
     return std::nullopt;
   }
   return proto::AbortCause::KIND_PEER_UNREACHABLE;
@@ -249,7 +249,12 @@ void LinkMonitor::sample_inbound_link() {
   };
   const std::optional<uint32_t> previous_size_bytes = std::exchange(received_size_bytes_, std::nullopt);
   has_idle_inbound_link_ = false;
-  if (!receive_counter_ || std::ranges::all_of(std::views::values(links_), is_reachable)) return;
+  const auto is_heard = [this](const Link& link) {
+    return !has_elapsed(link.last_receive_time, 2 * kHeartbeatInterval);
+  };
+  const auto links = std::views::values(links_);
+  if (!receive_counter_ || std::ranges::all_of(links, is_reachable) || std::ranges::any_of(links, is_heard))
+    return;
   received_size_bytes_ = receive_counter_();
   has_idle_inbound_link_ =
       previous_size_bytes && *received_size_bytes_ - *previous_size_bytes <= kMaximumIdleSizeBytes;
@@ -362,9 +367,9 @@ proto::Datagram LinkMonitor::answer_indirect_probe(const proto::WorkerAddress& t
   proto::Datagram::IndirectAnswer& answer = *datagram.mutable_indirect_answer();
   answer.set_target_worker_id(target.worker_id());
   const bool is_silent = link.wait && has_elapsed(link.wait->start_time, kHeartbeatInterval);
-  const bool is_certain = is_silent
-                              ? has_elapsed(link.last_receive_time, timeouts_.get_suspicion_timeout())
-                              : !has_elapsed(link.last_fast_answer_time, kHeartbeatInterval + kProbeInterval);
+  const bool is_certain =
+      is_silent ? has_elapsed(link.last_receive_time, timeouts_.worker_timeout - kHeartbeatInterval)
+                : !has_elapsed(link.last_fast_answer_time, kHeartbeatInterval + kProbeInterval);
   if (is_certain && !is_overloaded()) answer.set_is_target_silent(is_silent);
   return datagram;
 }
