@@ -61,6 +61,9 @@ Single runs of the first version in network namespaces, beside the published med
 
 The throughput test measured 6.3 MB/s on a link of 50 Mbit/s in 0.66 s, and 2.7 GB/s on the loopback.
 
+On 28 healthy machines under load, TCP retransmitted about 0.5% of its segments, and reporting these as loss degraded healthy workers.
+Retransmissions now count only above 2.5% of 200 segments, so only probes can show a loss of 1%. That run was not repeated for this entry.
+
 ## What was missed
 
 - The worker's detection has more code, not less: about 1,250 lines with its sockets, against 747. Witnesses, loss and rate statistics,

@@ -5,6 +5,13 @@
 #include <sys/socket.h>
 
 namespace lockstep {
+namespace {
+
+constexpr uint32_t kSampleSegmentCount = 200;
+/// TCP loses segments on healthy links whenever it fills their queues.
+constexpr double kCongestionLossFraction = 0.025;
+
+}  // namespace
 
 Duration ConnectionProgress::measure_stall(Duration active_time, LinkMonitor& monitor) {
   tcp_info info{};
@@ -15,12 +22,13 @@ Duration ConnectionProgress::measure_stall(Duration active_time, LinkMonitor& mo
   // The receiver reports each needless retransmission as a duplicate.
   const uint32_t lost_segment_count = std::max<int64_t>(
       lost_segment_count_, int64_t{info.tcpi_total_retrans} - int64_t{info.tcpi_dsack_dups});
-  if (has_delivered) {
-    monitor.record_packets(peer_id_, info.tcpi_data_segs_out - segment_count_,
-                           lost_segment_count - lost_segment_count_);
+  if (const uint32_t sent_count = info.tcpi_data_segs_out - segment_count_;
+      sent_count >= kSampleSegmentCount) {
+    const uint32_t lost_count = lost_segment_count - std::exchange(lost_segment_count_, lost_segment_count);
+    segment_count_ += sent_count;
+    if (lost_count > kCongestionLossFraction * sent_count)
+      monitor.record_packets(peer_id_, sent_count, lost_count);
   }
-  segment_count_ = info.tcpi_data_segs_out;
-  lost_segment_count_ = lost_segment_count;
 
   const bool is_waiting = (info.tcpi_unacked > 0 || info.tcpi_notsent_bytes > 0) && info.tcpi_snd_wnd > 0;
   if (has_delivered || !is_waiting || !progress_time_) progress_time_ = active_time;

@@ -14,7 +14,7 @@ class ConnectionProgress {
       : socket_(std::move(socket)), peer_id_(peer_id) {}
 
   /// Returns for how long bytes have been waiting without any acknowledgement. Call it periodically with the
-  /// time of an ActiveClock. It also tells `monitor` of sent and lost segments.
+  /// time of an ActiveClock. It also tells `monitor` of more loss than congestion explains.
   Duration measure_stall(Duration active_time, LinkMonitor& monitor);
 
  private:
