@@ -2,6 +2,7 @@
 import io
 import pickle
 from collections.abc import Iterable, Iterator, Sequence
+from datetime import timedelta
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -70,6 +71,13 @@ class Gang(Collectives[Array]):
     def node_barrier(self) -> None:
         """Wait for the ranks of this node, and see their writes to node-shared arrays."""
         self._communicator.node_barrier()
+
+    def set_stall_timeout(self, timeout_seconds: float) -> None:
+        """Fail the attempt if this rank stays in its own code for this long while others wait.
+
+        Time in which the rank waits for the engine or for a CPU does not count. Zero disables the timeout.
+        """
+        self._communicator.set_stall_timeout(timedelta(seconds=timeout_seconds))
 
     def plan_region_allreduce(self, *arrays: RegionArray) -> RegionPlan:
         """Plan one exchange that sums all of `arrays`. Collective."""
