@@ -18,7 +18,12 @@ constexpr Duration kFailureLifetime = 30s;
 constexpr double kLossDecaySeconds = 3;
 constexpr double kLossyLinkFraction = 0.003;
 constexpr double kMinimumLostPacketCount = 5;
-constexpr double kSlowLinkFactor = 5;
+// journal/worker-health.md has the measurements of healthy workers that these thresholds exclude.
+constexpr double kLossyWorkerFraction = 0.007;
+constexpr double kSlowLinkFactor = 10;   ///< Relative to the median of the workers' best links.
+constexpr double kSlowWorkerFactor = 5;  ///< Relative to the median of the links between other workers.
+/// A test measures four links of each worker. An overload often makes two of them slow by chance.
+constexpr size_t kMinimumSlowLinkCount = 3;
 /// One bad link does not show which end is at fault.
 constexpr size_t kMinimumBadLinkCount = 2;
 /// Randomly scattered bad links exceed this multiple of their mean at fewer than 1 in 1,000 workers.
@@ -86,7 +91,6 @@ void LinkEvidence::record_report(WorkerId reporter_id, const proto::LinkReport& 
   if (report.delivery_bytes_per_second() > 0) {
     link.bytes_per_second = report.delivery_bytes_per_second();
     link.rate_time = now;
-    link.rate_reporter_id = reporter_id;
   }
 }
 
@@ -182,7 +186,7 @@ void LinkEvidence::find_lossy_links(size_t worker_count, std::vector<Finding>& f
       packet_count += get_link(end.worker_id, peer_id).packet_count;
       lost_packet_count += get_link(end.worker_id, peer_id).lost_packet_count;
     }
-    if (lost_packet_count < kMinimumLostPacketCount) continue;
+    if (lost_packet_count < std::max(kMinimumLostPacketCount, kLossyWorkerFraction * packet_count)) continue;
     findings.push_back({end.worker_id, proto::WORKER_DEFECT_PACKET_LOSS,
                         fmt::format("its links to {} lose {:.1f}% of their packets",
                                     describe_peers(end.peer_ids), 100 * lost_packet_count / packet_count)});
@@ -206,16 +210,26 @@ void LinkEvidence::find_slow_links(std::vector<Finding>& findings) const {
   };
   for (const CommonEnd& end : find_outliers(select_links(is_slow), best_rates.size())) {
     double rate = 0;
-    std::set<WorkerId> reporter_ids;
-    for (const WorkerId peer_id : end.peer_ids) {
+    for (const WorkerId peer_id : end.peer_ids)
       rate = std::max(rate, get_link(end.worker_id, peer_id).bytes_per_second);
-      reporter_ids.insert(get_link(end.worker_id, peer_id).rate_reporter_id);
+    size_t own_link_count = 0;
+    std::vector<double> other_rates;
+    for (const auto& [ends, link] : links_) {
+      if (link.bytes_per_second == 0) continue;
+      if (ends.first == end.worker_id || ends.second == end.worker_id) {
+        ++own_link_count;
+      } else {
+        other_rates.push_back(link.bytes_per_second);
+      }
     }
-    // A single reporter may only be the first to measure an overload of the whole network.
-    if (reporter_ids.size() < kMinimumBadLinkCount) continue;
+    if (end.peer_ids.size() < std::min(own_link_count, kMinimumSlowLinkCount) || other_rates.empty())
+      continue;
+    // When the rates scatter widely, each worker's best one overstates a typical link.
+    const double typical_rate = compute_median(std::move(other_rates));
+    if (rate * kSlowWorkerFactor >= typical_rate) continue;
     findings.push_back({end.worker_id, proto::WORKER_DEFECT_SLOW_LINK,
                         fmt::format("its links to {} carry at most {:.1f} MB/s; the median is {:.1f} MB/s",
-                                    describe_peers(end.peer_ids), rate / 1e6, median_rate / 1e6)});
+                                    describe_peers(end.peer_ids), rate / 1e6, typical_rate / 1e6)});
   }
 }
 

@@ -40,7 +40,6 @@ class LinkEvidence {
     double lost_packet_count = 0;
     double bytes_per_second = 0;
     Duration rate_time{};
-    WorkerId rate_reporter_id;
 
     bool has_failed() const { return failure_time || state == proto::LINK_STATE_UNREACHABLE; }
   };

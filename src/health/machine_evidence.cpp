@@ -13,16 +13,20 @@ constexpr Duration kSampleLifetime = std::chrono::seconds(5);
 MachineEvidence::MachineEvidence()
     : metrics_{
           {.defect = proto::WORKER_DEFECT_SLOW_PROCESSOR,
-           .description = "its processor speed in millions of operations a second",
+           .description = "its processor speed in millions of operations per CPU second",
            .get_value =
-               [](const proto::MachineReport& report) { return report.cpu_operations_per_second() / 1e6; },
+               [](const proto::MachineReport& report) {
+                 return report.cpu_share() > 0 ? report.cpu_operations_per_second() / report.cpu_share() / 1e6
+                                               : 0;
+               },
            .slow_factor = kSlowProcessorFactor,
            .sufficient_value = std::numeric_limits<double>::infinity()},
           {.defect = proto::WORKER_DEFECT_SLOW_PROCESSOR,
            .description = "the percentage of its CPU time that other programs leave",
            .get_value = [](const proto::MachineReport& report) { return 100.0 * report.cpu_share(); },
            .slow_factor = 1.75,
-           .sufficient_value = 100},
+           .sufficient_value = 100,
+           .minimum_median = 80},
           {.defect = proto::WORKER_DEFECT_SLOW_DISK,
            .description = "its disk's write rate in MB/s",
            .get_value =
@@ -64,7 +68,8 @@ void MachineEvidence::evaluate_metric(Metric& metric, Duration now, std::vector<
   const double median = values.size() >= kMinimumComparedWorkerCount ? compute_median(std::move(values)) : 0;
   for (auto& [worker_id, sample] : metric.samples) {
     if (now - sample.time < kMachineEvaluationDelay || std::exchange(sample.is_evaluated, true)) continue;
-    const bool is_slow = sample.value < std::min(median / metric.slow_factor, metric.sufficient_value);
+    const bool is_slow = median >= metric.minimum_median &&
+                         sample.value < std::min(median / metric.slow_factor, metric.sufficient_value);
     sample.consecutive_slow_count = is_slow ? sample.consecutive_slow_count + 1 : 0;
     if (sample.consecutive_slow_count < metric.required_slow_count) continue;
     findings.push_back(

@@ -35,6 +35,7 @@ class MachineEvidence {
     double (*get_value)(const proto::MachineReport&) = nullptr;  ///< Returns 0 if it was not measured.
     double slow_factor = 0;       ///< A slow value is below the median by more than this factor.
     double sufficient_value = 0;  ///< No value above this one is slow.
+    double minimum_median = 0;    ///< A lower median shows an overload, under which the values are random.
     uint32_t required_slow_count = 1;
     std::map<WorkerId, Sample> samples;
   };

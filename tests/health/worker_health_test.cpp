@@ -51,6 +51,7 @@ class WorkerHealthTest : public testing::Test {
   void report_machines(const std::function<void(uint32_t, proto::MachineReport&)>& model) {
     for (uint32_t worker_id = 1; worker_id <= kWorkerCount; ++worker_id) {
       proto::HealthReport report;
+      report.mutable_machine()->set_cpu_share(1);
       model(worker_id, *report.mutable_machine());
       health_.record_report({worker_id}, report, now_);
       health_.update_conditions(now_);
@@ -155,6 +156,24 @@ TEST_F(WorkerHealthTest, ToleratesProcessorsThatDifferByTwoAndUniformOverload) {
     machine.set_cpu_operations_per_second(worker_id == 7 ? 3e8 : 1e9);
   });
   EXPECT_THAT(list_degraded(), ElementsAre(7));
+}
+
+TEST_F(WorkerHealthTest, ComparesCpuSharesOnlyIfMostWorkersAreIdle) {
+  report_machines(
+      [](uint32_t worker_id, auto& machine) { machine.set_cpu_share(worker_id == 7 ? 0.03F : 0.17F); });
+  EXPECT_THAT(list_degraded(), IsEmpty());
+  report_machines(
+      [](uint32_t worker_id, auto& machine) { machine.set_cpu_share(worker_id == 7 ? 0.5F : 0.98F); });
+  EXPECT_THAT(list_degraded(), ElementsAre(7));
+}
+
+TEST_F(WorkerHealthTest, WidelyScatteredRatesDegradeNobody) {
+  std::mt19937 random(1);
+  std::lognormal_distribution<float> distribution(18, 0.7F);
+  for (int test_index = 0; test_index < 50; ++test_index) {
+    report_ring(2, [&](bool, auto& link) { link.set_delivery_bytes_per_second(distribution(random)); });
+    ASSERT_THAT(list_degraded(), IsEmpty());
+  }
 }
 
 TEST_F(WorkerHealthTest, DegradesDiskOnlyAfterConsecutiveSlowMeasurements) {
