@@ -34,6 +34,7 @@ struct FakeStorageService : StorageService {
     return nullptr;
   }
   void run_on_disk_thread(Callback work) override { work(); }
+  DiskSpeed take_disk_speed() override { return {}; }
   uint16_t get_port() const override { return 0; }
   void handle_coordinator_connected() override {}
   void handle_coordinator_disconnected() override {}
