@@ -57,6 +57,8 @@ class Stage:
     max_user_failures: int
     max_infrastructure_failures: int
     reserves_slots: bool
+    minimum_rank_count: int
+    replaces_stragglers: bool
     collective_timeout: timedelta
 
 
@@ -162,6 +164,8 @@ class WorkerInfo:
     rack: str
     storage_used_bytes: int
     storage_free_bytes: int
+    health: str
+    health_reason: str
     labels: list[str]
     state: str
 
@@ -292,6 +296,7 @@ class Gang(StageContext):
     def open_partitions(self, input_index: int, partition_indices: Sequence[int]) -> RecordReader: ...
     def put(self, key: str, value: bytes) -> None: ...
     def fence(self) -> None: ...
+    def report_work(self, work_amount: float, busy_seconds: float) -> None: ...
     def get(self, key: str) -> bytes: ...
     def save_checkpoint(self, round_number: int, shared_state: bytes, rank_state: bytes) -> None: ...
     def wait_for_checkpoint(self) -> None: ...

@@ -109,6 +109,22 @@ bool LinkEvidence::is_unanswered(WorkerId worker_id, WorkerId peer_id) const {
   return entry != links_.end() && entry->second.state != proto::LINK_STATE_REACHABLE;
 }
 
+bool LinkEvidence::has_only_slow_links(WorkerId worker_id) const {
+  const auto [own_rates, other_rates] = partition_rates(worker_id);
+  return !own_rates.empty() && !other_rates.empty() &&
+         std::ranges::max(own_rates) * kSlowWorkerFactor < compute_median(other_rates);
+}
+
+std::pair<std::vector<double>, std::vector<double>> LinkEvidence::partition_rates(WorkerId worker_id) const {
+  std::pair<std::vector<double>, std::vector<double>> rates;
+  for (const auto& [ends, link] : links_) {
+    const bool is_own_link = ends.first == worker_id || ends.second == worker_id;
+    if (link.bytes_per_second > 0)
+      (is_own_link ? rates.first : rates.second).push_back(link.bytes_per_second);
+  }
+  return rates;
+}
+
 LinkGraph LinkEvidence::list_unreachable_links() const {
   return select_links([](const Link& link) { return link.state == proto::LINK_STATE_UNREACHABLE; });
 }
@@ -212,20 +228,11 @@ void LinkEvidence::find_slow_links(std::vector<Finding>& findings) const {
     double rate = 0;
     for (const WorkerId peer_id : end.peer_ids)
       rate = std::max(rate, get_link(end.worker_id, peer_id).bytes_per_second);
-    size_t own_link_count = 0;
-    std::vector<double> other_rates;
-    for (const auto& [ends, link] : links_) {
-      if (link.bytes_per_second == 0) continue;
-      if (ends.first == end.worker_id || ends.second == end.worker_id) {
-        ++own_link_count;
-      } else {
-        other_rates.push_back(link.bytes_per_second);
-      }
-    }
-    if (end.peer_ids.size() < std::min(own_link_count, kMinimumSlowLinkCount) || other_rates.empty())
+    const auto [own_rates, other_rates] = partition_rates(end.worker_id);
+    if (end.peer_ids.size() < std::min(own_rates.size(), kMinimumSlowLinkCount) || other_rates.empty())
       continue;
     // When the rates scatter widely, each worker's best one overstates a typical link.
-    const double typical_rate = compute_median(std::move(other_rates));
+    const double typical_rate = compute_median(other_rates);
     if (rate * kSlowWorkerFactor >= typical_rate) continue;
     findings.push_back({end.worker_id, proto::WORKER_DEFECT_SLOW_LINK,
                         fmt::format("its links to {} carry at most {:.1f} MB/s; the median is {:.1f} MB/s",

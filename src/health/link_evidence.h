@@ -27,6 +27,8 @@ class LinkEvidence {
   void remove_worker(WorkerId worker_id);
 
   bool is_unanswered(WorkerId worker_id, WorkerId peer_id) const;
+  /// A weaker condition than that of a finding, so that a worker near the threshold is not released.
+  bool has_only_slow_links(WorkerId worker_id) const;
   LinkGraph list_unreachable_links() const;
   /// Discards expired evidence and evaluates the rest. A worker can have several findings.
   std::vector<Finding> find_defects(Duration now);
@@ -45,6 +47,8 @@ class LinkEvidence {
   };
 
   const Link& get_link(WorkerId worker_id, WorkerId peer_id) const;
+  /// Returns the rates of the worker's links, and those of all other links.
+  std::pair<std::vector<double>, std::vector<double>> partition_rates(WorkerId worker_id) const;
   LinkGraph select_links(const std::function<bool(const Link&)>& predicate) const;
   void find_unanswered_links(size_t worker_count, std::vector<Finding>& findings) const;
   void find_lossy_links(size_t worker_count, std::vector<Finding>& findings) const;

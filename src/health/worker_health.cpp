@@ -147,7 +147,9 @@ std::vector<WorkerId> WorkerHealth::list_release_candidates(Duration now) const 
 void WorkerHealth::record_release_test(WorkerId worker_id, Duration now) {
   Worker& worker = workers_.at(worker_id);
   worker.has_record_changed = true;
-  if (worker.is_release_due(now)) {
+  const bool is_still_slow =
+      worker.held_finding.defect == proto::WORKER_DEFECT_SLOW_LINK && links_.has_only_slow_links(worker_id);
+  if (worker.is_release_due(now) && !is_still_slow) {
     worker.held_finding = {};
     worker.release_time = now;
   } else {

@@ -210,6 +210,15 @@ TEST_F(WorkerHealthTest, DegradesWorkerOnWhichProgramsOfConsecutiveJobsFail) {
   EXPECT_THAT(list_degraded(), ElementsAre(7));
 }
 
+TEST_F(WorkerHealthTest, LinkNearTheThresholdIsNotReleased) {
+  health_.record_finding({{7}, proto::WORKER_DEFECT_SLOW_LINK, "slow"}, now_);
+  now_ += 20s;
+  report_ring(2, [](bool is_slow, auto& link) { link.set_delivery_bytes_per_second(is_slow ? 6e6 : 5e7); });
+  health_.update_conditions(now_);
+  health_.record_release_test({7}, now_);
+  EXPECT_THAT(list_degraded(), ElementsAre(7));
+}
+
 TEST_F(WorkerHealthTest, ReleaseNeedsPassedTestAndBackoffDoubles) {
   const Finding finding{{7}, proto::WORKER_DEFECT_SLOW_LINK, "slow"};
   const auto expect_backoff = [&](Duration backoff) {
