@@ -16,6 +16,8 @@ from support.cluster import is_process_running, kill_process, wait_until
 from support.scans import read_image, wait_for_report
 from support.standing_pipeline import Pipeline
 
+CLOCK_TOLERANCE_SECONDS = 5
+
 
 @pytest.fixture
 def start_beamline(start_cluster, start_detector, small_scan, tmp_path):
@@ -121,6 +123,38 @@ def test_two_subscribers_store_once_and_survive_the_loss_of_one(
     detector.send_frames(2, range(50, 100))
     detector.send_end(2)
     assert read_image(pipeline.wait_for_scans(2)[1]["result_file"]) == expected_image
+
+
+def test_new_subscribers_keep_a_series_that_repeats_an_identifier(start_detector, start_pipeline):
+    detector = start_detector(zmq.XPUB)
+    detector.socket.xpub_verbose = True
+    pipeline = start_pipeline(detector=detector.address, socket_type="pub")
+    assert [detector.socket.recv() for _ in range(2)] == [b"\x01"] * 2
+    detector.send_series(1)
+    pipeline.wait_for_scans(1)
+    repetition_time = time.monotonic() + CLOCK_TOLERANCE_SECONDS
+    pipeline.cluster.run("pipeline", "update", pipeline.definition_path)
+    assert [detector.socket.recv() for _ in range(2)] == [b"\x01"] * 2
+    pipeline.cluster.wait_for_job(pipeline.job_id)
+    wait_until(lambda: time.monotonic() > repetition_time)
+    detector.send_series(1)
+    detector.send_series(2)
+    wait_until(lambda: pipeline.get_status()["scans"][-1]["name"].endswith("/2-test"))
+    scans = pipeline.cluster.run_json("pipeline", "stop", pipeline.name)["scans"]
+    assert [scan["frame_count"] for scan in scans] == [100] * 3
+
+
+def test_replaced_job_waits_for_its_unreachable_gateway(start_beamline):
+    cluster, detector, pipeline = start_beamline()
+    gateway = pipeline.get_status()["gateways"][0]
+    with pause_process(gateway["pid"]), pause_process(cluster.get_node_pid(f"worker-{gateway['worker_id']}")):
+        detector.wait_for_disconnections(1)
+        cluster.run("pipeline", "update", pipeline.definition_path)
+        wait_until(lambda: not cluster.get_job(pipeline.job_id)["stages"][0]["running_tasks"])
+        detector.send_series(1)
+        pipeline.wait_for_scans(1)
+        assert cluster.get_job(pipeline.job_id)["state"] == "running"
+    assert cluster.wait_for_job(pipeline.job_id)["state"] == "succeeded"
 
 
 def test_drain_restart_and_update_lose_no_frame_and_split_no_scan(start_beamline):

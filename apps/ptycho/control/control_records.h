@@ -82,6 +82,7 @@ struct GatewayReport {
   bool is_standby = false;
   uint32_t worker_id = 0;
   uint32_t pid = 0;
+  double start_time = 0;  ///< Of its process.
   std::string heartbeat_host;
   uint16_t heartbeat_port = 0;
 

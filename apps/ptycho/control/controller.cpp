@@ -163,8 +163,9 @@ void Controller::route_parts() {
     bool is_blocked = false;
     for (const Part& part : gateway.report.frames.parts) {
       reported_ids.insert(part.id);
-      const ReportedPart reported{id, gateway.report.socket_index, options_.subscribes,
-                                  gateway.is_reachable(), &part};
+      const ReportedPart reported{
+          id,    gateway.report.socket_index, options_.subscribes, gateway.is_reachable(),
+          &part, gateway.report.start_time};
       const auto route = record_.routes.find(part.id);
       if (route != record_.routes.end()) {
         attach_part(scans_.at(route->second.scan_name), reported);

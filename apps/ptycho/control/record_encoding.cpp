@@ -12,14 +12,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Part, id, end_sequence_number, h
                                                 rising_count, index_digest, end, is_start_stored, is_stored)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SpoolReport, spool_id, end_sequence_number,
                                                 indexed_until_time, parts)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GatewayReport, revision, job_id.value, socket_index,
-                                                is_standby, worker_id, pid, heartbeat_host, heartbeat_port,
-                                                is_capturing, is_connected, is_position_source_connected,
-                                                is_leaving, follows_failure, has_stopped,
-                                                answered_query_number, frames, positions, message_count,
-                                                malformed_message_count, malformed_message_error,
-                                                forwarding_error, position_error, spool_bytes,
-                                                spool_free_bytes, spool_capacity_seconds, warnings)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    GatewayReport, revision, job_id.value, socket_index, is_standby, worker_id, pid, start_time,
+    heartbeat_host, heartbeat_port, is_capturing, is_connected, is_position_source_connected, is_leaving,
+    follows_failure, has_stopped, answered_query_number, frames, positions, message_count,
+    malformed_message_count, malformed_message_error, forwarding_error, position_error, spool_bytes,
+    spool_free_bytes, spool_capacity_seconds, warnings)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Route, scan_name, stream_name, has_ended, is_released)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Acquisition, stream_name, gateway_id, part)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ControllerRecord, job_id.value, socket_count,

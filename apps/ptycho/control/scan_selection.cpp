@@ -15,13 +15,19 @@ double get_distance_seconds(const ScanStatus& scan, const Part& part) {
   return std::max({0.0, part.start_time - scan.end_time, scan.start_time - part.end_time});
 }
 
+/// The arrival times of a subscriber that was paused are late. One that started after `scan` has received
+/// another series with the same identifier, such as a replay.
+bool may_be_late_copy(const ScanStatus& scan, const ReportedPart& reported) {
+  return reported.is_subscriber && !reported.part->series.unique_id.empty() &&
+         reported.gateway_start_time <= scan.end_time;
+}
+
 /// A socket sends one start message for each series, before its other messages.
 bool accepts_start(const ScanStatus& scan, const ReportedPart& reported) {
   const Part& part = *reported.part;
   if (const auto own = scan.sources.find(reported.gateway_id); own != scan.sources.end())
     return own->second.first_sequence_number == part.id.first_sequence_number;
-  // The arrival times of a subscriber that was paused are late.
-  if (reported.is_subscriber && !part.series.unique_id.empty()) return true;
+  if (may_be_late_copy(scan, reported)) return true;
   // A gateway that was cut off can report an old series after another has reported a new one of that number.
   if (part.series.unique_id.empty() && !part.is_open() &&
       scan.start_time > part.end_time + kClockToleranceSeconds)
@@ -96,7 +102,7 @@ bool is_stored_by_peer(const ScanStatus& scan, const ReportedPart& reported) {
       return false;
     }
     const bool has_superset = scan.has_all_frames && part.data.end_index <= scan.announced_frame_count;
-    return (!part.series.unique_id.empty() || part.start_time <= peer.end_time + kClockToleranceSeconds) &&
+    return (may_be_late_copy(scan, reported) || part.start_time <= peer.end_time + kClockToleranceSeconds) &&
            (has_superset || peer.stored_digest == part.index_digest);
   });
 }

@@ -12,6 +12,7 @@ struct ReportedPart {
   bool is_subscriber = false;  ///< Other gateways get the same messages.
   bool is_reachable = true;
   const Part* part = nullptr;
+  double gateway_start_time = 0;
 };
 
 /// Returns the scan that is nearest in time among those that the part can belong to, or null.

@@ -134,10 +134,20 @@ Result<uint64_t> find_last_acquisition_number(Client& client, const std::string&
   return number;
 }
 
-}  // namespace
+/// Keeps a replaced job running while one of its gateways captures. The end of the job would kill a gateway
+/// that was cut off during the update, with the messages that are in transit to it.
+Status wait_for_handover(Client& client, const std::string& pipeline_name, JobId job_id) {
+  const auto is_capturing = [&](const auto& entry) {
+    return entry.second.job_id == job_id && entry.second.is_capturing;
+  };
+  for (PipelineStore store(client, pipeline_name);;) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, store.wait_for_state(kWatchTimeout));
+    if (std::ranges::none_of(state.gateways, is_capturing)) return {};
+  }
+}
 
-Status run_controller(Task& task) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const PipelineOptions options, decode_pipeline_options(task.parameters()));
+/// Returns once the pipeline has stopped or a later job has replaced this one.
+Status control_pipeline(Task& task, const PipelineOptions& options) {
   LOCKSTEP_ASSIGN_OR_RETURN(auto client, Client::connect());
   const PipelineStore store(*client, options.name);
   LOCKSTEP_ASSIGN_OR_RETURN(PipelineState state, store.read_state());
@@ -154,6 +164,15 @@ Status run_controller(Task& task) {
   LOCKSTEP_RETURN_IF_ERROR(store.begin_epoch(epoch, record));
   return std::make_shared<ControllerDriver>(std::move(client), resolve_paths(options), epoch, record)
       ->run_until_stopped(task);
+}
+
+}  // namespace
+
+Status run_controller(Task& task) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const PipelineOptions options, decode_pipeline_options(task.parameters()));
+  LOCKSTEP_RETURN_IF_ERROR(control_pipeline(task, options));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto client, Client::connect());
+  return wait_for_handover(*client, options.name, task.job_id());
 }
 
 }  // namespace lockstep::ptycho

@@ -30,6 +30,7 @@ class GatewayService {
                   .is_standby = task.task_index() > 0,
                   .worker_id = static_cast<uint32_t>(std::stoul(get_worker_variable("LOCKSTEP_WORKER_ID"))),
                   .pid = static_cast<uint32_t>(::getpid()),
+                  .start_time = get_unix_time(),
                   .heartbeat_host = get_worker_variable("LOCKSTEP_WORKER_HOST")},
         own_directory_(task.state_directory() / fmt::format("job-{}", task.job_id())) {}
 
