@@ -7,7 +7,7 @@
 namespace lockstep {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 
 using GridShape = std::array<int64_t, 3>;
 
@@ -19,9 +19,10 @@ Result<T> pop_value(ByteSpan& content) {
 
 }  // namespace
 
-std::string encode_checkpoint_header(std::span<const TileGrid> grids) {
+std::string encode_checkpoint_header(uint32_t rank_count, std::span<const TileGrid> grids) {
   std::string content;
   append_record(content, encode_value(kFormatVersion));
+  append_record(content, encode_value(rank_count));
   append_record(content, encode_value(uint64_t{grids.size()}));
   for (const TileGrid& grid : grids) {
     append_record(content, encode_value(GridShape{grid.row_count, grid.column_count, grid.tile_size}));
@@ -32,11 +33,14 @@ std::string encode_checkpoint_header(std::span<const TileGrid> grids) {
 
 Result<CheckpointHeader> decode_checkpoint_header(ByteSpan content) {
   LOCKSTEP_ASSIGN_OR_RETURN(const uint32_t version, pop_value<uint32_t>(content));
-  if (version != kFormatVersion) {
-    return make_error(ErrorCode::kFailedPrecondition, "the checkpoint has format version {}, expected {}",
-                      version, kFormatVersion);
+  if (version < 1 || version > kFormatVersion) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the checkpoint has format version {}, expected 1 to {}", version, kFormatVersion);
   }
   CheckpointHeader header;
+  if (version >= 2) {
+    LOCKSTEP_ASSIGN_OR_RETURN(header.rank_count, pop_value<uint32_t>(content));
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t array_count, pop_value<uint64_t>(content));
   while (header.grids.size() < array_count) {
     LOCKSTEP_ASSIGN_OR_RETURN(const GridShape shape, pop_value<GridShape>(content));

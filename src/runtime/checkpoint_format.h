@@ -1,6 +1,8 @@
 // The sections of a checkpoint (docs/formats/checkpoint.md).
 #pragma once
 
+#include <optional>
+
 #include "runtime/tile_grid.h"
 
 namespace lockstep {
@@ -9,12 +11,14 @@ inline constexpr uint64_t kCheckpointHeaderKey = 0;
 
 /// The content of the section kCheckpointHeaderKey.
 struct CheckpointHeader {
+  /// Of the attempt that saved the checkpoint. Version 1 lacks it; all its attempts have one rank count.
+  std::optional<uint32_t> rank_count;
   ByteSpan shared_state;
   std::vector<TileGrid> grids;
 };
 
 /// Returns the bytes that precede the shared state.
-std::string encode_checkpoint_header(std::span<const TileGrid> grids);
+std::string encode_checkpoint_header(uint32_t rank_count, std::span<const TileGrid> grids);
 /// The result's shared_state points into `content`.
 Result<CheckpointHeader> decode_checkpoint_header(ByteSpan content);
 

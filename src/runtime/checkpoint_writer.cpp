@@ -88,7 +88,8 @@ Status CheckpointWriter::reserve_buffer(size_t size_bytes) {
 
 Result<proto::Write> CheckpointWriter::copy_sections(const CheckpointState& state) {
   const bool is_root = communicator_.rank() == 0;
-  const std::string header = is_root ? encode_checkpoint_header(layout_.grids) : "";
+  const std::string header =
+      is_root ? encode_checkpoint_header(communicator_.rank_count(), layout_.grids) : "";
   const size_t header_size_bytes = is_root ? header.size() + state.shared_state.size() : 0;
   size_t size_bytes = header_size_bytes + state.rank_state.size();
   for (const OwnedTile& tile : owned_tiles_)

@@ -8,6 +8,7 @@ import pytest
 
 import lockstep
 from support.cluster import get_gang_stage
+from support.job_program import SubmittedJob
 from support.python_client import connect_test_module
 
 
@@ -63,6 +64,12 @@ def test_gang_continues_with_minimum_rank_count_after_worker_is_killed(cluster, 
     assert stage["attempts"][-1]["restored_round"] == 1
     worker = cluster.get_status()["workers"][-1]
     assert worker["health"] == "degraded" and "lost" in worker["health_reason"]
+
+
+def test_array_is_restored_on_fewer_ranks(cluster):
+    worker_pid = cluster.get_status()["workers"][-1]["pid"]
+    job = SubmittedJob(cluster, "restore_array_after_worker_loss", worker_pid, process_count=8)
+    assert job.read_rows() == [(100, 107)] * 6
 
 
 def test_minimum_rank_count_is_validated(client):

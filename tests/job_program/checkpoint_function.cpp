@@ -1,4 +1,8 @@
+#include <unistd.h>
+
+#include <array>
 #include <csignal>
+#include <numeric>
 
 #include "functions.h"
 #include "lockstep/collectives.h"
@@ -70,6 +74,22 @@ Status iterate_with_checkpoints(Gang& gang) {
   }
   return write_numbers(gang, gang.restored_round(), state.shared_value, state.rank_value,
                        state.elements.front(), state.elements.back());
+}
+
+Status restore_array_after_worker_loss(Gang& gang) {
+  constexpr int64_t kElementCount = 8;
+  std::array<int64_t, kElementCount> elements{};
+  const ArrayPatch patch{{0, 0, 1, kElementCount}, elements.data(), sizeof(elements)};
+  if (gang.restored_round() == 0) {
+    std::iota(elements.begin(), elements.end(), 100);
+    const RegionArray array{1, kElementCount, /*tile_size=*/1, encode_value(kFillValue), {patch}};
+    LOCKSTEP_RETURN_IF_ERROR(gang.save_checkpoint(1, {.arrays = {array}}));
+    LOCKSTEP_RETURN_IF_ERROR(gang.wait_for_checkpoint());
+    if (gang.rank() == 0) ::kill(static_cast<pid_t>(parse_number(gang.parameters())), SIGKILL);
+    ::pause();
+  }
+  LOCKSTEP_RETURN_IF_ERROR(gang.restore_array(0, std::span(&patch, 1)));
+  return write_numbers(gang, elements.front(), elements.back());
 }
 
 }  // namespace lockstep::testing

@@ -11,6 +11,8 @@ void register_gang_functions(FunctionRegistry& registry);
 /// Iterates with every kind of checkpoint state. In attempt 1, the last rank raises the signal whose number
 /// the parameters hold.
 Status iterate_with_checkpoints(Gang& gang);
+/// Saves an array and kills the worker whose process ID is the parameter. The retry writes the array's ends.
+Status restore_array_after_worker_loss(Gang& gang);
 
 inline int64_t parse_number(std::string_view text) { return std::stoll(std::string(text)); }
 

@@ -64,6 +64,8 @@ Job make_job(Stage stage) {
   } else if (job.name == "attached_iteration") {
     stage.kind = StageKind::kGang;
     stage.program = {.arguments = {kAttachArgument}, .uses_runtime = false};
+  } else if (job.name == "restore_array_after_worker_loss") {
+    stage.minimum_rank_count = 1;
   } else if (job.name == "deviate_in_last_rank") {
     stage.max_attempts = 1;
     if (stage.parameters == "hang") stage.collective_timeout = std::chrono::seconds(2);

@@ -39,9 +39,10 @@ TEST(TileGridTest, RestoresStoredTileOverFillValue) {
 
 TEST(CheckpointFormatTest, HeaderRoundTripsAndChecksItsVersion) {
   const std::vector<TileGrid> grids(2, *TileGrid::create(make_array()));
-  std::string content = encode_checkpoint_header(grids) + "state";
+  std::string content = encode_checkpoint_header(/*rank_count=*/4, grids) + "state";
   const CheckpointHeader header = *decode_checkpoint_header(to_bytes(content));
   EXPECT_EQ(to_string_view(header.shared_state), "state");
+  EXPECT_EQ(header.rank_count, 4);
   EXPECT_EQ(header.grids, grids);
   EXPECT_EQ(get_first_tile_key(/*rank_count=*/4, grids, /*array_index=*/1), 11);
   content[4] = 9;
