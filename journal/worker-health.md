@@ -35,6 +35,14 @@ They passed the simulator, in which healthy workers measure alike, and failed on
 With the factor of 10, a worker whose link was still limited passed its release test on the overloaded host, probably because the
 median had fallen. A release now needs one link above a fifth of the median.
 
+## Needless restarts and smaller gangs
+
+On the same 28 machines, four scans with a fault restarted to replace a healthy worker whose rounds were on time. The solver did not yet report
+its work, the detector took the missing reports for a gang that only waits, and it assumed that a bad link then costs half of the
+time. It now acts only on a measured loss of at least 25%: healthy scans ran 18 to 28 rounds a second, and 5% packet loss halved the rate.
+Gangs with a minimum also shrank from 200 to 180 to 192 ranks to avoid every degraded worker. They now shrink only for a
+defect that would abort them or that has delayed them.
+
 ## Results
 
 In the simulator (`tests/simulation/reservation_test.cpp`), four of 404 workers that reach a random half of their peers are

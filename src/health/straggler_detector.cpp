@@ -9,12 +9,15 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRateWindow = 400ms;
 constexpr uint32_t kRequiredSlowCount = 2;
-/// A rate below this fraction of the best one starts a test of the links.
+/// One rate below the first fraction of the best, or two below the second, start a test of the links.
 constexpr double kSlowdownFraction = 0.6;
+constexpr double kLastingSlowdownFraction = 0.7;
+/// The rate of a healthy gang varies by less than this.
+constexpr double kMinimumLostFraction = 0.25;
 /// If no node computes for this fraction of the time, communication limits the gang.
 constexpr double kComputeBoundFraction = 1.0 / 3;
-/// The time that such a gang is assumed to lose to a bad link that has been bad since the launch.
-constexpr double kAssumedLostFraction = 0.5;
+/// The fraction that such a gang is assumed to reach without a link that has been bad since the launch.
+constexpr double kExpectedBusyFraction = 0.5;
 constexpr Duration kInitialTestInterval = 2500ms;
 constexpr uint32_t kMaximumTestBackoffExponent = 7;
 constexpr double kMinimumRestartSeconds = 0.5;
@@ -77,10 +80,10 @@ std::vector<Finding> StragglerDetector::find_slow_processors() {
 }
 
 bool StragglerDetector::take_link_test_request(Duration now) {
-  const bool has_slowed_down = rate_ < kSlowdownFraction * best_rate_;
+  const bool has_slowed_down = rate_ < kSlowdownFraction * best_rate_ ||
+                               std::max(rate_, previous_rate_) < kLastingSlowdownFraction * best_rate_;
   if (!has_slowed_down) consecutive_test_count_ = 0;
-  const bool needs_first_test =
-      !next_test_time_ && previous_rate_ > 0 && find_maximum_busy_fraction() < kComputeBoundFraction;
+  const bool needs_first_test = !next_test_time_ && previous_rate_ > 0 && is_communication_bound();
   if (!needs_first_test && (!has_slowed_down || now < next_test_time_)) return false;
   next_test_time_ =
       now + kInitialTestInterval * (1 << std::min(consecutive_test_count_++, kMaximumTestBackoffExponent));
@@ -96,14 +99,24 @@ double StragglerDetector::find_maximum_busy_fraction(std::span<const Finding> ex
   return fraction;
 }
 
+bool StragglerDetector::is_communication_bound() const {
+  return !node_work_.empty() && find_maximum_busy_fraction() < kComputeBoundFraction;
+}
+
 double StragglerDetector::estimate_lost_fraction(std::span<const Finding> stragglers) const {
   const double busy_fraction = find_maximum_busy_fraction();
-  const size_t slow_processor_count =
-      std::ranges::count(stragglers, proto::WORKER_DEFECT_SLOW_PROCESSOR, &Finding::defect);
-  const bool has_bad_link = slow_processor_count < stragglers.size();
-  return std::max({1 - std::max(rate_, previous_rate_) / best_rate_,
-                   slow_processor_count > 0 ? busy_fraction - find_maximum_busy_fraction(stragglers) : 0,
-                   has_bad_link && busy_fraction < kComputeBoundFraction ? kAssumedLostFraction : 0});
+  const double excess_busy_fraction = busy_fraction - find_maximum_busy_fraction(stragglers);
+  const double excess_wait_fraction =
+      is_communication_bound() ? 1 - busy_fraction / kExpectedBusyFraction : 0;
+  const double slowdown_fraction = 1 - std::max(rate_, previous_rate_) / best_rate_;
+  double fraction = 0;
+  for (const Finding& straggler : stragglers) {
+    const bool is_new = !initial_findings_.contains({straggler.worker_id, straggler.defect});
+    const bool has_slow_processor = straggler.defect == proto::WORKER_DEFECT_SLOW_PROCESSOR;
+    fraction = std::max({fraction, is_new ? slowdown_fraction : 0,
+                         has_slow_processor ? excess_busy_fraction : excess_wait_fraction});
+  }
+  return fraction >= kMinimumLostFraction ? fraction : 0;
 }
 
 bool StragglerDetector::should_restart(std::span<const Finding> stragglers, double capacity_ratio,

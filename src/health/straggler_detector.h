@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 
 #include "health/finding.h"
@@ -15,6 +16,10 @@ class StragglerDetector {
  public:
   explicit StragglerDetector(Duration launch_time) : launch_time_(launch_time) {}
 
+  /// A defect that was known at the launch cannot explain a later slowdown.
+  void record_initial_finding(const Finding& finding) {
+    initial_findings_.emplace(finding.worker_id, finding.defect);
+  }
   /// A `total_count` of 0 is unknown. Returns whether the call has completed a measurement of the rate.
   bool record_progress(uint64_t completed_count, uint64_t total_count, Duration now);
   void record_checkpoint() { checkpoint_count_ = completed_count_; }
@@ -36,10 +41,13 @@ class StragglerDetector {
   };
 
   double find_maximum_busy_fraction(std::span<const Finding> excluded_workers = {}) const;
+  /// Whether the work reports show that all nodes mostly wait.
+  bool is_communication_bound() const;
   /// Returns the fraction of the current round time that the stragglers cause.
   double estimate_lost_fraction(std::span<const Finding> stragglers) const;
 
   Duration launch_time_;
+  std::set<std::pair<WorkerId, proto::WorkerDefect>> initial_findings_;
   std::optional<Duration> first_progress_time_;
   uint64_t completed_count_ = 0;
   uint64_t total_count_ = 0;

@@ -96,6 +96,28 @@ class SchedulingPass {
     return std::span(job.pool->tiers).first(tier_count);
   }
 
+  /// Counts the slots that a gang with a minimum prefers to running with fewer ranks.
+  uint64_t count_usable_slots(const WaitingGang& gang) const {
+    const std::span<const WorkerTier> tiers = gang.job->pool->tiers;
+    const WorkerTier& healthy_tier = tiers[WorkerPool::kHealthyTier];
+    const WorkerTier& degraded_tier = tiers[WorkerPool::kDegradedTier];
+    // A gang that has had its slots does not wait for other jobs again.
+    const bool starts_at_once = gang.request.is_ready && (gang.request.is_retry || gang.was_complete);
+    uint64_t count = healthy_tier.total_slots.get_total();
+    if (starts_at_once) {
+      count = healthy_tier.count_available_slots(gang.job->policy.priority) +
+              count_reserved_slots(gang.reservation, healthy_tier);
+      for (const Reservation* donor : later_reservations_)
+        count += count_reserved_slots(*donor, healthy_tier);
+    }
+    for (const auto& [severity, worker_id] : degraded_tier.severities.get_entries()) {
+      if (severity >= gang.request.shrink_severity) break;
+      count += starts_at_once ? count_obtainable_slots(gang, {tiers, later_reservations_}, worker_id)
+                              : degraded_tier.total_slots.get_count(worker_id);
+    }
+    return count;
+  }
+
   /// Selects the gang's rank count, and gives up the slots on unhealthy workers that it does not need.
   void resize_gang(WaitingGang& gang) {
     const GangRequest& request = gang.request;
@@ -103,17 +125,9 @@ class SchedulingPass {
     const std::vector<WorkerSlots> unhealthy_slots = list_unhealthy_slots(gang.reservation);
     uint64_t obtainable_count =
         gang.reservation.slots.get_total() + healthy_tier.count_available_slots(gang.job->policy.priority);
-    if (request.minimum_rank_count > 0) {
-      uint64_t healthy_count = healthy_tier.total_slots.get_total();
-      // A gang that has had its slots does not wait for other jobs again.
-      if (request.is_ready && (request.is_retry || gang.was_complete)) {
-        healthy_count = healthy_tier.count_available_slots(gang.job->policy.priority) +
-                        count_reserved_slots(gang.reservation, healthy_tier);
-        for (const Reservation* donor : later_reservations_)
-          healthy_count += count_reserved_slots(*donor, healthy_tier);
-      }
-      gang.rank_count = std::clamp<uint64_t>(healthy_count, request.minimum_rank_count, request.rank_count);
-    }
+    if (request.minimum_rank_count > 0)
+      gang.rank_count =
+          std::clamp<uint64_t>(count_usable_slots(gang), request.minimum_rank_count, request.rank_count);
     for (const WorkerSlots& slots : unhealthy_slots) {
       if (obtainable_count <= gang.rank_count) break;
       const uint32_t count = std::min<uint64_t>(slots.slot_count, obtainable_count - gang.rank_count);

@@ -1,6 +1,7 @@
 // The inputs and outputs of the Scheduler.
 #pragma once
 
+#include <limits>
 #include <set>
 #include <string>
 #include <vector>
@@ -60,6 +61,8 @@ struct GangRequest {
   std::set<WorkerId>
       avoided_workers;              ///< Other workers take over their nodes if slots are available at once.
   uint32_t minimum_rank_count = 0;  ///< 0: the gang needs rank_count slots.
+  /// A gang with a minimum shrinks instead of using a degraded worker of at least this severity.
+  uint32_t shrink_severity = std::numeric_limits<uint32_t>::max();
 };
 
 /// The waiting tasks of a stage that have failed before, and the workers on which they failed.

@@ -28,6 +28,7 @@ struct WorkerTier {
 /// The workers that have a set of labels. Jobs that require the same labels share one pool.
 struct WorkerPool {
   static constexpr size_t kHealthyTier = 0;
+  static constexpr size_t kDegradedTier = 1;
   /// The preceding tiers are indexed by HealthState. Only service instances use this one.
   static constexpr size_t kUnreachableTier = 3;
 

@@ -53,6 +53,25 @@ TEST_F(StragglerDetectorTest, RestartsOnlyAfterLastingSlowdown) {
   EXPECT_FALSE(should_restart());
 }
 
+TEST_F(StragglerDetectorTest, LinkEvidenceAloneCausesNoRestartOrTest) {
+  run_rounds({13, 13, 10, 10});
+  EXPECT_FALSE(should_restart());
+  EXPECT_FALSE(detector_.take_link_test_request(now_));
+}
+
+TEST_F(StragglerDetectorTest, DefectKnownAtLaunchDoesNotExplainSlowdown) {
+  detector_.record_initial_finding(stragglers_[0]);
+  run_rounds({15, 15, 3, 3});
+  EXPECT_FALSE(should_restart());
+}
+
+TEST_F(StragglerDetectorTest, RestartsGangThatHasMostlyWaitedSinceLaunch) {
+  report_work(100, 0.12);
+  run_rounds({3, 3});
+  EXPECT_TRUE(detector_.take_link_test_request(now_));
+  EXPECT_TRUE(should_restart());
+}
+
 TEST_F(StragglerDetectorTest, DoesNotRestartNearTheEnd) {
   run_rounds({145, 145, 3, 3});
   EXPECT_FALSE(should_restart());

@@ -112,10 +112,17 @@ TEST_F(HealthPlacementTest, ReservationMovesFromDegradedWorkerWhenHealthyOneAppe
               ElementsAre(WorkerId{2}, WorkerId{3}, WorkerId{5}));
 }
 
-TEST_F(HealthPlacementTest, GangWithMinimumShrinksToHealthyWorkers) {
-  add_workers({4, 4, 4});
-  scheduler_.set_worker_condition({2}, kDegraded);
-  EXPECT_EQ(place_gang({.rank_count = 12, .minimum_rank_count = 6}), (Nodes{{{1}, 4}, {{3}, 4}}));
+TEST_F(HealthPlacementTest, GangWithMinimumOmitsOnlySeverelyDegradedAndQuarantinedWorkers) {
+  add_workers({4, 4, 4, 4});
+  scheduler_.set_worker_condition({1}, kQuarantined);
+  scheduler_.set_worker_condition({2}, {HealthState::kDegraded, 2});
+  scheduler_.set_worker_condition({3}, kDegraded);
+  for (const bool is_retry : {false, true}) {
+    const GangPlacement gang = expect_gang_start(
+        submit_gang({.rank_count = 16, .is_retry = is_retry, .minimum_rank_count = 2, .shrink_severity = 2}));
+    EXPECT_EQ(gang.workers, (Nodes{{{3}, 4}, {{4}, 4}}));
+    scheduler_.release_allocation(gang.allocation_id);
+  }
 }
 
 TEST_F(HealthPlacementTest, GangNeverShrinksBelowMinimum) {

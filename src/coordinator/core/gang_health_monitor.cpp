@@ -40,6 +40,8 @@ void GangHealthMonitor::start_attempt(std::vector<WorkerSlots> nodes) {
   has_progress_reports_ = false;
   if (!spec_.replaces_stragglers()) return;
   detector_.emplace(context_.clock.get_active_time());
+  for (const WorkerSlots& node : nodes_)
+    detector_->record_initial_finding(context_.health.get_finding(node.worker_id));
   std::map<std::string_view, std::vector<WorkerId>> workers_by_host;
   for (const WorkerSlots& node : nodes_)
     workers_by_host[context_.membership.get_address(node.worker_id).host()].push_back(node.worker_id);
