@@ -32,6 +32,9 @@ They passed the simulator, in which healthy workers measure alike, and failed on
 | The same machines retransmit 0.3% to 0.6% under load | 0.3% loss | 0.7%, and workers report only far higher TCP retransmission rates |
 | 8 network namespaces on 8 cores at a load of 60: CPU shares of 3% to 10% against a median of 17% | Below 57% of the median | Compared only if the median is at least 80% |
 
+Most of the false findings named peers that no test had measured, such as workers 3, 9, 13 and 21 for worker 24. Those rates came from
+storage transfers, which are short and share the link, and they replaced the results of the tests. Storage no longer reports rates.
+
 With the factor of 10, a worker whose link was still limited passed its release test on the overloaded host, probably because the
 median had fallen. A release now needs one link above a fifth of the median.
 

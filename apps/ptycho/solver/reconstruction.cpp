@@ -120,6 +120,7 @@ Status Reconstruction::compute_gradients() {
   if (gradient_pass_.is_computing_rank()) {
     const TimePoint arrival = Clock::now();
     probe_sums.record_compute_time(*communicator_, arrival - start);
+    gang_->report_work(static_cast<double>(state_->frames.positions.size()), arrival - start);
     counters_->last_arrival_times[round_ % 2] = arrival;
   }
   previous_probe_request_ =

@@ -79,7 +79,7 @@ void PeerConnection::send_call(TransferCall call) {
   const size_t size_bytes = get_bulk_size_bytes(call);
   window_.add_request(size_bytes);
   call.request.set_request_id(++last_request_id_);
-  sent_calls_[last_request_id_] = {std::move(call.on_result), size_bytes, Clock::now(), delivered_bytes_};
+  sent_calls_[last_request_id_] = {std::move(call.on_result), size_bytes, Clock::now()};
   channel_->send_message(call.request, std::move(call.payload));
 }
 
@@ -94,15 +94,6 @@ void PeerConnection::handle_response(const wire::TransferResponse& response, Pay
       std::max<Duration>(Clock::now() - call.send_time - service_time, Duration(1));
   window_.complete_request(call.size_bytes, network_delay, /*is_limiting=*/!queued_calls_.empty());
   send_queued_calls();
-
-  // A shorter transfer measures only the round-trip time.
-  const uint64_t sample_bytes = (delivered_bytes_ += call.size_bytes) - call.previously_delivered_bytes;
-  if (sample_bytes >= TransferWindow::kMinimumSizeBytes) {
-    peak_bytes_per_second_ =
-        std::max(peak_bytes_per_second_, static_cast<double>(sample_bytes) / to_seconds(network_delay));
-  }
-  if (!has_pending_calls() && peak_bytes_per_second_ > 0)
-    monitor_.record_delivery_rate({address_.worker_id()}, std::exchange(peak_bytes_per_second_, 0));
 
   call.on_result({add_worker_context(to_status(response.error()), address_.worker_id()),
                   to_vector(response.missing_range_indexes()), std::move(payload)});

@@ -47,7 +47,6 @@ class PeerConnection {
     TransferCallback on_result;
     size_t size_bytes = 0;
     TimePoint send_time;
-    uint64_t previously_delivered_bytes = 0;
   };
 
   void connect_channel();
@@ -74,10 +73,8 @@ class PeerConnection {
 
   Duration silence_{};
   Duration response_wait_{};  ///< Since the latest complete response.
-  uint64_t delivered_bytes_ = 0;
   uint64_t socket_received_bytes_ = 0;
   uint64_t socket_acknowledged_bytes_ = 0;
-  double peak_bytes_per_second_ = 0;  ///< Since the connection was last without calls.
 };
 
 }  // namespace lockstep::storage
