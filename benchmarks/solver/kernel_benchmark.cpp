@@ -1,116 +1,199 @@
-// Measures the time per frame of each solver kernel on one core, and of FFTW's two transforms alone.
-// The frames are those of one node in the `host` and `facility` scans.
+// Measures the time per frame of the solver's kernels on one core, beside FFTW's two transforms alone.
+//
+//     solver_kernel_benchmark [NODE_COUNT [SIDE...]]
+//
+// The frames are those of one node in the `host` scan. The core cycles through NODE_COUNT copies of their
+// data (default 1); with 16, the data is cold, as when many nodes share a host. Start one process per CPU to
+// measure with all cores busy.
 #include <fftw3.h>
 
+#include <ctime>
 #include <functional>
 
-#include "lockstep/types.h"
 #include "ptycho/simulation/simulator.h"
-#include "ptycho/solver/kernel/frame_kernel.h"
+#include "ptycho/solver/kernel/subpixel_kernel.h"
 #include "utilities/statistics.h"
 
 namespace lockstep::ptycho {
 namespace {
 
-constexpr int kRepeatCount = 21;
+constexpr size_t kRepeatCount = 21;
+constexpr size_t kFrameCount = 48;
+constexpr uint32_t kScanExtentPixels = 135;
+constexpr uint32_t kMaximumModeCount = 3;
 constexpr double kErrorTolerance = 1e-4;
+/// The solver's quantization step for a residual that is only Poisson noise.
+constexpr float kResidualStep = 0.06f;
 
-/// Prints and returns the median microseconds per frame.
-double measure_frames(std::string_view name, size_t frame_count, const std::function<void(size_t)>& process) {
-  std::vector<double> microseconds;
-  for (int repeat = 0; repeat < kRepeatCount; ++repeat) {
-    const TimePoint start = Clock::now();
-    for (size_t frame = 0; frame < frame_count; ++frame) process(frame);
-    microseconds.push_back(to_seconds(Clock::now() - start) * 1e6 / static_cast<double>(frame_count));
+struct Workload {
+  std::string_view name;
+  bool has_probe_gradient = false;
+  bool is_subpixel = false;
+  uint32_t mode_count = 1;
+};
+
+constexpr Workload kWorkloads[] = {
+    {.name = "object"},
+    {.name = "object and probe", .has_probe_gradient = true},
+    {.name = "subpixel, object", .is_subpixel = true},
+    {.name = "subpixel, object and probe", .has_probe_gradient = true, .is_subpixel = true},
+    {.name = "3 modes, object", .mode_count = kMaximumModeCount}};
+
+/// The arrays of one node, with the true object and probe.
+class NodeData {
+ public:
+  NodeData(const ScanSimulator& simulator, KernelKind kind)
+      : positions_(simulator.get_positions()), stride_(get_planar_stride(simulator.get_object().width)) {
+    const std::vector<uint32_t> order =
+        make_frame_kernel(kind, simulator.get_probe().shape, 1)->make_pixel_order();
+    std::vector<uint16_t> frame(order.size());
+    pixels_.resize(kFrameCount * order.size());
+    for (size_t index = 0; index < kFrameCount; ++index) {
+      simulator.generate_frame(index, frame);
+      for (size_t pixel = 0; pixel < order.size(); ++pixel)
+        pixels_[index * order.size() + order[pixel]] = frame[pixel];
+    }
+    const ComplexImage& object = simulator.get_object();
+    object_.resize(2 * stride_ * object.height);
+    const PlanarView<float> view{object_.data(), stride_};
+    for (size_t index = 0; index < object.values.size(); ++index) {
+      view.get_real_row(index / object.width)[index % object.width] = object.values[index].real();
+      view.get_imaginary_row(index / object.width)[index % object.width] = object.values[index].imag();
+    }
+    const std::vector<ComplexBlock> mode = convert_to_blocks(simulator.get_probe());
+    for (size_t index = 0; index < kMaximumModeCount; ++index)
+      probe_.insert(probe_.end(), mode.begin(), mode.end());
+    probe_amplitude_ =
+        static_cast<float>(std::sqrt(compute_inner_product(mode, mode) / static_cast<double>(order.size())));
+    object_sums_.resize(object_.size());
+    probe_sums_.resize(probe_.size());
   }
-  const double median = compute_median(microseconds);
-  fmt::print("  {:<24} minimum {:7.1f} us, median {:7.1f} us, maximum {:7.1f} us", name,
-             std::ranges::min(microseconds), median, std::ranges::max(microseconds));
-  return median;
+
+  std::span<const ComplexBlock> get_probe(uint32_t mode_count) const {
+    return std::span(probe_).first(probe_.size() / kMaximumModeCount * mode_count);
+  }
+
+  FrameOperands get_operands(size_t frame, bool has_probe_gradient) {
+    const size_t offset = 2 * stride_ * static_cast<size_t>(positions_[frame].row) +
+                          static_cast<size_t>(positions_[frame].column);
+    return {.pixels = &pixels_[pixels_.size() / kFrameCount * frame],
+            .object = {&object_[offset], stride_},
+            .object_sums = {&object_sums_[offset], stride_},
+            .probe = probe_.data(),
+            .probe_sums = has_probe_gradient ? probe_sums_.data() : nullptr,
+            .object_quantization = {1 / (kResidualStep * probe_amplitude_), 10000},
+            .probe_quantization = {1 / kResidualStep, 10000}};
+  }
+
+ private:
+  std::vector<Position> positions_;
+  size_t stride_;
+  float probe_amplitude_ = 0;
+  std::vector<uint16_t> pixels_;
+  std::vector<float> object_;
+  std::vector<int32_t> object_sums_;
+  std::vector<ComplexBlock> probe_;
+  std::vector<SumBlock> probe_sums_;
+};
+
+struct Variant {
+  std::string name;
+  std::function<void()> process_frames;
+  std::vector<double> microseconds;  ///< Of CPU time per frame, for each repeat.
+};
+
+/// The variants alternate, and each time is divided by that of the first variant in the same repeat.
+void measure_variants(std::vector<Variant>& variants) {
+  for (size_t repeat = 0; repeat <= kRepeatCount; ++repeat) {
+    for (Variant& variant : variants) {
+      const std::clock_t start = std::clock();
+      variant.process_frames();
+      const double seconds = static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
+      if (repeat > 0) variant.microseconds.push_back(seconds * 1e6 / kFrameCount);
+    }
+  }
+  for (const Variant& variant : variants) {
+    std::vector<double> ratios(kRepeatCount);
+    std::ranges::transform(variant.microseconds, variants.front().microseconds, ratios.begin(),
+                           std::divides());
+    fmt::print("  {:<36} minimum {:6.1f} us, median {:6.1f} us, maximum {:6.1f} us, {:.2f} times the FFTs\n",
+               variant.name, std::ranges::min(variant.microseconds), compute_median(variant.microseconds),
+               std::ranges::max(variant.microseconds), compute_median(ratios));
+  }
 }
 
-double measure_fftw(const SimulationOptions& options) {
-  const int size = static_cast<int>(options.probe_size);
+/// Adds a variant for each workload. It checks the sum of its frames' errors against `expected_errors`, which
+/// the first kernel sets.
+void add_kernel_variants(std::string_view name, KernelKind kind, const ScanSimulator& simulator,
+                         size_t node_count, std::span<double> expected_errors,
+                         std::vector<Variant>& variants) {
+  const auto nodes = std::make_shared<std::vector<NodeData>>(node_count, NodeData(simulator, kind));
+  for (size_t index = 0; index < std::size(kWorkloads); ++index) {
+    const Workload workload = kWorkloads[index];
+    const std::shared_ptr kernel = make_frame_kernel(kind, simulator.get_probe().shape, workload.mode_count);
+    const auto process_frames = [=, subpixel_kernel = SubpixelKernel(*kernel)]() mutable {
+      std::ranges::rotate(*nodes, nodes->begin() + 1);
+      NodeData& node = nodes->front();
+      if (workload.is_subpixel)
+        subpixel_kernel.set_probe(node.get_probe(workload.mode_count), workload.mode_count);
+      double error = 0;
+      for (size_t frame = 0; frame < kFrameCount; ++frame) {
+        const FrameOperands operands = node.get_operands(frame, workload.has_probe_gradient);
+        error += workload.is_subpixel ? subpixel_kernel.accumulate_gradients({0.2, 0.1}, operands)
+                                      : kernel->accumulate_gradients(operands);
+      }
+      if (expected_errors[index] == 0) expected_errors[index] = error;
+      LOCKSTEP_CHECK(std::abs(error / expected_errors[index] - 1) < kErrorTolerance);
+    };
+    variants.push_back({fmt::format("{}, {}", name, workload.name), process_frames});
+  }
+}
+
+void measure_side(uint32_t side, size_t node_count) {
+  fmt::print("{0} x {0}, {1} nodes of {2} frames\n", side, node_count, kFrameCount);
+  const SimulationOptions options{.frame_count = kFrameCount,
+                                  .detector_shape = {side, side},
+                                  .probe_size = side,
+                                  .object_size = side + kScanExtentPixels};
+  const std::unique_ptr<ScanSimulator> simulator = ScanSimulator::create(options).value();
+  const int size = static_cast<int>(side);
   fftwf_complex* data = fftwf_alloc_complex(options.detector_shape.pixel_count());
   fftwf_plan forward = fftwf_plan_dft_2d(size, size, data, data, FFTW_FORWARD, FFTW_PATIENT);
   fftwf_plan backward = fftwf_plan_dft_2d(size, size, data, data, FFTW_BACKWARD, FFTW_PATIENT);
   std::fill_n(&data[0][0], 2 * size * size, 0.0f);
-  const double microseconds = measure_frames("two FFTW_PATIENT FFTs", options.frame_count, [&](size_t) {
-    fftwf_execute(forward);
-    fftwf_execute(backward);
-  });
-  fmt::print("\n");
+  const auto transform_frames = [&] {
+    for (size_t frame = 0; frame < kFrameCount; ++frame) {
+      fftwf_execute(forward);
+      fftwf_execute(backward);
+    }
+  };
+  std::vector<Variant> variants{{"two FFTW_PATIENT FFTs", transform_frames}};
+  std::vector<double> expected_errors(std::size(kWorkloads));
+  for (const auto& [name, kind] :
+       {std::pair("general", KernelKind::kGeneral), std::pair("AVX2", KernelKind::kAvx2),
+        std::pair("AVX-512", KernelKind::kAvx512)}) {
+    if (!is_kernel_supported(kind, options.detector_shape)) continue;
+    add_kernel_variants(name, kind, *simulator, node_count, expected_errors, variants);
+  }
+  measure_variants(variants);
   fftwf_destroy_plan(forward);
   fftwf_destroy_plan(backward);
   fftwf_free(data);
-  return microseconds;
-}
-
-std::vector<uint16_t> generate_ordered_frames(const ScanSimulator& simulator, const FrameKernel& kernel) {
-  const std::vector<uint32_t> order = kernel.make_pixel_order();
-  std::vector<uint16_t> frame(order.size());
-  std::vector<uint16_t> frames(simulator.get_options().frame_count * order.size());
-  for (size_t index = 0; index < simulator.get_options().frame_count; ++index) {
-    simulator.generate_frame(index, frame);
-    for (size_t pixel = 0; pixel < order.size(); ++pixel)
-      frames[index * order.size() + order[pixel]] = frame[pixel];
-  }
-  return frames;
-}
-
-/// Returns the sum of the frames' errors.
-double measure_kernel(std::string_view name, KernelKind kind, const ScanSimulator& simulator,
-                      double fftw_microseconds) {
-  const SimulationOptions& options = simulator.get_options();
-  const std::unique_ptr<FrameKernel> kernel = make_frame_kernel(kind, options.detector_shape, 1);
-  const std::vector<uint16_t> frames = generate_ordered_frames(simulator, *kernel);
-  const std::vector<ComplexBlock> probe = convert_to_blocks(simulator.get_initial_probe());
-  std::vector<SumBlock> probe_sums(probe.size());
-  const size_t stride = get_planar_stride(options.object_size);
-  const std::vector<float> object(2 * stride * options.object_size, 0.7f);
-  std::vector<int32_t> object_sums(object.size());
-  double error = 0;
-  const double microseconds = measure_frames(name, options.frame_count, [&](size_t index) {
-    const Position position = simulator.get_positions()[index];
-    const size_t offset =
-        2 * stride * static_cast<size_t>(position.row) + static_cast<size_t>(position.column);
-    error += kernel->accumulate_gradients({.pixels = &frames[index * options.detector_shape.pixel_count()],
-                                           .object = {&object[offset], stride},
-                                           .object_sums = {&object_sums[offset], stride},
-                                           .probe = probe.data(),
-                                           .probe_sums = probe_sums.data(),
-                                           .object_quantization = {10, 10000},
-                                           .probe_quantization = {100, 10000}});
-  });
-  fmt::print(", {:.2f} times the FFTs\n", microseconds / fftw_microseconds);
-  return error;
-}
-
-void measure_kernels(uint32_t frame_size, uint64_t frame_count, uint32_t object_size) {
-  fmt::print("{0} frames of {1} x {1}\n", frame_count, frame_size);
-  const SimulationOptions options{.frame_count = frame_count,
-                                  .detector_shape = {frame_size, frame_size},
-                                  .probe_size = frame_size,
-                                  .object_size = object_size};
-  const std::unique_ptr<ScanSimulator> simulator = ScanSimulator::create(options).value();
-  const double fftw_microseconds = measure_fftw(options);
-  const double expected_error =
-      measure_kernel("general kernel", KernelKind::kGeneral, *simulator, fftw_microseconds);
-  for (const auto& [name, kind] : {std::pair("tiled kernel, AVX2", KernelKind::kTiledAvx2),
-                                   std::pair("tiled kernel, AVX-512", KernelKind::kTiledAvx512)}) {
-    if (!is_kernel_supported(kind, options.detector_shape)) continue;
-    const double error = measure_kernel(name, kind, *simulator, fftw_microseconds);
-    LOCKSTEP_CHECK(std::abs(error / expected_error - 1) < kErrorTolerance);
-  }
 }
 
 }  // namespace
 }  // namespace lockstep::ptycho
 
-int main() {
-  lockstep::ptycho::measure_kernels(128, 48, 263);
-  lockstep::ptycho::measure_kernels(256, 375, 385);
-  for (const uint32_t frame_size : {96, 100, 160, 192, 200}) {
-    lockstep::ptycho::measure_kernels(frame_size, 48, frame_size + 135);
+int main(int argument_count, char** arguments) {
+  std::vector<uint32_t> values;
+  for (const char* argument : std::span(arguments, argument_count).subspan(1)) {
+    values.push_back(std::strtoul(argument, nullptr, 10));
+    if (values.back() > 0) continue;
+    fmt::print(stderr, "usage: solver_kernel_benchmark [NODE_COUNT [SIDE...]], with positive integers\n");
+    return 1;
   }
+  if (values.empty()) values.push_back(1);
+  if (values.size() == 1) values.insert(values.end(), {128, 256, 96, 100, 160, 170, 192, 200});
+  for (const uint32_t side : std::span(values).subspan(1))
+    lockstep::ptycho::measure_side(side, values.front());
 }

@@ -3,8 +3,10 @@
 #include <gtest/gtest.h>
 
 #include <numbers>
+#include <optional>
 
 #include "ptycho/simulation/random_generator.h"
+#include "ptycho/solver/kernel/subpixel_kernel.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -42,8 +44,17 @@ struct FrameTerms {
   friend bool operator==(const FrameTerms&, const FrameTerms&) = default;
 };
 
-FrameTerms run_kernel(KernelKind kind, const FrameProblem& problem, PixelType pixel_type = PixelType::kCount,
-                      Quantization object_quantization = kObjectQuantization) {
+enum class ProbeOutput { kNone, kSums, kTerms };
+
+struct KernelOptions {
+  PixelType pixel_type = PixelType::kCount;
+  Quantization object_quantization = kObjectQuantization;
+  bool has_object_sums = true;
+  ProbeOutput probe_output = ProbeOutput::kSums;
+  std::optional<Position> shift;
+};
+
+FrameTerms run_kernel(KernelKind kind, const FrameProblem& problem, const KernelOptions& options = {}) {
   const FrameShape shape = problem.probe.shape;
   const std::unique_ptr<FrameKernel> kernel = make_frame_kernel(kind, shape, problem.probe.mode_count);
   const std::vector<uint32_t> order = kernel->make_pixel_order();
@@ -53,7 +64,7 @@ FrameTerms run_kernel(KernelKind kind, const FrameProblem& problem, PixelType pi
   };
   std::vector<uint16_t> counts(order.size());
   std::vector<float> intensities(order.size());
-  std::vector<float> object(2 * stride * shape.height);
+  std::vector<float> object(2 * stride * shape.height, NAN);  // Reveals a read outside the frame.
   for (size_t index = 0; index < order.size(); ++index) {
     counts[order[index]] = problem.counts[index];
     intensities[order[index]] = get_pixel_intensity(problem.counts.data(), PixelType::kCount, index);
@@ -63,23 +74,40 @@ FrameTerms run_kernel(KernelKind kind, const FrameProblem& problem, PixelType pi
   std::vector<ComplexBlock> probe = convert_to_blocks(problem.probe);
   std::vector<SumBlock> probe_sums(probe.size());
   std::vector<int32_t> object_sums(object.size());
+  std::vector<ComplexBlock> probe_terms(probe.size());
+  const FrameOperands operands{
+      .pixels =
+          options.pixel_type == PixelType::kCount ? static_cast<void*>(counts.data()) : intensities.data(),
+      .pixel_type = options.pixel_type,
+      .object = {object.data(), stride},
+      .object_sums = {options.has_object_sums ? object_sums.data() : nullptr, stride},
+      .probe = probe.data(),
+      .probe_sums = options.probe_output == ProbeOutput::kSums ? probe_sums.data() : nullptr,
+      .object_quantization = options.object_quantization,
+      .probe_quantization = kProbeQuantization,
+      .probe_terms = options.probe_output == ProbeOutput::kTerms ? probe_terms.data() : nullptr};
+  SubpixelKernel subpixel_kernel(*kernel);
+  if (options.shift) subpixel_kernel.set_probe(probe, problem.probe.mode_count);
   FrameTerms terms;
-  terms.error = kernel->accumulate_gradients(
-      {.pixels = pixel_type == PixelType::kCount ? static_cast<void*>(counts.data()) : intensities.data(),
-       .pixel_type = pixel_type,
-       .object = {object.data(), stride},
-       .object_sums = {object_sums.data(), stride},
-       .probe = probe.data(),
-       .probe_sums = probe_sums.data(),
-       .object_quantization = object_quantization,
-       .probe_quantization = kProbeQuantization});
+  terms.error = options.shift ? subpixel_kernel.accumulate_gradients(*options.shift, operands)
+                              : kernel->accumulate_gradients(operands);
   for (size_t index = 0; index < order.size(); ++index) {
     terms.object.emplace_back(object_sums[get_real_index(index)],
                               object_sums[get_real_index(index) + stride]);
   }
-  std::ranges::copy(get_block_values(std::span(probe_sums)), get_block_values(std::span(probe)).begin());
-  terms.probe = convert_to_probe(probe, shape).values;
+  if (options.probe_output != ProbeOutput::kTerms) {
+    std::ranges::copy(get_block_values(std::span(probe_sums)),
+                      get_block_values(std::span(probe_terms)).begin());
+  }
+  terms.probe = convert_to_probe(probe_terms, shape).values;
   return terms;
+}
+
+Probe shift_probe(KernelKind kind, const Probe& probe, Position shift) {
+  const std::unique_ptr<FrameKernel> kernel = make_frame_kernel(kind, probe.shape, probe.mode_count);
+  SubpixelKernel subpixel_kernel(*kernel);
+  subpixel_kernel.set_probe(convert_to_blocks(probe), probe.mode_count);
+  return convert_to_probe(subpixel_kernel.shift_probe(shift), probe.shape);
 }
 
 /// The unitary transform by its definition.
@@ -147,78 +175,104 @@ TEST(GeneralKernelTest, MatchesTheDefinitionForAnyShape) {
   }
 }
 
-TEST(TiledKernelTest, MatchesTheGeneralKernelWithTheSameBitsOnEachInstructionSet) {
-  for (const FrameShape shape : {FrameShape{32, 512},
-                                 {512, 32},
-                                 {64, 256},
-                                 {256, 64},
-                                 {128, 128},
-                                 {48, 384},
-                                 {384, 48},
-                                 {80, 320},
-                                 {320, 80},
-                                 {96, 160},
-                                 {160, 192},
-                                 {192, 96}}) {
-    if (!is_kernel_supported(KernelKind::kTiledAvx2, shape)) GTEST_SKIP() << "the CPU lacks AVX2";
+TEST(SimdKernelTest, MatchesTheGeneralKernelWithTheSameBitsOnEachInstructionSet) {
+  for (const FrameShape shape :
+       {FrameShape{32, 512}, {512, 32}, {64, 256},  {256, 64}, {128, 128}, {48, 384}, {384, 48}, {80, 320},
+        {320, 80},           {96, 160}, {160, 192}, {192, 96}, {1, 1},     {1, 6},    {2, 3},    {4, 5},
+        {100, 100},          {63, 88},  {156, 45},  {32, 250}, {1024, 14}}) {
+    if (!is_kernel_supported(KernelKind::kAvx2, {32, 32})) GTEST_SKIP() << "the CPU lacks AVX2";
+    SCOPED_TRACE(testing::Message() << shape.height << " x " << shape.width);
     for (const uint32_t mode_count : {1, 2}) {
       const FrameProblem problem(shape, mode_count);
-      const FrameTerms terms = run_kernel(KernelKind::kTiledAvx2, problem);
-      expect_near(terms, run_kernel(KernelKind::kGeneral, problem));
-      EXPECT_TRUE(terms == run_kernel(select_fastest_kernel(shape), problem));
+      for (const KernelOptions& options : {KernelOptions{}, KernelOptions{.shift = Position{0.3, 0.9}}}) {
+        const FrameTerms terms = run_kernel(KernelKind::kAvx2, problem, options);
+        expect_near(terms, run_kernel(KernelKind::kGeneral, problem, options));
+        EXPECT_TRUE(terms == run_kernel(select_fastest_kernel(shape), problem, options));
+      }
     }
   }
 }
 
-class FrameKernelTest : public testing::TestWithParam<KernelKind> {
- protected:
-  static constexpr FrameShape kShape{32, 64};
+TEST(SimdKernelTest, LeavesLargePrimeFactorsToTheGeneralKernel) {
+  EXPECT_EQ(select_fastest_kernel({128, 34}), KernelKind::kGeneral);
+}
 
+class FrameKernelTest : public testing::TestWithParam<std::tuple<KernelKind, FrameShape>> {
+ protected:
   void SetUp() override {
-    if (!is_kernel_supported(GetParam(), kShape)) GTEST_SKIP() << "the CPU lacks the instruction set";
+    if (!is_kernel_supported(kind_, shape_)) GTEST_SKIP() << "the CPU lacks the instruction set";
   }
 
-  FrameProblem problem_{kShape, 1};
+  KernelKind kind_ = std::get<KernelKind>(GetParam());
+  FrameShape shape_ = std::get<FrameShape>(GetParam());
+  FrameProblem problem_{shape_, 1};
 };
 
 INSTANTIATE_TEST_SUITE_P(AllKinds, FrameKernelTest,
-                         testing::Values(KernelKind::kGeneral, KernelKind::kTiledAvx2,
-                                         KernelKind::kTiledAvx512));
+                         testing::Combine(testing::Values(KernelKind::kGeneral, KernelKind::kAvx2,
+                                                          KernelKind::kAvx512),
+                                          testing::Values(FrameShape{32, 64}, FrameShape{21, 50})));
+
+TEST_P(FrameKernelTest, OmitsAnOutputWithoutChangingTheOthers) {
+  for (const std::optional<Position> shift : {std::optional<Position>(), {{0.5, 0.2}}}) {
+    const FrameTerms all = run_kernel(kind_, problem_, {.shift = shift});
+    const std::vector<Complex> zeros(shape_.pixel_count());
+    EXPECT_TRUE(run_kernel(kind_, problem_, {.probe_output = ProbeOutput::kNone, .shift = shift}) ==
+                (FrameTerms{all.object, zeros, all.error}));
+    EXPECT_TRUE(run_kernel(kind_, problem_, {.has_object_sums = false, .shift = shift}) ==
+                (FrameTerms{zeros, all.probe, all.error}));
+    EXPECT_TRUE(run_kernel(kind_, problem_,
+                           {.has_object_sums = false, .probe_output = ProbeOutput::kNone, .shift = shift}) ==
+                (FrameTerms{zeros, zeros, all.error}));
+  }
+}
+
+TEST_P(FrameKernelTest, ShiftsTheProbeAndShiftsItsTermsBack) {
+  const Position shift{0.7, 0.4};
+  const FrameProblem problem(shape_, 2);
+  FrameProblem shifted_problem = problem;
+  shifted_problem.probe = shift_probe(kind_, problem.probe, shift);
+  FrameTerms expected = run_kernel(kind_, shifted_problem);
+  expected.probe = shift_probe(kind_, {2, shape_, expected.probe}, {-shift.row, -shift.column}).values;
+  for (const ProbeOutput output : {ProbeOutput::kSums, ProbeOutput::kTerms}) {
+    expect_near(run_kernel(kind_, problem, {.probe_output = output, .shift = shift}), expected);
+  }
+}
 
 TEST_P(FrameKernelTest, TreatsCountsAndIntensitiesAlike) {
-  EXPECT_TRUE(run_kernel(GetParam(), problem_) == run_kernel(GetParam(), problem_, PixelType::kIntensity));
+  EXPECT_TRUE(run_kernel(kind_, problem_) ==
+              run_kernel(kind_, problem_, {.pixel_type = PixelType::kIntensity}));
 }
 
 TEST_P(FrameKernelTest, ClampsTermsAtTheLimit) {
-  for (const Complex term : run_kernel(GetParam(), problem_, PixelType::kCount, {1e15f, 7}).object) {
+  for (const Complex term : run_kernel(kind_, problem_, {.object_quantization = {1e15f, 7}}).object) {
     ASSERT_EQ(Complex(std::abs(term.real()), std::abs(term.imag())), Complex(7, 7));
   }
 }
 
 TEST_P(FrameKernelTest, AddsNothingWhereTheModelIsZero) {
   std::ranges::fill(problem_.object, 0);
-  const FrameTerms terms = run_kernel(GetParam(), problem_);
+  const FrameTerms terms = run_kernel(kind_, problem_);
   EXPECT_EQ(terms.object, problem_.object);
   EXPECT_EQ(terms.probe, problem_.object);
   EXPECT_TRUE(std::isfinite(terms.error));
 }
 
 TEST_P(FrameKernelTest, ShiftsAPlaneWaveByAFractionOfAPixel) {
-  const auto make_plane_wave = [](Position shift) {
-    Probe wave{1, kShape};
-    for (uint32_t row = 0; row < kShape.height; ++row) {
-      for (uint32_t column = 0; column < kShape.width; ++column) {
+  const auto make_plane_wave = [this](Position shift) {
+    Probe wave{1, shape_};
+    for (uint32_t row = 0; row < shape_.height; ++row) {
+      for (uint32_t column = 0; column < shape_.width; ++column) {
         const double turns =
-            3 * (row - shift.row) / kShape.height - 21 * (column - shift.column) / kShape.width;
+            3 * (row - shift.row) / shape_.height - 21 * (column - shift.column) / shape_.width;
         wave.values.emplace_back(std::polar(1.0, 2 * std::numbers::pi * turns));
       }
     }
     return wave;
   };
   const Position shift{0.25, -0.6};
-  std::vector<ComplexBlock> mode = convert_to_blocks(make_plane_wave({}));
-  make_frame_kernel(GetParam(), kShape, 1)->shift_mode(shift, mode.data());
-  EXPECT_TRUE(are_near(convert_to_probe(mode, kShape).values, make_plane_wave(shift).values, 1e-5f));
+  EXPECT_TRUE(
+      are_near(shift_probe(kind_, make_plane_wave({}), shift).values, make_plane_wave(shift).values, 1e-5f));
 }
 
 }  // namespace

@@ -7,26 +7,19 @@
 #include "lockstep/status.h"
 #include "ptycho/solver/fft/fourier_transform.h"
 #include "ptycho/solver/kernel/general_kernel.h"
-#include "ptycho/solver/kernel/tiled_kernel.h"
+#include "ptycho/solver/kernel/simd_kernel.h"
 
 namespace lockstep::ptycho {
-namespace {
-
-bool is_tiled_side(uint32_t side) {
-  return side % kBlockSize == 0 && std::ranges::binary_search(kRadices, side / kBlockSize);
-}
-
-}  // namespace
 
 bool is_kernel_supported(KernelKind kind, FrameShape shape) {
   if (kind == KernelKind::kGeneral) return true;
-  if (!is_tiled_side(shape.height) || !is_tiled_side(shape.width)) return false;
-  if (kind == KernelKind::kTiledAvx512) return __builtin_cpu_supports("avx512f");
+  if (!is_simd_shape(shape)) return false;
+  if (kind == KernelKind::kAvx512) return __builtin_cpu_supports("avx512f");
   return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma");
 }
 
 KernelKind select_fastest_kernel(FrameShape shape) {
-  for (const KernelKind kind : {KernelKind::kTiledAvx512, KernelKind::kTiledAvx2}) {
+  for (const KernelKind kind : {KernelKind::kAvx512, KernelKind::kAvx2}) {
     if (is_kernel_supported(kind, shape)) return kind;
   }
   return KernelKind::kGeneral;
@@ -35,7 +28,8 @@ KernelKind select_fastest_kernel(FrameShape shape) {
 std::unique_ptr<FrameKernel> make_frame_kernel(KernelKind kind, FrameShape shape, uint32_t mode_count) {
   LOCKSTEP_CHECK(is_kernel_supported(kind, shape));
   if (kind == KernelKind::kGeneral) return make_general_kernel(shape, mode_count);
-  return make_tiled_kernel(kind == KernelKind::kTiledAvx512 ? kAvx512Passes : kAvx2Passes, shape, mode_count);
+  return make_simd_kernel(kind == KernelKind::kAvx512 ? kAvx512Algorithms : kAvx2Algorithms, shape,
+                          mode_count);
 }
 
 std::vector<ComplexBlock> convert_to_blocks(const Probe& probe) {

@@ -11,9 +11,9 @@
 namespace lockstep::ptycho {
 
 enum class KernelKind {
-  kGeneral,      ///< FFTW. Any shape and CPU.
-  kTiledAvx2,    ///< Sides of kBlockSize times one of kRadices.
-  kTiledAvx512,  ///< The same shapes, and the same bits, as kTiledAvx2.
+  kGeneral,  ///< FFTW. Any shape and CPU.
+  kAvx2,     ///< Sides without a prime factor above 13.
+  kAvx512,   ///< The same shapes, and the same bits, as kAvx2.
 };
 
 /// Not thread-safe: an instance owns its scratch memory.
@@ -29,8 +29,21 @@ class FrameKernel {
   /// Returns the sum of (modelled amplitude - measured amplitude)^2 over the valid pixels.
   virtual float accumulate_gradients(const FrameOperands& operands) = 0;
 
-  /// Translates one probe mode by `shift` pixels, through a phase ramp in its spectrum.
-  virtual void shift_mode(Position shift, ComplexBlock* mode) = 0;
+  /// Resizes `spectrum` and fills it with the transform of one probe mode, in an order of the kernel's
+  /// choice.
+  virtual void compute_spectrum(const ComplexBlock* mode, std::vector<ComplexBlock>& spectrum) = 0;
+  /// Stores the mode that has `spectrum`, translated by `shift` pixels through a phase ramp.
+  virtual void compute_shifted_mode(std::span<const ComplexBlock> spectrum, Position shift,
+                                    ComplexBlock* mode) = 0;
+
+  /// Translates one probe mode in place.
+  void shift_mode(Position shift, ComplexBlock* mode) {
+    compute_spectrum(mode, spectrum_);
+    compute_shifted_mode(spectrum_, shift, mode);
+  }
+
+ private:
+  std::vector<ComplexBlock> spectrum_;
 };
 
 /// Returns whether this CPU can run `kind` on frames of `shape`.

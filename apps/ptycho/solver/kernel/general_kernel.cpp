@@ -41,29 +41,35 @@ class GeneralKernel final : public FrameKernel {
     }
     std::ranges::fill(column_errors_, 0.0f);
     for (size_t row = 0; row < shape_.height; ++row) replace_row_with_residual(operands, row);
-    for (size_t mode = 0; mode < waves_.size(); ++mode) {
+    for (size_t mode = 0; mode < waves_.size() && operands.has_output(); ++mode) {
       waves_[mode].transform_backward();
-      add_terms(operands, mode);
+      if (operands.object_sums.data != nullptr) add_object_terms(operands, mode);
+      add_probe_terms(operands, mode);
     }
     return std::accumulate(column_errors_.begin(), column_errors_.end(), 0.0f);
   }
 
-  void shift_mode(Position shift, ComplexBlock* mode) override {
+  void compute_spectrum(const ComplexBlock* mode, std::vector<ComplexBlock>& spectrum) override {
     FourierTransform& wave = waves_.front();
     visit_pixels(wave, [&](Complex& value, size_t, size_t, size_t block, size_t lane) {
       value = {mode[block].real[lane], mode[block].imaginary[lane]};
     });
     wave.transform_forward();
+    spectrum.resize(layout_.get_block_count());
+    copy_to_blocks(wave, spectrum.data());
+  }
+
+  void compute_shifted_mode(std::span<const ComplexBlock> spectrum, Position shift,
+                            ComplexBlock* mode) override {
+    FourierTransform& wave = waves_.front();
     const std::vector<Complex> row_ramp = make_shift_ramp(shape_.height, shift.row);
     const std::vector<Complex> column_ramp = make_shift_ramp(shape_.width, shift.column);
-    visit_pixels(wave, [&](Complex& value, size_t row, size_t column, size_t, size_t) {
-      value = multiply_finite(value, multiply_finite(normalization_ * row_ramp[row], column_ramp[column]));
+    visit_pixels(wave, [&](Complex& value, size_t row, size_t column, size_t block, size_t lane) {
+      value = multiply_finite({spectrum[block].real[lane], spectrum[block].imaginary[lane]},
+                              multiply_finite(normalization_ * row_ramp[row], column_ramp[column]));
     });
     wave.transform_backward();
-    visit_pixels(wave, [&](Complex& value, size_t, size_t, size_t block, size_t lane) {
-      mode[block].real[lane] = value.real();
-      mode[block].imaginary[lane] = value.imag();
-    });
+    copy_to_blocks(wave, mode);
   }
 
  private:
@@ -81,6 +87,13 @@ class GeneralKernel final : public FrameKernel {
         }
       }
     }
+  }
+
+  void copy_to_blocks(FourierTransform& wave, ComplexBlock* blocks) const {
+    visit_pixels(wave, [=](const Complex& value, size_t, size_t, size_t block, size_t lane) {
+      blocks[block].real[lane] = value.real();
+      blocks[block].imaginary[lane] = value.imag();
+    });
   }
 
   LOCKSTEP_VECTOR_CLONES void compute_exit_wave(const FrameOperands& operands, size_t mode) {
@@ -132,24 +145,43 @@ class GeneralKernel final : public FrameKernel {
     }
   }
 
-  LOCKSTEP_VECTOR_CLONES void add_terms(const FrameOperands& operands, size_t mode) {
+  LOCKSTEP_VECTOR_CLONES void add_object_terms(const FrameOperands& operands, size_t mode) {
     const ComplexBlock* probe = operands.probe + mode * layout_.get_block_count();
-    SumBlock* probe_sums = operands.probe_sums + mode * layout_.get_block_count();
     visit_pixels(
-        waves_[mode], [=](const Complex& value, size_t row, size_t column, size_t block, size_t lane) {
-          const Complex residual(value.real(), value.imag());
-          const Complex object_term =
-              multiply_finite({probe[block].real[lane], -probe[block].imaginary[lane]}, residual);
-          const Complex probe_term = multiply_finite(
-              {operands.object.get_real_row(row)[column], -operands.object.get_imaginary_row(row)[column]},
-              residual);
+        waves_[mode], [=](const Complex& residual, size_t row, size_t column, size_t block, size_t lane) {
+          const Complex term = multiply_finite({probe[block].real[lane], -probe[block].imaginary[lane]},
+                                               {residual.real(), residual.imag()});
           operands.object_sums.get_real_row(row)[column] +=
-              quantize_term(object_term.real(), operands.object_quantization);
+              quantize_term(term.real(), operands.object_quantization);
           operands.object_sums.get_imaginary_row(row)[column] +=
-              quantize_term(object_term.imag(), operands.object_quantization);
-          probe_sums[block].real[lane] += quantize_term(probe_term.real(), operands.probe_quantization);
-          probe_sums[block].imaginary[lane] += quantize_term(probe_term.imag(), operands.probe_quantization);
+              quantize_term(term.imag(), operands.object_quantization);
         });
+  }
+
+  LOCKSTEP_VECTOR_CLONES void add_probe_terms(const FrameOperands& operands, size_t mode) {
+    const auto compute_term = [object = operands.object](const Complex& residual, size_t row, size_t column) {
+      return multiply_finite({object.get_real_row(row)[column], -object.get_imaginary_row(row)[column]},
+                             {residual.real(), residual.imag()});
+    };
+    const Quantization quantization = operands.probe_quantization;
+    if (operands.probe_sums != nullptr) {
+      SumBlock* sums = operands.probe_sums + mode * layout_.get_block_count();
+      visit_pixels(waves_[mode],
+                   [=](const Complex& residual, size_t row, size_t column, size_t block, size_t lane) {
+                     const Complex term = compute_term(residual, row, column);
+                     sums[block].real[lane] += quantize_term(term.real(), quantization);
+                     sums[block].imaginary[lane] += quantize_term(term.imag(), quantization);
+                   });
+    }
+    if (operands.probe_terms != nullptr) {
+      ComplexBlock* terms = operands.probe_terms + mode * layout_.get_block_count();
+      visit_pixels(waves_[mode],
+                   [=](const Complex& residual, size_t row, size_t column, size_t block, size_t lane) {
+                     const Complex term = compute_term(residual, row, column);
+                     terms[block].real[lane] = term.real() * quantization.scale;
+                     terms[block].imaginary[lane] = term.imag() * quantization.scale;
+                   });
+    }
   }
 
   FrameShape shape_;

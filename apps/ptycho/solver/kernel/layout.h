@@ -62,7 +62,7 @@ struct Quantization {
 
 enum class PixelType : uint8_t { kCount, kIntensity };
 
-/// The operands of one frame's gradient terms.
+/// The operands of one frame's gradient terms. An output that is null is not computed.
 struct FrameOperands {
   const void* pixels = nullptr;  ///< uint16_t counts or float intensities, in the kernel's pixel order.
   PixelType pixel_type = PixelType::kCount;
@@ -72,6 +72,14 @@ struct FrameOperands {
   SumBlock* probe_sums = nullptr;
   Quantization object_quantization;
   Quantization probe_quantization;
+  /// Receives the terms of `probe_sums`, with their scale but neither clamped nor rounded. It may equal
+  /// `probe`.
+  ComplexBlock* probe_terms = nullptr;
+
+  [[gnu::always_inline]] bool has_probe_output() const {
+    return probe_sums != nullptr || probe_terms != nullptr;
+  }
+  [[gnu::always_inline]] bool has_output() const { return object_sums.data != nullptr || has_probe_output(); }
 };
 
 }  // namespace lockstep::ptycho

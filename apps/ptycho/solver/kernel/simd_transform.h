@@ -4,7 +4,6 @@
 #include <numbers>
 
 #include "ptycho/solver/kernel/simd_vector.h"
-#include "ptycho/solver/kernel/tiled_plan.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -81,6 +80,22 @@ void transform_odd_size(Load load, Store store) {
   });
 }
 
+/// Given output kIndex of the transforms of the inputs 4n + j in `values[j]`, replaces `values[m]` with
+/// output kIndex + m * kSize / 4 of the whole transform. Its eight vectors fit the registers of AVX2.
+template <Direction kDirection, size_t kSize, size_t kIndex>
+void combine_quarters(ComplexVector (&values)[4]) {
+  constexpr size_t kQuarter = kSize / 4;
+  const auto make_store = [](ComplexVector* outputs) {
+    return [=](size_t index, const ComplexVector& value) { ArrayStore{outputs}(index / kQuarter, value); };
+  };
+  ComplexVector even[2];
+  ComplexVector odd[2];
+  compute_butterfly<kDirection, kSize / 2, kIndex>(values[0], values[2], make_store(even));
+  compute_butterfly<kDirection, kSize / 2, kIndex>(values[1], values[3], make_store(odd));
+  compute_butterfly<kDirection, kSize, kIndex>(even[0], odd[0], make_store(values));
+  compute_butterfly<kDirection, kSize, kIndex + kQuarter>(even[1], odd[1], make_store(values));
+}
+
 /// Transforms the values `load(index)` and calls `store(index, value)`, after the last load.
 template <Direction kDirection, size_t kSize, size_t kStride = 1, typename Load, typename Store>
 void transform_values(Load load, Store store, size_t first_index = 0) {
@@ -89,6 +104,18 @@ void transform_values(Load load, Store store, size_t first_index = 0) {
   } else if constexpr (kSize % 2 == 1) {
     transform_odd_size<kDirection, kSize>([&](size_t index) { return load(first_index + index * kStride); },
                                           store);
+  } else if constexpr (kSize % 4 == 0 && kSize > 8) {
+    ComplexVector quarters[4][kSize / 4];
+    unroll_loop<4>([&](size_t quarter) {
+      transform_values<kDirection, kSize / 4, 4 * kStride>(load, ArrayStore{quarters[quarter]},
+                                                           first_index + quarter * kStride);
+    });
+    unroll_loop<kSize / 4>([&](auto index) {
+      ComplexVector values[4];
+      unroll_loop<4>([&](size_t quarter) { ArrayStore{values}(quarter, quarters[quarter][index]); });
+      combine_quarters<kDirection, kSize, decltype(index)::value>(values);
+      unroll_loop<4>([&](size_t quarter) { store(index + quarter * kSize / 4, values[quarter]); });
+    });
   } else {
     ComplexVector even[kSize / 2];
     ComplexVector odd[kSize / 2];
@@ -100,36 +127,28 @@ void transform_values(Load load, Store store, size_t first_index = 0) {
   }
 }
 
-/// Computes the two-dimensional transform of the tile `load(row, first_lane)`, and writes its transpose to
-/// the blocks `output[row * output_stride]`.
-template <Direction kDirection, typename Load>
-[[gnu::flatten]] void transform_tile(Load load, ComplexBlock* output, size_t output_stride) {
-  Tile transposed;
-  for (size_t lane = 0; lane < kBlockSize; lane += kLaneCount) {
-    FloatVector real[kBlockSize];
-    FloatVector imaginary[kBlockSize];
-    transform_values<kDirection, kBlockSize>([&](size_t row) { return load(row, lane); },
-                                             [&](size_t row, const ComplexVector& value) {
-                                               real[row] = value.real;
-                                               imaginary[row] = value.imaginary;
-                                             });
-    unroll_loop<kBlockSize / kLaneCount>([&](size_t group) {
-      const size_t start = group * kLaneCount;
-      ComplexBlock* rows = transposed.rows + lane;
-      transpose_rows(real + start);
-      unroll_loop<kLaneCount>([&](size_t row) { store_vector(real[start + row], rows[row].real + start); });
-      transpose_rows(imaginary + start);
-      unroll_loop<kLaneCount>(
-          [&](size_t row) { store_vector(imaginary[start + row], rows[row].imaginary + start); });
-    });
-  }
-  for (size_t lane = 0; lane < kBlockSize; lane += kLaneCount) {
-    transform_values<kDirection, kBlockSize>(
-        [&](size_t row) { return load_lanes(transposed.rows[row], lane); },
-        [&](size_t row, const ComplexVector& value) {
-          store_lanes(value, output[row * output_stride], lane);
-        });
-  }
+/// One step of a longer transform. Forward, it multiplies each output but the first by `get_twiddle(index)`.
+/// Backward, it multiplies the inputs by the conjugates.
+template <Direction kDirection, size_t kSize, typename GetTwiddle, typename Load, typename Store>
+void transform_with_twiddles(GetTwiddle get_twiddle, Load load, Store store) {
+  transform_values<kDirection, kSize>(
+      [&](size_t index) {
+        const ComplexVector value = load(index);
+        return kDirection == kForward || index == 0 ? value : multiply_conjugate(value, get_twiddle(index));
+      },
+      [&](size_t index, const ComplexVector& value) {
+        if (kDirection == kBackward || index == 0) return store(index, value);
+        store(index, value * get_twiddle(index));
+      });
+}
+
+/// Calls `function` with `radix`, which is an element of the array kRadices, as a std::integral_constant.
+template <const auto& kRadices, typename Function>
+void dispatch_radix(size_t radix, Function function) {
+  unroll_loop<sizeof(kRadices) / sizeof(kRadices[0])>([&](auto index) {
+    constexpr size_t kRadix = kRadices[decltype(index)::value];
+    if (radix == kRadix) function(std::integral_constant<size_t, kRadix>());
+  });
 }
 
 }  // namespace

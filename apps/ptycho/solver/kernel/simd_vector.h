@@ -48,8 +48,16 @@ inline IntegerVector load_counts(const uint16_t* counts) {
   return IntegerVector(
       _mm512_maskz_cvtepu16_epi32(0xFFFF, _mm256_loadu_si256(reinterpret_cast<const __m256i*>(counts))));
 }
+inline FloatVector compute_square_root(FloatVector values) { return _mm512_maskz_sqrt_ps(0xFFFF, values); }
 inline bool are_all_below(FloatVector values, float limit) {
   return _mm512_cmp_ps_mask(values, broadcast_value(limit), _CMP_NLT_UQ) == 0;
+}
+/// Reads `lane_count` 32-bit values. The other lanes are 0.
+inline IntegerVector load_first_lanes(const void* source, size_t lane_count) {
+  return IntegerVector(_mm512_maskz_loadu_epi32((1U << lane_count) - 1, source));
+}
+inline void store_first_lanes(IntegerVector values, int32_t* destination, size_t lane_count) {
+  _mm512_mask_storeu_epi32(destination, (1U << lane_count) - 1, __m512i(values));
 }
 #else
 inline FloatVector broadcast_value(float value) { return _mm256_set1_ps(value); }
@@ -62,19 +70,21 @@ inline IntegerVector round_clamped(FloatVector values, FloatVector limit) {
 inline IntegerVector load_counts(const uint16_t* counts) {
   return IntegerVector(_mm256_cvtepu16_epi32(_mm_loadu_si128(reinterpret_cast<const __m128i*>(counts))));
 }
+inline FloatVector compute_square_root(FloatVector values) { return _mm256_sqrt_ps(values); }
 inline bool are_all_below(FloatVector values, float limit) {
   return _mm256_movemask_ps(_mm256_cmp_ps(values, broadcast_value(limit), _CMP_NLT_UQ)) == 0;
 }
-#endif
-
-/// Returns 1 / sqrt(`values`) within 5e-6, and a finite value for 0. The hardware's estimate differs between
-/// CPUs, so the two Newton steps start from an estimate by integer arithmetic on the exponent.
-inline FloatVector compute_reciprocal_square_root(FloatVector values) {
-  auto estimate = FloatVector(0x5F37'5A86 - (IntegerVector(values) >> 1));
-  const FloatVector negative_half = values * -0.5f;
-  estimate *= multiply_add(negative_half * estimate, estimate, broadcast_value(1.5f));
-  return estimate * multiply_add(negative_half * estimate, estimate, broadcast_value(1.5f));
+inline __m256i make_lane_mask(size_t lane_count) {
+  return __m256i(IntegerVector{0, 1, 2, 3, 4, 5, 6, 7} < static_cast<int32_t>(lane_count));
 }
+inline IntegerVector load_first_lanes(const void* source, size_t lane_count) {
+  return IntegerVector(
+      _mm256_maskload_epi32(static_cast<const int32_t*>(source), make_lane_mask(lane_count)));
+}
+inline void store_first_lanes(IntegerVector values, int32_t* destination, size_t lane_count) {
+  _mm256_maskstore_epi32(destination, make_lane_mask(lane_count), __m256i(values));
+}
+#endif
 
 struct ComplexVector {
   FloatVector real;
@@ -119,31 +129,24 @@ void unroll_loop(Function function) {
   (std::make_index_sequence<kCount>());
 }
 
-/// Returns the source, among two concatenated vectors, of a lane in one stage of a transposition. Distances
-/// 2 and 1 interleave within 128 bits; greater distances exchange groups of that many lanes.
-constexpr size_t get_shuffle_source(size_t distance, bool is_second, size_t lane) {
-  if (distance < 4) return lane / 4 * 4 + lane % 4 / 2 + (is_second ? 2 : 0) + lane % 2 * kLaneCount;
-  return (lane & ~distance) + (is_second ? distance : 0) + ((lane & distance) != 0 ? kLaneCount : 0);
+/// Calls `function` with the first lane of each vector of a block.
+template <typename Function>
+void visit_block_vectors(Function function) {
+  unroll_loop<kBlockSize / kLaneCount>([&](size_t index) { function(index * kLaneCount); });
 }
 
-template <size_t kDistance, size_t... kLanes>
-void shuffle_rows(FloatVector* rows, std::index_sequence<kLanes...>) {
-  unroll_loop<kLaneCount / 2>([&](size_t pair) {
-    FloatVector* row = rows + pair / kDistance * 2 * kDistance + pair % kDistance;
-    const FloatVector first = row[0];
-    const FloatVector second = row[kDistance];
-    row[0] = __builtin_shufflevector(first, second, get_shuffle_source(kDistance, false, kLanes)...);
-    row[kDistance] = __builtin_shufflevector(first, second, get_shuffle_source(kDistance, true, kLanes)...);
-  });
+/// Prevents g++ from moving the loads and offsets of an unrolled loop body out of the loop, where they would
+/// exceed the registers and be spilled.
+template <typename... Values>
+void keep_in_registers(Values*&... pointers) {
+  ([](auto*& pointer) { asm volatile("" : "+r"(pointer)); }(pointers), ...);
 }
 
-/// Transposes a square matrix of kLaneCount rows.
-inline void transpose_rows(FloatVector* rows) {
-  constexpr auto kLanes = std::make_index_sequence<kLaneCount>();
-  shuffle_rows<2>(rows, kLanes);
-  shuffle_rows<1>(rows, kLanes);
-  shuffle_rows<4>(rows, kLanes);
-  if constexpr (kLaneCount == 16) shuffle_rows<kLaneCount / 2>(rows, kLanes);
+/// g++ deletes a call of a function that only prefetches, unless it is inlined first.
+template <typename Value>
+[[gnu::always_inline]] inline void prefetch_block(const Block<Value>* block) {
+  __builtin_prefetch(block->real);
+  __builtin_prefetch(block->imaginary);
 }
 
 }  // namespace

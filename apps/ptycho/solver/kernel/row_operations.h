@@ -1,0 +1,136 @@
+// The pointwise operations on one row of a frame. They access no object pixel outside the frame.
+#pragma once
+
+#include "ptycho/solver/kernel/simd_plan.h"
+#include "ptycho/solver/kernel/simd_vector.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+/// The location of one vector in a row.
+struct RowVector {
+  size_t block;
+  size_t first_lane;
+  size_t lane_count;  ///< Less than kLaneCount at the end of a row.
+
+  template <typename Vector, typename Value>
+  Vector load_values(const Value* row) const {
+    const Value* source = row + block * kBlockSize + first_lane;
+    return lane_count == kLaneCount ? load_vector<Vector>(source)
+                                    : Vector(load_first_lanes(source, lane_count));
+  }
+
+  ComplexVector load_pixels(PlanarView<const float> image, size_t row) const {
+    return {load_values<FloatVector>(image.get_real_row(row)),
+            load_values<FloatVector>(image.get_imaginary_row(row))};
+  }
+
+  void add_terms(IntegerVector terms, int32_t* row) const {
+    const IntegerVector sums = load_values<IntegerVector>(row) + terms;
+    int32_t* destination = row + block * kBlockSize + first_lane;
+    if (lane_count == kLaneCount) return store_vector(sums, destination);
+    store_first_lanes(sums, destination, lane_count);
+  }
+};
+
+/// Calls `visit(RowVector)` for each vector of each block of a row of `width` pixels.
+template <typename Visitor>
+void visit_row_vectors(size_t width, Visitor visit) {
+  const size_t full_block_count = width / kBlockSize;
+#pragma GCC unroll 2
+  for (size_t block = 0; block < full_block_count; ++block) {
+    visit_block_vectors([&](size_t lane) { visit(RowVector{block, lane, kLaneCount}); });
+  }
+  size_t remainder = width % kBlockSize;
+  if (remainder == 0) return;
+  visit_block_vectors([&](size_t lane) {
+    const size_t lane_count = remainder < kLaneCount ? remainder : kLaneCount;
+    visit(RowVector{full_block_count, lane, lane_count});
+    remainder -= lane_count;
+  });
+}
+
+/// Returns the index of a row's first block in ProbeLayout.
+inline size_t get_probe_row_index(const SimdPlan& plan, size_t mode, size_t row) {
+  return (mode * plan.vertical.size + row) * plan.horizontal.block_count;
+}
+
+/// Computes a frame's outputs from residuals that have the object's quantization scale.
+class TermWriter {
+ public:
+  TermWriter(const SimdPlan& plan, const FrameOperands& operands)
+      : plan_(plan),
+        operands_(operands),
+        probe_scale_(operands.probe_quantization.scale / operands.object_quantization.scale) {}
+
+  /// The row's blocks are `stride` apart in `residuals`. Prefetches for `next_row`.
+  [[gnu::flatten, gnu::noinline]] void write_row(size_t mode, size_t row, size_t next_row,
+                                                 const ComplexBlock* residuals, size_t stride) const {
+    const size_t first_block = get_probe_row_index(plan_, mode, row);
+    const size_t next_block = get_probe_row_index(plan_, mode, next_row);
+    if (operands_.object_sums.data != nullptr) {
+      add_object_terms(row, operands_.probe + first_block, operands_.probe + next_block, residuals, stride);
+    }
+    if (SumBlock* const sums = operands_.probe_sums) {
+      const FloatVector limit = broadcast_value(operands_.probe_quantization.limit);
+      const auto add_terms = [&](FloatVector terms, int32_t* values) {
+        store_vector(load_vector<IntegerVector>(values) + round_clamped(terms, limit), values);
+      };
+      visit_probe_terms(row, next_row, residuals, stride, [&](RowVector vector, const ComplexVector& terms) {
+        if (vector.first_lane == 0) prefetch_block(sums + next_block + vector.block);
+        add_terms(terms.real, sums[first_block + vector.block].real + vector.first_lane);
+        add_terms(terms.imaginary, sums[first_block + vector.block].imaginary + vector.first_lane);
+      });
+    }
+    if (ComplexBlock* const output = operands_.probe_terms) {
+      visit_probe_terms(row, next_row, residuals, stride, [&](RowVector vector, const ComplexVector& terms) {
+        store_lanes(terms, output[first_block + vector.block], vector.first_lane);
+      });
+    }
+  }
+
+ private:
+  void add_object_terms(size_t row, const ComplexBlock* probe, const ComplexBlock* next_probe,
+                        const ComplexBlock* residuals, size_t stride) const {
+    const FloatVector limit = broadcast_value(operands_.object_quantization.limit);
+    const PlanarView<int32_t> sums = operands_.object_sums;
+    visit_row_vectors(plan_.horizontal.size, [&](RowVector vector) {
+      if (vector.first_lane == 0) prefetch_block(next_probe + vector.block);
+      const ComplexVector terms =
+          multiply_conjugate(load_lanes(residuals[vector.block * stride], vector.first_lane),
+                             load_lanes(probe[vector.block], vector.first_lane));
+      // Outside the beam, the terms round to 0 and the sums need no access.
+      if (are_all_below(multiply_add(terms.real, terms.real, terms.imaginary * terms.imaginary), 0.25f))
+        return;
+      // The row below is probably in the beam too.
+      prefetch_pixel(sums, row + 1, vector.block * kBlockSize + vector.first_lane + kLaneCount - 1);
+      vector.add_terms(round_clamped(terms.real, limit), sums.get_real_row(row));
+      vector.add_terms(round_clamped(terms.imaginary, limit), sums.get_imaginary_row(row));
+    });
+  }
+
+  template <typename Visitor>
+  void visit_probe_terms(size_t row, size_t next_row, const ComplexBlock* residuals, size_t stride,
+                         Visitor visit) const {
+    const FloatVector scale = broadcast_value(probe_scale_);
+    const PlanarView<const float> object = operands_.object;
+    visit_row_vectors(plan_.horizontal.size, [&](RowVector vector) {
+      if (vector.first_lane == 0) prefetch_pixel(object, next_row, vector.block * kBlockSize);
+      const ComplexVector residual = load_lanes(residuals[vector.block * stride], vector.first_lane);
+      visit(vector, multiply_conjugate(residual * scale, vector.load_pixels(object, row)));
+    });
+  }
+
+  template <typename Value>
+  [[gnu::always_inline]] static void prefetch_pixel(PlanarView<Value> image, size_t row, size_t column) {
+    __builtin_prefetch(image.get_real_row(row) + column);
+    __builtin_prefetch(image.get_imaginary_row(row) + column);
+  }
+
+  const SimdPlan& plan_;
+  const FrameOperands& operands_;
+  float probe_scale_;
+};
+
+}  // namespace
+}  // namespace lockstep::ptycho

@@ -1,0 +1,8 @@
+#include "ptycho/solver/kernel/strip_passes.h"
+#include "ptycho/solver/kernel/tiled_passes.h"
+
+namespace lockstep::ptycho {
+
+const SimdAlgorithms kAvx512Algorithms{tiled::kPasses, strip::kPasses};
+
+}  // namespace lockstep::ptycho
