@@ -40,6 +40,9 @@ class MpiCommunicator final : public Communicator {
 
   void set_stall_timeout(Duration) override {}
   void set_background_progress(bool) override {}
+  void advance_requests() override {}
+  void record_span(std::string_view, TimePoint, TimePoint) override {}
+  Status run_on_first_ranks(uint32_t, const std::function<Status()>& body) override { return body(); }
 
   Status run(const Collective& collective) override {
     const MutableByteSpan values = collective.output;
@@ -59,11 +62,14 @@ class MpiCommunicator final : public Communicator {
   Request start_node_allreduce(MutableByteSpan values, DataType type, Reduction reduction) override {
     return reduce_in_place(values, type, reduction);
   }
+  Request start_node_reduce(MutableByteSpan values, DataType type, Reduction reduction) override {
+    return reduce_in_place(values, type, reduction);
+  }
 
   Result<RegionPlanId> plan_region_allreduce(std::span<const RegionDeclaration>) override {
     return reject_operation();
   }
-  Request start_region_allreduce(RegionPlanId) override { return reject_operation(); }
+  Request start_region_allreduce(RegionPlanId, size_t) override { return reject_operation(); }
 
  private:
   static Status reject_operation() {

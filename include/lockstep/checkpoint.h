@@ -25,12 +25,17 @@ struct RegionArray {
   std::vector<ArrayPatch> patches;
 };
 
+inline constexpr uint32_t kMaximumPendingCheckpointCount = 4;
+
 struct CheckpointState {
   ByteSpan shared_state;  ///< Equal on all ranks; rank 0's copy is stored.
   ByteSpan rank_state;
   std::vector<RegionArray> arrays;  ///< Equal on all ranks, except for the patches.
   /// Tile owners are computed once. When any rank's rectangles change, every rank must pass a new value.
   uint64_t layout_version = 0;
+  /// How many checkpoints, including this one, may be unacknowledged when save_checkpoint returns: from 1 to
+  /// kMaximumPendingCheckpointCount. They commit in order, and each holds a copy of the state until then.
+  uint32_t maximum_pending_count = 1;
 };
 
 }  // namespace lockstep

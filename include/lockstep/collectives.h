@@ -1,6 +1,7 @@
 // Collective operations between the ranks of one gang attempt. See docs/collectives.md.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -129,13 +130,25 @@ class Communicator {
   /// Returns when every rank of this node has called it, with their earlier writes visible. It does not wait
   /// for Requests.
   virtual Status node_barrier() = 0;
+  /// Collective over this node's ranks, which pass the same `active_rank_count`. The first
+  /// `active_rank_count` of them call `body`, and the others sleep and get the result of the first rank's
+  /// `body`. A node_barrier precedes `body`, and follows it if it succeeds.
+  ///
+  /// In `body`, node and region operations, node_barrier and Gang::save_checkpoint involve only the active
+  /// ranks. Sends and receives work as usual. Every other collective gives kFailedPrecondition.
+  virtual Status run_on_first_ranks(uint32_t active_rank_count, const std::function<Status()>& body) = 0;
 
   /// Collective. Applies to the operations that are called after it.
   virtual Status set_tuning(const CollectiveTuning& tuning) = 0;
-  /// Not collective. While `is_enabled` is false, this rank's Requests progress only when it waits for one,
-  /// which saves the wakeups of a thread. A node's first rank executes its node allreduces, and its last rank
-  /// its region allreduces. Disable it on a rank that does not compute between a start and a wait.
+  /// Not collective. While `is_enabled` is false, this rank's Requests progress only when it waits for one or
+  /// calls advance_requests, which saves the wakeups of a thread. A node's first rank executes its node and
+  /// region operations.
   virtual void set_background_progress(bool is_enabled) = 0;
+  /// Not collective. Does the work that this rank's Requests have ready, and never blocks. Without such work
+  /// it costs at most one system call. Request::wait returns any error.
+  virtual void advance_requests() = 0;
+  /// Not collective. Adds a span to this rank's timeline, if the job records one.
+  virtual void record_span(std::string_view name, TimePoint start_time, TimePoint end_time) = 0;
   /// Not collective. The attempt fails, and is retried, if this rank stays in its own code for `timeout`
   /// while another rank waits for it in a collective. Time in which it waits for the engine or for a CPU does
   /// not count, so slow links and overload cause no failure. Zero, the default, leaves only the stage's
@@ -153,12 +166,19 @@ class Communicator {
   /// most 64 node and region allreduces may have been started since the oldest one that has not been waited
   /// for.
   virtual Request start_node_allreduce(MutableByteSpan values, DataType type, Reduction reduction) = 0;
+  /// Like start_node_allreduce, but only node 0 gets the result. The other nodes' `values` are overwritten.
+  virtual Request start_node_reduce(MutableByteSpan values, DataType type, Reduction reduction) = 0;
 
   /// Collective. Plans one exchange that sums all of `arrays`.
   virtual Result<RegionPlanId> plan_region_allreduce(std::span<const RegionDeclaration> arrays) = 0;
   /// Collective. Sets the needed patches to the sum of all contributed patches, with zeros where there is
   /// none. It begins and overlaps like start_node_allreduce, and waits only for the nodes that share tiles.
-  virtual Request start_region_allreduce(RegionPlanId plan) = 0;
+  ///
+  /// `offset_bytes` is added to the address of every patch, which must stay inside its SharedBuffer, so one
+  /// plan serves several arrays of equal layout. It is equal on the ranks of a node. Calls with equal offsets
+  /// execute in call order. Calls with different offsets are concurrent, and their memory must not overlap.
+  virtual Request start_region_allreduce(RegionPlanId plan, size_t offset_bytes) = 0;
+  Request start_region_allreduce(RegionPlanId plan) { return start_region_allreduce(plan, 0); }
 
   // Typed, blocking forms of the operations that CollectiveKind describes.
 
@@ -238,6 +258,10 @@ class Communicator {
   Request start_node_allreduce(std::span<T> values, Reduction reduction = Reduction::kSum) {
     return start_node_allreduce(std::as_writable_bytes(values), get_data_type<T>(), reduction);
   }
+  template <Reducible T>
+  Request start_node_reduce(std::span<T> values, Reduction reduction = Reduction::kSum) {
+    return start_node_reduce(std::as_writable_bytes(values), get_data_type<T>(), reduction);
+  }
 
  private:
   template <typename T>
@@ -248,6 +272,21 @@ class Communicator {
     collective.type_digest = get_type_digest<T>();
     return collective;
   }
+};
+
+/// Records its own lifetime with Communicator::record_span. `name` must outlive it.
+class TimelineSpan {
+ public:
+  TimelineSpan(Communicator& communicator, std::string_view name)
+      : communicator_(communicator), name_(name) {}
+  TimelineSpan(const TimelineSpan&) = delete;
+  TimelineSpan& operator=(const TimelineSpan&) = delete;
+  ~TimelineSpan() { communicator_.record_span(name_, start_time_, Clock::now()); }
+
+ private:
+  Communicator& communicator_;
+  std::string_view name_;
+  TimePoint start_time_ = Clock::now();
 };
 
 }  // namespace lockstep

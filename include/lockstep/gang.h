@@ -34,8 +34,11 @@ class Gang : public StageContext {
   /// Returns kNotFound at once if no fence has published `key`.
   virtual Result<std::string> get(std::string_view key) = 0;
 
-  /// Collective. Copies `state` and returns; the commit runs in the background. It first waits for the
-  /// previous checkpoint. `round` must be equal on all ranks and exceed the previous or restored round.
+  /// Collective. Selects the rank that stores each tile of `state.arrays`, and reads no elements. Otherwise
+  /// save_checkpoint does so for a new layout, which waits for all ranks and fails in run_on_first_ranks.
+  virtual Status plan_checkpoint(const CheckpointState& /*state*/) { return {}; }
+  /// Collective. Copies `state` and returns; the commit runs in the background. By default it first waits for
+  /// the previous checkpoint. `round` must be equal on all ranks and exceed the previous or restored round.
   /// It does not wait for other ranks' copies, so call node_barrier before changing state in a node buffer.
   virtual Status save_checkpoint(uint64_t round, const CheckpointState& state) = 0;
   /// Returns when the latest save_checkpoint is acknowledged.

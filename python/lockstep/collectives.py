@@ -54,11 +54,15 @@ class RegionArray:
 class RegionPlan:
     """A region allreduce that can be executed many times."""
 
-    def __init__(self, start_exchange: Callable[[], Request]) -> None:
+    def __init__(self, start_exchange: Callable[[int], Request]) -> None:
         self._start_exchange = start_exchange
 
-    def start(self) -> Request:
-        return self._start_exchange()
+    def start(self, offset_bytes: int = 0) -> Request:
+        """Start the sum of the patches that lie `offset_bytes` after the declared ones, in the same arrays.
+
+        Sums with different offsets are concurrent, and their memory must not overlap.
+        """
+        return self._start_exchange(offset_bytes)
 
     def run(self) -> None:
         """Set the needed patches to the sum of all ranks' contributed patches."""

@@ -1,7 +1,9 @@
 """One rank's view of a gang attempt."""
 import io
 import pickle
-from collections.abc import Iterable, Iterator, Sequence
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from datetime import timedelta
 from typing import Any, NamedTuple
 
@@ -10,7 +12,7 @@ from numpy.typing import DTypeLike
 
 from . import _native
 from ._serialization import deserialize_records, serialize_records, serialize_value
-from .collectives import Array, Collectives, RegionArray, RegionPlan, Request
+from .collectives import Array, Collectives, Reduction, RegionArray, RegionPlan, Request
 from .errors import FailedPreconditionError
 
 
@@ -72,6 +74,39 @@ class Gang(Collectives[Array]):
         """Wait for the ranks of this node, and see their writes to node-shared arrays."""
         self._communicator.node_barrier()
 
+    def start_node_allreduce(self, values: Array, reduction: Reduction = "sum") -> Request:
+        """Reduce a node-shared array in place, with one contribution per node. Collective."""
+        return self._start_node_reduction("allreduce", values, reduction)
+
+    def start_node_reduce(self, values: Array, reduction: Reduction = "sum") -> Request:
+        """Like start_node_allreduce, but only node 0 gets the result. Other nodes' values are overwritten."""
+        return self._start_node_reduction("reduce", values, reduction)
+
+    def run_on_first_ranks(self, active_rank_count: int, body: Callable[[], object]) -> None:
+        """Call `body` in this node's first `active_rank_count` ranks, while its other ranks sleep.
+
+        In `body`, node and region operations, node_barrier and save_checkpoint involve only the active ranks.
+        Other collectives raise FailedPreconditionError.
+        """
+        self._communicator.run_on_first_ranks(active_rank_count, body)
+
+    def set_background_progress(self, is_enabled: bool) -> None:
+        """Without background progress, this rank's requests progress only in `wait` and advance_requests."""
+        self._communicator.set_background_progress(is_enabled)
+
+    def advance_requests(self) -> None:
+        """Do the work that this rank's requests have ready, without blocking."""
+        self._communicator.advance_requests()
+
+    @contextmanager
+    def record_span(self, name: str) -> Iterator[None]:
+        """Show the `with` block as `name` in the job's timeline."""
+        start_time_ns = time.monotonic_ns()
+        try:
+            yield
+        finally:
+            self._communicator.record_span(name, start_time_ns)
+
     def set_stall_timeout(self, timeout_seconds: float) -> None:
         """Fail the attempt if this rank stays in its own code for this long while others wait.
 
@@ -89,8 +124,8 @@ class Gang(Collectives[Array]):
         plan_id = self._communicator.plan_region_allreduce(declarations)
         self._planned_patches.append(declarations)  # The plan points into their memory.
 
-        def start_exchange() -> Request:
-            request = self._communicator.start_region_allreduce(plan_id)
+        def start_exchange(offset_bytes: int) -> Request:
+            request = self._communicator.start_region_allreduce(plan_id, offset_bytes)
             return Request(request, np.empty(0), self._pending_requests)
 
         return RegionPlan(start_exchange)
@@ -107,17 +142,23 @@ class Gang(Collectives[Array]):
         return pickle.loads(self._context.get(key))
 
     def save_checkpoint(
-        self, round_number: int, shared_state: object = None, rank_state: object = None
+        self,
+        round_number: int,
+        shared_state: object = None,
+        rank_state: object = None,
+        *,
+        maximum_pending_count: int = 1,
     ) -> None:
         """Copy the state, and commit it in the background. Collective.
 
         `round_number` starts at 1 or more and increases. `shared_state` is equal on all ranks, and is stored
-        once.
+        once. The call first waits until fewer than `maximum_pending_count` (1 to 4) commits are pending.
         """
         self._context.save_checkpoint(
             round_number,
             serialize_value(shared_state, self._shared_state_buffer) if self.rank == 0 else b"",
             b"" if rank_state is None else serialize_value(rank_state, self._rank_state_buffer),
+            maximum_pending_count,
         )
 
     def wait_for_checkpoint(self) -> None:
@@ -174,6 +215,10 @@ class Gang(Collectives[Array]):
     def _run_collective(self, collective: _native.Collective, result: Array) -> Array:
         self._communicator.run(collective)
         return result
+
+    def _start_node_reduction(self, kind: str, values: Array, reduction: Reduction) -> Request:
+        request = self._communicator.start_node_reduction(_native.Collective(kind, values, values, reduction))
+        return Request(request, values, self._pending_requests)
 
     def _start_collective(self, collective: _native.Collective, result: Array) -> Request:
         return Request(self._communicator.start(collective), result, self._pending_requests)

@@ -133,6 +133,33 @@ RegionPlanId plan_region_allreduce(Communicator& communicator, const std::vector
   return call_without_gil([&] { return communicator.plan_region_allreduce(declarations); });
 }
 
+Request start_node_reduction(Communicator& communicator, const ArrayCollective& arrays) {
+  const Collective& collective = arrays.get();
+  return collective.kind == CollectiveKind::kReduce
+             ? communicator.start_node_reduce(collective.output, collective.type, collective.reduction)
+             : communicator.start_node_allreduce(collective.output, collective.type, collective.reduction);
+}
+
+/// An exception of `body` is raised in its own rank, and its text in the idle ranks.
+void run_on_first_ranks(Communicator& communicator, uint32_t active_rank_count, const py::function& body) {
+  std::exception_ptr exception;
+  const auto call_body = [&]() -> Status {
+    const py::gil_scoped_acquire gil;
+    try {
+      body();
+      return {};
+    } catch (const py::error_already_set& error) {
+      exception = std::current_exception();
+      return {ErrorCode::kInternal, error.what()};
+    }
+  };
+  call_without_gil([&] {
+    const Status status = communicator.run_on_first_ranks(active_rank_count, call_body);
+    return exception ? Status() : status;
+  });
+  if (exception) std::rethrow_exception(exception);
+}
+
 }  // namespace
 
 void bind_collectives(py::module_& module) {
@@ -168,7 +195,16 @@ void bind_collectives(py::module_& module) {
           },
           py::keep_alive<0, 2>())
       .def("plan_region_allreduce", plan_region_allreduce)
-      .def("start_region_allreduce", &Communicator::start_region_allreduce);
+      .def("start_region_allreduce",
+           py::overload_cast<RegionPlanId, size_t>(&Communicator::start_region_allreduce))
+      .def("start_node_reduction", start_node_reduction, py::keep_alive<0, 2>())
+      .def("run_on_first_ranks", run_on_first_ranks)
+      .def("set_background_progress", &Communicator::set_background_progress)
+      .def("advance_requests", &Communicator::advance_requests, py::call_guard<py::gil_scoped_release>())
+      .def("record_span", [](Communicator& communicator, std::string_view name, int64_t start_time_ns) {
+        // time.monotonic_ns and Clock both read CLOCK_MONOTONIC.
+        communicator.record_span(name, TimePoint(std::chrono::nanoseconds(start_time_ns)), Clock::now());
+      });
 }
 
 }  // namespace lockstep::python

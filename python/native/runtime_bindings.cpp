@@ -59,10 +59,12 @@ void bind_gang(py::module_& module) {
       .def("fence", wrap_method(&Gang::fence))
       .def("get", wrap_bytes_method(&Gang::get))
       .def("save_checkpoint",
-           [](Gang& gang, uint64_t round, std::string_view shared_state, std::string_view rank_state) {
+           [](Gang& gang, uint64_t round, std::string_view shared_state, std::string_view rank_state,
+              uint32_t maximum_pending_count) {
              call_without_gil([&] {
-               return gang.save_checkpoint(
-                   round, {.shared_state = to_bytes(shared_state), .rank_state = to_bytes(rank_state)});
+               return gang.save_checkpoint(round, {.shared_state = to_bytes(shared_state),
+                                                   .rank_state = to_bytes(rank_state),
+                                                   .maximum_pending_count = maximum_pending_count});
              });
            })
       .def("wait_for_checkpoint", wrap_method(&Gang::wait_for_checkpoint))

@@ -1,5 +1,6 @@
 #include <deque>
 
+#include "collectives/active_ranks.h"
 #include "collectives/algorithms/two_level.h"
 #include "collectives/node_calls.h"
 #include "collectives/operation_log.h"
@@ -14,8 +15,19 @@ constexpr size_t kMaximumSegmentSizeBytes = 16 * kMebibyte;
 
 using CallerScope = ProgressEngine::CallerScope;
 
+/// Bounds the spans that a gang sends to the coordinator in a second, at about 8 bytes each.
+size_t get_maximum_span_batch_size(const Topology& topology) {
+  return std::clamp<size_t>(200'000 / topology.node_count, 1000, 10'000);
+}
+
 bool is_point_to_point(const Operation& operation) {
   return operation.kind == CollectiveKind::kSend || operation.kind == CollectiveKind::kReceive;
+}
+
+bool is_node_call(const Operation& operation) {
+  const OperationKind kind = operation.record.arguments.kind;
+  return kind == OperationKind::kNodeAllreduce || kind == OperationKind::kNodeReduce ||
+         kind == OperationKind::kRegionAllreduce;
 }
 
 class GangCommunicator final : public RuntimeCommunicator {
@@ -29,7 +41,9 @@ class GangCommunicator final : public RuntimeCommunicator {
         log_(context_.topology, std::move(page)),
         node_barrier_(context_.topology, *context_.memory, context_.poller, context_.executor,
                       &RankControl::node_barrier_step),
+        timeline_(std::move(options.span_sink), get_maximum_span_batch_size(context_.topology)),
         node_calls_(context_),
+        active_ranks_(context_, log_, node_barrier_, node_calls_),
         engine_(context_.topology, *context_.memory, context_.poller, context_.executor, context_.messenger,
                 options) {}
 
@@ -49,13 +63,25 @@ class GangCommunicator final : public RuntimeCommunicator {
     return record.sequence_number;
   }
 
-  void complete_runtime_collective(uint64_t sequence_number) override { log_.end_wait(sequence_number); }
+  void complete_runtime_collective(uint64_t sequence_number) override {
+    log_.end_wait(sequence_number);
+    if (log_.latest_record().arguments.kind == OperationKind::kCheckpoint) active_ranks_.publish_checkpoint();
+  }
+
+  Status check_all_ranks_active(std::string_view operation_name) const override {
+    return active_ranks_.check_all_active(operation_name);
+  }
+
+  void set_idle_checkpoint_handler(std::function<Status(const OperationRecord&)> handler) override {
+    idle_checkpoint_handler_ = std::move(handler);
+  }
 
   Result<SharedBuffer> allocate_buffer(size_t size_bytes) override {
     return context_.memory->allocate_buffer(size_bytes);
   }
 
   Result<SharedBuffer> allocate_node_buffer(size_t size_bytes) override {
+    LOCKSTEP_RETURN_IF_ERROR(check_all_ranks_active("allocate_node_buffer"));
     const CallerScope scope(engine_);
     LOCKSTEP_RETURN_IF_ERROR(context_.executor.status());
     Result<SharedBuffer> buffer = SharedBuffer();
@@ -65,9 +91,28 @@ class GangCommunicator final : public RuntimeCommunicator {
   }
 
   Status node_barrier() override {
+    const ScopedSpan span{timeline_, SpanKind::kCall, nullptr};
     const CallerScope scope(engine_);
     LOCKSTEP_RETURN_IF_ERROR(context_.executor.status());
     return wait_for_task(pass_node_barrier(), nullptr);
+  }
+
+  Status run_on_first_ranks(uint32_t active_rank_count, const std::function<Status()>& body) override {
+    LOCKSTEP_RETURN_IF_ERROR(check_all_ranks_active("run_on_first_ranks"));
+    if (active_rank_count == 0 || active_rank_count > local_rank_count()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "active_rank_count is {}, expected 1 to local_rank_count {}", active_rank_count,
+                        local_rank_count());
+    }
+    {
+      const CallerScope scope(engine_);
+      LOCKSTEP_RETURN_IF_ERROR(context_.executor.status());
+      LOCKSTEP_RETURN_IF_ERROR(wait_for_task(active_ranks_.begin_body(active_rank_count), nullptr));
+    }
+    const bool is_active = local_rank() < active_rank_count;
+    const Status result = is_active ? body() : wait_for_active_ranks();
+    if (is_active) active_ranks_.finish_body(result);
+    return result.ok() ? node_barrier() : result;
   }
 
   Status set_tuning(const CollectiveTuning& tuning) override {
@@ -100,6 +145,17 @@ class GangCommunicator final : public RuntimeCommunicator {
     engine_.set_background_progress(is_enabled);
   }
 
+  void advance_requests() override {
+    const CallerScope scope(engine_);
+    engine_.run_ready_tasks();
+  }
+
+  void record_span(std::string_view name, TimePoint start_time, TimePoint end_time) override {
+    timeline_.record_span(name, SpanKind::kCall, 0, start_time, end_time);
+  }
+
+  void flush_timeline() override { timeline_.flush_spans(Clock::now()); }
+
   void set_stall_timeout(Duration timeout) override { log_.set_stall_timeout(timeout); }
 
   Status run(const Collective& collective) override {
@@ -121,21 +177,18 @@ class GangCommunicator final : public RuntimeCommunicator {
   }
 
   Request start_node_allreduce(MutableByteSpan values, DataType type, Reduction reduction) override {
-    auto pending = std::make_unique<PendingOperation>(*this);
-    LOCKSTEP_RETURN_IF_ERROR(prepare_operation({CollectiveKind::kAllreduce, values, values, type, reduction},
-                                               context_.topology, pending->operation));
-    if (!values.empty() && !context_.memory->contains(values.data())) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "the values of a node allreduce are not in a node buffer");
-    }
-    pending->operation.record.arguments.kind = OperationKind::kNodeAllreduce;
-    return start_node_call(std::move(pending), nullptr);
+    return start_node_reduction(OperationKind::kNodeAllreduce, values, type, reduction);
+  }
+
+  Request start_node_reduce(MutableByteSpan values, DataType type, Reduction reduction) override {
+    return start_node_reduction(OperationKind::kNodeReduce, values, type, reduction);
   }
 
   Result<RegionPlanId> plan_region_allreduce(std::span<const RegionDeclaration> arrays) override {
     LOCKSTEP_ASSIGN_OR_RETURN(RankRegions regions, divide_into_tiles(arrays, *context_.memory));
     Operation operation;
     operation.record.arguments = {.kind = OperationKind::kRegionPlan, .count = regions.grid.get_digest()};
+    const ScopedSpan span{timeline_, SpanKind::kCall, &operation.record};
     const CallerScope scope(engine_);
     LOCKSTEP_RETURN_IF_ERROR(enter_operation(operation));
     RegionPlan& plan = region_allreduces_.emplace_back(std::move(regions)).plan();
@@ -144,17 +197,33 @@ class GangCommunicator final : public RuntimeCommunicator {
     return RegionPlanId{static_cast<uint32_t>(region_allreduces_.size())};
   }
 
-  Request start_region_allreduce(RegionPlanId plan) override {
+  Request start_region_allreduce(RegionPlanId plan, size_t offset_bytes) override {
     if (plan.value == 0 || plan.value > region_allreduces_.size()) {
       return make_error(ErrorCode::kInvalidArgument, "plan {} is not a result of plan_region_allreduce",
                         plan);
     }
+    RegionAllreduce& region = region_allreduces_[plan.value - 1];
+    LOCKSTEP_RETURN_IF_ERROR(check_patch_offset(region.plan().regions, offset_bytes));
     auto pending = std::make_unique<PendingOperation>(*this);
     pending->operation.record.arguments = {.kind = OperationKind::kRegionAllreduce, .count = plan.value};
-    return start_node_call(std::move(pending), &region_allreduces_[plan.value - 1]);
+    return start_node_call(std::move(pending), &region, offset_bytes);
   }
 
  private:
+  /// Adds its lifetime to the timeline. It outlives the CallerScope, because sending a batch can block.
+  struct ScopedSpan {
+    ~ScopedSpan() {
+      if (!start_time) return;
+      timeline.record_span(record ? get_operation_name(record->arguments.kind) : "node_barrier", kind,
+                           record ? record->sequence_number : 0, *start_time, Clock::now());
+    }
+
+    TimelineRecorder& timeline;
+    SpanKind kind;
+    const OperationRecord* record;  ///< Null for node_barrier.
+    std::optional<TimePoint> start_time = timeline.get_start_time();
+  };
+
   struct PendingOperation final : Request::Completion {
     explicit PendingOperation(GangCommunicator& owner) : communicator(owner) {}
     Status wait() override { return communicator.wait_for_operation(*this); }
@@ -162,17 +231,23 @@ class GangCommunicator final : public RuntimeCommunicator {
     GangCommunicator& communicator;
     Operation operation;
     std::optional<uint64_t> node_call_index;
+    TimePoint start_time;  ///< On the driver of a node call: when all callers had arrived.
+    TimePoint end_time;
     Task task;
   };
 
   Status enter_operation(Operation& operation) {
     if (!context_.executor.status().ok()) return context_.executor.status();
     operation.tuning = tuning_;
-    if (!is_point_to_point(operation)) operation.record = log_.enter_operation(operation.record.arguments);
+    if (is_point_to_point(operation)) return {};
+    if (active_ranks_.is_restricted() && !is_node_call(operation))
+      return check_all_ranks_active(describe_arguments(operation.record.arguments));
+    operation.record = log_.enter_operation(operation.record.arguments);
     return {};
   }
 
   Status run_operation(Operation& operation) {
+    const ScopedSpan span{timeline_, SpanKind::kCall, &operation.record};
     const CallerScope scope(engine_);
     LOCKSTEP_RETURN_IF_ERROR(enter_operation(operation));
     return wait_for_task(start_task(operation, /*is_deferred=*/false), &operation);
@@ -204,28 +279,81 @@ class GangCommunicator final : public RuntimeCommunicator {
 
   Task pass_node_barrier() { co_await node_barrier_.synchronize(); }
 
-  /// Starts `region`, or a node allreduce if it is null.
-  Request start_node_call(std::unique_ptr<PendingOperation> pending, RegionAllreduce* region) {
+  /// Has no timeout, because the active ranks' operations have one.
+  Status wait_for_active_ranks() {
+    const CallerScope scope(engine_);
+    for (bool has_finished = false; !has_finished;) {
+      engine_.run_until(
+          [this] { return active_ranks_.has_checkpoint() || active_ranks_.has_body_finished(); },
+          Duration::max());
+      LOCKSTEP_RETURN_IF_ERROR(context_.executor.status());
+      has_finished = active_ranks_.has_body_finished();
+      while (active_ranks_.has_checkpoint())
+        LOCKSTEP_RETURN_IF_ERROR(idle_checkpoint_handler_(active_ranks_.pop_checkpoint()));
+    }
+    return active_ranks_.rejoin_active_ranks();
+  }
+
+  Request start_node_reduction(OperationKind kind, MutableByteSpan values, DataType type,
+                               Reduction reduction) {
+    auto pending = std::make_unique<PendingOperation>(*this);
+    LOCKSTEP_RETURN_IF_ERROR(prepare_operation({CollectiveKind::kAllreduce, values, values, type, reduction},
+                                               context_.topology, pending->operation));
+    if (!values.empty() && !context_.memory->contains(values.data())) {
+      return make_error(ErrorCode::kInvalidArgument, "the values of a node {} are not in a node buffer",
+                        kind == OperationKind::kNodeReduce ? "reduce" : "allreduce");
+    }
+    pending->operation.record.arguments.kind = kind;
+    return start_node_call(std::move(pending), nullptr,
+                           values.empty() ? 0 : context_.memory->get_offset(values.data()));
+  }
+
+  /// Starts `region` with its patches shifted by `offset_bytes`. If it is null, starts the reduction of the
+  /// values at `offset_bytes` in the node's memory.
+  Request start_node_call(std::unique_ptr<PendingOperation> pending, RegionAllreduce* region,
+                          size_t offset_bytes) {
     const CallerScope scope(engine_);
     LOCKSTEP_RETURN_IF_ERROR(node_calls_.check_capacity());
     LOCKSTEP_RETURN_IF_ERROR(enter_operation(pending->operation));
-    const uint32_t driver_local_rank = region ? local_rank_count() - 1 : 0;
-    const uint64_t index = node_calls_.start_call(pending->operation, driver_local_rank);
+    const uint64_t index = node_calls_.start_call(pending->operation.record, offset_bytes);
     pending->node_call_index = index;
-    if (local_rank() == driver_local_rank) pending->task = drive_node_call(pending->operation, index, region);
+    if (local_rank() == 0) pending->task = drive_node_call(*pending, region, offset_bytes);
     return Request(std::move(pending));
   }
 
-  Task drive_node_call(const Operation& operation, uint64_t index, RegionAllreduce* region) {
+  Task wait_for_callers(PendingOperation& pending) {
+    const uint32_t caller_count = node_calls_.rank_count();
     co_await engine_.defer_task();
-    co_await node_calls_.wait_for_ranks(index);
-    const Task task = region ? region->execute_plan(context_, operation.record)
-                             : allreduce_node_values(context_, operation);
+    co_await node_calls_.wait_for_ranks(*pending.node_call_index, caller_count);
+    pending.start_time = Clock::now();
+  }
+
+  Task drive_node_call(PendingOperation& pending, RegionAllreduce* region, size_t offset_bytes) {
+    const Operation& operation = pending.operation;
+    Task task = wait_for_callers(pending);
+    if (region) {
+      task = region->execute_plan(context_, operation.record, offset_bytes, std::move(task));
+    } else {
+      co_await task;
+      task = reduce_node_values(context_, operation);
+    }
     co_await task;
-    node_calls_.complete_call(index);
+    pending.end_time = Clock::now();
+    node_calls_.complete_call(*pending.node_call_index);
   }
 
   Status wait_for_operation(PendingOperation& pending) {
+    const OperationRecord& record = pending.operation.record;
+    const ScopedSpan span{timeline_, SpanKind::kWait, &record};
+    LOCKSTEP_RETURN_IF_ERROR(wait_for_completion(pending));
+    if (pending.node_call_index && local_rank() == 0) {
+      timeline_.record_span(get_operation_name(record.arguments.kind), SpanKind::kRequest,
+                            record.sequence_number, pending.start_time, pending.end_time);
+    }
+    return {};
+  }
+
+  Status wait_for_completion(PendingOperation& pending) {
     const CallerScope scope(engine_);
     const Task task = std::move(pending.task);
     if (!pending.node_call_index) return wait_for_task(task, &pending.operation);
@@ -272,7 +400,10 @@ class GangCommunicator final : public RuntimeCommunicator {
   CollectiveTuning tuning_;
   OperationLog log_;
   StepBarrier node_barrier_;
+  TimelineRecorder timeline_;
   NodeCalls node_calls_;
+  ActiveRanks active_ranks_;
+  std::function<Status(const OperationRecord&)> idle_checkpoint_handler_;
   std::deque<RegionAllreduce> region_allreduces_;
   uint64_t started_collective_count_ = 0;
   uint64_t completed_collective_count_ = 0;

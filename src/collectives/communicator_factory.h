@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "collectives/shared_memory/status_page.h"
+#include "collectives/timeline_recorder.h"
 #include "common/file_descriptor.h"
 #include "common/identifiers.h"
 #include "lockstep/collectives.h"
@@ -45,6 +46,8 @@ struct CommunicatorOptions {
   std::function<void()> on_first_barrier;
   /// The gang's ranks on this host, over all its nodes. 0 means that every node is a separate host.
   uint32_t host_rank_count = 0;
+  /// Optional. Receives the rank's timeline, on the caller's thread.
+  SpanSink span_sink;
 };
 
 /// A Communicator whose sequence also includes the collectives that the runtime implements.
@@ -56,6 +59,14 @@ class RuntimeCommunicator : public Communicator {
   /// Enters a kFence or kCheckpoint (with the round as `argument`), and returns its sequence number.
   virtual uint64_t enter_runtime_collective(OperationKind kind, uint64_t argument) = 0;
   virtual void complete_runtime_collective(uint64_t sequence_number) = 0;
+
+  /// Fails in the body of run_on_first_ranks, with an error that names `operation_name`.
+  virtual Status check_all_ranks_active(std::string_view operation_name) const = 0;
+  /// A rank that is idle in run_on_first_ranks calls `handler` for each kCheckpoint that local rank 0
+  /// completes.
+  virtual void set_idle_checkpoint_handler(std::function<Status(const OperationRecord&)> handler) = 0;
+  /// Passes the remaining spans to CommunicatorOptions::span_sink.
+  virtual void flush_timeline() = 0;
 };
 
 /// Waits for no other rank, opens no link and starts no thread. The first asynchronous operation starts one.

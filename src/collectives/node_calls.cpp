@@ -15,32 +15,29 @@ Status NodeCalls::check_capacity() const {
       kMaximumConcurrentOperationCount);
 }
 
-uint64_t NodeCalls::start_call(const Operation& operation, uint32_t driver_local_rank) {
+uint64_t NodeCalls::start_call(const OperationRecord& record, uint64_t buffer_offset) {
   const uint64_t index = started_count_++;
   is_slot_used_[get_slot_index(index)] = true;
   RankControl& control = get_control(context_.topology.local_rank);
-  control.calls[get_slot_index(index)] = {
-      operation.record, operation.output.empty() ? 0 : context_.memory->get_offset(operation.output.data())};
+  control.calls[get_slot_index(index)] = {record, buffer_offset};
   control.started_call_count.store(started_count_);
-  if (driver_local_rank != context_.topology.local_rank && have_all_started(index)) {
-    context_.poller.wake_rank(driver_local_rank);
-  }
+  if (context_.topology.local_rank != 0 && have_all_started(index, rank_count_)) context_.poller.wake_rank(0);
   return index;
 }
 
-bool NodeCalls::have_all_started(uint64_t index) const {
-  for (uint32_t local_rank = 0; local_rank < context_.topology.local_rank_count; ++local_rank) {
+bool NodeCalls::have_all_started(uint64_t index, uint32_t rank_count) const {
+  for (uint32_t local_rank = 0; local_rank < rank_count; ++local_rank) {
     if (get_control(local_rank).started_call_count <= index) return false;
   }
   return true;
 }
 
-Task NodeCalls::wait_for_ranks(uint64_t index) {
+Task NodeCalls::wait_for_ranks(uint64_t index, uint32_t rank_count) {
   const Topology& topology = context_.topology;
   Executor& executor = context_.executor;
-  co_await executor.wait_until([this, index] { return have_all_started(index); });
+  co_await executor.wait_until([this, index, rank_count] { return have_all_started(index, rank_count); });
   const NodeCall& own = get_control(topology.local_rank).calls[get_slot_index(index)];
-  for (uint32_t local_rank = 0; local_rank < topology.local_rank_count; ++local_rank) {
+  for (uint32_t local_rank = 0; local_rank < rank_count; ++local_rank) {
     const NodeCall& other = get_control(local_rank).calls[get_slot_index(index)];
     const uint32_t other_rank = topology.get_first_local_rank() + local_rank;
     if (other.record.hash != own.record.hash) {

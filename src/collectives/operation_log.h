@@ -13,6 +13,17 @@ class OperationLog {
   OperationLog(const Topology& topology, StatusPage page) : topology_(topology), page_(std::move(page)) {}
 
   uint64_t hash() const { return latest_.hash; }
+  const OperationRecord& latest_record() const { return latest_; }
+
+  void begin_idle_period() { page_.write_idle(topology_.local_rank, true); }
+
+  /// Continues after `latest`, the last operation that the active ranks entered.
+  void end_idle_period(const OperationRecord& latest) {
+    latest_ = latest;
+    page_.write_entered(topology_.local_rank, latest_);
+    end_wait(0);
+    page_.write_idle(topology_.local_rank, false);
+  }
 
   OperationRecord enter_operation(const OperationArguments& arguments) {
     latest_ = {latest_.sequence_number + 1, extend_hash(latest_.hash, arguments), arguments};

@@ -75,6 +75,12 @@ bool ProgressEngine::run_until(const std::function<bool()>& is_done, Duration ti
   return true;
 }
 
+void ProgressEngine::run_ready_tasks() {
+  if (messenger_.has_socket_transfers()) poller_.collect_events(0s);
+  while (executor_.has_waiting_task() && make_progress()) {
+  }
+}
+
 bool ProgressEngine::spin_until_progress(const std::function<bool()>& is_done) {
   const bool uses_sockets = messenger_.has_socket_transfers();
   std::optional<TimePoint> start_time;

@@ -33,6 +33,9 @@ class ProgressEngine {
   /// node made no progress for `timeout`.
   bool run_until(const std::function<bool()>& is_done, Duration timeout);
 
+  /// Needs a CallerScope. Executes tasks until all of them wait.
+  void run_ready_tasks();
+
   /// Needs a CallerScope.
   void set_background_progress(bool is_enabled) { has_background_progress_ = is_enabled; }
 

@@ -5,32 +5,73 @@
 
 namespace lockstep {
 
+CheckpointWriter::CheckpointWriter(WorkerChannel& channel, RuntimeCommunicator& communicator,
+                                   uint64_t restored_round)
+    : channel_(channel), communicator_(communicator), last_round_(restored_round) {
+  communicator.set_idle_checkpoint_handler(std::bind_front(&CheckpointWriter::vote_as_idle_rank, this));
+}
+
 Status CheckpointWriter::save_checkpoint(uint64_t round, const CheckpointState& state) {
   if (round <= last_round_) {
     return make_error(ErrorCode::kInvalidArgument, "checkpoint round {} must exceed the previous round {}",
                       round, last_round_);
+  }
+  if (state.maximum_pending_count == 0 || state.maximum_pending_count > kMaximumPendingCheckpointCount) {
+    return make_error(ErrorCode::kInvalidArgument, "maximum_pending_count is {}, expected 1 to {}",
+                      state.maximum_pending_count, kMaximumPendingCheckpointCount);
   }
   LOCKSTEP_RETURN_IF_ERROR(check_record_size(state.shared_state.size()).with_context("shared_state"));
   LOCKSTEP_RETURN_IF_ERROR(check_record_size(state.rank_state.size()).with_context("rank_state"));
   LOCKSTEP_RETURN_IF_ERROR(update_layout(state));
 
   const uint64_t sequence_number = communicator_.enter_runtime_collective(OperationKind::kCheckpoint, round);
-  LOCKSTEP_RETURN_IF_ERROR(wait_for_checkpoint());
+  LOCKSTEP_RETURN_IF_ERROR(wait_for_commits(state.maximum_pending_count - 1));
   communicator_.complete_runtime_collective(sequence_number);
 
   proto::ProcessMessage message;
   LOCKSTEP_ASSIGN_OR_RETURN(*message.mutable_write(), copy_sections(state));
-  if (const int descriptor = buffer_file_.get(); !message.write().sections().empty()) {
+  if (const int descriptor = buffer_.file.get(); !message.write().sections().empty()) {
     LOCKSTEP_RETURN_IF_ERROR(channel_.send_message(message, {&descriptor, 1}));
   }
+  // Rank 0 counts the tiles of all ranks, so that the commit detects a tile that its owner did not write.
+  return request_commit(
+      round, communicator_.collective_hash(),
+      (communicator_.rank() == 0 ? 1 + stored_tile_count_ : 0) + (state.rank_state.empty() ? 0 : 1));
+}
+
+Status CheckpointWriter::vote_as_idle_rank(const OperationRecord& checkpoint) {
+  const uint64_t round = checkpoint.arguments.count;
+  if (!owned_tiles_.empty()) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "rank {} stores {} tiles of the checkpoint of round {}, but is idle in run_on_first_ranks",
+        communicator_.rank(), owned_tiles_.size(), round);
+  }
+  LOCKSTEP_RETURN_IF_ERROR(wait_for_commits(kMaximumPendingCheckpointCount - 1));
+  return request_commit(round, checkpoint.hash, 0);
+}
+
+Status CheckpointWriter::request_commit(uint64_t round, uint64_t collective_hash,
+                                        uint64_t expected_key_count) {
+  proto::ProcessMessage message;
   proto::Checkpoint& checkpoint = *message.mutable_checkpoint();
   checkpoint.set_round(round);
-  checkpoint.set_collective_hash(communicator_.collective_hash());
-  // Rank 0 counts the tiles of all ranks, so that the commit detects a tile that its owner did not write.
-  checkpoint.set_expected_key_count((communicator_.rank() == 0 ? 1 + stored_tile_count_ : 0) +
-                                    (state.rank_state.empty() ? 0 : 1));
+  checkpoint.set_collective_hash(collective_hash);
+  checkpoint.set_expected_key_count(expected_key_count);
   last_round_ = round;
-  return pending_commit_.send_request(std::move(message));
+  LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t request_id, channel_.send_request(std::move(message)));
+  pending_commits_.push_back({request_id, std::exchange(buffer_, {})});
+  return {};
+}
+
+Status CheckpointWriter::wait_for_commits(size_t pending_count) {
+  while (pending_commits_.size() > pending_count) {
+    PendingCommit commit = std::move(pending_commits_.front());
+    pending_commits_.pop_front();
+    LOCKSTEP_RETURN_IF_ERROR(channel_.wait_for_reply(commit.request_id).status());
+    buffer_ = std::move(commit.buffer);
+  }
+  return {};
 }
 
 Status CheckpointWriter::update_layout(const CheckpointState& state) {
@@ -47,6 +88,8 @@ Status CheckpointWriter::update_layout(const CheckpointState& state) {
                       "the patches of rank {} changed, but layout_version is still {}", communicator_.rank(),
                       layout.version);
   }
+  LOCKSTEP_RETURN_IF_ERROR(communicator_.check_all_ranks_active("plan_checkpoint")
+                               .with_context("the checkpoint's arrays have a new layout"));
   layout_ = std::move(layout);
   owned_tiles_.clear();
   stored_tile_count_ = 0;
@@ -77,12 +120,11 @@ Status CheckpointWriter::assign_tiles(size_t array_index) {
   return {};
 }
 
-Status CheckpointWriter::reserve_buffer(size_t size_bytes) {
-  if (size_bytes <= buffer_.bytes().size()) return {};
-  buffer_ = {};
-  LOCKSTEP_ASSIGN_OR_RETURN(buffer_file_, create_memory_file("lockstep-checkpoint", size_bytes));
-  LOCKSTEP_ASSIGN_OR_RETURN(buffer_,
-                            MemoryMapping::map_file(buffer_file_.get(), MemoryMapping::Access::kReadWrite));
+Status CheckpointWriter::Buffer::reserve_bytes(size_t size_bytes) {
+  if (size_bytes <= mapping.bytes().size()) return {};
+  mapping = {};
+  LOCKSTEP_ASSIGN_OR_RETURN(file, create_memory_file("lockstep-checkpoint", size_bytes));
+  LOCKSTEP_ASSIGN_OR_RETURN(mapping, MemoryMapping::map_file(file.get(), MemoryMapping::Access::kReadWrite));
   return {};
 }
 
@@ -94,11 +136,11 @@ Result<proto::Write> CheckpointWriter::copy_sections(const CheckpointState& stat
   size_t size_bytes = header_size_bytes + state.rank_state.size();
   for (const OwnedTile& tile : owned_tiles_)
     size_bytes += layout_.grids[tile.array_index].get_tile_size_bytes(tile.tile_index);
-  LOCKSTEP_RETURN_IF_ERROR(reserve_buffer(size_bytes));
+  LOCKSTEP_RETURN_IF_ERROR(buffer_.reserve_bytes(size_bytes));
 
   proto::Write write;
   write.set_is_checkpoint(true);
-  std::byte* position = buffer_.bytes().data();
+  std::byte* position = buffer_.mapping.bytes().data();
   const auto finish_section = [&](uint64_t key, size_t section_size_bytes) {
     proto::Section& section = *write.add_sections();
     section.set_key(key);

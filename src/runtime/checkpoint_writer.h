@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "collectives/communicator_factory.h"
 #include "runtime/checkpoint_format.h"
 #include "runtime/worker_channel.h"
@@ -10,14 +12,14 @@ namespace lockstep {
 /// stores and commits them while the rank continues.
 class CheckpointWriter {
  public:
-  CheckpointWriter(WorkerChannel& channel, RuntimeCommunicator& communicator, uint64_t restored_round)
-      : channel_(channel),
-        communicator_(communicator),
-        pending_commit_(channel),
-        last_round_(restored_round) {}
+  CheckpointWriter(WorkerChannel& channel, RuntimeCommunicator& communicator, uint64_t restored_round);
+  CheckpointWriter(const CheckpointWriter&) = delete;
+  CheckpointWriter& operator=(const CheckpointWriter&) = delete;
 
+  /// Assigns the tiles to ranks, if the layout of `state` is new.
+  Status update_layout(const CheckpointState& state);
   Status save_checkpoint(uint64_t round, const CheckpointState& state);
-  Status wait_for_checkpoint() { return pending_commit_.wait_for_reply(); }
+  Status wait_for_checkpoint() { return wait_for_commits(0); }
   uint64_t last_round() const { return last_round_; }
 
  private:
@@ -35,20 +37,34 @@ class CheckpointWriter {
     friend bool operator==(const Layout&, const Layout&) = default;
   };
 
-  Status update_layout(const CheckpointState& state);
+  struct Buffer {
+    Status reserve_bytes(size_t size_bytes);
+
+    FileDescriptor file;
+    MemoryMapping mapping;
+  };
+
+  struct PendingCommit {
+    uint64_t request_id = 0;
+    Buffer buffer;
+  };
+
+  /// Returns when at most `pending_count` checkpoints are unacknowledged.
+  Status wait_for_commits(size_t pending_count);
+  /// Takes `buffer_` until the commit is acknowledged.
+  Status request_commit(uint64_t round, uint64_t collective_hash, uint64_t expected_key_count);
+  Status vote_as_idle_rank(const OperationRecord& checkpoint);
   Status assign_tiles(size_t array_index);
-  Status reserve_buffer(size_t size_bytes);
   Result<proto::Write> copy_sections(const CheckpointState& state);
 
   WorkerChannel& channel_;
   RuntimeCommunicator& communicator_;
-  PendingRequest pending_commit_;
+  std::deque<PendingCommit> pending_commits_;
   uint64_t last_round_;
   Layout layout_;
   std::vector<OwnedTile> owned_tiles_;
   size_t stored_tile_count_ = 0;  // Over all ranks.
-  FileDescriptor buffer_file_;
-  MemoryMapping buffer_;
+  Buffer buffer_;                 // For the next checkpoint.
 };
 
 }  // namespace lockstep

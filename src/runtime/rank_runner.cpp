@@ -5,6 +5,7 @@
 #include "runtime/checkpoint_reader.h"
 #include "runtime/checkpoint_writer.h"
 #include "runtime/process_context.h"
+#include "runtime/span_sender.h"
 #include "runtime/user_function.h"
 #include "runtime/worker_link_provider.h"
 
@@ -29,7 +30,9 @@ class GangContext final : public ProcessContext<Gang> {
       LOCKSTEP_ASSIGN_OR_RETURN(CheckpointReader reader, CheckpointReader::open(channel(), communicator_));
       checkpoint_reader_.emplace(std::move(reader));
     }
-    LOCKSTEP_RETURN_IF_ERROR(call_user_function<Gang>(function, *this));
+    const Status outcome = call_user_function<Gang>(function, *this);
+    communicator_.flush_timeline();
+    LOCKSTEP_RETURN_IF_ERROR(outcome);
     LOCKSTEP_RETURN_IF_ERROR(flush_output());
     return wait_for_checkpoint();
   }
@@ -85,6 +88,8 @@ class GangContext final : public ProcessContext<Gang> {
   }
 
   Status fence() override {
+    LOCKSTEP_RETURN_IF_ERROR(communicator_.check_all_ranks_active("fence"));
+    const TimelineSpan span(communicator_, "fence");
     proto::ProcessMessage request;
     request.mutable_fence()->Swap(&next_fence_);
     const uint64_t sequence_number = communicator_.enter_runtime_collective(OperationKind::kFence, 0);
@@ -100,15 +105,23 @@ class GangContext final : public ProcessContext<Gang> {
     return reply.content.reply().value();
   }
 
+  Status plan_checkpoint(const CheckpointState& state) override {
+    return checkpoint_writer_.update_layout(state);
+  }
+
   Status save_checkpoint(uint64_t round, const CheckpointState& state) override {
     if (command_.stage().minimum_rank_count() > 0 && !state.rank_state.empty()) {
       return make_error(ErrorCode::kInvalidArgument,
                         "a stage with minimum_rank_count cannot save rank_state, because the next attempt "
                         "may have another rank count");
     }
+    const TimelineSpan span(communicator_, "save_checkpoint");
     return checkpoint_writer_.save_checkpoint(round, state);
   }
-  Status wait_for_checkpoint() override { return checkpoint_writer_.wait_for_checkpoint(); }
+  Status wait_for_checkpoint() override {
+    const TimelineSpan span(communicator_, "wait_for_checkpoint");
+    return checkpoint_writer_.wait_for_checkpoint();
+  }
   uint64_t restored_round() const override { return command_.restored_round(); }
 
   void report_work(double work_amount, Duration busy_duration) override {
@@ -173,6 +186,7 @@ CommunicatorOptions make_communicator_options(WorkerChannel& channel, const prot
       .files = {.memory = std::move(descriptors[0]), .status_page = std::move(descriptors[1])},
       .link_provider = std::make_unique<WorkerLinkProvider>(std::move(descriptors[2])),
       .host_rank_count = command.host_rank_count(),
+      .span_sink = create_span_sender(channel, command),
   };
   if (command.rank() == 0) {
     options.on_first_barrier = [&channel] {

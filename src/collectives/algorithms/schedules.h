@@ -38,8 +38,7 @@ struct Group {
   }
   Envelope make_envelope(uint32_t member) const {
     const uint32_t node = first_node + member % size * node_stride;
-    const uint32_t local_rank = uses_last_ranks ? topology->node_rank_counts[node] - 1 : topology->local_rank;
-    return {record, topology->first_ranks[node] + local_rank, tag};
+    return {record, topology->first_ranks[node] + topology->local_rank, tag};
   }
 
   Messenger* messenger;
@@ -51,8 +50,7 @@ struct Group {
   uint32_t radix;  ///< A step of a tree or circulant schedule involves up to `radix` - 1 peers.
   uint32_t first_node = 0;
   uint32_t node_stride = 1;
-  bool uses_last_ranks = false;  ///< Whether the members are instead the last ranks of their nodes.
-  bool packs_integers = false;   ///< Only for a sum in place of a type for which is_packed_type holds.
+  bool packs_integers = false;  ///< Only for a sum in place of a type for which is_packed_type holds.
 };
 
 /// A buffer with one block for each member of a group.

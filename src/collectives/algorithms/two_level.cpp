@@ -182,7 +182,7 @@ Task execute_collective(Context& context, const Operation& operation) {
   return operation.kernel ? reduce_within_node(context, operation) : exchange_within_node(context, operation);
 }
 
-Task allreduce_node_values(Context& context, const Operation& operation) {
+Task reduce_node_values(Context& context, const Operation& operation) {
   const Pipeline pipeline(context.topology, operation, operation.output);
   std::vector<Task> transfers(pipeline.segments_per_driver);
   for (size_t index = 0; index < pipeline.segment_count; ++index) {
@@ -191,8 +191,10 @@ Task allreduce_node_values(Context& context, const Operation& operation) {
     Group group = context.make_group(operation, index);
     group.packs_integers = is_packed_type(DataType{operation.record.arguments.data_type}) &&
                            Reduction{operation.record.arguments.reduction} == Reduction::kSum;
-    transfer =
-        allreduce_between_nodes(group, pipeline.get_segment(index), operation.kernel, pipeline.schedule);
+    const MutableByteSpan segment = pipeline.get_segment(index);
+    transfer = operation.record.arguments.kind == OperationKind::kNodeReduce
+                   ? reduce_between_nodes(group, segment, operation.kernel, /*root=*/0)
+                   : allreduce_between_nodes(group, segment, operation.kernel, pipeline.schedule);
   }
   for (const Task& transfer : transfers) co_await transfer;
 }

@@ -9,6 +9,6 @@ namespace lockstep::collectives {
 Task execute_collective(Context& context, const Operation& operation);
 
 /// Allreduces `operation.output` in place between this rank and the same local rank of the other nodes.
-Task allreduce_node_values(Context& context, const Operation& operation);
+Task reduce_node_values(Context& context, const Operation& operation);
 
 }  // namespace lockstep::collectives

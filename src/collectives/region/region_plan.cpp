@@ -18,7 +18,7 @@ Task gather_node_uses(Context& context, const Operation& operation, std::vector<
   const Topology& topology = context.topology;
   context.local.begin_round();
   co_await context.local.announce_operation(operation, uses.size());
-  Envelope envelope{&operation.record, get_region_driver(topology, topology.node_index), 0};
+  Envelope envelope{&operation.record, topology.get_first_local_rank(), 0};
   if (topology.rank != envelope.peer_rank) {
     if (uses.empty()) co_return;
     const Task send = context.messenger.send_message(envelope, BufferList(std::as_bytes(std::span(uses))));
@@ -26,7 +26,7 @@ Task gather_node_uses(Context& context, const Operation& operation, std::vector<
     uses = std::vector<TileUse>();
     co_return;
   }
-  for (uint32_t local_rank = 0; local_rank < topology.local_rank; ++local_rank) {
+  for (uint32_t local_rank = 1; local_rank < topology.local_rank_count; ++local_rank) {
     const size_t count = context.local.get_announcement(local_rank).parameter;
     if (count == 0) continue;
     uses.resize(uses.size() + count);
@@ -181,12 +181,11 @@ class TileRouter {
 Task build_region_plan(Context& context, const Operation& operation, RegionPlan& plan) {
   const Topology& topology = context.topology;
   co_await gather_node_uses(context, operation, plan.regions.uses);
-  if (topology.rank == get_region_driver(topology, topology.node_index)) {
+  if (topology.local_rank == 0) {
     std::vector<TileRun> runs = group_uses(plan, topology.node_index);
     if (const Status status = check_aliasing(plan.regions); !status.ok())
       co_await context.executor.report_error(status);
-    Group drivers = context.make_group(operation.record);
-    drivers.uses_last_ranks = true;
+    const Group drivers = context.make_group(operation.record);
     co_await allgather_runs(drivers, runs);
     TileRouter(topology, plan).route_tiles(runs);
   }

@@ -9,11 +9,6 @@
 
 namespace lockstep::collectives {
 
-/// Returns the rank that runs the region allreduces of `node`. The first rank runs the node allreduces.
-inline uint32_t get_region_driver(const Topology& topology, uint32_t node) {
-  return topology.first_ranks[node + 1] - 1;
-}
-
 /// A tile that this node contributes to or needs.
 struct NodeTile {
   TileShape shape;
@@ -26,7 +21,7 @@ struct NodeTile {
 /// For each peer node, the tiles of one message in order.
 using TileRoutes = std::map<uint32_t, std::vector<const NodeTile*>>;
 
-/// Only the node's driver fills the fields after `regions`.
+/// Only the node's first rank, the driver, fills the fields after `regions`.
 struct RegionPlan {
   RankRegions regions;  ///< On the driver, `uses` are those of the whole node.
   std::vector<NodeTile> tiles;

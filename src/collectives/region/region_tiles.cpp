@@ -67,6 +67,10 @@ Status add_patch(const RegionDeclaration& array, size_t array_index, const Array
   const ByteSpan bytes(memory.get_address(offset),
                        get_offset(area.end_row() - 1, area.end_column()) - offset);
   LOCKSTEP_RETURN_IF_ERROR(retain_memory(bytes, memory, regions.buffers));
+  regions.maximum_offset_bytes =
+      std::min<size_t>(regions.maximum_offset_bytes,
+                       std::to_address(regions.buffers.back().bytes().end()) - std::to_address(bytes.end()));
+  regions.offset_alignment_bytes = std::max(regions.offset_alignment_bytes, get_element_size(array.type));
   for (int64_t row = area.row; row < area.end_row(); row += array.tile_size) {
     for (int64_t column = area.column; column < area.end_column(); column += array.tile_size) {
       regions.uses.push_back({regions.grid.get_tile_index(array_index, row, column), is_needed,
@@ -147,6 +151,17 @@ Result<RankRegions> divide_into_tiles(std::span<const RegionDeclaration> arrays,
     }
   }
   return regions;
+}
+
+Status check_patch_offset(const RankRegions& regions, size_t offset_bytes) {
+  if (offset_bytes % regions.offset_alignment_bytes != 0) {
+    return make_error(ErrorCode::kInvalidArgument, "offset_bytes {} is not a multiple of the value size {}",
+                      offset_bytes, regions.offset_alignment_bytes);
+  }
+  if (offset_bytes <= regions.maximum_offset_bytes) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "offset_bytes {} moves a patch out of its SharedBuffer, expected at most {}",
+                    offset_bytes, regions.maximum_offset_bytes);
 }
 
 Status check_aliasing(const RankRegions& regions) {

@@ -50,10 +50,15 @@ struct TileUse {
 struct RankRegions {
   TileGrid grid;
   std::vector<TileUse> uses;
-  std::vector<SharedBuffer> buffers;  ///< Contain the patches.
+  std::vector<SharedBuffer> buffers;                   ///< Contain the patches.
+  size_t maximum_offset_bytes = kNodeMemorySizeBytes;  ///< By which all patches can be shifted in `buffers`.
+  size_t offset_alignment_bytes = 1;
 };
 
 Result<RankRegions> divide_into_tiles(std::span<const RegionDeclaration> arrays, NodeMemory& memory);
+
+/// Fails unless the patches can be shifted by `offset_bytes`.
+Status check_patch_offset(const RankRegions& regions, size_t offset_bytes);
 
 /// Fails if the memory of a needed tile overlaps that of another use, unless both are the same tile in place.
 Status check_aliasing(const RankRegions& regions);

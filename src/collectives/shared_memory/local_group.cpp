@@ -22,7 +22,7 @@ void StepBarrier::arrive(uint64_t step_count) {
   const uint64_t minimum_step = get_minimum_step();
   if (minimum_step <= previous_step) return;
   poller_.wake_ranks([&](uint32_t local_rank) {
-    return local_rank != topology_.local_rank &&
+    return local_rank != topology_.local_rank && local_rank < rank_count_ &&
            memory_.get_rank_control(local_rank).*counter_ <= minimum_step;
   });
 }
@@ -34,7 +34,7 @@ void StepBarrier::revoke_arrival() {
 
 uint64_t StepBarrier::get_minimum_step() const {
   uint64_t minimum_step = step_;
-  for (uint32_t local_rank = 0; local_rank < topology_.local_rank_count; ++local_rank) {
+  for (uint32_t local_rank = 0; local_rank < rank_count_; ++local_rank) {
     minimum_step = std::min<uint64_t>(minimum_step, memory_.get_rank_control(local_rank).*counter_);
   }
   return minimum_step;

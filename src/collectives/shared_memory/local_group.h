@@ -24,6 +24,12 @@ class StepBarrier {
   /// Revokes this rank's arrival at the barriers that have not completed. No barrier may follow.
   void revoke_arrival();
 
+  /// Restricts the following barriers to the first `rank_count` ranks.
+  void set_rank_count(uint32_t rank_count) { rank_count_ = rank_count; }
+  uint64_t step() const { return step_; }
+  /// Skips the barriers up to `step`, from which this rank was excluded.
+  void skip_to_step(uint64_t step) { step_ = step; }
+
  private:
   void arrive(uint64_t step_count);
   uint64_t get_minimum_step() const;
@@ -33,6 +39,7 @@ class StepBarrier {
   Poller& poller_;
   Executor& executor_;
   SharedCounter RankControl::*counter_;
+  uint32_t rank_count_ = topology_.local_rank_count;
   uint64_t step_ = 0;
 };
 

@@ -67,7 +67,21 @@ struct RankControl {
   std::atomic<uint64_t> awaited_call_count;
   std::array<char, 8> wakeup_address;
   uint64_t requested_size_bytes;  ///< Of allocate_node_buffer.
+  uint32_t active_rank_count;     ///< Of run_on_first_ranks.
   std::array<NodeCall, kMaximumConcurrentOperationCount> calls;
+};
+
+/// What local rank 0 publishes to the ranks that are idle in run_on_first_ranks.
+struct IdleRankControl {
+  std::atomic<uint64_t> checkpoint_count;
+  /// A commit needs the vote of every rank, so no rank is further behind than this.
+  std::array<OperationRecord, kMaximumPendingCheckpointCount> checkpoints;
+  std::atomic<uint64_t> finished_body_count;  ///< Stored after the following fields.
+  OperationRecord latest_record;
+  uint64_t started_call_count;
+  uint64_t node_barrier_step;
+  ErrorCode error_code;
+  std::array<char, 4096> error_message;  ///< Null-terminated.
 };
 
 struct NodeControl {
@@ -78,6 +92,7 @@ struct NodeControl {
   std::array<std::atomic<uint64_t>, kMaximumConcurrentOperationCount> completed_calls;
   uint64_t node_buffer_offset;  ///< The result of allocate_node_buffer, or 0 if it failed.
   uint64_t scratch_offset;
+  IdleRankControl idle_ranks;
 };
 
 /// A byte queue from one rank to another.

@@ -26,6 +26,7 @@ struct alignas(64) RankEntry {
   std::atomic<uint32_t> awaited_peer_plus_one;
   std::array<StoredRecord, StatusPage::kHistoryLength> history;
   std::atomic<Duration> stall_timeout;
+  std::atomic<uint32_t> is_idle;
 };
 static_assert(sizeof(RankEntry) == 1088);
 
@@ -55,8 +56,9 @@ constexpr KindFormat kKindFormats[] = {
     {"set_tuning", "digest={0:x}"},
     {"fence", ""},
     {"checkpoint", "round={0}"},
+    {"node_reduce", "count={0}, type={1}, reduction={2}"},
 };
-static_assert(std::size(kKindFormats) == static_cast<size_t>(OperationKind::kCheckpoint) + 1);
+static_assert(std::size(kKindFormats) == static_cast<size_t>(OperationKind::kNodeReduce) + 1);
 
 constexpr std::string_view kTypeNames[] = {"byte",    "int32",   "uint32",    "int64",     "uint64",
                                            "float32", "float64", "complex64", "complex128"};
@@ -102,6 +104,10 @@ OperationArguments unpack_arguments(uint64_t packed, uint64_t count) {
           static_cast<uint32_t>(packed >> 32),       count};
 }
 
+std::string_view get_operation_name(OperationKind kind) {
+  return kKindFormats[static_cast<size_t>(kind)].name;
+}
+
 std::string describe_arguments(const OperationArguments& arguments) {
   const auto kind_index = static_cast<size_t>(arguments.kind);
   if (kind_index >= std::size(kKindFormats)) return fmt::format("invalid operation {}", kind_index);
@@ -130,6 +136,10 @@ Result<StatusPage> StatusPage::map_file(int descriptor, uint32_t local_rank_coun
 
 RankStatus StatusPage::read_status(uint32_t local_rank) const {
   const RankEntry& entry = get_entry(mapping_, local_rank);
+  if (local_rank > 0 && entry.is_idle) {
+    const OperationRecord entered = read_status(0).entered;
+    return {.entered = entered, .completed_sequence_number = entered.sequence_number, .is_waiting = true};
+  }
   RankStatus status{.completed_sequence_number = entry.completed_sequence_number,
                     .is_waiting = entry.is_waiting != 0,
                     .stall_timeout = entry.stall_timeout};
@@ -144,6 +154,7 @@ RankStatus StatusPage::read_status(uint32_t local_rank) const {
 }
 
 std::optional<OperationRecord> StatusPage::find_record(uint32_t local_rank, uint64_t sequence_number) const {
+  if (get_entry(mapping_, local_rank).is_idle) local_rank = 0;
   const StoredRecord& stored = get_entry(mapping_, local_rank).history[sequence_number % kHistoryLength];
   if (sequence_number == 0 || stored.sequence_number != sequence_number) return std::nullopt;
   const OperationRecord record{sequence_number, stored.hash,
@@ -169,6 +180,10 @@ void StatusPage::write_completed(uint32_t local_rank, uint64_t sequence_number) 
 
 void StatusPage::write_stall_timeout(uint32_t local_rank, Duration timeout) {
   get_entry(mapping_, local_rank).stall_timeout.store(timeout, std::memory_order_release);
+}
+
+void StatusPage::write_idle(uint32_t local_rank, bool is_idle) {
+  get_entry(mapping_, local_rank).is_idle.store(is_idle, std::memory_order_release);
 }
 
 void StatusPage::write_waiting(uint32_t local_rank, bool is_waiting, std::optional<uint32_t> awaited_peer) {

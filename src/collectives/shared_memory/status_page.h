@@ -31,7 +31,8 @@ enum class OperationKind : uint8_t {
   kRegionAllreduce,
   kTuning,
   kFence,
-  kCheckpoint
+  kCheckpoint,
+  kNodeReduce
 };
 
 /// The arguments on which all ranks must agree. Unused fields are zero.
@@ -50,6 +51,7 @@ struct OperationArguments {
 uint64_t pack_arguments(const OperationArguments& arguments);
 OperationArguments unpack_arguments(uint64_t packed, uint64_t count);
 
+std::string_view get_operation_name(OperationKind kind);
 /// Returns text such as "allreduce(count=4, type=int64, reduction=sum)". Accepts any field values.
 std::string describe_arguments(const OperationArguments& arguments);
 
@@ -89,6 +91,8 @@ class StatusPage {
   void write_completed(uint32_t local_rank, uint64_t sequence_number);
   void write_waiting(uint32_t local_rank, bool is_waiting, std::optional<uint32_t> awaited_peer = {});
   void write_stall_timeout(uint32_t local_rank, Duration timeout);
+  /// While a rank is idle in run_on_first_ranks, readers see it wait after the operations of local rank 0.
+  void write_idle(uint32_t local_rank, bool is_idle);
 
  private:
   explicit StatusPage(MemoryMapping mapping) : mapping_(std::move(mapping)) {}

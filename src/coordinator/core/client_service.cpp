@@ -88,6 +88,13 @@ Status ClientService::dispatch_request(Caller caller, const proto::ClientRequest
                                         session.principal.user, session.principal.is_administrator},
                                        request.storage());
       return {};
+    case proto::ClientRequest::kGetTimeline: {
+      const JobId job_id{request.get_timeline().job_id()};
+      LOCKSTEP_RETURN_IF_ERROR(jobs_.check_access(session.principal, job_id));
+      *response.mutable_logs() =
+          jobs_.get_timeline_store().read_page(job_id, request.get_timeline().cursor());
+      break;
+    }
     case proto::ClientRequest::kListJobs:
       *response.mutable_jobs() = jobs_.list_jobs(std::numeric_limits<size_t>::max());
       break;

@@ -6,6 +6,7 @@
 #include "coordinator/core/job_controller.h"
 #include "coordinator/core/log_store.h"
 #include "coordinator/core/telemetry_store.h"
+#include "coordinator/core/timeline_store.h"
 
 namespace lockstep::coordinator {
 
@@ -37,6 +38,7 @@ class JobTable final : public ClusterView {
   const JobArchive& get_archive() const { return archive_; }
   LogStore& get_log_store() { return logs_; }
   TelemetryStore& get_telemetry_store() { return telemetry_; }
+  TimelineStore& get_timeline_store() { return timelines_; }
   void set_driver_info(proto::ClusterInfo info) { driver_info_ = std::move(info); }
 
   proto::ClusterInfo describe_cluster() const override;
@@ -69,6 +71,7 @@ class JobTable final : public ClusterView {
   std::set<std::pair<std::string, JobId>> stream_readers_;
   LogStore logs_;
   TelemetryStore telemetry_;
+  TimelineStore timelines_;
   proto::ClusterInfo driver_info_;
 };
 

@@ -207,6 +207,7 @@ void WorkerService::handle_process_output(WorkerId worker_id, const proto::Proce
     return;
   for (const proto::LogChunk& chunk : output.logs()) jobs_.get_log_store().append_chunk(key.job_id, chunk);
   if (!output.logs().empty()) context_.updated_jobs.insert(key.job_id);
+  if (output.has_span_batch()) jobs_.get_timeline_store().append_batch(key.job_id, output.span_batch());
   if (output.has_preview()) jobs_.get_telemetry_store().set_preview(key, output.preview());
   GangStage* gang = find_gang_stage(output.attempt_id());
   const bool is_active_gang = gang != nullptr && gang->is_active_attempt({output.attempt_id()});

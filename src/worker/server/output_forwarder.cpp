@@ -14,7 +14,7 @@ constexpr size_t kMaximumRetainedSizeBytes = size_t{16} << 20;
 
 void OutputForwarder::forward_output(proto::ProcessOutput output) {
   const bool has_logs = !output.logs().empty();
-  if (output.has_preview() && is_congested()) return;
+  if ((output.has_preview() || output.has_span_batch()) && is_congested()) return;
   proto::WorkerEvent event;
   *event.mutable_process_output() = std::move(output);
   if (machine_.is_registered()) {

@@ -1,5 +1,6 @@
 #include "worker/server/rank_session.h"
 
+#include "lockstep/checkpoint.h"
 #include "process/process_inspection.h"
 #include "worker/core/failure.h"
 #include "worker/server/process_setup.h"
@@ -59,11 +60,30 @@ void RankSession::enter_fence(const KeyValues& entries, Callback on_completed) {
 }
 
 void RankSession::acknowledge_checkpoint() {
-  process_.send_reply(*std::exchange(checkpoint_request_id_, std::nullopt));
+  process_.send_reply(pending_checkpoints_.front().request_id);
+  pending_checkpoints_.pop_front();
+  if (!pending_checkpoints_.empty() && machine_.is_active()) submit_oldest_checkpoint();
+}
+
+void RankSession::handle_checkpoint(uint64_t request_id, const proto::Checkpoint& request) {
+  if (pending_checkpoints_.size() == kMaximumPendingCheckpointCount) {
+    return fail_rank(make_error(ErrorCode::kFailedPrecondition,
+                                "the checkpoint of round {} began while {} were unacknowledged",
+                                request.round(), pending_checkpoints_.size()));
+  }
+  pending_checkpoints_.push_back({request_id, request, std::exchange(checkpoint_write_, std::nullopt)});
+  if (pending_checkpoints_.size() == 1) submit_oldest_checkpoint();
+}
+
+void RankSession::submit_oldest_checkpoint() {
+  PendingCheckpoint& checkpoint = pending_checkpoints_.front();
+  if (checkpoint.write) data_.checkpoint->add_write(local_rank_, std::move(*checkpoint.write), [] {});
+  machine_.handle_checkpoint(local_rank_, checkpoint.request);
 }
 
 RankActivity RankSession::get_activity() const {
-  if (reads_.has_pending_reads() || pending_write_count_ > 0 || checkpoint_request_id_ || on_fence_completed_)
+  if (reads_.has_pending_reads() || pending_write_count_ > 0 || !pending_checkpoints_.empty() ||
+      on_fence_completed_)
     return {};
   const std::optional<ThreadUsage> usage = read_main_thread_usage(process_.pid());
   if (!usage) return {};
@@ -92,8 +112,7 @@ void RankSession::handle_message(proto::ProcessMessage& message,
     case proto::ProcessMessage::kWrite:
       return handle_write(request_id, std::move(*message.mutable_write()), descriptors);
     case proto::ProcessMessage::kCheckpoint:
-      checkpoint_request_id_ = request_id;
-      return machine_.handle_checkpoint(local_rank_, message.checkpoint());
+      return handle_checkpoint(request_id, message.checkpoint());
     case proto::ProcessMessage::kFence:
       return enter_fence(message.fence().entries(), [this, request_id] { process_.send_reply(request_id); });
     case proto::ProcessMessage::kGet:
@@ -110,13 +129,14 @@ void RankSession::handle_message(proto::ProcessMessage& message,
 void RankSession::handle_write(uint64_t request_id, proto::Write write,
                                std::span<const FileDescriptor> descriptors) {
   const bool is_checkpoint = write.is_checkpoint();
-  if (is_checkpoint && checkpoint_request_id_) {
-    return fail_rank({ErrorCode::kFailedPrecondition,
-                      "a checkpoint was written before the previous one was acknowledged"});
-  }
+  if (is_checkpoint && checkpoint_write_)
+    return fail_rank({ErrorCode::kFailedPrecondition, "a checkpoint has more than one Write"});
   Result<MappedWrite> mapped_write = MappedWrite::map_write(std::move(write), descriptors);
   if (!mapped_write.ok()) return fail_rank(mapped_write.status());
-  if (is_checkpoint) return data_.checkpoint->add_write(local_rank_, std::move(*mapped_write), [] {});
+  if (is_checkpoint) {
+    checkpoint_write_ = std::move(*mapped_write);
+    return;
+  }
   ++pending_write_count_;
   data_.output->add_write(local_rank_, std::move(*mapped_write), [this, request_id] {
     --pending_write_count_;

@@ -46,9 +46,17 @@ class RankSession {
   void release_resources();
 
  private:
+  struct PendingCheckpoint {
+    uint64_t request_id = 0;
+    proto::Checkpoint request;
+    std::optional<MappedWrite> write;
+  };
+
   ProcessAssignment make_assignment(std::function<void(ProcessExit)> on_exit);
   void handle_message(proto::ProcessMessage& message, std::span<const FileDescriptor> descriptors);
   void handle_write(uint64_t request_id, proto::Write write, std::span<const FileDescriptor> descriptors);
+  void handle_checkpoint(uint64_t request_id, const proto::Checkpoint& request);
+  void submit_oldest_checkpoint();
   void handle_get(uint64_t request_id, const proto::Get& get);
   void handle_finish(const proto::Finish& finish);
 
@@ -60,7 +68,8 @@ class RankSession {
   UserProcess process_;
   ReadServer reads_;
   Callback on_fence_completed_;
-  std::optional<uint64_t> checkpoint_request_id_;
+  std::optional<MappedWrite> checkpoint_write_;        ///< For the next Checkpoint.
+  std::deque<PendingCheckpoint> pending_checkpoints_;  ///< `machine_` knows only the first.
   uint32_t pending_write_count_ = 0;
   bool needs_finish_;                    ///< The process uses the runtime, which may buffer output.
   std::optional<uint64_t> finish_hash_;  ///< Set by a successful Finish.

@@ -22,6 +22,15 @@ std::string_view get_last_line(std::string_view text) {
   return text.substr(text.rfind('\n') + 1);
 }
 
+proto::LogChunk make_chunk(const ProcessAssignment& assignment, std::string text) {
+  proto::LogChunk chunk;
+  chunk.set_stage_index(assignment.stage_index);
+  chunk.set_attempt_number(assignment.attempt_number);
+  chunk.set_process_index(assignment.process_index);
+  chunk.set_text(std::move(text));
+  return chunk;
+}
+
 }  // namespace
 
 UserProcess::UserProcess(WorkerContext& context, ProcessAssignment assignment, Duration inspection_interval)
@@ -136,6 +145,11 @@ void UserProcess::handle_frame(Frame frame) {
     output.set_allocated_work(message.release_work());
     return context_.output.forward_output(std::move(output));
   }
+  if (message.has_span_batch()) {
+    proto::ProcessOutput output = make_output();
+    *output.mutable_span_batch() = make_chunk(*assignment_, std::move(*message.mutable_span_batch()));
+    return context_.output.forward_output(std::move(output));
+  }
   std::shared_ptr(assignment_)->on_message(message, std::move(frame.descriptors));
 }
 
@@ -176,11 +190,8 @@ void UserProcess::forward_lines(std::string lines, bool is_standard_error) {
   log_tail_.erase(0, log_tail_.size() - std::min(log_tail_.size(), kLogTailSizeBytes));
   proto::ProcessOutput output = make_output();
   proto::LogChunk& chunk = *output.add_logs();
-  chunk.set_stage_index(assignment_->stage_index);
-  chunk.set_attempt_number(assignment_->attempt_number);
-  chunk.set_process_index(assignment_->process_index);
+  chunk = make_chunk(*assignment_, std::move(lines));
   chunk.set_is_standard_error(is_standard_error);
-  chunk.set_text(std::move(lines));
   context_.output.forward_output(std::move(output));
 }
 

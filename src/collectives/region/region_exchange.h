@@ -1,0 +1,45 @@
+#pragma once
+
+#include "collectives/region/region_plan.h"
+
+namespace lockstep::collectives {
+
+/// Executes a plan on the node's driver, in two hops: terms go to each tile's owner, and sums come back.
+/// It holds the message buffers of one execution at a time.
+class RegionExchange {
+ public:
+  /// The arguments outlive this object.
+  RegionExchange(Context& context, const RegionPlan& plan);
+
+  /// Sums the patches, whose addresses are increased by `offset_bytes`.
+  Task exchange_tiles(const OperationRecord& record, size_t offset_bytes);
+
+ private:
+  struct Message {
+    uint32_t peer_rank;
+    std::span<const NodeTile* const> tiles;
+    size_t capacity_bytes;
+    std::unique_ptr<std::byte[]> payload;  ///< Not initialized, so that only the used pages are committed.
+    size_t size_bytes = 0;
+    Task transfer;
+  };
+
+  static std::vector<Message> make_messages(const Topology& topology, const TileRoutes& routes);
+  void send_terms(const OperationRecord& record);
+  /// Writes the sum of each owned tile to its needed patches and to `encoded_sums_`.
+  Status sum_owned_tiles();
+  std::vector<Task> send_sums(const OperationRecord& record);
+  Status store_sums(const Message& message);
+
+  Context& context_;
+  const RegionPlan& plan_;
+  std::byte* base_ = nullptr;           ///< The address to which TileUse::offset is added.
+  std::vector<std::byte> tile_values_;  ///< One tile, row after row.
+  std::unique_ptr<std::byte[]> sum_buffer_;
+  std::vector<ByteSpan> encoded_sums_;  ///< In `sum_buffer_`, for each of `plan_.tiles` that is sent.
+  std::vector<Message> outgoing_terms_;
+  std::vector<Message> incoming_terms_;
+  std::vector<Message> incoming_sums_;
+};
+
+}  // namespace lockstep::collectives
