@@ -90,7 +90,7 @@ class ImageTrials:
                 FAULT_KINDS[kind].scope in ("worker", "link") and target.worker in gateway_workers
                 for kind, target in planned_faults
             )
-            if isolates_gateway:
+            if isolates_gateway and not allows_loss:
                 time.sleep(GATEWAY_ISOLATION_SECONDS)
             else:
                 command.communicate(timeout=DEFAULT_TIMEOUT_SECONDS)
