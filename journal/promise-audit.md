@@ -4,6 +4,7 @@ The fault suite and the simulator come from the engine's authors and share their
 separate recorder and checker, written by someone who had written none of the engine. It found nine violations, of
 which three gave a wrong result and two destroyed data. All nine are fixed. A [final audit](#final-audit) fixed five more,
 and a [third audit](#third-audit) of the changes after it found three, of which one remains.
+A [fourth audit](#fourth-audit) covers the detector gateways and the new failure detection.
 
 ## Promises
 
@@ -236,3 +237,73 @@ embeds both its CRC-32C and this CRC-64 so that both are constant, which takes a
 Not repeated: full disks, deletion, cancellation, other users' requests and MPI programs. The workload reduces only sums
 of 64-bit integers, and uses the region allreduce only through the solver. No gang on separate hosts had more than 8
 nodes, so the gang lease was only read, not tested, for trees of several levels.
+
+## Fourth audit
+
+A fourth auditor, who had written none of the product, audited the changes from `03cdb4c` to `12d4e73`: gateways, the link
+monitor, worker health, replica placement, hedged writes, compaction and the merged etcd writer. That auditor wrote the fixes of
+findings 18 and 20, so **they still need an independent check**.
+
+| Source | Promise | Checked by |
+|---|---|---|
+| Gateways | No fault outside the gateway's machine loses a frame or changes the image, at any moment of a scan | `audit.pipeline_faults`: faults of the leader, controller, standby and two disks at the start message, mid-scan or at the end message; all other nodes killed and cut off for 10 to 62 s |
+| Gateways | A gateway that is cut from the cluster loses nothing, and provisional results become final | The same, with and without a `series_unique_id` |
+| Gateways | Two gateways on a PUB socket lose nothing, and each frame ends in exactly one scan | The same: one is killed, paused, isolated, wiped or given an old disk |
+| Maintenance | `drain`, a rolling restart and `pipeline update` lose no frame and split no scan | The same; both gateways drained at once; an update during a cut |
+| Live positions | Each scan gets its own | The same, paired by number and by time, in series of 0.5 s and 2.5 s; `audit.position_backlog` |
+| Storage, etcd | Acknowledged records and checkpoints survive | `audit.campaign`; the later pipeline trials also reconstruct a stored scan again |
+| P1 to P5 | As in the third audit | `audit.campaign`, with its checker unchanged |
+| Worker health | Uniform overload degrades nobody | The coordinators' logs of these runs |
+
+The audit's detector sends a series every 3.5 s, queues at most 0.5 s of frames and records what it drops. Adjacent series differ
+in frames, positions and energy. Each image is compared, bit for bit, with that of the same scan read from a file.
+
+### Runs
+
+All ran in network namespaces on one 8-core host with a load average of 25 to 55.
+
+| Run | Faults | Record | Violations |
+|---|---|---|---|
+| Pipeline, at `4c6c82a` | 33 trials | 196 series | Finding 18 in 3 of 3 trials; finding 19 in 2 of 2 |
+| Pipeline, with the fixes of 18 and 19 | 11 trials | 67 series, all with the right image | Finding 19 without a unique ID; finding 22 |
+| Campaign, seed 41 | 54 | 15 gang jobs, 56,844 collective results, 76,696 stream records, 20 images | 0 |
+| Campaign, seed 42, with faults of workers, links, ranks and the whole cluster. The build compacted every sealed dataset at once, instead of from 20,000 blocks | 34 | 12 gang jobs, 38,824 results, 78 restored states, 69,088 stream records, 15 images | 0 |
+| The fault suite's ZeroMQ images, with the stricter rule below | 8 | 8 images; two lost and reported 9 frames with their gateway | 0 |
+
+The slowest abort took 5.0 s, after a one-way cut of one link. Only 13 attempts were fenced in the two campaigns.
+
+### Findings
+
+| | Violation | Cause | Fix |
+|---|---|---|---|
+| 18 | A frame was lost after an update during which a gateway was cut off | The replaced job ended. When the worker returned, the coordinator killed its gateway, which was still connected | The replaced job runs until none of its gateways captures |
+| 19 | After a 10 s pause of one PUB gateway, a series became two scans, and later scans had a false pairing warning | The arrival time of a message is the time of its read | `c5d3345` compares unique IDs. **Remains for Stream V1**, where the first scan is right and the second is a copy |
+| 20 | On a PUB socket, a whole series vanished without an error | The fix of 19 took a replayed series for a late copy if the gateways were new, as after an update | Only a gateway that started before a scan ended can have a late copy |
+| 21 | After an outage with 300 series, 21 scans failed with "no positions arrived". Their frames and positions were stored | Positions upload faster than frames, and the controller pairs only the latest 128 acquisitions | **Not fixed.** Hold back positions that are ahead of the frames |
+| 22 | A scan had two result files, and its status named `1-test.2.h5`. A later version would not replace `1-test.h5` | Probably a controller that was replaced between writing the file and saving its name | **Not fixed.** Save the name before writing the file |
+| 23 | Healthy workers were degraded for slow links, and two gangs restarted to replace them | Throughput tests on an overloaded host differ by a factor of 5 to 20 | **Not fixed.** The fault suite requires a cause only for a fence or a quarantine |
+
+Findings 18, 20, 21 and 22 were predicted from the code. The pipeline's simulator could not find 18 to 21: it has no jobs or
+positions, its stalls last 3 s, which is below the clock tolerance, and its unique IDs never repeat. Wrong guesses: that a second
+version keeps the previous series' geometry, that short series fail to pair after a cut, and that a rolling restart leaves the
+socket without a gateway. Reading the etcd writer, the segment writer, hedged writes and compaction showed no loss.
+
+### Changes to tests since `3e4afda`
+
+| Change | Judgement |
+|---|---|
+| `9295590` waits for the client's exit instead of its first message, and replaces a strict `zip` by a count | As strict. Trials that injected nothing now inject their fault |
+| A ZeroMQ image may lack frames only if the fault interrupts a gateway, and needs a warning | Stricter. No test bounds the number of lost frames |
+| Every fault of a gateway's worker ended after 10 s, instead of after the result | **Weaker.** It now lasts until the result again, unless no frame may be lost |
+| Every fence and quarantine needs a cause; slow links with a 5 s queue; further etcd guard cases | Stricter. Any fault of the last 10 s explains a fence, even on a worker outside the gang |
+| The pairing model with 3,000 seeds was replaced by 13 examples | **Weaker.** No randomized test has positions, and no fault trial in CI sends different ones for each series |
+| The stalled connection tests were replaced by simulated stalls, a paused gateway and late frames | Equivalent for the new design, but a stall of a running gateway's connection is only simulated |
+| Two sockets no longer send frames before the start or after the end message; the unreported scan of a failed receiver was deleted | Slightly weaker; obsolete, because only the controller creates scans |
+| A stalled tree connection aborts after 9.5 s instead of 6.5 s, a link that is already cut after 3 s instead of 2.25 s. The first contact of a small gang is tolerated for 2.5 s instead of 4 s, with a cut instead of a stall | Looser limits of a new design. P3 holds, with a margin of 0.5 s in the first case |
+| The read of a recomputable block no longer checks its 3 s timeout | Weaker: it checks the error, but no duration |
+| A tenth of the simulator's seeds have only slowdowns, and the others have more kinds of fault | Stricter checks, but fewer crashes for each seed |
+| Suspicion tests of the scheduler and catalog became health tests; the sealing client and the silent replica changed; the mutations moved with their code | As strict for the new behavior. The mutations were read, not run |
+
+Not covered: separate machines, lost unsynced writes, full disks, eight adjacent machines among 100, several sockets, PandABox
+sources, data rates above 3 MB/s, the time lost by a failed PUSH gateway, and the handling of invalid pixels, outliers and
+poor fits. The leader's health table was exercised by the campaigns, but not read.
