@@ -8,7 +8,7 @@
 
 #include "ptycho/filter/frame_filter.h"
 #include "ptycho/formats/messages/stream_v2_encoder.h"
-#include "ptycho/formats/sparse_block.h"
+#include "ptycho/formats/sparse/sparse_block.h"
 #include "ptycho/simulation/simulator.h"
 #include "utilities/statistics.h"
 

@@ -1,6 +1,6 @@
 #include "ptycho/formats/frame.h"
 
-#include "ptycho/formats/sparse_block.h"
+#include "ptycho/formats/sparse/sparse_block.h"
 #include "ptycho_formats/test_inputs.h"
 
 namespace lockstep::ptycho {

@@ -9,7 +9,7 @@
 #include "ptycho/formats/messages/stream_formats.h"
 #include "ptycho/formats/messages/stream_v1_encoder.h"
 #include "ptycho/formats/messages/stream_v2_encoder.h"
-#include "ptycho/formats/sparse_block.h"
+#include "ptycho/formats/sparse/sparse_block.h"
 #include "ptycho/solver/records/input_records.h"
 #include "ptycho_formats/test_inputs.h"
 

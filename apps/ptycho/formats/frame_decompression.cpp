@@ -6,7 +6,7 @@
 #include "ptycho/formats/bitshuffle.h"
 #include "ptycho/formats/frame.h"
 #include "ptycho/formats/input_error.h"
-#include "ptycho/formats/sparse_block.h"
+#include "ptycho/formats/sparse/sparse_block.h"
 
 namespace lockstep::ptycho {
 namespace {

@@ -1,17 +1,23 @@
 #include "ptycho/solver/records/input_records.h"
 
+#include <emmintrin.h>
+
 #include <algorithm>
 #include <array>
 #include <cmath>
 
+#include "ptycho/formats/sparse/sparse_block.h"
 #include "ptycho/solver/records/serialization.h"
 
 namespace lockstep::ptycho {
 namespace {
 
-constexpr size_t kBlockPixelCount = 64;
-/// Precedes a count that does not fit into one byte.
-constexpr uint8_t kWideCountMarker = 0xFF;
+/// The pixels of one 64-bit mask.
+constexpr size_t kGroupPixelCount = 64;
+template <typename Pixel>
+constexpr size_t kBlockPixelCount = kSparseBlockSizeBytes / sizeof(Pixel);
+template <typename Pixel>
+constexpr PixelType kPixelType = std::is_integral_v<Pixel> ? PixelType::kUint16 : PixelType::kFloat32;
 
 Status validate_frame_shape(FrameShape shape, std::string_view record_name) {
   if (shape.pixel_count() == 0 || std::max(shape.height, shape.width) > kMaximumFrameSide) {
@@ -21,80 +27,51 @@ Status validate_frame_shape(FrameShape shape, std::string_view record_name) {
   return {};
 }
 
-template <typename Value>
-char* write_value(Value value, char* output) {
-  std::memcpy(output, &value, sizeof(value));
-  return output + sizeof(value);
-}
-
-template <typename Value>
-bool read_value(ByteSpan& input, Value& value) {
-  if (input.size() < sizeof(value)) return false;
-  std::memcpy(&value, input.data(), sizeof(value));
-  input = input.subspan(sizeof(value));
-  return true;
-}
-
 bool is_valid_pixel(uint16_t count) { return count != kInvalidCount; }
 bool is_valid_pixel(float intensity) { return intensity >= 0 && std::isfinite(intensity); }
 
-char* write_pixel(uint16_t count, char* output) {
-  if (count < kWideCountMarker) return write_value(static_cast<uint8_t>(count), output);
-  return write_value(count, write_value(kWideCountMarker, output));
-}
-
-char* write_pixel(float intensity, char* output) {
-  return write_value(is_valid_pixel(intensity) ? intensity : kInvalidIntensity, output);
-}
-
-bool read_pixel(ByteSpan& input, uint16_t& count) {
-  uint8_t first_byte = 0;
-  if (!read_value(input, first_byte)) return false;
-  count = first_byte;
-  return first_byte != kWideCountMarker || read_value(input, count);
-}
-
-bool read_pixel(ByteSpan& input, float& intensity) { return read_value(input, intensity); }
-
-/// Tests four counts at a time: an addition carries into the top bit of each nonzero count, and a
-/// multiplication gathers those four bits.
-uint64_t get_nonzero_mask(const uint16_t* block) {
-  constexpr uint64_t kLowBits = 0x7FFF'7FFF'7FFF'7FFF;
-  constexpr uint64_t kGatherFactor = 0x0000'2000'4000'8001;
-  uint64_t mask = 0;
-  for (size_t index = 0; index < kBlockPixelCount; index += 4) {
-    uint64_t counts = 0;
-    std::memcpy(&counts, block + index, sizeof(counts));
-    const uint64_t top_bits = (((counts & kLowBits) + kLowBits) | counts) & ~kLowBits;
-    mask |= (top_bits * kGatherFactor >> 60) << index;
+uint64_t get_nonzero_mask(const uint16_t* group) {
+  const auto find_zeros = [group](size_t index) {
+    return _mm_cmpeq_epi16(_mm_loadu_si128(reinterpret_cast<const __m128i*>(group + index)),
+                           _mm_setzero_si128());
+  };
+  uint64_t zero_mask = 0;
+#pragma GCC unroll 4
+  for (size_t index = 0; index < kGroupPixelCount; index += 16) {
+    zero_mask |=
+        static_cast<uint64_t>(_mm_movemask_epi8(_mm_packs_epi16(find_zeros(index), find_zeros(index + 8))))
+        << index;
   }
-  return mask;
+  return ~zero_mask;
 }
 
-uint64_t get_nonzero_mask(const float* block) {
+uint64_t get_nonzero_mask(const float* group) {
   uint64_t mask = 0;
-  for (size_t index = 0; index < kBlockPixelCount; ++index) mask |= uint64_t{block[index] != 0} << index;
+  for (size_t index = 0; index < kGroupPixelCount; ++index) mask |= uint64_t{group[index] != 0} << index;
   return mask;
-}
-
-template <typename Pixel>
-void append_block(const Pixel* block, std::string& record) {
-  std::array<char, sizeof(uint64_t) + kBlockPixelCount * sizeof(float)> buffer;
-  uint64_t mask = get_nonzero_mask(block);
-  char* output = write_value(mask, buffer.data());
-  for (; mask != 0; mask &= mask - 1) output = write_pixel(block[std::countr_zero(mask)], output);
-  record.append(buffer.data(), output - buffer.data());
 }
 
 template <typename Pixel>
 void append_pixels(std::span<const Pixel> pixels, std::string& record) {
-  for (; pixels.size() >= kBlockPixelCount; pixels = pixels.subspan(kBlockPixelCount)) {
-    append_block(pixels.data(), record);
+  for (size_t start = 0; start < pixels.size(); start += kBlockPixelCount<Pixel>) {
+    const size_t offset = record.append(sizeof(uint32_t), '\0').size();
+    const auto block = pixels.subspan(start, std::min(kBlockPixelCount<Pixel>, pixels.size() - start));
+    append_sparse_block(kPixelType<Pixel>, std::as_bytes(block), record);
+    const auto size_bytes = static_cast<uint32_t>(record.size() - offset);
+    std::memcpy(&record[offset - sizeof(size_bytes)], &size_bytes, sizeof(size_bytes));
   }
-  if (pixels.empty()) return;
-  std::array<Pixel, kBlockPixelCount> last_block{};
-  std::ranges::copy(pixels, last_block.begin());
-  append_block(last_block.data(), record);
+}
+
+/// Decodes the first block of `input` and removes it. Returns false if it is corrupt.
+template <typename Pixel>
+bool read_block(ByteSpan& input, std::span<Pixel> pixels) {
+  uint32_t size_bytes = 0;
+  if (input.size() < sizeof(size_bytes)) return false;
+  std::memcpy(&size_bytes, input.data(), sizeof(size_bytes));
+  if (input.size() - sizeof(size_bytes) < size_bytes) return false;
+  const ByteSpan block = input.subspan(sizeof(size_bytes), size_bytes);
+  input = input.subspan(sizeof(size_bytes) + size_bytes);
+  return decode_sparse_block(kPixelType<Pixel>, block, std::as_writable_bytes(pixels));
 }
 
 /// Calls `visit(index, value)` for each nonzero pixel.
@@ -105,14 +82,16 @@ Status visit_pixels(const InputRecord& frame, Visitor visit) {
   };
   const size_t pixel_count = frame.shape.pixel_count();
   ByteSpan input = frame.payload;
-  for (size_t block_start = 0; block_start < pixel_count; block_start += kBlockPixelCount) {
-    uint64_t mask = 0;
-    if (!read_value(input, mask)) return make_corruption_error();
-    for (; mask != 0; mask &= mask - 1) {
-      const size_t index = block_start + std::countr_zero(mask);
-      StoredPixel value = 0;
-      if (index >= pixel_count || !read_pixel(input, value)) return make_corruption_error();
-      visit(static_cast<uint32_t>(index), value);
+  alignas(64) std::array<StoredPixel, kBlockPixelCount<StoredPixel> + kGroupPixelCount> block;
+  for (size_t start = 0; start < pixel_count; start += kBlockPixelCount<StoredPixel>) {
+    const size_t count = std::min(kBlockPixelCount<StoredPixel>, pixel_count - start);
+    if (!read_block(input, std::span<StoredPixel>(block.data(), count))) return make_corruption_error();
+    std::fill_n(&block[count], kGroupPixelCount, 0);
+    for (size_t group_start = 0; group_start < count; group_start += kGroupPixelCount) {
+      for (uint64_t mask = get_nonzero_mask(&block[group_start]); mask != 0; mask &= mask - 1) {
+        const size_t index = group_start + std::countr_zero(mask);
+        visit(static_cast<uint32_t>(start + index), block[index]);
+      }
     }
   }
   return input.empty() ? Status() : make_corruption_error();
@@ -149,7 +128,11 @@ void encode_frame_record(uint64_t frame_index, Position position, FrameShape sha
   };
   if (!std::ranges::all_of(intensities, is_count)) {
     FieldWriter(record).write_values(InputRecordKind::kIntensityFrame, frame_index, position, shape);
-    append_pixels(intensities, record);
+    std::vector<float> stored(intensities.size());
+    std::ranges::transform(intensities, stored.begin(), [](float intensity) {
+      return is_valid_pixel(intensity) ? std::abs(intensity) : kInvalidIntensity;  // -0 becomes 0.
+    });
+    append_pixels<float>(stored, record);
     return;
   }
   std::vector<uint16_t> counts(intensities.size());
@@ -162,7 +145,7 @@ void encode_frame_record(uint64_t frame_index, Position position, FrameShape sha
 void set_frame_record_position(Position position, std::string& record) {
   constexpr size_t kOffset = sizeof(kSolverRecordVersion) + sizeof(InputRecordKind) + sizeof(uint64_t);
   LOCKSTEP_CHECK(record.size() >= kOffset + sizeof(position));
-  write_value(position, &record[kOffset]);
+  std::memcpy(&record[kOffset], &position, sizeof(position));
 }
 
 std::string encode_rejection_record(uint64_t frame_index, std::string_view reason) {

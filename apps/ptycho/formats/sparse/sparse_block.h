@@ -1,8 +1,8 @@
 // One block of the sparse frame encoding (docs/formats/compressed-frames.md).
 #pragma once
 
-#include "ptycho/formats/compaction.h"
 #include "ptycho/formats/frame.h"
+#include "ptycho/formats/sparse/compaction.h"
 
 namespace lockstep::ptycho {
 

@@ -1,4 +1,4 @@
-#include "ptycho/formats/sparse_block.h"
+#include "ptycho/formats/sparse/sparse_block.h"
 
 #include <algorithm>
 #include <array>

@@ -1,4 +1,4 @@
-#include "ptycho/formats/compaction.h"
+#include "ptycho/formats/sparse/compaction.h"
 
 #include <immintrin.h>
 
