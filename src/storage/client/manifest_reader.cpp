@@ -5,6 +5,7 @@
 
 #include "common/record_format.h"
 #include "storage/transfer/section_page.h"
+#include "utilities/huge_pages.h"
 
 namespace lockstep::storage {
 namespace {
@@ -64,6 +65,7 @@ class ManifestReader final : public RecordReader {
       if (plan.get_size_bytes() > free_buffer.capacity_bytes) {
         const size_t capacity_bytes = std::bit_ceil(plan.get_size_bytes());
         free_buffer = {std::make_unique_for_overwrite<std::byte[]>(capacity_bytes), capacity_bytes};
+        request_huge_pages(free_buffer.bytes.get(), capacity_bytes);
       }
       start_fetch(pages_.emplace_back(Page{std::move(plan), std::exchange(free_buffer, {})}));
     }

@@ -6,6 +6,7 @@
 #include "ptycho/solver/records/input_records.h"
 #include "ptycho/solver/records/output_records.h"
 #include "ptycho/solver/records/serialization.h"
+#include "utilities/huge_pages.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -84,7 +85,10 @@ class ResultAssembler {
     LOCKSTEP_RETURN_IF_ERROR(reader.get_status(kRecordName));
     ComplexImage& object = result_.object;
     if (object.values.empty() && shape.pixel_count() <= kMaximumObjectPixelCount) {
-      object = {shape.height, shape.width, std::vector(shape.pixel_count(), kInitialObjectValue)};
+      object = {shape.height, shape.width};
+      object.values.reserve(shape.pixel_count());
+      request_huge_pages(object.values.data(), shape.pixel_count() * sizeof(Complex));
+      object.values.assign(shape.pixel_count(), kInitialObjectValue);
     }
     const bool is_inside = patch.row >= 0 && patch.column >= 0 && !patch.is_empty() &&
                            patch.row_count <= object.height - patch.row &&
