@@ -43,6 +43,9 @@ class Client {
   /// Reads the committed output of a stage with is_output, in partition order. All of it comes from one
   /// attempt. Returns kNotFound before the commit. A reader must not outlive its Client.
   virtual Result<std::unique_ptr<RecordReader>> open_output(JobId job_id, StageIndex stage_index) = 0;
+  /// Connects in the background to the workers of a running gang stage, so that a later open_output needs no
+  /// new connection. Unused connections close after 20 s, so repeat the call while the gang runs.
+  virtual Status prepare_output(JobId job_id, StageIndex stage_index) = 0;
   /// Reads a saved dataset, or the sealed segments of a stream without duplicates.
   virtual Result<std::unique_ptr<RecordReader>> open_dataset(std::string_view name) = 0;
   virtual Result<DatasetInfo> get_dataset(std::string_view name) = 0;

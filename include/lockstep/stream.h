@@ -42,6 +42,9 @@ class StreamWriter {
   virtual uint64_t get_acknowledged_sequence_number() const = 0;
   /// Waits until every appended record is durable.
   virtual Status flush() = 0;
+  /// Ends the current segment after the appended records, without waiting. They then reach the consumers as
+  /// soon as they are durable.
+  virtual void end_segment() = 0;
   /// Flushes, and seals this writer's last segment.
   virtual Status close() = 0;
   /// Gives up the unacknowledged records, of which the stream may keep a prefix. Thread-safe: a blocked call

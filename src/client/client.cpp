@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <future>
+#include <set>
 #include <thread>
 
 #include "client/coordinator_channel.h"
@@ -18,6 +19,8 @@ namespace {
 constexpr size_t kMaximumRequestSizeBytes = size_t{4} << 20;
 constexpr size_t kSubmissionKeySizeBytes = 16;
 constexpr Duration kMaximumPollDuration = std::chrono::seconds(10);
+/// Half of the usual limit of open files.
+constexpr size_t kMaximumPreparedConnectionCount = 512;
 
 std::string get_environment_variable(const char* name) {
   const char* value = std::getenv(name);
@@ -146,6 +149,30 @@ class ClusterClient final : public Client {
     request.mutable_get_output()->set_stage_index(stage_index.value);
     LOCKSTEP_ASSIGN_OR_RETURN(proto::ClientResponse response, call_coordinator(request));
     return storage_->open_manifest(std::move(*response.mutable_manifest()));
+  }
+
+  Status prepare_output(JobId job_id, StageIndex stage_index) override {
+    LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, get_job(job_id));
+    if (stage_index.value >= job.stages.size()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "stage_index {} is not below the stage count {} of job {}", stage_index.value,
+                        job.stages.size(), job_id);
+    }
+    const std::vector<AttemptInfo>& attempts = job.stages[stage_index.value].attempts;
+    if (attempts.empty()) return {};
+    std::set<uint32_t> worker_ids;
+    for (const ProcessInfo& rank : attempts.back().ranks) {
+      if (worker_ids.size() < kMaximumPreparedConnectionCount) worker_ids.insert(rank.worker_id);
+    }
+    proto::ClientRequest request;
+    request.mutable_get_cluster();
+    LOCKSTEP_ASSIGN_OR_RETURN(const proto::ClientResponse response, call_coordinator(request));
+    std::vector<proto::WorkerAddress> addresses;
+    for (const proto::WorkerInfo& worker : response.cluster().workers()) {
+      if (worker_ids.contains(worker.address().worker_id())) addresses.push_back(worker.address());
+    }
+    storage_->prepare_connections(std::move(addresses));
+    return {};
   }
 
   Result<std::unique_ptr<RecordReader>> open_dataset(std::string_view name) override {

@@ -329,11 +329,15 @@ class SchedulingPass {
     place_task(stage, worker_id, lender);
   }
 
-  /// Rotates over the idlest workers. Packing the tasks would free no worker, and the gang would read all
-  /// their output through a few links.
+  /// Rotates over the same workers while they are mostly idle, because those have the tasks' program running
+  /// and connections from the gang's other workers. Packing the tasks would free no worker, and the gang
+  /// would read all their output through a few links.
   void place_owner_task(StageKey stage, Reservation& reservation) {
     const size_t index = reservation.owner_task_count++ % kOwnerTaskWorkerCount;
-    place_task(stage, reservation.idle_slots.find_largest(index), &reservation);
+    WorkerId worker_id = reservation.slots.find_largest(index);
+    if (2 * reservation.idle_slots.get_count(worker_id) <= reservation.slots.get_count(worker_id))
+      worker_id = reservation.idle_slots.find_largest(index);
+    place_task(stage, worker_id, &reservation);
   }
 
   /// Runs the job's remaining tasks on its reservation, evicting other jobs' tasks from it.

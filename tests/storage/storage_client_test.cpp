@@ -60,6 +60,18 @@ TEST_F(StorageClientTest, RecordReachesReadersWithoutFlush) {
   EXPECT_FALSE(client_->get_dataset("scan")->is_sealed);
 }
 
+TEST_F(StorageClientTest, EndSegmentPublishesExactlyTheEarlierRecords) {
+  const auto writer = open_writer({.segment_duration = 1h});
+  append_records(*writer, Records{"a", "b"});
+  writer->end_segment();
+  append_records(*writer, Records{"c"});
+  ASSERT_OK(writer->flush());
+  ASSERT_TRUE(wait_until([&] { return client_->get_dataset("scan")->record_count > 0; }));
+  EXPECT_THAT(read_stream(), ElementsAre("a", "b"));
+  ASSERT_OK(writer->close());
+  EXPECT_THAT(read_stream(), ElementsAre("a", "b", "c"));
+}
+
 TEST_F(StorageClientTest, SealKeepsAcknowledgedRecordsOfAnotherClientsWriterAndStopsIt) {
   const auto writer = open_writer({.segment_duration = 1h});
   append_records(*writer, Records{"a", "b"});

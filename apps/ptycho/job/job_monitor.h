@@ -30,6 +30,7 @@ using JobObserver = std::function<Status(const JobInfo&)>;
 JobObserver make_progress_observer(ProgressLine& line);
 
 /// Returns the job once it has succeeded, or its error. `observer` is called about ten times a second.
+/// Meanwhile, `client` connects to the workers that will hold the image.
 Result<JobInfo> wait_for_success(Client& client, JobId job_id, const JobObserver& observer = {});
 
 }  // namespace lockstep::ptycho

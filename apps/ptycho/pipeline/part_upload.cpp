@@ -1,5 +1,6 @@
 #include "ptycho/pipeline/part_upload.h"
 
+#include "ptycho/control/tail_divider.h"
 #include "ptycho/gateway/captured_message.h"
 #include "ptycho/job/stored_scan.h"
 
@@ -85,7 +86,11 @@ class PartUpload {
       return append_record(record.sequence_number, record.payload);
     if (context_.content == SpoolContent::kPositions || record.kind == SpoolRecordKind::kSeriesEnd) return {};
     LOCKSTEP_ASSIGN_OR_RETURN(const CapturedMessage message, parse_captured_message(record.payload));
-    if (record.kind == SpoolRecordKind::kFrame) return append_record(record.sequence_number, message.body);
+    if (record.kind == SpoolRecordKind::kFrame) {
+      LOCKSTEP_RETURN_IF_ERROR(append_record(record.sequence_number, message.body));
+      if (tail_divider_.should_end_segment(part, message.frame_index)) writer_->end_segment();
+      return {};
+    }
     if (part.is_start_stored) return {};
     LOCKSTEP_ASSIGN_OR_RETURN(const ScanMetadata metadata, decode_scan_metadata(message.body));
     LOCKSTEP_RETURN_IF_ERROR(
@@ -141,6 +146,7 @@ class PartUpload {
   const std::string stream_name_;
   std::unique_ptr<StreamWriter> writer_;
   uint64_t writer_sequence_number_ = 0;  ///< Of the next record of `writer_`.
+  TailDivider tail_divider_;
   TimePoint next_acknowledgement_time_ = Clock::now() + kAcknowledgementInterval;
 };
 

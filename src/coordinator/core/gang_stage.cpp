@@ -62,6 +62,7 @@ void GangStage::request_slots() {
                       .minimum_rank_count = spec_.minimum_rank_count(),
                       .shrink_severity = static_cast<uint32_t>(shrink_defect_)};
   health_monitor_.set_reservation_testing(request.reserves_slots && !is_readable);
+  connection_preparer_.set_enabled(request.reserves_slots && !is_readable);
   if (request.is_ready || request.reserves_slots) {
     context_.scheduler.request_gang(key_, request);
   } else {
@@ -273,6 +274,7 @@ void GangStage::stop_processes(const Status& cause) {
   if (attempts_.has_active_attempt())
     attempts_.fence_attempt(truncate_failure(make_infrastructure_failure(cause)));
   health_monitor_.set_reservation_testing(false);
+  connection_preparer_.set_enabled(false);
   retry_delay_.cancel();
   release_wait_.cancel();
 }

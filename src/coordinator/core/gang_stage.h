@@ -1,6 +1,7 @@
 // A stage whose ranks start, fail and commit together.
 #pragma once
 
+#include "coordinator/core/connection_preparer.h"
 #include "coordinator/core/gang_attempts.h"
 #include "coordinator/core/gang_health_monitor.h"
 #include "coordinator/core/gang_retry_policy.h"
@@ -69,6 +70,7 @@ class GangStage final : public StageController {
   GangAttempts attempts_{context_, *this, key_};
   GangRetryPolicy retry_policy_{context_, key_.job_id, spec_};
   GangHealthMonitor health_monitor_{context_, key_, spec_};
+  ConnectionPreparer connection_preparer_{context_, key_, inputs_};
   ScheduledCall launch_timeout_{context_.clock};
   ScheduledCall retry_delay_{context_.clock};
   ScheduledCall release_wait_{context_.clock};  ///< Pending while a retry waits for the previous ranks' exit.

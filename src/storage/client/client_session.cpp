@@ -105,6 +105,20 @@ void ClientSession::hold_lease(std::shared_ptr<const void> lease, Duration durat
   held_leases_.emplace(Clock::now() + duration, std::move(lease));
 }
 
+void ClientSession::prepare_connections(std::span<const proto::WorkerAddress> workers) {
+  for (const proto::WorkerAddress& worker : workers) unprepared_workers_[worker.worker_id()] = worker;
+  if (!preparation_timer_.is_pending()) prepare_next_connections();
+}
+
+void ClientSession::prepare_next_connections() {
+  constexpr int kStepConnectionCount = 8;
+  constexpr Duration kStepInterval = std::chrono::milliseconds(50);
+  for (int count = 0; count < kStepConnectionCount && !unprepared_workers_.empty(); ++count)
+    context_.peers.prepare_connection(unprepared_workers_.extract(unprepared_workers_.begin()).mapped());
+  if (!unprepared_workers_.empty())
+    preparation_timer_.start(kStepInterval, [this] { prepare_next_connections(); });
+}
+
 void ClientSession::send_periodic_renewal() {
   held_leases_.erase(held_leases_.begin(), held_leases_.upper_bound(Clock::now()));
   if (is_renewal_in_flight_) return;

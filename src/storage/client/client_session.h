@@ -38,6 +38,8 @@ class ClientSession {
   void send_request(const wire::CatalogRequest& request, ResponseCallback on_response);
   /// Keeps `lease`, a result of acquire_lease, for `duration`.
   void hold_lease(std::shared_ptr<const void> lease, Duration duration);
+  /// Connects to a few of `workers` at a time, because many first packets at once can take seconds.
+  void prepare_connections(std::span<const proto::WorkerAddress> workers);
 
   // These are used on other threads.
   Result<wire::CatalogResponse> execute_request(const wire::CatalogRequest& request);
@@ -61,6 +63,7 @@ class ClientSession {
   std::optional<wire::CatalogRequest> make_renewal(bool releases_all);
   std::future<Result<wire::CatalogResponse>> start_request(const wire::CatalogRequest& request);
   void send_periodic_renewal();
+  void prepare_next_connections();
   void send_lookup(wire::Lookup lookup, LookupCallback on_result);
 
   EventLoop& loop_;
@@ -70,6 +73,8 @@ class ClientSession {
   std::multimap<TimePoint, std::shared_ptr<const void>> held_leases_;  ///< By expiry time.
   bool is_renewal_in_flight_ = false;
   Timer renewal_timer_;
+  std::map<uint32_t, proto::WorkerAddress> unprepared_workers_;
+  Timer preparation_timer_{loop_};
   Lifetime lifetime_;
 };
 

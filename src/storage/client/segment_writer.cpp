@@ -126,8 +126,9 @@ void SegmentWriter::rotate_segments() {
   if (active_segments_.empty()) return;
   ActiveSegment& last = active_segments_.back();
   const uint64_t size_bytes = last.get_sent_prefix().size_bytes();
-  const bool is_due =
-      size_bytes >= options_.segment_size_bytes || time_ - last.start_time >= options_.segment_duration;
+  const bool is_due = size_bytes >= options_.segment_size_bytes ||
+                      time_ - last.start_time >= options_.segment_duration ||
+                      sent_sequence_number_ == segment_end_sequence_number_;
   last.accepts_batches = !is_due || (is_catalog_slow() && spare_segments_.size() <= kReservedSpareCount &&
                                      size_bytes < kMaximumExtendedSizeBytes);
   // Until a seal can be sent, the last segment stays available for an extension.

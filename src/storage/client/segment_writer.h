@@ -53,6 +53,8 @@ class SegmentWriter {
   /// Reports to the catalog as soon as the records below `sequence_number` are fsynced, instead of with the
   /// next heartbeat.
   void request_acknowledgement(uint64_t sequence_number) { awaited_sequence_number_ = sequence_number; }
+  /// The segment that reaches `sequence_number`, which is the end of a batch, accepts no further batch.
+  void request_segment_end(uint64_t sequence_number) { segment_end_sequence_number_ = sequence_number; }
   /// The writer closes once all its batches are acknowledged.
   void request_close();
   void handle_append_result(const AppendTag& tag, const Status& status);
@@ -139,6 +141,7 @@ class SegmentWriter {
   uint64_t awaited_sequence_number_ = 0;
   uint64_t synced_sequence_number_;
   uint64_t sent_sequence_number_;
+  std::optional<uint64_t> segment_end_sequence_number_;
   uint64_t synced_size_bytes_ = 0;
 
   // A segment moves through these three queues.

@@ -93,6 +93,10 @@ class BlockingClient final : public StorageClient {
     return open_manifest_reader(*session_, std::move(manifest), "the job's output");
   }
 
+  void prepare_connections(std::vector<proto::WorkerAddress> workers) override {
+    loop_.post([this, workers = std::move(workers)] { session_->prepare_connections(workers); });
+  }
+
   Result<std::unique_ptr<RecordReader>> open_dataset(std::string_view name) override {
     wire::CatalogRequest request = make_dataset_request(name);
     request.set_open_dataset(true);

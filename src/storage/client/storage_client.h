@@ -43,6 +43,8 @@ class StorageClient {
   virtual void extend_lease(const UploadedBlock& upload, Duration duration) = 0;
   /// Reads the records of `manifest` in partition order, and holds a lease on its blocks meanwhile.
   virtual std::unique_ptr<RecordReader> open_manifest(proto::Manifest manifest) = 0;
+  /// Opens, or keeps open, a connection to each of `workers`. Does not block.
+  virtual void prepare_connections(std::vector<proto::WorkerAddress> workers) = 0;
 
   virtual Result<std::unique_ptr<RecordReader>> open_dataset(std::string_view name) = 0;
   virtual Result<DatasetInfo> get_dataset(std::string_view name) = 0;

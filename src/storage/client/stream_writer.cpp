@@ -107,6 +107,15 @@ class BatchingWriter final : public StreamWriter {
     return wait_until(lock, [&] { return is_flushed(); });
   }
 
+  void end_segment() override {
+    const std::lock_guard lock(mutex_);
+    submit_batch();
+    session_.get_loop().post([this, sequence_number = next_sequence_number_] {
+      driver_->writer.request_segment_end(sequence_number);
+      poll_writer();
+    });
+  }
+
   Status close() override {
     std::unique_lock lock(mutex_);
     LOCKSTEP_RETURN_IF_ERROR(returned_error_);

@@ -70,6 +70,7 @@ void StorageNode::handle_command(const proto::StorageCommand& envelope) {
     if (const auto entry = lookups_.extract(result.lookup_id())) entry.mapped().second(result);
   }
   for (const wire::MergeParts& merge : command.merges()) start_merge(merge);
+  for (const proto::WorkerAddress& peer : command.expected_peers()) context_.peers.prepare_connection(peer);
 }
 
 void StorageNode::start_merge(const wire::MergeParts& command) {

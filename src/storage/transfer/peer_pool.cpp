@@ -78,6 +78,11 @@ void PeerPool::close_idle_peers() {
   if (peers_.empty()) idle_timer_.cancel();
 }
 
+bool PeerPool::is_connected(const proto::WorkerAddress& address) const {
+  const Peer* peer = find_value(peers_, make_key(address));
+  return is_local(address) || (peer != nullptr && peer->connection->is_connected());
+}
+
 Duration PeerPool::get_silence(const proto::WorkerAddress& address) const {
   const Peer* peer = find_value(peers_, make_key(address));
   return peer == nullptr ? Duration() : peer->connection->get_silence();

@@ -30,6 +30,8 @@ class PeerPool {
   /// Connects to a worker before its first request, or keeps an unused connection open.
   void prepare_connection(const proto::WorkerAddress& address);
 
+  /// Whether a request to the worker needs no new connection.
+  bool is_connected(const proto::WorkerAddress& address) const;
   /// See PeerConnection::get_silence.
   Duration get_silence(const proto::WorkerAddress& address) const;
   /// Whether an answer of the worker is overdue, to this pool or to another user of the LinkMonitor.

@@ -21,11 +21,25 @@ constexpr Duration kLookupInterval = 6 * kStallCheckInterval;
 /// For each kStallCheckInterval. When all first connections are slow, further ones would only add to that.
 constexpr int kMaximumSampleCount = 2;
 
+/// Returns whether connecting to the preferred holders would take longer than the transfer.
+bool is_latency_bound(const FetchPlan& plan) {
+  // The order of a program file's holders forms the tree of its downloads.
+  if (!plan.program_sha256.empty()) return false;
+  std::set<uint32_t> holder_ids;
+  for (const proto::BlockRef& block : plan.blocks) {
+    if (!block.worker_ids().empty()) holder_ids.insert(block.worker_ids(0));
+  }
+  uint64_t size_bytes = 0;
+  for (const FetchRange& range : plan.ranges) size_bytes += range.size_bytes;
+  return size_bytes < kConnectionCostBytes * holder_ids.size();
+}
+
 class RangeFetch final : public Operation {
  public:
   RangeFetch(TransferContext& context, FetchPlan plan, std::function<void(const FetchResult&)> on_fetched)
       : context_(context),
         plan_(std::move(plan)),
+        prefers_connected_holders_(is_latency_bound(plan_)),
         on_fetched_(std::move(on_fetched)),
         blocks_(plan_.blocks.size()),
         timer_(context.peers.get_loop()) {
@@ -94,7 +108,8 @@ class RangeFetch final : public Operation {
       const proto::WorkerAddress& address = plan_.workers.at(holder_id);
       const bool is_remote = holder_id != context_.peers.get_local_worker_id();
       return std::tuple(context_.peers.is_silent(address), is_remote && address.is_unhealthy(),
-                        context_.slow_holders.contains_worker(holder_id, now));
+                        context_.slow_holders.contains_worker(holder_id, now),
+                        prefers_connected_holders_ && !context_.peers.is_connected(address));
     });
     return holder_ids;
   }
@@ -374,6 +389,7 @@ class RangeFetch final : public Operation {
 
   TransferContext& context_;
   FetchPlan plan_;
+  const bool prefers_connected_holders_;
   std::function<void(const FetchResult&)> on_fetched_;  ///< Empty once the fetch has finished.
   std::vector<Block> blocks_;
   std::vector<RangeProgress> range_progress_;

@@ -5,6 +5,9 @@
 
 namespace lockstep::storage {
 
+/// The three round trips of a new connection take about as long as the transfer of this many bytes.
+inline constexpr uint64_t kConnectionCostBytes = uint64_t{512} << 10;
+
 using RangeSink = std::function<Status(uint64_t offset, ByteSpan bytes)>;
 
 /// `buffer` is valid while the operation exists.

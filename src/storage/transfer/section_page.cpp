@@ -35,9 +35,6 @@ class HolderBalancer {
   }
 
  private:
-  /// The three round trips of a new connection take about as long as the transfer of this many bytes.
-  static constexpr uint64_t kConnectionCostBytes = uint64_t{512} << 10;
-
   uint64_t get_cost_bytes(uint32_t holder_id) const {
     if (holder_id == local_worker_id_) return 0;
     const uint64_t* assigned_bytes = find_value(assigned_bytes_, holder_id);
