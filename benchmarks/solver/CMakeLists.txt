@@ -1,6 +1,9 @@
 add_executable(solver_kernel_benchmark kernel_benchmark.cpp)
 target_link_libraries(solver_kernel_benchmark PRIVATE lockstep_ptycho_kernel lockstep_ptycho_simulation)
 
+add_executable(solver_convergence_benchmark convergence_benchmark.cpp)
+target_link_libraries(solver_convergence_benchmark PRIVATE lockstep_ptycho_solver_support lockstep_thread_gang)
+
 pkg_check_modules(OPEN_MPI IMPORTED_TARGET ompi-c)
 if(OPEN_MPI_FOUND)
   add_executable(solver_mpi_benchmark mpi_benchmark.cpp)

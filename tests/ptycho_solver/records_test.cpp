@@ -87,15 +87,20 @@ TEST(SolverParametersTest, PreservesEveryField) {
                                     .probe_mode_count = 2,
                                     .position_mode = PositionMode::kSubpixel,
                                     .momentum = 0.5,
-                                    .normalized_defocus = -40};
+                                    .normalized_defocus = -40,
+                                    .schedule = {UpdateMode::kSynchronous, 2, 3, 5}};
   EXPECT_EQ(decode_solver_parameters(encode_solver_parameters(parameters)).value(), parameters);
 }
 
 TEST(SolverParametersTest, NamesTheParameterThatIsOutOfRange) {
-  const std::map<std::string, SolverParameters> cases{{"round_count", {.round_count = 0}},
-                                                      {"probe_mode_count", {.probe_mode_count = 17}},
-                                                      {"momentum", {.momentum = 1}},
-                                                      {"normalized_defocus", {.normalized_defocus = NAN}}};
+  const std::map<std::string, SolverParameters> cases{
+      {"round_count", {.round_count = 0}},
+      {"probe_mode_count", {.probe_mode_count = 17}},
+      {"momentum", {.momentum = 1}},
+      {"object_delay", {.schedule = {.object_delay = 3}}},
+      {"probe_interval", {.schedule = {.probe_interval = 0}}},
+      {"probe_delay", {.schedule = {.probe_interval = 2, .probe_delay = 4}}},
+      {"normalized_defocus", {.normalized_defocus = NAN}}};
   for (const auto& [name, parameters] : cases) {
     EXPECT_THAT(validate_solver_parameters(parameters), HasError(ErrorCode::kInvalidArgument, name));
   }

@@ -13,6 +13,8 @@ namespace {
 
 using Placement = std::vector<uint32_t>;
 
+constexpr UpdateSchedule kSynchronousSchedule{.mode = UpdateMode::kSynchronous, .probe_interval = 1};
+
 bool are_identical(const SolverResult& left, const SolverResult& right) {
   const auto get_fields = [](const SolverResult& result) {
     return std::tie(result.object, result.probe, result.positions, result.frame_indices, result.error,
@@ -67,8 +69,10 @@ TEST_F(SolverTest, RecoversTheObjectWithAGivenAndWithAnEstimatedProbe) {
 
 TEST_F(SolverTest, ConvergesFasterWithMomentum) {
   simulate_scan(100, 128, 290);
-  EXPECT_LT(get_image_error(run_gang({2}, {.round_count = 80, .momentum = 0.9}).value()),
-            0.8 * get_image_error(run_gang({2}, {.round_count = 80}).value()));
+  SolverParameters parameters{.round_count = 80, .schedule = kSynchronousSchedule};
+  const double error_without_momentum = get_image_error(run_gang({2}, parameters).value());
+  parameters.momentum = 0.9;
+  EXPECT_LT(get_image_error(run_gang({2}, parameters).value()), 0.8 * error_without_momentum);
 }
 
 TEST_F(SolverTest, StaysStableWithMoreProbeModesThanTheBeamHas) {
@@ -111,14 +115,14 @@ TEST_F(SolverTest, AcceptsNodesAndRanksWithoutFrames) {
   add_uniform_frame({0, 0}, {5, 40}, 2.5f);
   add_uniform_frame({70, -3}, {5, 40}, 3);
   for (const AllreduceMode mode : {AllreduceMode::kRegion, AllreduceMode::kDense}) {
-    const SolverParameters parameters{.round_count = 30, .allreduce_mode = mode, .normalized_defocus = 0};
+    const SolverParameters parameters{.round_count = 60, .allreduce_mode = mode, .normalized_defocus = 0};
     const SolverResult expected = run_gang({1}, parameters).value();
     EXPECT_LT(expected.error, 1e-6);
     EXPECT_TRUE(are_identical(run_gang({2, 1, 3, 1, 2}, parameters).value(), expected));
   }
 }
 
-TEST_F(SolverTest, GivesTheSameBitsWhenInteriorFramesOverlapTheAllreduce) {
+TEST_F(SolverTest, GivesTheSameBitsWithManyFramesOnEachRank) {
   simulate_scan(1200, 32, 320);
   const SolverParameters parameters{.round_count = 25, .checkpoint_interval = 4};
   const SolverResult expected = run_gang({1}, parameters).value();
@@ -141,7 +145,7 @@ TEST_F(SolverTest, ConvergesWith150000CoincidentFrames) {
   for (int index = 0; index < 150'000; ++index) add_uniform_frame({}, {1, 2}, 60'000);
   // This probe's far field is far from uniform, so all frames add large, equal terms.
   stage_.inputs.push_back({{{encode_probe_record({1, {1, 2}, {1, 0.9f}})}}});
-  const SolverResult result = run_gang({2, 1}, {.round_count = 8}).value();
+  const SolverResult result = run_gang({2, 1}, {.round_count = 8, .schedule = kSynchronousSchedule}).value();
   EXPECT_GT(result.error_history[0], 0.4);
   EXPECT_LT(result.error, 1e-4);
 }
@@ -199,9 +203,12 @@ class ReproducibilityTest : public SolverTest, public testing::WithParamInterfac
 
 INSTANTIATE_TEST_SUITE_P(
     Options, ReproducibilityTest,
-    testing::Values(Variant{"Default"}, Variant{"OddFrameSize", 21},
-                    Variant{.name = "EstimatedProbe", .has_probe = false},
-                    Variant{"ModesMomentumAndRefinement", 32, {.probe_mode_count = 2, .momentum = 0.9}}),
+    testing::Values(
+        Variant{"Default"}, Variant{"OddFrameSize", 21},
+        Variant{"Synchronous", 32, {.schedule = kSynchronousSchedule}},
+        Variant{"LongDelays", 32, {.schedule = {.object_delay = 2, .probe_interval = 2, .probe_delay = 3}}},
+        Variant{.name = "EstimatedProbe", .has_probe = false},
+        Variant{"ModesMomentumAndRefinement", 32, {.probe_mode_count = 2, .momentum = 0.9}}),
     testing::PrintToStringParamName());
 
 TEST_P(ReproducibilityTest, GivesTheSameBitsForEveryPlacementModeAndRecordOrder) {
@@ -224,6 +231,20 @@ TEST_P(ReproducibilityTest, GivesTheSameBitsAfterARestoreAtEveryRoundOnOtherNode
   for (; stage_.restored_round < parameters_.round_count; ++stage_.restored_round) {
     ASSERT_TRUE(are_identical(run_gang({3, 1}, parameters_).value(), expected))
         << "round " << stage_.restored_round;
+  }
+}
+
+TEST_P(ReproducibilityTest, GivesTheSameBitsAfterARestoreOfSumsThatWereCopiedInLaterRounds) {
+  const SolverResult expected = run_gang({1}, parameters_).value();
+  for (const uint32_t interval : {7u, kRoundingInterval}) {
+    parameters_.checkpoint_interval = interval;
+    stage_.restored_round = 0;
+    ASSERT_TRUE(are_identical(run_gang({1, 2, 1}, parameters_).value(), expected));
+    parameters_.checkpoint_interval = 0;
+    while ((stage_.restored_round += interval) < parameters_.round_count) {
+      ASSERT_TRUE(are_identical(run_gang({3, 1}, parameters_).value(), expected))
+          << "round " << stage_.restored_round;
+    }
   }
 }
 

@@ -130,8 +130,24 @@ void add_solver_options(CLI::App& command, ReconstructionOptions& options) {
                      {"subpixel", PositionMode::kSubpixel},
                      {"refined", PositionMode::kRefined}},
                     "automatic: selected by trials; with --probe, whole unless --probe-modes exceeds 1");
-  command.add_option("--momentum", solver.momentum,
-                     "The fraction of the previous step to add, from 0 to below 1");
+  command.add_option(
+      "--momentum", solver.momentum,
+      "The fraction of the previous step to add, from 0 to below 1; the default depends on --update-mode");
+  add_choice_option(command, "--update-mode", solver.schedule.mode,
+                    {{"pipelined", UpdateMode::kPipelined}, {"synchronous", UpdateMode::kSynchronous}},
+                    "Whether a round's image sums are exchanged during the next round or before it");
+  command
+      .add_option("--object-delay", solver.schedule.object_delay,
+                  "In pipelined mode, the rounds by which an image sum is applied late")
+      ->check(CLI::Range(1u, kMaximumObjectDelay));
+  command
+      .add_option("--probe-interval", solver.schedule.probe_interval,
+                  "The rounds between two probe steps; the default is 4, or 2 with several modes or refined "
+                  "positions")
+      ->check(CLI::Range(1u, kMaximumProbeInterval));
+  command.add_option(
+      "--probe-delay", solver.schedule.probe_delay,
+      "The rounds by which a probe sum is applied late; the default is --probe-interval minus 1");
   command.add_option("--priority", options.parameters.priority, "A higher priority runs first");
   command.add_option("--labels", options.labels, "Use only workers with all these labels")->delimiter(',');
 }

@@ -40,29 +40,6 @@ class NodeArrayAllocator {
 /// Collective over the node. Returns the offset of each local rank's `size` items, followed by their total.
 Result<std::vector<size_t>> compute_node_offsets(Communicator& communicator, size_t size);
 
-/// Hands each of a pass's items to one rank. It lives in a node buffer. All ranks number the passes alike
-/// from 0, and a pass begins only after all items of the previous one are claimed, so the counter needs no
-/// reset.
-class alignas(64) WorkCounter {
- public:
-  /// Returns an unclaimed index below `item_count`, which is the same in every pass.
-  std::optional<size_t> claim_item(uint64_t pass_index, size_t item_count);
-
- private:
-  std::atomic<uint64_t> next_ticket_;
-};
-
-/// Counts the finished items of consecutive passes. Unlike a barrier, it does not wait for ranks that took no
-/// item. It lives in a node buffer. A wait has no timeout, because the gang ends if a rank with an item does.
-class alignas(64) CompletionLatch {
- public:
-  /// Adds this rank's `finished_count` items, and blocks until the pass has `item_count` finished items.
-  void finish_and_wait(uint64_t pass_index, size_t item_count, size_t finished_count);
-
- private:
-  std::atomic<uint32_t> finished_count_;  ///< Modulo 2^32: a futex.
-};
-
 struct IndexRange {
   size_t begin = 0;
   size_t end = 0;

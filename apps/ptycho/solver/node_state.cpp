@@ -40,15 +40,15 @@ Quantization NodeState::get_probe_quantization() const {
                            get_residual_step(*this));
 }
 
-Request NodeState::start_object_allreduce(Communicator& communicator) const {
+Request NodeState::start_object_allreduce(Communicator& communicator, std::span<int32_t> sums) const {
   return parameters.allreduce_mode == AllreduceMode::kDense
-             ? communicator.start_node_allreduce(object_sums)
-             : communicator.start_region_allreduce(object_plan);
+             ? communicator.start_node_allreduce(sums)
+             : communicator.start_region_allreduce(object_plans.at(sums.data()));
 }
 
 Result<NodeState> allocate_node_state(Communicator& communicator, const SolverParameters& parameters,
                                       const NodeFrames& input, const ScanModel& model) {
-  NodeState state{.parameters = parameters, .model = model};
+  NodeState state{.parameters = parameters, .rule = make_update_rule(parameters, model), .model = model};
   LOCKSTEP_ASSIGN_OR_RETURN(state.frames, place_frames(communicator, input, model.placement));
   LOCKSTEP_ASSIGN_OR_RETURN(state.region,
                             plan_object_region(communicator, state.frames, parameters.allreduce_mode));
@@ -58,45 +58,50 @@ Result<NodeState> allocate_node_state(Communicator& communicator, const SolverPa
   const bool refines_positions = model.placement.position_mode == PositionMode::kRefined;
 
   NodeArrayAllocator replicated;
-  replicated.add_value(state.saved_model);
   replicated.add_value(state.scalars);
   replicated.add_array(state.probe, block_count);
   replicated.add_array(state.probe_velocity, block_count);
   replicated.add_array(state.probe_step_sizes, padded_pixel_count);
   replicated.add_array(state.illumination, scan.frame_shape.pixel_count());
-  replicated.add_array(state.saved_probe_sums, ProbeSums::get_value_count(block_count, 0));
-  replicated.add_array(
-      state.saved_corrections,
-      refines_positions ? scan.frame_count + scan.rejection_count + scan.duplicate_count : 0);
-  replicated.add_array(state.error_history, parameters.round_count);
+  replicated.add_array(state.next_illumination, scan.frame_shape.pixel_count());
   LOCKSTEP_ASSIGN_OR_RETURN(state.replicated_buffer, replicated.allocate_arrays(communicator));
 
   const size_t element_count = state.region.get_element_count();
-  std::array<std::span<int32_t>, 2> probe_sums;
+  const ProbeSums::Shape sum_shape{block_count, scan.frame_shape.pixel_count(), communicator.node_count()};
+  std::vector<std::span<int32_t>> probe_sums(state.rule.get_probe_slot_count());
+  std::vector<std::span<int32_t>> summed_arrays(state.rule.get_object_slot_count() + 1);
   NodeArrayAllocator local;
   local.add_array(state.object, element_count);
-  local.add_array(state.object_velocity, parameters.momentum > 0 ? element_count : 0);
-  local.add_array(state.object_sums, element_count);
+  local.add_array(state.object_velocity, state.rule.object_gains.momentum > 0 ? element_count : 0);
+  // The arrays of a node without frames need distinct addresses too.
+  for (std::span<int32_t>& array : summed_arrays) local.add_array(array, std::max<size_t>(element_count, 1));
+  local.add_array(state.patch_weights, state.region.patches.size());
+  local.add_array(state.node_errors, parameters.round_count + 1);
+  local.add_array(state.error_history, parameters.round_count);
   local.add_array(state.object_step_sizes, element_count / 2);
   for (std::span<Position>* corrections : {&state.corrections, &state.next_corrections}) {
     local.add_array(*corrections, refines_positions ? state.frames.positions.size() : 0);
   }
   local.add_array(state.probe_intensity, padded_pixel_count);
   for (std::span<int32_t>& values : probe_sums) {
-    local.add_array(values, ProbeSums::get_value_count(block_count, communicator.node_count()));
+    local.add_array(values, sum_shape.get_value_count());
   }
   LOCKSTEP_ASSIGN_OR_RETURN(state.buffer, local.allocate_arrays(communicator));
-  state.probe_sums = {ProbeSums(probe_sums[0], block_count), ProbeSums(probe_sums[1], block_count)};
+  for (const std::span<int32_t> values : probe_sums) state.probe_sums.emplace_back(values, sum_shape);
+  state.object_weights = summed_arrays.front();
+  state.object_sums.assign(summed_arrays.begin() + 1, summed_arrays.end());
 
-  if (parameters.allreduce_mode == AllreduceMode::kRegion) {
+  if (parameters.allreduce_mode == AllreduceMode::kDense) return state;
+  for (const std::span<int32_t> array : summed_arrays) {
     RegionDeclaration declaration{.row_count = 2 * int64_t{scan.object_shape.height},
                                   .column_count = scan.object_shape.width,
                                   .tile_size = state.region.tiling.tile_width};
     if (communicator.local_rank() == 0) {
       declaration.needed = declaration.contributed =
-          state.region.make_array_patches(state.object_sums, state.region.patches);
+          state.region.make_array_patches(array, state.region.patches);
     }
-    LOCKSTEP_ASSIGN_OR_RETURN(state.object_plan, communicator.plan_region_allreduce({&declaration, 1}));
+    LOCKSTEP_ASSIGN_OR_RETURN(state.object_plans[array.data()],
+                              communicator.plan_region_allreduce({&declaration, 1}));
   }
   return state;
 }

@@ -42,7 +42,7 @@ double estimate_curvature(const NodeState& state, const Rectangle& area) {
              (std::norm(get_pixel(row + 1, column) - pixel) + std::norm(get_pixel(row, column + 1) - pixel));
     }
   }
-  return sum * kCurvatureSampleInterval * kCurvatureSampleInterval / state.scalars->illumination_scale;
+  return sum * kCurvatureSampleInterval * kCurvatureSampleInterval / state.scalars->weight_scales.scale;
 }
 
 }  // namespace
@@ -65,28 +65,6 @@ void PositionRefiner::refine_position(size_t frame_index, std::span<const Comple
   const Position correction = state_->corrections[frame_index];
   state_->next_corrections[frame_index] = {add_step(correction.row, derivatives_[0]),
                                            add_step(correction.column, derivatives_[1])};
-}
-
-Status save_position_corrections(Communicator& communicator, const NodeState& state) {
-  if (state.saved_corrections.empty()) return {};
-  if (communicator.local_rank() == 0) {
-    std::ranges::fill(state.saved_corrections, Position{});
-    for (size_t index = 0; index < state.corrections.size(); ++index) {
-      state.saved_corrections[state.frames.record_indices[index]] = state.corrections[index];
-    }
-  }
-  // One node writes each value, so an integer sum copies its bits.
-  return communicator
-      .start_node_allreduce(std::as_writable_bytes(state.saved_corrections), DataType::kUint64,
-                            Reduction::kSum)
-      .wait();
-}
-
-void restore_position_corrections(const NodeState& state) {
-  for (size_t index = 0; index < state.corrections.size(); ++index) {
-    state.next_corrections[index] = state.corrections[index] =
-        state.saved_corrections[state.frames.record_indices[index]];
-  }
 }
 
 }  // namespace lockstep::ptycho

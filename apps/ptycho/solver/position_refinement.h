@@ -21,8 +21,4 @@ class PositionRefiner {
   std::array<std::vector<ComplexBlock>, 2> derivatives_;
 };
 
-/// Collective. Fills `saved_corrections` from the `corrections` of all nodes.
-Status save_position_corrections(Communicator& communicator, const NodeState& state);
-void restore_position_corrections(const NodeState& state);
-
 }  // namespace lockstep::ptycho

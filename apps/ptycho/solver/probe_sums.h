@@ -1,4 +1,4 @@
-// The contents of the dense allreduce of each round.
+// The contents of the dense allreduce of a probe round.
 #pragma once
 
 #include "lockstep/collectives.h"
@@ -6,33 +6,43 @@
 
 namespace lockstep::ptycho {
 
-/// The sums to which every frame contributes, in one array for one allreduce.
+/// The sums over all nodes, in one array for one allreduce.
 class ProbeSums {
  public:
-  ProbeSums() = default;
-  ProbeSums(std::span<int32_t> values, size_t block_count) : values_(values), block_count_(block_count) {}
+  struct Shape {
+    size_t block_count = 0;  ///< Of all modes.
+    size_t pixel_count = 0;  ///< Of a frame.
+    size_t node_count = 0;
 
-  /// With a `node_count` of 0, the leading values that do not depend on the placement.
-  static size_t get_value_count(size_t block_count, size_t node_count) {
-    return block_count * kBlockValueCount + kErrorDigitCount + node_count;
+    size_t get_value_count() const {
+      return block_count * kBlockValueCount + kErrorDigitCount + 2 * node_count + pixel_count;
+    }
+  };
+
+  ProbeSums(std::span<int32_t> values, const Shape& shape) : values_(values), shape_(shape) {}
+
+  /// The weights come last, so that a round without them does not send them.
+  std::span<int32_t> get_values(bool includes_weights) const {
+    return values_.first(values_.size() - (includes_weights ? 0 : shape_.pixel_count));
   }
-
-  std::span<int32_t> get_values() const { return values_; }
   std::span<SumBlock> get_gradient() const {
-    return {reinterpret_cast<SumBlock*>(values_.data()), block_count_};
+    return {reinterpret_cast<SumBlock*>(values_.data()), shape_.block_count};
   }
+  /// Row-major.
+  std::span<int32_t> get_weights() const { return values_.last(shape_.pixel_count); }
+  /// The microseconds for which each node has processed frames since the previous probe round.
+  std::span<int32_t> get_node_times() const { return get_values(false).last(shape_.node_count); }
 
-  /// Converts a frame's error, divided by the mean frame intensity, to a term for add_error.
-  static int64_t quantize_error(double relative_error);
-  /// Ranks may call it concurrently.
-  void add_error(int64_t quantized_error) const;
-  double get_error_sum() const;
+  /// Sets this node's part of the round's error, which is a sum of results of quantize_error.
+  void set_error(int64_t quantized_error) const;
+  int64_t get_error() const;
 
-  /// Ranks may call it concurrently.
-  void record_compute_time(const Communicator& communicator, Duration duration) const;
-  /// Returns the greatest recorded time of `node`, which has `rank_count` ranks, and the local rank that took
-  /// it.
-  std::pair<Duration, uint32_t> get_compute_time(size_t node, uint32_t rank_count) const;
+  void set_maximum_object_weight(size_t node_index, float weight) const;
+  /// Over all nodes.
+  float get_maximum_object_weight() const;
+
+  /// Copies all but the times to `destination`, which may have another node count.
+  void copy_sums(const ProbeSums& destination) const;
 
  private:
   static constexpr size_t kBlockValueCount = 2 * kBlockSize;
@@ -41,12 +51,20 @@ class ProbeSums {
   static constexpr int kErrorDigitBits = 8;
 
   std::span<int32_t> get_error_digits() const {
-    return values_.subspan(block_count_ * kBlockValueCount, kErrorDigitCount);
+    return values_.subspan(shape_.block_count * kBlockValueCount, kErrorDigitCount);
   }
-  std::span<int32_t> get_node_times() const { return values_.subspan(get_value_count(block_count_, 0)); }
+  /// The bits of a float for each node.
+  std::span<int32_t> get_node_weights() const {
+    return values_.subspan(shape_.block_count * kBlockValueCount + kErrorDigitCount, shape_.node_count);
+  }
 
   std::span<int32_t> values_;
-  size_t block_count_ = 0;
+  Shape shape_;
 };
+
+/// Converts a frame's error, divided by the mean frame intensity, to an integer.
+int64_t quantize_error(double relative_error);
+/// Converts the sum of `frame_count` quantized errors to their mean.
+double compute_mean_error(int64_t error_sum, uint64_t frame_count);
 
 }  // namespace lockstep::ptycho

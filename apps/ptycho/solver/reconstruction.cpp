@@ -7,26 +7,31 @@
 namespace lockstep::ptycho {
 namespace {
 
-/// The probe gradients of earlier rounds are discarded, because the object is still nearly uniform.
-constexpr uint32_t kFirstProbeGradientRound = 2;
 /// Earlier objects are too blurred to locate a frame in.
 constexpr uint32_t kFirstPositionRefinementRound = 20;
+/// More parts than ranks, so that a delayed rank delays no other.
+constexpr size_t kWeightPartCount = 16;
 
 }  // namespace
 
-Reconstruction::Reconstruction(Gang& gang, const NodeState& state, GradientPass gradient_pass)
-    : gang_(&gang),
-      communicator_(&gang.communicator()),
+Reconstruction::Reconstruction(Communicator& communicator, const NodeState& state, NodeTeam team,
+                               GradientPass gradient_pass)
+    : communicator_(&communicator),
       state_(&state),
-      gradient_pass_(std::move(gradient_pass)) {}
+      team_(std::move(team)),
+      gradient_pass_(std::move(gradient_pass)),
+      object_requests_(state.rule.get_object_slot_count()),
+      probe_requests_(state.rule.get_probe_slot_count()) {}
 
-Result<Reconstruction> Reconstruction::create(Gang& gang, const NodeState& state) {
-  LOCKSTEP_ASSIGN_OR_RETURN(GradientPass gradient_pass, GradientPass::create(gang.communicator(), state));
-  Reconstruction reconstruction(gang, state, std::move(gradient_pass));
+Result<Reconstruction> Reconstruction::create(Communicator& communicator, const NodeState& state) {
+  LOCKSTEP_ASSIGN_OR_RETURN(NodeTeam team, NodeTeam::create(communicator, state.frames.positions.size()));
+  LOCKSTEP_ASSIGN_OR_RETURN(GradientPass gradient_pass, GradientPass::create(communicator, state, team));
+  Reconstruction reconstruction(communicator, state, std::move(team), std::move(gradient_pass));
   NodeArrayAllocator allocator;
-  allocator.add_value(reconstruction.counters_);
-  allocator.add_array(reconstruction.node_frame_times_, gang.communicator().node_count());
-  LOCKSTEP_ASSIGN_OR_RETURN(reconstruction.buffer_, allocator.allocate_arrays(gang.communicator()));
+  allocator.add_value(reconstruction.statistics_);
+  allocator.add_array(reconstruction.node_frame_times_, communicator.node_count());
+  allocator.add_array(reconstruction.final_node_times_, communicator.node_count());
+  LOCKSTEP_ASSIGN_OR_RETURN(reconstruction.buffer_, allocator.allocate_arrays(communicator));
   return reconstruction;
 }
 
@@ -34,185 +39,213 @@ Status Reconstruction::start_from_probe(Probe probe) {
   round_ = 0;
   if (communicator_->local_rank() == 0) {
     std::ranges::fill(state_->replicated_buffer.as_span<int32_t>(), 0);
-    std::ranges::fill(state_->object_sums, 0);
-    std::ranges::fill(node_frame_times_, Duration());
-    counters_->statistics = {};
-    for (const ProbeSums& sums : state_->probe_sums) std::ranges::fill(sums.get_values(), 0);
+    std::ranges::fill(state_->node_errors, 0);
     for (const Rectangle& patch : state_->region.patches) reset_object_patch(*state_, patch);
   }
   if (communicator_->rank() == 0) {
     LOCKSTEP_ASSIGN_OR_RETURN(probe, prepare_probe(std::move(probe), state_->model.mode_count,
                                                    state_->frames.scan.mean_frame_intensity));
-    std::ranges::copy(convert_to_blocks(probe), state_->probe.begin());
-    analyze_probe(*state_, 0);
+    set_initial_probe(*state_, probe);
   }
   // The other nodes' copies are zero, so this sum is a broadcast.
-  return communicator_->start_node_allreduce(state_->replicated_buffer.as_span<int32_t>()).wait();
+  LOCKSTEP_RETURN_IF_ERROR(
+      communicator_->start_node_allreduce(state_->replicated_buffer.as_span<int32_t>()).wait());
+  return initialize_step_sizes();
 }
 
-Status Reconstruction::restore_checkpoint(std::string_view shared_state) {
-  round_ = static_cast<uint32_t>(gang_->restored_round() - state_->model.discarded_round_count);
-  if (communicator_->local_rank() == 0) {
-    const MutableByteSpan destination = state_->replicated_buffer.bytes();
-    if (shared_state.size() != destination.size()) {
-      return make_error(ErrorCode::kDataLoss, "the checkpoint's shared state has {} bytes, expected {}",
-                        shared_state.size(), destination.size());
-    }
-    std::ranges::copy(to_bytes(shared_state), destination.begin());
-    std::ranges::copy(state_->saved_probe_sums, state_->get_probe_sums(round_ - 1).get_values().begin());
-    restore_position_corrections(*state_);
-  }
-  if (communicator_->local_rank() == communicator_->local_rank_count() - 1) {
-    size_t array_index = 0;
-    for (const std::span<float> array : state_->get_checkpoint_arrays()) {
-      LOCKSTEP_RETURN_IF_ERROR(gang_->restore_array(
-          array_index++, state_->region.make_array_patches(array, state_->region.patches)));
-    }
-  }
-  LOCKSTEP_RETURN_IF_ERROR(communicator_->node_barrier());
-  return compute_object_step_sizes(*communicator_, *state_);
-}
-
-Status Reconstruction::prepare_checkpoint() {
-  LOCKSTEP_RETURN_IF_ERROR(save_position_corrections(*communicator_, *state_));
-  if (communicator_->rank() != 0) return {};
-  LOCKSTEP_RETURN_IF_ERROR(wait_for_sums());
-  *state_->saved_model = state_->model;
-  std::ranges::copy(state_->get_probe_sums(round_ - 1).get_values().first(state_->saved_probe_sums.size()),
-                    state_->saved_probe_sums.begin());
+Status Reconstruction::resume_from_round(uint32_t round) {
+  round_ = round;
+  LOCKSTEP_RETURN_IF_ERROR(initialize_step_sizes());
+  if (scalars_.next_weight_round && *scalars_.next_weight_round < round)
+    start_weight_allreduce(state_->next_illumination);
   return {};
 }
 
-Status Reconstruction::save_checkpoint() {
-  // No frame touches a tile without an owner, so no restore reads the fill value.
-  static constexpr float kFillValue = 0;
-  const FrameShape shape = state_->frames.scan.object_shape;
-  CheckpointState checkpoint{.shared_state = state_->replicated_buffer.bytes()};
-  for (const std::span<float> array : state_->get_checkpoint_arrays()) {
-    checkpoint.arrays.push_back(
-        {2 * int64_t{shape.height}, shape.width, state_->region.tiling.tile_width, encode_value(kFillValue)});
-    if (communicator_->local_rank() == 0) {
-      checkpoint.arrays.back().patches =
-          state_->region.make_array_patches(array, state_->region.owned_patches);
-    }
+void Reconstruction::start_weight_allreduce(std::span<const int32_t> illumination) {
+  team_.process_items(kWeightPartCount, [&](size_t index) {
+    accumulate_object_weights(*state_, illumination, index, kWeightPartCount);
+  });
+  weight_request_ = state_->start_object_allreduce(*communicator_, state_->object_weights);
+}
+
+Status Reconstruction::initialize_step_sizes() {
+  scalars_ = *state_->scalars;
+  WeightScales& scales = scalars_.weight_scales;
+  const std::vector<Rectangle>& patches = state_->region.patches;
+  start_weight_allreduce(state_->illumination);
+  LOCKSTEP_RETURN_IF_ERROR(weight_request_.wait());
+  team_.process_items(patches.size(),
+                      [&](size_t index) { measure_patch_weight(*state_, index, scales.scale); });
+  team_.wait_for_items();
+  if (round_ == 0) {
+    double maximum_weight = state_->get_maximum_node_weight();
+    LOCKSTEP_RETURN_IF_ERROR(communicator_->allreduce(std::span(&maximum_weight, 1), Reduction::kMaximum));
+    scales.maximum_weight = scalars_.latest_maximum_weight = static_cast<float>(maximum_weight);
   }
-  LOCKSTEP_RETURN_IF_ERROR(gang_->save_checkpoint(state_->model.discarded_round_count + round_, checkpoint));
-  if (communicator_->local_rank() == 0) counters_->checkpoint_copy.finish_and_wait(checkpoint_count_, 1, 1);
-  ++checkpoint_count_;
+  team_.process_items(patches.size(),
+                      [&](size_t index) { convert_object_weights(*state_, patches[index], scales); });
+  clear_dense_sums(state_->object_weights);
+  team_.wait_for_items();
   return {};
 }
 
-Status Reconstruction::compute_gradients() {
+void Reconstruction::compute_gradients() {
+  const UpdateRule& rule = state_->rule;
+  const bool is_probe_round = rule.is_probe_round(round_);
   const ProbeSums& probe_sums = state_->get_probe_sums(round_);
-  if (state_->scalars->weight_round == round_) {
-    LOCKSTEP_RETURN_IF_ERROR(compute_step_sizes(*communicator_, *state_, probe_sums));
-  }
-  // A rank needs its background thread only if it processes frames during an allreduce that it executes.
-  communicator_->set_background_progress(
-      gradient_pass_.is_computing_rank() &&
-      (communicator_->local_rank() == 0 || gradient_pass_.has_interior_frames()));
-  const TimePoint start = Clock::now();
-  object_scale_ = state_->get_object_quantization().scale;
-  gradient_pass_.accumulate_boundary_frames(
-      probe_sums, !state_->corrections.empty() && round_ >= kFirstPositionRefinementRound);
-  object_request_ = state_->start_object_allreduce(*communicator_);
-  gradient_pass_.accumulate_interior_frames(probe_sums);
-  if (gradient_pass_.is_computing_rank()) {
-    const TimePoint arrival = Clock::now();
-    probe_sums.record_compute_time(*communicator_, arrival - start);
-    gang_->report_work(static_cast<double>(state_->frames.positions.size()), arrival - start);
-    counters_->last_arrival_times[round_ % 2] = arrival;
-  }
-  previous_probe_request_ =
-      std::exchange(probe_request_, communicator_->start_node_allreduce(probe_sums.get_values()));
-  return {};
-}
+  const bool computes_probe_weights = is_probe_round && std::exchange(scalars_.needs_probe_weights, false);
+  if (scalars_.next_weight_round == round_) start_weight_allreduce(state_->next_illumination);
+  team_.process_items(computes_probe_weights ? kWeightPartCount : 0, [&](size_t index) {
+    accumulate_probe_weights(*state_, probe_sums.get_weights(), index, kWeightPartCount);
+  });
 
-Status Reconstruction::wait_for_sums() {
-  if (!object_request_) return {};
-  LOCKSTEP_RETURN_IF_ERROR(std::exchange(object_request_, std::nullopt)->wait());
-  const TimePoint object_end = Clock::now();
-  LOCKSTEP_RETURN_IF_ERROR(previous_probe_request_.wait());
-  if (communicator_->local_rank() != communicator_->local_rank_count() - 1) return {};
-  counters_->statistics.object_wait += object_end - counters_->last_arrival_times[round_ % 2].load();
-  counters_->statistics.probe_wait += Clock::now() - object_end;
-  return {};
-}
-
-size_t Reconstruction::apply_update_items(size_t item_count) const {
-  size_t finished_count = 0;
-  for (; const auto item = counters_->update_items.claim_item(update_index_, item_count); ++finished_count) {
-    if (*item == 0) {
-      apply_probe_gradient();
-      std::ranges::copy(state_->next_corrections, state_->corrections.begin());
-    } else {
-      update_object_patch(*state_, state_->region.patches[*item - 1], object_scale_);
+  const TimePoint start_time = Clock::now();
+  // The probe may change as soon as this rank has processed its frames.
+  scalars_.object_sum_scales[rule.get_object_slot(round_)] = state_->get_object_quantization().scale;
+  if (is_probe_round) {
+    scalars_.probe_sum_headers[rule.get_probe_slot(round_)] = {state_->get_probe_quantization().scale,
+                                                               computes_probe_weights};
+    if (communicator_->local_rank() == 0) {
+      probe_sums.set_maximum_object_weight(communicator_->node_index(), state_->get_maximum_node_weight());
     }
   }
-  return finished_count;
+  gradient_pass_.accumulate_frames(
+      team_,
+      {.computes_probe_gradient = is_probe_round,
+       .refines_positions = !state_->corrections.empty() && round_ >= kFirstPositionRefinementRound},
+      {state_->get_object_sums(round_), probe_sums.get_gradient(), &state_->node_errors[round_]});
+  unreported_frame_time_ += frame_time_ = Clock::now() - start_time;
+
+  object_requests_[rule.get_object_slot(round_)] =
+      state_->start_object_allreduce(*communicator_, state_->get_object_sums(round_));
+  if (!is_probe_round) return;
+  if (communicator_->local_rank() == 0) {
+    probe_sums.set_error(state_->node_errors[round_]);
+    probe_sums.get_node_times()[communicator_->node_index()] = take_frame_microseconds();
+  }
+  probe_requests_[rule.get_probe_slot(round_)] =
+      communicator_->start_node_allreduce(probe_sums.get_values(computes_probe_weights));
+}
+
+int32_t Reconstruction::take_frame_microseconds() {
+  const int64_t microseconds = std::exchange(unreported_frame_time_, {}) / std::chrono::microseconds(1);
+  return static_cast<int32_t>(std::min<int64_t>(microseconds, INT32_MAX));
+}
+
+Status Reconstruction::wait_for_request(Request& request, Duration& total_wait) {
+  const TimePoint start_time = Clock::now();
+  LOCKSTEP_RETURN_IF_ERROR(request.wait());
+  if (communicator_->local_rank() == 0) total_wait += Clock::now() - start_time;
+  return {};
+}
+
+Status Reconstruction::wait_for_object_sums(uint32_t round) {
+  return wait_for_request(object_requests_[state_->rule.get_object_slot(round)], statistics_->object_wait);
+}
+
+Status Reconstruction::wait_for_probe_sums(uint32_t round) {
+  return wait_for_request(probe_requests_[state_->rule.get_probe_slot(round)], statistics_->probe_wait);
 }
 
 Status Reconstruction::apply_gradients() {
-  const size_t item_count = 1 + state_->region.patches.size();
-  // A rank that neither computes nor executes the probe's allreduce sleeps once a round, on the latch.
-  const bool is_computing = gradient_pass_.is_computing_rank();
-  if (is_computing || communicator_->local_rank() == 0) LOCKSTEP_RETURN_IF_ERROR(wait_for_sums());
-  // The state must not change until local rank 0 has copied it to the latest checkpoint.
-  if (is_computing && checkpoint_count_ > 0)
-    counters_->checkpoint_copy.finish_and_wait(checkpoint_count_ - 1, 1, 0);
-  const size_t finished_count = is_computing ? apply_update_items(item_count) : 0;
-  counters_->update_completion.finish_and_wait(update_index_++, item_count, finished_count);
-  LOCKSTEP_RETURN_IF_ERROR(wait_for_sums());
-  ++round_;
-  if (!std::isnormal(state_->scalars->peak_intensity)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the solver diverged: the probe's peak intensity is {} in round {}",
-                      state_->scalars->peak_intensity, round_);
+  const UpdateRule& rule = state_->rule;
+  if (rule.is_probe_round(int64_t{round_} - rule.probe_delay)) {
+    LOCKSTEP_RETURN_IF_ERROR(wait_for_probe_sums(round_ - rule.probe_delay));
   }
-  if (state_->parameters.allreduce_mode == AllreduceMode::kRegion) return {};
-  // A dense allreduce also leaves sums outside the node's patches.
-  const IndexRange part = get_equal_part(state_->object_sums.size(), communicator_->local_rank(),
-                                         communicator_->local_rank_count());
-  std::ranges::fill(state_->object_sums.subspan(part.begin, part.size()), 0);
-  return communicator_->node_barrier();
+  team_.process_items(1, [&](size_t) { update_replicated_state(); });
+  if (round_ >= rule.object_delay) LOCKSTEP_RETURN_IF_ERROR(apply_object_sums(round_ - rule.object_delay));
+  team_.wait_for_items();
+  scalars_ = *state_->scalars;
+  ++round_;
+  if (std::isnormal(scalars_.peak_intensity)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the solver diverged: the probe's peak intensity is {} in round {}",
+                    scalars_.peak_intensity, round_);
 }
 
-Result<double> Reconstruction::compute_final_error() {
-  const ProbeSums& probe_sums = state_->get_probe_sums(round_);
-  communicator_->set_background_progress(true);
-  gradient_pass_.accumulate_boundary_frames(probe_sums, /*refines_positions=*/false);
-  gradient_pass_.accumulate_interior_frames(probe_sums);
-  Request final_request = communicator_->start_node_allreduce(probe_sums.get_values());
-  LOCKSTEP_RETURN_IF_ERROR(probe_request_.wait());
-  LOCKSTEP_RETURN_IF_ERROR(final_request.wait());
-  if (communicator_->local_rank() == 0) record_previous_error();
-  const double error = get_error(round_);
+Status Reconstruction::apply_object_sums(uint32_t round) {
+  const bool has_weights = scalars_.next_weight_round == round;
+  if (has_weights) LOCKSTEP_RETURN_IF_ERROR(wait_for_request(weight_request_, statistics_->object_wait));
+  LOCKSTEP_RETURN_IF_ERROR(wait_for_object_sums(round));
+  const std::vector<Rectangle>& patches = state_->region.patches;
+  team_.process_items(patches.size(), [&](size_t index) {
+    if (has_weights) {
+      measure_patch_weight(*state_, index, scalars_.next_weight_scales.scale);
+      convert_object_weights(*state_, patches[index], scalars_.next_weight_scales);
+    }
+    update_object_patch(*state_, patches[index], round,
+                        scalars_.object_sum_scales[state_->rule.get_object_slot(round)]);
+  });
+  if (has_weights) clear_dense_sums(state_->object_weights);
+  clear_dense_sums(state_->get_object_sums(round));
+  return {};
+}
+
+void Reconstruction::clear_dense_sums(std::span<int32_t> sums) {
+  if (state_->parameters.allreduce_mode != AllreduceMode::kDense) return;
+  team_.wait_for_items();
+  team_.process_items(team_.get_rank_count(), [&](size_t index) {
+    const IndexRange part = get_equal_part(sums.size(), index, team_.get_rank_count());
+    std::ranges::fill(sums.subspan(part.begin, part.size()), 0);
+  });
+}
+
+void Reconstruction::update_replicated_state() const {
+  const UpdateRule& rule = state_->rule;
+  ReplicatedScalars& scalars = *state_->scalars = scalars_;
+  if (scalars.next_weight_round && *scalars.next_weight_round + rule.object_delay == round_) {
+    std::ranges::copy(state_->next_illumination, state_->illumination.begin());
+    scalars.weight_scales = scalars.next_weight_scales;
+    scalars.next_weight_round.reset();
+  }
+  if (rule.is_probe_round(int64_t{round_} - rule.probe_delay)) apply_probe_sums(round_ - rule.probe_delay);
+  std::ranges::copy(state_->next_corrections, state_->corrections.begin());
+}
+
+void Reconstruction::apply_probe_sums(uint32_t round) const {
+  ReplicatedScalars& scalars = *state_->scalars;
+  const ProbeSums& sums = state_->get_probe_sums(round);
+  const ProbeSumHeader header = scalars.probe_sum_headers[state_->rule.get_probe_slot(round)];
+  const ScanSummary& scan = state_->frames.scan;
+  const double error = scalars.latest_error.emplace(compute_mean_error(sums.get_error(), scan.frame_count));
+  scalars.residual_amplitude =
+      static_cast<float>(std::sqrt(error * scan.mean_frame_intensity / scan.frame_shape.pixel_count()));
+  scalars.latest_maximum_weight = sums.get_maximum_object_weight();
+  if (communicator_->node_index() == 0) {
+    statistics_->add_frame_times(*communicator_, sums.get_node_times(), node_frame_times_);
+  }
+  if (header.has_weights) convert_probe_weights(*state_, sums.get_weights());
+  update_probe(*state_, sums.get_gradient(), header.scale);
+  std::ranges::fill(sums.get_values(header.has_weights), 0);
+  analyze_probe(*state_, round_ + 1);
+}
+
+Result<double> Reconstruction::finish_rounds() {
+  for (uint32_t round = round_ - std::min(round_, state_->rule.object_delay); round < round_; ++round) {
+    LOCKSTEP_RETURN_IF_ERROR(apply_object_sums(round));
+    team_.wait_for_items();
+  }
+  if (communicator_->local_rank() == 0) {
+    std::ranges::fill(final_node_times_, 0);
+    final_node_times_[communicator_->node_index()] = take_frame_microseconds();
+  }
+  Request time_request = communicator_->start_node_allreduce(final_node_times_);
+  const std::span<int64_t> errors = state_->node_errors;
+  gradient_pass_.accumulate_frames(
+      team_, {.computes_object_gradient = false, .computes_probe_gradient = false},
+      {state_->get_object_sums(round_), state_->get_probe_sums(round_).get_gradient(), &errors[round_]});
+  LOCKSTEP_RETURN_IF_ERROR(communicator_->start_node_allreduce(errors).wait());
+  LOCKSTEP_RETURN_IF_ERROR(time_request.wait());
+  const auto compute_error = [&](int64_t sum) {
+    return compute_mean_error(sum, state_->frames.scan.frame_count);
+  };
+  if (communicator_->rank() == 0) {
+    std::ranges::transform(errors.first(round_), state_->error_history.begin(), compute_error);
+    statistics_->add_frame_times(*communicator_, final_node_times_, node_frame_times_);
+  }
+  const double error = compute_error(errors[round_]);
   LOCKSTEP_RETURN_IF_ERROR(communicator_->node_barrier());
   return error;
-}
-
-double Reconstruction::get_error(uint32_t round) const {
-  return state_->get_probe_sums(round).get_error_sum() / static_cast<double>(state_->frames.scan.frame_count);
-}
-
-void Reconstruction::record_previous_error() const {
-  if (round_ > 0) state_->error_history[round_ - 1] = get_error(round_ - 1);
-}
-
-void Reconstruction::apply_probe_gradient() const {
-  ReplicatedScalars& scalars = *state_->scalars;
-  const ProbeSums& sums = state_->get_probe_sums(round_ - 1);
-  const float scale = std::exchange(scalars.pending_probe_scale, state_->get_probe_quantization().scale);
-  record_previous_error();
-  const ScanSummary& scan = state_->frames.scan;
-  scalars.residual_amplitude = static_cast<float>(
-      std::sqrt(get_error(round_ - 1) * scan.mean_frame_intensity / scan.frame_shape.pixel_count()));
-  if (communicator_->node_index() == 0) {
-    counters_->statistics.add_frame_times(*communicator_, sums, node_frame_times_);
-  }
-  if (round_ > kFirstProbeGradientRound) update_probe(*state_, sums.get_gradient(), scale);
-  std::ranges::fill(sums.get_values(), 0);
-  analyze_probe(*state_, round_ + 1);
 }
 
 }  // namespace lockstep::ptycho

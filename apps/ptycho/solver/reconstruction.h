@@ -6,70 +6,74 @@
 
 namespace lockstep::ptycho {
 
-/// One rank's part in the iteration. Every method that returns a Status or Result is collective. After
-/// start_from_probe or restore_checkpoint, a round is compute_gradients, optionally save_checkpoint, and
-/// apply_gradients.
+/// One rank's part in the iteration. Every method but the getters is collective. After
+/// start_from_probe or resume_from_round, a round is compute_gradients and then apply_gradients.
+///
+/// Between two rounds, and until this rank calls compute_gradients, the object, the probe and the replicated
+/// state are constant, although other ranks may already process the next round's frames.
 class Reconstruction {
  public:
-  /// `gang` and `state` must outlive the result.
-  static Result<Reconstruction> create(Gang& gang, const NodeState& state);
+  /// `communicator` and `state` must outlive the result.
+  static Result<Reconstruction> create(Communicator& communicator, const NodeState& state);
 
   /// Starts at round 0 with a uniform object and rank 0's `probe`, after prepare_probe. Other ranks' `probe`
   /// is ignored.
   Status start_from_probe(Probe probe);
-  /// Only local rank 0 passes the checkpoint's `shared_state`.
-  Status restore_checkpoint(std::string_view shared_state);
+  /// Continues from the state and the pending sums that a checkpoint has restored.
+  Status resume_from_round(uint32_t round);
 
-  /// Processes the frames and starts the allreduces of this round's gradients.
-  Status compute_gradients();
-  /// Completes rank 0's shared state, for which it waits for the sums.
-  Status prepare_checkpoint();
-  /// Follows prepare_checkpoint, and saves the state after get_round() rounds.
-  Status save_checkpoint();
-  /// Applies this round's object gradient and the previous round's probe gradient.
+  /// Processes the frames and starts the allreduces of this round's sums.
+  void compute_gradients();
+  /// Waits for the sums whose delay ends with this round, and applies them.
   Status apply_gradients();
+  /// Follows the last round. Applies the pending sums, fills `error_history` and returns the error of the
+  /// final state.
+  Result<double> finish_rounds();
 
-  /// Ends the iteration, completes `error_history` and returns the error of the final state.
-  Result<double> compute_final_error();
+  /// Wait for the allreduce of a `round` whose sums have not been applied.
+  Status wait_for_object_sums(uint32_t round);
+  Status wait_for_probe_sums(uint32_t round);
 
   /// The number of completed rounds.
   uint32_t get_round() const { return round_; }
-  bool is_computing_rank() const { return gradient_pass_.is_computing_rank(); }
+  NodeTeam& get_team() { return team_; }
+  /// The time in which the node processed the latest round's frames.
+  Duration get_frame_time() const { return frame_time_; }
   /// Since the start or the restore. Only node 0 has the times of the frames.
-  const RoundStatistics& get_statistics() const { return counters_->statistics; }
+  const RoundStatistics& get_statistics() const { return *statistics_; }
 
  private:
-  struct NodeCounters {
-    WorkCounter update_items;
-    CompletionLatch update_completion;
-    CompletionLatch checkpoint_copy;
-    std::atomic<TimePoint> last_arrival_times[2];  ///< The end of the node's frames, by the round's parity.
-    RoundStatistics statistics;
-  };
+  Reconstruction(Communicator& communicator, const NodeState& state, NodeTeam team,
+                 GradientPass gradient_pass);
 
-  Reconstruction(Gang& gang, const NodeState& state, GradientPass gradient_pass);
+  void start_weight_allreduce(std::span<const int32_t> illumination);
+  /// Computes the first `object_step_sizes` of an attempt, and waits for the other nodes to do so.
+  Status initialize_step_sizes();
+  Status wait_for_request(Request& request, Duration& total_wait);
+  /// In dense mode, waits for the team's items and clears the sums outside the node's patches.
+  void clear_dense_sums(std::span<int32_t> sums);
+  Status apply_object_sums(uint32_t round);
+  void update_replicated_state() const;
+  void apply_probe_sums(uint32_t round) const;
+  /// Returns the microseconds of frames since the previous call.
+  int32_t take_frame_microseconds();
 
-  Status wait_for_sums();
-  /// Returns the number of items that this rank applied.
-  size_t apply_update_items(size_t item_count) const;
-  double get_error(uint32_t round) const;
-  void record_previous_error() const;
-  void apply_probe_gradient() const;
-
-  Gang* gang_;
   Communicator* communicator_;
   const NodeState* state_;
+  NodeTeam team_;
   GradientPass gradient_pass_;
   SharedBuffer buffer_;
-  NodeCounters* counters_ = nullptr;
+  RoundStatistics* statistics_ = nullptr;
   std::span<Duration> node_frame_times_;
-  uint64_t update_index_ = 0;
-  uint64_t checkpoint_count_ = 0;
+  std::span<int32_t> final_node_times_;  ///< Like ProbeSums::get_node_times, after the last probe round.
   uint32_t round_ = 0;
-  float object_scale_ = 0;  ///< Of this round's sums. A copy, because the probe's update changes its source.
-  std::optional<Request> object_request_;  ///< Until wait_for_sums.
-  Request probe_request_;
-  Request previous_probe_request_;
+  /// This rank's copy of the state's scalars, which one rank changes while the others update the object.
+  ReplicatedScalars scalars_;
+  Duration frame_time_{};
+  Duration unreported_frame_time_{};
+  std::vector<Request> object_requests_;  ///< By slot, like `probe_requests_`.
+  std::vector<Request> probe_requests_;
+  Request weight_request_;
 };
 
 }  // namespace lockstep::ptycho

@@ -2,15 +2,16 @@
 
 namespace lockstep::ptycho {
 
-void RoundStatistics::add_frame_times(const Communicator& communicator, const ProbeSums& sums,
+void RoundStatistics::add_frame_times(const Communicator& communicator,
+                                      std::span<const int32_t> node_microseconds,
                                       std::span<Duration> node_totals) {
   const std::span<const uint32_t> rank_counts = communicator.node_rank_counts();
   std::pair<Duration, uint32_t> slowest;
   Duration total{};
   uint32_t first_rank = 0;
   for (size_t node = 0; node < rank_counts.size(); first_rank += rank_counts[node++]) {
-    const auto [duration, local_rank] = sums.get_compute_time(node, rank_counts[node]);
-    slowest = std::max(slowest, {duration, first_rank + local_rank});
+    const Duration duration = std::chrono::microseconds(node_microseconds[node]);
+    slowest = std::max(slowest, {duration, first_rank});
     total += duration;
     node_totals[node] += duration;
     slowest_node_frames = std::max(slowest_node_frames, node_totals[node]);

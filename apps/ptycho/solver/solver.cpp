@@ -1,5 +1,6 @@
 #include "ptycho/solver/solver.h"
 
+#include "ptycho/solver/checkpoints.h"
 #include "ptycho/solver/model_selection.h"
 #include "ptycho/solver/node_cores.h"
 #include "ptycho/solver/previews.h"
@@ -11,9 +12,9 @@ namespace lockstep::ptycho {
 namespace {
 
 constexpr uint32_t kPreviewInterval = 25;
-/// The rounds that a preview's allreduce overlaps. A round starts up to 5 allreduces, and the engine allows
+/// The rounds that a preview's allreduce overlaps. A round starts up to 4 allreduces, and the engine allows
 /// 64 after one that has not been waited for.
-constexpr uint32_t kPreviewDelay = 5;
+constexpr uint32_t kPreviewDelay = 12;
 /// A rank has hung if it keeps its peers waiting for this multiple of its longest round.
 constexpr int kStallTimeoutFactor = 20;
 constexpr Duration kMinimumStallTimeout = std::chrono::seconds(5);
@@ -50,35 +51,37 @@ void report_progress(Gang& gang, const NodeState& state, const Reconstruction& r
 Result<double> run_rounds(Gang& gang, const NodeState& state, Reconstruction& reconstruction,
                           PhaseTimer& timer) {
   LOCKSTEP_ASSIGN_OR_RETURN(PreviewPublisher previews, PreviewPublisher::create(gang, state));
-  int32_t computing_rank_count = reconstruction.is_computing_rank() ? 1 : 0;
+  LOCKSTEP_ASSIGN_OR_RETURN(CheckpointSaver checkpoints,
+                            CheckpointSaver::create(gang, state, reconstruction));
+  int32_t computing_rank_count = reconstruction.get_team().is_member() ? 1 : 0;
   LOCKSTEP_RETURN_IF_ERROR(gang.communicator().allreduce(std::span(&computing_rank_count, 1)));
   const uint32_t round_count = state.parameters.round_count;
-  const uint32_t checkpoint_interval = state.parameters.checkpoint_interval;
-  const uint32_t first_round = reconstruction.get_round();
   Duration stall_timeout = kMinimumStallTimeout;
-  for (uint32_t round = first_round; round < round_count; ++round) {
+  for (uint32_t round = reconstruction.get_round(); round < round_count; ++round) {
     const TimePoint round_start_time = Clock::now();
     // A round's error is known when its probe gradient has been applied.
-    if (gang.rank() == 0 && round >= 2)
-      report_progress(gang, state, reconstruction, computing_rank_count, state.error_history[round - 2]);
+    if (gang.rank() == 0 && state.scalars->latest_error)
+      report_progress(gang, state, reconstruction, computing_rank_count, *state.scalars->latest_error);
     if (round > 0 && round % kPreviewInterval == 0) LOCKSTEP_RETURN_IF_ERROR(previews.update_previews());
     if (round % kPreviewInterval == kPreviewDelay)
       LOCKSTEP_RETURN_IF_ERROR(previews.publish_pending_previews());
-    LOCKSTEP_RETURN_IF_ERROR(reconstruction.compute_gradients());
-    if (checkpoint_interval > 0 && round % checkpoint_interval == 0 && round > first_round) {
-      LOCKSTEP_RETURN_IF_ERROR(reconstruction.prepare_checkpoint());
-      timer.end_phase("compute");
-      LOCKSTEP_RETURN_IF_ERROR(reconstruction.save_checkpoint());
-      timer.end_phase("checkpoint");
-    }
+    timer.end_phase("compute");
+    LOCKSTEP_RETURN_IF_ERROR(checkpoints.advance_checkpoints());
+    timer.end_phase("checkpoint");
+    reconstruction.compute_gradients();
+    gang.report_work(static_cast<double>(state.frames.positions.size()), reconstruction.get_frame_time());
+    LOCKSTEP_RETURN_IF_ERROR(checkpoints.copy_pending_sums());
     LOCKSTEP_RETURN_IF_ERROR(reconstruction.apply_gradients());
     stall_timeout =
         std::max<Duration>(stall_timeout, kStallTimeoutFactor * (Clock::now() - round_start_time));
     gang.communicator().set_stall_timeout(stall_timeout);
   }
   gang.communicator().set_stall_timeout({});
+  LOCKSTEP_RETURN_IF_ERROR(checkpoints.advance_checkpoints());
   LOCKSTEP_RETURN_IF_ERROR(previews.update_previews());
-  LOCKSTEP_ASSIGN_OR_RETURN(const double error, reconstruction.compute_final_error());
+  // The preview reads the object, which the pending sums change.
+  reconstruction.get_team().wait_for_ranks();
+  LOCKSTEP_ASSIGN_OR_RETURN(const double error, reconstruction.finish_rounds());
   LOCKSTEP_RETURN_IF_ERROR(previews.publish_pending_previews());
   if (gang.rank() == 0) report_progress(gang, state, reconstruction, computing_rank_count, error);
   timer.end_phase("compute");
@@ -121,10 +124,12 @@ Result<std::optional<StartingPoint>> reconstruct_scan(Gang& gang, const SolverIn
                                                       StartingPoint start, PhaseTimer& timer) {
   LOCKSTEP_ASSIGN_OR_RETURN(const NodeState state, allocate_node_state(gang.communicator(), input.parameters,
                                                                        input.frames, start.model));
-  LOCKSTEP_ASSIGN_OR_RETURN(Reconstruction reconstruction, Reconstruction::create(gang, state));
-  LOCKSTEP_RETURN_IF_ERROR(start.shared_state
-                               ? reconstruction.restore_checkpoint(*std::exchange(start.shared_state, {}))
-                               : reconstruction.start_from_probe(std::move(start.probe)));
+  LOCKSTEP_ASSIGN_OR_RETURN(Reconstruction reconstruction,
+                            Reconstruction::create(gang.communicator(), state));
+  LOCKSTEP_RETURN_IF_ERROR(
+      start.shared_state
+          ? restore_checkpoint(gang, state, *std::exchange(start.shared_state, {}), reconstruction)
+          : reconstruction.start_from_probe(std::move(start.probe)));
   bind_to_node_core(gang.communicator());
   timer.end_phase("setup");
 

@@ -1,8 +1,8 @@
 #include "ptycho/solver/updates.h"
 
-#include <bit>
 #include <numeric>
 
+#include "ptycho/solver/short_float.h"
 #include "utilities/vector_clones.h"
 
 namespace lockstep::ptycho {
@@ -13,10 +13,9 @@ constexpr float kMaximumIlluminationChange = 0.1;
 /// Where a frame is dark, every mode has curvature 1, and a step that is one round late diverges above
 /// about 2.2.
 constexpr double kMaximumModeStepFactor = 2;
-constexpr float kProbeMomentum = 0.95f;
-/// The fraction of each step that also enters the velocity. With the whole step, as in the heavy-ball method,
-/// the object and the probe oscillate against each other (journal/solver-step-rule.md).
-constexpr float kVelocityGain = 0.25f;
+/// The probe's weights follow the object, which changes ever more slowly. They are replaced after each power
+/// of this number of rounds.
+constexpr uint32_t kWeightScheduleBase = 4;
 
 /// One partial result per lane, so that a reduction is vectorized with a fixed order.
 using LaneValues = std::array<float, kBlockSize>;
@@ -28,13 +27,20 @@ void add_steps(float* __restrict values, const int32_t* sums, const float* step_
   }
 }
 
-void add_steps_with_momentum(float* __restrict values, float* __restrict velocities, float momentum,
+void add_steps_with_momentum(float* __restrict values, float* __restrict velocities, StepGains gains,
                              const int32_t* sums, const float* step_sizes, float inverse_scale,
                              size_t count) {
   for (size_t index = 0; index < count; ++index) {
     const float step = static_cast<float>(sums[index]) * inverse_scale * step_sizes[index];
-    velocities[index] = momentum * velocities[index] + kVelocityGain * step;
+    velocities[index] = gains.momentum * velocities[index] + gains.velocity_gain * step;
     values[index] += step + velocities[index];
+  }
+}
+
+template <typename Format, typename Value>
+void round_values(Value* values, size_t count) {
+  for (size_t index = 0; index < count; ++index) {
+    values[index] = static_cast<Value>(Format::round_value(static_cast<float>(values[index])));
   }
 }
 
@@ -79,7 +85,7 @@ std::vector<float> compute_mode_step_factors(const NodeState& state) {
   return factors;
 }
 
-/// Calls `visit(intensity, illumination, lane)` for each pixel of the probe.
+/// Calls `visit(intensity, next_illumination, lane)` for each pixel of the probe.
 template <typename Visitor>
 void visit_illumination(const NodeState& state, Visitor visit) {
   const FrameShape shape = state.frames.scan.frame_shape;
@@ -87,7 +93,7 @@ void visit_illumination(const NodeState& state, Visitor visit) {
   for (size_t row = 0; row < shape.height; ++row) {
     for (size_t column = 0; column < shape.width; column += kBlockSize) {
       const float* intensities = &state.probe_intensity[layout.get_pixel_index(row, column)];
-      int32_t* illumination = &state.illumination[row * shape.width + column];
+      int32_t* illumination = &state.next_illumination[row * shape.width + column];
       const size_t lane_count = std::min(kBlockSize, shape.width - column);
 #pragma omp simd
       for (size_t lane = 0; lane < lane_count; ++lane) visit(intensities[lane], illumination[lane], lane);
@@ -96,7 +102,7 @@ void visit_illumination(const NodeState& state, Visitor visit) {
 }
 
 LOCKSTEP_VECTOR_CLONES bool has_illumination_changed(const NodeState& state) {
-  const Quantization rounding{state.scalars->illumination_scale, 0x1p22f};
+  const Quantization rounding{state.scalars->next_weight_scales.scale, 0x1p22f};
   LaneValues changes{};
   LaneValues totals{};
   visit_illumination(state, [&](float intensity, int32_t illumination, size_t lane) {
@@ -105,6 +111,16 @@ LOCKSTEP_VECTOR_CLONES bool has_illumination_changed(const NodeState& state) {
   });
   return std::accumulate(changes.begin(), changes.end(), 0.0f) >
          kMaximumIlluminationChange * std::accumulate(totals.begin(), totals.end(), 0.0f);
+}
+
+void compute_next_illumination(const NodeState& state) {
+  ReplicatedScalars& scalars = *state.scalars;
+  const Quantization quantization = make_quantization(scalars.peak_intensity, state.region.maximum_overlap);
+  visit_illumination(state, [=](float intensity, int32_t& illumination, size_t) {
+    illumination = quantize_term(intensity, quantization);
+  });
+  scalars.next_weight_scales = {quantization.scale, scalars.latest_maximum_weight};
+  scalars.needs_probe_weights = true;
 }
 
 }  // namespace
@@ -121,20 +137,27 @@ void reset_object_patch(const NodeState& state, const Rectangle& patch) {
   if (!state.object_velocity.empty()) fill_patch(state.object_velocity, 0);
 }
 
-LOCKSTEP_VECTOR_CLONES void update_object_patch(const NodeState& state, const Rectangle& patch, float scale) {
+LOCKSTEP_VECTOR_CLONES void update_object_patch(const NodeState& state, const Rectangle& patch,
+                                                uint32_t round, float scale) {
   const size_t first_index = state.region.get_view(state.object, patch).data - state.object.data();
-  const auto momentum = static_cast<float>(state.parameters.momentum);
+  const UpdateRule& rule = state.rule;
+  const std::span<int32_t> object_sums = state.get_object_sums(round);
   for (int64_t row = 0; row < 2 * patch.row_count; ++row) {
     const size_t index = first_index + row * state.region.stride;
     const float* step_sizes = state.get_object_step_sizes(patch, row / 2);
-    int32_t* sums = &state.object_sums[index];
+    int32_t* sums = &object_sums[index];
+    if (rule.rounds_object_sum(round)) round_values<SumFormat>(sums, patch.column_count);
     if (state.object_velocity.empty()) {
       add_steps(&state.object[index], sums, step_sizes, 1 / scale, patch.column_count);
     } else {
-      add_steps_with_momentum(&state.object[index], &state.object_velocity[index], momentum, sums, step_sizes,
-                              1 / scale, patch.column_count);
+      add_steps_with_momentum(&state.object[index], &state.object_velocity[index], rule.object_gains, sums,
+                              step_sizes, 1 / scale, patch.column_count);
     }
     std::fill_n(sums, patch.column_count, 0);
+    if (!rule.rounds_object(round + rule.object_delay)) continue;
+    round_values<ObjectFormat>(&state.object[index], patch.column_count);
+    if (!state.object_velocity.empty())
+      round_values<VelocityFormat>(&state.object_velocity[index], patch.column_count);
   }
 }
 
@@ -150,27 +173,35 @@ LOCKSTEP_VECTOR_CLONES void update_probe(const NodeState& state, std::span<const
       ComplexBlock& values = state.probe[first_block + block];
       ComplexBlock& velocities = state.probe_velocity[first_block + block];
       const SumBlock& sums = gradient[first_block + block];
-      add_steps_with_momentum(values.real, velocities.real, kProbeMomentum, sums.real, step_sizes,
+      add_steps_with_momentum(values.real, velocities.real, state.rule.probe_gains, sums.real, step_sizes,
                               inverse_scale, kBlockSize);
-      add_steps_with_momentum(values.imaginary, velocities.imaginary, kProbeMomentum, sums.imaginary,
+      add_steps_with_momentum(values.imaginary, velocities.imaginary, state.rule.probe_gains, sums.imaginary,
                               step_sizes, inverse_scale, kBlockSize);
     }
   }
 }
 
+void set_initial_probe(const NodeState& state, const Probe& probe) {
+  std::ranges::copy(convert_to_blocks(probe), state.probe.begin());
+  ReplicatedScalars& scalars = *state.scalars = {};
+  scalars.peak_intensity = compute_probe_intensity(state);
+  compute_next_illumination(state);
+  std::ranges::copy(state.next_illumination, state.illumination.begin());
+  scalars.weight_scales = scalars.next_weight_scales;
+  scalars.scheduled_weight_round = kWeightScheduleBase;
+}
+
 void analyze_probe(const NodeState& state, uint32_t round) {
   ReplicatedScalars& scalars = *state.scalars;
   scalars.peak_intensity = compute_probe_intensity(state);
-  // The probe's weights follow the object, which changes ever more slowly: rounds 0, 4, 16, 64 and so on.
-  const bool is_scheduled =
-      round == 0 || (round > 1 && std::has_single_bit(round) && std::countr_zero(round) % 2 == 0);
-  if (!is_scheduled && !has_illumination_changed(state)) return;
-  const Quantization quantization = make_quantization(scalars.peak_intensity, state.region.maximum_overlap);
-  visit_illumination(state, [=](float intensity, int32_t& illumination, size_t) {
-    illumination = quantize_term(intensity, quantization);
-  });
-  scalars.illumination_scale = quantization.scale;
-  scalars.weight_round = round;
+  if (scalars.next_weight_round) return;
+  if (round >= scalars.scheduled_weight_round) {
+    scalars.scheduled_weight_round *= kWeightScheduleBase;
+  } else if (!has_illumination_changed(state)) {
+    return;
+  }
+  compute_next_illumination(state);
+  scalars.next_weight_round = round;
 }
 
 }  // namespace lockstep::ptycho

@@ -16,6 +16,33 @@ enum class AllreduceMode : uint32_t {
   kDense,   ///< Every node exchanges the whole object. The image is the same.
 };
 
+enum class UpdateMode : uint8_t {
+  kPipelined,    ///< The object's sum is exchanged during the next rounds, so no round waits for the network.
+  kSynchronous,  ///< Each round waits for its own object sum. Its checkpoints have half the size.
+};
+
+/// Returns the value of the option --update-mode.
+std::string get_update_mode_name(UpdateMode mode);
+
+inline constexpr uint32_t kMaximumObjectDelay = 2;
+inline constexpr uint32_t kMaximumProbeInterval = 8;
+inline constexpr uint32_t kMaximumPendingProbeSumCount = 2;
+
+/// When the sums are computed and applied, in rounds. Longer delays hide more latency and more variation
+/// between machines, but converge more slowly. See journal/pipelined-rounds.md.
+struct UpdateSchedule {
+  UpdateMode mode = UpdateMode::kPipelined;
+  uint32_t object_delay = 1;               ///< Only for kPipelined.
+  std::optional<uint32_t> probe_interval;  ///< The default depends on the probe modes and the position mode.
+  /// Needs `probe_interval`, and is less than kMaximumPendingProbeSumCount intervals. By default the next
+  /// probe round has the new probe.
+  std::optional<uint32_t> probe_delay;
+
+  uint32_t get_object_delay() const { return mode == UpdateMode::kPipelined ? object_delay : 0; }
+
+  friend bool operator==(const UpdateSchedule&, const UpdateSchedule&) = default;
+};
+
 /// journal/solver-positions.md compares the modes' errors and costs.
 enum class PositionMode : uint8_t {
   kAutomatic,  ///< Selected by the solver (docs/solver.md).
@@ -59,15 +86,17 @@ struct SolverParameters {
   /// 0 keeps the mode count of the initial probe, or lets the solver select it without one.
   uint32_t probe_mode_count = 0;
   PositionMode position_mode = PositionMode::kAutomatic;
-  /// The fraction of the object's velocity that remains after a round, in [0, 1). 0.9 lowers the simulated
-  /// scans' image_error from 0.036 to 0.024, but doubles the checkpoints. Turn it on for quantitative phase
-  /// at low spatial frequencies. See journal/solver-step-rule.md.
-  double momentum = 0;
+  /// The fraction of the object's velocity that remains after a round, in [0, 1). The default depends on the
+  /// object's delay, and is 0 for synchronous rounds. There 0.9 lowers the simulated scans' image_error from
+  /// 0.036 to 0.024, but enlarges the checkpoints by half. Set it for quantitative phase at low spatial
+  /// frequencies. See journal/solver-step-rule.md.
+  std::optional<double> momentum;
   /// For an estimated probe: the sample's distance from the focus, from normalize_defocus.
   /// Without a value, the solver searches for it.
   std::optional<double> normalized_defocus;
   ScreeningOptions screening;
   AxisConvention axis_convention;
+  UpdateSchedule schedule;
 
   friend bool operator==(const SolverParameters&, const SolverParameters&) = default;
 };
