@@ -38,6 +38,9 @@ class Client {
   virtual Status delete_job_output(JobId job_id) = 0;
   /// Returns the processes' output from `cursor` (initially 0) on, waiting up to `timeout` for some.
   virtual Result<LogPage> read_logs(JobId job_id, uint64_t cursor, Duration timeout) = 0;
+  /// Returns the spans that the job's gangs have recorded so far, as JSON in the Trace Event Format, which
+  /// Perfetto opens. Returns kNotFound if the leader has none.
+  virtual Result<std::string> read_timeline(JobId job_id) = 0;
   virtual Result<ClusterInfo> get_cluster() = 0;
 
   /// Reads the committed output of a stage with is_output, in partition order. All of it comes from one

@@ -245,6 +245,10 @@ class CommandLine {
     add_job_command("logs", "Print the output of a job's processes", [this](Client& client) {
       return show_logs(client, global_, job_id_, follows_logs_);
     }).add_flag("--follow", follows_logs_, "Continue until the job ends");
+    add_job_command("timeline", "Write the timeline of a job's gangs to a file that Perfetto opens",
+                    [this](Client& client) { return export_timeline(client, job_id_, export_.output_file); })
+        .add_option("--output", export_.output_file, "The JSON file")
+        ->required();
     CLI::App& output = add_job_command(
         "export", "Write a stage's committed output to a file",
         [this](Client& client) { return export_job_output(client, job_id_, name_, export_); });

@@ -1,4 +1,5 @@
 #include "cli/output.h"
+#include "common/file.h"
 
 namespace lockstep::cli {
 namespace {
@@ -65,6 +66,11 @@ Status show_logs(Client& client, const GlobalOptions& global, JobId job_id, bool
   } while (!page.is_complete && (follows || !page.chunks.empty()));
   if (global.prints_json) print_json(json_chunks);
   return {};
+}
+
+Status export_timeline(Client& client, JobId job_id, const std::string& output_file) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string trace, client.read_timeline(job_id));
+  return write_file_atomically(output_file, trace, 0644);
 }
 
 }  // namespace lockstep::cli

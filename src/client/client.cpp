@@ -10,6 +10,7 @@
 #include "client/coordinator_channel.h"
 #include "client/info_conversion.h"
 #include "client/job_uploader.h"
+#include "client/trace_builder.h"
 #include "cluster/configuration.h"
 #include "common/random.h"
 
@@ -133,6 +134,20 @@ class ClusterClient final : public Client {
                                 call_coordinator(request, wait_duration));
       LogPage page = from_proto(response.logs());
       if (page.is_complete || !page.chunks.empty() || Clock::now() - start_time >= timeout) return page;
+    }
+  }
+
+  Result<std::string> read_timeline(JobId job_id) override {
+    LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, get_job(job_id));
+    TraceBuilder trace;
+    proto::ClientRequest request;
+    request.mutable_get_timeline()->set_job_id(job_id.value);
+    while (true) {
+      LOCKSTEP_ASSIGN_OR_RETURN(const proto::ClientResponse response, call_coordinator(request));
+      for (const proto::LogChunk& chunk : response.logs().chunks())
+        LOCKSTEP_RETURN_IF_ERROR(trace.add_batch(chunk));
+      if (response.logs().is_complete()) return trace.format_json(job);
+      request.mutable_get_timeline()->set_cursor(response.logs().next_cursor());
     }
   }
 
