@@ -69,8 +69,8 @@ class FrameBenchmark {
     print_rate("memory limit (memcpy)", [&](const Frame& frame) { record_.assign(frame.message); });
     print_rate("receiver: parse and compress",
                [&](const Frame& frame) { append_compressed_frame(parse_message(frame), record_); });
-    print_rate("sparse compression, SSE2 only",
-               [&](const Frame& frame) { compress_with_sse2(frame.raw.bytes); });
+    print_rate("sparse compression, SSSE3 only",
+               [&](const Frame& frame) { compress_with_ssse3(frame.raw.bytes); });
     print_rate("sparse decompression", [&](const Frame& frame) { decompress_pixels(frame.stored); });
     print_rate("filter from a sparse frame", [&](const Frame& frame) { apply_filter(frame.stored); });
     print_rate("filter from bitshuffle-LZ4", [&](const Frame& frame) { apply_filter(frame.shuffled); });
@@ -98,10 +98,10 @@ class FrameBenchmark {
     return parse_detector_message(parts)->frame;
   }
 
-  void compress_with_sse2(ByteSpan pixels) {
+  void compress_with_ssse3(ByteSpan pixels) {
     while (!pixels.empty()) {
       const ByteSpan block = pixels.first(std::min(pixels.size(), kSparseBlockSizeBytes));
-      append_sparse_block(PixelType::kUint16, block, record_, InstructionSet::kSse2);
+      append_sparse_block(PixelType::kUint16, block, record_, InstructionSet::kSsse3);
       pixels = pixels.subspan(block.size());
     }
   }

@@ -47,12 +47,12 @@ TEST_P(FrameEncodingTest, EveryEncodingIsLossless) {
 TEST_P(FrameEncodingTest, InstructionSetsGiveTheSameSparseBlock) {
   const std::string pixels = pixels_.substr(0, kSparseBlockSizeBytes);
   std::string block;
-  std::string sse2_block;
+  std::string ssse3_block;
   append_sparse_block(type_, to_bytes(pixels), block);
-  append_sparse_block(type_, to_bytes(pixels), sse2_block, InstructionSet::kSse2);
-  EXPECT_TRUE(block == sse2_block);
+  append_sparse_block(type_, to_bytes(pixels), ssse3_block, InstructionSet::kSsse3);
+  EXPECT_TRUE(block == ssse3_block);
   std::vector<std::byte> decoded(pixels.size());
-  EXPECT_TRUE(decode_sparse_block(type_, to_bytes(block), decoded, InstructionSet::kSse2));
+  EXPECT_TRUE(decode_sparse_block(type_, to_bytes(block), decoded, InstructionSet::kSsse3));
   EXPECT_TRUE(to_string_view(decoded) == pixels);
 }
 

@@ -165,11 +165,11 @@ TEST(FuzzTest, SparseBlockDecodesAlikeWithEveryInstructionSet) {
                       block);
   fuzz_parser({{block}}, [](auto parts) {
     std::vector<std::byte> pixels(kPixelCount * sizeof(uint16_t));
-    std::vector<std::byte> sse2_pixels = pixels;
+    std::vector<std::byte> ssse3_pixels = pixels;
     const bool is_valid = decode_sparse_block(PixelType::kUint16, parts.front(), pixels);
-    EXPECT_EQ(decode_sparse_block(PixelType::kUint16, parts.front(), sse2_pixels, InstructionSet::kSse2),
+    EXPECT_EQ(decode_sparse_block(PixelType::kUint16, parts.front(), ssse3_pixels, InstructionSet::kSsse3),
               is_valid);
-    EXPECT_TRUE(!is_valid || pixels == sse2_pixels);
+    EXPECT_TRUE(!is_valid || pixels == ssse3_pixels);
     return is_valid ? Status() : Status(ErrorCode::kInvalidArgument, "corrupt block");
   });
 }

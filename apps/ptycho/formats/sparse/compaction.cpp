@@ -2,10 +2,12 @@
 
 #include <immintrin.h>
 
+#include <algorithm>
 #include <array>
-#include <bit>
 #include <cstring>
+#include <utility>
 
+#define LOCKSTEP_TARGET_SSSE3 [[gnu::target("ssse3,popcnt")]]
 #define LOCKSTEP_TARGET_VBMI2 [[gnu::target("avx512vbmi2,avx512bw,bmi2,popcnt")]]
 
 namespace lockstep::ptycho {
@@ -36,41 +38,94 @@ uint64_t compare_words(const std::byte* words, __m128i common) {
   }
 }
 
+/// The byte shuffles that compact or expand a few words, indexed by the mask of the uncommon words.
 template <typename Word>
-size_t compact_with_sse2(Compaction<Word> compaction, const std::byte* words, std::byte* bitmap,
-                         std::byte* values) {
+struct ShuffleTables {
+  static constexpr size_t kWordCount = std::min<size_t>(8, sizeof(__m128i) / sizeof(Word));
+  static constexpr size_t kSizeBytes = kWordCount * sizeof(Word);
+  static constexpr size_t kMaskCount = size_t{1} << kWordCount;
+  using Table = std::array<std::array<uint8_t, kSizeBytes>, kMaskCount>;
+
+  constexpr ShuffleTables() {
+    constexpr uint8_t kZeroByteIndex = 0x80;
+    for (size_t mask = 0; mask < kMaskCount; ++mask) {
+      expansion[mask].fill(kZeroByteIndex);
+      for (uint8_t index = 0, compacted_index = 0; index < kSizeBytes; ++index) {
+        if ((mask >> (index / sizeof(Word)) & 1) == 0) continue;
+        compaction[mask][compacted_index] = index;
+        expansion[mask][index] = compacted_index++;
+      }
+    }
+  }
+
+  static __m128i load_vector(const void* bytes) {
+    const auto* vector = static_cast<const __m128i_u*>(bytes);
+    return kSizeBytes == sizeof(__m128i) ? _mm_loadu_si128(vector) : _mm_loadl_epi64(vector);
+  }
+
+  alignas(__m128i) Table compaction{};
+  alignas(__m128i) Table expansion{};
+};
+
+template <typename Word>
+constexpr ShuffleTables<Word> kShuffleTables;
+
+template <typename Word>
+LOCKSTEP_TARGET_SSSE3 size_t compact_with_ssse3(Compaction<Word> compaction, const std::byte* words,
+                                                std::byte* bitmap, std::byte* values) {
+  using Tables = ShuffleTables<Word>;
   const __m128i common = _mm_set1_epi32(repeat_word(compaction.common_value));
   size_t size_bytes = 0;
-  for (size_t group = 0; group < compaction.group_count;
-       ++group, words += kCompactionGroupSize * sizeof(Word)) {
+  for (size_t group = 0; group < compaction.group_count; ++group) {
     uint64_t mask = ~uint64_t{0};
     for (size_t index = 0; index < kCompactionGroupSize; index += 16) {
       mask ^= compare_words<Word>(words + index * sizeof(Word), common) << index;
     }
     std::memcpy(bitmap + group * sizeof(mask), &mask, sizeof(mask));
-    for (; mask != 0; mask &= mask - 1, size_bytes += sizeof(Word)) {
-      std::memcpy(values + size_bytes, words + std::countr_zero(mask) * sizeof(Word), sizeof(Word));
+    for (size_t index = 0; index < kCompactionGroupSize; index += Tables::kWordCount) {
+      const size_t vector_mask = (mask >> index) % Tables::kMaskCount;
+      const __m128i indices = Tables::load_vector(kShuffleTables<Word>.compaction[vector_mask].data());
+      const __m128i vector = _mm_shuffle_epi8(Tables::load_vector(words), indices);
+      std::memcpy(values + size_bytes, &vector, Tables::kSizeBytes);
+      size_bytes += _mm_popcnt_u64(vector_mask) * sizeof(Word);
+      words += Tables::kSizeBytes;
     }
   }
   return size_bytes;
 }
 
 template <typename Word>
-bool expand_with_sse2(Compaction<Word> compaction, const std::byte* bitmap, ByteSpan& values,
-                      std::byte* words) {
-  std::array<Word, kCompactionGroupSize> common;
-  common.fill(compaction.common_value);
+LOCKSTEP_TARGET_SSSE3 bool expand_with_ssse3(Compaction<Word> compaction, const std::byte* bitmap,
+                                             ByteSpan& values, std::byte* words) {
+  using Tables = ShuffleTables<Word>;
+  constexpr size_t kGroupSizeBytes = kCompactionGroupSize * sizeof(Word);
+  const __m128i common = _mm_set1_epi32(repeat_word(compaction.common_value));
+  // A group loads up to kGroupSizeBytes whatever its mask is, so the end of `values` is read from a copy.
+  std::array<std::byte, 2 * kGroupSizeBytes> padded_values{};
+  bool is_padded = false;
   ByteSpan remaining = values;
-  for (size_t group = 0; group < compaction.group_count; ++group, words += sizeof(common)) {
+  for (size_t group = 0; group < compaction.group_count; ++group) {
+    if (!is_padded && remaining.size() < kGroupSizeBytes) {
+      std::ranges::copy(remaining, padded_values.begin());
+      remaining = ByteSpan(padded_values).first(remaining.size());
+      is_padded = true;
+    }
     uint64_t mask = 0;
     std::memcpy(&mask, bitmap + group * sizeof(mask), sizeof(mask));
-    std::memcpy(words, common.data(), sizeof(common));
-    for (; mask != 0; mask &= mask - 1, remaining = remaining.subspan(sizeof(Word))) {
-      if (remaining.size() < sizeof(Word)) return false;
-      std::memcpy(words + std::countr_zero(mask) * sizeof(Word), remaining.data(), sizeof(Word));
+    const size_t size_bytes = _mm_popcnt_u64(mask) * sizeof(Word);
+    if (remaining.size() < size_bytes) return false;
+    const std::byte* input = std::exchange(remaining, remaining.subspan(size_bytes)).data();
+    for (size_t index = 0; index < kCompactionGroupSize; index += Tables::kWordCount) {
+      const size_t vector_mask = (mask >> index) % Tables::kMaskCount;
+      const __m128i indices = Tables::load_vector(kShuffleTables<Word>.expansion[vector_mask].data());
+      // The shuffle inserts zeros, which the second XOR turns into the common value.
+      const __m128i vector = _mm_shuffle_epi8(Tables::load_vector(input) ^ common, indices) ^ common;
+      std::memcpy(words, &vector, Tables::kSizeBytes);
+      input += _mm_popcnt_u64(vector_mask) * sizeof(Word);
+      words += Tables::kSizeBytes;
     }
   }
-  values = remaining;
+  values = values.last(remaining.size());
   return true;
 }
 
@@ -136,19 +191,19 @@ LOCKSTEP_TARGET_VBMI2 bool expand_with_vbmi2(Compaction<Word> compaction, const 
 }  // namespace
 
 InstructionSet detect_instruction_set() {
-  return __builtin_cpu_supports("avx512vbmi2") ? InstructionSet::kAvx512Vbmi2 : InstructionSet::kSse2;
+  return __builtin_cpu_supports("avx512vbmi2") ? InstructionSet::kAvx512Vbmi2 : InstructionSet::kSsse3;
 }
 
 template <typename Word>
 size_t Compaction<Word>::compact_words(const std::byte* words, std::byte* bitmap, std::byte* values) const {
-  return instruction_set == InstructionSet::kSse2 ? compact_with_sse2(*this, words, bitmap, values)
-                                                  : compact_with_vbmi2(*this, words, bitmap, values);
+  return instruction_set == InstructionSet::kSsse3 ? compact_with_ssse3(*this, words, bitmap, values)
+                                                   : compact_with_vbmi2(*this, words, bitmap, values);
 }
 
 template <typename Word>
 bool Compaction<Word>::expand_words(const std::byte* bitmap, ByteSpan& values, std::byte* words) const {
-  return instruction_set == InstructionSet::kSse2 ? expand_with_sse2(*this, bitmap, values, words)
-                                                  : expand_with_vbmi2(*this, bitmap, values, words);
+  return instruction_set == InstructionSet::kSsse3 ? expand_with_ssse3(*this, bitmap, values, words)
+                                                   : expand_with_vbmi2(*this, bitmap, values, words);
 }
 
 template struct Compaction<uint8_t>;

@@ -8,7 +8,7 @@ namespace lockstep::ptycho {
 /// Sequences are processed in groups of this many words, with one 64-bit mask each.
 inline constexpr size_t kCompactionGroupSize = 64;
 
-enum class InstructionSet { kSse2, kAvx512Vbmi2 };
+enum class InstructionSet { kSsse3, kAvx512Vbmi2 };
 
 InstructionSet detect_instruction_set();
 
