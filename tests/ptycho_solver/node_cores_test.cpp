@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "ptycho/solver/node_speed.h"
 #include "thread_gang/thread_gang.h"
 #include "utilities/core_count.h"
 
@@ -47,6 +48,19 @@ TEST_F(NodeCoresTest, BindsEquallyManyNodesToEachCore) {
     node_cores[communicator.node_index()] = sched_getcpu();
   });
   EXPECT_EQ(std::ranges::count(node_cores, node_cores.front()), 8);
+}
+
+TEST_F(NodeCoresTest, NodesOnAMoreCrowdedCoreAreSlower) {
+  run_gang(std::vector<uint32_t>(17, 1), [](Communicator& communicator) {
+    EXPECT_EQ(estimate_node_speed(communicator, {16, 16}).value(),
+              communicator.node_index() < 9 ? 1.0f / 9 : 1.0f / 8);
+  });
+}
+
+TEST_F(NodeCoresTest, DoesNotMeasureTheSpeedOfNodesThatShareCores) {
+  run_gang({1, 1, 1}, [](Communicator& communicator) {
+    EXPECT_EQ(estimate_node_speed(communicator, {16, 16}).value(), 0);
+  });
 }
 
 TEST_F(NodeCoresTest, DoesNotBindFewNodes) {

@@ -11,6 +11,19 @@ namespace {
 /// With fewer, the cores that get one more node than the others cost as much time as the binding gains.
 constexpr size_t kMinimumNodesPerCore = 8;
 
+/// Returns the cores between which the nodes are divided, or nothing if they are not bound.
+std::vector<size_t> list_bound_cores(const Communicator& communicator) {
+  cpu_set_t cores;
+  if (communicator.host_rank_count() != communicator.rank_count()) return {};
+  if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return {};
+  if (communicator.node_count() < kMinimumNodesPerCore * CPU_COUNT(&cores)) return {};
+  std::vector<size_t> indices;
+  for (size_t core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &cores)) indices.push_back(core);
+  }
+  return indices;
+}
+
 }  // namespace
 
 Result<size_t> compute_node_core_count(Communicator& communicator) {
@@ -20,16 +33,21 @@ Result<size_t> compute_node_core_count(Communicator& communicator) {
 }
 
 void bind_to_node_core(const Communicator& communicator) {
-  cpu_set_t cores;
-  if (communicator.host_rank_count() != communicator.rank_count()) return;
-  if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return;
-  const size_t core_count = CPU_COUNT(&cores);
-  if (communicator.node_count() < kMinimumNodesPerCore * core_count) return;
-  const size_t selected_index = communicator.node_index() * core_count / communicator.node_count();
-  for (size_t core = 0, index = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &cores) && index++ != selected_index) CPU_CLR(core, &cores);
-  }
-  sched_setaffinity(0, sizeof(cores), &cores);  // A failure only costs time.
+  const std::vector<size_t> cores = list_bound_cores(communicator);
+  if (cores.empty()) return;
+  cpu_set_t selection;
+  CPU_ZERO(&selection);
+  CPU_SET(cores[communicator.node_index() * cores.size() / communicator.node_count()], &selection);
+  sched_setaffinity(0, sizeof(selection), &selection);  // A failure only costs time.
+}
+
+std::optional<size_t> count_nodes_on_bound_core(const Communicator& communicator) {
+  const size_t core_count = list_bound_cores(communicator).size();
+  if (core_count == 0) return std::nullopt;
+  const size_t node_count = communicator.node_count();
+  const size_t core_index = communicator.node_index() * core_count / node_count;
+  const auto get_first_node = [&](size_t core) { return (core * node_count + core_count - 1) / core_count; };
+  return get_first_node(core_index + 1) - get_first_node(core_index);
 }
 
 }  // namespace lockstep::ptycho

@@ -1,6 +1,8 @@
 // The cores of a node, which may share its machine with other nodes. See journal/solver-round.md.
 #pragma once
 
+#include <optional>
+
 #include "lockstep/collectives.h"
 
 namespace lockstep::ptycho {
@@ -12,5 +14,7 @@ Result<size_t> compute_node_core_count(Communicator& communicator);
 /// and binds the calling thread to its node's. Otherwise Linux leaves cores idle while many ranks are
 /// runnable.
 void bind_to_node_core(const Communicator& communicator);
+/// Returns the number of nodes to which bind_to_node_core will give this node's core, if it binds at all.
+std::optional<size_t> count_nodes_on_bound_core(const Communicator& communicator);
 
 }  // namespace lockstep::ptycho

@@ -5,6 +5,7 @@
 
 #include "ptycho/solver/input_screening.h"
 #include "ptycho/solver/node_memory.h"
+#include "ptycho/solver/node_speed.h"
 #include "ptycho/solver/reduce_fields.h"
 
 namespace lockstep::ptycho {
@@ -134,24 +135,46 @@ Result<ScanSummary> summarize_extents(const FrameExtents& extents) {
                      .pixel_type = has_intensities ? PixelType::kIntensity : PixelType::kCount};
 }
 
-/// Collective over the node. Allocates its frames, and returns the index of this rank's first one.
-Result<size_t> allocate_frames(Communicator& communicator, size_t rank_frame_count, NodeFrames& frames) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<size_t> offsets,
-                            compute_node_offsets(communicator, rank_frame_count));
-  const size_t node_frame_count = offsets.back();
-  NodeArrayAllocator allocator;
-  allocator.add_array(frames.positions, node_frame_count);
-  allocator.add_array(frames.record_indices, node_frame_count);
-  allocator.add_array(frames.pixels, node_frame_count * frames.get_frame_size_bytes());
-  LOCKSTEP_ASSIGN_OR_RETURN(frames.buffer, allocator.allocate_arrays(communicator));
-  return offsets[communicator.local_rank()];
-}
-
 Result<double> decode_frame(const InputRecord& frame, std::span<const uint32_t> order, PixelType type,
                             std::byte* pixels) {
   return type == PixelType::kCount
              ? decode_frame_pixels(frame, order, {reinterpret_cast<uint16_t*>(pixels), order.size()})
              : decode_frame_pixels(frame, order, {reinterpret_cast<float*>(pixels), order.size()});
+}
+
+/// Collective over the node. Fills `frames` from its store, and adds this rank's part to `totals`. The ranks
+/// must synchronize before they use each other's frames.
+Status decode_frames(Communicator& communicator, NodeFrames& frames, FrameTotals& totals) {
+  const ScanSummary& scan = frames.scan;
+  const std::span<const StoredFrame> stored_frames = frames.store.get_frames();
+  NodeArrayAllocator allocator;
+  allocator.add_array(frames.positions, stored_frames.size());
+  allocator.add_array(frames.record_indices, stored_frames.size());
+  allocator.add_array(frames.pixels, stored_frames.size() * frames.get_frame_size_bytes());
+  LOCKSTEP_ASSIGN_OR_RETURN(frames.buffer, allocator.allocate_arrays(communicator));
+
+  const std::vector<uint32_t> order =
+      make_frame_kernel(frames.kernel_kind, scan.frame_shape, 1)->make_pixel_order();
+  const IndexRange part =
+      get_equal_part(stored_frames.size(), communicator.local_rank(), communicator.local_rank_count());
+  frames.first_rank_frame = part.begin;
+  frames.rank_frames.used_frames.clear();
+  for (size_t index = part.begin; index < part.end; ++index) {
+    const InputRecord& frame = stored_frames[index].view;
+    LOCKSTEP_ASSIGN_OR_RETURN(const double intensity,
+                              decode_frame(frame, order, scan.pixel_type, frames.get_pixels(index)));
+    if (intensity > kMaximumFrameIntensity) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the total count {:g} of frame {} exceeds the maximum of {:g}", intensity,
+                        frame.frame_index, kMaximumFrameIntensity);
+    }
+    totals.add_frame(intensity);
+    frames.positions[index] = {frame.position.row - scan.origin.row,
+                               frame.position.column - scan.origin.column};
+    frames.record_indices[index] = stored_frames[index].record_index;
+    frames.rank_frames.used_frames.push_back({frame.frame_index, frames.positions[index]});
+  }
+  return {};
 }
 
 Status validate_totals(const ScanSummary& scan) {
@@ -180,28 +203,17 @@ Result<NodeFrames> load_node_frames(Gang& gang) {
   frames.kernel_kind = select_fastest_kernel(scan.frame_shape);
   frames.rank_frames = {.rejected_frames = std::move(input.rejected_frames),
                         .duplicate_count = input.duplicate_count};
-  LOCKSTEP_ASSIGN_OR_RETURN(size_t index, allocate_frames(communicator, input.frames.size(), frames));
-  frames.first_rank_frame = index;
+  LOCKSTEP_ASSIGN_OR_RETURN(frames.store, FrameStore::create(communicator, std::exchange(input.frames, {})));
+  if (communicator.node_count() > 1) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const float speed, estimate_node_speed(communicator, scan.frame_shape));
+    LOCKSTEP_RETURN_IF_ERROR(
+        frames.store.divide_frames(communicator, scan.origin, scan.position_extent, speed));
+  }
 
-  const std::vector<uint32_t> order =
-      make_frame_kernel(frames.kernel_kind, scan.frame_shape, 1)->make_pixel_order();
   FrameTotals totals{
       std::ssize(frames.rank_frames.rejected_frames), static_cast<int64_t>(input.duplicate_count),
       std::ranges::count(frames.rank_frames.rejected_frames, kOutlierReason, &RejectedFrame::reason)};
-  for (const auto& [bytes, frame, record_index] : input.frames) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const double intensity,
-                              decode_frame(frame, order, scan.pixel_type, frames.get_pixels(index)));
-    if (intensity > kMaximumFrameIntensity) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "the total count {:g} of frame {} exceeds the maximum of {:g}", intensity,
-                        frame.frame_index, kMaximumFrameIntensity);
-    }
-    totals.add_frame(intensity);
-    frames.positions[index] = {frame.position.row - scan.origin.row,
-                               frame.position.column - scan.origin.column};
-    frames.record_indices[index] = record_index;
-    frames.rank_frames.used_frames.push_back({frame.frame_index, frames.positions[index++]});
-  }
+  LOCKSTEP_RETURN_IF_ERROR(decode_frames(communicator, frames, totals));
 
   // This also publishes the frames to the node's other ranks.
   LOCKSTEP_ASSIGN_OR_RETURN(totals, reduce_fields<int64_t>(communicator, totals, Reduction::kSum));

@@ -3,6 +3,7 @@
 
 #include "lockstep/collectives.h"
 #include "lockstep/gang.h"
+#include "ptycho/solver/frame_store.h"
 #include "ptycho/solver/kernel/frame_kernel.h"
 #include "ptycho/solver/records/output_records.h"
 #include "ptycho/solver/records/parameters.h"
@@ -37,7 +38,8 @@ struct NodeFrames {
   std::span<std::byte> pixels;
   SharedBuffer buffer;
   SharedBuffer position_buffer;  ///< Holds `positions` after place_frames.
-  FrameList rank_frames;         ///< The records that this rank read.
+  FrameStore store;              ///< The same frames, compressed.
+  FrameList rank_frames;         ///< The frames that this rank decoded, and the other records that it read.
   size_t first_rank_frame = 0;   ///< The index in `positions` of the first used frame of `rank_frames`.
 
   size_t get_frame_size_bytes() const {
@@ -47,7 +49,7 @@ struct NodeFrames {
   std::byte* get_pixels(size_t index) const { return &pixels[index * get_frame_size_bytes()]; }
 };
 
-/// Collective. Gives each node a share of input 0, in partition order, that is proportional to its ranks.
+/// Collective. Gives each node a compact share of the frames of input 0, in proportion to its speed.
 /// Returns kInvalidArgument if there is no frame, if frames differ in shape, or if the scan exceeds a limit.
 Result<NodeFrames> load_node_frames(Gang& gang);
 

@@ -1,0 +1,141 @@
+#include "ptycho/solver/frame_division.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <numeric>
+
+#include "utilities/statistics.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+/// An area with a lower ratio of its sides may be cut across either axis.
+constexpr double kSquareAspectRatio = 1.3;
+/// Limits the effect of a measurement that a pause has disturbed.
+constexpr double kMinimumRelativeSpeed = 0.125;
+
+struct Frame {
+  std::array<uint16_t, 2> coordinates;
+  uint32_t index = 0;
+};
+
+/// The first half of the nodes gets the frames with the least keys.
+struct CutOrder {
+  size_t axis = 0;
+  bool is_descending = false;
+
+  /// Distinct for all frames, so that the result does not depend on the implementation of nth_element.
+  uint64_t get_key(const Frame& frame) const {
+    const uint64_t key =
+        uint64_t{frame.coordinates[axis]} << 48 | uint64_t{frame.coordinates[1 - axis]} << 32 | frame.index;
+    return is_descending ? ~key : key;
+  }
+};
+
+class Bisection {
+ public:
+  Bisection(std::span<const FrameCell> cells, std::span<const uint32_t> held_counts,
+            std::span<const double> weights)
+      : frame_nodes_(cells.size()) {
+    frames_.reserve(cells.size());
+    for (uint32_t index = 0; index < cells.size(); ++index)
+      frames_.push_back({{cells[index].row, cells[index].column}, index});
+    const double total_weight = std::accumulate(weights.begin(), weights.end(), 0.0);
+    double weight_sum = 0;
+    for (size_t node = 0; node < weights.size(); ++node) {
+      weight_sum += weights[node];
+      old_offsets_.push_back(old_offsets_.back() + held_counts[node]);
+      new_offsets_.push_back(std::llround(weight_sum / total_weight * static_cast<double>(cells.size())));
+    }
+  }
+
+  void divide_between_nodes(uint32_t begin_node, uint32_t end_node) {
+    const std::span<Frame> frames = get_frames(begin_node, end_node);
+    if (frames.empty() || end_node - begin_node == 1) {
+      for (const Frame& frame : frames) frame_nodes_[frame.index] = begin_node;
+      return;
+    }
+    const uint32_t middle_node = std::midpoint(begin_node, end_node);
+    const CutOrder order = select_cut_order(begin_node, middle_node, end_node);
+    std::ranges::nth_element(frames, frames.begin() + std::ssize(get_frames(begin_node, middle_node)), {},
+                             [order](const Frame& frame) { return order.get_key(frame); });
+    divide_between_nodes(begin_node, middle_node);
+    divide_between_nodes(middle_node, end_node);
+  }
+
+  std::vector<uint32_t> take_frame_nodes() { return std::move(frame_nodes_); }
+
+ private:
+  struct AxisSummary {
+    double extent = 0;
+    /// Of the coordinate with the half of the nodes that holds the frame now.
+    double covariance = 0;
+  };
+
+  std::span<Frame> get_frames(uint32_t begin_node, uint32_t end_node) {
+    return std::span(frames_).first(new_offsets_[end_node]).subspan(new_offsets_[begin_node]);
+  }
+
+  AxisSummary summarize_axis(size_t axis, uint32_t begin_node, uint32_t middle_node, uint32_t end_node) {
+    const std::span<const Frame> frames = get_frames(begin_node, end_node);
+    int64_t minimum = UINT16_MAX, maximum = 0, sum = 0, side_sum = 0, product_sum = 0;
+    for (const Frame& frame : frames) {
+      const int64_t coordinate = frame.coordinates[axis];
+      const auto is_held_from = [&](uint32_t node) -> int64_t { return frame.index >= old_offsets_[node]; };
+      // -1 if the first half holds the frame, 1 for the second half, and 0 for any other node.
+      const int64_t side = 2 * is_held_from(middle_node) - is_held_from(begin_node) - is_held_from(end_node);
+      minimum = std::min(minimum, coordinate);
+      maximum = std::max(maximum, coordinate);
+      sum += coordinate;
+      side_sum += side;
+      product_sum += side * coordinate;
+    }
+    const double mean = static_cast<double>(sum) / static_cast<double>(frames.size());
+    return {static_cast<double>(maximum - minimum),
+            static_cast<double>(product_sum) - static_cast<double>(side_sum) * mean};
+  }
+
+  CutOrder select_cut_order(uint32_t begin_node, uint32_t middle_node, uint32_t end_node) {
+    const std::array axes{summarize_axis(0, begin_node, middle_node, end_node),
+                          summarize_axis(1, begin_node, middle_node, end_node)};
+    size_t axis = axes[1].extent > axes[0].extent ? 1 : 0;
+    if (axes[axis].extent < kSquareAspectRatio * axes[1 - axis].extent &&
+        std::abs(axes[axis].covariance) < std::abs(axes[1 - axis].covariance))
+      axis = 1 - axis;
+    return {axis, axes[axis].covariance < 0};
+  }
+
+  std::vector<Frame> frames_;
+  std::vector<size_t> old_offsets_{0};  ///< The Frame::index of each node's first frame.
+  std::vector<size_t> new_offsets_{0};  ///< The index in `frames_` of each node's first new frame.
+  std::vector<uint32_t> frame_nodes_;
+};
+
+}  // namespace
+
+std::vector<uint32_t> assign_frames_to_nodes(std::span<const FrameCell> cells,
+                                             std::span<const uint32_t> held_counts,
+                                             std::span<const double> weights) {
+  Bisection bisection(cells, held_counts, weights);
+  bisection.divide_between_nodes(0, static_cast<uint32_t>(weights.size()));
+  return bisection.take_frame_nodes();
+}
+
+std::vector<double> convert_speeds_to_weights(std::span<const float> speeds,
+                                              std::span<const uint32_t> rank_counts) {
+  std::vector<double> rank_speeds;
+  for (size_t node = 0; node < speeds.size(); ++node) {
+    if (speeds[node] > 0) rank_speeds.push_back(static_cast<double>(speeds[node]) / rank_counts[node]);
+  }
+  const double median_rank_speed = rank_speeds.empty() ? 1 : compute_median(rank_speeds);
+  std::vector<double> weights(speeds.size());
+  for (size_t node = 0; node < speeds.size(); ++node) {
+    const double typical_speed = median_rank_speed * rank_counts[node];
+    weights[node] = speeds[node] > 0 ? std::max<double>(speeds[node], kMinimumRelativeSpeed * typical_speed)
+                                     : typical_speed;
+  }
+  return weights;
+}
+
+}  // namespace lockstep::ptycho
