@@ -26,16 +26,16 @@ class FrameProcessor {
   float process_frame(size_t frame_index, std::span<int32_t> object_sums, std::span<SumBlock> probe_sums);
 
  private:
-  /// Leaves the frame's term of the probe's gradient in `shifted_modes_`.
-  float process_shifted_frame(Position shift, FrameOperands operands, bool adds_probe_term);
+  /// Sets its probe at the first call of a pass, so that whole positions do not pay for that transform.
+  SubpixelKernel& get_subpixel_kernel();
 
   const NodeState* state_;
   std::unique_ptr<FrameKernel> kernel_;
+  SubpixelKernel subpixel_kernel_;
+  bool has_probe_spectrum_ = false;
   PassOptions options_;
   std::optional<PositionRefiner> position_refiner_;
-  // Scratch memory for sub-pixel positions.
-  std::vector<ComplexBlock> shifted_modes_;
-  std::vector<SumBlock> shifted_terms_;
+  std::vector<ComplexBlock> probe_terms_;  ///< Of the latest frame, for `position_refiner_`.
 };
 
 }  // namespace lockstep::ptycho

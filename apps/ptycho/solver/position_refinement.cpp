@@ -11,14 +11,10 @@ constexpr double kMaximumStepPixels = 0.1;
 /// The curvature only scales the step, so a sample of the rows and columns suffices.
 constexpr size_t kCurvatureSampleInterval = 3;
 
-std::vector<ComplexBlock> differentiate_probe(const NodeState& state, FrameKernel& kernel,
-                                              Position direction) {
+std::vector<ComplexBlock> differentiate_probe(SubpixelKernel& kernel, Position direction) {
   const auto shift_probe = [&](double distance) {
-    std::vector<ComplexBlock> modes(state.probe.begin(), state.probe.end());
-    for (size_t block = 0; block < modes.size(); block += state.get_probe_layout().get_block_count()) {
-      kernel.shift_mode({distance * direction.row, distance * direction.column}, &modes[block]);
-    }
-    return modes;
+    const std::span modes = kernel.shift_probe({distance * direction.row, distance * direction.column});
+    return std::vector(modes.begin(), modes.end());
   };
   std::vector<ComplexBlock> derivative = shift_probe(kDifferencePixels / 2);
   std::vector<ComplexBlock> subtrahend = shift_probe(-kDifferencePixels / 2);
@@ -47,9 +43,9 @@ double estimate_curvature(const NodeState& state, const Rectangle& area) {
 
 }  // namespace
 
-PositionRefiner::PositionRefiner(const NodeState& state, FrameKernel& kernel)
+PositionRefiner::PositionRefiner(const NodeState& state, SubpixelKernel& kernel)
     : state_(&state),
-      derivatives_{differentiate_probe(state, kernel, {1, 0}), differentiate_probe(state, kernel, {0, 1})} {}
+      derivatives_{differentiate_probe(kernel, {1, 0}), differentiate_probe(kernel, {0, 1})} {}
 
 void PositionRefiner::refine_position(size_t frame_index, std::span<const ComplexBlock> probe_term) const {
   const double denominator = state_->get_probe_quantization().scale *

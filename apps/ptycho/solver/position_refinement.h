@@ -1,6 +1,7 @@
 // Moves each frame towards the position at which the model fits it best (docs/solver.md).
 #pragma once
 
+#include "ptycho/solver/kernel/subpixel_kernel.h"
 #include "ptycho/solver/node_state.h"
 
 namespace lockstep::ptycho {
@@ -8,8 +9,8 @@ namespace lockstep::ptycho {
 /// A frame's step depends only on that frame, the object and the probe, so it is the same on every rank.
 class PositionRefiner {
  public:
-  /// Valid until the probe of `state` changes.
-  PositionRefiner(const NodeState& state, FrameKernel& kernel);
+  /// `kernel` must have the probe of `state`. Valid until that probe changes.
+  PositionRefiner(const NodeState& state, SubpixelKernel& kernel);
 
   /// Sets `next_corrections[frame_index]`. `probe_term` is the frame's term of the probe's gradient, with its
   /// quantization scale.

@@ -8,6 +8,7 @@
 #include "ptycho/solver/fft/fourier_transform.h"
 #include "ptycho/solver/kernel/general_kernel.h"
 #include "ptycho/solver/kernel/simd_kernel.h"
+#include "utilities/vector_clones.h"
 
 namespace lockstep::ptycho {
 
@@ -62,7 +63,8 @@ Probe convert_to_probe(std::span<const ComplexBlock> blocks, FrameShape shape) {
   return probe;
 }
 
-double compute_inner_product(std::span<const ComplexBlock> left, std::span<const ComplexBlock> right) {
+LOCKSTEP_VECTOR_CLONES double compute_inner_product(std::span<const ComplexBlock> left,
+                                                    std::span<const ComplexBlock> right) {
   std::array<float, kBlockSize> sums{};
   for (size_t block = 0; block < left.size(); ++block) {
 #pragma omp simd

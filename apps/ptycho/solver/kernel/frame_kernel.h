@@ -35,15 +35,6 @@ class FrameKernel {
   /// Stores the mode that has `spectrum`, translated by `shift` pixels through a phase ramp.
   virtual void compute_shifted_mode(std::span<const ComplexBlock> spectrum, Position shift,
                                     ComplexBlock* mode) = 0;
-
-  /// Translates one probe mode in place.
-  void shift_mode(Position shift, ComplexBlock* mode) {
-    compute_spectrum(mode, spectrum_);
-    compute_shifted_mode(spectrum_, shift, mode);
-  }
-
- private:
-  std::vector<ComplexBlock> spectrum_;
 };
 
 /// Returns whether this CPU can run `kind` on frames of `shape`.

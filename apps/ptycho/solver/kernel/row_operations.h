@@ -77,7 +77,7 @@ class TermWriter {
         store_vector(load_vector<IntegerVector>(values) + round_clamped(terms, limit), values);
       };
       visit_probe_terms(row, next_row, residuals, stride, [&](RowVector vector, const ComplexVector& terms) {
-        if (vector.first_lane == 0) prefetch_block(sums + next_block + vector.block);
+        prefetch_block(sums + next_block + vector.block, vector.first_lane);
         add_terms(terms.real, sums[first_block + vector.block].real + vector.first_lane);
         add_terms(terms.imaginary, sums[first_block + vector.block].imaginary + vector.first_lane);
       });
@@ -95,7 +95,7 @@ class TermWriter {
     const FloatVector limit = broadcast_value(operands_.object_quantization.limit);
     const PlanarView<int32_t> sums = operands_.object_sums;
     visit_row_vectors(plan_.horizontal.size, [&](RowVector vector) {
-      if (vector.first_lane == 0) prefetch_block(next_probe + vector.block);
+      prefetch_block(next_probe + vector.block, vector.first_lane);
       const ComplexVector terms =
           multiply_conjugate(load_lanes(residuals[vector.block * stride], vector.first_lane),
                              load_lanes(probe[vector.block], vector.first_lane));

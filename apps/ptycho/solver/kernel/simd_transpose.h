@@ -84,18 +84,27 @@ inline void store_four(const FourVectors& rows, ComplexBlock* blocks, size_t str
   unroll_loop<4>([&](size_t index) { store_lanes(rows[index], blocks[index * stride], first_lane); });
 }
 
-/// Calls `visit(quarter, first_lane, rows)` for each vector of each quarter of 16 blocks. `quarter` is a
-/// std::integral_constant, and `rows` is scratch memory.
+/// Calls `visit(quarter, first_lane, rows)` for each vector of each quarter of 16 blocks. `rows` is scratch
+/// memory.
 template <typename Visitor>
 void visit_quarters(Visitor visit) {
-  unroll_loop<4>([&](auto quarter) {
+  run_short_loop<4, 1>([&](size_t quarter) {
     visit_block_vectors([&](size_t lane) {
       FourVectors rows;
       visit(quarter, lane, rows);
     });
   });
-  // With the 16 registers of AVX2, values that the compiler keeps for the next step only cause spills.
-  if constexpr (kLaneCount < kBlockSize) asm volatile("" ::: "memory");
+}
+
+/// The same, with `quarter` as a std::integral_constant.
+template <typename Visitor>
+void unroll_quarters(Visitor visit) {
+  loop_over_block_vectors([&](size_t lane) {
+    unroll_loop<4>([&](auto quarter) {
+      FourVectors rows;
+      visit(quarter, lane, rows);
+    });
+  });
 }
 
 [[gnu::flatten, gnu::noinline]] inline void transpose_tile(const ComplexBlock* input, ComplexBlock* output) {

@@ -25,6 +25,7 @@ template <typename Vector>
 Vector load_vector(const void* source) {
   Vector vector;
   __builtin_memcpy(&vector, source, sizeof(vector));
+  asm("" : "+v"(vector));  // Otherwise g++ repeats the load for each use.
   return vector;
 }
 
@@ -135,6 +136,29 @@ void visit_block_vectors(Function function) {
   unroll_loop<kBlockSize / kLaneCount>([&](size_t index) { function(index * kLaneCount); });
 }
 
+/// Calls `function` with each multiple of kStep below kEnd. AVX-512 unrolls the loop, so that values stay in
+/// its 32 registers. AVX2 gains more from short code, which fits the micro-op cache.
+template <size_t kEnd, size_t kStep, typename Function>
+void run_short_loop(Function function) {
+  if constexpr (kLaneCount == kBlockSize) {
+    unroll_loop<kEnd / kStep>([&](size_t index) { function(index * kStep); });
+  } else {
+    size_t end = kEnd;
+    asm("" : "+r"(end));  // g++ 12 ignores the pragma against unrolling.
+    size_t index = 0;
+    do {
+      function(index);
+      asm volatile("" ::: "memory");  // Otherwise g++ carries loaded values between iterations on the stack.
+    } while ((index += kStep) != end);
+  }
+}
+
+/// Like visit_block_vectors, for a long `function`.
+template <typename Function>
+void loop_over_block_vectors(Function function) {
+  run_short_loop<kBlockSize, kLaneCount>(function);
+}
+
 /// Prevents g++ from moving the loads and offsets of an unrolled loop body out of the loop, where they would
 /// exceed the registers and be spilled.
 template <typename... Values>
@@ -142,11 +166,18 @@ void keep_in_registers(Values*&... pointers) {
   ([](auto*& pointer) { asm volatile("" : "+r"(pointer)); }(pointers), ...);
 }
 
+/// A block has two cache lines. Prefetches the share of them that belongs to the vector at `first_lane`.
 /// g++ deletes a call of a function that only prefetches, unless it is inlined first.
 template <typename Value>
-[[gnu::always_inline]] inline void prefetch_block(const Block<Value>* block) {
-  __builtin_prefetch(block->real);
-  __builtin_prefetch(block->imaginary);
+[[gnu::always_inline]] inline void prefetch_parts(const Value* real, size_t imaginary_offset,
+                                                  size_t first_lane) {
+  __builtin_prefetch(real + first_lane / kLaneCount * imaginary_offset);
+  if constexpr (kLaneCount == kBlockSize) __builtin_prefetch(real + imaginary_offset);
+}
+
+template <typename Value>
+[[gnu::always_inline]] inline void prefetch_block(const Block<Value>* block, size_t first_lane) {
+  prefetch_parts(block->real, kBlockSize, first_lane);
 }
 
 }  // namespace

@@ -47,7 +47,7 @@ class ModulusProjection {
   /// Returns the real factors for the lanes from `first_lane` of the block whose measurements are `pixels`.
   template <typename Pixel>
   FloatVector compute_factors(FloatVector power, const Pixel* pixels, size_t first_lane) {
-    if (first_lane == 0) __builtin_prefetch(pixels + kPrefetchDistancePixels);
+    __builtin_prefetch(pixels + kPrefetchDistancePixels);
     const auto [intensity, is_invalid] = load_measured_pixels(pixels + first_lane);
     // The divider works beside the pipelines that the transforms occupy, and rounds alike on every CPU.
     const FloatVector ratio = compute_square_root(intensity / power);

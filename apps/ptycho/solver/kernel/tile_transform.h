@@ -14,18 +14,13 @@ namespace {
 template <size_t kStride>
 class TileTransform {
  public:
-  // Makes the arrays subject to the memory clobber in visit_quarters.
-  TileTransform() {
-    if constexpr (kLaneCount < kBlockSize) asm volatile("" ::"r"(this));
-  }
-
   void start_forward(const ComplexBlock* tile) {
     visit_quarters([&](size_t quarter, size_t lane, FourVectors& values) {
       load_four(tile + quarter * kStride, 4 * kStride, lane, values);
       combine_quarters<kForward, 4, 0>(values);
       store_four(values, vertical_ + 4 * quarter, 1, lane);
     });
-    visit_quarters([&](auto quarter, size_t lane, FourVectors& values) {
+    unroll_quarters([&](auto quarter, size_t lane, FourVectors& values) {
       load_four(vertical_ + quarter, 4, lane, values);
       combine_quarters<kForward, kBlockSize, decltype(quarter)::value>(values);
       transpose_within_quads(values);
@@ -53,7 +48,7 @@ class TileTransform {
   }
 
   void finish_backward(ComplexBlock* tile) {
-    visit_quarters([&](auto quarter, size_t lane, FourVectors& values) {
+    unroll_quarters([&](auto quarter, size_t lane, FourVectors& values) {
       load_four(horizontal_ + 4 * quarter, 1, lane, values);
       combine_quarters<kBackward, kBlockSize, decltype(quarter)::value>(values);
       store_transposed_quads(values, lane, vertical_ + 4 * quarter);
@@ -64,7 +59,7 @@ class TileTransform {
       combine_quarters<kBackward, 4, 0>(values);
       store_four(values, vertical_ + quarter, 4, lane);
     });
-    visit_quarters([&](auto quarter, size_t lane, FourVectors& values) {
+    unroll_quarters([&](auto quarter, size_t lane, FourVectors& values) {
       load_four(vertical_ + 4 * quarter, 1, lane, values);
       combine_quarters<kBackward, kBlockSize, decltype(quarter)::value>(values);
       store_four(values, tile + quarter * kStride, 4 * kStride, lane);

@@ -48,7 +48,7 @@ inline size_t get_next_row(const SimdPlan& plan, size_t row) {
 /// Transforms the blocks `load(block_index, first_lane)` into `output`.
 template <Direction kDirection, size_t kRadix, typename Load>
 void transform_row(const ComplexBlock* twiddles, Load load, ComplexBlock* output) {
-  visit_block_vectors([&](size_t lane) {
+  loop_over_block_vectors([&](size_t lane) {
     keep_in_registers(twiddles, output);
     transform_with_twiddles<kDirection, kRadix>(
         [&](size_t block) { return load_lanes(twiddles[block], lane); },
@@ -75,19 +75,16 @@ template <size_t kRadix>
   const float* real = object.get_real_row(row);
   const float* imaginary = object.get_imaginary_row(row);
   const ComplexBlock* probe = mode + row * kRadix;
-  const float* next_real = object.get_real_row(next_row);
-  const float* next_imaginary = object.get_imaginary_row(next_row);
+  // An unaligned row has one more cache line than blocks.
+  const float* next_real = object.get_real_row(next_row) + kBlockSize - 1;
+  __builtin_prefetch(object.get_real_row(next_row));
+  __builtin_prefetch(object.get_imaginary_row(next_row));
   const ComplexBlock* next_probe = mode + next_row * kRadix;
-  keep_in_registers(real, imaginary, probe, next_real, next_imaginary, next_probe);
-  __builtin_prefetch(next_real);
-  __builtin_prefetch(next_imaginary);
+  keep_in_registers(real, imaginary, probe, next_real, next_probe);
   const auto load_product = [&](size_t block, size_t lane) {
+    prefetch_parts(next_real + block * kBlockSize, object.stride, lane);
+    prefetch_block(next_probe + block, lane);
     const size_t column = block * kBlockSize + lane;
-    if (lane == 0) {
-      __builtin_prefetch(next_real + column + kBlockSize - 1);
-      __builtin_prefetch(next_imaginary + column + kBlockSize - 1);
-    }
-    if (lane == kBlockSize - kLaneCount) prefetch_block(next_probe + block);
     return ComplexVector{load_vector<FloatVector>(real + column),
                          load_vector<FloatVector>(imaginary + column)} *
            load_lanes(probe[block], lane);
@@ -103,7 +100,7 @@ template <Direction kDirection, size_t kRadix>
   ComplexBlock* slab = wave + slab_index * kSlabStride;
   ComplexBlock* rows = get_rows(plan);
   for (const ComplexBlock* end = rows + plan.horizontal.block_count; rows != end; ++rows, slab += kRadix) {
-    visit_block_vectors([&](size_t lane) {
+    loop_over_block_vectors([&](size_t lane) {
       keep_in_registers(twiddles, slab, rows);
       transform_with_twiddles<kDirection, kRadix>(
           [&](size_t index) { return broadcast_lane(twiddles[index], slab_index); },
@@ -138,7 +135,7 @@ void sweep_slabs(const SimdPlan& plan, ComplexBlock* wave, ProcessRow process_ro
                                                                    ComplexBlock* spectrum) {
   TileTransform<kSlabStride> transform;
   transform.start_forward(tile);
-  visit_quarters([&](auto quarter, size_t lane, FourVectors& values) {
+  unroll_quarters([&](auto quarter, size_t lane, FourVectors& values) {
     transform.finish_forward(quarter, lane, values);
     store_four(values, spectrum + quarter, 4, lane);
   });
@@ -160,9 +157,10 @@ template <typename Pixel>
                                                          ModulusProjection& __restrict projection) {
   TileTransform<kSlabStride> transform;
   transform.start_forward(tile);
-  visit_quarters([&](auto quarter, size_t lane, FourVectors& values) {
+  unroll_quarters([&](auto quarter, size_t lane, FourVectors& values) {
     transform.finish_forward(quarter, lane, values);
     unroll_loop<4>([&](size_t index) {
+      prefetch_block(tile + 1 + (quarter + 4 * index) * kSlabStride, lane);
       const Pixel* block_pixels = pixels + (quarter + 4 * index) * kBlockSize;
       values[index] =
           values[index] * projection.compute_factors(add_power(values[index]), block_pixels, lane);
