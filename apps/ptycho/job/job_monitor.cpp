@@ -76,18 +76,22 @@ JobObserver make_progress_observer(ProgressLine& line) {
   };
 }
 
+Status OutputPreparer::update_connections(Client& client, const JobInfo& job) {
+  // The connections would disturb the solver's set-up, so they wait for its first rounds.
+  if (job.stages.back().progress.completed_count == 0 || Clock::now() < next_update_time_) return {};
+  next_update_time_ = Clock::now() + kOutputPreparationInterval;
+  return client.prepare_output(job.job_id, {static_cast<uint32_t>(job.stages.size() - 1)});
+}
+
 Result<JobInfo> wait_for_success(Client& client, JobId job_id, const JobObserver& observer) {
-  TimePoint next_preparation_time;
+  OutputPreparer preparer;
   while (true) {
     LOCKSTEP_ASSIGN_OR_RETURN(JobInfo job, client.wait_for_job(job_id, kObservationInterval));
     if (job.state == JobState::kSucceeded) return job;
     if (job.has_ended()) return job.error.with_context(fmt::format("job {}", job_id));
     LOCKSTEP_RETURN_IF_ERROR(check_interruption());
     if (observer) LOCKSTEP_RETURN_IF_ERROR(observer(job));
-    // The connections would disturb the solver's set-up, so they wait for its first rounds.
-    if (job.stages.back().progress.completed_count == 0 || Clock::now() < next_preparation_time) continue;
-    next_preparation_time = Clock::now() + kOutputPreparationInterval;
-    LOCKSTEP_RETURN_IF_ERROR(client.prepare_output(job_id, {static_cast<uint32_t>(job.stages.size() - 1)}));
+    LOCKSTEP_RETURN_IF_ERROR(preparer.update_connections(client, job));
   }
 }
 

@@ -24,6 +24,16 @@ class ProgressLine {
   TimePoint next_update_time_;
 };
 
+/// Keeps a client connected to the workers that will hold the image of a running job.
+class OutputPreparer {
+ public:
+  /// Call it with each new state of the job.
+  Status update_connections(Client& client, const JobInfo& job);
+
+ private:
+  TimePoint next_update_time_;
+};
+
 using JobObserver = std::function<Status(const JobInfo&)>;
 
 /// Returns an observer that shows a reconstruction job in `line`.

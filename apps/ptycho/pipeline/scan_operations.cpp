@@ -13,7 +13,12 @@ Status ignore_sealed_stream(Status status) {
 }
 
 Status wait_for_job(Client& client, JobId job_id) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, wait_for_job_or_interruption(client, job_id));
+  JobInfo job;
+  for (OutputPreparer preparer;;) {
+    LOCKSTEP_ASSIGN_OR_RETURN(job, wait_for_job_or_interruption(client, job_id, std::chrono::seconds(1)));
+    if (job.has_ended()) break;
+    LOCKSTEP_RETURN_IF_ERROR(preparer.update_connections(client, job));
+  }
   if (job.state == JobState::kSucceeded) return {};
   // The job's own code could make the controller repeat the wait.
   return make_error(ErrorCode::kInternal, "job {}: {}", job_id, job.error.message());
