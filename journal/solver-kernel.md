@@ -60,3 +60,92 @@ A side is 16 times a radix, and nothing but the unrolled transform required a po
 size at the bottom of its recursion adds the radices 3, 5, 6, 10, 12, 20 and 24. The vertical pass no longer exists once per
 pointwise operation, so the program grew by only about 0.1 MB. For the remaining sides, the general kernel's projection was scalar
 because of one running sum; it now keeps a sum per column, and its loops use AVX2.
+
+## Second design: the roofline
+
+The kernel was two thirds of the `host` scan, and the goal became 0.7 times FFTW's two transforms. Vector operations per vector of pixels, for
+one mode without the probe's gradient:
+
+| | 128, AVX-512 | 128, AVX2 | 256, AVX-512 | 256, AVX2 |
+|---|---|---|---|---|
+| Butterflies and twiddles | 77 | 77 | 89 | 89 |
+| Shuffles | 16 | 12 | 16 | 12 |
+| Exit wave, projection and object terms | 27 | 28 | 24 | 25 |
+| Microseconds at 4 operations a cycle and 2.85 GHz | 11 | 21 | 46 | 91 |
+| The same at the measured 7.5 operations a nanosecond | 16 | 32 | 70 | 138 |
+| Final kernel, cold data: minimum, median | 29, 39 | 43, 55 | 140, 175 | 186, 249 |
+
+The machine (Zen 5) has no performance counters. A loop of independent additions and multiply-adds reached only 7 to 8.3 of
+the possible 11.4 operations a nanosecond, presumably because each virtual CPU is one thread of a busy core. Counted from the disassembly, AVX2 executes about 190
+instructions per vector, of which 117 are the operations above.
+
+A pixel moves 66 to 82 bytes between the L1 and L2 caches: 8 of the object, 16 of the probe, 40 of the wave, 2 of the frame and up to 16
+of the sums. At 32 bytes a cycle that is 12 to 15 us at 128 x 128, as much as the arithmetic of AVX-512, and the two overlap only partly.
+So AVX2 is bound by instructions and takes 1.7 to 1.8 times its limit on a shared core. AVX-512 takes 2.4 times.
+
+Absolute times moved by 50% within seconds. I therefore loaded the variants as shared libraries into one process, alternated them every 48 frames and
+took the median of the paired ratios. Nearly identical code then differs by about 3%, at worst 6%, so the small gains are uncertain. "128" cycles through the data of 16 nodes; "256" has one node.
+
+## Second design: what each change gained
+
+Each row is the time relative to the same code without that change.
+
+| Change | 128, AVX2 | 256, AVX2 | 128, AVX-512 | 256, AVX-512 |
+|---|---|---|---|---|
+| **No probe gradient** (in the rounds without a probe step) | 0.93 | 0.93 | 0.92 | 0.90 |
+| **Slabs, constant strides and a tile in radix-4 steps** | 1.02 | 0.95 | 0.88 | 0.83 |
+| **The hardware's division and square root** | 0.96 | 0.93 | 0.98 | 0.96 |
+| **Prefetch the next row of the object and the probe** | 0.94 | 0.99 | 0.97 | 0.98 |
+| **Prefetch the sums below a vector that is in the beam** | 0.98 | 1.02 | 0.97 | 1.00 |
+| **Load each vector once** | 0.95 | 0.96 | 0.97 | 0.99 |
+| **Prefetch the next tile** | 0.99 | 0.98 | 1.01 | 0.99 |
+| **Loops instead of unrolled code for AVX2** | 0.97 | 0.93 | | |
+| All together, against the first design with its probe gradient | 0.72 to 0.78 | 0.71 to 0.73 | 0.75 to 0.77 | 0.71 to 0.74 |
+| No error sum | 0.99 | 0.97 | 0.98 | 1.01 |
+| Object terms fused into the backward horizontal pass | 0.98 | 0.99 | 1.03 | 0.99 |
+| One test per block, not per vector, for terms that round to 0 | 1.00 | 0.99 | | |
+| The row's term loop inlined | 1.00 | 1.00 | 1.00 | 0.97 |
+| Prefetch the slab in the vertical pass | 1.01 | 1.11 | 1.02 | 0.98 |
+| Non-temporal prefetch of the frame | 1.01 | 1.00 | 1.03 | 1.03 |
+| Slabs without unused pages between them | 0.99 | 0.98 | 1.03 | 1.02 |
+
+Only the bold changes were kept. `-mtune=znver3`, `-fno-tree-ter`, `-fno-schedule-insns2` and `-fno-ivopts` were again within 4%.
+
+- **Slabs.** The horizontal pass now comes first and reads whole rows of the object and the probe, so the exit wave is never stored.
+  Every stride is that of the greatest radix, which makes each address a pointer plus a constant and removes the address arithmetic
+  that was the largest known waste. A mode reserves 2 MB of addresses and touches only its own pages.
+- **The tile.** A transform of 16 complex vectors needs twice the registers of AVX2. It is now seven steps of radix 4 with eight live
+  vectors. Half of the transposition follows one step and half precedes the next, because the order of the frequencies in the lanes is free.
+  With one mode, the projection happens in registers between the last forward and the first backward step. I expected this to help AVX2 most,
+  but by itself it helped only AVX-512. AVX2 needed the shorter code too: the tile went from 3,100 instructions to 1,600 in loops.
+- **The divider** had gained at most 3% in a loop of its own. Between butterflies it works in parallel with them and replaces eleven
+  operations with two. Intel's divider is slower for 512 bits, and no Intel CPU was measured.
+- **g++ 12.** It loads an operand again for each use, also an unaligned one. It ignored `#pragma GCC unroll 1`, so my first
+  test of loops compared unrolled code with itself. Real loops were then 20% slower, because predictive commoning carried 30 vectors from one
+  iteration to the next on the stack. Empty `asm` statements prevent all three.
+- **Not built.** Frames are already 16-bit counts and 3% of the cache traffic, so a sparse form would add instructions to save
+  little; on a host whose memory bandwidth is saturated this may differ. One table for both dimensions' twiddles would save 7 of 117
+  operations but read 16 more bytes per pixel. Huge pages were not tried again.
+
+## Subpixel positions
+
+A frame used to take six transforms per mode and several scalar copies: two to shift the probe, two of its own, and two to shift its probe term
+back. `SubpixelKernel` transforms the probe once per pass, which leaves three, and five in a round that needs the probe term for a probe step or to
+refine positions. The term is no longer rounded before it is shifted back, only afterwards. Against a whole position, a frame
+costs 1.4 to 1.6 times as much without the term and 2.2 to 2.9 times with it. Summing the terms as spectra would save one more transform in a
+quarter of the rounds, about 7%, but would give the probe's sums two meanings.
+
+## Any product of small primes
+
+A side of 100 took 2.0 times its FFTs on this machine with the general kernel. The strip algorithm treats 16 columns as the
+lanes of a mixed-radix transform with radices from 2 to 13, transposes each band of 16 rows, and does the same again. It shares the butterflies,
+the projection and the row operations with the tiled algorithm. Masked loads and stores keep it inside the frame.
+
+| Ratio to two FFTW transforms, warm data | General | AVX2 | AVX-512 |
+|---|---|---|---|
+| 100 x 100 | 1.96 | 0.89 | 0.54 |
+| 200 x 200 | 1.45 | 0.90 | 0.58 |
+| 170 x 170 | 1.36 | | |
+
+With a prime factor above 13, FFTW itself is so slow that the general kernel is within 1.5 times. The passes of both
+instruction sets grew from 0.31 MB of code to 0.54 MB.
