@@ -1,5 +1,6 @@
 #include "ptycho/solver/rank_input.h"
 
+#include "ptycho/solver/node_cores.h"
 #include "ptycho/solver/node_memory.h"
 
 namespace lockstep::ptycho {
@@ -13,7 +14,7 @@ struct PartitionSelection {
 };
 
 std::vector<PartitionSelection> select_partitions(std::span<const PartitionSize> sizes,
-                                                  const Communicator& communicator) {
+                                                  const Communicator& communicator, size_t reader_count) {
   uint64_t total_count = 0;
   for (const PartitionSize& size : sizes) total_count += size.record_count;
   const uint32_t first_rank = communicator.rank() - communicator.local_rank();
@@ -27,7 +28,7 @@ std::vector<PartitionSelection> select_partitions(std::span<const PartitionSize>
     const uint64_t end = std::min(start + sizes[index].record_count, node_range.end);
     if (begin >= end) continue;
     const uint64_t middle = (begin + end) / 2 - node_range.begin;
-    if (middle * communicator.local_rank_count() / node_range.size() != communicator.local_rank()) continue;
+    if (middle * reader_count / node_range.size() != communicator.local_rank()) continue;
     selections.push_back({index, start, sizes[index].record_count, {begin - start, end - start}});
   }
   return selections;
@@ -64,7 +65,10 @@ Result<std::vector<OwnedInputRecord>> read_sorted_records(RecordReader& reader, 
 
 Result<RankInput> read_rank_input(Gang& gang) {
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<PartitionSize> sizes, gang.get_partition_sizes(0));
-  const std::vector<PartitionSelection> selections = select_partitions(sizes, gang.communicator());
+  Communicator& communicator = gang.communicator();
+  LOCKSTEP_ASSIGN_OR_RETURN(const size_t core_count, compute_node_core_count(communicator));
+  const std::vector<PartitionSelection> selections =
+      select_partitions(sizes, communicator, std::min<size_t>(core_count, communicator.local_rank_count()));
   std::vector<uint32_t> partition_indices;
   for (const PartitionSelection& selection : selections)
     partition_indices.push_back(selection.partition_index);

@@ -21,7 +21,8 @@ struct RankInput {
 };
 
 /// The records of input 0 are ordered by partition, frame index and content. Each node takes a range of them
-/// in proportion to its ranks, and its ranks divide the partitions of that range.
+/// in proportion to its ranks. One rank for each of its cores reads a part of that range, because reading and
+/// screening have a fixed cost for each rank with frames.
 Result<RankInput> read_rank_input(Gang& gang);
 
 }  // namespace lockstep::ptycho

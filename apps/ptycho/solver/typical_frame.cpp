@@ -22,13 +22,6 @@ struct PixelSums {
   uint32_t flag_count = 0;
 };
 
-/// Returns whether `intensity` is one of the two largest values of an integer with 8 to 24 bits.
-bool is_possible_flag(float intensity) {
-  if (intensity < 254 || intensity >= 0x1p24F) return false;
-  const auto count = static_cast<uint32_t>(intensity);
-  return static_cast<float>(count) == intensity && std::has_single_bit((count | 1) + 1);
-}
-
 Status add_frames(std::span<const OwnedInputRecord> frames, std::span<PixelSums> sums) {
   std::vector<NonzeroPixel> pixels;
   for (const OwnedInputRecord& frame : frames) {
@@ -93,7 +86,7 @@ std::vector<uint32_t> find_zeroed_gaps(const IntensityImage& image) {
 Result<TypicalFrame> compute_typical_frame(Communicator& communicator,
                                            std::span<const OwnedInputRecord> frames, FrameShape shape) {
   const size_t pixel_count = shape.pixel_count();
-  std::vector<PixelSums> rank_sums(pixel_count);
+  std::vector<PixelSums> rank_sums(frames.empty() ? 0 : pixel_count);
   LOCKSTEP_RETURN_IF_ERROR(add_frames(frames, rank_sums));
 
   LOCKSTEP_ASSIGN_OR_RETURN(
@@ -102,12 +95,13 @@ Result<TypicalFrame> compute_typical_frame(Communicator& communicator,
   const std::span<PixelSums> sums = buffer.as_span<PixelSums>();
   uint32_t& frame_count = buffer.as_span<uint32_t>().back();
   add_atomically(static_cast<uint32_t>(frames.size()), frame_count);
-  for (size_t index = 0; index < pixel_count; ++index) {
+  for (size_t index = 0; index < rank_sums.size(); ++index) {
     add_atomically(rank_sums[index].level_sum, sums[index].level_sum);
     add_atomically(rank_sums[index].invalid_count, sums[index].invalid_count);
     add_atomically(rank_sums[index].flag_count, sums[index].flag_count);
   }
   LOCKSTEP_RETURN_IF_ERROR(communicator.start_node_allreduce(buffer.as_span<uint32_t>()).wait());
+  if (frames.empty() && communicator.rank() != 0) return TypicalFrame{.frame_count = frame_count};
 
   TypicalFrame typical{shape, frame_count, std::vector(pixel_count, kInvalidIntensity)};
   for (uint32_t index = 0; index < pixel_count; ++index) {

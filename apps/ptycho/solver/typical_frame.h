@@ -9,7 +9,6 @@ namespace lockstep::ptycho {
 /// A scan with fewer frames has no statistics that could tell a defect from a speckle.
 inline constexpr uint64_t kMinimumScreenedFrameCount = 8;
 
-/// Equal on all ranks.
 struct TypicalFrame {
   FrameShape shape;
   uint64_t frame_count = 0;
@@ -20,7 +19,8 @@ struct TypicalFrame {
   std::vector<uint32_t> stuck_indices;
 };
 
-/// Collective. The `frames` of all ranks have `shape`.
+/// Collective. The `frames` of all ranks have `shape`. Rank 0 and every rank with frames get the same
+/// result. The other ranks have nothing to compare with it, so their result has no pixels.
 Result<TypicalFrame> compute_typical_frame(Communicator& communicator,
                                            std::span<const OwnedInputRecord> frames, FrameShape shape);
 
