@@ -11,7 +11,7 @@ import traceback
 import zipfile
 from collections.abc import Callable
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import cloudpickle
 import numpy as np
@@ -23,6 +23,7 @@ from .errors import LockstepError
 from .gang import Gang
 
 T = TypeVar("T")
+StageFunction = Callable[[Any], None]  # Receives a _native.Task or a _native.Gang.
 
 CODE_FILE_NAME = "stages.pickle"
 MODULES_FILE_NAME = "modules.zip"
@@ -95,20 +96,28 @@ def capture_failure(function: Callable[[], object]) -> bytes | None:
 
 
 def serve_stages() -> None:
+    serve_function(load_stages)
+
+
+def load_stages(program_directory: Path) -> StageFunction:
+    sys.path.insert(0, str(program_directory / MODULES_FILE_NAME))
+    stages: list[StageCode] = pickle.loads((program_directory / CODE_FILE_NAME).read_bytes())
+    return lambda context: stages[int(context.parameters)].run(context)
+
+
+def serve_function(load_function: Callable[[Path], StageFunction]) -> None:
     """Load the job's code, and with it the imports, once; the ranks of a node then fork from this process."""
     program_directory = Path(os.environ["LOCKSTEP_PROGRAM_DIRECTORY"])
-    sys.path.insert(0, str(program_directory / MODULES_FILE_NAME))
     assert isinstance(sys.stdout, io.TextIOWrapper)
     sys.stdout.reconfigure(line_buffering=True)
-    stages: list[StageCode] = []
-    code_file = program_directory / CODE_FILE_NAME
-    load_failure = capture_failure(lambda: stages.extend(pickle.loads(code_file.read_bytes())))
+    functions: list[StageFunction] = []
+    load_failure = capture_failure(lambda: functions.append(load_function(program_directory)))
     os.register_at_fork(after_in_child=np.random.seed)  # Ranks must not share one random sequence.
     gc.freeze()  # A collection would otherwise copy the template's pages into every rank.
     gc.set_threshold(50_000)  # Records are allocated in large batches and seldom form cycles.
 
     def run_stage(context: _native.StageContext) -> bytes | None:
-        return load_failure or capture_failure(lambda: stages[int(context.parameters)].run(context))
+        return load_failure or capture_failure(lambda: functions[0](context))
 
     _native.serve_functions(run_stage, os.fork)
 

@@ -2,12 +2,6 @@
 
 namespace lockstep::python {
 
-void unwrap(const Status& status) {
-  if (status.ok()) return;
-  py::module_::import("lockstep.errors")
-      .attr("raise_error")(get_error_code_name(status.code()), py::bytes(status.message()));
-}
-
 PYBIND11_MODULE(_native, module) {
   py::class_<RecordReader>(module, "RecordReader")
       .def("__iter__", [](py::object reader) { return reader; })

@@ -3,6 +3,7 @@
 
 #include <toml++/toml.h>
 
+#include "ptycho/command/command_options.h"
 #include "ptycho/command/shared_options.h"
 #include "ptycho/formats/files/file_io.h"
 #include "ptycho/formats/input_error.h"
@@ -61,6 +62,7 @@ Result<PipelineOptions> parse_pipeline(std::string_view text) {
       ->check(CLI::Range(1 / kSecondsPerDay, kMaximumRetentionDays));
   add_concurrent_scans_option(parser, options.concurrent_scan_count);
   add_pipeline_options(parser, options);
+  add_user_code_options(parser, options.reconstruction.user_code);
   try {
     LOCKSTEP_ASSIGN_OR_RETURN(std::vector<std::string> arguments,
                               convert_to_arguments(toml::parse(text), parser));
@@ -81,8 +83,9 @@ Result<PipelineOptions> read_pipeline_file(const std::filesystem::path& path) {
   Result<PipelineOptions> options = parse_pipeline(text);
   LOCKSTEP_RETURN_IF_ERROR(options.status().with_context(path.native()));
   const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
+  UserCode& code = options->reconstruction.user_code;
   for (auto* entry : {&options->reconstruction.probe_path, &options->reconstruction.mask_path,
-                      &options->output_directory}) {
+                      &options->output_directory, &code.solver.file_path, &code.filter.file_path}) {
     if (!entry->empty()) *entry = directory / *entry;
   }
   if (!options->positions.empty() && !is_position_url(options->positions))

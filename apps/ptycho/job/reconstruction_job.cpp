@@ -64,18 +64,22 @@ StageIndex add_beam_stages(Job& job, const StoredScan& scan, const Program& prog
 }
 
 /// Returns the stage whose output is partitioned by tile.
-StageIndex add_filter_stages(Job& job, const StoredScan& scan, const FilterPlan& plan,
-                             const GeometryOptions& options, Program program) {
+Result<StageIndex> add_filter_stages(Job& job, const StoredScan& scan, const FilterPlan& plan,
+                                     const ReconstructionOptions& options, Program program) {
   program.files[kFilterPlanFileName] = encode_filter_plan(plan);
   std::vector<Input> inputs{{StreamSource{scan.get_name()}}};
-  if (!options.beam_center && (!plan.metadata.beam_center || plan.metadata.is_beam_center_inferred))
+  if (!options.parameters.geometry.beam_center &&
+      (!plan.metadata.beam_center || plan.metadata.is_beam_center_inferred))
     inputs.push_back({.source = add_beam_stages(job, scan, program), .is_broadcast = true});
   const bool has_positions = !plan.positions.empty();
-  const StageIndex filter =
-      job.add_stage({.program = program,
-                     .function = kFilterFunctionName,
-                     .inputs = std::move(inputs),
-                     .output_partition_count = has_positions ? plan.grid.get_partition_count() : 0});
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      Stage filter_stage,
+      apply_user_filter(options.user_code,
+                        {.program = program,
+                         .function = kFilterFunctionName,
+                         .inputs = std::move(inputs),
+                         .output_partition_count = has_positions ? plan.grid.get_partition_count() : 0}));
+  const StageIndex filter = job.add_stage(std::move(filter_stage));
   if (has_positions) return filter;
   return job.add_stage(
       {.program = program,
@@ -130,7 +134,8 @@ Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredSc
   Job job{.name = "reconstruct " + scan.get_name(),
           .priority = options.parameters.priority,
           .required_labels = options.labels};
-  std::vector<Input> inputs{{add_filter_stages(job, scan, plan, options.parameters.geometry, program)}};
+  LOCKSTEP_ASSIGN_OR_RETURN(const StageIndex tiles, add_filter_stages(job, scan, plan, options, program));
+  std::vector<Input> inputs{{tiles}};
   if (probe)
     inputs.push_back({.source = UploadedDataset{{{encode_probe_record(*probe)}}}, .is_broadcast = true});
   job.add_stage({.kind = StageKind::kGang,
@@ -143,6 +148,8 @@ Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredSc
                  .reserves_slots = true,
                  .minimum_rank_count = std::min(options.parameters.minimum_rank_count, rank_count),
                  .replaces_stragglers = parameters.checkpoint_interval > 0});
+  Stage& solver = job.stages.back();
+  LOCKSTEP_ASSIGN_OR_RETURN(solver, apply_user_solver(options.user_code, geometry, std::move(solver)));
   return ReconstructionJob{std::move(job), geometry, probe};
 }
 

@@ -3,6 +3,7 @@
 
 #include "ptycho/filter/frame_filter.h"
 #include "ptycho/job/stored_scan.h"
+#include "ptycho/job/user_code.h"
 #include "ptycho/solver/records/parameters.h"
 
 namespace lockstep::ptycho {
@@ -24,6 +25,7 @@ struct ReconstructionOptions {
   std::filesystem::path probe_path;
   std::filesystem::path mask_path;
   std::filesystem::path solver_program;
+  UserCode user_code;
 };
 
 struct ReconstructionJob {

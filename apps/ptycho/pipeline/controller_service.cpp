@@ -17,7 +17,9 @@ constexpr Duration kMaximumRetentionInterval = std::chrono::hours(1);
 /// A relative path names a file that was uploaded with the job.
 PipelineOptions resolve_paths(PipelineOptions options) {
   ReconstructionOptions& reconstruction = options.reconstruction;
-  for (auto* path : {&reconstruction.probe_path, &reconstruction.mask_path, &reconstruction.solver_program}) {
+  for (auto* path :
+       {&reconstruction.probe_path, &reconstruction.mask_path, &reconstruction.solver_program,
+        &reconstruction.user_code.solver.file_path, &reconstruction.user_code.filter.file_path}) {
     if (!path->empty()) *path = get_program_file_path(*path);
   }
   if (!options.positions.empty() && !is_position_url(options.positions)) {

@@ -90,6 +90,9 @@ Status attach_files(Program& program, PipelineOptions& options) {
   LOCKSTEP_RETURN_IF_ERROR(attach_file(program, reconstruction.solver_program, ""));
   LOCKSTEP_RETURN_IF_ERROR(attach_file(program, reconstruction.probe_path, "probe-"));
   LOCKSTEP_RETURN_IF_ERROR(attach_file(program, reconstruction.mask_path, "mask-"));
+  LOCKSTEP_RETURN_IF_ERROR(prepare_user_code(reconstruction.user_code));
+  LOCKSTEP_RETURN_IF_ERROR(attach_file(program, reconstruction.user_code.solver.file_path, "solver-"));
+  LOCKSTEP_RETURN_IF_ERROR(attach_file(program, reconstruction.user_code.filter.file_path, "filter-"));
   if (!uploads_position_file(options)) return {};
   std::filesystem::path path = options.positions;
   LOCKSTEP_RETURN_IF_ERROR(attach_file(program, path, "positions-"));

@@ -15,6 +15,9 @@ void visit_fields(Options& options, const Visitor& visitor) {
           options.concurrent_scan_count, options.stops_after_first_scan, options.output_directory,
           reconstruction.parameters, reconstruction.labels, reconstruction.probe_path,
           reconstruction.mask_path, reconstruction.solver_program);
+  auto& code = reconstruction.user_code;
+  visitor(code.solver.file_path, code.solver.name, code.filter.file_path, code.filter.name, code.interpreter,
+          code.module_directories);
 }
 
 template <typename Value>

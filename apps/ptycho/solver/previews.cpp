@@ -37,9 +37,26 @@ Status publish_image(Gang& gang, std::string_view name, FrameShape shape, std::s
 
 }  // namespace
 
+int64_t compute_preview_step(FrameShape object_shape) {
+  return divide_rounding_up(std::max(object_shape.height, object_shape.width), kMaximumPreviewSide);
+}
+
+Status publish_preview_images(Gang& gang, const ComplexImage& object, const Probe& probe) {
+  Complex sum;
+  for (const Complex value : object.values) sum += value;
+  const auto get_phase = [&](Complex value) {
+    return value == Complex() ? 0 : std::arg(multiply_finite(value, std::conj(sum)));
+  };
+  const auto get_amplitude = [](Complex value) { return std::sqrt(std::norm(value)); };
+  const FrameShape shape{object.height, object.width};
+  LOCKSTEP_RETURN_IF_ERROR(publish_image(gang, "phase", shape, object.values, get_phase));
+  LOCKSTEP_RETURN_IF_ERROR(publish_image(gang, "amplitude", shape, object.values, get_amplitude));
+  return publish_image(gang, "probe", probe.shape, probe.values, get_amplitude);
+}
+
 PreviewPublisher::PreviewPublisher(Gang& gang, const NodeState& state) : gang_(&gang), state_(&state) {
   const auto [height, width] = state.frames.scan.object_shape;
-  step_ = divide_rounding_up(std::max(height, width), kMaximumPreviewSide);
+  step_ = compute_preview_step({height, width});
   shape_ = {static_cast<uint32_t>(divide_rounding_up(height, step_)),
             static_cast<uint32_t>(divide_rounding_up(width, step_))};
 }
@@ -83,21 +100,14 @@ void PreviewPublisher::sample_owned_patches() const {
 
 Status PreviewPublisher::publish_images() const {
   const std::span<const int32_t> samples = samples_.as_span<int32_t>();
-  std::vector<Complex> object(shape_.pixel_count());
-  Complex sum;
-  for (size_t index = 0; index < object.size(); ++index) {
-    sum +=
-        object[index] = {static_cast<float>(samples[2 * index]), static_cast<float>(samples[2 * index + 1])};
+  ComplexImage object{shape_.height, shape_.width, std::vector<Complex>(shape_.pixel_count())};
+  for (size_t index = 0; index < object.values.size(); ++index) {
+    object.values[index] = {static_cast<float>(samples[2 * index]),
+                            static_cast<float>(samples[2 * index + 1])};
   }
-  const auto get_phase = [&](Complex value) {
-    return value == Complex() ? 0 : std::arg(multiply_finite(value, std::conj(sum)));
-  };
-  const auto get_amplitude = [](Complex value) { return std::sqrt(std::norm(value)); };
-  LOCKSTEP_RETURN_IF_ERROR(publish_image(*gang_, "phase", shape_, object, get_phase));
-  LOCKSTEP_RETURN_IF_ERROR(publish_image(*gang_, "amplitude", shape_, object, get_amplitude));
   const Probe first_mode = convert_to_probe(state_->probe.first(state_->get_probe_layout().get_block_count()),
                                             state_->frames.scan.frame_shape);
-  return publish_image(*gang_, "probe", first_mode.shape, first_mode.values, get_amplitude);
+  return publish_preview_images(*gang_, object, first_mode);
 }
 
 }  // namespace lockstep::ptycho

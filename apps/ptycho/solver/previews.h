@@ -5,6 +5,12 @@
 
 namespace lockstep::ptycho {
 
+/// Returns the object pixels per preview pixel, in each dimension.
+int64_t compute_preview_step(FrameShape object_shape);
+
+/// Publishes the phase and the amplitude of the subsampled `object`, and the first mode of `probe`.
+Status publish_preview_images(Gang& gang, const ComplexImage& object, const Probe& probe);
+
 /// Collects a subsampled object in the background, and publishes "phase", "amplitude" and "probe" from rank
 /// 0.
 class PreviewPublisher {

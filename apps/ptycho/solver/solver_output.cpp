@@ -63,16 +63,21 @@ Status write_solver_output(Gang& gang, const NodeState& state, const ScanModel& 
   LOCKSTEP_RETURN_IF_ERROR(write_through_first_rank(gang, encode_rank_frames(state)));
   if (gang.communicator().local_rank() == 0) LOCKSTEP_RETURN_IF_ERROR(write_owned_patches(gang, state));
   if (gang.rank() != 0) return {};
-  for (const std::string& warning : diagnose_fit(fit, model, state.parameters)) {
-    LOCKSTEP_RETURN_IF_ERROR(gang.write_record(to_bytes(encode_warning_record(warning))));
-  }
-  LOCKSTEP_RETURN_IF_ERROR(gang.write_record(to_bytes(
-      encode_model_record(summarize_model(model, state.parameters.axis_convention, fit.error_scale)))));
   const SolverResult summary{.probe = convert_to_probe(state.probe, state.frames.scan.frame_shape),
                              .origin = state.frames.scan.origin,
                              .error = fit.error,
                              .error_history = {state.error_history.begin(), state.error_history.end()},
                              .phase_seconds = std::move(phase_seconds)};
+  return write_summary_records(gang, summary, model, fit, state.parameters);
+}
+
+Status write_summary_records(Gang& gang, const SolverResult& summary, const ScanModel& model,
+                             const FitQuality& fit, const SolverParameters& parameters) {
+  for (const std::string& warning : diagnose_fit(fit, model, parameters)) {
+    LOCKSTEP_RETURN_IF_ERROR(gang.write_record(to_bytes(encode_warning_record(warning))));
+  }
+  LOCKSTEP_RETURN_IF_ERROR(gang.write_record(
+      to_bytes(encode_model_record(summarize_model(model, parameters.axis_convention, fit.error_scale)))));
   return gang.write_record(to_bytes(encode_summary_record(summary)));
 }
 

@@ -11,4 +11,8 @@ namespace lockstep::ptycho {
 Status write_solver_output(Gang& gang, const NodeState& state, const ScanModel& model, const FitQuality& fit,
                            std::map<std::string, double> phase_seconds);
 
+/// Rank 0 calls it. Writes the warnings about `fit`, the model and encode_summary_record(`summary`).
+Status write_summary_records(Gang& gang, const SolverResult& summary, const ScanModel& model,
+                             const FitQuality& fit, const SolverParameters& parameters);
+
 }  // namespace lockstep::ptycho

@@ -65,6 +65,12 @@ Result<StartingPoint> select_starting_point(Gang& gang, const SolverParameters& 
                                             const NodeFrames& frames, const FrameStatistics& statistics,
                                             const GivenProbe& given) {
   if (gang.restored_round() > 0) return read_checkpoint_model(gang);
+  return select_initial_point(gang, parameters, frames, statistics, given);
+}
+
+Result<StartingPoint> select_initial_point(Gang& gang, const SolverParameters& parameters,
+                                           const NodeFrames& frames, const FrameStatistics& statistics,
+                                           const GivenProbe& given) {
   StartingPoint start{make_default_model(parameters, given), given.probe};
   if (given.mode_count > 0) return start;
 

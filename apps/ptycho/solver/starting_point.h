@@ -22,7 +22,12 @@ struct StartingPoint {
   std::optional<std::string> shared_state;
 };
 
-/// Collective. Without a checkpoint and a given probe, it runs trials to select the model.
+/// Collective. Ignores checkpoints. Without a given probe, it runs trials to select the model.
+Result<StartingPoint> select_initial_point(Gang& gang, const SolverParameters& parameters,
+                                           const NodeFrames& frames, const FrameStatistics& statistics,
+                                           const GivenProbe& given);
+
+/// Collective. Reads the checkpoint's model if there is one, and otherwise calls select_initial_point.
 Result<StartingPoint> select_starting_point(Gang& gang, const SolverParameters& parameters,
                                             const NodeFrames& frames, const FrameStatistics& statistics,
                                             const GivenProbe& given);

@@ -69,6 +69,10 @@ std::filesystem::path get_program_file_path(const std::filesystem::path& name) {
 }
 
 Status run_filter_task(Task& task) {
+  return filter_stored_frames(task, [](std::string&) { return Status(); });
+}
+
+Status filter_stored_frames(Task& task, const std::function<Status(std::string&)>& transform_record) {
   LOCKSTEP_ASSIGN_OR_RETURN(FilterPlan plan, read_filter_plan());
   if (task.input_count() > 1) LOCKSTEP_RETURN_IF_ERROR(apply_found_beam_center(task, plan));
   LOCKSTEP_ASSIGN_OR_RETURN(const auto filter,
@@ -85,6 +89,7 @@ Status run_filter_task(Task& task) {
       fmt::print(stderr, "frame {} is rejected as corrupt: {}\n", stored.frame_index, status.message());
       record = encode_rejection_record(stored.frame_index, "corrupt");
     }
+    LOCKSTEP_RETURN_IF_ERROR(transform_record(record));
     return write_filtered_record(task, plan, record);
   });
 }

@@ -33,6 +33,8 @@ std::filesystem::path get_program_file_path(const std::filesystem::path& name);
 /// Input 0: stored frames. Input 1 (optional, broadcast): the output of run_locate_beam_task.
 /// Output: the solver's input records; by tile if the plan has positions.
 Status run_filter_task(Task& task);
+/// Like run_filter_task, but `transform_record` may replace the frame or rejection record of each frame.
+Status filter_stored_frames(Task& task, const std::function<Status(std::string&)>& transform_record);
 
 /// Input 0: the output of run_filter_task without positions. Input 1 (broadcast): the scan's description.
 /// Output: the solver's input records by tile.

@@ -1,0 +1,78 @@
+#include "ptycho/job/user_code.h"
+
+#include "lockstep/local_cluster.h"
+#include "ptycho/formats/files/file_io.h"
+#include "ptycho/formats/input_error.h"
+#include "ptycho/stages/filter_stage.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+constexpr uint64_t kMaximumSourceSizeBytes = 16 << 20;
+/// Relative to the directory of the programs, in a build tree and in an installation.
+constexpr std::string_view kPackageDirectories[] = {"../python", "../lib/python3/dist-packages"};
+
+Status prepare_function(std::string_view option, const UserFunction& function,
+                        std::vector<std::string>& module_directories) {
+  if (function.file_path.empty() && function.name.empty()) return {};
+  if (function.file_path.extension() != ".py" || function.name.empty())
+    return make_input_error("the value of {} must have the form FILE.py:FUNCTION", option);
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string source,
+                            read_input_file(function.file_path, kMaximumSourceSizeBytes));
+  // The file's imports may exist only on the workers, so it cannot be executed here.
+  if (source.find(function.name) == std::string::npos) {
+    return make_input_error("{}: {} has no function {}", option, function.file_path.native(),
+                            quote_input(function.name));
+  }
+  module_directories.push_back(std::filesystem::absolute(function.file_path).parent_path());
+  return {};
+}
+
+/// `call` is a Python expression that calls a function of python/lockstep/_ptycho_stages.py.
+Result<Stage> apply_function(const UserCode& code, const UserFunction& function, std::string_view call,
+                             Stage stage) {
+  if (function.file_path.empty()) return stage;
+  Program& program = stage.program;
+  const std::string file_name = function.file_path.filename();
+  LOCKSTEP_ASSIGN_OR_RETURN(program.files[file_name],
+                            read_input_file(function.file_path, kMaximumSourceSizeBytes));
+  program.executable.clear();
+  const std::string script = fmt::format(
+      "import sys; sys.path += sys.argv[3:]; import lockstep._ptycho_stages as stages; stages.{}", call);
+  program.arguments = {code.interpreter, "-B", "-c", script, file_name, function.name};
+  std::ranges::copy(code.module_directories, std::back_inserter(program.arguments));
+  // A template must have one thread when it forks.
+  program.environment = {{"OMP_NUM_THREADS", "1"}, {"OPENBLAS_NUM_THREADS", "1"}, {"MKL_NUM_THREADS", "1"}};
+  stage.name = std::exchange(stage.function, "python");
+  return stage;
+}
+
+}  // namespace
+
+UserFunction parse_user_function(std::string_view text) {
+  const size_t colon_index = text.rfind(':');
+  if (colon_index == std::string_view::npos || colon_index == 0) return {.file_path = text};
+  return {text.substr(0, colon_index), std::string(text.substr(colon_index + 1))};
+}
+
+Status prepare_user_code(UserCode& code) {
+  code.module_directories.clear();
+  LOCKSTEP_RETURN_IF_ERROR(prepare_function("--solver", code.solver, code.module_directories));
+  LOCKSTEP_RETURN_IF_ERROR(prepare_function("--filter", code.filter, code.module_directories));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::filesystem::path program_path, find_program(kSolverProgramName));
+  for (const std::string_view directory : kPackageDirectories)
+    code.module_directories.push_back((program_path.parent_path() / directory).lexically_normal());
+  return {};
+}
+
+Result<Stage> apply_user_solver(const UserCode& code, const ScanGeometry& geometry, Stage stage) {
+  const std::string call = fmt::format("serve_solver({}, {}, {})", geometry.wavelength,
+                                       geometry.object_pixel_height, geometry.object_pixel_width);
+  return apply_function(code, code.solver, call, std::move(stage));
+}
+
+Result<Stage> apply_user_filter(const UserCode& code, Stage stage) {
+  return apply_function(code, code.filter, "serve_filter()", std::move(stage));
+}
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,122 @@
+#include "ptycho/user_solver/solver_session.h"
+
+#include "ptycho/solver/initial_probe.h"
+#include "ptycho/solver/previews.h"
+#include "ptycho/solver/solver_output.h"
+#include "ptycho/solver/starting_point.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+/// Collective over the node. Copies this rank's part of the placed `frames` to `share`.
+Status copy_rank_frames(Communicator& communicator, const NodeFrames& frames, ScanShare& share) {
+  const size_t node_frame_count = frames.positions.size();
+  LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer,
+                            communicator.allocate_node_buffer(node_frame_count * sizeof(uint64_t)));
+  const std::span<uint64_t> frame_indices = buffer.as_span<uint64_t>();
+  std::ranges::transform(frames.rank_frames.used_frames,
+                         frame_indices.subspan(frames.first_rank_frame).begin(), &UsedFrame::frame_index);
+  LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
+
+  const std::vector<uint32_t> pixel_order =
+      make_frame_kernel(frames.kernel_kind, frames.scan.frame_shape, 1)->make_pixel_order();
+  const size_t begin = node_frame_count * communicator.local_rank() / communicator.local_rank_count();
+  const size_t end = node_frame_count * (communicator.local_rank() + 1) / communicator.local_rank_count();
+  share.intensities.reserve((end - begin) * pixel_order.size());
+  for (size_t index = begin; index < end; ++index) {
+    share.frame_indices.push_back(frame_indices[index]);
+    share.positions.push_back(frames.positions[index]);
+    const std::byte* pixels = frames.get_pixels(index);
+    for (const uint32_t pixel_index : pixel_order)
+      share.intensities.push_back(get_pixel_intensity(pixels, frames.scan.pixel_type, pixel_index));
+  }
+  return communicator.node_barrier();
+}
+
+/// Collective. Returns the initial probe on every rank.
+Result<Probe> broadcast_probe(Communicator& communicator, const StartingPoint& start,
+                              const ScanSummary& scan) {
+  const uint32_t mode_count = start.model.mode_count;
+  Probe probe{mode_count, scan.frame_shape,
+              std::vector<Complex>(mode_count * scan.frame_shape.pixel_count())};
+  if (communicator.rank() == 0) {
+    LOCKSTEP_ASSIGN_OR_RETURN(probe, prepare_probe(start.probe, mode_count, scan.mean_frame_intensity));
+  }
+  LOCKSTEP_RETURN_IF_ERROR(communicator.broadcast(std::span<Complex>(probe.values), 0));
+  return probe;
+}
+
+}  // namespace
+
+struct SolverSession::State {
+  Gang* gang = nullptr;
+  ScanSummary scan;
+  ScanModel model;
+  FitQuality fit;  ///< Without the error and the coverage, which depend on the result.
+  FrameList unused_frames;
+  TimePoint start_time = Clock::now();
+  TimePoint input_end_time;
+  TimePoint setup_end_time;
+};
+
+Result<SolverSession> SolverSession::create(Gang& gang) {
+  SolverSession session;
+  session.state_ = std::make_shared<State>();
+  State& state = *session.state_;
+  ScanShare& share = session.share_;
+  state.gang = &gang;
+  Communicator& communicator = gang.communicator();
+  LOCKSTEP_ASSIGN_OR_RETURN(share.parameters, decode_solver_parameters(gang.parameters()));
+  // A trial must not select fractional positions for a solver that may not support them.
+  if (share.parameters.position_mode == PositionMode::kAutomatic)
+    share.parameters.position_mode = PositionMode::kWhole;
+  LOCKSTEP_ASSIGN_OR_RETURN(const NodeFrames input, load_node_frames(gang));
+  LOCKSTEP_ASSIGN_OR_RETURN(const GivenProbe given, read_given_probe(gang, input.scan));
+  state.input_end_time = Clock::now();
+
+  LOCKSTEP_ASSIGN_OR_RETURN(const FrameStatistics statistics, compute_frame_statistics(communicator, input));
+  LOCKSTEP_ASSIGN_OR_RETURN(const StartingPoint start,
+                            select_initial_point(gang, share.parameters, input, statistics, given));
+  LOCKSTEP_ASSIGN_OR_RETURN(const NodeFrames frames,
+                            place_frames(communicator, input, start.model.placement));
+  LOCKSTEP_ASSIGN_OR_RETURN(share.probe, broadcast_probe(communicator, start, frames.scan));
+  LOCKSTEP_RETURN_IF_ERROR(copy_rank_frames(communicator, frames, share));
+  share.object_shape = frames.scan.object_shape;
+  share.used_frame_count = frames.scan.frame_count;
+  share.rejected_frame_count = frames.scan.rejection_count;
+  share.duplicate_frame_count = frames.scan.duplicate_count;
+  state.scan = frames.scan;
+  state.model = start.model;
+  state.fit = {.error_scale = statistics.error_scale, .given_coverage = given.coverage};
+  state.unused_frames = frames.rank_frames;
+  state.unused_frames.used_frames.clear();
+  state.setup_end_time = Clock::now();
+  return session;
+}
+
+int64_t SolverSession::get_preview_step() const { return compute_preview_step(share_.object_shape); }
+
+Status SolverSession::publish_previews(const ComplexImage& sampled_object, const Probe& probe) const {
+  return publish_preview_images(*state_->gang, sampled_object, probe);
+}
+
+Status SolverSession::write_output(std::span<const Position> positions, SolverResult summary) const {
+  LOCKSTEP_CHECK(positions.size() == share_.frame_indices.size());
+  const State& state = *state_;
+  FrameList frames = state.unused_frames;
+  for (size_t index = 0; index < positions.size(); ++index)
+    frames.used_frames.push_back({share_.frame_indices[index], positions[index]});
+  LOCKSTEP_RETURN_IF_ERROR(state.gang->write_record(to_bytes(encode_frame_list_record(frames))));
+  if (state.gang->rank() != 0) return {};
+
+  FitQuality fit = state.fit;
+  fit.error = summary.error;
+  fit.coverage = compute_coverage(state.scan, compute_probe_intensity(summary.probe));
+  summary.origin = state.scan.origin;
+  summary.phase_seconds = {{"input", to_seconds(state.input_end_time - state.start_time)},
+                           {"setup", to_seconds(state.setup_end_time - state.input_end_time)},
+                           {"compute", to_seconds(Clock::now() - state.setup_end_time)}};
+  return write_summary_records(*state.gang, summary, state.model, fit, share_.parameters);
+}
+
+}  // namespace lockstep::ptycho

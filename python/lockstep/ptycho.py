@@ -1,0 +1,93 @@
+"""Ptychography: users' solvers and filters, stored scans and pipelines (docs/own-solver.md)."""
+import json
+import os
+import subprocess
+import time
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+
+from . import _ptycho
+from .__main__ import make_command_environment
+from ._ptycho_scan import Frame, Geometry, Scan, Solution
+from .client import LOCKSTEP_PROGRAM, Client, PathLike
+from .collectives import Array
+from .errors import DeadlineExceededError, LockstepError
+
+__all__ = ["Frame", "Geometry", "Pipeline", "Scan", "Solution", "StoredScan", "start_pipeline"]
+
+POLL_INTERVAL_SECONDS = 0.25
+
+
+class StoredScan:
+    """The raw frames of a scan in the cluster. `translations` has the (x, y) of each frame, in metres."""
+
+    def __init__(self, client: Client, name: str) -> None:
+        self._client = client
+        self._stream_name, translations = _ptycho.describe_stored_scan(client._connection, name)
+        self.translations = np.array(translations).reshape(-1, 2)
+
+    def read_frames(self) -> Iterator[tuple[int, Array]]:
+        """Yield the index and the pixels of each frame once, in the order of storage."""
+        seen_indices = set()
+        for record in self._client._connection.open_dataset(self._stream_name):
+            frame_index, pixels = _ptycho.decode_stored_frame(record)
+            if frame_index not in seen_indices:
+                seen_indices.add(frame_index)
+                yield frame_index, pixels
+
+
+class Pipeline:
+    """A handle to the pipeline `name`, which runs independently of this process."""
+
+    def __init__(self, client: Client, name: str) -> None:
+        self._client = client
+        self.name = name
+
+    def get_status(self) -> dict[str, Any]:
+        """Return the JSON document of `lockstep pipeline status`."""
+        return _run_pipeline_command(self._client, "status", self.name)
+
+    def watch_scans(self, timeout_seconds: float = float("inf")) -> Iterator[dict[str, Any]]:
+        """Yield the status of each scan that has finished, also of earlier ones, until the pipeline stops.
+
+        A scan that is solved again with late frames is yielded again, with a higher "version".
+        Raise DeadlineExceededError if no scan finishes for `timeout_seconds`.
+        """
+        seen_versions = set()
+        deadline = time.monotonic() + timeout_seconds
+        while True:
+            status = self.get_status()
+            for scan in status["scans"]:
+                version = (scan["name"], scan["version"])
+                if scan["state"] in ("succeeded", "failed", "stored") and version not in seen_versions:
+                    seen_versions.add(version)
+                    yield scan
+                    deadline = time.monotonic() + timeout_seconds
+            if status["state"] == "stopped":
+                if status["error"]:
+                    raise LockstepError(status["error"])
+                return
+            if time.monotonic() >= deadline:
+                raise DeadlineExceededError(f"no scan of {self.name} finished within {timeout_seconds} s")
+            time.sleep(POLL_INTERVAL_SECONDS)
+
+    def stop(self) -> None:
+        """Stop receiving, and return when the received scans have finished."""
+        _run_pipeline_command(self._client, "stop", self.name)
+
+
+def start_pipeline(client: Client, definition_path: PathLike) -> Pipeline:
+    """Start the pipeline that a TOML file defines."""
+    return Pipeline(client, _run_pipeline_command(client, "start", os.fspath(definition_path))["name"])
+
+
+def _run_pipeline_command(client: Client, command: str, target: str) -> dict[str, Any]:
+    options = ["--json", "--cluster", str(client.cluster_file)]
+    arguments = [str(LOCKSTEP_PROGRAM), "pipeline", command, *options, target]
+    process = subprocess.run(arguments, capture_output=True, text=True, env=make_command_environment())
+    if process.returncode != 0:
+        raise LockstepError(process.stderr.strip())
+    document: dict[str, Any] = json.loads(process.stdout)
+    return document
