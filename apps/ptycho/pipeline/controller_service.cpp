@@ -136,15 +136,15 @@ Result<uint64_t> find_last_acquisition_number(Client& client, const std::string&
   return number;
 }
 
-/// Keeps a replaced job running while one of its gateways captures. The end of the job would kill a gateway
-/// that was cut off during the update, with the messages that are in transit to it.
+/// Keeps a replaced job running while one of its gateways captures or has parts in its spools. The end of the
+/// job would kill a gateway that was cut off during the update, with the messages that are in transit to it.
 Status wait_for_handover(Client& client, const std::string& pipeline_name, JobId job_id) {
-  const auto is_capturing = [&](const auto& entry) {
-    return entry.second.job_id == job_id && entry.second.is_capturing;
+  const auto may_hold_messages = [&](const auto& entry) {
+    return entry.second.job_id == job_id && entry.second.may_hold_messages();
   };
   for (PipelineStore store(client, pipeline_name);;) {
     LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, store.wait_for_state(kWatchTimeout));
-    if (std::ranges::none_of(state.gateways, is_capturing)) return {};
+    if (std::ranges::none_of(state.gateways, may_hold_messages)) return {};
   }
 }
 
