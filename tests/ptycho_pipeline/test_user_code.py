@@ -128,7 +128,8 @@ def test_identity_filter_keeps_the_image(shared_cluster, small_scan, user_file, 
 def test_script_controls_a_pipeline_with_user_code(shared_cluster, small_scan, start_detector, user_file):
     detector = start_detector()
     settings = small_scan.get_settings(name="user-code", detector=detector.address, rounds=2)
-    settings |= dict(output_directory="out", filter="user.py:edit_frame", solver="user.py:check_edited_frames")
+    settings |= dict(filter="user.py:edit_frame", solver="user.py:check_edited_frames")
+    settings["output_directory"] = "results"
     definition_path = user_file.with_name("pipeline.toml")
     definition_path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items()))
     with lockstep.connect(shared_cluster.client_file) as client:
