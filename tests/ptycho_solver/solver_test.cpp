@@ -204,11 +204,13 @@ class ReproducibilityTest : public SolverTest, public testing::WithParamInterfac
 INSTANTIATE_TEST_SUITE_P(
     Options, ReproducibilityTest,
     testing::Values(
-        Variant{"Default"}, Variant{"OddFrameSize", 21},
+        Variant{"Default"}, Variant{"OddFrameSizeAndRareProbeSteps", 21, {.schedule = {.probe_interval = 4}}},
         Variant{"Synchronous", 32, {.schedule = kSynchronousSchedule}},
         Variant{"LongDelays", 32, {.schedule = {.object_delay = 2, .probe_interval = 2, .probe_delay = 3}}},
         Variant{.name = "EstimatedProbe", .has_probe = false},
-        Variant{"ModesMomentumAndRefinement", 32, {.probe_mode_count = 2, .momentum = 0.9}}),
+        Variant{"ModesMomentumAndRefinement",
+                32,
+                {.probe_mode_count = 2, .momentum = 0.9, .schedule = {.probe_interval = 2}}}),
     testing::PrintToStringParamName());
 
 TEST_P(ReproducibilityTest, GivesTheSameBitsForEveryPlacementModeAndRecordOrder) {

@@ -3,6 +3,9 @@
 namespace lockstep::ptycho {
 namespace {
 
+/// A slow commit stops the rounds only after this many checkpoint intervals.
+constexpr uint32_t kPendingCheckpointCount = 3;
+
 /// Returns the first round whose sums with `delay` are pending at the start of `round`.
 uint32_t get_first_pending_round(uint32_t round, uint32_t delay) { return round - std::min(round, delay); }
 
@@ -62,21 +65,27 @@ Result<CheckpointSaver> CheckpointSaver::create(Gang& gang, const NodeState& sta
   LOCKSTEP_ASSIGN_OR_RETURN(CheckpointArray array,
                             CheckpointArray::create(gang.communicator(), state, is_compact));
   if (gang.rank() == 0) *shared.header = {state.model, is_compact};
-  return CheckpointSaver(gang, state, reconstruction, std::move(shared), std::move(array));
+  CheckpointSaver saver(gang, state, reconstruction, std::move(shared), std::move(array));
+  if (state.parameters.checkpoint_interval > 0)
+    LOCKSTEP_RETURN_IF_ERROR(gang.plan_checkpoint(saver.describe_checkpoint()));
+  return saver;
+}
+
+CheckpointState CheckpointSaver::describe_checkpoint() const {
+  const bool is_first_rank = gang_->communicator().local_rank() == 0;
+  return {.shared_state = shared_.buffer.bytes(),
+          .arrays = {array_.describe_patches(is_first_rank ? state_->region.owned_patches
+                                                           : std::span<const Rectangle>())},
+          .maximum_pending_count = kPendingCheckpointCount};
 }
 
 Status CheckpointSaver::advance_checkpoints() {
   Communicator& communicator = gang_->communicator();
-  const bool is_first_rank = communicator.local_rank() == 0;
   const uint32_t round = reconstruction_->get_round();
   if (save_round_ == round) {
     save_round_.reset();
-    const CheckpointState checkpoint{
-        .shared_state = shared_.buffer.bytes(),
-        .arrays = {array_.describe_patches(is_first_rank ? state_->region.owned_patches
-                                                         : std::span<const Rectangle>())}};
-    LOCKSTEP_RETURN_IF_ERROR(
-        gang_->save_checkpoint(state_->model.discarded_round_count + checkpoint_round_, checkpoint));
+    LOCKSTEP_RETURN_IF_ERROR(gang_->save_checkpoint(state_->model.discarded_round_count + checkpoint_round_,
+                                                    describe_checkpoint()));
   }
   const uint32_t interval = state_->parameters.checkpoint_interval;
   const UpdateRule& rule = state_->rule;
@@ -85,7 +94,7 @@ Status CheckpointSaver::advance_checkpoints() {
   // `request_` gets as many rounds as the probe's allreduce.
   save_round_ = round + std::min({std::max({rule.object_delay, rule.probe_delay, 1u}), interval,
                                   rule.round_count - round});
-  if (is_first_rank) copy_state(round);
+  if (communicator.local_rank() == 0) copy_state(round);
   request_ = communicator.start_node_allreduce(shared_.distributed_values);
   return {};
 }

@@ -33,7 +33,7 @@ struct SharedSnapshot {
 /// collective.
 class CheckpointSaver {
  public:
-  /// The arguments must outlive the result.
+  /// Precedes Reconstruction::run_on_team. The arguments must outlive the result.
   static Result<CheckpointSaver> create(Gang& gang, const NodeState& state, Reconstruction& reconstruction);
 
   /// Between two rounds. Saves the checkpoint whose copy is complete, and copies the state if one is due.
@@ -45,6 +45,7 @@ class CheckpointSaver {
   CheckpointSaver(Gang& gang, const NodeState& state, Reconstruction& reconstruction, SharedSnapshot shared,
                   CheckpointArray array);
 
+  CheckpointState describe_checkpoint() const;
   void copy_state(uint32_t round) const;
 
   Gang* gang_;

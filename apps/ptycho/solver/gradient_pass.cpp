@@ -5,6 +5,10 @@
 namespace lockstep::ptycho {
 namespace {
 
+/// How often the first rank advances the allreduces of earlier rounds between its frames. A thread would
+/// instead wake for each message.
+constexpr Duration kPollInterval = std::chrono::microseconds(300);
+
 LOCKSTEP_VECTOR_CLONES void move_sums(int32_t* __restrict source, int32_t* __restrict destination,
                                       size_t count) {
   for (size_t index = 0; index < count; ++index) destination[index] += std::exchange(source[index], 0);
@@ -35,13 +39,12 @@ Result<GradientPass> GradientPass::create(Communicator& communicator, const Node
 }
 
 void GradientPass::accumulate_frames(NodeTeam& team, const PassOptions& options, const PassSums& sums) {
-  if (team.is_member()) {
-    frame_processor_->begin_pass(options);
-    process_frames(sums);
-  }
+  frame_processor_->begin_pass(options);
+  process_frames(sums);
   ++pass_index_;
   team.wait_for_ranks();
   if (accumulators_.empty()) return;
+  const TimelineSpan span(*communicator_, "merge");
   team.process_items(options.computes_probe_gradient ? team.get_rank_count() : 0, [&](size_t index) {
     const std::span<int32_t> destination = get_block_values(sums.probe_sums);
     const IndexRange part = get_equal_part(destination.size(), index, team.get_rank_count());
@@ -61,6 +64,8 @@ void GradientPass::process_frames(PassSums sums) {
   const Accumulator* accumulator = local_rank > 0 ? &accumulators_[local_rank - 1] : nullptr;
   if (accumulator) sums = {accumulator->object_sums, accumulator->probe_sums, sums.error};
   const NodeFrames& frames = state_->frames;
+  const TimelineSpan span(*communicator_, "frames");
+  TimePoint poll_time = Clock::now() + kPollInterval;
   int64_t error_sum = 0;
   for (size_t offset = 0; offset < frame_counters_.size(); ++offset) {
     const size_t part_index = (local_rank + offset) % frame_counters_.size();
@@ -71,6 +76,9 @@ void GradientPass::process_frames(PassSums sums) {
       if (accumulator) mark_changed(*accumulator, frame_index);
       const float error = frame_processor_->process_frame(frame_index, sums.object_sums, sums.probe_sums);
       error_sum += quantize_error(error / frames.scan.mean_frame_intensity);
+      if (local_rank > 0 || Clock::now() < poll_time) continue;
+      communicator_->advance_requests();
+      poll_time = Clock::now() + kPollInterval;
     }
   }
   std::atomic_ref(*sums.error) += error_sum;

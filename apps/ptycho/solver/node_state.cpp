@@ -43,7 +43,8 @@ Quantization NodeState::get_probe_quantization() const {
 Request NodeState::start_object_allreduce(Communicator& communicator, std::span<int32_t> sums) const {
   return parameters.allreduce_mode == AllreduceMode::kDense
              ? communicator.start_node_allreduce(sums)
-             : communicator.start_region_allreduce(object_plans.at(sums.data()));
+             : communicator.start_region_allreduce(object_plan,
+                                                   (sums.data() - object_weights.data()) * sizeof(int32_t));
 }
 
 Result<NodeState> allocate_node_state(Communicator& communicator, const SolverParameters& parameters,
@@ -69,12 +70,12 @@ Result<NodeState> allocate_node_state(Communicator& communicator, const SolverPa
   const size_t element_count = state.region.get_element_count();
   const ProbeSums::Shape sum_shape{block_count, scan.frame_shape.pixel_count(), communicator.node_count()};
   std::vector<std::span<int32_t>> probe_sums(state.rule.get_probe_slot_count());
-  std::vector<std::span<int32_t>> summed_arrays(state.rule.get_object_slot_count() + 1);
+  state.object_sums.resize(state.rule.get_object_slot_count());
   NodeArrayAllocator local;
   local.add_array(state.object, element_count);
   local.add_array(state.object_velocity, state.rule.object_gains.momentum > 0 ? element_count : 0);
-  // The arrays of a node without frames need distinct addresses too.
-  for (std::span<int32_t>& array : summed_arrays) local.add_array(array, std::max<size_t>(element_count, 1));
+  local.add_array(state.object_weights, element_count);
+  for (std::span<int32_t>& sums : state.object_sums) local.add_array(sums, element_count);
   local.add_array(state.patch_weights, state.region.patches.size());
   local.add_array(state.node_errors, parameters.round_count + 1);
   local.add_array(state.error_history, parameters.round_count);
@@ -88,20 +89,16 @@ Result<NodeState> allocate_node_state(Communicator& communicator, const SolverPa
   }
   LOCKSTEP_ASSIGN_OR_RETURN(state.buffer, local.allocate_arrays(communicator));
   for (const std::span<int32_t> values : probe_sums) state.probe_sums.emplace_back(values, sum_shape);
-  state.object_weights = summed_arrays.front();
-  state.object_sums.assign(summed_arrays.begin() + 1, summed_arrays.end());
 
-  if (parameters.allreduce_mode == AllreduceMode::kDense) return state;
-  for (const std::span<int32_t> array : summed_arrays) {
+  if (parameters.allreduce_mode == AllreduceMode::kRegion) {
     RegionDeclaration declaration{.row_count = 2 * int64_t{scan.object_shape.height},
                                   .column_count = scan.object_shape.width,
                                   .tile_size = state.region.tiling.tile_width};
     if (communicator.local_rank() == 0) {
       declaration.needed = declaration.contributed =
-          state.region.make_array_patches(array, state.region.patches);
+          state.region.make_array_patches(state.object_weights, state.region.patches);
     }
-    LOCKSTEP_ASSIGN_OR_RETURN(state.object_plans[array.data()],
-                              communicator.plan_region_allreduce({&declaration, 1}));
+    LOCKSTEP_ASSIGN_OR_RETURN(state.object_plan, communicator.plan_region_allreduce({&declaration, 1}));
   }
   return state;
 }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <map>
 
 #include "ptycho/solver/object_region.h"
 #include "ptycho/solver/probe_sums.h"
@@ -80,7 +79,7 @@ struct NodeState {
   std::span<int64_t> node_errors;
   std::span<double> error_history;  ///< On node 0, after the last round.
   SharedBuffer buffer;
-  std::map<const int32_t*, RegionPlanId> object_plans;
+  RegionPlanId object_plan;  ///< Of `object_weights`, which the `object_sums` follow in `buffer`.
 
   ProbeLayout get_probe_layout() const {
     return {frames.scan.frame_shape.height, frames.scan.frame_shape.width};

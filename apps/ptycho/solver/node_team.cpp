@@ -31,7 +31,6 @@ std::optional<size_t> TicketCounter::claim_ticket(uint64_t first_ticket, size_t 
 Result<NodeTeam> NodeTeam::create(Communicator& communicator, size_t frame_count) {
   NodeTeam team;
   LOCKSTEP_ASSIGN_OR_RETURN(const size_t core_count, compute_node_core_count(communicator));
-  team.local_rank_count_ = communicator.local_rank_count();
   team.rank_count_ = std::clamp<size_t>(frame_count / kMinimumFramesPerRank, 1,
                                         std::min<size_t>(communicator.local_rank_count(), core_count));
   team.is_member_ = communicator.local_rank() < team.rank_count_;
@@ -44,12 +43,13 @@ Result<NodeTeam> NodeTeam::create(Communicator& communicator, size_t frame_count
 
 // std::atomic::wait is private to one process, so this uses the system call.
 void NodeTeam::wait_for_items() {
+  if (!is_member_) return;
   std::atomic<uint32_t>& finished_count = counters_->finished_count;
   uint32_t observed = finished_count += std::exchange(unreported_count_, 0);
   if (observed == expected_count_ && counters_->sleeping_rank_count > 0) {
     syscall(SYS_futex, &finished_count, FUTEX_WAKE, INT_MAX);
   }
-  const TimePoint spin_deadline = Clock::now() + (is_member_ ? spin_duration_ : Duration());
+  const TimePoint spin_deadline = Clock::now() + spin_duration_;
   // Other ranks may have finished later items before this rank wakes.
   for (; static_cast<int32_t>(observed - expected_count_) < 0; observed = finished_count) {
     if (Clock::now() < spin_deadline) continue;
@@ -61,7 +61,7 @@ void NodeTeam::wait_for_items() {
 
 void NodeTeam::wait_for_ranks() {
   ++unreported_count_;
-  expected_count_ += local_rank_count_;
+  expected_count_ += rank_count_;
   wait_for_items();
 }
 

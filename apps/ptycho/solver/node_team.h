@@ -16,14 +16,15 @@ class alignas(64) TicketCounter {
   std::atomic<uint64_t> next_ticket_;
 };
 
-/// The computing ranks of a node, which are its first ranks. All ranks make the same calls in the same order.
-/// A wait has no timeout, because the gang ends if one of its ranks does.
+/// The computing ranks of a node, which are its first ranks. They make the same calls in the same order, and
+/// the calls of the other ranks have no effect. A wait has no timeout, because the gang ends if one of its
+/// ranks does.
 class NodeTeam {
  public:
   /// Collective over the node. The team has a rank for each core that `frame_count` frames can use.
   static Result<NodeTeam> create(Communicator& communicator, size_t frame_count);
 
-  size_t get_rank_count() const { return rank_count_; }
+  uint32_t get_rank_count() const { return rank_count_; }
   bool is_member() const { return is_member_; }
 
   /// Calls `process(index)` on one rank for each index below `item_count`. It does not wait for the other
@@ -41,7 +42,7 @@ class NodeTeam {
 
   /// Returns when all items so far are processed. It does not wait for a rank that took none.
   void wait_for_items();
-  /// Returns when every rank has called it.
+  /// Returns when every rank of the team has called it.
   void wait_for_ranks();
 
  private:
@@ -53,8 +54,7 @@ class NodeTeam {
 
   NodeTeam() = default;
 
-  size_t rank_count_ = 1;
-  uint32_t local_rank_count_ = 1;
+  uint32_t rank_count_ = 1;
   bool is_member_ = false;
   Duration spin_duration_{};
   SharedBuffer buffer_;

@@ -29,6 +29,7 @@ Result<Reconstruction> Reconstruction::create(Communicator& communicator, const 
   Reconstruction reconstruction(communicator, state, std::move(team), std::move(gradient_pass));
   NodeArrayAllocator allocator;
   allocator.add_value(reconstruction.statistics_);
+  allocator.add_value(reconstruction.final_error_);
   allocator.add_array(reconstruction.node_frame_times_, communicator.node_count());
   allocator.add_array(reconstruction.final_node_times_, communicator.node_count());
   LOCKSTEP_ASSIGN_OR_RETURN(reconstruction.buffer_, allocator.allocate_arrays(communicator));
@@ -55,10 +56,19 @@ Status Reconstruction::start_from_probe(Probe probe) {
 
 Status Reconstruction::resume_from_round(uint32_t round) {
   round_ = round;
-  LOCKSTEP_RETURN_IF_ERROR(initialize_step_sizes());
-  if (scalars_.next_weight_round && *scalars_.next_weight_round < round)
-    start_weight_allreduce(state_->next_illumination);
-  return {};
+  return initialize_step_sizes();
+}
+
+Status Reconstruction::run_on_team(const std::function<Status()>& run_rounds) {
+  communicator_->set_background_progress(false);
+  Status status = communicator_->run_on_first_ranks(team_.get_rank_count(), [&] {
+    // A checkpoint does not store pending weights.
+    if (scalars_.next_weight_round.value_or(round_) < round_)
+      start_weight_allreduce(state_->next_illumination);
+    return run_rounds();
+  });
+  communicator_->set_background_progress(true);
+  return status;
 }
 
 void Reconstruction::start_weight_allreduce(std::span<const int32_t> illumination) {
@@ -78,7 +88,7 @@ Status Reconstruction::initialize_step_sizes() {
                       [&](size_t index) { measure_patch_weight(*state_, index, scales.scale); });
   team_.wait_for_items();
   if (round_ == 0) {
-    double maximum_weight = state_->get_maximum_node_weight();
+    double maximum_weight = team_.is_member() ? state_->get_maximum_node_weight() : 0;
     LOCKSTEP_RETURN_IF_ERROR(communicator_->allreduce(std::span(&maximum_weight, 1), Reduction::kMaximum));
     scales.maximum_weight = scalars_.latest_maximum_weight = static_cast<float>(maximum_weight);
   }
@@ -148,6 +158,7 @@ Status Reconstruction::wait_for_probe_sums(uint32_t round) {
 }
 
 Status Reconstruction::apply_gradients() {
+  const TimelineSpan span(*communicator_, "update");
   const UpdateRule& rule = state_->rule;
   if (rule.is_probe_round(int64_t{round_} - rule.probe_delay)) {
     LOCKSTEP_RETURN_IF_ERROR(wait_for_probe_sums(round_ - rule.probe_delay));
@@ -220,7 +231,7 @@ void Reconstruction::apply_probe_sums(uint32_t round) const {
   analyze_probe(*state_, round_ + 1);
 }
 
-Result<double> Reconstruction::finish_rounds() {
+Status Reconstruction::finish_rounds() {
   for (uint32_t round = round_ - std::min(round_, state_->rule.object_delay); round < round_; ++round) {
     LOCKSTEP_RETURN_IF_ERROR(apply_object_sums(round));
     team_.wait_for_items();
@@ -229,7 +240,7 @@ Result<double> Reconstruction::finish_rounds() {
     std::ranges::fill(final_node_times_, 0);
     final_node_times_[communicator_->node_index()] = take_frame_microseconds();
   }
-  Request time_request = communicator_->start_node_allreduce(final_node_times_);
+  Request time_request = communicator_->start_node_reduce(final_node_times_);
   const std::span<int64_t> errors = state_->node_errors;
   gradient_pass_.accumulate_frames(
       team_, {.computes_object_gradient = false, .computes_probe_gradient = false},
@@ -243,9 +254,8 @@ Result<double> Reconstruction::finish_rounds() {
     std::ranges::transform(errors.first(round_), state_->error_history.begin(), compute_error);
     statistics_->add_frame_times(*communicator_, final_node_times_, node_frame_times_);
   }
-  const double error = compute_error(errors[round_]);
-  LOCKSTEP_RETURN_IF_ERROR(communicator_->node_barrier());
-  return error;
+  if (communicator_->local_rank() == 0) *final_error_ = compute_error(errors[round_]);
+  return {};
 }
 
 }  // namespace lockstep::ptycho

@@ -22,13 +22,16 @@ class Reconstruction {
   /// Continues from the state and the pending sums that a checkpoint has restored.
   Status resume_from_round(uint32_t round);
 
+  /// Follows each start or resumption once. The team's ranks call `run_rounds`, which uses the methods below
+  /// and ends with finish_rounds. The other ranks sleep.
+  Status run_on_team(const std::function<Status()>& run_rounds);
+
   /// Processes the frames and starts the allreduces of this round's sums.
   void compute_gradients();
   /// Waits for the sums whose delay ends with this round, and applies them.
   Status apply_gradients();
-  /// Follows the last round. Applies the pending sums, fills `error_history` and returns the error of the
-  /// final state.
-  Result<double> finish_rounds();
+  /// Follows the last round. Applies the pending sums, and computes `error_history` and the final error.
+  Status finish_rounds();
 
   /// Wait for the allreduce of a `round` whose sums have not been applied.
   Status wait_for_object_sums(uint32_t round);
@@ -36,6 +39,7 @@ class Reconstruction {
 
   /// The number of completed rounds.
   uint32_t get_round() const { return round_; }
+  double get_final_error() const { return *final_error_; }
   NodeTeam& get_team() { return team_; }
   /// The time in which the node processed the latest round's frames.
   Duration get_frame_time() const { return frame_time_; }
@@ -64,6 +68,7 @@ class Reconstruction {
   GradientPass gradient_pass_;
   SharedBuffer buffer_;
   RoundStatistics* statistics_ = nullptr;
+  double* final_error_ = nullptr;
   std::span<Duration> node_frame_times_;
   std::span<int32_t> final_node_times_;  ///< Like ProbeSums::get_node_times, after the last probe round.
   uint32_t round_ = 0;

@@ -47,14 +47,9 @@ void report_progress(Gang& gang, const NodeState& state, const Reconstruction& r
                                     {"duplicate_frame_count", state.frames.scan.duplicate_count}}});
 }
 
-/// Returns the final error.
-Result<double> run_rounds(Gang& gang, const NodeState& state, Reconstruction& reconstruction,
-                          PhaseTimer& timer) {
-  LOCKSTEP_ASSIGN_OR_RETURN(PreviewPublisher previews, PreviewPublisher::create(gang, state));
-  LOCKSTEP_ASSIGN_OR_RETURN(CheckpointSaver checkpoints,
-                            CheckpointSaver::create(gang, state, reconstruction));
-  int32_t computing_rank_count = reconstruction.get_team().is_member() ? 1 : 0;
-  LOCKSTEP_RETURN_IF_ERROR(gang.communicator().allreduce(std::span(&computing_rank_count, 1)));
+Status run_team_rounds(Gang& gang, const NodeState& state, Reconstruction& reconstruction,
+                       PreviewPublisher& previews, CheckpointSaver& checkpoints, int32_t computing_rank_count,
+                       PhaseTimer& timer) {
   const uint32_t round_count = state.parameters.round_count;
   Duration stall_timeout = kMinimumStallTimeout;
   for (uint32_t round = reconstruction.get_round(); round < round_count; ++round) {
@@ -81,11 +76,27 @@ Result<double> run_rounds(Gang& gang, const NodeState& state, Reconstruction& re
   LOCKSTEP_RETURN_IF_ERROR(previews.update_previews());
   // The preview reads the object, which the pending sums change.
   reconstruction.get_team().wait_for_ranks();
-  LOCKSTEP_ASSIGN_OR_RETURN(const double error, reconstruction.finish_rounds());
+  LOCKSTEP_RETURN_IF_ERROR(reconstruction.finish_rounds());
   LOCKSTEP_RETURN_IF_ERROR(previews.publish_pending_previews());
-  if (gang.rank() == 0) report_progress(gang, state, reconstruction, computing_rank_count, error);
+  if (gang.rank() == 0)
+    report_progress(gang, state, reconstruction, computing_rank_count, reconstruction.get_final_error());
+  return {};
+}
+
+/// Returns the final error.
+Result<double> run_rounds(Gang& gang, const NodeState& state, Reconstruction& reconstruction,
+                          PhaseTimer& timer) {
+  LOCKSTEP_ASSIGN_OR_RETURN(PreviewPublisher previews, PreviewPublisher::create(gang, state));
+  LOCKSTEP_ASSIGN_OR_RETURN(CheckpointSaver checkpoints,
+                            CheckpointSaver::create(gang, state, reconstruction));
+  int32_t computing_rank_count = reconstruction.get_team().is_member() ? 1 : 0;
+  LOCKSTEP_RETURN_IF_ERROR(gang.communicator().allreduce(std::span(&computing_rank_count, 1)));
+  timer.end_phase("setup");
+  LOCKSTEP_RETURN_IF_ERROR(reconstruction.run_on_team([&] {
+    return run_team_rounds(gang, state, reconstruction, previews, checkpoints, computing_rank_count, timer);
+  }));
   timer.end_phase("compute");
-  return error;
+  return reconstruction.get_final_error();
 }
 
 std::map<std::string, double> compute_phase_seconds(const PhaseTimer& timer,

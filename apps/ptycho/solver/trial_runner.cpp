@@ -23,12 +23,16 @@ Result<std::vector<TrialResult>> run_trials(Gang& gang, const TrialSample& sampl
   std::vector<TrialResult> results(trial_count);
   for (size_t index = 0; index < trial_count; ++index) {
     LOCKSTEP_RETURN_IF_ERROR(reconstruction.start_from_probe(gang.rank() == 0 ? make_probe(index) : Probe()));
-    while (reconstruction.get_round() < options.round_count) {
-      reconstruction.compute_gradients();
-      LOCKSTEP_RETURN_IF_ERROR(reconstruction.apply_gradients());
-    }
-    LOCKSTEP_ASSIGN_OR_RETURN(const double error, reconstruction.finish_rounds());
-    results[index].error = error * static_cast<double>(sample.frames.scan.frame_count) /
+    const auto run_rounds = [&]() -> Status {
+      while (reconstruction.get_round() < options.round_count) {
+        reconstruction.compute_gradients();
+        LOCKSTEP_RETURN_IF_ERROR(reconstruction.apply_gradients());
+      }
+      return reconstruction.finish_rounds();
+    };
+    LOCKSTEP_RETURN_IF_ERROR(reconstruction.run_on_team(run_rounds));
+    results[index].error = reconstruction.get_final_error() *
+                           static_cast<double>(sample.frames.scan.frame_count) /
                            static_cast<double>(sample.held_out_count);
     if (gang.rank() == 0) results[index].probe = convert_to_probe(state.probe, state.frames.scan.frame_shape);
   }

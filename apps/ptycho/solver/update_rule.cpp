@@ -14,24 +14,43 @@ constexpr GainTable kProbeGains{{{0.6f, 0.5f, 0.95f}, {0.6f, 0.5f, 0.95f}, {0.5f
 /// For a gradient that is applied after the next one is computed.
 constexpr GainTable kStaleProbeGains{{{0.35f, 0.25f, 0.95f}, {0.25f, 0.16f, 0.95f}, {0.15f, 0.13f, 0.98f}}};
 
-/// Weak modes converge slowly, and refined positions drift while the probe is wrong. Their rounds are also
-/// longer, so fewer rounds hide the probe's allreduce.
-uint32_t select_probe_interval(const ScanModel& model) {
-  return model.mode_count > 1 || model.placement.position_mode == PositionMode::kRefined ? 2 : 4;
+constexpr uint32_t kDefaultProbeInterval = 4;
+/// With fewer steps, the probe of a measured scan has not converged.
+constexpr uint32_t kMinimumProbeStepCount = 75;
+
+/// Returns the user's schedule with a probe_interval.
+UpdateSchedule complete_schedule(const SolverParameters& parameters, const ScanModel& model) {
+  UpdateSchedule schedule = parameters.schedule;
+  if (schedule.probe_interval) return schedule;
+  // With late object sums or rare probe steps, weak modes oscillate and refined positions drift. Their rounds
+  // also compute several times as long, so waiting is a smaller part of them.
+  if (model.mode_count > 1 || model.placement.position_mode == PositionMode::kRefined) {
+    return {.mode = UpdateMode::kSynchronous, .probe_interval = 1};
+  }
+  schedule.probe_interval =
+      std::clamp(parameters.round_count / kMinimumProbeStepCount, 1u, kDefaultProbeInterval);
+  return schedule;
 }
 
 }  // namespace
 
 UpdateRule make_update_rule(const SolverParameters& parameters, const ScanModel& model) {
-  const UpdateSchedule& schedule = parameters.schedule;
+  const UpdateSchedule schedule = complete_schedule(parameters, model);
   const uint32_t object_delay = schedule.get_object_delay();
-  const uint32_t probe_interval = schedule.probe_interval.value_or(select_probe_interval(model));
+  const uint32_t probe_interval = *schedule.probe_interval;
   UpdateRule rule{.round_count = parameters.round_count,
                   .object_delay = object_delay,
                   .probe_interval = probe_interval,
                   .probe_delay = schedule.probe_delay.value_or(std::max(probe_interval - 1, 1u)),
                   .object_gains = kObjectGains[object_delay]};
-  rule.probe_gains = (rule.probe_delay < rule.probe_interval ? kProbeGains : kStaleProbeGains)[object_delay];
+  if (rule.probe_delay < probe_interval) {
+    rule.probe_gains = kProbeGains[object_delay];
+    // More frequent steps must not accelerate the probe faster than the object can follow.
+    rule.probe_gains.velocity_gain *=
+        std::min(1.0f, static_cast<float>(probe_interval) / kDefaultProbeInterval);
+  } else {
+    rule.probe_gains = kStaleProbeGains[object_delay];
+  }
   if (parameters.momentum) rule.object_gains.momentum = static_cast<float>(*parameters.momentum);
   return rule;
 }
