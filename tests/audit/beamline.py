@@ -47,9 +47,11 @@ class Beamline(ScriptedDetector):
     """
 
     def __init__(self, samples, directory, host, socket_type, position_mode):
-        self._unique_id = "" if socket_type.endswith("-plain") else "test"
+        has_unique_id = not socket_type.endswith("-plain")
         socket_type = socket_type.removesuffix("-plain")
         super().__init__(samples[0].frames, zmq.PUB if socket_type == "pub" else zmq.PUSH)
+        if not has_unique_id:
+            self.unique_id = ""
         self.samples, self.directory, self.position_mode = samples, directory, position_mode
         self._series_seconds = 0.5 if position_mode == "short" else 2.5
         self.socket.sndhwm = int(QUEUE_SECONDS / self._series_seconds * SMALL_FRAME_COUNT)
@@ -75,7 +77,7 @@ class Beamline(ScriptedDetector):
         return self.samples[series_number % len(self.samples)]
 
     def get_series_name(self, series_number):
-        return f"{series_number}-{self._unique_id}".rstrip("-")
+        return f"{series_number}-{self.unique_id}".rstrip("-")
 
     def wait_for_moment(self, name):
         """Return just before the next start message, middle frame or end message."""
@@ -126,6 +128,6 @@ class Beamline(ScriptedDetector):
         if message_type == "start":
             fields["incident_energy"] = self.get_sample(series_number).energy
         try:
-            super()._send_message(message_type, series_number, series_unique_id=self._unique_id, **fields)
+            super()._send_message(message_type, series_number, **fields)
         except zmq.Again:
             self.dropped_messages.append((series_number, fields.get("image_id", message_type)))

@@ -25,6 +25,9 @@ from support.standing_pipeline import Pipeline
 FRAMES_PER_SECOND = 30
 DETECTOR_QUEUE_SECONDS = 0.5
 FAULT_START_SECONDS = 0.5
+# The goals of 0.2 s for a kill and 1 s otherwise, with a margin for a loaded host. Without a takeover,
+# a trial loses 2.8 s.
+MAXIMUM_LOST_SECONDS = 1.5
 # These faults of a worker kill or pause its processes, or cut them off from the detector.
 INTERRUPTING_WORKER_FAULTS = {"kill_worker", "wipe_worker_disk", "revert_worker_disk", "pause_worker_machine"}
 INTERRUPTING_WORKER_FAULTS |= {"partition_worker", "partition_worker_incoming", "partition_worker_outgoing"}
@@ -81,6 +84,7 @@ def run_trial(cluster, scan, expected_image, directory, socket_type, fault_name)
     if lost_count > 0:
         assert socket_type == "push" and may_lose_frames(fault_name, target, [gateway]), result
         assert "missing" in result["warning"], result
+        assert lost_count <= MAXIMUM_LOST_SECONDS * FRAMES_PER_SECOND, result
     else:
         assert read_image(result["result_file"]) == expected_image
     cluster.run("pipeline", "stop", pipeline.name)

@@ -17,7 +17,7 @@ using Coverage = std::map<std::string, uint64_t>;
 
 class PipelineSimulation {
  public:
-  explicit PipelineSimulation(uint64_t seed) : random_(seed) {
+  explicit PipelineSimulation(uint64_t seed) : random_(seed), has_full_disks_(seed % 10 == 0) {
     options_.socket_count = draw_chance(0.5) ? 1 : 3;
     options_.subscribes = draw_chance(0.3);
     for (uint32_t index = 0; index < 2 * options_.socket_count; ++index)
@@ -33,7 +33,9 @@ class PipelineSimulation {
           << "the pipeline did not stop: " << encode_control_record(cluster_.record);
       if (now_ < last_message_time && now_ > kStartTime + 1 && has_faults_ && draw_chance(0.015))
         inject_fault();
-      cluster_.is_stopping = now_ > last_message_time + 5;
+      cluster_.are_disks_full = has_full_disks_ && now_ < last_message_time;
+      cluster_.is_stopping |=
+          now_ > last_message_time + 5 && (!has_full_disks_ || cluster_.record.active_scan_names.empty());
       send_messages();
       advance_gateways();
       if (now_ >= outage_end_time_) advance_controller();
@@ -67,6 +69,9 @@ class PipelineSimulation {
       EXPECT_TRUE(has_faults_ || (status.version == 1 && !stream.was_provisional &&
                                   stream.frames.size() == count_frames(stream)))
           << name;
+      EXPECT_TRUE(!stream.is_solved || cluster_.result_files.at(name).size() == 1)
+          << name << " has several result files";
+      coverage["retried job"] += status.retry_count > 0;
       coverage["later version"] += status.version > 1;
       coverage["provisional"] += first_version.was_provisional;
       coverage["repeated identifier"] += name.find('_') != std::string::npos;
@@ -208,6 +213,7 @@ class PipelineSimulation {
   }
 
   std::mt19937_64 random_;
+  const bool has_full_disks_;  ///< Every job fails until the last series has been sent.
   const bool has_faults_ = draw_chance(0.9);
   const bool has_stalls_ = has_faults_ && draw_chance(0.3);  ///< A connection may exceed kTransitSeconds.
   ControllerOptions options_{.pipeline_name = kSimulatedPipelineName};

@@ -123,7 +123,9 @@ TEST_F(PositionPairingTest, JoinsThePartsOfARestartAndATakeover) {
   add_acquisition("a", {0, 5, 100, 100.5}, PartEnd::kInterrupted);
   add_acquisition("b", {7, 50, 100.7, 105}, PartEnd::kOpen);
   add_acquisition("c", {56, 100, 105.6, 110}, PartEnd::kEndMessage, kGateway + 1);
-  EXPECT_THAT(get_paired_names(make_scan(1, {0, 100, 100, 110})), ElementsAre("a", "b", "c"));
+  ScanStatus scan = make_scan(1, {0, 50, 100, 105});
+  scan.merge_part(kGateway + 1, 0, {.series = {1}, .data = {56, 100, 105.6, 110}});
+  EXPECT_THAT(get_paired_names(scan), ElementsAre("a", "b", "c"));
 }
 
 TEST_F(PositionPairingTest, SeriesNumberOverridesArrivalTimes) {

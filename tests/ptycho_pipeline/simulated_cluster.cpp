@@ -34,7 +34,16 @@ Outcome SimulatedCluster::run_operation(const Operation& operation) {
       if (!std::exchange(stream.is_sealed, true)) stream.was_provisional = scan.is_provisional;
       return {.frame_count = stream.frames.size()};
     }
+    case Step::kWaitForJob: {
+      const std::string key = fmt::format("{} {}", scan.get_stream_name(), scan.retry_count);
+      if (are_disks_full) failed_job_keys.insert(key);
+      if (!failed_job_keys.contains(key)) break;
+      return {.status = Status(ErrorCode::kInternal, "the disk is full"), .is_job_retryable = true};
+    }
+    case Step::kSelectResultFile:
+      return {.result = {.file = std::to_string(result_files[scan.name].size())}};
     case Step::kDeliverResult:
+      result_files[scan.name].insert(scan.selected_result_file);
       LOCKSTEP_CHECK(streams.at(scan.get_stream_name()).is_sealed);
       streams.at(scan.get_stream_name()).is_solved = true;
       return {.result = {.is_delivered = true, .frame_counts = {.missing = 1}}};

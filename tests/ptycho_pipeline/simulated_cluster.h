@@ -26,6 +26,9 @@ struct SimulatedCluster {
   GatewayReports reports;
   ControllerRecord record;
   bool is_stopping = false;
+  bool are_disks_full = false;  ///< For jobs.
+  std::set<std::string> failed_job_keys;
+  std::map<std::string, std::set<std::string>> result_files;  ///< By scan name.
 };
 
 inline constexpr char kSimulatedPipelineName[] = "beamline";

@@ -125,6 +125,22 @@ def test_two_subscribers_store_once_and_survive_the_loss_of_one(
     assert read_image(pipeline.wait_for_scans(2)[1]["result_file"]) == expected_image
 
 
+def test_paused_subscriber_adds_no_scan_without_a_unique_id(start_detector, start_pipeline):
+    detector = start_detector(zmq.XPUB)
+    detector.socket.xpub_verbose, detector.unique_id = True, ""
+    pipeline = start_pipeline(detector=detector.address, socket_type="pub")
+    assert [detector.socket.recv() for _ in range(2)] == [b"\x01"] * 2
+    with pause_process(pipeline.get_status()["gateways"][0]["pid"]):
+        detector.send_series(1)
+        pipeline.wait_for_frames(100)
+        time.sleep(CLOCK_TOLERANCE_SECONDS)
+    detector.send_series(2)
+    wait_until(lambda: any(scan["name"].endswith("/2") for scan in pipeline.get_status()["scans"]))
+    wait_until(lambda: [entry["state"] for entry in pipeline.get_status()["gateways"]] == ["connected"] * 2)
+    scans = pipeline.cluster.run_json("pipeline", "stop", pipeline.name)["scans"]
+    assert [scan["name"] for scan in scans] == [f"{pipeline.name}/1", f"{pipeline.name}/2"]
+
+
 def test_new_subscribers_keep_a_series_that_repeats_an_identifier(start_detector, start_pipeline):
     detector = start_detector(zmq.XPUB)
     detector.socket.xpub_verbose = True

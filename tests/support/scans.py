@@ -89,6 +89,7 @@ class ScriptedDetector:
 
     def __init__(self, frames, socket_type=zmq.PUSH):
         self.frames = frames
+        self.unique_id = "test"
         self.socket, self.address = bind_socket(socket_type)
         monitor_address = f"inproc://{self.address}"
         self._event_counts = {zmq.EVENT_HANDSHAKE_SUCCEEDED: 0, zmq.EVENT_DISCONNECTED: 0}
@@ -132,5 +133,5 @@ class ScriptedDetector:
         self._event_counts[event] -= event_count
 
     def _send_message(self, message_type, series_number, **fields):
-        header = {"type": message_type, "series_id": series_number, "series_unique_id": "test"}
+        header = {"type": message_type, "series_id": series_number, "series_unique_id": self.unique_id}
         self.socket.send(cbor2.dumps(header | fields))

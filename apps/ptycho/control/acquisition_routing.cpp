@@ -38,11 +38,15 @@ std::string get_position_error(const GatewayTable& gateways) {
 void route_acquisitions(const ControllerOptions& options, const GatewayTable& gateways,
                         std::span<ActiveScan* const> scans, ControllerRecord& record) {
   std::vector<Acquisition>& acquisitions = record.acquisitions;
+  const double observed_until_time = get_observed_until_time(gateways, record.routes);
   for (const auto& [id, gateway] : gateways) {
     for (const Part& part : gateway.report.positions.parts) {
       Route& route = record.routes[part.id];
       route.is_released |= part.is_stored || (!part.is_open() && part.data.is_empty());
-      if (route.stream_name.empty() && !part.data.is_empty()) {
+      // After an outage, positions upload faster than frames, and would displace those of earlier series.
+      const bool must_wait =
+          acquisitions.size() >= kMaximumAcquisitionCount / 2 && part.start_time > observed_until_time;
+      if (route.stream_name.empty() && !part.data.is_empty() && !must_wait) {
         route.stream_name = fmt::format("{}/positions/{}", options.pipeline_name, ++record.acquisition_count);
         acquisitions.push_back({route.stream_name, id});
       }
@@ -54,8 +58,10 @@ void route_acquisitions(const ControllerOptions& options, const GatewayTable& ga
     return std::ranges::any_of(
         scans, [&](const ActiveScan* scan) { return has_claimed(*scan, acquisition) && scan->is_saved(); });
   });
-  if (acquisitions.size() > kMaximumAcquisitionCount)
-    acquisitions.erase(acquisitions.begin(), acquisitions.end() - kMaximumAcquisitionCount);
+  // A gateway that was cut off reports old acquisitions after another has reported new ones.
+  const auto get_end_time = [](const Acquisition& acquisition) { return acquisition.part.end_time; };
+  while (acquisitions.size() > kMaximumAcquisitionCount)
+    acquisitions.erase(std::ranges::min_element(acquisitions, {}, get_end_time));
 }
 
 std::optional<Pairing> claim_acquisitions(const ControllerOptions& options, const GatewayTable& gateways,
@@ -83,7 +89,7 @@ std::optional<Pairing> claim_acquisitions(const ControllerOptions& options, cons
   if (!pairing) return std::nullopt;
   if (!pairing->error.empty()) {
     if (!source_error.empty()) pairing->error += ": " + source_error;
-    record.last_unpaired_time = scan.get_status().end_time;
+    record.last_unpaired_time = std::max(record.last_unpaired_time, scan.get_status().end_time);
     return pairing;
   }
   bool is_stored = true;

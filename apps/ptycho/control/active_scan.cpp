@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 namespace lockstep::ptycho {
 namespace {
 
@@ -11,6 +13,9 @@ constexpr double kOvertakeSeconds = 5;
 constexpr uint32_t kPreparedScanCount = 2;
 /// A save fails if a user has deleted the scan, whose remaining parts then need a new one.
 constexpr double kDeletionCheckSeconds = 5;
+/// The delay before another job for a retryable scan doubles from the first value to the second.
+constexpr double kFirstJobRetrySeconds = 5;
+constexpr double kMaximumJobRetrySeconds = 300;
 
 }  // namespace
 
@@ -91,10 +96,25 @@ void ActiveScan::begin_next_version(double observed_time) {
   std::erase_if(next.warnings, [&](const std::string& warning) { return warning != next.pairing_warning; });
   next.result = {.file = status_.result.file};
   next.is_provisional = true;
-  next.is_finished = next.is_sealed = next.is_paired = next.has_positions = false;
+  next.is_finished = next.is_sealed = next.is_paired = next.has_positions = next.is_retryable = false;
   ActiveScan scan(*options_, std::move(next), false, observed_time);
   scan.saved_status_ = std::move(saved_status_);
   *this = std::move(scan);
+}
+
+bool ActiveScan::begin_retry_if_due(double observed_time) {
+  if (!status_.is_retryable || !status_.is_finished || !is_saved()) return false;
+  const double delay_seconds =
+      std::min(kFirstJobRetrySeconds * std::exp2(status_.retry_count), kMaximumJobRetrySeconds);
+  if (observed_time < save_time_ + delay_seconds) return false;
+  ++status_.retry_count;
+  status_.job_id = {};
+  status_.error.clear();
+  status_.is_retryable = status_.is_finished = false;
+  completed_steps_ = {Step::kCreateStream};
+  ready_time_.reset();
+  needs_save_ = true;
+  return true;
 }
 
 bool ActiveScan::has_turn(const ScanContext& context) {
@@ -136,7 +156,11 @@ std::optional<Step> ActiveScan::select_step(const ScanContext& context) {
   if (is_pending(Step::kSealDescription)) return Step::kSealDescription;
   if (!needs_result) return Step::kCleanUp;
   if (is_pending(Step::kStartSolver)) return std::nullopt;
-  return is_pending(Step::kWaitForJob) ? Step::kWaitForJob : Step::kDeliverResult;
+  if (is_pending(Step::kWaitForJob)) return Step::kWaitForJob;
+  if (status_.selected_result_file.empty() && is_pending(Step::kSelectResultFile))
+    return Step::kSelectResultFile;
+  if (saved_status_.selected_result_file != status_.selected_result_file) return std::nullopt;
+  return Step::kDeliverResult;
 }
 
 std::optional<Step> ActiveScan::begin_next_step(const ScanContext& context) {
@@ -206,12 +230,17 @@ bool ActiveScan::handle_outcome(const Operation& operation, const Outcome& outco
     }
     // A dataset that stays behind does not invalidate the result.
     if (step != Step::kCleanUp) record_error(outcome.status.message());
+    if (outcome.is_job_retryable && !options_->stops_after_first_scan) {
+      status_.is_retryable = true;
+      status_.error += "; the pipeline retries this scan while it runs";
+    }
   }
   completed_steps_.insert(step);
   status_.has_positions |= outcome.has_positions;
   if (outcome.position_file_time != 0) status_.position_file_time = outcome.position_file_time;
   if (step == Step::kSubmitJob) status_.job_id = outcome.job_id;
   if (step == Step::kSealFrames) handle_seal(outcome.frame_count, unix_time);
+  if (step == Step::kSelectResultFile) status_.selected_result_file = outcome.result.file;
   if (step == Step::kDeliverResult && outcome.status.ok()) status_.result = outcome.result;
   if (step == Step::kCleanUp) status_.is_finished = true;
   return true;

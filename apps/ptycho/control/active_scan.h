@@ -46,6 +46,8 @@ class ActiveScan {
   void apply_pairing(const Pairing& pairing, bool is_selected);
   /// Requires a finished scan.
   void begin_next_version(double observed_time);
+  /// Returns whether a scan with ScanStatus::is_retryable has waited long enough and now needs another job.
+  bool begin_retry_if_due(double observed_time);
 
   /// Returns the step that must run now, if any. Call it only while no other step of the scan is running.
   std::optional<Step> begin_next_step(const ScanContext& context);

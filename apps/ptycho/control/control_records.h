@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <map>
 
 #include "ptycho/formats/scan_metadata.h"
@@ -29,6 +30,9 @@ struct PartId {
   friend auto operator<=>(const PartId&, const PartId&) = default;
 };
 
+/// The hashes of a part's first two frames, or 0 for a frame that it lacks.
+using FrameHashes = std::array<uint64_t, 2>;
+
 /// Why a part has no further records. The values are stored.
 enum class PartEnd {
   kOpen = 0,
@@ -51,6 +55,7 @@ struct Part {
   Extent data;
   uint64_t rising_count = 0;  ///< Of the frames whose index exceeds all earlier ones, which are distinct.
   uint64_t index_digest = 0;  ///< Equal for parts with the same frame indices.
+  FrameHashes frame_hashes{};
   PartEnd end = PartEnd::kOpen;
   bool is_start_stored = false;
   bool is_stored = false;  ///< It has ended, and the cluster has acknowledged all its records.

@@ -85,6 +85,7 @@ std::vector<Operation> Controller::advance_state() {
   if (load_active_scans()) {
     route_parts();
     pair_scans();
+    retry_failed_scan();
     advance_scans();
     advance_pipeline();
   }
@@ -134,6 +135,7 @@ Controller::Entry* Controller::find_or_create_scan(const ReportedPart& reported)
   }
   const ScanStatus* selected = select_scan(candidates, reported, options_.idle_timeout_seconds);
   if (selected != nullptr) return &activate_scan(*selected, true);
+  if (needs_frame_hashes(candidates, reported, options_.idle_timeout_seconds)) return nullptr;
   // A step of a deleted scan of this name may still be running.
   if (scans_.size() >= kMaximumActiveScanCount || !can_start(Step::kCreateStream, name)) return nullptr;
   return &activate_scan({.name = name}, false);
@@ -240,9 +242,23 @@ bool Controller::advance_scan(Entry& entry, ScanContext context) {
   }
   if (scan.has_dataset() && can_start(Step::kSaveStatus, status.name) && scan.begin_save(observed_time_))
     start_operation({.step = Step::kSaveStatus, .scan = status});
-  const bool awaits_gateway = status.is_provisional && scans_.size() < kMaximumActiveScanCount / 2;
+  const bool may_run_again =
+      (status.is_provisional || status.is_retryable) && scans_.size() < kMaximumActiveScanCount / 2;
   return !status.is_finished || !scan.is_saved() || !can_start(Step::kSaveStatus, status.name) ||
-         !entry.parts.empty() || may_get_part || awaits_gateway;
+         !entry.parts.empty() || may_get_part || may_run_again;
+}
+
+void Controller::retry_failed_scan() {
+  const auto is_retrying = [](const auto& entry) {
+    return entry.second.scan.get_status().retry_count > 0 && entry.second.scan.needs_solver();
+  };
+  if (record_.is_stopping || std::ranges::any_of(scans_, is_retrying)) return;
+  std::vector<std::string>& names = record_.active_scan_names;
+  for (auto name = names.begin(); name != names.end(); ++name) {
+    if (!scans_.at(*name).scan.begin_retry_if_due(observed_time_)) continue;
+    std::rotate(name, name + 1, names.end());
+    return;
+  }
 }
 
 void Controller::advance_scans() {

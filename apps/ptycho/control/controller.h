@@ -47,7 +47,8 @@ class Controller {
   bool load_active_scans();
   Entry& activate_scan(const ScanStatus& status, bool is_stored);
   void remove_scan(const std::string& name);
-  /// Returns null while the earlier scans of the series are being loaded.
+  /// Returns null while the earlier scans of the series are being loaded, or while the part cannot be
+  /// identified.
   Entry* find_or_create_scan(const ReportedPart& reported);
   void route_parts();
   void attach_part(Entry& entry, const ReportedPart& reported);
@@ -55,6 +56,8 @@ class Controller {
   void pair_scans();
   /// Returns whether the scan stays active.
   bool advance_scan(Entry& entry, ScanContext context);
+  /// Moves one retryable scan at a time to the end of the queue, so that retries delay new scans little.
+  void retry_failed_scan();
   void advance_scans();
   void advance_pipeline();
 

@@ -26,6 +26,7 @@ enum class Step {
   kSealDescription,  ///< Completes the input of a job that joins the positions late.
   kStartSolver,      ///< Seals the initial probe, so that the gang starts once its frames are complete.
   kWaitForJob,
+  kSelectResultFile,
   kDeliverResult,
   kCleanUp,  ///< Cancels the job of a failed scan, and deletes the datasets that are no longer needed.
 
@@ -55,7 +56,8 @@ struct Outcome {
   bool has_positions = false;      ///< Of kSubmitJob and kStorePositions.
   int64_t position_file_time = 0;  ///< Of the same steps.
   uint64_t frame_count = 0;        ///< Of kSealFrames.
-  ResultSummary result;            ///< Of kDeliverResult.
+  bool is_job_retryable = false;   ///< Of kWaitForJob. See ScanStatus::is_retryable.
+  ResultSummary result;            ///< Of kDeliverResult. kSelectResultFile sets only its file.
 
   /// Returns whether the operation must be repeated, because the cluster is unreachable or full.
   bool is_transient_failure() const {

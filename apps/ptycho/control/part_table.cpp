@@ -66,6 +66,10 @@ bool PartTable::add_record(const RecordSummary& record) {
   if (record.kind == Kind::kEnd) part.end = PartEnd::kEndMessage;
   if (record.kind != Kind::kData) return true;
   if (record.first_index >= part.data.end_index) part.rising_count += record.end_index - record.first_index;
+  if (const auto hash = std::ranges::find(part.frame_hashes, 0u);
+      hash != part.frame_hashes.end() && !record.frame_bytes.empty()) {
+    *hash = std::hash<std::string_view>()(record.frame_bytes);
+  }
   part.index_digest += hash_index(record.end_index);
   part.data.merge_extent({record.first_index, record.end_index, record.arrival_time, record.arrival_time});
   return true;

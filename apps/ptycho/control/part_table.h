@@ -19,6 +19,7 @@ struct RecordSummary {
   uint64_t announced_frame_count = 0;  ///< Of kStart.
   uint64_t first_index = 0;            ///< Of kData.
   uint64_t end_index = 0;              ///< Of kData.
+  std::string_view frame_bytes;        ///< Of kData with a frame.
 };
 
 enum class SpoolContent { kFrames, kPositions };

@@ -9,6 +9,8 @@ namespace {
 constexpr double kBufferingSeconds = 1;
 /// For this time, a series or an acquisition without a partner may mean that one source is a scan late.
 constexpr double kSuspicionSeconds = 60;
+/// The series of a backlog end within this time of each other.
+constexpr double kBacklogSeconds = 0.1;
 constexpr size_t kNearestAcquisitionCount = 3;
 
 /// The parts that one gateway has of one acquisition.
@@ -20,6 +22,11 @@ struct Chain {
   bool names_series() const { return get_last_part().has_series; }
   bool may_continue() const {
     return get_last_part().is_open() || get_last_part().end == PartEnd::kInterrupted;
+  }
+  bool spans_restart() const {
+    return std::ranges::adjacent_find(parts, [](const Acquisition* earlier, const Acquisition* later) {
+             return earlier->part.end_sequence_number < later->part.id.first_sequence_number;
+           }) != parts.end();
   }
 };
 
@@ -39,14 +46,17 @@ std::map<GatewayId, std::vector<Chain>> join_parts(std::span<const Acquisition> 
   return chains_by_gateway;
 }
 
-/// The arrival times of a series, on the clock of one gateway if that has seen the whole series.
+bool has_frames(const ScanStatus& scan, GatewayId gateway_id) {
+  const auto source = scan.sources.find(gateway_id);
+  return source != scan.sources.end() && !source->second.frames.is_empty();
+}
+
+/// The arrival times of a series, on the clock of one gateway if that has frames of it.
 class SeriesInterval {
  public:
   SeriesInterval(const ScanStatus& scan, GatewayId gateway_id) {
-    const auto own = scan.sources.find(gateway_id);
-    const bool has_whole_series = own != scan.sources.end() && own->second.has_start && own->second.has_ended;
     for (const auto& [id, source] : scan.sources) {
-      if (!has_whole_series || id == gateway_id || source.socket_index != 0)
+      if (!has_frames(scan, gateway_id) || id == gateway_id || source.socket_index != 0)
         frames_.merge_extent(source.frames);
     }
     // A sample can precede its frame by the exposure time.
@@ -66,7 +76,11 @@ class SeriesInterval {
            samples.last_time <= frames_.last_time + tolerance_;
   }
   bool is_concurrent_with(const Extent& samples) const {
-    return contains(samples) && samples.last_time - samples.first_time > tolerance_;
+    return contains(samples) && samples.last_time - samples.first_time > tolerance_ &&
+           frames_.last_time - frames_.first_time > tolerance_;
+  }
+  double get_end_distance_seconds(const Extent& samples) const {
+    return std::abs(samples.last_time - frames_.last_time);
   }
   bool ends_with(const Extent& samples) const {
     return contains(samples) && samples.last_time >= frames_.last_time - tolerance_;
@@ -80,6 +94,7 @@ class SeriesInterval {
 struct Match {
   const Chain* chain = nullptr;
   std::string message;  ///< A warning, or without `chain` the error.
+  bool is_by_end_time = false;
 };
 
 /// Searches the acquisitions of one gateway.
@@ -96,10 +111,12 @@ class ChainMatcher {
   /// Returns nothing while later messages can change the result.
   std::optional<Match> find_match() const {
     if (Match match = match_by_number(); match.chain != nullptr || !match.message.empty()) return match;
-    if (std::ranges::all_of(chains_, &Chain::names_series)) return Match();
+    if (std::ranges::all_of(chains_, &Chain::names_series) || !has_frames(scan_, gateway_id_)) return Match();
     const auto concurrent = select_unnamed_chains(&SeriesInterval::is_concurrent_with);
     if (concurrent.size() > 1) return Match{nullptr, "several acquisitions arrived during the series"};
     if (concurrent.size() == 1) {
+      if (fits_later_series(concurrent[0]->samples))
+        return Match{nullptr, "the frames arrived late, and a later series fits the same acquisition"};
       return Match{concurrent[0],
                    follows_unpaired_input()
                        ? "the positions were paired by their arrival times, but an earlier "
@@ -133,6 +150,17 @@ class ChainMatcher {
     });
   }
 
+  /// A series whose last frames are delayed seems to last through the acquisition of the next one.
+  bool fits_later_series(const Extent& samples) const {
+    return has_other_scan([&](const ScanStatus&, const SeriesInterval& other) {
+      // The last frames of the later series may follow its last sample.
+      return other.get_frames().first_time > series_.get_frames().first_time &&
+             4 * other.get_frames().end_index >= 3 * samples.end_index &&
+             other.get_end_distance_seconds(samples) <=
+                 series_.get_end_distance_seconds(samples) + kBacklogSeconds;
+    });
+  }
+
   Match match_by_number() const {
     auto chains = select_chains([&](const Chain& chain) {
       const double distance = series_.get_distance_seconds(chain.samples);
@@ -154,12 +182,23 @@ class ChainMatcher {
     const auto chains = select_unnamed_chains(&SeriesInterval::ends_with);
     if (chains.empty()) return {nullptr, "no acquisition arrived together with the series"};
     if (chains.size() > 1) return {nullptr, "several acquisitions ended together with the series"};
+    const uint64_t end_index = series_.get_frames().end_index;
+    const auto has_later_frames = [&](const auto& entry) {
+      return entry.second.frames.end_index > end_index;
+    };
+    // Only a gateway with the last frames knows when the series ended.
+    if (chains[0]->samples.end_index > end_index && std::ranges::any_of(scan_.sources, has_later_frames))
+      return {};
     if (has_other_scan(
             [&](const auto&, const auto& interval) { return interval.ends_with(chains[0]->samples); }))
       return {nullptr, "another series ended together with the same acquisition"};
     if (follows_unpaired_input())
       return {nullptr, "an earlier series or acquisition has no partner, so one source may be a scan late"};
-    return {chains[0]};
+    return {.chain = chains[0],
+            .message = chains[0]->spans_restart() ? "the positions were joined across a restart of the "
+                                                    "gateway; check that they are those of one scan"
+                                                  : "",
+            .is_by_end_time = true};
   }
 
   bool follows_unpaired_input() const {
@@ -179,8 +218,9 @@ class ChainMatcher {
              std::ranges::none_of(chains_,
                                   [&](const Chain& chain) { return interval.contains(chain.samples); });
     };
-    return is_recent(evidence_.last_unpaired_time) || std::ranges::any_of(chains_, is_unpaired_chain) ||
-           has_other_scan(is_unpaired_series);
+    // A later series may have failed first, and its time then hides those of the earlier failures.
+    return is_recent(std::min(evidence_.last_unpaired_time, frames.last_time)) ||
+           std::ranges::any_of(chains_, is_unpaired_chain) || has_other_scan(is_unpaired_series);
   }
 
   const ScanStatus& scan_;
@@ -189,6 +229,19 @@ class ChainMatcher {
   const std::span<const Chain> chains_;
   const SeriesInterval series_;
 };
+
+/// Returns whether a gateway has the whole series but no samples from that time. Those of another subscriber
+/// may then be its delayed copy of an earlier acquisition.
+bool has_gateway_without_samples(const ScanStatus& scan, std::span<const Acquisition> acquisitions) {
+  return std::ranges::any_of(scan.sources, [&](const auto& entry) {
+    const ScanSource& source = entry.second;
+    const SeriesInterval series(scan, entry.first);
+    return source.socket_index == 0 && source.has_start && source.has_ended &&
+           std::ranges::none_of(acquisitions, [&](const Acquisition& acquisition) {
+             return acquisition.gateway_id == entry.first && series.contains(acquisition.part.data);
+           });
+  });
+}
 
 Pairing make_failure(std::string error, const Extent& frames, std::span<const Acquisition> acquisitions) {
   std::multimap<double, std::string> names_by_distance;
@@ -211,15 +264,21 @@ std::optional<Pairing> pair_positions(const ScanStatus& scan, const PairingEvide
   Extent samples;
   bool has_ended = false;
   bool has_end_message = false;
+  bool is_by_end_time = true;
   std::string error;
   for (const auto& [gateway_id, chains] : join_parts(evidence.acquisitions)) {
     const std::optional<Match> match = ChainMatcher(scan, evidence, gateway_id, chains).find_match();
     if (!match) return std::nullopt;
     if (!match->message.empty()) (match->chain == nullptr ? error : pairing.warning) = match->message;
     if (match->chain == nullptr) continue;
+    if (match->is_by_end_time && has_gateway_without_samples(scan, evidence.acquisitions)) {
+      error = "only one of the gateways that received the series received an acquisition with it";
+      continue;
+    }
     for (const Acquisition* part : match->chain->parts) pairing.stream_names.push_back(part->stream_name);
     samples.merge_extent(match->chain->samples);
     has_end_message |= match->chain->get_last_part().end == PartEnd::kEndMessage;
+    is_by_end_time &= match->is_by_end_time;
     has_ended |= !match->chain->may_continue();
   }
   if (samples.is_empty()) {
@@ -227,6 +286,8 @@ std::optional<Pairing> pair_positions(const ScanStatus& scan, const PairingEvide
     return make_failure(error.empty() ? "no positions arrived for the series" : error, frames,
                         evidence.acquisitions);
   }
+  if (is_by_end_time && !error.empty())
+    pairing.warning = "one gateway paired the positions by their arrival time, but for another, " + error;
   const bool is_short = samples.end_index < frames.end_index;
   if (is_short && !has_ended && !evidence.has_timed_out) return std::nullopt;
   const uint64_t frame_count = std::max(scan.announced_frame_count, frames.end_index);

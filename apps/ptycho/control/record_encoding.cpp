@@ -9,7 +9,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Extent, first_index, end_index, 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartId, spool_id, first_sequence_number)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Part, id, end_sequence_number, has_series, series, has_start,
                                                 announced_frame_count, start_time, end_time, data,
-                                                rising_count, index_digest, end, is_start_stored, is_stored)
+                                                rising_count, index_digest, frame_hashes, end,
+                                                is_start_stored, is_stored)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SpoolReport, spool_id, end_sequence_number,
                                                 indexed_until_time, parts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
@@ -28,7 +29,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ControllerRecord, job_id.value, 
                                                 unreachable_gateway_ids, is_stopping, is_drained, has_stopped)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanSource, socket_index, first_sequence_number,
                                                 end_sequence_number, has_start, has_ended, start_time,
-                                                end_time, frames, rising_count, stored_digest)
+                                                end_time, frames, rising_count, stored_digest, frame_hashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FrameCounts, expected, used, missing, duplicate,
                                                 rejected_by_reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ResultSummary, is_delivered, frame_counts, warnings, file)
@@ -37,7 +38,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanStatus, series, sources, ann
                                                 has_all_frames, version, job_id.value, seal_time, error,
                                                 warnings, is_provisional, is_paired, has_positions,
                                                 position_stream_names, pairing_warning, position_file_time,
-                                                is_queued, follows_gateway_failure, result, is_finished)
+                                                is_queued, follows_gateway_failure, is_retryable, retry_count,
+                                                selected_result_file, result, is_finished)
 
 template <typename Record>
 std::string encode_control_record(const Record& record) {

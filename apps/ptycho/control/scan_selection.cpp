@@ -15,11 +15,19 @@ double get_distance_seconds(const ScanStatus& scan, const Part& part) {
   return std::max({0.0, part.start_time - scan.end_time, scan.start_time - part.end_time});
 }
 
-/// The arrival times of a subscriber that was paused are late. One that started after `scan` has received
-/// another series with the same identifier, such as a replay.
+/// Two equal frames, such as blank ones, could also begin another series.
+bool identifies_series(const FrameHashes& hashes) { return hashes[1] != 0 && hashes[0] != hashes[1]; }
+
+/// The arrival times of a subscriber that was paused are late, so the unique_id or the first frames must
+/// identify its series. One that started after `scan` has received another series, such as a replay.
 bool may_be_late_copy(const ScanStatus& scan, const ReportedPart& reported) {
-  return reported.is_subscriber && !reported.part->series.unique_id.empty() &&
-         reported.gateway_start_time <= scan.end_time;
+  const Part& part = *reported.part;
+  const auto has_same_frames = [&](const auto& entry) {
+    return entry.first != reported.gateway_id && entry.second.frame_hashes == part.frame_hashes;
+  };
+  return reported.is_subscriber && reported.gateway_start_time <= scan.end_time &&
+         (!part.series.unique_id.empty() ||
+          (identifies_series(part.frame_hashes) && std::ranges::any_of(scan.sources, has_same_frames)));
 }
 
 /// A socket sends one start message for each series, before its other messages.
@@ -83,6 +91,21 @@ const ScanStatus* select_scan(std::span<const ScanStatus* const> candidates, con
       nearest = scan;
   }
   return nearest;
+}
+
+bool needs_frame_hashes(std::span<const ScanStatus* const> candidates, const ReportedPart& reported,
+                        double idle_timeout_seconds) {
+  if (!reported.part->is_open() || reported.part->frame_hashes[1] != 0) return false;
+  Part copy = *reported.part;
+  ReportedPart reported_copy = reported;
+  reported_copy.part = &copy;
+  for (const ScanStatus* scan : candidates) {
+    for (const auto& [id, source] : scan->sources) {
+      copy.frame_hashes = source.frame_hashes;
+      if (accepts_part(*scan, reported_copy, idle_timeout_seconds)) return true;
+    }
+  }
+  return false;
 }
 
 bool is_followed_by(const ScanStatus& scan, const ReportedPart& reported) {

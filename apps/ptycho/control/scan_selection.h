@@ -20,6 +20,11 @@ struct ReportedPart {
 const ScanStatus* select_scan(std::span<const ScanStatus* const> candidates, const ReportedPart& reported,
                               double idle_timeout_seconds);
 
+/// For a part that select_scan refuses, returns whether its next frames could show that it is a late copy of
+/// one of `candidates`.
+bool needs_frame_hashes(std::span<const ScanStatus* const> candidates, const ReportedPart& reported,
+                        double idle_timeout_seconds);
+
 /// Returns whether the start message of `reported`, which is a part of another scan, was sent after `scan`.
 bool is_followed_by(const ScanStatus& scan, const ReportedPart& reported);
 

@@ -24,6 +24,7 @@ void ScanStatus::merge_part(GatewayId gateway_id, uint32_t socket_index, const P
   ScanSource& source = sources.try_emplace(gateway_id, initial).first->second;
   source.end_sequence_number = std::max(source.end_sequence_number, part.end_sequence_number);
   source.has_start |= part.has_start;
+  if (part.has_start) source.frame_hashes = part.frame_hashes;
   source.has_ended |= !part.is_open() && part.end != PartEnd::kInterrupted;
   source.end_time = std::max(source.end_time, part.end_time);
   source.frames.merge_extent(part.data);

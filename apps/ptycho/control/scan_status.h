@@ -17,6 +17,7 @@ struct ScanSource {
   Extent frames;
   uint64_t rising_count = 0;   ///< Of its largest part.
   uint64_t stored_digest = 0;  ///< Part::index_digest of its first part, once that is stored.
+  FrameHashes frame_hashes{};  ///< Of its part with the start message.
 
   friend bool operator==(const ScanSource&, const ScanSource&) = default;
 };
@@ -64,6 +65,10 @@ struct ScanStatus {
   int64_t position_file_time = 0;  ///< Identifies the version of the series' own position file.
   bool is_queued = false;          ///< At the seal, earlier scans still needed the solver.
   bool follows_gateway_failure = false;
+  bool is_retryable = false;  ///< Its job failed for lack of disk space or another resource.
+  uint32_t retry_count = 0;   ///< Of the jobs that followed such a failure.
+  /// Saved before the file is written, so that a later controller writes the same file.
+  std::string selected_result_file;
   ResultSummary result;
   bool is_finished = false;  ///< The controller has nothing more to do for this version.
 

@@ -12,7 +12,7 @@ Status ignore_sealed_stream(Status status) {
   return status.code() == ErrorCode::kFailedPrecondition ? Status() : std::move(status);
 }
 
-Status wait_for_job(Client& client, JobId job_id) {
+Status wait_for_job(Client& client, JobId job_id, Outcome& outcome) {
   JobInfo job;
   for (OutputPreparer preparer;;) {
     LOCKSTEP_ASSIGN_OR_RETURN(job, wait_for_job_or_interruption(client, job_id, std::chrono::seconds(1)));
@@ -20,6 +20,7 @@ Status wait_for_job(Client& client, JobId job_id) {
     LOCKSTEP_RETURN_IF_ERROR(preparer.update_connections(client, job));
   }
   if (job.state == JobState::kSucceeded) return {};
+  outcome.is_job_retryable = job.error.code() == ErrorCode::kResourceExhausted;
   // The job's own code could make the controller repeat the wait.
   return make_error(ErrorCode::kInternal, "job {}: {}", job_id, job.error.message());
 }
@@ -51,7 +52,10 @@ Status ScanOperations::run_step(const Operation& operation, Outcome& outcome) {
     case Step::kStartSolver:
       return start_solver(scan, operation.earlier_scan_name);
     case Step::kWaitForJob:
-      return wait_for_job(client_, status.job_id);
+      return wait_for_job(client_, status.job_id, outcome);
+    case Step::kSelectResultFile:
+      if (!options_.output_directory.empty()) outcome.result.file = select_result_path(status);
+      return {};
     case Step::kDeliverResult:
       return deliver_result(status, outcome.result);
     case Step::kCleanUp:
@@ -136,6 +140,8 @@ Status ScanOperations::submit_job(const Operation& operation, Outcome& outcome) 
   LOCKSTEP_RETURN_IF_ERROR(
       ignore_sealed_stream(scan.store_initial_probe(reconstruction.initial_probe, labels_)));
   reconstruction.job.submission_key = fmt::format("{}@{}", scan.get_name(), stream.creation_time);
+  if (operation.scan.retry_count > 0)
+    reconstruction.job.submission_key += fmt::format("/{}", operation.scan.retry_count);
   Stage& solver = reconstruction.job.stages.back();
   solver.reserves_slots = operation.reserves_slots;
   solver.saved_name = scan.get_result_name();
@@ -168,11 +174,11 @@ Status ScanOperations::deliver_result(const ScanStatus& status, ResultSummary& s
   summary = {.is_delivered = true, .frame_counts = count_frames(frames), .warnings = result.warnings};
   fmt::print("{}: {}; error {:.5f}; {:.1f} s after the scan\n", status.get_stream_name(),
              describe_frame_counts(frames), result.solution.error, result.scan_to_result_seconds);
-  if (options_.output_directory.empty()) return {};
+  if (status.selected_result_file.empty()) return {};
   std::error_code error;  // write_result_files reports a missing directory.
   std::filesystem::create_directories(options_.output_directory, error);
   const std::lock_guard lock(hdf5_mutex_);
-  summary.file = select_result_path(status);
+  summary.file = status.selected_result_file;
   const Status written = write_result_files(summary.file, result, "lockstep pipeline " + options_.name);
   // The result stays in the cluster, so a full output disk fails the scan instead of blocking the pipeline.
   return written.ok() ? written : Status(ErrorCode::kInternal, written.message());

@@ -3,6 +3,7 @@
 #include "ptycho/control/scan_status.h"
 #include "ptycho/gateway/captured_message.h"
 #include "ptycho/pipeline/stored_acquisition.h"
+#include "ptycho/stages/scan_records.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -33,6 +34,10 @@ Result<RecordSummary> summarize_record(const SpoolRecord& record, SpoolContent c
   summary.series = normalize_series_id(message.series);
   summary.first_index = message.frame_index;
   summary.end_index = message.frame_index + 1;
+  if (summary.kind == Kind::kData) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const StoredFrame stored, parse_stored_frame(message.body));
+    summary.frame_bytes = to_string_view(stored.frame.bytes);
+  }
   if (summary.kind != Kind::kStart) return summary;
   LOCKSTEP_ASSIGN_OR_RETURN(const ScanMetadata metadata, decode_scan_metadata(message.body));
   summary.announced_frame_count = metadata.frame_count;

@@ -1,0 +1,183 @@
+#include "ptycho_pipeline/beamline_model.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace lockstep::ptycho {
+namespace {
+
+using enum ModelFaultKind;
+
+/// The first scan starts at 10 s.
+BeamlineModel make_regular_model(uint32_t scan_count, double duration, double period) {
+  BeamlineModel model;
+  for (uint32_t index = 0; index < scan_count; ++index)
+    model.scans.push_back({10 + index * period, duration});
+  return model;
+}
+
+TEST(BeamlineModelTest, PairsEveryScanWithoutFaults) {
+  for (const double duration : {0.02, 0.7, 1.2, 3.0, 20.0, 2.0 * kModelFrameCount}) {
+    for (const double gap : {0.01, 0.3, 0.95, 1.1, 2.0, 8.0}) {
+      for (const uint32_t batch_size : {1U, 7U, kModelFrameCount}) {
+        for (const double latency : {0.1, -duration / kModelFrameCount}) {
+          SCOPED_TRACE(testing::Message() << duration << ' ' << gap << ' ' << batch_size << ' ' << latency);
+          BeamlineModel model = make_regular_model(6, duration, duration + gap);
+          model.batch_size = batch_size;
+          model.position_latency = latency;
+          model.sends_series_id = duration + gap < 1.3;  // Arrival times cannot separate such scans.
+          EXPECT_EQ(run_beamline_model(model), "++++++");
+          model.gateways.push_back({.clock_error = 0.2});
+          EXPECT_EQ(run_beamline_model(model), "++++++");
+        }
+      }
+    }
+  }
+}
+
+TEST(BeamlineModelTest, PairsABacklogWhosePositionsUploadFirst) {
+  for (const bool sends_series_id : {false, true}) {
+    BeamlineModel model = make_regular_model(300, 2, 3);
+    model.sends_series_id = sends_series_id;
+    model.gateways[0].faults = {{kPartition, 5, 920}};
+    EXPECT_EQ(run_beamline_model(model), std::string(300, '+'));
+    model.gateways.push_back(model.gateways[0]);
+    EXPECT_EQ(run_beamline_model(model), std::string(300, '+'));
+  }
+}
+
+TEST(BeamlineModelTest, BacklogOfOneSubscriberDoesNotDisplaceNewPositions) {
+  BeamlineModel model = make_regular_model(300, 2, 3);
+  model.gateways.push_back({{{kPartition, 5, 800}, {kLoss, 798.5, 1000}}});
+  EXPECT_EQ(run_beamline_model(model), std::string(300, '+'));
+}
+
+TEST(BeamlineModelTest, ScansAfterAnAbsentOrExtraAcquisitionGetTheirOwnPositions) {
+  BeamlineModel model = make_regular_model(7, 4, 5);
+  model.scans[1].has_acquisition = false;
+  model.scans[2].has_series = false;
+  model.scans[4].trigger_count = 25;
+  EXPECT_EQ(run_beamline_model(model), "+E.!!!!");
+}
+
+TEST(BeamlineModelTest, SeriesSurvivesAnInterruptionWithinIt) {
+  for (const ModelFaultKind kind : {kLoss, kStall, kPause, kRestart, kPartition}) {
+    BeamlineModel model = make_regular_model(2, 10, 12);
+    model.gateways[0].faults = {{kind, 13, 17, true, false}};
+    EXPECT_EQ(run_beamline_model(model), "++");
+    model.gateways[0].faults = {{kind, 13, 17}};
+    EXPECT_EQ(run_beamline_model(model), kind == kLoss || kind == kRestart ? "~+" : "++");
+  }
+}
+
+TEST(BeamlineModelTest, DoesNotJoinTheHeadOfOneAcquisitionWithTheTailOfTheNext) {
+  BeamlineModel model = make_regular_model(3, 4, 6);
+  model.gateways[0].faults = {{kLoss, 12.05, 18.05, false, true}};
+  EXPECT_EQ(run_beamline_model(model), "EE!");
+}
+
+TEST(BeamlineModelTest, RefusesAnAcquisitionThatMissedATrigger) {
+  BeamlineModel model = make_regular_model(3, 4, 6);
+  model.scans[1].missed_trigger_count = 1;
+  EXPECT_EQ(run_beamline_model(model), "+E!");
+}
+
+TEST(BeamlineModelTest, ClockErrorOfOnePeriodIsHarmlessAndSuchALatencyIsReported) {
+  for (const double duration : {0.02, 3.0}) {
+    BeamlineModel model = make_regular_model(5, duration, 4);
+    for (const double clock_error : {-4, 4}) {
+      model.gateways = {{}, {.clock_error = clock_error}};
+      EXPECT_EQ(run_beamline_model(model), "+++++");
+    }
+    model.gateways.pop_back();
+    model.position_latency = 4;
+    EXPECT_EQ(run_beamline_model(model), duration < 1 ? "EEEEE" : "Ewwww");
+  }
+}
+
+class ModelGenerator {
+ public:
+  explicit ModelGenerator(uint32_t seed) : generator_(seed) {}
+
+  BeamlineModel generate_model() {
+    const double duration = draw_value({0.02, 0.5, 1.5, 3.0, 8.0});
+    const double period = duration + draw_value({0.1, 0.6, 1.5, 2.5, 4.0, 7.0});
+    BeamlineModel model = make_regular_model(10, duration, period);
+    model.batch_size = draw_value({1U, 4U, 7U, kModelFrameCount});
+    model.sends_series_id = draw_boolean(0.2);
+    model.position_latency = draw_number(0.3) - draw_value({0.0, duration / kModelFrameCount});
+    if (draw_boolean(0.2)) {
+      const double shift = std::min(period, 5.0);
+      model.gateways.push_back({.clock_error = draw_value({0.0, -shift, shift, draw_number(6) - 3})});
+    }
+    for (ModelScan& scan : model.scans) {
+      scan.has_series = !draw_boolean(0.07);
+      scan.has_acquisition = !draw_boolean(0.07);
+      if (draw_boolean(0.07)) scan.trigger_count = draw_value({1U, 12U, 20U, 39U});
+    }
+    for (uint32_t count = draw_value({0U, 1U, 2U, 3U}); count > 0; --count) {
+      const double start_time = 10 + draw_number(10 * period);
+      const double end_time =
+          start_time + std::min(9.0, draw_value({period, draw_number(1), draw_number(9)}));
+      const ModelFaultKind kind = draw_value({kLoss, kStall, kPause, kRestart, kPartition});
+      const int target = draw_value({1, 2, 3});
+      model.gateways[generator_() % model.gateways.size()].faults.push_back(
+          {kind, start_time, end_time, target != 1, target != 2});
+    }
+    return model;
+  }
+
+ private:
+  double draw_number(double maximum) { return std::uniform_real_distribution<>(0, maximum)(generator_); }
+  bool draw_boolean(double probability) { return draw_number(1) < probability; }
+  template <typename Value>
+  Value draw_value(std::initializer_list<Value> values) {
+    return std::data(values)[generator_() % values.size()];
+  }
+
+  std::mt19937 generator_;
+};
+
+testing::Message describe_model(const BeamlineModel& model) {
+  testing::Message text;
+  text << std::setprecision(4) << "duration " << model.scans[0].duration << ", batch_size "
+       << model.batch_size << ", position_latency " << model.position_latency << ", sends_series_id "
+       << model.sends_series_id << "\nscans:";
+  for (const ModelScan& scan : model.scans) {
+    text << ' ' << scan.start_time << (scan.has_series ? "" : "(no series)")
+         << (scan.has_acquisition ? "" : "(no acquisition)");
+    if (scan.trigger_count < kModelFrameCount) text << '(' << scan.trigger_count << " triggers)";
+  }
+  for (const ModelGateway& gateway : model.gateways) {
+    text << "\nclock_error " << gateway.clock_error;
+    for (const ModelFault& fault : gateway.faults) {
+      text << ", fault " << static_cast<int>(fault.kind) << ' ' << fault.start_time << " to "
+           << fault.end_time << (fault.affects_frames ? " frames" : "")
+           << (fault.affects_positions ? " positions" : "");
+    }
+  }
+  return text;
+}
+
+// LOCKSTEP_SEED_COUNT selects a longer run.
+TEST(BeamlineModelTest, NoSeriesGetsOtherPositionsWithoutAnErrorOrWarning) {
+  const char* seed_count = std::getenv("LOCKSTEP_SEED_COUNT");
+  std::map<char, int> counts;
+  for (uint32_t seed = 0; seed < (seed_count == nullptr ? 3000 : std::stoul(seed_count)); ++seed) {
+    const BeamlineModel model = ModelGenerator(seed).generate_model();
+    const std::string outcomes = run_beamline_model(model);
+    EXPECT_EQ(outcomes.find_first_of("W?"), std::string::npos)
+        << "seed " << seed << ": " << outcomes << ", " << describe_model(model);
+    if (outcomes.find_first_of("wU") != std::string::npos)
+      std::cout << "seed " << seed << ": " << outcomes << ", " << describe_model(model) << std::endl;
+    for (const char outcome : outcomes) ++counts[outcome];
+  }
+  for (const auto& [outcome, count] : counts) std::cout << outcome << ' ' << count << '\n';
+  const int correct_count = counts['+'] + counts['!'];
+  EXPECT_LT(counts['U'] + counts['w'], correct_count / 5000);
+  EXPECT_GT(correct_count, counts['E']);
+}
+
+}  // namespace
+}  // namespace lockstep::ptycho
