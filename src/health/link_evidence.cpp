@@ -18,6 +18,8 @@ constexpr Duration kFailureLifetime = 30s;
 constexpr double kLossDecaySeconds = 3;
 constexpr double kLossyLinkFraction = 0.003;
 constexpr double kMinimumLostPacketCount = 5;
+/// One overflow of a queue drops one probe of each link, which alone would look like a loss of 50%.
+constexpr double kMinimumLinkPacketCount = 5;
 // journal/worker-health.md has the measurements of healthy workers that these thresholds exclude.
 constexpr double kLossyWorkerFraction = 0.007;
 constexpr double kSlowLinkFactor = 10;   ///< Relative to the median of the workers' best links.
@@ -193,7 +195,8 @@ void LinkEvidence::find_unanswered_links(size_t worker_count, std::vector<Findin
 
 void LinkEvidence::find_lossy_links(size_t worker_count, std::vector<Finding>& findings) const {
   const auto is_lossy = [](const Link& link) {
-    return std::round(link.lost_packet_count) > kLossyLinkFraction * link.packet_count;
+    return link.packet_count >= kMinimumLinkPacketCount &&
+           std::round(link.lost_packet_count) > kLossyLinkFraction * link.packet_count;
   };
   for (const CommonEnd& end : find_outliers(select_links(is_lossy), worker_count)) {
     double packet_count = 0;

@@ -192,7 +192,7 @@ def test_error_names_the_cause(shared_cluster, arguments, expected_message):
 
 def test_application_commands_execute_the_sibling_program(tmp_path):
     shutil.copy(LOCKSTEP, tmp_path)
-    write_script(tmp_path / "lockstep-ptycho", 'echo "$LOCKSTEP_CLUSTER" "$@"')
+    write_script(tmp_path / "lockstep-bench-scan", 'echo "$LOCKSTEP_CLUSTER" "$@"')
     result = run_program(
         tmp_path / "lockstep", "--cluster", "client.toml", "--json", "bench", "scan", "--seed", 3
     )

@@ -127,4 +127,4 @@ def test_metrics_have_prometheus_format_and_tokens_survive_a_failover(start_clus
     lines = fetch_resource(url, "metrics")[1].splitlines()
     assert {"lockstep_leader 1", "lockstep_workers 4", "lockstep_gang_commits_total 1"} <= set(lines)
     for line in lines:
-        assert re.fullmatch(r"# TYPE [a-z_]+ (counter|gauge)|[a-z_]+ [0-9.e+-]+", line)
+        assert re.fullmatch(r'# TYPE [a-z_]+ (counter|gauge)|[a-z_]+(\{(\w+="\w+",?)+\})? [0-9.e+-]+', line)

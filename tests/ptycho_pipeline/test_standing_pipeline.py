@@ -143,7 +143,8 @@ def test_repeated_series_number_needs_a_new_position_file(
 ):
     shutil.copy(small_scan.positions_path, tmp_path / "scan-1.csv")
     detector = start_detector()
-    pipeline = start_pipeline(detector=detector.address, positions="scan-{series}.csv")
+    # Without position_axes, the solver would undo the swap of the columns below.
+    pipeline = start_pipeline(detector=detector.address, positions="scan-{series}.csv", position_axes="x,y")
     detector.send_series(1)
     pipeline.wait_for_scans(1)
     detector.send_series(1)
