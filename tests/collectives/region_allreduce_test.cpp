@@ -13,6 +13,8 @@ class RandomArray {
   RandomArray(Communicator& communicator, uint32_t seed) : communicator_(communicator), random_(seed) {
     declaration_ = {draw_integer(100), draw_integer(100), 1 + draw_integer(31), get_data_type<T>(),
                     static_cast<uint32_t>(1 + draw_integer(2))};
+    // Tiles of this size consist of whole packing blocks.
+    if (seed % 2 == 0) declaration_.tile_size = 32;
     random_.seed(extend_hash(seed, communicator.rank()));
     for (int64_t count = draw_integer(3); count > 0; --count) {
       declaration_.contributed.push_back(make_patch());
@@ -88,7 +90,7 @@ INSTANTIATE_TEST_SUITE_P(Placements, RegionAllreduceTest, testing::ValuesIn(list
 TEST_P(RegionAllreduceTest, EqualsTheDenseAllreduceForRandomRegions) {
   const uint32_t first_seed = 1000 * GTEST_FLAG_GET(random_seed);
   EXPECT_OK(run_gang(GetParam(), [&](Communicator& communicator) -> Status {
-    for (uint32_t seed = first_seed; seed < first_seed + 75; seed += 3) {
+    for (uint32_t seed = first_seed; seed < first_seed + 150; seed += 3) {
       RandomArray<uint32_t> packed(communicator, seed);
       RandomArray<float> floats(communicator, seed + 1);
       RandomArray<int64_t> wide(communicator, seed + 2);
@@ -169,6 +171,29 @@ TEST_P(RegionAllreduceTest, OverlapsTheMostNodeAllreducesWithACollective) {
         const std::span<uint32_t> sums = buffers[index].as_span<uint32_t>();
         EXPECT_EQ(std::ranges::count(sums, index * communicator.node_count()), std::ssize(sums));
       }
+    }
+    return {};
+  }));
+}
+
+TEST(NodeAllreduceTest, SumsOverConcurrentTrees) {
+  constexpr uint32_t kNodeCount = 37;
+  EXPECT_OK(run_gang({std::vector<uint32_t>(kNodeCount, 1)}, [](Communicator& communicator) -> Status {
+    const auto check_sum = [&]<typename T>(T, size_t count) -> Status {
+      LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer,
+                                communicator.allocate_node_buffer(count * sizeof(T)));
+      const std::span<T> values = buffer.as_span<T>();
+      std::iota(values.begin(), values.end(), communicator.node_index());
+      LOCKSTEP_RETURN_IF_ERROR(communicator.start_node_allreduce(values).wait());
+      std::vector<T> expected(count);
+      for (size_t index = 0; index < count; ++index)
+        expected[index] = index * kNodeCount + kNodeCount * (kNodeCount - 1) / 2;
+      EXPECT_TRUE(std::ranges::equal(values, expected)) << count << " values";
+      return {};
+    };
+    for (const size_t count : {1025, 50'001}) {
+      LOCKSTEP_RETURN_IF_ERROR(check_sum(uint32_t{}, count));
+      LOCKSTEP_RETURN_IF_ERROR(check_sum(uint64_t{}, count));
     }
     return {};
   }));

@@ -14,6 +14,19 @@ constexpr size_t kMinimumRingBlockSizeBytes = 32 * kKibibyte;
 /// Two blocks of this size stay in a core's cache.
 constexpr size_t kMaximumRingBlockSizeBytes = 256 * kKibibyte;
 
+/// A node allreduce with less than this for each node would send most circulant messages in one small packet.
+constexpr size_t kMinimumCirculantBlockSizeBytes = 16 * kKibibyte;
+constexpr size_t kMinimumTreeSegmentSizeBytes = 4 * kKibibyte;
+
+/// Returns whether a node allreduce between machines is divided among `radix` trees with consecutive roots. A
+/// node has children in only one of them, so it sends the bytes of the circulant schedule, in as many hops
+/// but half as many messages (journal/node-allreduce-messages.md).
+bool uses_concurrent_trees(const Topology& topology, size_t size_bytes) {
+  return !topology.is_single_host && topology.node_count > select_radix(topology) &&
+         size_bytes > kMinimumTreeSegmentSizeBytes &&
+         size_bytes < kMinimumCirculantBlockSizeBytes * topology.node_count;
+}
+
 /// Over loopback with a core per rank, memory bandwidth is the limit, so the segments must stay in the
 /// caches. Between machines, one peer gets 1 / radix of the segments in flight, and a burst of more than
 /// about 1 MB overflows the queues on its path (journal/dense-allreduce-between-machines.md).
@@ -49,6 +62,14 @@ Pipeline::Pipeline(const Topology& topology, const Operation& operation, Mutable
     schedule = AllreduceSchedule::kRing;
     segments_per_driver = 1;
     segment_size_bytes = select_ring_segment_size(topology, bytes.size(), driver_count);
+  }
+  if (operation.record.arguments.kind == OperationKind::kNodeAllreduce &&
+      schedule == AllreduceSchedule::kAutomatic && uses_concurrent_trees(topology, bytes.size())) {
+    schedule = AllreduceSchedule::kTree;
+    segments_per_driver = select_radix(topology);
+    segment_size_bytes =
+        std::max(kMinimumTreeSegmentSizeBytes,
+                 round_up(divide_rounding_up(bytes.size(), segments_per_driver), kPackingBlockSizeBytes));
   }
   if (tuning.segment_size_bytes > 0) segment_size_bytes = tuning.segment_size_bytes;
   segment_size_bytes = round_up(segment_size_bytes, kCacheLineSizeBytes);

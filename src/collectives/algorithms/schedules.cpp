@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "common/network_radix.h"
+
 namespace lockstep::collectives {
 namespace {
 
@@ -212,21 +214,10 @@ bool is_recursive_doubling_faster(const Group& group, size_t size_bytes) {
          size_bytes <= kHopSizeBytes && size_bytes * step_count <= 4 * kHopSizeBytes;
 }
 
-uint32_t count_steps(uint32_t node_count, uint32_t radix) {
-  uint32_t step_count = 0;
-  for (uint64_t stride = 1; stride < node_count; stride *= radix) ++step_count;
-  return step_count;
-}
-
 }  // namespace
 
 uint32_t select_radix(const Topology& topology) {
-  constexpr uint32_t kMaximumRadix = 32;
-  if (topology.is_single_host) return 2;
-  const uint32_t step_count = count_steps(topology.node_count, kMaximumRadix);
-  uint32_t radix = 2;
-  while (count_steps(topology.node_count, radix) > step_count) ++radix;
-  return radix;
+  return topology.is_single_host ? 2 : select_network_radix(topology.node_count);
 }
 
 Ranges Blocks::get_ranges(uint32_t first, uint32_t block_count) const {
@@ -245,6 +236,14 @@ BufferList Blocks::get_payload(uint32_t first, uint32_t block_count) const {
 
 Task broadcast_over_tree(Group group, MutableByteSpan values, uint32_t root) {
   const Tree tree(group, root);
+  if (group.packs_integers) {
+    std::vector<Envelope> children;
+    for (const Tree::Subtree& child : tree.children) children.push_back(group.make_envelope(child.root));
+    const auto parent = tree.parent ? std::optional(group.make_envelope(*tree.parent)) : std::nullopt;
+    const Task transfer = forward_packed(*group.messenger, parent, std::move(children), values);
+    co_await transfer;
+    co_return;
+  }
   const Task receive = tree.parent ? group.receive_from(*tree.parent, BufferList(values)) : Task();
   co_await receive;
   std::vector<Task> sends;

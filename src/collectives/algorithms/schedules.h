@@ -6,8 +6,7 @@
 
 namespace lockstep::collectives {
 
-/// On one host, messages cost CPU time, so the radix is 2. Between machines, a hop costs more than a message,
-/// so it is the least radix that needs no more steps than 32. That also loads a step's peers evenly.
+/// On one host, messages cost CPU time, so the radix is 2. Between machines, see select_network_radix.
 uint32_t select_radix(const Topology& topology);
 
 /// The ranks that run one schedule: those with this rank's local rank, on the nodes `first_node` + i

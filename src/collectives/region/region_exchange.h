@@ -1,6 +1,6 @@
 #pragma once
 
-#include "collectives/region/region_plan.h"
+#include "collectives/region/tile_codec.h"
 
 namespace lockstep::collectives {
 
@@ -33,8 +33,7 @@ class RegionExchange {
 
   Context& context_;
   const RegionPlan& plan_;
-  std::byte* base_ = nullptr;           ///< The address to which TileUse::offset is added.
-  std::vector<std::byte> tile_values_;  ///< One tile, row after row.
+  TileCodec codec_;
   std::unique_ptr<std::byte[]> sum_buffer_;
   std::vector<ByteSpan> encoded_sums_;  ///< In `sum_buffer_`, for each of `plan_.tiles` that is sent.
   std::vector<Message> outgoing_terms_;

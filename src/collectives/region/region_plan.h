@@ -11,6 +11,12 @@ namespace lockstep::collectives {
 
 /// A tile that this node contributes to or needs.
 struct NodeTile {
+  /// Whether the only contribution is where the sum is needed.
+  bool is_in_place() const {
+    return contributed.size() == 1 && needed.size() == 1 && contributed[0].offset == needed[0].offset &&
+           contributed[0].row_stride_bytes == needed[0].row_stride_bytes;
+  }
+
   TileShape shape;
   ReductionKernel kernel;
   std::span<const TileUse> contributed;

@@ -16,12 +16,21 @@ using Word [[gnu::may_alias, gnu::aligned(1)]] = uint32_t;
 using Row [[gnu::vector_size(4 * kLaneCount), gnu::may_alias, gnu::aligned(1)]] = uint32_t;
 static_assert(kWordBits * sizeof(Row) == kPackingBlockSizeBytes);
 
+constexpr size_t kRowsPerLine = kPackingLineSizeBytes / sizeof(Row);
+
+/// `stride_bytes` is the distance between the block's lines.
+size_t get_row_offset(size_t row, size_t stride_bytes) {
+  return row / kRowsPerLine * stride_bytes + row % kRowsPerLine * sizeof(Row);
+}
+
 /// Returns the width.
-LOCKSTEP_VECTOR_CLONES uint32_t pack_block(const Row* values, Row* output) {
+LOCKSTEP_VECTOR_CLONES uint32_t pack_codes(const std::byte* block, size_t stride_bytes, Row* output) {
   Row codes[kWordBits];
   Row used_bits{};
+#pragma GCC unroll 32
   for (size_t row = 0; row < kWordBits; ++row) {
-    codes[row] = values[row] << 1 ^ -(values[row] >> (kWordBits - 1));  // Zigzag encoding.
+    const Row values = *reinterpret_cast<const Row*>(block + get_row_offset(row, stride_bytes));
+    codes[row] = values << 1 ^ -(values >> (kWordBits - 1));  // Zigzag encoding.
     used_bits |= codes[row];
   }
   uint32_t all_bits = 0;
@@ -41,43 +50,87 @@ LOCKSTEP_VECTOR_CLONES uint32_t pack_block(const Row* values, Row* output) {
   return width;
 }
 
-LOCKSTEP_VECTOR_CLONES void unpack_block(const Row* input, uint32_t width, Row* values, uint32_t keep_mask) {
+LOCKSTEP_VECTOR_CLONES void unpack_codes(const Row* input, uint32_t width, std::byte* block,
+                                         size_t stride_bytes, uint32_t keep_mask) {
   const uint32_t code_mask = UINT32_MAX >> (kWordBits - width);
+#pragma GCC unroll 32
   for (uint32_t row = 0; row < kWordBits; ++row) {
     const uint32_t first_bit = row * width;
     const uint32_t shift = first_bit % kWordBits;
     const Row codes =
         code_mask & (input[first_bit / kWordBits] >> shift | input[(first_bit + width - 1) / kWordBits]
                                                                  << 1 << (kWordBits - 1 - shift));
-    values[row] = (values[row] & keep_mask) + (codes >> 1 ^ -(codes & 1));
+    Row& values = *reinterpret_cast<Row*>(block + get_row_offset(row, stride_bytes));
+    values = (values & keep_mask) + (codes >> 1 ^ -(codes & 1));
+  }
+}
+
+LOCKSTEP_VECTOR_CLONES void clear_block(std::byte* block, size_t stride_bytes) {
+#pragma GCC unroll 32
+  for (size_t row = 0; row < kWordBits; ++row)
+    *reinterpret_cast<Row*>(block + get_row_offset(row, stride_bytes)) = Row{};
+}
+
+std::byte* pack_block(const std::byte* block, size_t stride_bytes, std::byte* output) {
+  const uint32_t width = pack_codes(block, stride_bytes, reinterpret_cast<Row*>(output + 1));
+  *output = static_cast<std::byte>(width);
+  return output + 1 + width * sizeof(Row);
+}
+
+bool unpack_block(ByteSpan& packed, std::byte* block, size_t stride_bytes, UnpackMode mode) {
+  if (packed.empty()) return false;
+  const auto width = static_cast<uint32_t>(packed[0]);
+  if (width > kWordBits || packed.size() <= width * sizeof(Row)) return false;
+  if (width > 0) {
+    unpack_codes(reinterpret_cast<const Row*>(&packed[1]), width, block, stride_bytes,
+                 mode == UnpackMode::kAdd ? UINT32_MAX : 0);
+  } else if (mode == UnpackMode::kReplace) {
+    clear_block(block, stride_bytes);
+  }
+  packed = packed.subspan(1 + width * sizeof(Row));
+  return true;
+}
+
+/// Calls `function` for each block, in row-major order. A line is too short for the hardware prefetcher, and
+/// the next tile usually continues it, so this prefetches the line to its right.
+void visit_blocks(const StridedRows& rows, auto function) {
+  for (size_t row = 0; row < rows.row_count; row += kPackingLineCount) {
+    for (size_t offset = 0; offset < rows.row_size_bytes; offset += kPackingLineSizeBytes) {
+      std::byte* const block = rows.data + row * rows.stride_bytes + offset;
+      for (size_t line = 0; line < kPackingLineCount; ++line) {
+        const std::byte* const next_line = block + line * rows.stride_bytes + kPackingLineSizeBytes;
+        __builtin_prefetch(next_line);
+        __builtin_prefetch(next_line + kPackingLineSizeBytes / 2);
+      }
+      function(block);
+    }
   }
 }
 
 }  // namespace
 
+std::byte* pack_rows(const StridedRows& rows, std::byte* output) {
+  visit_blocks(rows, [&](const std::byte* block) { output = pack_block(block, rows.stride_bytes, output); });
+  return output;
+}
+
+bool unpack_rows(ByteSpan& packed, const StridedRows& rows, UnpackMode mode) {
+  bool is_valid = true;
+  visit_blocks(rows,
+               [&](std::byte* block) { is_valid &= unpack_block(packed, block, rows.stride_bytes, mode); });
+  return is_valid;
+}
+
 std::byte* pack_integers(ByteSpan values, std::byte* output) {
-  for (; values.size() >= kPackingBlockSizeBytes; values = values.subspan(kPackingBlockSizeBytes)) {
-    const uint32_t width =
-        pack_block(reinterpret_cast<const Row*>(values.data()), reinterpret_cast<Row*>(output + 1));
-    *output = static_cast<std::byte>(width);
-    output += 1 + width * sizeof(Row);
-  }
+  for (; values.size() >= kPackingBlockSizeBytes; values = values.subspan(kPackingBlockSizeBytes))
+    output = pack_block(values.data(), kPackingLineSizeBytes, output);
   return std::copy(values.begin(), values.end(), output);
 }
 
 bool unpack_integers(ByteSpan& packed, MutableByteSpan values, UnpackMode mode) {
   const uint32_t keep_mask = mode == UnpackMode::kAdd ? UINT32_MAX : 0;
   for (; values.size() >= kPackingBlockSizeBytes; values = values.subspan(kPackingBlockSizeBytes)) {
-    if (packed.empty()) return false;
-    const auto width = static_cast<uint32_t>(packed[0]);
-    if (width > kWordBits || packed.size() <= width * sizeof(Row)) return false;
-    if (width > 0) {
-      unpack_block(reinterpret_cast<const Row*>(&packed[1]), width, reinterpret_cast<Row*>(values.data()),
-                   keep_mask);
-    } else if (mode == UnpackMode::kReplace) {
-      std::memset(values.data(), 0, kPackingBlockSizeBytes);
-    }
-    packed = packed.subspan(1 + width * sizeof(Row));
+    if (!unpack_block(packed, values.data(), kPackingLineSizeBytes, mode)) return false;
   }
   if (packed.size() < values.size()) return false;
   Word* words = reinterpret_cast<Word*>(values.data());

@@ -33,4 +33,27 @@ Task receive_packed(Messenger& messenger, Envelope envelope, BufferList values, 
   co_await messenger.executor().report_error(error);
 }
 
+Task forward_packed(Messenger& messenger, std::optional<Envelope> source, std::vector<Envelope> destinations,
+                    MutableByteSpan values) {
+  size_t size_bytes = get_maximum_packed_size(values.size());
+  const auto buffer = std::make_unique_for_overwrite<std::byte[]>(size_bytes);
+  if (source) {
+    const Task receive =
+        messenger.receive_message(*source, BufferList(ByteSpan(buffer.get(), size_bytes)), &size_bytes);
+    co_await receive;
+  } else if (!destinations.empty()) {
+    size_bytes = pack_integers(values, buffer.get()) - buffer.get();
+  }
+  ByteSpan packed(buffer.get(), size_bytes);
+  std::vector<Task> sends;
+  sends.reserve(destinations.size());
+  for (const Envelope& destination : destinations)
+    sends.push_back(messenger.send_message(destination, BufferList(packed)));
+  if (source && (!unpack_integers(packed, values, UnpackMode::kReplace) || !packed.empty())) {
+    const Status error = make_malformed_payload_error(source->peer_rank);
+    co_await messenger.executor().report_error(error);
+  }
+  for (const Task& send : sends) co_await send;
+}
+
 }  // namespace lockstep::collectives

@@ -9,5 +9,9 @@ namespace lockstep::collectives {
 /// Reads `values` before it returns.
 Task send_packed(Messenger& messenger, Envelope envelope, BufferList values);
 Task receive_packed(Messenger& messenger, Envelope envelope, BufferList values, UnpackMode mode);
+/// Receives `values` from `source`, if there is one, and sends them to all `destinations`. Only the first
+/// sender packs them.
+Task forward_packed(Messenger& messenger, std::optional<Envelope> source, std::vector<Envelope> destinations,
+                    MutableByteSpan values);
 
 }  // namespace lockstep::collectives
