@@ -77,7 +77,8 @@ def test_idle_ranks_outlast_the_collective_timeout(client):
         gang.run_on_first_ranks(1, lambda: time.sleep(2.5))
         yield int(gang.allreduce(np.array([1]))[0])
 
-    job = client.parallelize([0]).map_gang(compute_on_first_rank, 2).submit(collective_timeout_seconds=1)
+    options = lockstep.JobOptions(collective_timeout_seconds=1)
+    job = client.parallelize([0]).map_gang(compute_on_first_rank, 2).submit(options)
     assert job.collect() == [2, 2]
 
 
