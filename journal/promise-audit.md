@@ -4,7 +4,8 @@ The fault suite and the simulator come from the engine's authors and share their
 separate recorder and checker, written by someone who had written none of the engine. It found nine violations, of
 which three gave a wrong result and two destroyed data. All nine are fixed. A [final audit](#final-audit) fixed five more,
 and a [third audit](#third-audit) of the changes after it found three, of which one remains.
-A [fourth audit](#fourth-audit) covers the detector gateways and the new failure detection.
+A [fourth audit](#fourth-audit) covers the detector gateways and the new failure detection, and a
+[recheck](#recheck) closes its findings about the pipeline.
 
 ## Promises
 
@@ -242,7 +243,7 @@ nodes, so the gang lease was only read, not tested, for trees of several levels.
 
 A fourth auditor, who had written none of the product, audited the changes from `03cdb4c` to `12d4e73`: gateways, the link
 monitor, worker health, replica placement, hedged writes, compaction and the merged etcd writer. That auditor wrote the fixes of
-findings 18 and 20, so **they still need an independent check**.
+findings 18 and 20, which the [recheck](#recheck) reviews. It also fixes findings 19, 21 and 22.
 
 | Source | Promise | Checked by |
 |---|---|---|
@@ -307,3 +308,55 @@ socket without a gateway. Reading the etcd writer, the segment writer, hedged wr
 Not covered: separate machines, lost unsynced writes, full disks, eight adjacent machines among 100, several sockets, PandABox
 sources, data rates above 3 MB/s, the time lost by a failed PUSH gateway, and the handling of invalid pixels, outliers and
 poor fits. The leader's health table was exercised by the campaigns, but not read.
+
+## Recheck
+
+A fifth auditor reviewed the fourth one's fixes and closed the open findings about the pipeline. The fixes below have tests, but
+**no independent check**. Finding 23 remains.
+
+### The fourth auditor's changes
+
+| Change | Judgement |
+|---|---|
+| Finding 18 | Right but incomplete. A cut-off gateway that no longer captured but still had parts was killed with its job, which leaves its spool on a worker that may never run another gateway. The job now waits for that gateway too. This case has no test |
+| Finding 20 | Right, and its test is strict. A replay with a repeated unique ID can still be taken for a copy if its only receiver was running during the original but missed all of it |
+| A fault of a gateway's worker lasts until the result | Right. A fault that may lose no frame has to end first, because the spool is needed for the image |
+| Holding back positions (finding 21) | Right but incomplete. A returning subscriber's old acquisitions could still displace new ones, because the list dropped entries in the order of their reports. It now drops them by arrival time |
+
+### Fixes
+
+| Finding | Fix | Check |
+|---|---|---|
+| 21 | See above | `audit.position_backlog`: 0 of 300 scans failed, against 21. The model below has the same backlog |
+| 19, without a unique ID | The hashes of the first two frames identify a late copy. One frame would not do: blank frames are equal in every series. A digest of the whole part would miss a copy whose sender dropped its tail | A process test, and `pub-plain:timed:gateway.pause_process:start:10` |
+| 22 | The file's name is saved before the file is written | The pipeline's simulator requires one file for each scan |
+| 24. A scan whose job failed on full disks never got an image | It gets another job after 5 s to 5 minutes. A new version would have copied its frames onto the full disks | The simulator retries 119 scans. `audit.full_disk_retry`: the job failed after 20 attempts, and the next gave the fault-free image |
+| No bound on frames lost on PUSH | `faults.gateway_trial` allows 1.5 s; without a takeover it would lose 2.8 s | One run each on a loaded host: 0.17 s for a kill, 0.87 s for a cut |
+
+Seven series into 60 MB disks left an error in `pipeline status` and the remaining frames in the spool. Three series beside
+100,000 datasets all succeeded.
+
+`test_repeated_series_number_needs_a_new_position_file` failed for another reason: its second file exchanged the axes, which the
+solver now corrects, so both images were equal. It now exchanges two positions.
+
+### The pairing model
+
+`tests/ptycho_pipeline/beamline_model.cpp` runs the real part tables and controller with the earlier model's scans and faults,
+plus partitions and a second subscriber with its own clock. Each seed has 10 scans, and CI runs 3,000 seeds. It also pairs 432
+fault-free configurations, with exposures of up to 2 s. It has no takeover on a PUSH socket.
+
+| Rule | Seeds | Wrong, unreported | Wrong, with a warning | Errors |
+|---|---|---|---|---|
+| As audited | 3,000 | 2 | 5 | 9,379 |
+| A later scan's failure no longer hides an earlier one | 15,000 | 13 | 49 | 46,768 |
+| A short series has no concurrent acquisition; an acquisition that fits a later series is refused; a gateway's samples are compared only with its own frames; an acquisition that only ends with the series must have reached each subscriber | 15,000 | 4 | 2 | 47,282 |
+| Only a gateway with the last frames matches by the end time; such a match gets a warning if it spans a restart or another gateway refuses it | 60,000 | 4 | 9 | 187,504 |
+
+The last run gave 356,411 scans all their own positions, and had 17 instances of the double fault that only `series_id` reveals.
+
+The rule is still weaker than that of `3e4afda`, which had no wrong pairing in 100,000 seeds:
+
+- Seeds 13849, 22765, 39924 and 49881 fail. Their scans end at most 1.1 s apart, a neighbour's frames are all absent, and the scan's own
+  positions are delayed or lost, wholly or in part.
+- A source that is always exactly one scan late gives each long scan after the first wrong positions with a warning. The earlier rule
+  failed those scans. An error here would also fail every correct scan after one absent acquisition, until a pause of a minute.

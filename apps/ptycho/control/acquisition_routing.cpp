@@ -89,7 +89,9 @@ std::optional<Pairing> claim_acquisitions(const ControllerOptions& options, cons
   if (!pairing) return std::nullopt;
   if (!pairing->error.empty()) {
     if (!source_error.empty()) pairing->error += ": " + source_error;
-    record.last_unpaired_time = std::max(record.last_unpaired_time, scan.get_status().end_time);
+    // A later version that finds no further positions still has those of the earlier ones.
+    if (scan.get_status().position_stream_names.empty())
+      record.last_unpaired_time = std::max(record.last_unpaired_time, scan.get_status().end_time);
     return pairing;
   }
   bool is_stored = true;

@@ -184,9 +184,10 @@ class ChainMatcher {
     if (chains.size() > 1) return {nullptr, "several acquisitions ended together with the series"};
     const uint64_t end_index = series_.get_frames().end_index;
     const auto has_later_frames = [&](const auto& entry) {
-      return entry.second.frames.end_index > end_index;
+      return scan_.sources.at(gateway_id_).has_start && entry.second.has_start &&
+             entry.second.socket_index == 0 && entry.second.frames.end_index > end_index;
     };
-    // Only a gateway with the last frames knows when the series ended.
+    // Of two subscribers, which both have the start message, the one with the last frames knows the end time.
     if (chains[0]->samples.end_index > end_index && std::ranges::any_of(scan_.sources, has_later_frames))
       return {};
     if (has_other_scan(
