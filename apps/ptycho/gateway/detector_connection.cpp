@@ -81,7 +81,9 @@ Result<DetectorConnection> DetectorConnection::open(const TcpAddress& address, b
 Result<MessageBatch> DetectorConnection::receive_messages() {
   LOCKSTEP_RETURN_IF_ERROR(protocol_error_);
   const MutableByteSpan space = buffer_.prepare_space(message_size_bytes_);
-  LOCKSTEP_ASSIGN_OR_RETURN(const size_t received_bytes, socket_.receive_bytes(space, kReceiveTimeout));
+  const size_t missing_size_bytes = message_size_bytes_ - buffer_.get_pending_bytes().size();
+  LOCKSTEP_ASSIGN_OR_RETURN(const size_t received_bytes,
+                            socket_.receive_bytes(space, kReceiveTimeout, missing_size_bytes));
   buffer_.commit_bytes(received_bytes);
   MessageBatch batch{.memory = buffer_.share_chunk()};
   protocol_error_ = take_messages(batch);  // The messages before an error are delivered first.

@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <charconv>
 #include <memory>
 #include <system_error>
@@ -18,6 +19,7 @@ constexpr std::string_view kScheme = "tcp://";
 // Unanswered keepalive probes or heartbeats reveal a detector that has lost power.
 constexpr int kKeepaliveIntervalSeconds = 5;
 constexpr int kUnacknowledgedTimeoutMilliseconds = 50'000;
+constexpr size_t kMaximumLowWatermarkBytes = size_t{512} << 10;
 
 bool wait_for_events(const Descriptor& descriptor, int16_t events, Duration timeout) {
   pollfd request{.fd = descriptor.get(), .events = events};
@@ -83,9 +85,13 @@ Result<TcpSocket> TcpSocket::connect(const TcpAddress& address, Duration timeout
                     std::generic_category().message(error_number));
 }
 
-Result<size_t> TcpSocket::receive_bytes(MutableByteSpan buffer, Duration timeout) const {
+Result<size_t> TcpSocket::receive_bytes(MutableByteSpan buffer, Duration timeout,
+                                        size_t expected_size_bytes) const {
   ssize_t size_bytes = ::recv(descriptor_.get(), buffer.data(), buffer.size(), 0);
   if (size_bytes < 0 && errno == EAGAIN) {
+    const int low_watermark_bytes =
+        static_cast<int>(std::clamp<size_t>(expected_size_bytes, 1, kMaximumLowWatermarkBytes));
+    ::setsockopt(descriptor_.get(), SOL_SOCKET, SO_RCVLOWAT, &low_watermark_bytes, sizeof(int));
     if (!wait_for_events(descriptor_, POLLIN, timeout)) return 0;
     size_bytes = ::recv(descriptor_.get(), buffer.data(), buffer.size(), 0);
   }

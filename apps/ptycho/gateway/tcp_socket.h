@@ -21,8 +21,10 @@ class TcpSocket {
   static Result<TcpSocket> connect(const TcpAddress& address, Duration timeout);
 
   /// Returns the number of bytes stored in `buffer`, which is 0 after `timeout` or a signal.
-  /// Returns kUnavailable at the end of the stream.
-  Result<size_t> receive_bytes(MutableByteSpan buffer, Duration timeout) const;
+  /// Returns kUnavailable at the end of the stream. If no byte is available, waits for `expected_size_bytes`,
+  /// so that a large message does not cost a wake-up for each packet.
+  Result<size_t> receive_bytes(MutableByteSpan buffer, Duration timeout,
+                               size_t expected_size_bytes = 1) const;
   /// Sends a few bytes without waiting. Only receive_bytes reports a failed connection, after all its bytes.
   void send_bytes(std::string_view bytes) const;
   /// Sends the end of the stream. Receiving continues.
