@@ -23,6 +23,30 @@ constexpr Duration kStartTimeout = std::chrono::minutes(2);
 constexpr double kStartTolerance = 0.02;
 constexpr double kJobSlotFraction = 0.01;
 
+/// The leader's description of a large cluster is too expensive for every occupancy sample.
+constexpr size_t kSamplesPerEvictionSample = 10;
+
+/// Accumulates the leader's counters, which start from 0 after a failover.
+class EvictionCounter {
+ public:
+  void add_sample(std::map<std::string, double> metrics) {
+    if (previous_metrics_.empty()) previous_metrics_ = metrics;
+    const auto get_increase = [&](const char* name) { return metrics[name] - previous_metrics_[name]; };
+    if (get_increase("lockstep_leader_epoch") != 0) previous_metrics_.clear();
+    report_.count += static_cast<uint64_t>(get_increase("lockstep_task_evictions_total"));
+    report_.lost_task_seconds += get_increase("lockstep_evicted_task_seconds_total");
+    report_.maximum_count_of_one_task = std::max(
+        report_.maximum_count_of_one_task, static_cast<uint32_t>(metrics["lockstep_maximum_task_evictions"]));
+    previous_metrics_ = std::move(metrics);
+  }
+
+  const EvictionReport& get_report() const { return report_; }
+
+ private:
+  std::map<std::string, double> previous_metrics_;
+  EvictionReport report_;
+};
+
 class LoadGenerator final : public BackgroundLoad {
  public:
   LoadGenerator(const BackgroundLoadOptions& options, std::vector<std::unique_ptr<Client>> clients)
@@ -36,6 +60,7 @@ class LoadGenerator final : public BackgroundLoad {
 
   Status fill_cluster() {
     LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, clients_.front()->get_cluster());
+    evictions_.add_sample(cluster.metrics);
     slot_count_ = count_live_slots(cluster);
     target_task_count_ =
         static_cast<int64_t>(std::max(std::round(options_.occupancy * slot_count_),
@@ -64,13 +89,15 @@ class LoadGenerator final : public BackgroundLoad {
   Result<OccupancyReport> stop() override {
     const double elapsed_seconds = to_seconds(Clock::now() - start_time_);
     LOCKSTEP_RETURN_IF_ERROR(stop_and_cancel_jobs());
+    LOCKSTEP_RETURN_IF_ERROR(sample_evictions());
     const auto [minimum, maximum] = std::minmax_element(samples_.begin(), samples_.end());
     return OccupancyReport{
         .minimum = *minimum,
         .mean = std::reduce(samples_.begin(), samples_.end()) / static_cast<double>(samples_.size()),
         .maximum = *maximum,
         .sample_count = static_cast<uint32_t>(samples_.size()),
-        .task_starts_per_second = static_cast<double>(submitted_task_count_) / elapsed_seconds};
+        .task_starts_per_second = static_cast<double>(submitted_task_count_) / elapsed_seconds,
+        .evictions = evictions_.get_report()};
   }
 
  private:
@@ -113,6 +140,12 @@ class LoadGenerator final : public BackgroundLoad {
     return static_cast<double>(used_slot_count) / slot_count_;
   }
 
+  Status sample_evictions() {
+    LOCKSTEP_ASSIGN_OR_RETURN(ClusterInfo cluster, clients_.front()->get_cluster());
+    evictions_.add_sample(std::move(cluster.metrics));
+    return {};
+  }
+
   Status wait_for_occupancy() {
     const TimePoint deadline = Clock::now() + kStartTimeout;
     while (true) {
@@ -140,6 +173,7 @@ class LoadGenerator final : public BackgroundLoad {
       if (Clock::now() < next_sample_time) continue;
       LOCKSTEP_ASSIGN_OR_RETURN(const double occupancy, measure_occupancy());
       samples_.push_back(occupancy);
+      if (samples_.size() % kSamplesPerEvictionSample == 0) LOCKSTEP_RETURN_IF_ERROR(sample_evictions());
       next_sample_time = Clock::now() + kSampleInterval;
     }
     return {};
@@ -169,6 +203,7 @@ class LoadGenerator final : public BackgroundLoad {
   TimePoint start_time_;
   uint64_t submitted_task_count_ = 0;
   std::vector<double> samples_;
+  EvictionCounter evictions_;
   Status thread_status_;
   std::jthread thread_;
 };

@@ -15,6 +15,13 @@ struct BackgroundLoadOptions {
   std::vector<std::string> required_labels;
 };
 
+/// The tasks that gave up their slots for a gang. A failover loses the last seconds of the leader's counts.
+struct EvictionReport {
+  uint64_t count = 0;
+  double lost_task_seconds = 0;
+  uint32_t maximum_count_of_one_task = 0;  ///< Includes the leader's time before the load started.
+};
+
 /// Fractions of the cluster's slots that the coordinator reported as used by the load's jobs.
 struct OccupancyReport {
   double minimum = 0;
@@ -22,6 +29,7 @@ struct OccupancyReport {
   double maximum = 0;
   uint32_t sample_count = 0;
   double task_starts_per_second = 0;
+  EvictionReport evictions;
 };
 
 /// Submits jobs of one-slot tasks from its own thread. Each task is a process that sleeps for a log-normal

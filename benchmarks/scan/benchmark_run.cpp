@@ -5,6 +5,7 @@
 #include <future>
 #include <set>
 
+#include "ptycho/formats/files/file_io.h"
 #include "ptycho/formats/files/probe_file.h"
 #include "ptycho/job/cluster_session.h"
 #include "ptycho/pipeline/live_scan.h"
@@ -17,9 +18,9 @@ namespace {
 constexpr double kBytesPerSecondPerSender = 0.7e9;
 constexpr double kTriggerDelaySeconds = 0.5;
 
-std::string format_position_table(std::span<const Translation> translations) {
+std::string format_position_table(const ScanSimulator& simulator) {
   std::string text = "x,y\n";
-  for (const Translation translation : translations)
+  for (const Translation translation : make_simulated_translations(simulator))
     text += fmt::format("{},{}\n", translation.x, translation.y);
   return text;
 }
@@ -63,30 +64,35 @@ class WorkloadRun {
   }
 
   Status start_pipeline(const Simulators& simulators) {
+    std::error_code error;  // The writes report an unusable directory.
+    const std::filesystem::path directory = std::filesystem::temp_directory_path(error);
+    const std::filesystem::path probe_path = directory / (pipeline_.name + ".npy");
+    const std::filesystem::path position_path = directory / (pipeline_.name + ".csv");
     std::map<std::string, std::string> position_files;
-    for (size_t index = 0; workload_.reconstructs && index < simulators.size(); ++index) {
+    if (workload_.simulations.front().position_seed) {
+      pipeline_.positions = position_path;
+      LOCKSTEP_RETURN_IF_ERROR(
+          replace_file_content(position_path, format_position_table(*simulators.front())));
+    } else if (workload_.reconstructs) {
       pipeline_.positions = fmt::format("{}.csv", kSeriesPlaceholder);
-      position_files[fmt::format("{}.csv", index + 1)] =
-          format_position_table(make_simulated_translations(*simulators[index]));
+      for (size_t index = 0; index < simulators.size(); ++index)
+        position_files[fmt::format("{}.csv", index + 1)] = format_position_table(*simulators[index]);
     }
-    std::error_code error;  // write_probe_file reports an unusable directory.
-    const std::filesystem::path probe_path =
-        std::filesystem::temp_directory_path(error) / (pipeline_.name + ".npy");
     LOCKSTEP_RETURN_IF_ERROR(write_probe_file(probe_path, simulators.front()->get_initial_probe()));
     pipeline_.reconstruction.probe_path = probe_path;
     const Result<JobId> job_id = submit_pipeline(client_, pipeline_, std::move(position_files));
-    std::filesystem::remove(probe_path, error);
+    for (const auto& path : {probe_path, position_path}) std::filesystem::remove(path, error);
     LOCKSTEP_ASSIGN_OR_RETURN(job_id_, job_id);
     ProgressLine progress;
     LOCKSTEP_RETURN_IF_ERROR(wait_for_pipeline_start(client_, pipeline_, job_id_, progress));
     progress.print_message("waiting for the senders to generate their frames");
-    return arm_senders(options_.sender_hosts, 1);
+    return arm_senders(options_.sender_hosts, workload_, 1);
   }
 
   Result<std::vector<ScanMeasurement>> measure_scans() {
     const double start_time = std::max(options_.start_time, get_unix_time() + kTriggerDelaySeconds);
-    auto sending =
-        std::async(std::launch::async, [&] { return trigger_senders(options_.sender_hosts, start_time); });
+    auto sending = std::async(std::launch::async,
+                              [&] { return trigger_senders(options_.sender_hosts, workload_, start_time); });
     std::vector<std::future<Result<ScanMeasurement>>> receiving(workload_.scans.size());
     for (size_t index = 0; index < receiving.size(); ++index) {
       receiving[index] =
@@ -95,7 +101,9 @@ class WorkloadRun {
     LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<SentScan> sent_scans, sending.get());
     std::vector<ScanMeasurement> scans(receiving.size());
     for (size_t index = 0; index < scans.size(); ++index) {
-      LOCKSTEP_ASSIGN_OR_RETURN(scans[index], receiving[index].get());
+      Result<ScanMeasurement> scan = receiving[index].get();
+      LOCKSTEP_RETURN_IF_ERROR(check_interruption());
+      scans[index] = scan.ok() ? std::move(*scan) : ScanMeasurement{.error = scan.status()};
       scans[index].sent = sent_scans.at(index);
       if (scans[index].result) add_sender_lag(scans[index]);
     }
@@ -164,6 +172,8 @@ class WorkloadRun {
         LOCKSTEP_ASSIGN_OR_RETURN(scan.result, wait_for_image(scan));
         LOCKSTEP_ASSIGN_OR_RETURN(has_new_version, wait_for_next_version(client_, scan.stored, progress));
       }
+      progress.print_message(fmt::format("scan {} of {}: {:.2f} s to the image", scan_index + 1,
+                                         workload_.scans.size(), scan.result->scan_to_result_seconds));
       return scan;
     }
     LOCKSTEP_ASSIGN_OR_RETURN(const auto reader, client_.open_dataset(scan.stored.name));
@@ -232,7 +242,7 @@ Result<RunMeasurement> run_workload(const Workload& workload, const Simulators& 
     const auto sender_count = std::min(
         workload.maximum_socket_count,
         static_cast<uint32_t>(std::ceil(workload.get_bytes_per_second() / kBytesPerSecondPerSender)));
-    LOCKSTEP_ASSIGN_OR_RETURN(senders, LocalSenders::start(workload, simulators, sender_count));
+    LOCKSTEP_ASSIGN_OR_RETURN(senders, LocalSenders::start(workload, sender_count));
     options.sender_hosts = senders->get_hosts();
   }
   LOCKSTEP_ASSIGN_OR_RETURN(

@@ -22,6 +22,7 @@ struct RunOptions {
 };
 
 struct ScanMeasurement {
+  Status error;  ///< Why the scan has no image. Only `sent` is valid then.
   double scheduled_start_time = 0;
   double scheduled_end_time = 0;
   SentScan sent;

@@ -18,10 +18,41 @@ constexpr uint32_t kFirstPort = 9900;
 constexpr Duration kReplyTimeout = std::chrono::minutes(20);
 constexpr int kLingerMilliseconds = 0;
 
+/// The part of a Workload that a sender needs, and when to send it.
 struct Trigger {
-  uint64_t receiver_count = 0;
-  double start_time = 0;  ///< 0 only waits for the receivers.
+  std::vector<SimulationOptions> simulations;
+  std::vector<ScheduledScan> scans;
+  double frames_per_second = 0;
+  bool compresses_frames = false;
+  uint32_t receiver_count = 0;
+  double start_time = 0;  ///< 0 only generates the frames and waits for the receivers.
 };
+
+Trigger make_trigger(const Workload& workload, uint32_t receiver_count = 0, double start_time = 0) {
+  return {workload.simulations,       workload.scans, workload.frames_per_second,
+          workload.compresses_frames, receiver_count, start_time};
+}
+
+std::string encode_trigger(const Trigger& trigger) {
+  std::string message;
+  FieldWriter writer(message);
+  writer.write_array(trigger.simulations);
+  writer.write_array(trigger.scans);
+  writer.write_values(trigger.frames_per_second, trigger.compresses_frames, trigger.receiver_count,
+                      trigger.start_time);
+  return message;
+}
+
+Result<Trigger> decode_trigger(const zmq::message_t& message) {
+  Trigger trigger;
+  FieldReader reader(to_bytes(message.to_string_view()));
+  reader.read_array(trigger.simulations);
+  reader.read_array(trigger.scans);
+  reader.read_values(trigger.frames_per_second, trigger.compresses_frames, trigger.receiver_count,
+                     trigger.start_time);
+  LOCKSTEP_RETURN_IF_ERROR(reader.get_status("trigger"));
+  return trigger;
+}
 
 std::string get_trigger_address(std::string_view host, uint32_t sender_index) {
   return fmt::format("tcp://{}:{}", host, kFirstPort + 2 * sender_index + 1);
@@ -39,37 +70,56 @@ Result<zmq::message_t> receive_message(zmq::socket_t& socket, TimePoint deadline
 
 class Sender {
  public:
-  Sender(const Workload& workload, const Simulators& simulators, uint32_t sender_index, uint32_t sender_count)
-      : workload_(workload) {
-    for (const auto& simulator : simulators) {
-      series_.push_back(make_simulated_series(*simulator, sender_index, sender_count));
-      sent_scans_.push_back(
-          {.checksum = pregenerate_frames(*simulator, series_.back(), workload.compresses_frames)});
+  Sender(uint32_t sender_index, uint32_t sender_count)
+      : sender_index_(sender_index), sender_count_(sender_count) {}
+
+  /// Keeps the frames of the previous trigger that `trigger` uses too, and frees the others.
+  Status generate_frames(const Trigger& trigger) {
+    if (std::exchange(compresses_frames_, trigger.compresses_frames) != trigger.compresses_frames)
+      generated_.clear();
+    generated_.resize(trigger.simulations.size());
+    for (size_t index = 0; index < generated_.size(); ++index) {
+      GeneratedScan& scan = generated_[index];
+      if (scan.simulation == trigger.simulations[index]) continue;
+      LOCKSTEP_ASSIGN_OR_RETURN(const auto simulator, ScanSimulator::create(trigger.simulations[index]));
+      scan = {simulator->get_options(), make_simulated_series(*simulator, sender_index_, sender_count_)};
+      scan.checksum = pregenerate_frames(*simulator, scan.series, compresses_frames_);
     }
+    return {};
   }
 
   Status serve_trigger(zmq::socket_t& trigger_socket, DetectorSocket& detector) {
     LOCKSTEP_ASSIGN_OR_RETURN(const zmq::message_t request, receive_message(trigger_socket));
-    LOCKSTEP_ASSIGN_OR_RETURN(const Trigger trigger,
-                              decode_value<Trigger>(to_bytes(request.to_string_view())));
+    LOCKSTEP_ASSIGN_OR_RETURN(const Trigger trigger, decode_trigger(request));
+    LOCKSTEP_RETURN_IF_ERROR(generate_frames(trigger));
     LOCKSTEP_RETURN_IF_ERROR(detector.wait_for_receivers(trigger.receiver_count));
-    for (size_t index = 0; trigger.start_time > 0 && index < series_.size(); ++index) {
-      const SendOptions options{.compresses_frames = workload_.compresses_frames,
-                                .frames_per_second = workload_.frames_per_second,
-                                .start_time = trigger.start_time + workload_.scans[index].start_seconds};
-      LOCKSTEP_ASSIGN_OR_RETURN(sent_scans_[index].report,
-                                detector.send_series({index + 1}, series_[index], options));
+    std::vector<SentScan> sent_scans;
+    for (size_t index = 0; trigger.start_time > 0 && index < trigger.scans.size(); ++index) {
+      const GeneratedScan& scan = generated_.at(trigger.scans[index].simulation_index);
+      const SendOptions options{.compresses_frames = trigger.compresses_frames,
+                                .frames_per_second = trigger.frames_per_second,
+                                .start_time = trigger.start_time + trigger.scans[index].start_seconds};
+      LOCKSTEP_ASSIGN_OR_RETURN(const SendReport report,
+                                detector.send_series({index + 1}, scan.series, options));
+      sent_scans.push_back({report, scan.checksum});
     }
     std::string reply;
-    FieldWriter(reply).write_array(sent_scans_);
+    FieldWriter(reply).write_array(sent_scans);
     trigger_socket.send(zmq::buffer(reply));
     return {};
   }
 
  private:
-  const Workload& workload_;
-  std::vector<DetectorSeries> series_;
-  std::vector<SentScan> sent_scans_;
+  struct GeneratedScan {
+    std::optional<SimulationOptions> simulation;
+    DetectorSeries series;
+    uint64_t checksum = 0;
+  };
+
+  uint32_t sender_index_;
+  uint32_t sender_count_;
+  bool compresses_frames_ = false;
+  std::vector<GeneratedScan> generated_;
 };
 
 Status accumulate_reply(const zmq::message_t& reply, std::vector<SentScan>& totals) {
@@ -97,12 +147,14 @@ Result<std::vector<SentScan>> send_trigger(const std::vector<std::string>& hosts
       zmq::socket_t& socket = sockets.emplace_back(context, zmq::socket_type::req);
       socket.set(zmq::sockopt::linger, kLingerMilliseconds);
       socket.connect(get_trigger_address(hosts[index], index));
-      socket.send(zmq::buffer(&trigger, sizeof(trigger)));
+      socket.send(zmq::message_t(encode_trigger(trigger)), zmq::send_flags::none);
     }
     std::vector<SentScan> totals;
+    const double end_time = trigger.start_time + trigger.scans.back().end_seconds;
+    const TimePoint deadline =
+        Clock::now() + from_seconds(std::max(0.0, end_time - get_unix_time())) + kReplyTimeout;
     for (zmq::socket_t& socket : sockets) {
-      LOCKSTEP_ASSIGN_OR_RETURN(const zmq::message_t reply,
-                                receive_message(socket, Clock::now() + kReplyTimeout));
+      LOCKSTEP_ASSIGN_OR_RETURN(const zmq::message_t reply, receive_message(socket, deadline));
       LOCKSTEP_RETURN_IF_ERROR(accumulate_reply(reply, totals));
     }
     return totals;
@@ -115,8 +167,8 @@ std::string get_sender_address(std::string_view host, uint32_t sender_index) {
   return fmt::format("tcp://{}:{}", host, kFirstPort + 2 * sender_index);
 }
 
-Status run_sender(const Workload& workload, const Simulators& simulators, std::string_view host,
-                  uint32_t sender_index, uint32_t sender_count) {
+Status run_sender(const Workload& workload, std::string_view host, uint32_t sender_index,
+                  uint32_t sender_count) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto detector, DetectorSocket::bind(get_sender_address(host, sender_index),
                                                                       DetectorSocketType::kPush));
   const std::string address = get_trigger_address(host, sender_index);
@@ -124,14 +176,13 @@ Status run_sender(const Workload& workload, const Simulators& simulators, std::s
     zmq::context_t context;
     zmq::socket_t trigger_socket(context, zmq::socket_type::rep);
     trigger_socket.bind(address);
-    Sender sender(workload, simulators, sender_index, sender_count);
+    Sender sender(sender_index, sender_count);
+    LOCKSTEP_RETURN_IF_ERROR(sender.generate_frames(make_trigger(workload)));
     while (true) LOCKSTEP_RETURN_IF_ERROR(sender.serve_trigger(trigger_socket, *detector));
   });
 }
 
-Result<std::unique_ptr<LocalSenders>> LocalSenders::start(const Workload& workload,
-                                                          const Simulators& simulators,
-                                                          uint32_t sender_count) {
+Result<std::unique_ptr<LocalSenders>> LocalSenders::start(const Workload& workload, uint32_t sender_count) {
   auto senders = std::make_unique<LocalSenders>();
   std::random_device random;
   senders->host_ = fmt::format("127.{}.{}.{}", 1 + random() % 254, random() % 256, 1 + random() % 254);
@@ -140,7 +191,7 @@ Result<std::unique_ptr<LocalSenders>> LocalSenders::start(const Workload& worklo
     if (pid < 0) return make_errno_error("cannot start a sender");
     if (pid == 0) {
       ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-      const Status status = run_sender(workload, simulators, senders->host_, index, sender_count);
+      const Status status = run_sender(workload, senders->host_, index, sender_count);
       if (check_interruption().ok()) fmt::print(stderr, "sender {}: {}\n", index, status.message());
       std::_Exit(EXIT_FAILURE);
     }
@@ -156,12 +207,13 @@ LocalSenders::~LocalSenders() {
   }
 }
 
-Status arm_senders(const std::vector<std::string>& hosts, uint32_t receiver_count) {
-  return send_trigger(hosts, {.receiver_count = receiver_count}).status();
+Status arm_senders(const std::vector<std::string>& hosts, const Workload& workload, uint32_t receiver_count) {
+  return send_trigger(hosts, make_trigger(workload, receiver_count)).status();
 }
 
-Result<std::vector<SentScan>> trigger_senders(const std::vector<std::string>& hosts, double start_time) {
-  return send_trigger(hosts, {.start_time = start_time});
+Result<std::vector<SentScan>> trigger_senders(const std::vector<std::string>& hosts, const Workload& workload,
+                                              double start_time) {
+  return send_trigger(hosts, make_trigger(workload, 0, start_time));
 }
 
 }  // namespace lockstep::ptycho

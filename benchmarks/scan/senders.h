@@ -16,16 +16,16 @@ struct SentScan {
 /// port.
 std::string get_sender_address(std::string_view host, uint32_t sender_index);
 
-/// Sends its share of the workload after each trigger, until an interruption. It binds the interface `host`.
-Status run_sender(const Workload& workload, const Simulators& simulators, std::string_view host,
-                  uint32_t sender_index, uint32_t sender_count);
+/// Sends its share of the scans that each trigger describes, until an interruption. It generates the frames
+/// of `workload` in advance, and binds the interface `host`.
+Status run_sender(const Workload& workload, std::string_view host, uint32_t sender_index,
+                  uint32_t sender_count);
 
 /// Child processes that call run_sender on a loopback address of their own.
 class LocalSenders {
  public:
   /// Call it while the process has one thread.
-  static Result<std::unique_ptr<LocalSenders>> start(const Workload& workload, const Simulators& simulators,
-                                                     uint32_t sender_count);
+  static Result<std::unique_ptr<LocalSenders>> start(const Workload& workload, uint32_t sender_count);
   ~LocalSenders();
 
   std::vector<std::string> get_hosts() const { return {pids_.size(), host_}; }
@@ -36,9 +36,10 @@ class LocalSenders {
 };
 
 /// Returns once the sender on each of `hosts` has generated its frames and has `receiver_count` receivers.
-Status arm_senders(const std::vector<std::string>& hosts, uint32_t receiver_count);
+Status arm_senders(const std::vector<std::string>& hosts, const Workload& workload, uint32_t receiver_count);
 
 /// Starts the schedule at the Unix time `start_time`. Returns the senders' totals for each scan at its end.
-Result<std::vector<SentScan>> trigger_senders(const std::vector<std::string>& hosts, double start_time);
+Result<std::vector<SentScan>> trigger_senders(const std::vector<std::string>& hosts, const Workload& workload,
+                                              double start_time);
 
 }  // namespace lockstep::ptycho

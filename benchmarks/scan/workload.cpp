@@ -15,6 +15,7 @@ struct PresetDefinition {
 };
 
 constexpr double kPipelineScanSizes[] = {1.0, 0.7, 1.3, 0.8, 1.2, 0.6, 1.4, 0.9, 1.1, 1.05};
+constexpr double kWideProbeScale = 2.5;
 constexpr uint32_t kMinimumWorkerCount = 7;
 
 PresetDefinition get_preset_definition(Preset preset) {
@@ -50,21 +51,31 @@ SimulationOptions scale_scan(SimulationOptions scan, double factor) {
   return scan;
 }
 
-std::vector<ScheduledScan> schedule_scans(const SimulationOptions& first, double frames_per_second,
-                                          const WorkloadOptions& options) {
-  std::vector<ScheduledScan> scans;
+/// Returns the relative size of each scan.
+std::vector<double> list_scan_sizes(const WorkloadOptions& options) {
+  if (options.kind == BenchmarkKind::kPipeline && !options.equal_scan_count)
+    return {std::begin(kPipelineScanSizes), std::end(kPipelineScanSizes)};
+  std::vector<double> sizes(options.equal_scan_count.value_or(1), 1.0);
+  return sizes;
+}
+
+void schedule_scans(SimulationOptions first, const WorkloadOptions& options, Workload& workload) {
+  const std::vector<double> sizes = list_scan_sizes(options);
+  const size_t distinct_count = options.equal_scan_count ? kDistinctEqualScanCount : sizes.size();
+  if (options.equal_scan_count) first.position_seed = first.seed;
+  std::vector<ScheduledScan>& scans = workload.scans;
   double end_seconds = 0;
-  for (const double size : kPipelineScanSizes) {
-    SimulationOptions simulation = scans.empty() ? first : scale_scan(first, size);
-    simulation.seed += scans.size();
-    const double duration_seconds = static_cast<double>(simulation.frame_count) / frames_per_second;
+  for (const double size : sizes) {
+    const size_t index = scans.size() % distinct_count;
+    if (index == workload.simulations.size())
+      workload.simulations.emplace_back(size == 1 ? first : scale_scan(first, size)).seed += index;
+    const double duration_seconds =
+        static_cast<double>(workload.simulations[index].frame_count) / workload.frames_per_second;
     end_seconds = std::max(end_seconds, (scans.empty() ? 0 : scans.back().end_seconds) + duration_seconds);
-    scans.push_back({simulation, end_seconds - duration_seconds, end_seconds});
+    scans.push_back({index, end_seconds - duration_seconds, end_seconds});
     // About half of a scan's solver time is independent of its size.
     end_seconds += to_seconds(options.scan_period) * (1 + size) / 2;
-    if (options.kind != BenchmarkKind::kPipeline) break;
   }
-  return scans;
 }
 
 }  // namespace
@@ -80,8 +91,11 @@ Workload make_workload(const WorkloadOptions& options) {
       .slots_per_worker = preset.slots_per_worker,
       .reconstructs = options.kind != BenchmarkKind::kIngest,
       .reconstruction = options.reconstruction};
-  const double bytes_per_second = options.gigabytes_per_second ? *options.gigabytes_per_second * 1e9
-                                                               : preset.bytes_per_second * options.scale;
+  // The ten scans of different sizes must be short enough to arrive during the previous scan's rounds.
+  const bool keeps_full_rate = options.kind == BenchmarkKind::kPipeline && !options.equal_scan_count;
+  const double bytes_per_second = options.gigabytes_per_second
+                                      ? *options.gigabytes_per_second * 1e9
+                                      : preset.bytes_per_second * (keeps_full_rate ? 1 : options.scale);
   workload.frames_per_second = bytes_per_second / static_cast<double>(workload.frame_size_bytes);
 
   if (!workload.reconstructs)
@@ -90,7 +104,9 @@ Workload make_workload(const WorkloadOptions& options) {
   simulation.background_count = options.background_count;
   simulation.frame_count = options.frame_count.value_or(simulation.frame_count);
   simulation.object_size = options.object_size.value_or(simulation.object_size);
-  workload.scans = schedule_scans(simulation, workload.frames_per_second, options);
+  if (options.variant == Variant::kWideProbe) simulation.probe_scale = kWideProbeScale;
+  if (options.variant == Variant::kSpiral) simulation.pattern = ScanPattern::kSpiral;
+  schedule_scans(simulation, options, workload);
 
   ReconstructionParameters& parameters = workload.reconstruction.parameters;
   parameters.geometry.crop_size = simulation.probe_size;
@@ -101,8 +117,8 @@ Workload make_workload(const WorkloadOptions& options) {
 
 Result<Simulators> create_simulators(const Workload& workload) {
   Simulators simulators;
-  for (const ScheduledScan& scan : workload.scans) {
-    LOCKSTEP_ASSIGN_OR_RETURN(simulators.emplace_back(), ScanSimulator::create(scan.simulation));
+  for (const SimulationOptions& simulation : workload.simulations) {
+    LOCKSTEP_ASSIGN_OR_RETURN(simulators.emplace_back(), ScanSimulator::create(simulation));
   }
   return simulators;
 }

@@ -8,16 +8,26 @@ namespace lockstep::ptycho {
 
 enum class Preset : uint8_t { kSmall, kHost, kFacility };
 
+enum class Variant : uint8_t {
+  kNone,
+  kWideProbe,  ///< The probe is 2.5 times as wide.
+  kSpiral,     ///< ScanPattern::kSpiral.
+};
+
+/// Equal scans cycle through this many seeds, which bounds the memory of the senders.
+inline constexpr size_t kDistinctEqualScanCount = 3;
+
 enum class BenchmarkKind : uint8_t {
   kScan,      ///< One scan.
   kIngest,    ///< One long scan that is only stored.
-  kPipeline,  ///< Ten scans of different sizes.
+  kPipeline,  ///< Consecutive scans.
 };
 
 /// An empty value keeps that of the preset.
 struct WorkloadOptions {
   BenchmarkKind kind = BenchmarkKind::kScan;
   Preset preset = Preset::kSmall;
+  Variant variant = Variant::kNone;
   uint64_t seed = 1;
   double scale = 1;  ///< Multiplies the frames, the image's area, the ranks, the workers and the data rate.
   std::optional<uint64_t> frame_count;
@@ -27,19 +37,23 @@ struct WorkloadOptions {
       false;  ///< The senders use bitshuffle-LZ4. The data rate still counts pixel bytes.
   double background_count = SimulationOptions().background_count;
   Duration ingest_duration = std::chrono::seconds(60);
+  /// Of kPipeline: replaces its ten scans of different sizes with this many of size 1.
+  std::optional<uint32_t> equal_scan_count;
   /// Of kPipeline: the time from the end of a scan of relative size s to the next end is this times (1 + s)
   /// / 2.
   Duration scan_period = std::chrono::milliseconds(10'700);
   ReconstructionOptions reconstruction;
 };
 
+/// Trivially copyable.
 struct ScheduledScan {
-  SimulationOptions simulation;
-  double start_seconds = 0;  ///< After the start of the first scan.
+  size_t simulation_index = 0;  ///< In Workload::simulations.
+  double start_seconds = 0;     ///< After the start of the first scan.
   double end_seconds = 0;
 };
 
 struct Workload {
+  std::vector<SimulationOptions> simulations;
   std::vector<ScheduledScan> scans;  ///< Entry i is series i + 1.
   double frames_per_second = 0;
   uint64_t frame_size_bytes = 0;
@@ -57,7 +71,7 @@ Workload make_workload(const WorkloadOptions& options);
 
 using Simulators = std::vector<std::unique_ptr<ScanSimulator>>;
 
-/// Returns one for each scan.
+/// Returns one for each entry of Workload::simulations.
 Result<Simulators> create_simulators(const Workload& workload);
 
 }  // namespace lockstep::ptycho

@@ -283,8 +283,10 @@ class SchedulingPass {
         place_task(stage, tier.free_slots.find_best_fit(1).worker_id, nullptr);
         return true;
       }
-      if (!tier.idle_reserved_slots.empty()) {
-        place_task_on_reserved_slot(stage, *tasks.job, tier.idle_reserved_slots.find_best_fit(1).worker_id);
+      if (tier.idle_reserved_slots.empty()) continue;
+      const WorkerId worker_id = tier.idle_reserved_slots.find_best_fit(1).worker_id;
+      if (may_use_reserved_slot(tasks, worker_id)) {
+        place_task_on_reserved_slot(stage, *tasks.job, worker_id);
         return true;
       }
     }
@@ -295,7 +297,7 @@ class SchedulingPass {
     for (const WorkerTier& tier : tiers) {
       const auto free_worker = tier.free_slots.find_first_except(tasks.retries.avoided_workers);
       const auto reserved_worker = tier.idle_reserved_slots.find_first_except(tasks.retries.avoided_workers);
-      if (!free_worker && !reserved_worker) continue;
+      if (!free_worker && !(reserved_worker && may_use_reserved_slot(tasks, *reserved_worker))) continue;
       --tasks.retries.task_count;
       if (free_worker) {
         place_task(stage, *free_worker, nullptr);
@@ -317,11 +319,20 @@ class SchedulingPass {
            });
   }
 
+  Reservation* find_lender(WorkerId worker_id) const {
+    return *std::ranges::find_if(workers_.get_worker(worker_id).reservations, [&](const Reservation* other) {
+      return other->idle_slots.get_count(worker_id) > 0;
+    });
+  }
+
+  bool may_use_reserved_slot(const WaitingProcesses& tasks, WorkerId worker_id) const {
+    const JobEntry* owner = find_lender(worker_id)->job;
+    return tasks.process_count > tasks.retries.protected_task_count || owner == tasks.job ||
+           owner->policy.priority < tasks.job->policy.priority;
+  }
+
   void place_task_on_reserved_slot(StageKey stage, const JobEntry& job, WorkerId worker_id) {
-    const std::vector<Reservation*>& reservations = workers_.get_worker(worker_id).reservations;
-    Reservation* lender =
-        *std::find_if(reservations.begin(), reservations.end(),
-                      [&](const Reservation* other) { return other->idle_slots.get_count(worker_id) > 0; });
+    Reservation* lender = find_lender(worker_id);
     // A gang must not evict a task of higher priority, so such a task takes the slot instead of borrowing it.
     if (lender->job->policy.priority < job.policy.priority) {
       ledger_.unreserve_slots(*std::exchange(lender, nullptr), {worker_id, 1});
@@ -354,9 +365,11 @@ class SchedulingPass {
   }
 
   void place_task(StageKey stage, WorkerId worker_id, Reservation* lender) {
-    const WaitingProcesses& tasks = queues_.tasks.at(stage);
+    WaitingProcesses& tasks = queues_.tasks.at(stage);
+    const bool is_borrowed = lender != nullptr && lender->job != tasks.job;
+    if (!is_borrowed && tasks.retries.protected_task_count > 0) --tasks.retries.protected_task_count;
     decisions_.processes.push_back(
-        {ledger_.allocate_task(*tasks.job, stage, worker_id, lender), stage, worker_id});
+        {ledger_.allocate_task(*tasks.job, stage, worker_id, lender), stage, worker_id, is_borrowed});
     placed_task_jobs_.push_back(tasks.job);
     queues_.set_task_demand(*tasks.job, stage, tasks.process_count - 1);
   }

@@ -69,6 +69,8 @@ struct GangRequest {
 struct TaskRetries {
   uint32_t task_count = 0;
   std::set<WorkerId> avoided_workers;
+  /// Separately, the waiting tasks that have been evicted too often to borrow a slot of another job's gang.
+  uint32_t protected_task_count = 0;
 };
 
 /// One task or service instance may start on `worker_id`. The caller chooses which of the stage.
@@ -76,6 +78,8 @@ struct ProcessPlacement {
   AllocationId allocation_id;
   StageKey stage;
   WorkerId worker_id;
+  /// Another job's gang holds the slot. Every other placement goes to a protected task if one is waiting.
+  bool is_borrowed = false;
 };
 
 struct GangPlacement {

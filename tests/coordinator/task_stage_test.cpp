@@ -183,6 +183,30 @@ TEST_F(TaskStageTest, DoesNotCountEvictionAsFailure) {
   EXPECT_EQ(list_task_indices(0).size(), 10);
 }
 
+TEST_F(TaskStageTest, ConsecutiveScansEvictNoTaskMoreThanTwice) {
+  proto::JobSpec scan = make_job(
+      {{.process_count = 1}, {.kind = proto::STAGE_KIND_GANG, .process_count = 10, .input_stages = {0}}});
+  scan.mutable_stages(1)->set_reserves_slots(true);
+  ASSERT_OK(cluster_.submit_job(scan));
+  const uint64_t job_id = *cluster_.submit_job(make_job({{.process_count = 12}}));
+  std::map<uint32_t, int> start_counts;
+  for (int scan_index = 0; scan_index < 6; ++scan_index) {
+    for (const RunningTask& task : cluster_.list_tasks(0)) {
+      if (task.launch.attempt().job_id() == job_id) {
+        ++start_counts[task.launch.attempt().task_index()];
+      } else {
+        cluster_.finish_task(task, {{0, "frames"}});
+      }
+    }
+    ASSERT_OK(cluster_.submit_job(scan));
+    const proto::LaunchGang gang = cluster_.find_gang().value();
+    ASSERT_OK(cluster_.send_commit(gang, cluster_.prepare_commit(gang, 1, std::nullopt)));
+    for (uint32_t worker_id = 1; worker_id <= 5; ++worker_id)
+      cluster_.get_worker(worker_id).gangs.erase(gang.attempt_id());
+  }
+  EXPECT_THAT(start_counts, testing::AllOf(testing::SizeIs(12), testing::Each(testing::Pair(testing::_, 2))));
+}
+
 TEST_F(TaskStageTest, ReplacesServiceInstanceOfLostWorker) {
   const uint64_t job_id =
       *cluster_.submit_job(make_job({{.kind = proto::STAGE_KIND_SERVICE, .process_count = 2}}));

@@ -35,3 +35,15 @@ def test_pipeline_reconstructs_ten_different_scans_and_checks_their_overlap(shar
     assert result.returncode == 1 and "scan 2 was sent before the gang of scan 1 ran" in result.stderr
     report = json.loads(result.stdout)
     assert len({scan["image_hash"] for scan in report["scans"]}) == 10
+
+
+def test_pipeline_repeats_three_equal_scans_on_a_fixed_period(shared_cluster):
+    arguments = [*WORKLOAD_ARGUMENTS, "--frames", 30, "--rounds", 5, "--background-load", 0]
+    arguments += ["--variant", "spiral"]
+    report = shared_cluster.run_json("bench", "pipeline", "--scans", 5, "--period", 0.2, *arguments)
+    assert [scan["start_seconds"] for scan in report["scans"]] == pytest.approx([0, 0.2, 0.4, 0.6, 0.8])
+    hashes = [scan["image_hash"] for scan in report["scans"]]
+    assert len(set(hashes)) == 3 and hashes[3:] == hashes[:2]
+    assert (report["failed_scan_count"], report["lost_frame_count"]) == (0, 0)
+    worst_scan = report["scans"][report["worst_scan_number"] - 1]
+    assert worst_scan["scan_to_result_seconds"] == report["maximum_seconds"]

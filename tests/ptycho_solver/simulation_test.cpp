@@ -30,6 +30,32 @@ TEST(RandomGeneratorTest, DrawsPoissonValuesWhoseVarianceEqualsTheirMean) {
   }
 }
 
+TEST(ScanSimulatorTest, SpiralHasHalfOfItsFramesInATenthOfTheArea) {
+  for (const uint64_t frame_count : {1, 2, 31, 2000}) {
+    const auto simulator =
+        ScanSimulator::create(
+            {.frame_count = frame_count, .object_size = 528, .pattern = ScanPattern::kSpiral})
+            .value();
+    const std::vector<Position>& positions = simulator->get_positions();
+    ASSERT_EQ(positions.size(), frame_count);
+    double dense_count = 0;
+    for (const auto [row, column] : positions) {
+      EXPECT_LE(std::max(std::abs(row - 200), std::abs(column - 200)), 200);
+      dense_count += M_PI * std::pow(std::hypot(row - 200, column - 200), 2) < 0.1 * 400 * 400 ? 1 : 0;
+    }
+    EXPECT_NEAR(dense_count, 0.5 * frame_count, 2 + 0.01 * frame_count);
+  }
+}
+
+TEST(ScanSimulatorTest, ProbeScaleMagnifiesTheProbe) {
+  const auto get_relative_value = [](double probe_scale, size_t radius) {
+    const Probe probe =
+        ScanSimulator::create({.object_size = 128, .probe_scale = probe_scale}).value()->get_probe();
+    return probe.values[64 * 128 + 64 + radius] / probe.values[64 * 128 + 64];
+  };
+  EXPECT_LT(std::abs(get_relative_value(2.5, 50) - get_relative_value(1, 20)), 1e-6);
+}
+
 TEST(ScanSimulatorTest, GeneratesFramesThatDependOnlyOnSeedAndIndex) {
   SimulationOptions other_options = kOptions;
   other_options.seed = 2;

@@ -30,6 +30,19 @@ class ReservationTest : public SchedulerFixture {
   std::mt19937 random_{1};
 };
 
+TEST_F(ReservationTest, LendsNoSlotToAProtectedTask) {
+  add_workers({4, 1});
+  submit_scan(4);
+  make_decisions();
+  const StageKey stage = submit_tasks(3);
+  scheduler_.set_task_retries(stage, {.protected_task_count = 2});
+  const std::vector<ProcessPlacement> tasks = make_decisions().processes;
+  const auto is_borrowed = testing::Field(&ProcessPlacement::is_borrowed, true);
+  ASSERT_THAT(tasks, ElementsAre(testing::Not(is_borrowed), is_borrowed));
+  scheduler_.release_allocation(tasks[0].allocation_id);
+  EXPECT_THAT(make_decisions().processes, ElementsAre(testing::Not(is_borrowed)));
+}
+
 TEST_F(ReservationTest, HoldsSlotsAgainstOtherGangs) {
   add_workers({4, 4});
   const StageKey scan = submit_scan(6);

@@ -17,6 +17,9 @@ constexpr double kProbeCurvature = 0.012;
 constexpr double kInitialCurvatureFactor = 0.9;
 /// The largest jitter of a position, as a fraction of the raster step.
 constexpr double kJitterFraction = 0.3;
+/// The fraction of a spiral's area that holds half of its frames.
+constexpr double kDenseAreaFraction = 0.1;
+constexpr double kMaximumProbeScale = 100;
 constexpr uint64_t kMaximumFrameCount = 100'000'000;
 constexpr uint32_t kMaximumImageSide = 16384;
 constexpr double kMaximumMeanCount = 1e9;
@@ -44,6 +47,8 @@ Status validate_options(const SimulationOptions& options) {
       validate_range("background_count", options.background_count, 0, kMaximumMeanCount));
   LOCKSTEP_RETURN_IF_ERROR(
       validate_range("defect_fraction", options.defect_fraction, 0, 1.0 / kDefectKindCount));
+  LOCKSTEP_RETURN_IF_ERROR(
+      validate_range("probe_scale", options.probe_scale, 1 / kMaximumProbeScale, kMaximumProbeScale));
   return validate_range("masked_pixel_fraction", options.masked_pixel_fraction, 0, 1);
 }
 
@@ -119,7 +124,8 @@ Probe make_probe(const SimulationOptions& options, double curvature) {
   double power = 0;
   for (uint32_t row = 0; row < size; ++row) {
     for (uint32_t column = 0; column < size; ++column) {
-      const double radius_squared = std::pow(row - centre, 2) + std::pow(column - centre, 2);
+      const double radius_squared =
+          (std::pow(row - centre, 2) + std::pow(column - centre, 2)) / std::pow(options.probe_scale, 2);
       const auto value =
           std::polar(std::exp(-radius_squared / kProbeRadiusSquared), curvature * radius_squared);
       probe.values.emplace_back(value);
@@ -132,10 +138,10 @@ Probe make_probe(const SimulationOptions& options, double curvature) {
 
 /// The raster's lines have equal frame counts, up to rounding, so that it fills the object. Positions are
 /// clamped to the object, which therefore is the bounding box of the frames.
-std::vector<Position> make_positions(const SimulationOptions& options) {
+std::vector<Position> make_raster_positions(const SimulationOptions& options) {
   const double extent = options.object_size - options.probe_size;
   const auto line_count = static_cast<uint64_t>(std::llround(std::sqrt(options.frame_count)));
-  RandomGenerator random(options.seed, kPositionStream);
+  RandomGenerator random(options.position_seed.value_or(options.seed), kPositionStream);
   const auto draw_coordinate = [&](uint64_t index, uint64_t count) {
     const double jitter = kJitterFraction * (2 * random.draw_uniform() - 1);
     return std::clamp(std::round((index + jitter) * extent / std::max<uint64_t>(count - 1, 1)), 0.0, extent);
@@ -145,6 +151,32 @@ std::vector<Position> make_positions(const SimulationOptions& options) {
     const uint64_t count = options.frame_count * (line + 1) / line_count - positions.size();
     for (uint64_t index = 0; index < count; ++index) {
       positions.push_back({draw_coordinate(line, line_count), draw_coordinate(index, count)});
+    }
+  }
+  return positions;
+}
+
+/// The spiral continues into the object's corners, without the positions that lie outside the object.
+std::vector<Position> make_spiral_positions(const SimulationOptions& options) {
+  constexpr double kGoldenAngle = 2 * std::numbers::pi * (2 - std::numbers::phi);
+  constexpr double kCircumscribedArea = std::numbers::pi / 2;
+  const double extent = options.object_size - options.probe_size;
+  const double first_angle =
+      2 * std::numbers::pi *
+      RandomGenerator(options.position_seed.value_or(options.seed), kPositionStream).draw_uniform();
+  std::vector<Position> positions;
+  // The number of positions inside the object is only approximately proportional to `density`.
+  for (auto density = static_cast<double>(options.frame_count); positions.size() < options.frame_count;
+       density *= 1.001) {
+    positions.clear();
+    for (double area = 0, angle = first_angle;
+         area < kCircumscribedArea && positions.size() < options.frame_count; angle += kGoldenAngle) {
+      const std::complex<double> point = std::polar(std::sqrt(area / std::numbers::pi), angle);
+      if (std::max(std::abs(point.real()), std::abs(point.imag())) <= 0.5) {
+        positions.push_back(
+            {std::round((0.5 + point.imag()) * extent), std::round((0.5 + point.real()) * extent)});
+      }
+      area += 2 * (area < kDenseAreaFraction ? kDenseAreaFraction : 1 - kDenseAreaFraction) / density;
     }
   }
   return positions;
@@ -198,7 +230,8 @@ class SeededScanSimulator final : public ScanSimulator {
                                                           : make_siemens_star(options.object_size)),
         probe_(make_probe(options, kProbeCurvature)),
         initial_probe_(make_probe(options, kInitialCurvatureFactor * kProbeCurvature)),
-        positions_(make_positions(options)),
+        positions_(options.pattern == ScanPattern::kRaster ? make_raster_positions(options)
+                                                           : make_spiral_positions(options)),
         masked_pixels_(make_masked_pixels(options)) {}
 
   const SimulationOptions& get_options() const override { return options_; }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "lockstep/status.h"
@@ -16,6 +17,11 @@ inline constexpr uint16_t kSimulatedMaskedValue = 0xFFFF;
 
 enum class SimulatedObject { kNoise, kSiemensStar };
 
+enum class ScanPattern {
+  kRaster,  ///< Evenly spaced lines, with jitter.
+  kSpiral,  ///< A Fermat spiral with half of the frames in the central tenth of the area.
+};
+
 struct SimulationOptions {
   uint64_t seed = 1;
   uint64_t frame_count = 2000;
@@ -27,6 +33,11 @@ struct SimulationOptions {
   double defect_fraction = 0.01;   ///< The fraction of the frames with each FrameDefect.
   double masked_pixel_fraction = 0.001;
   SimulatedObject object = SimulatedObject::kNoise;
+  ScanPattern pattern = ScanPattern::kRaster;
+  double probe_scale = 1;                 ///< Magnifies the probe's amplitude and phase within the frame.
+  std::optional<uint64_t> position_seed;  ///< Replaces `seed` for the positions.
+
+  friend bool operator==(const SimulationOptions&, const SimulationOptions&) = default;
 };
 
 enum class FrameDefect {
@@ -49,7 +60,7 @@ class ScanSimulator {
   virtual const Probe& get_probe() const = 0;
   /// The probe to start the solver with: the true one with 10% less curvature.
   virtual const Probe& get_initial_probe() const = 0;
-  /// One whole-pixel position in get_object() per frame: a jittered raster.
+  /// One whole-pixel position in get_object() per frame.
   virtual const std::vector<Position>& get_positions() const = 0;
   /// Row-major indices into the detector, ascending.
   virtual const std::vector<uint32_t>& get_masked_pixels() const = 0;

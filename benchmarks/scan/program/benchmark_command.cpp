@@ -27,39 +27,74 @@ Report make_ingest_report(const Workload& workload, const ScanMeasurement& scan)
           {"compression_ratio", raw_bytes / static_cast<double>(scan.stored.size_bytes)}};
 }
 
-/// Sets `first_error` to the first error of verify_scan.
-Result<Report> evaluate_scan(const Workload& workload, const ScanSimulator& simulator,
-                             const ScanMeasurement& scan, Status& first_error) {
-  Report report;
-  double image_error = 0;
-  if (scan.result) {
+/// Checks the scans of one run.
+class ScanEvaluator {
+ public:
+  ScanEvaluator(const Workload& workload, const Simulators& simulators)
+      : workload_(workload), simulators_(simulators) {}
+
+  Report evaluate_scan(size_t scan_index, const ScanMeasurement& scan) {
+    Report report;
+    const Status status = check_scan(workload_.scans[scan_index].simulation_index, scan, report);
+    if (!status.ok()) report["failure"] = status.message();
+    if (first_error_.ok()) first_error_ = status.with_context(fmt::format("scan {}", scan_index + 1));
+    return report;
+  }
+
+  const Status& get_first_error() const { return first_error_; }
+
+ private:
+  Status check_scan(size_t simulation_index, const ScanMeasurement& scan, Report& report) {
+    LOCKSTEP_RETURN_IF_ERROR(scan.error);
+    const ScanSimulator& simulator = *simulators_[simulation_index];
+    if (scan.result) report = make_scan_report(*scan.result);
+    report["ingest"] = make_ingest_report(workload_, scan);
+    if (!scan.result) return verify_scan(simulator, scan, 0);
+
     const SolverResult& solution = scan.result->solution;
-    LOCKSTEP_ASSIGN_OR_RETURN(image_error, compute_image_error(simulator.get_object(), solution));
-    report = make_scan_report(*scan.result);
+    LOCKSTEP_ASSIGN_OR_RETURN(const double image_error,
+                              compute_image_error(simulator.get_object(), solution));
+    const uint64_t hash = hash_record(std::as_bytes(std::span(solution.object.values)));
     report["gang_worker_count"] = scan.attempts.back().count_workers();
     report["attempts"] = make_attempt_report(scan.attempts);
     report["image_error"] = image_error;
-    report["image_hash"] =
-        fmt::format("{:016x}", hash_record(std::as_bytes(std::span(solution.object.values))));
+    report["image_hash"] = fmt::format("{:016x}", hash);
+    LOCKSTEP_RETURN_IF_ERROR(verify_scan(simulator, scan, image_error));
+    const uint64_t expected_hash = image_hashes_.try_emplace(simulation_index, hash).first->second;
+    if (hash == expected_hash) return {};
+    return make_error(ErrorCode::kInternal, "image_hash is {:016x}, but the same frames gave {:016x} before",
+                      hash, expected_hash);
   }
-  report["ingest"] = make_ingest_report(workload, scan);
-  if (first_error.ok())
-    first_error = verify_scan(simulator, scan, image_error).with_context(scan.stored.name);
-  return report;
-}
 
-Report summarize_pipeline(const std::vector<ScanMeasurement>& scans, std::vector<Report> reports) {
+  const Workload& workload_;
+  const Simulators& simulators_;
+  std::map<size_t, uint64_t> image_hashes_;  ///< By simulation index.
+  Status first_error_;
+};
+
+Report summarize_pipeline(const Workload& workload, const std::vector<ScanMeasurement>& scans,
+                          std::vector<Report> reports) {
   std::vector<double> latencies;
+  uint64_t lost_frame_count = 0;
   for (size_t index = 0; index < scans.size(); ++index) {
     const ScanMeasurement& scan = scans[index];
-    latencies.push_back(scan.result.value().scan_to_result_seconds);
-    reports[index]["start_seconds"] = scan.scheduled_start_time - scans.front().scheduled_start_time;
-    if (index > 0) reports[index]["overlap_seconds"] = compute_overlap_seconds(scans[index - 1], scan);
+    reports[index]["start_seconds"] = workload.scans[index].start_seconds;
+    latencies.push_back(scan.result ? scan.result->scan_to_result_seconds : HUGE_VAL);
+    if (!scan.result) continue;
+    lost_frame_count += reports[index]["ingest"]["lost_frame_count"].get<uint64_t>();
+    if (index > 0 && scans[index - 1].result)
+      reports[index]["overlap_seconds"] = compute_overlap_seconds(scans[index - 1], scan);
   }
+  const auto worst = std::ranges::max_element(latencies);
+  const auto has_failed = [](const Report& report) { return report.contains("failure"); };
   return {{"scans", reports},
-          {"latency_trend_seconds_per_scan", compute_latency_trend(scans)},
+          {"failed_scan_count", std::ranges::count_if(reports, has_failed)},
+          {"lost_frame_count", lost_frame_count},
+          {"latency_trend_seconds_per_scan",
+           std::isfinite(*worst) ? Report(compute_latency_trend(scans)) : Report()},
           {"median_seconds", compute_median(latencies)},
-          {"maximum_seconds", std::ranges::max(latencies)}};
+          {"maximum_seconds", *worst},
+          {"worst_scan_number", worst - latencies.begin() + 1}};
 }
 
 void add_cluster_figures(const Workload& workload, const RunMeasurement& run, Report& report) {
@@ -74,6 +109,9 @@ void add_cluster_figures(const Workload& workload, const RunMeasurement& run, Re
                            {"mean", occupancy->mean},
                            {"maximum", occupancy->maximum},
                            {"task_starts_per_second", occupancy->task_starts_per_second}};
+    report["evictions"] = {{"count", occupancy->evictions.count},
+                           {"lost_task_seconds", occupancy->evictions.lost_task_seconds},
+                           {"maximum_count_of_one_task", occupancy->evictions.maximum_count_of_one_task}};
   }
 }
 
@@ -86,31 +124,29 @@ Status check_run_conditions(const Workload& workload, const RunOptions& options,
   }
   if (run.occupancy)
     LOCKSTEP_RETURN_IF_ERROR(check_occupancy(options.occupancy, run.occupancy->mean, run.slot_count));
-  return check_overlap(run.scans);
+  return {};
 }
 
 }  // namespace
 
 Status run_benchmark_command(const GlobalOptions& global, BenchmarkOptions options) {
   const Workload workload = make_workload(options.workload);
-  LOCKSTEP_ASSIGN_OR_RETURN(const Simulators simulators, create_simulators(workload));
   if (const std::optional<uint32_t> index = options.sender_index) {
     const auto sender_count = static_cast<uint32_t>(options.run.sender_hosts.size());
-    if (*index < sender_count)
-      return run_sender(workload, simulators, options.sender_interface, *index, sender_count);
+    if (*index < sender_count) return run_sender(workload, options.sender_interface, *index, sender_count);
     return make_error(ErrorCode::kInvalidArgument, "--sender-index is {}, but --sender-hosts has {} entries",
                       *index, sender_count);
   }
+  LOCKSTEP_ASSIGN_OR_RETURN(const Simulators simulators, create_simulators(workload));
   options.run.cluster_file = global.cluster_file;
   LOCKSTEP_ASSIGN_OR_RETURN(const RunMeasurement run, run_workload(workload, simulators, options.run));
 
-  Status first_error;
+  if (run.scans.size() == 1) LOCKSTEP_RETURN_IF_ERROR(run.scans.front().error);
+  ScanEvaluator evaluator(workload, simulators);
   std::vector<Report> reports(run.scans.size());
-  for (size_t index = 0; index < reports.size(); ++index) {
-    LOCKSTEP_ASSIGN_OR_RETURN(reports[index],
-                              evaluate_scan(workload, *simulators[index], run.scans[index], first_error));
-  }
-  Report report = reports.size() == 1 ? reports.front() : summarize_pipeline(run.scans, reports);
+  for (size_t index = 0; index < reports.size(); ++index)
+    reports[index] = evaluator.evaluate_scan(index, run.scans[index]);
+  Report report = reports.size() == 1 ? reports.front() : summarize_pipeline(workload, run.scans, reports);
   if (options.workload.kind == BenchmarkKind::kScan) {
     for (const auto& [name, seconds] :
          compute_roofline_seconds(workload, run.scans.front(), run.host_count, options.limits)) {
@@ -121,7 +157,10 @@ Status run_benchmark_command(const GlobalOptions& global, BenchmarkOptions optio
   report["parameters"] = make_parameter_report(options, workload);
   report["command"] = global.command_line;
   print_report(global, report);
-  return first_error.ok() ? check_run_conditions(workload, options.run, run) : first_error;
+  LOCKSTEP_RETURN_IF_ERROR(evaluator.get_first_error());
+  LOCKSTEP_RETURN_IF_ERROR(check_run_conditions(workload, options.run, run));
+  // A fixed period may be longer than the cluster needs.
+  return options.workload.equal_scan_count ? Status() : check_overlap(run.scans);
 }
 
 }  // namespace lockstep::ptycho

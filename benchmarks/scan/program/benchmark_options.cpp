@@ -7,6 +7,10 @@ void add_workload_options(CLI::App& command, WorkloadOptions& options) {
   add_choice_option(command, "--preset", options.preset,
                     {{"small", Preset::kSmall}, {"host", Preset::kHost}, {"facility", Preset::kFacility}},
                     "The sizes of the scan, the gang and the cluster");
+  add_choice_option(
+      command, "--variant", options.variant,
+      {{"none", Variant::kNone}, {"wide-probe", Variant::kWideProbe}, {"spiral", Variant::kSpiral}},
+      "A probe 2.5 times as wide, or half of the frames in a tenth of the area");
   command.add_option("--seed", options.seed, "Determines the scan and the background load");
   command
       .add_option("--scale", options.scale, "Multiplies the frames, image area, ranks, workers and data rate")
@@ -63,9 +67,13 @@ void add_benchmark_options(CLI::App& command, BenchmarkKind kind, BenchmarkOptio
     workload = {.kind = kind, .preset = Preset::kHost};
     add_seconds_option(command, "--seconds", workload.ingest_duration, "The duration of the stream");
   } else if (kind == BenchmarkKind::kPipeline) {
-    workload = {.kind = kind, .preset = Preset::kHost, .scale = 0.25, .gigabytes_per_second = 2};
+    workload = {.kind = kind, .preset = Preset::kHost, .scale = 0.25};
     add_seconds_option(command, "--period", workload.scan_period,
                        "Seconds from the end of a scan of size 1 to the end of the next");
+    command
+        .add_option("--scans", workload.equal_scan_count,
+                    "Send this many equal scans, one in each period, instead of ten of different sizes")
+        ->check(CLI::Range(2, 1000));
     add_concurrent_scans_option(command, options.run.concurrent_scan_count);
   }
   add_workload_options(command, workload);

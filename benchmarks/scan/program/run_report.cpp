@@ -12,11 +12,13 @@ Report to_report(const std::optional<Value>& value) {
 
 Report make_parameter_report(const BenchmarkOptions& options, const Workload& workload) {
   constexpr const char* kPresetNames[] = {"small", "host", "facility"};
-  const SimulationOptions& scan = workload.scans.front().simulation;
+  constexpr const char* kVariantNames[] = {"none", "wide-probe", "spiral"};
+  const SimulationOptions& scan = workload.simulations.front();
   const ReconstructionParameters& job = workload.reconstruction.parameters;
   const SolverParameters& solver = job.solver;
   const RunOptions& run = options.run;
   return {{"preset", kPresetNames[static_cast<size_t>(options.workload.preset)]},
+          {"variant", kVariantNames[static_cast<size_t>(options.workload.variant)]},
           {"scale", options.workload.scale},
           {"seed", scan.seed},
           {"frame_count", scan.frame_count},
@@ -35,6 +37,7 @@ Report make_parameter_report(const BenchmarkOptions& options, const Workload& wo
            workload.scans.size() > 1 ? Report(to_seconds(options.workload.scan_period)) : Report()},
           {"concurrent_scan_count", run.concurrent_scan_count},
           {"rank_count", job.rank_count},
+          {"minimum_rank_count", job.minimum_rank_count > 0 ? Report(job.minimum_rank_count) : Report()},
           {"priority", job.priority},
           {"round_count", solver.round_count},
           {"checkpoint_interval", solver.checkpoint_interval},

@@ -15,6 +15,8 @@ struct CoreCounters {
   uint64_t task_start_count = 0;
   uint64_t task_failure_count = 0;
   uint64_t task_eviction_count = 0;
+  uint32_t maximum_task_eviction_count = 0;  ///< Of one task.
+  Duration evicted_task_duration{};          ///< The run time that evictions have discarded.
   uint64_t gang_attempt_count = 0;
   uint64_t gang_fence_count = 0;
   uint64_t gang_commit_count = 0;

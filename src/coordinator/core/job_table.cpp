@@ -293,12 +293,15 @@ proto::ClusterInfo JobTable::describe_cluster() const {
       {"lockstep_task_starts_total", counters.task_start_count},
       {"lockstep_task_failures_total", counters.task_failure_count},
       {"lockstep_task_evictions_total", counters.task_eviction_count},
+      {"lockstep_maximum_task_evictions", counters.maximum_task_eviction_count},
       {"lockstep_gang_attempts_total", counters.gang_attempt_count},
       {"lockstep_gang_fences_total", counters.gang_fence_count},
       {"lockstep_gang_commits_total", counters.gang_commit_count},
       {"lockstep_worker_losses_total", counters.worker_loss_count},
       {"lockstep_record_transactions_total", context_.writer.get_transaction_count()}};
   for (const auto& [name, value] : values) (*info.mutable_metrics())[name] = static_cast<double>(value);
+  (*info.mutable_metrics())["lockstep_evicted_task_seconds_total"] =
+      to_seconds(counters.evicted_task_duration);
   for (const auto& [name, value] : context_.catalog->get_metrics()) (*info.mutable_metrics())[name] = value;
   return info;
 }

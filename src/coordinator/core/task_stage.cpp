@@ -8,6 +8,8 @@ namespace {
 
 /// Retries are at the front of the queue. This many of its entries tell the scheduler which workers to avoid.
 constexpr size_t kRetryLookaheadCount = 16;
+/// A task that has been evicted this often borrows no reserved slot. See journal/repeated-evictions.md.
+constexpr uint32_t kProtectingEvictionCount = 2;
 
 std::optional<uint32_t> get_shuffle_partition_count(const proto::Stage& spec) {
   if (spec.output_partition_count() == 0) return std::nullopt;
@@ -103,14 +105,26 @@ void TaskStage::update_demand() {
     ++retries.task_count;
     retries.avoided_workers.insert(entry->second.begin(), entry->second.end());
   }
+  retries.protected_task_count = count_queued_protected_tasks();
   context_.scheduler.set_task_retries(key_, std::move(retries));
 }
 
-uint32_t TaskStage::dequeue_task(WorkerId worker_id) {
+uint32_t TaskStage::count_queued_protected_tasks() const {
+  return static_cast<uint32_t>(std::ranges::count_if(
+      protected_tasks_, [&](uint32_t task_index) { return tasks_[task_index].state == TaskState::kQueued; }));
+}
+
+uint32_t TaskStage::dequeue_task(const ProcessPlacement& placement) {
   LOCKSTEP_CHECK(!queued_tasks_.empty());
+  const bool selects_protected_task = !placement.is_borrowed && count_queued_protected_tasks() > 0;
+  const auto fits_slot = [&](uint32_t task_index) {
+    return protected_tasks_.contains(task_index) == selects_protected_task;
+  };
   auto entry = std::ranges::find_if(queued_tasks_, [&](uint32_t task_index) {
-    return !failed_workers_.contains(task_index) || !failed_workers_.at(task_index).contains(worker_id);
+    return fits_slot(task_index) && (!failed_workers_.contains(task_index) ||
+                                     !failed_workers_.at(task_index).contains(placement.worker_id));
   });
+  if (entry == queued_tasks_.end()) entry = std::ranges::find_if(queued_tasks_, fits_slot);
   if (entry == queued_tasks_.end()) entry = queued_tasks_.begin();
   const uint32_t task_index = *entry;
   queued_tasks_.erase(entry);
@@ -118,7 +132,7 @@ uint32_t TaskStage::dequeue_task(WorkerId worker_id) {
 }
 
 void TaskStage::launch_task(const ProcessPlacement& placement) {
-  const uint32_t task_index = dequeue_task(placement.worker_id);
+  const uint32_t task_index = dequeue_task(placement);
   update_demand();
   const AttemptId attempt_id = context_.generate_attempt_id();
   const Fingerprint input_fingerprint = inputs_.compute_fingerprint(task_index).value();
@@ -145,10 +159,17 @@ void TaskStage::launch_task(const ProcessPlacement& placement) {
 
 void TaskStage::evict_task(AllocationId allocation_id) {
   const AttemptId attempt_id = attempt_ids_by_allocation_.at(allocation_id);
-  const uint32_t task_index = attempts_.at(attempt_id).task_index;
+  const Attempt attempt = attempts_.at(attempt_id);
   kill_attempt(attempt_id);
-  ++context_.counters.task_eviction_count;
-  handle_partition_ready(task_index);
+  CoreCounters& counters = context_.counters;
+  ++counters.task_eviction_count;
+  if (!is_service()) {
+    counters.evicted_task_duration += context_.clock.get_active_time() - attempt.start_time;
+    const uint32_t eviction_count = ++tasks_[attempt.task_index].eviction_count;
+    counters.maximum_task_eviction_count = std::max(counters.maximum_task_eviction_count, eviction_count);
+    if (eviction_count >= kProtectingEvictionCount) protected_tasks_.insert(attempt.task_index);
+  }
+  handle_partition_ready(attempt.task_index);
 }
 
 void TaskStage::add_attempt(AttemptId attempt_id, Attempt attempt) {

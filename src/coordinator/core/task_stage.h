@@ -54,6 +54,7 @@ class TaskStage final : public StageController {
     uint32_t attempt_count = 0;
     FailureCounts failure_counts;
     uint32_t kill_count = 0;
+    uint32_t eviction_count = 0;
     uint32_t read_failure_count = 0;
     AttemptId attempt_id;               ///< While kRunning.
     Fingerprint input_fingerprint = 0;  ///< Of the accepted attempt.
@@ -75,8 +76,9 @@ class TaskStage final : public StageController {
   bool is_task_needed(uint32_t task_index) const;
   void queue_task_if_ready(uint32_t task_index);
   void update_demand();
-  /// Removes the first queued task that has not failed on the worker, or else the first.
-  uint32_t dequeue_task(WorkerId worker_id);
+  uint32_t count_queued_protected_tasks() const;
+  /// Removes the first queued task that suits the slot, preferably one that has not failed on its worker.
+  uint32_t dequeue_task(const ProcessPlacement& placement);
 
   void add_attempt(AttemptId attempt_id, Attempt attempt);
   Attempt remove_attempt(AttemptId attempt_id);
@@ -106,6 +108,7 @@ class TaskStage final : public StageController {
   std::unordered_map<AllocationId, AttemptId> attempt_ids_by_allocation_;
   std::map<uint32_t, ScheduledCall> retry_calls_;
   std::map<uint32_t, std::set<WorkerId>> failed_workers_;  ///< By task index, until the task succeeds.
+  std::set<uint32_t> protected_tasks_;                     ///< As in TaskRetries::protected_task_count.
   std::map<uint32_t, proto::Progress> progress_by_task_;
   std::vector<proto::TaskFinished> reported_results_;
   std::vector<uint32_t> diverged_tasks_;
