@@ -111,7 +111,8 @@ class SchedulingPass {
         count += count_reserved_slots(*donor, healthy_tier);
     }
     for (const auto& [severity, worker_id] : degraded_tier.severities.get_entries()) {
-      if (severity >= gang.request.shrink_severity) break;
+      // A gang that needs a worker for its minimum gains nothing by using only some of its slots.
+      if (severity >= gang.request.shrink_severity && count >= gang.request.minimum_rank_count) break;
       count += starts_at_once ? count_obtainable_slots(gang, {tiers, later_reservations_}, worker_id)
                               : degraded_tier.total_slots.get_count(worker_id);
     }
