@@ -25,11 +25,7 @@ Status check_start_messages(const std::vector<ScanStatus>& scans) {
     if (largest_scan == nullptr || scan.frame_count > largest_scan->frame_count) largest_scan = &scan;
   }
   if (largest_scan == nullptr) return {};
-  return make_error(ErrorCode::kDataLoss,
-                    "a gateway failed before the detector's start message was durable; {0} frames are "
-                    "stored as {1}; run `lockstep reconstruct {1}` with --positions, --energy, --distance "
-                    "and --pixel-size",
-                    largest_scan->frame_count, largest_scan->name);
+  return make_lost_start_error(*largest_scan);
 }
 
 class LiveScanMonitor {
@@ -99,6 +95,14 @@ class LiveScanMonitor {
 };
 
 }  // namespace
+
+Status make_lost_start_error(const ScanStatus& scan) {
+  return make_error(ErrorCode::kDataLoss,
+                    "a gateway failed before the detector's start message was durable; {0} frames are "
+                    "stored as {1}; run `lockstep reconstruct {1}` with --positions, --energy, --distance "
+                    "and --pixel-size",
+                    scan.frame_count, scan.name);
+}
 
 Result<LiveScan> receive_live_scan(Client& client, PipelineOptions options) {
   ProgressLine progress;

@@ -22,4 +22,7 @@ Result<bool> wait_for_next_version(Client& client, ScanStatus& scan, ProgressLin
 /// after the scan's job has ended.
 void delete_live_pipeline(Client& client, const std::string& name);
 
+/// Says that a gateway failed before it had stored the start message, and how to reconstruct `scan`.
+Status make_lost_start_error(const ScanStatus& scan);
+
 }  // namespace lockstep::ptycho

@@ -1,6 +1,7 @@
 #include "ptycho/pipeline/scan_operations.h"
 
 #include "ptycho/job/job_monitor.h"
+#include "ptycho/pipeline/live_scan.h"
 #include "ptycho/pipeline/scan_positions.h"
 #include "ptycho/positions/position_source.h"
 
@@ -119,6 +120,7 @@ Result<ScanDescription> ScanOperations::read_job_description(const Operation& op
     }
   }
   if (description.metadata.series) return description;
+  if (operation.earlier_scan_name.empty()) return make_lost_start_error(status);
   const Result<ScanDescription> earlier = StoredScan(client_, operation.earlier_scan_name).read_description();
   LOCKSTEP_RETURN_IF_ERROR(earlier.status().with_context("the start message did not arrive"));
   description.metadata = earlier->metadata;
