@@ -1,5 +1,7 @@
 # The cost of a round
 
+`pipelined-rounds.md` continues this entry.
+
 ## Rooflines
 
 - `host`: 18,400 used frames x 300 rounds x 68 us on 32 cores is 12 s, if every virtual CPU were as fast as one alone. With all

@@ -33,6 +33,8 @@ one velocity gain, 0.25 of the step, for both.
 
 ## Why the object gradient is not stale
 
+`pipelined-rounds.md` reverses this decision.
+
 A node's frames (128 or 256 pixels) are at least as large as the area of their positions (about 130 pixels), so almost no tile
 is complete before the last frame. Only a stale gradient can overlap the region allreduce with computation. With both
 gradients stale at step 0.5 the linear model has a root at 1.05, and the simulated error ended higher (0.00237 against 0.00230).

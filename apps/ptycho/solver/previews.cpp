@@ -71,7 +71,7 @@ Result<PreviewPublisher> PreviewPublisher::create(Gang& gang, const NodeState& s
 Status PreviewPublisher::update_previews() {
   LOCKSTEP_RETURN_IF_ERROR(publish_pending_previews());
   if (gang_->communicator().local_rank() == 0) sample_owned_patches();
-  request_ = gang_->communicator().start_node_allreduce(samples_.as_span<int32_t>());
+  request_ = gang_->communicator().start_node_reduce(samples_.as_span<int32_t>());
   return {};
 }
 

@@ -14,6 +14,9 @@ constexpr GainTable kProbeGains{{{0.6f, 0.5f, 0.95f}, {0.6f, 0.5f, 0.95f}, {0.5f
 /// For a gradient that is applied after the next one is computed.
 constexpr GainTable kStaleProbeGains{{{0.35f, 0.25f, 0.95f}, {0.25f, 0.16f, 0.95f}, {0.15f, 0.13f, 0.98f}}};
 
+/// Replaces the object's step size without a delay, to compensate for a rarely updated probe.
+constexpr float kSynchronousStepSize = 1.1f;
+
 constexpr uint32_t kDefaultProbeInterval = 4;
 /// With fewer steps, the probe of a measured scan has not converged.
 constexpr uint32_t kMinimumProbeStepCount = 75;
@@ -45,6 +48,7 @@ UpdateRule make_update_rule(const SolverParameters& parameters, const ScanModel&
                   .object_gains = kObjectGains[object_delay]};
   if (rule.probe_delay < probe_interval) {
     rule.probe_gains = kProbeGains[object_delay];
+    if (object_delay == 0) rule.object_gains.step_size = kSynchronousStepSize;
     // More frequent steps must not accelerate the probe faster than the object can follow.
     rule.probe_gains.velocity_gain *=
         std::min(1.0f, static_cast<float>(probe_interval) / kDefaultProbeInterval);
