@@ -128,6 +128,32 @@ TEST_F(PositionPairingTest, JoinsThePartsOfARestartAndATakeover) {
   EXPECT_THAT(get_paired_names(scan), ElementsAre("a", "b", "c"));
 }
 
+TEST_F(PositionPairingTest, IgnoresTheNextAcquisitionInTheBacklogOfAPausedGateway) {
+  ScanStatus scan = make_scan(1, {0, 74, 100, 107});
+  scan.merge_part(kGateway + 1, 0, {.series = {1}, .data = {72, 100, 102, 103}});
+  add_acquisition("next", {0, 100, 107, 107});
+  add_acquisition("tail", {70, 100, 102, 103}, PartEnd::kEndMessage, kGateway + 1);
+  EXPECT_THAT(get_paired_names(scan), ElementsAre("tail"));
+}
+
+TEST_F(PositionPairingTest, EarlierSeriesOfAnotherGatewayIsNotUnpaired) {
+  const ScanStatus earlier = make_scan(1, {0, 100, 100, 100.5});
+  evidence_.waiting_scans = {&earlier};
+  add_acquisition("a", {0, 100, 100, 100.5});
+  ScanStatus scan{.name = "2"};
+  scan.merge_part(kGateway + 1, 0, {.series = {2}, .data = {0, 100, 104, 104.5}});
+  add_acquisition("b", {0, 100, 104, 104.5}, PartEnd::kEndMessage, kGateway + 1);
+  EXPECT_THAT(get_paired_names(scan), ElementsAre("b"));
+}
+
+TEST_F(PositionPairingTest, LaterVersionOfAPairedSeriesIsNotUnpaired) {
+  ScanStatus earlier = make_scan(1, {0, 100, 100, 103});
+  earlier.position_stream_names = {"a"};
+  evidence_.waiting_scans = {&earlier};
+  add_acquisition("b", {0, 100, 104, 107});
+  EXPECT_THAT(get_paired_names(make_scan(2, {0, 100, 104, 107})), ElementsAre("b"));
+}
+
 TEST_F(PositionPairingTest, SeriesNumberOverridesArrivalTimes) {
   const ScanStatus scan = make_scan(1, {0, 100, 100, 110});
   add_named_acquisition("a", {0, 100, 100, 110}, 2);

@@ -33,6 +33,17 @@ std::string get_position_error(const GatewayTable& gateways) {
   return {};
 }
 
+/// Returns whether a gateway still adds positions to a stream that an earlier version of `scan` has claimed.
+bool is_uploading_claim(const ActiveScan& scan, const GatewayTable& gateways, const Routes& routes) {
+  for (const auto& [id, gateway] : gateways) {
+    for (const Part& part : gateway.report.positions.parts) {
+      if (gateway.is_reachable() && !part.is_stored && has_claimed(scan, {routes.at(part.id).stream_name}))
+        return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 void route_acquisitions(const ControllerOptions& options, const GatewayTable& gateways,
@@ -74,6 +85,7 @@ std::optional<Pairing> claim_acquisitions(const ControllerOptions& options, cons
                            .idle_timeout_seconds = options.idle_timeout_seconds};
   // After an outage, the spool of positions may be further behind than the spool of frames.
   if (evidence.observed_until_time < scan.get_status().end_time) return std::nullopt;
+  if (is_uploading_claim(scan, gateways, record.routes)) return std::nullopt;
   for (const ActiveScan* other : scans) {
     if (other->needs_pairing()) evidence.waiting_scans.push_back(&other->get_status());
     std::erase_if(unclaimed,
@@ -104,7 +116,7 @@ std::optional<Pairing> claim_acquisitions(const ControllerOptions& options, cons
     is_stored &= acquisition.part.is_stored || !gateways.at(acquisition.gateway_id).is_reachable();
   }
   if (!is_stored) return std::nullopt;
-  if (pairing->warning.empty())
+  if (!pairing->follows_unpaired_input)
     record.last_paired_time = std::max(record.last_paired_time, scan.get_status().end_time);
   return pairing;
 }

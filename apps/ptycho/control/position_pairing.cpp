@@ -184,10 +184,14 @@ class ChainMatcher {
     if (chains.size() > 1) return {nullptr, "several acquisitions ended together with the series"};
     const uint64_t end_index = series_.get_frames().end_index;
     const auto has_later_frames = [&](const auto& entry) {
-      return scan_.sources.at(gateway_id_).has_start && entry.second.has_start &&
-             entry.second.socket_index == 0 && entry.second.frames.end_index > end_index;
+      const ScanSource& own = scan_.sources.at(gateway_id_);
+      const ScanSource& peer = entry.second;
+      const bool are_subscribers = own.has_start && peer.has_start;
+      const bool is_delayed = own.frames.last_time > peer.frames.last_time + kBufferingSeconds;
+      return peer.socket_index == 0 && peer.frames.end_index > end_index && (are_subscribers || is_delayed);
     };
-    // Of two subscribers, which both have the start message, the one with the last frames knows the end time.
+    // Without the last frames, a gateway knows the end time only if it shares a PUSH socket and is not
+    // delayed.
     if (chains[0]->samples.end_index > end_index && std::ranges::any_of(scan_.sources, has_later_frames))
       return {};
     if (has_other_scan(
@@ -214,7 +218,11 @@ class ChainMatcher {
              !has_other_scan(
                  [&](const auto&, const auto& interval) { return interval.contains(chain.samples); });
     };
-    const auto is_unpaired_series = [&](const ScanStatus&, const SeriesInterval& interval) {
+    const auto is_unpaired_series = [&](const ScanStatus& other, const SeriesInterval& interval) {
+      if (!other.position_stream_names.empty()) return false;  // An earlier version has claimed them.
+      const auto fits_series = [&](const Acquisition& entry) { return interval.contains(entry.part.data); };
+      if (!has_frames(other, gateway_id_) && std::ranges::any_of(evidence_.acquisitions, fits_series))
+        return false;
       return is_recent(interval.get_frames().last_time) &&
              std::ranges::none_of(chains_,
                                   [&](const Chain& chain) { return interval.contains(chain.samples); });
@@ -280,6 +288,7 @@ std::optional<Pairing> pair_positions(const ScanStatus& scan, const PairingEvide
     samples.merge_extent(match->chain->samples);
     has_end_message |= match->chain->get_last_part().end == PartEnd::kEndMessage;
     is_by_end_time &= match->is_by_end_time;
+    pairing.follows_unpaired_input |= !match->is_by_end_time && !match->message.empty();
     has_ended |= !match->chain->may_continue();
   }
   if (samples.is_empty()) {

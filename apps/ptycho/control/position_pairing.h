@@ -21,6 +21,7 @@ struct Pairing {
   /// The series' acquisitions. After an error, the unclaimed ones that are nearest in time.
   std::vector<std::string> stream_names;
   std::string warning;
+  bool follows_unpaired_input = false;  ///< One source may be a scan late.
 };
 
 /// `scan` must have ended, with at least one frame. Returns nothing while later messages can change the
