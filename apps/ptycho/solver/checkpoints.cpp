@@ -76,6 +76,7 @@ CheckpointState CheckpointSaver::describe_checkpoint() const {
   return {.shared_state = shared_.buffer.bytes(),
           .arrays = {array_.describe_patches(is_first_rank ? state_->region.owned_patches
                                                            : std::span<const Rectangle>())},
+          .layout_version = state_->model.discarded_round_count + first_round_,
           .maximum_pending_count = kPendingCheckpointCount};
 }
 
@@ -83,7 +84,7 @@ Status CheckpointSaver::advance_checkpoints() {
   Communicator& communicator = gang_->communicator();
   const uint32_t round = reconstruction_->get_round();
   if (save_round_ == round) {
-    save_round_.reset();
+    latest_save_round_ = std::exchange(save_round_, std::nullopt);
     LOCKSTEP_RETURN_IF_ERROR(gang_->save_checkpoint(state_->model.discarded_round_count + checkpoint_round_,
                                                     describe_checkpoint()));
   }
@@ -140,10 +141,21 @@ Status CheckpointSaver::copy_pending_sums() {
   return is_last_round ? request_.wait() : Status();
 }
 
+Result<CheckpointTransfer> CheckpointSaver::transfer_checkpoint(std::string& shared_state) const {
+  Communicator& communicator = gang_->communicator();
+  LOCKSTEP_RETURN_IF_ERROR(communicator.broadcast(shared_.buffer.bytes(), 0));
+  if (communicator.local_rank() == 0) shared_state = to_string_view(shared_.buffer.bytes());
+  uint32_t round = checkpoint_round_;  // The ranks outside the team do not know it.
+  LOCKSTEP_RETURN_IF_ERROR(communicator.broadcast(std::span(&round, 1), 0));
+  return CheckpointTransfer::create(communicator, round, describe_checkpoint().arrays.front());
+}
+
 Status restore_checkpoint(Gang& gang, const NodeState& state, std::string_view shared_state,
-                          Reconstruction& reconstruction) {
+                          const std::optional<CheckpointTransfer>& transfer, Reconstruction& reconstruction) {
   Communicator& communicator = gang.communicator();
-  const auto round = static_cast<uint32_t>(gang.restored_round() - state.model.discarded_round_count);
+  const uint32_t round =
+      transfer ? transfer->get_round()
+               : static_cast<uint32_t>(gang.restored_round() - state.model.discarded_round_count);
   LOCKSTEP_ASSIGN_OR_RETURN(const SharedSnapshot shared, SharedSnapshot::create(communicator, state));
   if (communicator.local_rank() == 0) {
     if (shared_state.size() != shared.buffer.bytes().size()) {
@@ -156,8 +168,11 @@ Status restore_checkpoint(Gang& gang, const NodeState& state, std::string_view s
   LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
   LOCKSTEP_ASSIGN_OR_RETURN(const CheckpointArray array,
                             CheckpointArray::create(communicator, state, shared.header->is_compact));
+  std::vector<ArrayPatch> patches;
+  if (communicator.local_rank() == 0) patches = array.describe_patches(state.region.patches).patches;
+  if (transfer) LOCKSTEP_RETURN_IF_ERROR(transfer->restore_array(communicator, patches));
   if (communicator.local_rank() == 0) {
-    LOCKSTEP_RETURN_IF_ERROR(gang.restore_array(0, array.describe_patches(state.region.patches).patches));
+    if (!transfer) LOCKSTEP_RETURN_IF_ERROR(gang.restore_array(0, patches));
     for (const Rectangle& patch : state.region.patches) {
       array.copy_object(CopyDirection::kRestore, patch);
       for (uint32_t pending = get_first_pending_round(round, state.rule.object_delay); pending < round;

@@ -233,4 +233,13 @@ Result<NodeFrames> load_node_frames(Gang& gang) {
   return frames;
 }
 
+Status rebalance_node_frames(Communicator& communicator, float node_speed, NodeFrames& frames) {
+  frames.buffer = {};  // Otherwise the node would hold its pixels twice.
+  LOCKSTEP_RETURN_IF_ERROR(
+      frames.store.divide_frames(communicator, frames.scan.origin, frames.scan.position_extent, node_speed));
+  FrameTotals totals;
+  LOCKSTEP_RETURN_IF_ERROR(decode_frames(communicator, frames, totals));
+  return communicator.node_barrier();
+}
+
 }  // namespace lockstep::ptycho

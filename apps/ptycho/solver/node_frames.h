@@ -53,4 +53,7 @@ struct NodeFrames {
 /// Returns kInvalidArgument if there is no frame, if frames differ in shape, or if the scan exceeds a limit.
 Result<NodeFrames> load_node_frames(Gang& gang);
 
+/// Collective. Divides a result of load_node_frames again, in proportion to each node's `node_speed`.
+Status rebalance_node_frames(Communicator& communicator, float node_speed, NodeFrames& frames);
+
 }  // namespace lockstep::ptycho

@@ -222,13 +222,17 @@ void Reconstruction::apply_probe_sums(uint32_t round) const {
   scalars.residual_amplitude =
       static_cast<float>(std::sqrt(error * scan.mean_frame_intensity / scan.frame_shape.pixel_count()));
   scalars.latest_maximum_weight = sums.get_maximum_object_weight();
-  if (communicator_->node_index() == 0) {
-    statistics_->add_frame_times(*communicator_, sums.get_node_times(), node_frame_times_);
-  }
+  statistics_->add_frame_times(*communicator_, sums.get_node_times(), node_frame_times_);
   if (header.has_weights) convert_probe_weights(*state_, sums.get_weights());
   update_probe(*state_, sums.get_gradient(), header.scale);
   std::ranges::fill(sums.get_values(header.has_weights), 0);
   analyze_probe(*state_, round_ + 1);
+}
+
+Status Reconstruction::abandon_rounds() {
+  for (Request& request : object_requests_) LOCKSTEP_RETURN_IF_ERROR(request.wait());
+  for (Request& request : probe_requests_) LOCKSTEP_RETURN_IF_ERROR(request.wait());
+  return weight_request_.wait();
 }
 
 Status Reconstruction::finish_rounds() {

@@ -32,6 +32,8 @@ class Reconstruction {
   Status apply_gradients();
   /// Follows the last round. Applies the pending sums, and computes `error_history` and the final error.
   Status finish_rounds();
+  /// Replaces finish_rounds if the rounds stop early. Waits for the pending sums without applying them.
+  Status abandon_rounds();
 
   /// Wait for the allreduce of a `round` whose sums have not been applied.
   Status wait_for_object_sums(uint32_t round);
@@ -43,8 +45,10 @@ class Reconstruction {
   NodeTeam& get_team() { return team_; }
   /// The time in which the node processed the latest round's frames.
   Duration get_frame_time() const { return frame_time_; }
-  /// Since the start or the restore. Only node 0 has the times of the frames.
+  /// Since the start or the restore.
   const RoundStatistics& get_statistics() const { return *statistics_; }
+  /// Of each node, as of the latest probe sums. Between two rounds, they are equal on all ranks.
+  std::span<const Duration> get_node_frame_times() const { return node_frame_times_; }
 
  private:
   Reconstruction(Communicator& communicator, const NodeState& state, NodeTeam team,

@@ -28,6 +28,20 @@ class PhaseTimer {
     seconds_[phase] += to_seconds(now - std::exchange(phase_start_, now));
   }
 
+  /// Adds the times of the rounds of one division of the frames. Their waits are not part of "compute".
+  void add_statistics(const RoundStatistics& statistics) {
+    for (const auto& [name, seconds] : statistics.get_seconds()) seconds_[name] += seconds;
+    const double wait_seconds = to_seconds(statistics.object_wait + statistics.probe_wait);
+    seconds_["collectives"] += wait_seconds;
+    seconds_["compute"] -= wait_seconds;
+  }
+
+  /// Ends a part of the phase "setup" that is also reported by itself.
+  void end_rebalancing() {
+    seconds_["rebalancing"] += to_seconds(Clock::now() - phase_start_);
+    end_phase("setup");
+  }
+
   const std::map<std::string, double>& get_seconds() const { return seconds_; }
 
  private:
@@ -47,9 +61,37 @@ void report_progress(Gang& gang, const NodeState& state, const Reconstruction& r
                                     {"duplicate_frame_count", state.frames.scan.duplicate_count}}});
 }
 
+struct RoundStart : StartingPoint {
+  RoundStart(StartingPoint point) : StartingPoint(std::move(point)) {}
+
+  /// Set if the checkpoint is of this attempt, whose frames must first be divided by `node_speed`.
+  std::optional<CheckpointTransfer> transfer;
+  float node_speed = 0;
+};
+
+/// The outcome of a team's rounds, for all ranks of the node.
+struct RoundOutcome {
+  bool needs_rebalancing = false;
+  float node_speed = 0;
+};
+
+/// Returns nothing if the nodes share one host, where their times show only the order of their scheduling.
+std::optional<RebalancePolicy> make_rebalance_policy(const Communicator& communicator, const NodeState& state,
+                                                     uint32_t first_round, const RebalanceOptions& options) {
+  if (communicator.host_rank_count() == communicator.rank_count()) return std::nullopt;
+  const std::span<const uint32_t> frame_counts = state.frames.store.get_node_frame_counts();
+  const std::span<const uint32_t> rank_counts = communicator.node_rank_counts();
+  return RebalancePolicy(options, {{frame_counts.begin(), frame_counts.end()},
+                                   {rank_counts.begin(), rank_counts.end()},
+                                   first_round,
+                                   state.parameters.round_count});
+}
+
 Status run_team_rounds(Gang& gang, const NodeState& state, Reconstruction& reconstruction,
                        PreviewPublisher& previews, CheckpointSaver& checkpoints, int32_t computing_rank_count,
-                       PhaseTimer& timer) {
+                       const RebalanceOptions& options, RoundOutcome& outcome, PhaseTimer& timer) {
+  std::optional<RebalancePolicy> policy =
+      make_rebalance_policy(gang.communicator(), state, reconstruction.get_round(), options);
   const uint32_t round_count = state.parameters.round_count;
   Duration stall_timeout = kMinimumStallTimeout;
   for (uint32_t round = reconstruction.get_round(); round < round_count; ++round) {
@@ -63,6 +105,13 @@ Status run_team_rounds(Gang& gang, const NodeState& state, Reconstruction& recon
     timer.end_phase("compute");
     LOCKSTEP_RETURN_IF_ERROR(checkpoints.advance_checkpoints());
     timer.end_phase("checkpoint");
+    if (policy && checkpoints.can_transfer_checkpoint()) {
+      if (const auto speeds = policy->evaluate_times(round, reconstruction.get_node_frame_times())) {
+        if (gang.communicator().local_rank() == 0)
+          outcome = {true, (*speeds)[gang.communicator().node_index()]};
+        break;
+      }
+    }
     reconstruction.compute_gradients();
     gang.report_work(static_cast<double>(state.frames.positions.size()), reconstruction.get_frame_time());
     LOCKSTEP_RETURN_IF_ERROR(checkpoints.copy_pending_sums());
@@ -72,6 +121,10 @@ Status run_team_rounds(Gang& gang, const NodeState& state, Reconstruction& recon
     gang.communicator().set_stall_timeout(stall_timeout);
   }
   gang.communicator().set_stall_timeout({});
+  if (reconstruction.get_round() < round_count) {
+    LOCKSTEP_RETURN_IF_ERROR(previews.publish_pending_previews());
+    return reconstruction.abandon_rounds();
+  }
   LOCKSTEP_RETURN_IF_ERROR(checkpoints.advance_checkpoints());
   LOCKSTEP_RETURN_IF_ERROR(previews.update_previews());
   // The preview reads the object, which the pending sums change.
@@ -83,9 +136,13 @@ Status run_team_rounds(Gang& gang, const NodeState& state, Reconstruction& recon
   return {};
 }
 
-/// Returns the final error.
-Result<double> run_rounds(Gang& gang, const NodeState& state, Reconstruction& reconstruction,
-                          PhaseTimer& timer) {
+/// Returns the point from which to resume if the rounds stopped for a new division of the frames.
+Result<std::optional<RoundStart>> run_rounds(Gang& gang, const NodeState& state,
+                                             Reconstruction& reconstruction, const RebalanceOptions& options,
+                                             PhaseTimer& timer) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer,
+                            gang.communicator().allocate_node_buffer(sizeof(RoundOutcome)));
+  RoundOutcome& outcome = buffer.as_span<RoundOutcome>().front();
   LOCKSTEP_ASSIGN_OR_RETURN(PreviewPublisher previews, PreviewPublisher::create(gang, state));
   LOCKSTEP_ASSIGN_OR_RETURN(CheckpointSaver checkpoints,
                             CheckpointSaver::create(gang, state, reconstruction));
@@ -93,19 +150,16 @@ Result<double> run_rounds(Gang& gang, const NodeState& state, Reconstruction& re
   LOCKSTEP_RETURN_IF_ERROR(gang.communicator().allreduce(std::span(&computing_rank_count, 1)));
   timer.end_phase("setup");
   LOCKSTEP_RETURN_IF_ERROR(reconstruction.run_on_team([&] {
-    return run_team_rounds(gang, state, reconstruction, previews, checkpoints, computing_rank_count, timer);
+    return run_team_rounds(gang, state, reconstruction, previews, checkpoints, computing_rank_count, options,
+                           outcome, timer);
   }));
   timer.end_phase("compute");
-  return reconstruction.get_final_error();
-}
-
-std::map<std::string, double> compute_phase_seconds(const PhaseTimer& timer,
-                                                    const RoundStatistics& statistics) {
-  std::map<std::string, double> seconds = timer.get_seconds();
-  seconds.merge(statistics.get_seconds());
-  seconds["collectives"] = to_seconds(statistics.object_wait + statistics.probe_wait);
-  seconds["compute"] -= seconds["collectives"];
-  return seconds;
+  timer.add_statistics(reconstruction.get_statistics());
+  std::optional<RoundStart> start;
+  if (!outcome.needs_rebalancing) return start;
+  start.emplace(StartingPoint{state.model}).node_speed = outcome.node_speed;
+  LOCKSTEP_ASSIGN_OR_RETURN(start->transfer, checkpoints.transfer_checkpoint(start->shared_state.emplace()));
+  return start;
 }
 
 struct SolverInput {
@@ -130,37 +184,40 @@ Result<ScanModel> review_model(Gang& gang, const SolverInput& input, const NodeS
   return model;
 }
 
-/// Runs the rounds and writes the output. If they had the wrong axes, it returns a new start instead.
-Result<std::optional<StartingPoint>> reconstruct_scan(Gang& gang, const SolverInput& input,
-                                                      StartingPoint start, PhaseTimer& timer) {
+/// Runs the rounds and writes the output. If they had the wrong axes, or stopped for a new division of the
+/// frames, it returns a new start instead.
+Result<std::optional<RoundStart>> reconstruct_scan(Gang& gang, const SolverInput& input, RoundStart start,
+                                                   const RebalanceOptions& options, PhaseTimer& timer) {
   LOCKSTEP_ASSIGN_OR_RETURN(const NodeState state, allocate_node_state(gang.communicator(), input.parameters,
                                                                        input.frames, start.model));
   LOCKSTEP_ASSIGN_OR_RETURN(Reconstruction reconstruction,
                             Reconstruction::create(gang.communicator(), state));
-  LOCKSTEP_RETURN_IF_ERROR(
-      start.shared_state
-          ? restore_checkpoint(gang, state, *std::exchange(start.shared_state, {}), reconstruction)
-          : reconstruction.start_from_probe(std::move(start.probe)));
+  LOCKSTEP_RETURN_IF_ERROR(start.shared_state
+                               ? restore_checkpoint(gang, state, *std::exchange(start.shared_state, {}),
+                                                    start.transfer, reconstruction)
+                               : reconstruction.start_from_probe(std::move(start.probe)));
   bind_to_node_core(gang.communicator());
-  timer.end_phase("setup");
+  if (start.transfer) timer.end_rebalancing();
 
-  LOCKSTEP_ASSIGN_OR_RETURN(const double error, run_rounds(gang, state, reconstruction, timer));
-  const FitQuality fit{error, input.statistics.error_scale,
+  Result<std::optional<RoundStart>> resumption = run_rounds(gang, state, reconstruction, options, timer);
+  if (!resumption.ok() || *resumption) return resumption;
+  const FitQuality fit{reconstruction.get_final_error(), input.statistics.error_scale,
                        compute_coverage(input.frames.scan, state.probe_intensity), input.given.coverage};
   LOCKSTEP_ASSIGN_OR_RETURN(ScanModel model, review_model(gang, input, state, fit));
   timer.end_phase("setup");
   if (model.placement.axes != state.model.placement.axes) {
     model.discarded_round_count = input.parameters.round_count;
-    return std::optional(StartingPoint{model, input.given.probe});
+    return std::optional(RoundStart(StartingPoint{model, input.given.probe}));
   }
-  LOCKSTEP_RETURN_IF_ERROR(write_solver_output(
-      gang, state, model, fit, compute_phase_seconds(timer, reconstruction.get_statistics())));
-  return std::optional<StartingPoint>();
+  LOCKSTEP_RETURN_IF_ERROR(write_solver_output(gang, state, model, fit, timer.get_seconds()));
+  return std::optional<RoundStart>();
 }
 
 }  // namespace
 
-Status run_solver(Gang& gang) {
+Status run_solver(Gang& gang) { return run_solver_with_options(gang, {}); }
+
+Status run_solver_with_options(Gang& gang, RebalanceOptions options) {
   PhaseTimer timer;
   SolverInput input;
   LOCKSTEP_ASSIGN_OR_RETURN(input.parameters, decode_solver_parameters(gang.parameters()));
@@ -170,10 +227,14 @@ Status run_solver(Gang& gang) {
 
   LOCKSTEP_ASSIGN_OR_RETURN(input.statistics, compute_frame_statistics(gang.communicator(), input.frames));
   LOCKSTEP_ASSIGN_OR_RETURN(
-      std::optional<StartingPoint> start,
+      std::optional<RoundStart> start,
       select_starting_point(gang, input.parameters, input.frames, input.statistics, input.given));
   while (start) {
-    LOCKSTEP_ASSIGN_OR_RETURN(start, reconstruct_scan(gang, input, std::move(*start), timer));
+    if (start->transfer) {
+      LOCKSTEP_RETURN_IF_ERROR(rebalance_node_frames(gang.communicator(), start->node_speed, input.frames));
+      options.minimum_saving_ratio *= 2;
+    }
+    LOCKSTEP_ASSIGN_OR_RETURN(start, reconstruct_scan(gang, input, std::move(*start), options, timer));
   }
   return {};
 }

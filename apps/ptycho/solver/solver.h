@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lockstep/gang.h"
+#include "ptycho/solver/rebalance_policy.h"
 
 namespace lockstep::ptycho {
 
@@ -13,5 +14,7 @@ namespace lockstep::ptycho {
 ///   Output: records for read_solver_result.
 /// The result depends only on the set of input records and on the parameters.
 Status run_solver(Gang& gang);
+/// The same with `options`, which are equal on all ranks and never change the result.
+Status run_solver_with_options(Gang& gang, RebalanceOptions options);
 
 }  // namespace lockstep::ptycho

@@ -181,7 +181,7 @@ class StandaloneGang final : public Gang {
 Status run_standalone_solver(const StandaloneStage& stage, Communicator& communicator) {
   std::string output;
   StandaloneGang gang(stage, communicator, output);
-  LOCKSTEP_RETURN_IF_ERROR(run_solver(gang));
+  LOCKSTEP_RETURN_IF_ERROR(run_solver_with_options(gang, stage.rebalance_options));
   return store_file(get_output_path(stage, communicator.rank()), output);
 }
 

@@ -4,6 +4,7 @@
 #include "lockstep/collectives.h"
 #include "lockstep/gang.h"
 #include "lockstep/job.h"
+#include "ptycho/solver/rebalance_policy.h"
 #include "ptycho/solver/records/result.h"
 
 namespace lockstep::ptycho {
@@ -13,6 +14,7 @@ struct StandaloneStage {
   std::vector<UploadedDataset> inputs;
   std::filesystem::path directory;  ///< Shared by all ranks. It keeps every checkpoint.
   uint64_t restored_round = 0;
+  RebalanceOptions rebalance_options;
 };
 
 /// Runs one rank of the solver and stores its output in `stage.directory`.
