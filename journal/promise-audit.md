@@ -360,3 +360,16 @@ The rule is still weaker than that of `3e4afda`, which had no wrong pairing in 1
   positions are delayed or lost, wholly or in part.
 - A source that is always exactly one scan late gives each long scan after the first wrong positions with a warning. The earlier rule
   failed those scans. An error here would also fail every correct scan after one absent acquisition, until a pause of a minute.
+
+### Takeovers on a PUSH socket
+
+The model passed, but `audit.pipeline_faults` then failed with live positions and no `series_id`. No scan got wrong positions.
+
+| Trial | Failure | Fix |
+|---|---|---|
+| `push:short:cut_gateway:start:6` | Later scans failed as suspect. The last row above caused part of this: it refused one gateway's copy of an acquisition | The rule about the last frames applies only to subscribers and delayed gateways. A series does not count as unpaired if another gateway has its positions, or an earlier version has claimed them |
+| `push:timed:gateway.pause_process:middle:5` | Version 2 claimed the paused gateway's copy of the next acquisition, and failed. In another run it lacked 40 positions | A delayed gateway does not match by the end time. A later version waits for the rest of a claimed acquisition |
+
+Each trial then passed once. In the second, two later scans still had a false pairing warning; the fix for claimed positions
+followed that run and has only a unit test. The final rule has 2 unreported and 6 reported wrong pairings in 30,000 seeds
+(seeds 13849 and 22765). The model should get takeovers next.
