@@ -128,8 +128,10 @@ class StandaloneGang final : public Gang {
   Status save_checkpoint(uint64_t round, const CheckpointState& state) override {
     for (size_t index = 0; index < state.arrays.size(); ++index) {
       LOCKSTEP_RETURN_IF_ERROR(lockstep::TileGrid::create(state.arrays[index]).status());
-      LOCKSTEP_RETURN_IF_ERROR(
-          store_file(get_array_path(round, index, rank()), encode_rows(state.arrays[index])));
+      // Only a node's first rank holds patches, and its idle ranks do not call this function.
+      if (communicator_.local_rank() > 0) continue;
+      LOCKSTEP_RETURN_IF_ERROR(store_file(get_array_path(round, index, communicator_.node_index()),
+                                          encode_rows(state.arrays[index])));
     }
     return rank() == 0 ? store_file(get_shared_state_path(round), to_string_view(state.shared_state))
                        : Status();
@@ -167,8 +169,8 @@ class StandaloneGang final : public Gang {
     return stage_.directory / fmt::format("checkpoint-{}-shared", round);
   }
 
-  std::filesystem::path get_array_path(uint64_t round, size_t array_index, uint32_t writer_rank) const {
-    return stage_.directory / fmt::format("checkpoint-{}-array-{}-rank-{}", round, array_index, writer_rank);
+  std::filesystem::path get_array_path(uint64_t round, size_t array_index, uint32_t node_index) const {
+    return stage_.directory / fmt::format("checkpoint-{}-array-{}-node-{}", round, array_index, node_index);
   }
 
   const StandaloneStage& stage_;
