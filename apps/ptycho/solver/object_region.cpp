@@ -114,14 +114,6 @@ Result<ObjectRegion> plan_object_region(Communicator& communicator, const NodeFr
            maps.claims[row * maps.column_count + column] % communicator.node_count() ==
                communicator.node_index();
   };
-  const auto is_interior = [&](int64_t row, int64_t column) {
-    const size_t index = row * maps.column_count + column;
-    return is_touched(row, column) && mode == AllreduceMode::kRegion &&
-           maps.node_frame_counts[index] == maps.scan_frame_counts[index];
-  };
-  const auto is_exchanged = [&](int64_t row, int64_t column) {
-    return is_touched(row, column) && !is_interior(row, column);
-  };
   const Rectangle node_tiles = tiling.get_touched_tiles(get_bounding_area(frames));
   const Rectangle bounds =
       mode == AllreduceMode::kDense ? object : object.intersect(tiling.get_tile_pixels(node_tiles));
@@ -130,8 +122,6 @@ Result<ObjectRegion> plan_object_region(Communicator& communicator, const NodeFr
                       .stride = get_planar_stride(bounds.column_count),
                       .patches = find_tile_runs(tiling, node_tiles, object, is_touched),
                       .owned_patches = find_tile_runs(tiling, node_tiles, object, is_owned),
-                      .exchanged_patches = find_tile_runs(tiling, node_tiles, object, is_exchanged),
-                      .interior_patches = find_tile_runs(tiling, node_tiles, object, is_interior),
                       .maximum_overlap = static_cast<uint32_t>(std::ranges::max(maps.scan_frame_counts))};
 }
 

@@ -23,10 +23,7 @@ struct ObjectRegion {
   size_t stride = 0;                     ///< PlanarView::stride of those arrays.
   std::vector<Rectangle> patches;        ///< The tiles that the node's frames touch.
   std::vector<Rectangle> owned_patches;  ///< Those that this node stores. Each touched tile has one owner.
-  /// `patches`, divided into the tiles that the object's allreduce accesses and the others.
-  std::vector<Rectangle> exchanged_patches;
-  std::vector<Rectangle> interior_patches;
-  uint32_t maximum_overlap = 0;  ///< The most frames of the scan that touch one tile.
+  uint32_t maximum_overlap = 0;          ///< The most frames of the scan that touch one tile.
 
   /// The size of one of the node's complex arrays.
   size_t get_element_count() const { return 2 * bounds.row_count * stride; }
