@@ -34,6 +34,24 @@ lower bounds and the CPU time, of all receiving threads, is the better figure. T
 
 The whole capture costs about what libzmq needs to receive.
 
+## One socket on 32 cores
+
+`lockstep bench ingest` with 1,400 workers showed what limits one loopback socket. I expected the gateway's compression, but each
+of its compression threads used about a tenth of a core. The limit is the sender's ZeroMQ I/O thread, almost entirely in the kernel: over
+loopback it also runs the receiver's TCP code and wakes the capture thread. With `SO_RCVLOWAT` the capture thread now sleeps until the rest
+of the message, or 512 KiB of it, has arrived. Alternating runs of 12 s, one pair at each rate, without and with that option:
+
+| Offered | Sender's I/O thread, % of a core | Busiest gateway thread | Greatest lag of a frame | Stored |
+|---|---|---|---|---|
+| 2 GB/s | 78, 67 | 51, 47 | 0.043, 0.021 s | all, all |
+| 2.5 GB/s | 91, 82 | 63, 57 | 0.088, 0.052 s | all, all |
+| 3 GB/s | 93, 89 | 66, 65 | frames dropped, 0.115 s | 2.60 GB/s, all |
+
+So 4 GB/s of uncompressed frames needs two sockets on this host. Two concurrent benchmarks of 2 GB/s on one cluster, at a background of 0.1 for
+60 s, dropped 2.0% and 2.5% of their frames and stored 3.62 GB/s together. That is one run, and its cause is not isolated: the virtual
+CPUs waited 105 s for their host, and the three replicas wrote 610 MB/s to one disk. The disk probably cannot do much more. At 8 GB/s as
+bslz4 for 60 s no frame was dropped, but the replicas' 52 GB took 76 s, which is 680 MB/s. A run of 10 s had hidden this: 7.93 GB/s.
+
 ## Closing a connection
 
 Fifty handovers in the middle of a paced series of 256 x 256 frames, with the successor already connected, on the same loaded machine:

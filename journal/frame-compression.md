@@ -35,6 +35,23 @@ stored it at 11:1, against 70:1 for LZ4, which finds the runs. Adding 1 to each 
 bytes: 50:1 for the capture, and 65.3 instead of 61.1 for the simulated frames. LZ4 remains better on such nearly empty
 frames with wide gaps.
 
+## CPUs without AVX-512
+
+A 32-core test host without AVX-512 stored only 1.36 of 4 GB/s from one socket at a background of 0.1. The SSE2 code looped
+over the set bits of each mask, which mispredicts about one branch for every 64 pixels, and the simulated detector decodes
+every frame on one thread. The replacement moves eight words at a time with an SSSE3 byte shuffle from a table, and writes the same bytes.
+GB/s for blocks of Poisson noise, the best of 15 passes in CPU time:
+
+| Mean count | Compress: loop | Shuffle | Decompress: loop | Shuffle |
+|---|---|---|---|---|
+| 0.001 | 6.3 | 8.6 | 22.5 | 13.0 |
+| 0.01 | 6.9 | 10.3 | 10.8 | 19.0 |
+| 0.1 | 3.5 | 7.5 | 4.8 | 13.0 |
+| 1 | 1.1 | 4.8 | 1.2 | 6.8 |
+
+The loop decodes almost empty frames faster, but those limit nothing. The same socket then carried 2.10 GB/s, in one run;
+[the sender's kernel time](detector-capture.md#one-socket-on-32-cores) was the next limit.
+
 ## Filter
 
 | Change | Before | After |

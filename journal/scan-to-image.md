@@ -72,3 +72,21 @@ up to 8 for each socket. On one host, one receiver for each sender of 0.67 GB/s 
 
 The first `compute` roofline timed an FFTW plan made without measurement. At 256 x 256 it gave 16 s where the solver
 needed 8.6 s. It now uses a measured plan with padded rows, which gives 6.7 s.
+
+## One host, from several receivers to one gateway and pipelined rounds
+
+| Commit | `host`, s | `small`, s | Conditions |
+|---|---|---|---|
+| `9295590` | 35.4, 36.3, 37.0 | 6.9, 7.7, 7.9 | 36.6, 39.6, 37.7 s with a destroyed worker; 12.9 GB |
+| `3e4afda` | 43.2, 35.3, 34.4 | | Seeds 211 to 213, alternating with the next row. The first pair's virtual CPUs waited for their host |
+| `cc264a1` | 38.1, 33.4, 34.5 | | One gateway, three replicas of frames, the link monitor and worker health; the same bits as `3e4afda` |
+| `3e4afda` | 38.4, 38.1, 35.7 | 9.3, 7.5, 6.9 | Seeds 311 to 313, alternating with the next row |
+| `dc8e426` | 30.9, 28.5, 28.6 | 5.2, 4.9, 5.8 | Pipelined rounds, with changes to the kernel and the exchange. One synchronous `host` run took 33.2 s, beside 30.9 |
+
+I expected 1,400 workers on saturated cores to cause false aborts or straggler restarts. None occurred in nine `host` runs.
+The rounds take 27 of 28.6 s, and the ranks share all cores, so overlapping the exchange probably gains less here than saving CPU time.
+Three phases became slower: `input` from 0.30 to 0.43 s to 0.52 to 0.55 s, `checkpoint` from 0.10 to 0.41 s to 0.54 to 1.20 s,
+because a pipelined checkpoint has twice the size, and `setup` by 0.15 s in two of three pairs. The causes for `input` and `setup` are not known.
+
+With a socket for every 0.7 GB/s and two replicas, ingest had reached 4.18 GB/s in three runs of 60 s, and 2.08 of 2.1 GB/s at a background
+of 0.1. [One socket](detector-capture.md#one-socket-on-32-cores) reaches about 3 GB/s.
