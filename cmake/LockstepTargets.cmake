@@ -29,16 +29,25 @@ function(lockstep_add_program name)
 endfunction()
 
 # Builds the .cpp files of the current directory as the GoogleTest program `name`.
+# With SHARD_COUNT N, CTest runs it as N concurrent parts.
 function(lockstep_add_test name)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" SHARD_COUNT "")
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name} ${sources})
   # Optimizing GoogleTest's macro expansions takes longer than running the tests.
   target_compile_options(${name} PRIVATE -Og)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name} PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
+  target_link_libraries(${name} PRIVATE ${arg_UNPARSED_ARGUMENTS} GTest::gmock GTest::gtest_main)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
-  add_test(NAME ${name} COMMAND ${name})
-  set_tests_properties(${name} PROPERTIES TIMEOUT 600)
+  if(NOT arg_SHARD_COUNT)
+    set(arg_SHARD_COUNT 1)
+  endif()
+  math(EXPR last_shard_index "${arg_SHARD_COUNT} - 1")
+  foreach(index RANGE ${last_shard_index})
+    add_test(NAME ${name}.${index} COMMAND ${name})
+    set_tests_properties(${name}.${index} PROPERTIES TIMEOUT 600 ENVIRONMENT
+                         "GTEST_TOTAL_SHARDS=${arg_SHARD_COUNT};GTEST_SHARD_INDEX=${index}")
+  endforeach()
 endfunction()
 
 # Fails the configuration if `target` links `dependency`, directly or through other libraries.

@@ -143,7 +143,7 @@ std::vector<Finding> LinkEvidence::find_defects(Duration now) {
     return !entry.second.failure_time && now - entry.second.report_time > kReportLifetime;
   });
   std::vector<Finding> findings;
-  find_unanswered_links(worker_ids.size(), findings);
+  find_unanswered_links(worker_ids.size(), now, findings);
   find_lossy_links(worker_ids.size(), findings);
   find_slow_links(findings);
   return findings;
@@ -163,7 +163,7 @@ LinkGraph LinkEvidence::select_links(const std::function<bool(const Link&)>& pre
   return graph;
 }
 
-void LinkEvidence::find_unanswered_links(size_t worker_count, std::vector<Finding>& findings) const {
+void LinkEvidence::find_unanswered_links(size_t worker_count, Duration now, std::vector<Finding>& findings) {
   // Links are silent for over a second before they fail. Including them shows the true common ends even if
   // a healthy peer of two defective workers is the first to report failures.
   LinkGraph graph = select_links(
@@ -173,7 +173,14 @@ void LinkEvidence::find_unanswered_links(size_t worker_count, std::vector<Findin
                         fmt::format("its links to {} are silent", describe_peers(end.peer_ids))});
   }
   std::vector<CommonEnd> ends = extract_common_ends(graph);
-  for (auto& [worker_id, peer_ids] : graph) ends.push_back({worker_id, std::move(peer_ids)});
+  for (const CommonEnd& end : ends) common_end_times_[end.worker_id] = now;
+  std::erase_if(common_end_times_, [&](const auto& entry) { return now - entry.second > kFailureLifetime; });
+  // The evidence for a worker's links expires one link at a time. The last link must not implicate its peer.
+  for (auto& [worker_id, peer_ids] : graph) {
+    if (common_end_times_.contains(worker_id) || peer_ids.empty() ||
+        !common_end_times_.contains(*peer_ids.begin()))
+      ends.push_back({worker_id, std::move(peer_ids)});
+  }
   for (CommonEnd& end : ends) {
     std::erase_if(end.peer_ids,
                   [&](WorkerId peer_id) { return !get_link(end.worker_id, peer_id).has_failed(); });

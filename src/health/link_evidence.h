@@ -50,12 +50,14 @@ class LinkEvidence {
   /// Returns the rates of the worker's links, and those of all other links.
   std::pair<std::vector<double>, std::vector<double>> partition_rates(WorkerId worker_id) const;
   LinkGraph select_links(const std::function<bool(const Link&)>& predicate) const;
-  void find_unanswered_links(size_t worker_count, std::vector<Finding>& findings) const;
+  void find_unanswered_links(size_t worker_count, Duration now, std::vector<Finding>& findings);
   void find_lossy_links(size_t worker_count, std::vector<Finding>& findings) const;
   void find_slow_links(std::vector<Finding>& findings) const;
 
   std::function<bool(WorkerId)> is_live_;
   std::map<std::pair<WorkerId, WorkerId>, Link> links_;  ///< The lower identifier is first.
+  /// When each worker was last the common end of several unanswered links.
+  std::map<WorkerId, Duration> common_end_times_;
 };
 
 }  // namespace lockstep
