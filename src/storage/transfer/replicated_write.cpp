@@ -338,7 +338,6 @@ class ReplicatedWrite final : public Operation {
   int hedge_count_ = 0;
   Status last_error_{ErrorCode::kUnavailable, "too few workers with the required labels answer"};
   Duration elapsed_{};
-  Duration isolation_duration_{};
   Duration last_progress_time_{};
   Duration next_lookup_time_{};
   bool is_lookup_in_flight_ = false;
