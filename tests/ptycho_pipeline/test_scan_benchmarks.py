@@ -1,6 +1,7 @@
 """`lockstep bench scan`, `ingest` and `pipeline`, with frames that all fit in the socket buffers."""
 
 import json
+import re
 
 import pytest
 
@@ -32,7 +33,9 @@ def test_pipeline_reconstructs_ten_different_scans_and_checks_their_overlap(shar
     arguments = [*WORKLOAD_ARGUMENTS, "--frames", 30, "--rounds", 5, "--background-load", 0]
     result = shared_cluster.run("bench", "pipeline", "--period", 0.01, *arguments, "--json", check=False)
     # The command checks the overlap last, so this error shows that every scan has passed its own checks.
-    assert result.returncode == 1 and "scan 2 was sent before the gang of scan 1 ran" in result.stderr
+    # The first gang can start while scan 2 is still being sent; the error then names a later scan.
+    assert result.returncode == 1
+    assert re.search(r"scan \d+ was sent before the gang of scan \d+ ran; raise --period", result.stderr)
     report = json.loads(result.stdout)
     assert len({scan["image_hash"] for scan in report["scans"]}) == 10
 
