@@ -47,7 +47,7 @@ struct FrameTerms {
 enum class ProbeOutput { kNone, kSums, kTerms };
 
 struct KernelOptions {
-  PixelType pixel_type = PixelType::kCount;
+  PixelType pixel_type = PixelType::kUint16;
   Quantization object_quantization = kObjectQuantization;
   bool has_object_sums = true;
   ProbeOutput probe_output = ProbeOutput::kSums;
@@ -67,7 +67,7 @@ FrameTerms run_kernel(KernelKind kind, const FrameProblem& problem, const Kernel
   std::vector<float> object(2 * stride * shape.height, NAN);  // Reveals a read outside the frame.
   for (size_t index = 0; index < order.size(); ++index) {
     counts[order[index]] = problem.counts[index];
-    intensities[order[index]] = get_pixel_intensity(problem.counts.data(), PixelType::kCount, index);
+    intensities[order[index]] = get_pixel_intensity(problem.counts.data(), PixelType::kUint16, index);
     object[get_real_index(index)] = problem.object[index].real();
     object[get_real_index(index) + stride] = problem.object[index].imag();
   }
@@ -77,7 +77,7 @@ FrameTerms run_kernel(KernelKind kind, const FrameProblem& problem, const Kernel
   std::vector<ComplexBlock> probe_terms(probe.size());
   const FrameOperands operands{
       .pixels =
-          options.pixel_type == PixelType::kCount ? static_cast<void*>(counts.data()) : intensities.data(),
+          options.pixel_type == PixelType::kUint16 ? static_cast<void*>(counts.data()) : intensities.data(),
       .pixel_type = options.pixel_type,
       .object = {object.data(), stride},
       .object_sums = {options.has_object_sums ? object_sums.data() : nullptr, stride},
@@ -241,7 +241,7 @@ TEST_P(FrameKernelTest, ShiftsTheProbeAndShiftsItsTermsBack) {
 
 TEST_P(FrameKernelTest, TreatsCountsAndIntensitiesAlike) {
   EXPECT_TRUE(run_kernel(kind_, problem_) ==
-              run_kernel(kind_, problem_, {.pixel_type = PixelType::kIntensity}));
+              run_kernel(kind_, problem_, {.pixel_type = PixelType::kFloat32}));
 }
 
 TEST_P(FrameKernelTest, ClampsTermsAtTheLimit) {

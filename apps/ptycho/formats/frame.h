@@ -5,14 +5,12 @@
 
 #include "lockstep/status.h"
 #include "lockstep/types.h"
+#include "ptycho/formats/pixel_type.h"
 #include "ptycho/solver/records/image.h"
 
 namespace lockstep::ptycho {
 
 inline constexpr uint32_t kMaximumDetectorSide = 8192;
-
-/// Little-endian. The two largest values of an integer type mark a masked pixel.
-enum class PixelType : uint8_t { kUint8 = 1, kUint16 = 2, kUint32 = 3, kFloat32 = 4 };
 
 enum class FrameEncoding : uint8_t {
   kRaw = 1,
@@ -22,17 +20,14 @@ enum class FrameEncoding : uint8_t {
   kSparse = 5,         ///< Lockstep's encoding for photon counts.
 };
 
-/// Refers to the row-major pixels of one frame without owning them.
+/// Refers to the row-major pixels of one frame without owning them. The two largest values of an integer
+/// type mark a masked pixel.
 struct FrameView {
   FrameShape shape;
   PixelType pixel_type = PixelType::kUint16;
   FrameEncoding encoding = FrameEncoding::kRaw;
   ByteSpan bytes;
 };
-
-constexpr size_t get_pixel_size_bytes(PixelType type) {
-  return type == PixelType::kUint8 ? 1 : type == PixelType::kUint16 ? 2 : 4;
-}
 
 /// Calls `visitor` with a zero of the unsigned integer type that has the size of `type`.
 template <typename Visitor>

@@ -132,12 +132,12 @@ Result<ScanSummary> summarize_extents(const FrameExtents& extents) {
   return ScanSummary{.frame_shape = extents.get_frame_shape(),
                      .origin = origin,
                      .position_extent = extent,
-                     .pixel_type = has_intensities ? PixelType::kIntensity : PixelType::kCount};
+                     .pixel_type = has_intensities ? PixelType::kFloat32 : PixelType::kUint16};
 }
 
 Result<double> decode_frame(const InputRecord& frame, std::span<const uint32_t> order, PixelType type,
                             std::byte* pixels) {
-  return type == PixelType::kCount
+  return type == PixelType::kUint16
              ? decode_frame_pixels(frame, order, {reinterpret_cast<uint16_t*>(pixels), order.size()})
              : decode_frame_pixels(frame, order, {reinterpret_cast<float*>(pixels), order.size()});
 }

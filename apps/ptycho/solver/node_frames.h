@@ -27,7 +27,7 @@ struct ScanSummary {
   uint64_t rejection_count = 0;
   uint64_t duplicate_count = 0;
   double mean_frame_intensity = 0;
-  PixelType pixel_type = PixelType::kCount;
+  PixelType pixel_type = PixelType::kUint16;
 };
 
 struct NodeFrames {
@@ -43,8 +43,7 @@ struct NodeFrames {
   size_t first_rank_frame = 0;   ///< The index in `positions` of the first used frame of `rank_frames`.
 
   size_t get_frame_size_bytes() const {
-    return scan.frame_shape.pixel_count() *
-           (scan.pixel_type == PixelType::kCount ? sizeof(uint16_t) : sizeof(float));
+    return scan.frame_shape.pixel_count() * get_pixel_size_bytes(scan.pixel_type);
   }
   std::byte* get_pixels(size_t index) const { return &pixels[index * get_frame_size_bytes()]; }
 };

@@ -59,7 +59,7 @@ std::span<Value> get_block_values(std::span<Block<Value>> blocks) {
 
 /// Returns element `index` of a frame's pixels. An invalid pixel is negative.
 inline float get_pixel_intensity(const void* pixels, PixelType type, size_t index) {
-  if (type == PixelType::kIntensity) return static_cast<const float*>(pixels)[index];
+  if (type == PixelType::kFloat32) return static_cast<const float*>(pixels)[index];
   const uint16_t count = static_cast<const uint16_t*>(pixels)[index];
   return count == kInvalidCount ? kInvalidIntensity : static_cast<float>(count);
 }

@@ -117,10 +117,10 @@ class GeneralKernel final : public FrameKernel {
         row_values_[column] +=
             values[column].real() * values[column].real() + values[column].imag() * values[column].imag();
     }
-    if (operands.pixel_type == PixelType::kCount) {
-      compute_row_factors<PixelType::kCount>(operands.pixels, row);
+    if (operands.pixel_type == PixelType::kUint16) {
+      compute_row_factors<PixelType::kUint16>(operands.pixels, row);
     } else {
-      compute_row_factors<PixelType::kIntensity>(operands.pixels, row);
+      compute_row_factors<PixelType::kFloat32>(operands.pixels, row);
     }
     for (FourierTransform& wave : waves_) {
       const std::span<Complex> values = wave.get_row(row);

@@ -5,6 +5,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "ptycho/formats/pixel_type.h"
+
 namespace lockstep::ptycho {
 
 /// The number of consecutive pixels of a row in one block.
@@ -60,13 +62,11 @@ struct Quantization {
   float limit = 0;
 };
 
-enum class PixelType : uint8_t { kCount, kIntensity };
-
 /// The operands of one frame's gradient terms. An output that is null is not computed.
 struct FrameOperands {
-  const void* pixels = nullptr;  ///< uint16_t counts or float intensities, in the kernel's pixel order.
-  PixelType pixel_type = PixelType::kCount;
-  PlanarView<const float> object;  ///< At the frame's top-left corner, like `object_sums`.
+  const void* pixels = nullptr;               ///< In the kernel's pixel order.
+  PixelType pixel_type = PixelType::kUint16;  ///< kUint16 for counts or kFloat32 for intensities.
+  PlanarView<const float> object;             ///< At the frame's top-left corner, like `object_sums`.
   PlanarView<int32_t> object_sums;
   const ComplexBlock* probe = nullptr;  ///< Consecutive modes, like `probe_sums`.
   SumBlock* probe_sums = nullptr;

@@ -26,7 +26,7 @@ inline MeasuredPixels load_measured_pixels(const uint16_t* counts) {
 /// Calls `function` with the frame's pixels as a pointer of their type.
 template <typename Function>
 void dispatch_pixels(const FrameOperands& operands, Function function) {
-  if (operands.pixel_type == PixelType::kCount)
+  if (operands.pixel_type == PixelType::kUint16)
     return function(static_cast<const uint16_t*>(operands.pixels));
   function(static_cast<const float*>(operands.pixels));
 }
