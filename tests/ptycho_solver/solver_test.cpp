@@ -115,10 +115,14 @@ TEST_F(SolverTest, AcceptsNodesAndRanksWithoutFrames) {
   add_uniform_frame({0, 0}, {5, 40}, 2.5f);
   add_uniform_frame({70, -3}, {5, 40}, 3);
   for (const AllreduceMode mode : {AllreduceMode::kRegion, AllreduceMode::kDense}) {
-    const SolverParameters parameters{.round_count = 60, .allreduce_mode = mode, .normalized_defocus = 0};
-    const SolverResult expected = run_gang({1}, parameters).value();
-    EXPECT_LT(expected.error, 1e-6);
-    EXPECT_TRUE(are_identical(run_gang({2, 1, 3, 1, 2}, parameters).value(), expected));
+    for (SolverParameters parameters :
+         {SolverParameters{.round_count = 30, .schedule = kSynchronousSchedule}, {.round_count = 60}}) {
+      parameters.allreduce_mode = mode;
+      parameters.normalized_defocus = 0;
+      const SolverResult expected = run_gang({1}, parameters).value();
+      EXPECT_LT(expected.error, 1e-6);
+      EXPECT_TRUE(are_identical(run_gang({2, 1, 3, 1, 2}, parameters).value(), expected));
+    }
   }
 }
 

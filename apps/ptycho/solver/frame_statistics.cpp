@@ -24,6 +24,7 @@ constexpr double kMinimumSignal = 1e-5;
 /// See journal/solver-fit-diagnosis.md.
 constexpr double kMaximumUnexplainedFraction = 0.2;
 
+/// The result is in row-major order, because the kernel's order depends on each node's CPU.
 std::vector<uint32_t> select_pixels(const NodeFrames& frames) {
   const auto [height, width] = frames.scan.frame_shape;
   const std::vector<uint32_t> order =
@@ -36,7 +37,6 @@ std::vector<uint32_t> select_pixels(const NodeFrames& frames) {
       indices.push_back(order[row * width + column]);
     }
   }
-  std::ranges::sort(indices);
   return indices;
 }
 

@@ -18,7 +18,7 @@ struct ErrorScale {
 
 struct FrameStatistics {
   ErrorScale error_scale;
-  std::vector<uint32_t> pixel_indices;  ///< The pixels that the statistics use, in the kernel's order.
+  std::vector<uint32_t> pixel_indices;  ///< In NodeFrames::pixels, of the pixels that the statistics use.
   std::vector<float> mean_amplitudes;   ///< Of those pixels.
   double sampled_intensity = 0;         ///< Their mean sum, divided by ScanSummary::mean_frame_intensity.
 
