@@ -149,3 +149,12 @@ the projection and the row operations with the tiled algorithm. Masked loads and
 
 With a prime factor above 13, FFTW itself is so slow that the general kernel is within 1.5 times. The passes of both
 instruction sets grew from 0.31 MB of code to 0.54 MB.
+
+## Review for wrong results
+
+A second reader found none. The tests had compared the SIMD kernels only with the general one, and that one with the definition only up to
+a side of 19. They now compare all three with a double-precision evaluation of the definition: every side up to 260 in each dimension,
+a side of 4,096, 16 modes, frame totals of 0.001 and 10^12, the greatest count and a fully masked frame. Each test frame follows one that
+fills the scratch memory with NaN, and no sum outside the frame may change. The tests select each kernel explicitly, so a CPU with AVX-512
+also runs the AVX2 code. Once, Valgrind found no invalid access in the AVX2 kernel, and the general kernel passed on an emulated CPU
+without AVX (`qemu-x86_64 -cpu Nehalem`). The whole solver does not run there, because the emulator cannot map the node's sparse memory file.

@@ -15,6 +15,7 @@ using Wave = std::vector<std::complex<double>>;
 
 constexpr Quantization kObjectQuantization{1000, 60000};
 constexpr Quantization kProbeQuantization{500, 60000};
+constexpr int32_t kInitialObjectSum = 12345;
 
 /// A random object patch, probe and frame.
 struct FrameProblem {
@@ -52,6 +53,8 @@ struct KernelOptions {
   bool has_object_sums = true;
   ProbeOutput probe_output = ProbeOutput::kSums;
   std::optional<Position> shift;
+  /// Multiplies the probe and the measured amplitudes, and divides the quantization scales accordingly.
+  float amplitude_factor = 1;
 };
 
 FrameTerms run_kernel(KernelKind kind, const FrameProblem& problem, const KernelOptions& options = {}) {
@@ -62,18 +65,21 @@ FrameTerms run_kernel(KernelKind kind, const FrameProblem& problem, const Kernel
   const auto get_real_index = [&](size_t index) {
     return index / shape.width * 2 * stride + index % shape.width;
   };
+  const float factor = options.amplitude_factor;
   std::vector<uint16_t> counts(order.size());
   std::vector<float> intensities(order.size());
   std::vector<float> object(2 * stride * shape.height, NAN);  // Reveals a read outside the frame.
   for (size_t index = 0; index < order.size(); ++index) {
     counts[order[index]] = problem.counts[index];
-    intensities[order[index]] = get_pixel_intensity(problem.counts.data(), PixelType::kUint16, index);
+    intensities[order[index]] =
+        factor * factor * get_pixel_intensity(problem.counts.data(), PixelType::kUint16, index);
     object[get_real_index(index)] = problem.object[index].real();
     object[get_real_index(index) + stride] = problem.object[index].imag();
   }
   std::vector<ComplexBlock> probe = convert_to_blocks(problem.probe);
+  for (float& value : get_block_values(std::span(probe))) value *= factor;
   std::vector<SumBlock> probe_sums(probe.size());
-  std::vector<int32_t> object_sums(object.size());
+  std::vector<int32_t> object_sums(object.size(), kInitialObjectSum);
   std::vector<ComplexBlock> probe_terms(probe.size());
   const FrameOperands operands{
       .pixels =
@@ -83,18 +89,29 @@ FrameTerms run_kernel(KernelKind kind, const FrameProblem& problem, const Kernel
       .object_sums = {options.has_object_sums ? object_sums.data() : nullptr, stride},
       .probe = probe.data(),
       .probe_sums = options.probe_output == ProbeOutput::kSums ? probe_sums.data() : nullptr,
-      .object_quantization = options.object_quantization,
-      .probe_quantization = kProbeQuantization,
+      .object_quantization = {options.object_quantization.scale / factor / factor,
+                              options.object_quantization.limit},
+      .probe_quantization = {kProbeQuantization.scale / factor, kProbeQuantization.limit},
       .probe_terms = options.probe_output == ProbeOutput::kTerms ? probe_terms.data() : nullptr};
+  // An earlier frame fills the scratch memory with NaN.
+  const std::vector<float> invalid_object(object.size(), NAN);
+  std::vector<ComplexBlock> invalid_terms(probe.size());
+  kernel->accumulate_gradients({.pixels = counts.data(),
+                                .object = {invalid_object.data(), stride},
+                                .probe = probe.data(),
+                                .probe_terms = invalid_terms.data()});
   SubpixelKernel subpixel_kernel(*kernel);
   if (options.shift) subpixel_kernel.set_probe(probe, problem.probe.mode_count);
   FrameTerms terms;
   terms.error = options.shift ? subpixel_kernel.accumulate_gradients(*options.shift, operands)
                               : kernel->accumulate_gradients(operands);
+  terms.error /= factor * factor;
+  for (int32_t& sum : object_sums) sum -= kInitialObjectSum;
   for (size_t index = 0; index < order.size(); ++index) {
-    terms.object.emplace_back(object_sums[get_real_index(index)],
-                              object_sums[get_real_index(index) + stride]);
+    terms.object.emplace_back(std::exchange(object_sums[get_real_index(index)], 0),
+                              std::exchange(object_sums[get_real_index(index) + stride], 0));
   }
+  EXPECT_EQ(std::ranges::count(object_sums, 0), std::ssize(object_sums)) << "a sum outside the frame changed";
   if (options.probe_output != ProbeOutput::kTerms) {
     std::ranges::copy(get_block_values(std::span(probe_sums)),
                       get_block_values(std::span(probe_terms)).begin());
@@ -110,19 +127,22 @@ Probe shift_probe(KernelKind kind, const Probe& probe, Position shift) {
   return convert_to_probe(subpixel_kernel.shift_probe(shift), probe.shape);
 }
 
-/// The unitary transform by its definition.
-Wave transform_directly(const Wave& input, FrameShape shape, int sign) {
-  Wave output(input.size());
-  for (size_t target = 0; target < input.size(); ++target) {
-    for (size_t source = 0; source < input.size(); ++source) {
-      const size_t row_product = (target / shape.width) * (source / shape.width);
-      const size_t column_product = (target % shape.width) * (source % shape.width);
-      const double turns = 1.0 * row_product / shape.height + 1.0 * column_product / shape.width;
-      output[target] +=
-          input[source] * std::polar(1 / std::sqrt(input.size()), sign * 2 * std::numbers::pi * turns);
+/// Returns the transpose of the unitary transforms of the rows, computed by their definition.
+Wave transform_rows(const Wave& input, size_t width, int sign) {
+  Wave factors, output(input.size());
+  for (size_t index = 0; index < width; ++index)
+    factors.push_back(std::polar(1 / std::sqrt(width), sign * 2 * std::numbers::pi * index / width));
+  for (size_t source = 0; source < input.size(); ++source) {
+    for (size_t frequency = 0; frequency < width; ++frequency) {
+      output[frequency * (input.size() / width) + source / width] +=
+          input[source] * factors[frequency * source % width];
     }
   }
   return output;
+}
+
+Wave transform_directly(const Wave& input, FrameShape shape, int sign) {
+  return transform_rows(transform_rows(input, shape.width, sign), shape.height, sign);
 }
 
 FrameTerms compute_expected_terms(const FrameProblem& problem) {
@@ -161,18 +181,34 @@ bool are_near(const std::vector<Complex>& actual, const std::vector<Complex>& ex
 }
 
 void expect_near(const FrameTerms& actual, const FrameTerms& expected) {
-  EXPECT_TRUE(are_near(actual.object, expected.object, 4));
+  // Each mode's term is rounded by itself, by up to 0.5 in each part.
+  const size_t mode_count = expected.probe.size() / expected.object.size();
+  EXPECT_TRUE(are_near(actual.object, expected.object, std::max(4.0f, 0.71f * mode_count)));
   EXPECT_TRUE(are_near(actual.probe, expected.probe, 2));
   EXPECT_NEAR(actual.error / expected.error, 1, 1e-4);
 }
 
-TEST(GeneralKernelTest, MatchesTheDefinitionForAnyShape) {
-  for (const FrameShape shape : {FrameShape{1, 1}, {1, 6}, {7, 19}, {18, 16}}) {
-    for (const uint32_t mode_count : {1, 3}) {
-      const FrameProblem problem(shape, mode_count);
-      expect_near(run_kernel(KernelKind::kGeneral, problem), compute_expected_terms(problem));
-    }
+void expect_kernels_match_definition(FrameShape shape, uint32_t mode_count) {
+  SCOPED_TRACE(testing::Message() << mode_count << " modes of " << shape.height << " x " << shape.width);
+  const FrameProblem problem(shape, mode_count);
+  const FrameTerms expected = compute_expected_terms(problem);
+  for (const KernelKind kind : {KernelKind::kGeneral, KernelKind::kAvx2, KernelKind::kAvx512}) {
+    if (is_kernel_supported(kind, shape)) expect_near(run_kernel(kind, problem), expected);
   }
+}
+
+TEST(KernelDefinitionTest, HoldsForEverySideUpTo260) {
+  for (uint32_t side = 1; side <= 260; ++side) {
+    expect_kernels_match_definition({side, 1 + side % 9}, 1 + side % 3);
+    expect_kernels_match_definition({1 + side % 11, side}, 1 + side % 2);
+  }
+}
+
+TEST(KernelDefinitionTest, HoldsForTheGreatestSideAndModeCount) {
+  expect_kernels_match_definition({kMaximumFrameSide, 1}, 1);
+  expect_kernels_match_definition({1, kMaximumFrameSide}, 1);
+  for (const FrameShape shape : {FrameShape{1, 1}, {32, 48}, {35, 18}})
+    expect_kernels_match_definition(shape, kMaximumProbeModeCount);
 }
 
 TEST(SimdKernelTest, MatchesTheGeneralKernelWithTheSameBitsOnEachInstructionSet) {
@@ -248,6 +284,26 @@ TEST_P(FrameKernelTest, ClampsTermsAtTheLimit) {
   for (const Complex term : run_kernel(kind_, problem_, {.object_quantization = {1e15f, 7}}).object) {
     ASSERT_EQ(Complex(std::abs(term.real()), std::abs(term.imag())), Complex(7, 7));
   }
+}
+
+TEST_P(FrameKernelTest, IsAccurateForTheLeastAndGreatestFrameIntensity) {
+  const FrameTerms expected = compute_expected_terms(problem_);
+  for (const float total_intensity : {1e-3f, 1e12f}) {
+    const float factor = std::sqrt(total_intensity / 2 / static_cast<float>(shape_.pixel_count()));
+    expect_near(run_kernel(kind_, problem_, {.pixel_type = PixelType::kFloat32, .amplitude_factor = factor}),
+                expected);
+  }
+}
+
+TEST_P(FrameKernelTest, AcceptsTheGreatestValidCount) {
+  problem_.counts[3] = kInvalidCount - 1;
+  expect_near(run_kernel(kind_, problem_), compute_expected_terms(problem_));
+}
+
+TEST_P(FrameKernelTest, AddsNothingForAFullyMaskedFrame) {
+  std::ranges::fill(problem_.counts, kInvalidCount);
+  const std::vector<Complex> zeros(shape_.pixel_count());
+  EXPECT_TRUE(run_kernel(kind_, problem_) == (FrameTerms{zeros, zeros, 0}));
 }
 
 TEST_P(FrameKernelTest, AddsNothingWhereTheModelIsZero) {
