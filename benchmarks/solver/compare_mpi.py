@@ -40,7 +40,7 @@ def make_commands(directory: str) -> dict[str, list[str]]:
         for name, algorithm in ALLREDUCE_ALGORITHMS.items():
             commands[f"Open MPI, {placement}, {name}"] = [
                 *launcher, "OMPI_MCA_pml=ob1", "OMPI_MCA_coll_tuned_use_dynamic_rules=1",
-                f"OMPI_MCA_coll_tuned_allreduce_algorithm={algorithm}", "solver_mpi_benchmark", directory,
+                f"OMPI_MCA_coll_tuned_allreduce_algorithm={algorithm}", "solver_mpi_benchmark",
             ]
     return commands
 

@@ -30,10 +30,6 @@ Status store_file(const std::filesystem::path& path, std::string_view content) {
   return make_errno_error(path.string());
 }
 
-std::filesystem::path get_output_path(const StandaloneStage& stage, uint32_t rank) {
-  return stage.directory / fmt::format("output-{}", rank);
-}
-
 std::byte* get_element(const ArrayPatch& patch, int64_t row, int64_t column, size_t element_size_bytes) {
   return static_cast<std::byte*>(patch.data) + (row - patch.rectangle.row) * patch.row_stride_bytes +
          (column - patch.rectangle.column) * element_size_bytes;
@@ -179,6 +175,10 @@ class StandaloneGang final : public Gang {
 };
 
 }  // namespace
+
+std::filesystem::path get_output_path(const StandaloneStage& stage, uint32_t rank) {
+  return stage.directory / fmt::format("output-{}", rank);
+}
 
 Status run_standalone_solver(const StandaloneStage& stage, Communicator& communicator) {
   std::string output;

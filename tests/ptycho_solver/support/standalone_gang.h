@@ -17,7 +17,9 @@ struct StandaloneStage {
   RebalanceOptions rebalance_options;
 };
 
-/// Runs one rank of the solver and stores its output in `stage.directory`.
+std::filesystem::path get_output_path(const StandaloneStage& stage, uint32_t rank);
+
+/// Runs one rank of the solver and stores its output at get_output_path.
 Status run_standalone_solver(const StandaloneStage& stage, Communicator& communicator);
 
 /// Reads the output that run_standalone_solver stored.
