@@ -67,6 +67,37 @@ The guess was that an empty receive buffer means an empty queue at the sender, w
 whenever the sender's I/O thread is late. So a gateway keeps reading until the detector has paused for 0.23 s, and the half-close is only
 the last resort. A threshold of 20 ms was rejected without a trial: a sender that was descheduled for that long sends a burst next.
 
+A worker's shutdown used to force the close after 45 s, and a drain after 24 h, so a rolling restart during a long series lost frames.
+I read libzmq again for a way to make the sender stop choosing a connection before it closes:
+
+| Idea | Why it fails |
+|---|---|
+| Stop reading until the sender's queue is full, then read it and close | `lb_t` activates the pipe again when it is half empty, so it refills while we empty it |
+| Half-close while that queue is full | The end of the stream deletes the engine at once, and only the engine reads the pipe |
+| Send data to the PUSH socket until it stops polling for input | `_io_error` then stops the output too, and it relies on a protocol violation |
+| Close directly after an end message | Without a pause the next start message is already being queued, which is the worst one to lose |
+
+None was built. A handover is now never forced: both gateways capture until the detector pauses, and the status says why the drain waits.
+The price is that a worker's shutdown can take as long as a series, so its systemd unit has no stop timeout.
+
+## Taking over while the cluster is down
+
+A standby connected only after it had published that it would. Nobody therefore captured while the primary's machine rebooted during an outage.
+Connecting unconditionally would be worse for the more likely fault: a standby whose own uplink fails would keep half of every scan from the cluster.
+The order of the two silences separates the cases. A standby that still heard the primary 1 s after its last answer from a coordinator is
+not cut off, and takes over unannounced. A file records the takeover, so that the standby's next process resumes it.
+If the primary and the cluster fail within the same second, the standby still waits for a coordinator.
+
+## A client that waited for ever
+
+One fault trial of `reconstruct` with a killed worker hung, and left no logs. The code has such a state: the worker dies before its gateway has reported
+the start message, and the replacement on another worker connects before the standby does. The replacement has a new spool, so no report said that a
+gateway had failed. The client took the remaining frames for the tail of a series that it had joined late, and waited for the next one.
+An unreachable capturing gateway now counts as a failure too. I cannot show that this was the trial's cause.
+
+If a whole series is in the spool of a gateway that died before reporting it, the cluster cannot know that the series exists. The client then
+keeps waiting, and now shows that a gateway is unreachable.
+
 ## The time to live
 
 A standby connects after about 0.6 s, and the dead connection then takes every second message until it is closed. The goal of 1 s of

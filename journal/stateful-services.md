@@ -16,7 +16,17 @@ coordinator could restart it. A gateway holds frames that exist nowhere else, so
 - **The last instance does not leave a draining worker.** The drain waits and the job says why, because finishing it would lose frames.
 - **Stop requests are signals.** The runtime's socket is read only inside calls of user code, and a reader thread would be needed otherwise.
 
-## What remains
+## Restarting without a coordinator
 
-A restarted worker starts no instance until it has registered, because it keeps neither programs nor stage definitions. A gateway machine that
-restarts while the cluster is down therefore captures nothing, although its spool is kept.
+At first a restarted worker started no instance until it had registered, because it kept neither programs nor stage definitions.
+A gateway machine that restarted while the cluster was down captured nothing. A sixth failure in 10 s had the same effect.
+
+| Option | Outcome |
+|---|---|
+| Run the gateway as a systemd unit outside the engine | Not built. It needs a second way to deploy and update a pipeline |
+| Keep the whole program cache across restarts | Not built. Every task's program would need an fsync |
+| Store the two launch commands and hard links to the program, and start at once | Rejected on paper. The gateway of a job that ended meanwhile would connect to the detector, take frames from the current pipeline, and be killed with them |
+| The same, but wait up to 1 s for a coordinator (chosen) | The registration lists the attempt without a process, so the existing adoption kills, relocates or keeps it. It needs no new message |
+
+One case remains: the worker restarts while it is cut off from the cluster, and its job has ended. Its gateway then takes frames until the
+worker registers. They stay in its spool, which a pipeline of the same name forwards; the messages in transit at the kill are lost.

@@ -2,7 +2,6 @@
 
 import os
 import signal
-import subprocess
 import time
 
 import pytest
@@ -22,13 +21,7 @@ class Service:
         self.job = SubmittedJob(cluster, "keep_state", process_count=instance_count)
 
     def start_worker(self, worker_id):
-        self.workers[worker_id] = self.cluster.start_command(
-            *("worker", "--config", self.cluster.directory / "nodes/worker.toml", "--worker-id", worker_id),
-            *("--data-directory", self.cluster.get_data_directory(f"worker-{worker_id}")),
-            *("--slots", 0, "--labels", "gateway"),
-            stderr=subprocess.DEVNULL,
-        )
-        self.wait_for_worker_state(worker_id, "live")
+        self.workers[worker_id] = self.cluster.start_extra_worker(worker_id, "gateway")
 
     def get_worker_state(self, worker_id):
         workers = self.cluster.get_status()["workers"]
@@ -72,6 +65,28 @@ def test_instance_restarts_without_a_coordinator_and_a_new_leader_adopts_it(clus
     cluster.run("job", "cancel", service.job.job_id)
     wait_until(lambda: not is_process_running(second_pid))
     assert service.read_pids(2) == [first_pid, second_pid]
+
+
+def test_instance_is_restarted_beyond_the_rate_limit_while_no_coordinator_can_replace_it(cluster):
+    service = Service(cluster, [2])
+    service.wait_for_process(2)
+    cluster.kill_node("coordinator-1")
+    for process_index in range(7):
+        kill_process(service.wait_for_process(2, process_index))
+    assert is_process_running(service.wait_for_process(2, 7))
+
+
+def test_restarted_worker_starts_no_instance_of_a_job_that_has_ended(cluster):
+    service = Service(cluster, [2])
+    pid = service.wait_for_process(2)
+    store_directory = cluster.get_data_directory("worker-2") / "services"
+    wait_until(lambda: list(store_directory.glob("*/commands-v1")))
+    kill_process(service.workers[2].pid)
+    service.wait_for_worker_state(2, "lost")
+    cluster.run("job", "cancel", service.job.job_id)
+    service.start_worker(2)
+    wait_until(lambda: not list(store_directory.iterdir()))
+    assert service.read_pids(2) == [pid]
 
 
 def test_instance_survives_its_own_pause_and_the_loss_of_its_worker(cluster):

@@ -13,10 +13,11 @@ import pytest
 import zmq
 
 from support.cluster import is_process_running, kill_process, wait_until
-from support.scans import read_image, wait_for_report
+from support.scans import read_image, wait_for_failure, wait_for_report
 from support.standing_pipeline import Pipeline
 
 CLOCK_TOLERANCE_SECONDS = 5
+OUTAGE_DETECTION_SECONDS = 2
 
 
 @pytest.fixture
@@ -41,6 +42,28 @@ def pause_process(pid):
         os.kill(pid, signal.SIGCONT)
 
 
+def wait_for_settled_gateways(cluster, pipeline_name):
+    """Return the primary and the standby, once no other gateway remains."""
+
+    def list_settled_gateways():
+        gateways = cluster.run_json("pipeline", "status", pipeline_name)["gateways"]
+        return [gateway["state"] for gateway in gateways] == ["connected", "standby"] and gateways
+
+    return wait_until(list_settled_gateways)
+
+
+def wait_until_spooled(cluster, detector, worker_name):
+    """Return once every sent message is in the worker's spool, which must not be forwarding."""
+    (directory,) = cluster.get_data_directory(worker_name).glob("state/**/job-*/frames")
+
+    def count_markers():
+        return sum(path.read_bytes().count(b"malformed") for path in directory.iterdir())
+
+    marker_count = count_markers()
+    detector.socket.send(b"the marker of a complete spool")
+    wait_until(lambda: count_markers() > marker_count)
+
+
 def test_spool_keeps_scans_through_a_cluster_outage_and_a_gateway_restart(start_beamline, expected_image):
     cluster, detector, pipeline = start_beamline()
     gateway = pipeline.get_status()["gateways"][0]
@@ -50,9 +73,7 @@ def test_spool_keeps_scans_through_a_cluster_outage_and_a_gateway_restart(start_
         cluster.pause_node(name)
     try:
         detector.send_series(1)
-        detector.socket.send(b"the marker of a complete spool")
-        (directory,) = cluster.get_data_directory(worker_name).glob("**/job-*/frames")
-        wait_until(lambda: any(b"malformed" in path.read_bytes() for path in directory.iterdir()))
+        wait_until_spooled(cluster, detector, worker_name)
         kill_process(gateway["pid"])
         detector.wait_for_connections(1)
         detector.send_series(2)
@@ -62,6 +83,74 @@ def test_spool_keeps_scans_through_a_cluster_outage_and_a_gateway_restart(start_
     scans = pipeline.wait_for_scans(2)
     assert [scan["frame_count"] for scan in scans] == [100, 100]
     assert [read_image(scan["result_file"]) for scan in scans] == [expected_image] * 2
+
+
+def test_gateways_take_over_and_restart_while_the_cluster_is_down(start_beamline, expected_image):
+    cluster, detector, pipeline = start_beamline()
+    primary_id, standby_id = (gateway["worker_id"] for gateway in pipeline.get_status()["gateways"])
+    primary, standby = f"worker-{primary_id}", f"worker-{standby_id}"
+    for name in primary, standby:
+        wait_until(lambda: list(cluster.get_data_directory(name).glob("services/*/commands-v1")))
+    time.sleep(OUTAGE_DETECTION_SECONDS / 2)  # The gateways learn each other's addresses.
+    cluster.kill_node("coordinator-1")
+    time.sleep(OUTAGE_DETECTION_SECONDS)
+    cluster.kill_node(primary)
+    detector.wait_for_connections(1)
+    detector.send_series(1)
+    wait_until_spooled(cluster, detector, standby)
+    cluster.kill_node(standby)
+    for series_number, worker_id in (2, standby_id), (3, primary_id):
+        worker = cluster.start_worker_process(worker_id)
+        detector.wait_for_connections(1)
+        detector.send_series(series_number)
+        wait_until_spooled(cluster, detector, f"worker-{worker_id}")
+        worker.kill()
+        worker.wait()
+    cluster.start()
+    assert [read_image(scan["result_file"]) for scan in pipeline.wait_for_scans(3)] == [expected_image] * 3
+
+
+def test_reconstruct_fails_if_a_replacement_gateway_gets_a_series_without_its_start(
+    start_cluster, start_detector, small_scan, result_path
+):
+    cluster, detector = start_cluster(slot_count=3), start_detector()
+    arguments = small_scan.get_arguments(output=result_path, name="live")
+    process = cluster.start_command("reconstruct", detector.address, *arguments)
+    detector.wait_for_connections(1)
+    primary, standby = wait_for_settled_gateways(cluster, "live")
+    with pause_process(standby["pid"]):
+        cluster.kill_node(f"worker-{primary['worker_id']}")
+        detector.wait_for_connections(1)
+        detector.send_frames(1, range(10, 100))
+        detector.send_end(1)
+        assert any("without a start message" in line for line in process.stderr)
+    cluster.start()
+    assert "a gateway failed before the detector's start message" in wait_for_failure(process)
+
+
+def test_error_explains_a_start_message_that_stays_in_the_spool_of_a_killed_gateway(
+    start_cluster, start_detector, small_scan, result_path
+):
+    cluster, detector = start_cluster(worker_count=1), start_detector()
+    gateway_workers = {worker_id: cluster.start_extra_worker(worker_id, "gateway") for worker_id in (2, 3)}
+    compute_worker = cluster.start_extra_worker(4, "compute", slot_count=3)
+    settings = dict(output=result_path, name="live", labels="compute", gateway_labels="gateway")
+    process = cluster.start_command("reconstruct", detector.address, *small_scan.get_arguments(**settings))
+    detector.wait_for_connections(1)
+    primary, _ = wait_for_settled_gateways(cluster, "live")
+    # Without a controller, the gateway reports the start message but gets no route for it.
+    compute_worker.kill()
+    compute_worker.wait()
+    detector.send_start(1)
+    detector.send_frames(1, range(10))
+    wait_until(lambda: cluster.run_json("pipeline", "status", "live")["gateways"][0]["spool_bytes"] > 0)
+    gateway_workers[primary["worker_id"]].kill()
+    detector.wait_for_connections(1)
+    detector.send_frames(1, range(10, 100))
+    detector.send_end(1)
+    cluster.start_extra_worker(4, "compute", slot_count=3)
+    error = wait_for_failure(process)
+    assert "start message was durable; 90 frames are stored as live/1-test" in error
 
 
 def test_result_is_provisional_while_a_paused_gateway_may_hold_frames(
@@ -195,25 +284,21 @@ def test_drain_restart_and_update_lose_no_frame_and_split_no_scan(start_beamline
             detector.send_end(series_count)
         return series_count
 
-    def wait_for_settled_gateways():
-        def find_primary():
-            gateways = pipeline.get_status()["gateways"]
-            return [gateway["state"] for gateway in gateways] == ["connected", "standby"] and gateways[0]
-
-        return wait_until(find_primary)
+    def wait_for_primary_worker_id():
+        return wait_for_settled_gateways(cluster, pipeline.name)[0]["worker_id"]
 
     with concurrent.futures.ThreadPoolExecutor() as executor:
         sending = executor.submit(send_series_until_finished)
         try:
             wait_until(lambda: pipeline.get_status()["scans"])
-            cluster.run("drain", wait_for_settled_gateways()["worker_id"])
+            cluster.run("drain", wait_for_primary_worker_id())
             wait_until(lambda: "drained" in [worker["state"] for worker in cluster.get_status()["workers"]])
 
-            worker_pid = cluster.get_node_pid(f"worker-{wait_for_settled_gateways()['worker_id']}")
+            worker_pid = cluster.get_node_pid(f"worker-{wait_for_primary_worker_id()}")
             os.kill(worker_pid, signal.SIGTERM)
             wait_until(lambda: not is_process_running(worker_pid))
             cluster.start()
-            wait_for_settled_gateways()
+            wait_for_primary_worker_id()
 
             definition = pipeline.definition_path
             definition.write_text(definition.read_text().replace("rounds = 20", "rounds = 3"))
@@ -227,6 +312,36 @@ def test_drain_restart_and_update_lose_no_frame_and_split_no_scan(start_beamline
     assert {(scan["frame_count"], scan["frame_counts"]["used"]) for scan in scans} == {(100, 100)}
     with h5py.File(scans[-1]["result_file"]) as result:
         assert result["entry_1/process_1/configuration/round_count"][()] == b"3"
+
+
+def test_worker_shutdown_waits_for_a_pause_of_the_detector(start_cluster, start_detector, tmp_path):
+    cluster, detector = start_cluster(slot_count=1), start_detector()
+    pipeline = Pipeline(cluster, tmp_path, {"detector": detector.address})
+    primary, _ = wait_for_settled_gateways(cluster, pipeline.name)
+    detector.frames = np.broadcast_to(detector.frames[0], (1_000_000, *detector.frames[0].shape))
+    is_finished = threading.Event()
+
+    def send_frames_until_finished():
+        frame_count = 0
+        while not is_finished.wait(0.002):
+            detector.send_frames(1, [frame_count])
+            frame_count += 1
+        return frame_count
+
+    detector.send_start(1)
+    worker_pid = cluster.get_node_pid(f"worker-{primary['worker_id']}")
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        sending = executor.submit(send_frames_until_finished)
+        try:
+            os.kill(worker_pid, signal.SIGTERM)
+            wait_until(lambda: any("detector pauses" in text for text in pipeline.get_status()["warnings"]))
+            assert is_process_running(worker_pid)
+        finally:
+            is_finished.set()
+    detector.send_end(1)
+    wait_until(lambda: not is_process_running(worker_pid))
+    scans = cluster.run_json("pipeline", "stop", pipeline.name)["scans"]
+    assert [scan["frame_count"] for scan in scans] == [sending.result()]
 
 
 def test_full_storage_is_reported_and_loses_no_frame(start_cluster, start_detector, tmp_path):

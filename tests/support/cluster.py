@@ -206,6 +206,20 @@ class LocalCluster(ClusterClient):
         self._background_processes.append(process)
         return process
 
+    def start_worker_process(self, worker_id, *arguments):
+        """Return the Popen of a worker that `start` and `stop` do not manage."""
+        return self.start_command(
+            *("worker", "--config", self.directory / "nodes/worker.toml", "--worker-id", worker_id),
+            *("--data-directory", self.get_data_directory(f"worker-{worker_id}"), *arguments),
+            stderr=subprocess.DEVNULL,
+        )
+
+    def start_extra_worker(self, worker_id, label, slot_count=0):
+        """Like start_worker_process, but wait until the worker has registered."""
+        process = self.start_worker_process(worker_id, "--slots", slot_count, "--labels", label)
+        wait_until(lambda: any(worker["pid"] == process.pid for worker in self.get_status()["workers"]))
+        return process
+
     def get_node_pid(self, node_name):
         """For etcd-N, return the pid of its guard, which is the parent of etcd."""
         return int((self.directory / f"run/{node_name}.pid").read_text().split()[0])

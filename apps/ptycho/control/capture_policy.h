@@ -16,7 +16,9 @@ struct CaptureEvidence {
 
 class CapturePolicy {
  public:
-  explicit CapturePolicy(bool is_standby) : is_standby_(is_standby) {}
+  /// `has_taken_over` is for a standby whose previous process was capturing.
+  explicit CapturePolicy(bool is_standby, bool has_taken_over = false)
+      : is_standby_(is_standby), takeover_delay_seconds_(has_taken_over ? 0 : kFirstTakeoverSeconds) {}
 
   bool should_capture() const { return should_capture_; }
 
@@ -42,7 +44,7 @@ class CapturePolicy {
 
   bool is_standby_;
   bool should_capture_ = false;
-  double takeover_delay_seconds_ = kFirstTakeoverSeconds;
+  double takeover_delay_seconds_;
 };
 
 }  // namespace lockstep::ptycho

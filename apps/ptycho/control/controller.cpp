@@ -218,8 +218,12 @@ bool Controller::advance_scan(Entry& entry, ScanContext context) {
   const bool may_get_part =
       unrouted_series_.contains(make_scan_name(options_.pipeline_name, status.series, 1));
   if (may_get_part) context.completeness = Completeness::kIncomplete;
-  const auto follows_failure = [](const auto& gateway) { return gateway.second.report.follows_failure; };
-  if (!scan.is_sealing() && std::ranges::any_of(gateways_, follows_failure)) scan.set_gateway_failure();
+  // The replacement of a lost gateway on another worker does not know that it follows a failure.
+  const auto shows_failure = [](const auto& gateway) {
+    const GatewayReport& report = gateway.second.report;
+    return report.follows_failure || (report.is_capturing && !gateway.second.is_reachable());
+  };
+  if (!scan.is_sealing() && std::ranges::any_of(gateways_, shows_failure)) scan.set_gateway_failure();
   if (entry.input.has_late_part()) {
     scan.set_provisional(true);
     if (status.is_finished) scan.begin_next_version(observed_time_);
@@ -278,8 +282,11 @@ void Controller::advance_scans() {
 void Controller::advance_pipeline() {
   if (options_.stops_after_first_scan && !record_.is_stopping && !record_.first_scan_name.empty()) {
     const auto first = scans_.find(record_.first_scan_name);
-    if (first == scans_.end() ||
-        (first->second.scan.get_status().seal_time > 0 && !first->second.scan.needs_pairing()))
+    // If the previous controller failed before it created the scan's stream, the scan's parts are routed
+    // again.
+    if (first == scans_.end()
+            ? unrouted_series_.empty()
+            : first->second.scan.get_status().seal_time > 0 && !first->second.scan.needs_pairing())
       start_operation({.step = Step::kRequestStop});
   }
   const auto is_finished = [](const auto& entry) {

@@ -35,8 +35,9 @@ std::optional<Duration> ConnectionPolicy::take_due_ping(bool is_caught_up, TimeP
 }
 
 bool ConnectionPolicy::should_close(bool is_caught_up, TimePoint deadline, TimePoint now) const {
-  if (!is_caught_up) return now - kCatchUpTimeout >= deadline;
-  if (subscribes_ || now >= deadline) return true;
+  // A subscriber's backlog may be older than its successor's subscription.
+  if (!is_caught_up) return !subscribes_ && now - kCatchUpTimeout >= deadline;
+  if (now >= deadline) return true;
   const Duration silence = now - message_time_;
   return silence >= kMinimumCloseSilence &&
          std::chrono::abs(silence - message_interval_) > kNextMessageMargin;

@@ -1,5 +1,7 @@
 #include "ptycho/pipeline/gateway_instance.h"
 
+#include <fstream>
+
 namespace lockstep::ptycho {
 namespace {
 
@@ -10,11 +12,21 @@ constexpr Duration kHeartbeatInterval = 100ms;
 constexpr Duration kAnnouncementTimeout = 1s;
 /// A worker's shutdown waits this long for the standby to connect.
 constexpr Duration kShutdownHandoverTimeout = 2s;
-
-// The longest waits for a pause of the detector, at which a disconnection loses nothing.
-constexpr Duration kHandoverPauseTimeout = 24h;
-constexpr Duration kShutdownPauseTimeout = 45s;
+/// A subscriber that hands over keeps reading for this time, to get what was published before its successor
+/// subscribed.
+constexpr Duration kSubscriberOverlap = 1s;
+/// `pipeline stop` waits this long for a pause of the detector.
 constexpr Duration kPipelineStopPauseTimeout = 1s;
+/// A longer wait for a pause of the detector is reported.
+constexpr Duration kPauseWarningDelay = 2s;
+
+/// Exists while a standby captures.
+constexpr char kTakeoverFileName[] = "takeover";
+
+bool has_file(const std::filesystem::path& path) {
+  std::error_code error;
+  return std::filesystem::exists(path, error);
+}
 
 }  // namespace
 
@@ -25,18 +37,21 @@ Result<std::unique_ptr<GatewayInstance>> GatewayInstance::open(const PipelineOpt
   identity.follows_failure = !std::filesystem::create_directory(directory, error);
   LOCKSTEP_ASSIGN_OR_RETURN(auto frame_spool, Spool::open(directory / "frames"));
   LOCKSTEP_ASSIGN_OR_RETURN(auto position_spool, Spool::open(directory / "positions"));
-  return std::make_unique<GatewayInstance>(options, std::move(identity), std::move(frame_spool),
+  return std::make_unique<GatewayInstance>(options, std::move(identity), directory, std::move(frame_spool),
                                            std::move(position_spool));
 }
 
 GatewayInstance::GatewayInstance(const PipelineOptions& options, GatewayReport identity,
-                                 std::unique_ptr<Spool> frame_spool, std::unique_ptr<Spool> position_spool)
+                                 const std::filesystem::path& directory, std::unique_ptr<Spool> frame_spool,
+                                 std::unique_ptr<Spool> position_spool)
     : options_(options),
+      takeover_path_(directory / kTakeoverFileName),
+      has_taken_over_(has_file(takeover_path_)),
       frame_spool_(std::move(frame_spool)),
       position_spool_(std::move(position_spool)),
       report_(std::move(identity)),
       link_(options, *frame_spool_, *position_spool_, {report_}),
-      policy_(report_.is_standby && !options.subscribes()) {}
+      policy_(report_.is_standby && !options.subscribes(), has_taken_over_) {}
 
 bool GatewayInstance::is_finished() const {
   const std::shared_ptr<const ClusterView> view = link_.get_view();
@@ -56,6 +71,8 @@ void GatewayInstance::inspect_peers(const ClusterView& view, CaptureEvidence& ev
       evidence.has_heard_primary |= heartbeat.is_standby == 0;
     }
   }
+  if (evidence.has_heard_primary)
+    has_heard_primary_during_outage_ = Clock::now() > view.receive_time + kAnnouncementTimeout;
   has_staying_peer_ = false;
   std::map<GatewayId, uint64_t> revisions;
   for (const auto& [id, peer] : view.pipeline.gateways) {
@@ -98,7 +115,7 @@ Status GatewayInstance::start_captures() {
   // The forwarder must not take the first messages for those of a stopped capture.
   link_.set_local_state({report_});
   LOCKSTEP_ASSIGN_OR_RETURN(detector_, DetectorCapture::connect(capture, *frame_spool_));
-  stop_timeout_ = Duration::max();
+  stop_time_.reset();
   if (report_.is_standby && !options_.subscribes()) {
     fmt::print("the standby connects to {}\n", capture.address);
     report_.follows_failure |= has_staying_peer_;
@@ -110,8 +127,35 @@ Status GatewayInstance::start_captures() {
   return {};
 }
 
-void GatewayInstance::stop_captures(Duration timeout) {
-  if (timeout < stop_timeout_) detector_->request_stop(stop_timeout_ = timeout);
+bool GatewayInstance::may_connect() const {
+  if (report_.is_capturing && link_.is_capture_announced()) return true;
+  if (!report_.is_standby || options_.subscribes())
+    return report_.follows_failure || Clock::now() > start_time_ + kAnnouncementTimeout;
+  // A standby that lost the cluster and the primary together is probably cut off, and would keep half of the
+  // frames from a healthy primary.
+  return has_taken_over_ || has_heard_primary_during_outage_;
+}
+
+void GatewayInstance::stop_captures(const ClusterView* view, bool has_successor) {
+  if (!stop_time_) stop_time_ = Clock::now();
+  if (view != nullptr && view->pipeline.is_stopping) {
+    detector_->request_stop(options_.subscribes() ? Duration() : kPipelineStopPauseTimeout);
+  } else {
+    detector_->request_stop(options_.subscribes() && has_successor ? kSubscriberOverlap : Duration::max());
+  }
+}
+
+void GatewayInstance::update_takeover_file() {
+  const bool has_taken_over = report_.is_standby && is_capturing();
+  // A takeover outlasts the worker's shutdown.
+  if (shutdown_time_ || std::exchange(has_taken_over_, has_taken_over) == has_taken_over) return;
+  // After an error, the standby's next process needs a coordinator to take over, or takes over needlessly.
+  std::error_code error;
+  if (has_taken_over) {
+    std::ofstream(takeover_path_).close();
+  } else {
+    std::filesystem::remove(takeover_path_, error);
+  }
 }
 
 void GatewayInstance::update_report() {
@@ -129,6 +173,11 @@ void GatewayInstance::update_report() {
   report_.warnings.clear();
   if (report_.is_leaving && policy_.should_capture() && !has_staying_peer_)
     report_.warnings.emplace_back("it cannot leave its worker until another worker runs a gateway");
+  if (report_.is_leaving && detector_ && stop_time_ && Clock::now() > *stop_time_ + kPauseWarningDelay) {
+    report_.warnings.emplace_back(
+        "it leaves when the detector pauses for 0.25 s, because closing its connection earlier would lose "
+        "frames");
+  }
   link_.set_local_state(
       {report_, {is_capturing(), frames.spooled_until_time}, {is_capturing(), positions.spooled_until_time}});
 }
@@ -144,28 +193,20 @@ void GatewayInstance::send_heartbeats(const ClusterView& view) {
 
 Status GatewayInstance::advance_state(StopRequest stop_request) {
   const std::shared_ptr<const ClusterView> view = link_.get_view();
-  policy_.handle_evidence(collect_evidence(view.get(), stop_request));
-  // The controller must know each gateway that may hold frames. A standby that is cut off from the cluster
-  // therefore takes no frames from a healthy primary.
-  const bool is_primary = !report_.is_standby || options_.subscribes();
-  const bool may_connect =
-      (report_.is_capturing && link_.is_capture_announced()) ||
-      (is_primary && (report_.follows_failure || Clock::now() > start_time_ + kAnnouncementTimeout));
-  if (!detector_ && policy_.should_capture() && may_connect) {
+  const CaptureEvidence evidence = collect_evidence(view.get(), stop_request);
+  policy_.handle_evidence(evidence);
+  if (!detector_ && policy_.should_capture() && may_connect()) {
     report_.is_capturing = true;
     LOCKSTEP_RETURN_IF_ERROR(start_captures());
   }
-  if (detector_ && !policy_.should_capture()) {
-    stop_captures(view && view->pipeline.is_stopping ? kPipelineStopPauseTimeout
-                  : shutdown_time_                   ? kShutdownPauseTimeout
-                                                     : kHandoverPauseTimeout);
-  }
-  if (detector_ && stop_timeout_ != Duration::max() && detector_->wait_until_stopped({})) {
+  if (detector_ && !policy_.should_capture()) stop_captures(view.get(), evidence.has_heard_successor);
+  if (detector_ && stop_time_ && detector_->wait_until_stopped({})) {
     detector_.reset();
     positions_.reset();
   }
+  update_takeover_file();
   update_report();
-  if (view && detector_ && stop_timeout_ == Duration::max() && !report_.is_leaving) send_heartbeats(*view);
+  if (view && detector_ && !stop_time_ && !report_.is_leaving) send_heartbeats(*view);
   return {};
 }
 

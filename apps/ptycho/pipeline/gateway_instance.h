@@ -16,7 +16,8 @@ class GatewayInstance {
   /// Returns kUnavailable if another process uses `directory`.
   static Result<std::unique_ptr<GatewayInstance>> open(const PipelineOptions& options, GatewayReport identity,
                                                        const std::filesystem::path& directory);
-  GatewayInstance(const PipelineOptions& options, GatewayReport identity, std::unique_ptr<Spool> frame_spool,
+  GatewayInstance(const PipelineOptions& options, GatewayReport identity,
+                  const std::filesystem::path& directory, std::unique_ptr<Spool> frame_spool,
                   std::unique_ptr<Spool> position_spool);
 
   /// Exchanges heartbeats, and starts or stops the captures. Call it every few milliseconds.
@@ -31,11 +32,16 @@ class GatewayInstance {
   CaptureEvidence collect_evidence(const ClusterView* view, StopRequest stop_request);
   void inspect_peers(const ClusterView& view, CaptureEvidence& evidence);
   Status start_captures();
-  void stop_captures(Duration timeout);
+  /// The controller should know each gateway that may hold frames, so a capture is normally announced first.
+  bool may_connect() const;
+  void stop_captures(const ClusterView* view, bool has_successor);
+  void update_takeover_file();
   void update_report();
   void send_heartbeats(const ClusterView& view);
 
   const PipelineOptions& options_;
+  const std::filesystem::path takeover_path_;
+  bool has_taken_over_;  ///< Whether `takeover_path_` exists.
   const std::unique_ptr<Spool> frame_spool_;
   const std::unique_ptr<Spool> position_spool_;
   GatewayReport report_;
@@ -43,9 +49,11 @@ class GatewayInstance {
   CapturePolicy policy_;
   std::unique_ptr<DetectorCapture> detector_;
   std::optional<PositionCapture> positions_;
-  Duration stop_timeout_ = Duration::max();  ///< The shortest that `detector_` was given.
+  std::optional<TimePoint> stop_time_;  ///< When `detector_` was first asked to stop.
   std::map<GatewayId, uint64_t> peer_revisions_;
   bool has_staying_peer_ = false;
+  /// At the primary's latest heartbeat, no coordinator had answered for some time.
+  bool has_heard_primary_during_outage_ = false;
   const TimePoint start_time_ = Clock::now();
   TimePoint evidence_time_ = start_time_;
   TimePoint next_heartbeat_time_;

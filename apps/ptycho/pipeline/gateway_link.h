@@ -21,6 +21,7 @@ struct ClusterView {
   PipelineState pipeline;
   std::shared_ptr<const HeartbeatSocket> heartbeat_socket;  ///< Null if it cannot be bound.
   std::map<GatewayId, HeartbeatAddress> peer_addresses;     ///< Of the other gateways of the socket.
+  TimePoint receive_time = Clock::now();
 };
 
 /// Works in threads of its own, which retry through any outage. Only the destructor can block.

@@ -12,7 +12,6 @@ namespace {
 constexpr Duration kMalformedStreamTimeout = std::chrono::seconds(3);
 
 constexpr Duration kStopTimeout = std::chrono::seconds(5);
-constexpr Duration kNextVersionTimeout = std::chrono::seconds(30);
 
 /// Returns kDataLoss if a gateway failure explains a missing start message and no other series is in
 /// progress.
@@ -21,7 +20,7 @@ Status check_start_messages(const std::vector<ScanStatus>& scans) {
   if (!std::ranges::all_of(scans, is_skipped)) return {};
   const ScanStatus* largest_scan = nullptr;
   for (const ScanStatus& scan : scans) {
-    if (!scan.follows_gateway_failure || scan.frame_count == 0) continue;
+    if (!scan.follows_gateway_failure) continue;
     if (largest_scan == nullptr || scan.frame_count > largest_scan->frame_count) largest_scan = &scan;
   }
   if (largest_scan == nullptr) return {};
@@ -68,18 +67,21 @@ class LiveScanMonitor {
       stop_time_ = Clock::now() + kMalformedStreamTimeout;
     }
     if (!state.is_stopping && Clock::now() > stop_time_) LOCKSTEP_RETURN_IF_ERROR(store_.request_stop());
-    show_progress(scan.status);
+    show_progress(scan.status, state);
     return false;
   }
 
  private:
-  void show_progress(const ScanStatus& status) {
+  void show_progress(const ScanStatus& status, const PipelineState& state) {
     if (!status.error.empty() && !std::exchange(has_printed_error_, true)) {
       progress_.print_message("the scan is being stored, but cannot be reconstructed: " + status.error);
     }
-    progress_.show_text(message_count_ > 0 ? fmt::format("received {} messages", message_count_)
-                                           : fmt::format("waiting for a series from {}",
-                                                         fmt::join(options_.detector_addresses, ", ")));
+    std::string text = message_count_ > 0 ? fmt::format("received {} messages", message_count_)
+                                          : fmt::format("waiting for a series from {}",
+                                                        fmt::join(options_.detector_addresses, ", "));
+    // A gateway that fails before it reports a series leaves nothing else that explains the wait.
+    for (const std::string& warning : state.list_warnings()) text += "; " + warning;
+    progress_.show_text(text);
   }
 
   Client& client_;
@@ -97,6 +99,11 @@ class LiveScanMonitor {
 }  // namespace
 
 Status make_lost_start_error(const ScanStatus& scan) {
+  if (scan.frame_count == 0) {
+    return make_error(ErrorCode::kDataLoss,
+                      "a gateway failed before the detector's start message or any frame of {} was durable",
+                      scan.name);
+  }
   return make_error(ErrorCode::kDataLoss,
                     "a gateway failed before the detector's start message was durable; {0} frames are "
                     "stored as {1}; run `lockstep reconstruct {1}` with --positions, --energy, --distance "
@@ -126,9 +133,10 @@ Result<LiveScan> receive_live_scan(Client& client, PipelineOptions options) {
   return status;
 }
 
-Result<bool> wait_for_next_version(Client& client, ScanStatus& scan, ProgressLine& progress) {
+Result<bool> wait_for_next_version(Client& client, ScanStatus& scan, ProgressLine& progress,
+                                   Duration timeout) {
   const uint32_t version = scan.version;
-  const TimePoint deadline = Clock::now() + kNextVersionTimeout;
+  const TimePoint deadline = Clock::now() + timeout;
   LOCKSTEP_RETURN_IF_ERROR(wait_until([&]() -> Result<bool> {
     LOCKSTEP_ASSIGN_OR_RETURN(scan, read_scan_status(client, scan.name));
     if (scan.version > version) return scan.is_submitted() || scan.is_finished;

@@ -5,6 +5,9 @@
 
 namespace lockstep::ptycho {
 
+/// How long a client waits for a gateway that may hold frames of its scan.
+inline constexpr Duration kNextVersionTimeout = std::chrono::seconds(30);
+
 struct LiveScan {
   ScanStatus status;
   Status message_status;  ///< An error if the gateways have discarded malformed messages.
@@ -14,9 +17,10 @@ struct LiveScan {
 /// ends earlier without cancelling, the cluster still stores and reconstructs the series.
 Result<LiveScan> receive_live_scan(Client& client, PipelineOptions options);
 
-/// Waits for a limited time while the scan is provisional. Returns whether `scan` now describes a later
+/// Waits at most `timeout` while the scan is provisional. Returns whether `scan` now describes a later
 /// version that has a job or has failed.
-Result<bool> wait_for_next_version(Client& client, ScanStatus& scan, ProgressLine& progress);
+Result<bool> wait_for_next_version(Client& client, ScanStatus& scan, ProgressLine& progress,
+                                   Duration timeout = kNextVersionTimeout);
 
 /// Deletes the state of that pipeline, but not its scan, if its services end within a few seconds. Call it
 /// after the scan's job has ended.

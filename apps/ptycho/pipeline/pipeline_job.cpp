@@ -22,6 +22,8 @@ constexpr size_t kMaximumNameLength = 100;
 constexpr uint32_t kMaximumSocketCount = 16;
 constexpr uint32_t kGatewaysPerSocket = 2;
 constexpr Duration kStandbyStartTimeout = std::chrono::seconds(10);
+/// A gateway can leave without a loss only at a pause of the detector, however late that comes.
+constexpr Duration kGatewayShutdownTimeout = std::chrono::days(365);
 constexpr uint32_t kStandingPipelineFailureLimit = 1'000'000;
 
 bool uploads_position_file(const PipelineOptions& options) {
@@ -113,7 +115,8 @@ Result<Job> make_pipeline_job(PipelineOptions options, std::map<std::string, std
     gateway.parameters = encode_pipeline_options(options);
     gateway.process_count = kGatewaysPerSocket;
     gateway.stateful_service = {.state_name = fmt::format("{}-{}", gateway.name, options.name),
-                                .required_labels = get_gateway_labels(options, options.socket_index)};
+                                .required_labels = get_gateway_labels(options, options.socket_index),
+                                .shutdown_timeout = kGatewayShutdownTimeout};
   }
   stage.function = kControllerFunctionName;
   stage.parameters = encode_pipeline_options(options);

@@ -119,8 +119,10 @@ void StatefulServiceStage::adopt_instance(WorkerId worker_id, const proto::TaskA
   if (!attempts_.contains(attempt_id)) {
     const uint32_t index = report.task_index();
     attempt_counts_[index] = std::max(attempt_counts_[index], report.attempt_number());
-    add_attempt(attempt_id,
-                {.instance_index = index, .worker_id = worker_id, .is_stopping = is_instance_placed(index)});
+    // An instance without a process was restored by its worker, and counts as a replacement.
+    const bool is_surplus =
+        is_instance_placed(index) || (report.pid() == 0 && (is_finishing_ || is_committed_));
+    add_attempt(attempt_id, {.instance_index = index, .worker_id = worker_id, .is_stopping = is_surplus});
   }
   Attempt& attempt = attempts_.at(attempt_id);
   attempt.pid = report.pid();

@@ -214,6 +214,12 @@ void WorkerMachine::launch_task(proto::LaunchTask launch) {
   handle_task_finished(attempt_id, std::move(outcome));
 }
 
+void WorkerMachine::add_restored_task(const proto::TaskAttempt& attempt) {
+  remember_attempt({attempt.attempt_id()});
+  jobs_.try_emplace(JobId{attempt.job_id()});
+  *running_tasks_[{attempt.attempt_id()}].mutable_attempt() = attempt;
+}
+
 void WorkerMachine::kill_task(const proto::KillTask& command) {
   const AttemptId attempt_id{command.attempt_id()};
   if (running_tasks_.contains(attempt_id))

@@ -23,6 +23,8 @@ class WorkerMachine {
   WorkerMachine(WorkerHost& host, LinkMonitor& monitor, WorkerMachineOptions options, TimePoint now);
   WorkerMachine(const WorkerMachine&) = delete;
 
+  /// Adds an attempt that the host has restored from its disk. Call it before start_connecting.
+  void add_restored_task(const proto::TaskAttempt& attempt);
   void start_connecting() { session_.start_connecting(); }
   /// Call every get_tick_interval(), or more often. It also ticks the LinkMonitor and the gangs, and destroys
   /// released gangs.

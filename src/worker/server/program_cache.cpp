@@ -1,5 +1,8 @@
 #include "worker/server/program_cache.h"
 
+#include <unistd.h>
+
+#include "common/file.h"
 #include "storage/node/storage_service.h"
 #include "worker/server/deferred_calls.h"
 
@@ -35,6 +38,16 @@ Status check_file_name(const std::string& name) {
 }
 
 }  // namespace
+
+Status link_program_files(const proto::Program& program, const std::filesystem::path& source,
+                          const std::filesystem::path& destination) {
+  LOCKSTEP_RETURN_IF_ERROR(create_private_directory(destination));
+  for (const proto::ProgramFile& file : program.files()) {
+    if (link((source / file.name()).c_str(), (destination / file.name()).c_str()) != 0)
+      return make_errno_error("link " + (source / file.name()).native());
+  }
+  return {};
+}
 
 struct ProgramCache::Entry {
   bool is_ready() const { return status.ok() && missing_file_count == 0; }
@@ -96,6 +109,17 @@ PendingOperation ProgramCache::acquire_program(const proto::DefineStage& definit
     start_fetches(entries_.front(), definition, preferred_holder);
   }
   return std::make_unique<Lease>(*this, entries_.front(), std::move(on_ready));
+}
+
+Status ProgramCache::import_program(const proto::Program& program, const std::filesystem::path& directory) {
+  Entry entry{.files = program.files(), .directory = options_.directory / std::to_string(++directory_count_)};
+  LOCKSTEP_RETURN_IF_ERROR(link_program_files(program, directory, entry.directory));
+  for (const proto::ProgramFile& file : entry.files) {
+    entry.size_bytes += file.block().size_bytes();
+    storage_.offer_program_file(file.sha256(), entry.directory / file.name());
+  }
+  entries_.push_front(std::move(entry));
+  return {};
 }
 
 void ProgramCache::start_fetches(Entry& entry, const proto::DefineStage& definition,

@@ -19,6 +19,10 @@ struct ProgramCacheOptions {
   size_t maximum_unused_program_count = 8;
 };
 
+/// Creates `destination`, with a hard link to each of the files of `program` in `source`.
+Status link_program_files(const proto::Program& program, const std::filesystem::path& source,
+                          const std::filesystem::path& destination);
+
 /// Keeps one directory for each distinct set of program files, and fetches them from other workers.
 class ProgramCache {
  public:
@@ -32,6 +36,9 @@ class ProgramCache {
   [[nodiscard]] PendingOperation acquire_program(const proto::DefineStage& definition,
                                                  const proto::WorkerAddress* preferred_holder,
                                                  ReadyCallback on_ready);
+  /// Adds a program whose files are in `directory`, so that the next acquire_program needs no other worker.
+  /// Blocks on the disk.
+  Status import_program(const proto::Program& program, const std::filesystem::path& directory);
 
  private:
   struct Entry;

@@ -16,6 +16,8 @@ inline constexpr char kWorkingDirectoryName[] = "work";
 inline constexpr char kAttemptDirectoryName[] = "attempts";
 /// Holds USER/STATE_NAME for each stateful service.
 inline constexpr char kStateDirectoryName[] = "state";
+/// Holds a ServiceStore.
+inline constexpr char kServiceDirectoryName[] = "services";
 
 /// Locks `data_directory` until the result is closed, creates its subdirectories, and deletes the temporary
 /// files of earlier incarnations. Fails with kFailedPrecondition if another worker holds the lock.

@@ -95,6 +95,7 @@ class WorkerServer final : public WorkerHost {
     context_.emplace(WorkerContext{loop_, configuration_, *storage_, supervisor_, *programs_, slots_,
                                    *output_, retained_inputs_});
     services_.emplace(*context_, executors_, *machine_);
+    services_->restore_instances();
     machine_->start_connecting();
     set_tick_interval(machine_->get_tick_interval());
     return {};
@@ -131,7 +132,7 @@ class WorkerServer final : public WorkerHost {
     if (!is_registered) return storage_->handle_coordinator_disconnected();
     storage_->handle_coordinator_connected();
     output_->send_retained_logs();
-    services_->report_unused_directories();
+    services_->handle_registered();
   }
 
   void handle_storage_command(const proto::StorageCommand& command) override {
