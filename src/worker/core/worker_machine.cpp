@@ -193,10 +193,7 @@ void WorkerMachine::report_gang_released(AttemptId attempt_id) {
 
 void WorkerMachine::record_position(const proto::WritePosition& position, bool is_persisted) {
   proto::WritePosition& latest = *description_.mutable_write_position();
-  if (position.job_revision() < latest.job_revision() ||
-      position.storage_revision() < latest.storage_revision()) {
-    return;
-  }
+  if (position.job_revision() < latest.job_revision()) return;
   latest = position;
   if (is_persisted) host_.persist_write_position(position);
 }
