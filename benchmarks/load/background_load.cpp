@@ -216,7 +216,8 @@ Result<std::unique_ptr<BackgroundLoad>> BackgroundLoad::start(const BackgroundLo
                       "user_count {} must be positive and occupancy {} in [0, 1]", options.user_count,
                       options.occupancy);
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(auto clients, connect_users(options.cluster_file, options.user_count));
+  LOCKSTEP_ASSIGN_OR_RETURN(auto clients,
+                            connect_users(options.cluster_file, options.user_count, options.request_timeout));
   auto generator = std::make_unique<LoadGenerator>(options, std::move(clients));
   LOCKSTEP_RETURN_IF_ERROR(generator->fill_cluster());
   return generator;

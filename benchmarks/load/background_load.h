@@ -13,6 +13,7 @@ struct BackgroundLoadOptions {
   double occupancy = 0.70;
   Duration mean_task_duration = std::chrono::seconds(20);
   std::vector<std::string> required_labels;
+  Duration request_timeout = ClientOptions().request_timeout;
 };
 
 /// The tasks that gave up their slots for a gang. A failover loses the last seconds of the leader's counts.

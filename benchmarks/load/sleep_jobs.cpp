@@ -51,12 +51,13 @@ FunctionRegistry make_load_function_registry() {
 }
 
 Result<std::vector<std::unique_ptr<Client>>> connect_users(const std::filesystem::path& cluster_file,
-                                                           uint32_t user_count) {
+                                                           uint32_t user_count, Duration request_timeout) {
   std::vector<std::unique_ptr<Client>> clients(user_count);
   for (uint32_t index = 0; index < user_count; ++index) {
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        clients[index],
-        Client::connect({.cluster_file = cluster_file, .acting_user = fmt::format("load-{:02}", index + 1)}));
+    LOCKSTEP_ASSIGN_OR_RETURN(clients[index],
+                              Client::connect({.cluster_file = cluster_file,
+                                               .acting_user = fmt::format("load-{:02}", index + 1),
+                                               .request_timeout = request_timeout}));
   }
   return clients;
 }

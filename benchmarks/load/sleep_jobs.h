@@ -14,7 +14,8 @@ Job make_empty_task_job(uint32_t task_count);
 FunctionRegistry make_load_function_registry();
 
 /// Returns one client for each of `user_count` distinct users. Requires an administrator's `cluster_file`.
-Result<std::vector<std::unique_ptr<Client>>> connect_users(const std::filesystem::path& cluster_file,
-                                                           uint32_t user_count);
+Result<std::vector<std::unique_ptr<Client>>> connect_users(
+    const std::filesystem::path& cluster_file, uint32_t user_count,
+    Duration request_timeout = ClientOptions().request_timeout);
 
 }  // namespace lockstep::load

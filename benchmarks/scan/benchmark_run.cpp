@@ -18,6 +18,11 @@ namespace {
 constexpr double kBytesPerSecondPerSender = 0.7e9;
 constexpr double kTriggerDelaySeconds = 0.5;
 
+Duration get_request_timeout(const RunOptions& options) {
+  // An external fault may stop every coordinator for minutes.
+  return options.has_external_fault ? std::chrono::minutes(5) : ClientOptions().request_timeout;
+}
+
 std::string format_position_table(const ScanSimulator& simulator) {
   std::string text = "x,y\n";
   for (const Translation translation : make_simulated_translations(simulator))
@@ -58,6 +63,7 @@ class WorkloadRun {
                   .reconstruction = workload.reconstruction,
                   .concurrent_scan_count = options.concurrent_scan_count} {
     pipeline_.gateway_labels = options.gateway_labels;
+    pipeline_.gateway.socket_type = workload.socket_type;
     for (uint32_t index = 0; index < options.sender_hosts.size(); ++index) {
       pipeline_.detector_addresses.push_back(get_sender_address(options.sender_hosts[index], index));
     }
@@ -86,24 +92,26 @@ class WorkloadRun {
     ProgressLine progress;
     LOCKSTEP_RETURN_IF_ERROR(wait_for_pipeline_start(client_, pipeline_, job_id_, progress));
     progress.print_message("waiting for the senders to generate their frames");
-    return arm_senders(options_.sender_hosts, workload_, 1);
+    LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, PipelineStore(client_, pipeline_.name).read_state());
+    return arm_senders(options_.sender_hosts, workload_,
+                       pipeline_.subscribes() ? state.gateways.size() / pipeline_.get_socket_count() : 1);
   }
 
   Result<std::vector<ScanMeasurement>> measure_scans() {
     const double start_time = std::max(options_.start_time, get_unix_time() + kTriggerDelaySeconds);
     auto sending = std::async(std::launch::async,
                               [&] { return trigger_senders(options_.sender_hosts, workload_, start_time); });
-    std::vector<std::future<Result<ScanMeasurement>>> receiving(workload_.scans.size());
+    std::vector<ScanMeasurement> scans(workload_.scans.size());
+    std::vector<std::future<Status>> receiving(scans.size());
     for (size_t index = 0; index < receiving.size(); ++index) {
-      receiving[index] =
-          std::async(std::launch::async, [&, index] { return measure_scan(index, start_time); });
+      receiving[index] = std::async(std::launch::async,
+                                    [&, index] { return measure_scan(index, start_time, scans[index]); });
     }
     LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<SentScan> sent_scans, sending.get());
-    std::vector<ScanMeasurement> scans(receiving.size());
     for (size_t index = 0; index < scans.size(); ++index) {
-      Result<ScanMeasurement> scan = receiving[index].get();
+      scans[index].error = receiving[index].get();
       LOCKSTEP_RETURN_IF_ERROR(check_interruption());
-      scans[index] = scan.ok() ? std::move(*scan) : ScanMeasurement{.error = scan.status()};
+      if (!scans[index].error.ok()) scans[index].result.reset();
       scans[index].sent = sent_scans.at(index);
       if (scans[index].result) add_sender_lag(scans[index]);
     }
@@ -122,17 +130,15 @@ class WorkloadRun {
   }
 
  private:
-  Result<ScanStatus> wait_for_seal(const std::string& scan_name) {
-    Result<ScanStatus> scan = ScanStatus();
-    LOCKSTEP_RETURN_IF_ERROR(wait_until([&]() -> Result<bool> {
+  Status wait_for_seal(ScanStatus& scan) {
+    return wait_until([&]() -> Result<bool> {
       LOCKSTEP_RETURN_IF_ERROR(get_pipeline_job(client_, job_id_).status());
-      scan = read_scan_status(client_, scan_name);
-      if (scan.status().code() == ErrorCode::kNotFound) return false;
-      LOCKSTEP_RETURN_IF_ERROR(scan.status());
-      if (!scan->error.empty()) return make_error(ErrorCode::kInternal, "{}: {}", scan_name, scan->error);
-      return workload_.reconstructs ? scan->is_submitted() : scan->seal_time > 0;
-    }));
-    return scan;
+      Result<ScanStatus> current = read_scan_status(client_, scan.name);
+      if (current.status().code() == ErrorCode::kNotFound) return false;
+      LOCKSTEP_ASSIGN_OR_RETURN(scan, std::move(current));
+      if (!scan.error.empty()) return make_error(ErrorCode::kInternal, "{}: {}", scan.name, scan.error);
+      return workload_.reconstructs ? scan.is_submitted() : scan.seal_time > 0;
+    });
   }
 
   Result<ScanResult> wait_for_image(ScanMeasurement& scan) {
@@ -159,29 +165,45 @@ class WorkloadRun {
     return result;
   }
 
-  Result<ScanMeasurement> measure_scan(size_t scan_index, double start_time) {
-    ScanMeasurement scan{.scheduled_start_time = start_time + workload_.scans[scan_index].start_seconds,
-                         .scheduled_end_time = start_time + workload_.scans[scan_index].end_seconds};
-    LOCKSTEP_RETURN_IF_ERROR(wait_until([&] { return get_unix_time() >= scan.scheduled_end_time; }));
-    LOCKSTEP_ASSIGN_OR_RETURN(scan.stored,
-                              wait_for_seal(make_scan_name(pipeline_.name, {scan_index + 1}, 1)));
-    if (workload_.reconstructs) {
-      // The frames of a gateway that was unreachable lead to another version of the image.
-      ProgressLine progress;
-      for (bool has_new_version = true; has_new_version;) {
-        LOCKSTEP_ASSIGN_OR_RETURN(scan.result, wait_for_image(scan));
-        LOCKSTEP_ASSIGN_OR_RETURN(has_new_version, wait_for_next_version(client_, scan.stored, progress));
-      }
-      progress.print_message(fmt::format("scan {} of {}: {:.2f} s to the image", scan_index + 1,
-                                         workload_.scans.size(), scan.result->scan_to_result_seconds));
-      return scan;
+  Status wait_for_final_image(ScanMeasurement& scan) {
+    LOCKSTEP_RETURN_IF_ERROR(wait_for_seal(scan.stored));
+    // The frames of a gateway that was unreachable lead to another version of the image.
+    ProgressLine progress;
+    for (bool has_new_version = true; has_new_version;) {
+      LOCKSTEP_ASSIGN_OR_RETURN(scan.result, wait_for_image(scan));
+      LOCKSTEP_ASSIGN_OR_RETURN(
+          has_new_version, wait_for_next_version(client_, scan.stored, progress, options_.recovery_timeout));
     }
+    return {};
+  }
+
+  Status read_stored_frames(ScanMeasurement& scan) {
+    LOCKSTEP_RETURN_IF_ERROR(wait_for_seal(scan.stored));
     LOCKSTEP_ASSIGN_OR_RETURN(const auto reader, client_.open_dataset(scan.stored.name));
-    LOCKSTEP_RETURN_IF_ERROR(reader->visit_records([&](ByteSpan record) {
+    return reader->visit_records([&](ByteSpan record) {
       scan.stored_checksum += hash_record(record);
       return check_interruption();
+    });
+  }
+
+  Status measure_scan(size_t scan_index, double start_time, ScanMeasurement& scan) {
+    scan.scheduled_start_time = start_time + workload_.scans[scan_index].start_seconds;
+    scan.scheduled_end_time = start_time + workload_.scans[scan_index].end_seconds;
+    scan.stored.name = make_scan_name(pipeline_.name, {scan_index + 1}, 1);
+    LOCKSTEP_RETURN_IF_ERROR(wait_until([&] { return get_unix_time() >= scan.scheduled_end_time; }));
+    if (!workload_.reconstructs) return read_stored_frames(scan);
+    Status status = wait_for_final_image(scan);
+    // The pipeline solves a failed scan again when it gets further frames or disk space.
+    const TimePoint deadline = Clock::now() + options_.recovery_timeout;
+    LOCKSTEP_RETURN_IF_ERROR(wait_until([&]() -> Result<bool> {
+      if (status.ok()) return true;
+      if (!options_.has_external_fault || Clock::now() > deadline) return status;
+      status = wait_for_final_image(scan);
+      return status.ok();
     }));
-    return scan;
+    fmt::print(stderr, "scan {} of {}: {:.2f} s to the image\n", scan_index + 1, workload_.scans.size(),
+               scan.result.value().scan_to_result_seconds);
+    return {};
   }
 
   Client& client_;
@@ -208,14 +230,21 @@ Result<RunMeasurement> measure_under_load(const ClusterSession& session, Workloa
                               load::BackgroundLoad::start({.cluster_file = session.cluster_file,
                                                            .seed = simulators.front()->get_options().seed,
                                                            .occupancy = options.occupancy,
-                                                           .required_labels = options.background_labels}));
+                                                           .required_labels = options.background_labels,
+                                                           .request_timeout = get_request_timeout(options)}));
   }
   fmt::print(stderr, "sending frames\n");
   const MemoryMonitor memory;
   LOCKSTEP_ASSIGN_OR_RETURN(measurement.scans, run.measure_scans());
   measurement.peak_memory_bytes = memory.get_peak_bytes();
-  if (background) {
-    LOCKSTEP_ASSIGN_OR_RETURN(measurement.occupancy, background->stop());
+  if (!background) return measurement;
+  const Result<load::OccupancyReport> occupancy = background->stop();
+  if (occupancy.ok()) {
+    measurement.occupancy = *occupancy;
+  } else if (options.has_external_fault) {
+    fmt::print(stderr, "the background load failed: {}\n", occupancy.status().message());
+  } else {
+    return occupancy.status();
   }
   return measurement;
 }
@@ -246,9 +275,12 @@ Result<RunMeasurement> run_workload(const Workload& workload, const Simulators& 
     options.sender_hosts = senders->get_hosts();
   }
   LOCKSTEP_ASSIGN_OR_RETURN(
-      const ClusterSession session,
+      ClusterSession session,
       ClusterSession::open(options.cluster_file,
                            {.worker_count = workload.worker_count, .slot_count = workload.slots_per_worker}));
+  LOCKSTEP_ASSIGN_OR_RETURN(session.client,
+                            Client::connect({.cluster_file = session.cluster_file,
+                                             .request_timeout = get_request_timeout(options)}));
   WorkloadRun run(*session.client, workload, options);
   Result<RunMeasurement> measurement = measure_under_load(session, run, simulators, options);
   if (const Status status = run.delete_jobs_and_scans(); !status.ok()) {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "load/background_load.h"
-#include "ptycho/pipeline/pipeline_state.h"
+#include "ptycho/pipeline/live_scan.h"
 #include "scan/run_conditions.h"
 #include "scan/senders.h"
 
@@ -18,11 +18,13 @@ struct RunOptions {
   /// When the solver reaches this round, a worker of its gang is killed and its data is deleted.
   std::optional<uint32_t> kill_round;
   bool has_external_fault = false;  ///< The operator injects a fault during the run.
-  double start_time = 0;            ///< The earliest start of the schedule, in seconds since the Unix epoch.
+  /// How long a scan that is provisional or has failed after an external fault may take to recover.
+  Duration recovery_timeout = kNextVersionTimeout;
+  double start_time = 0;  ///< The earliest start of the schedule, in seconds since the Unix epoch.
 };
 
 struct ScanMeasurement {
-  Status error;  ///< Why the scan has no image. Only `sent` is valid then.
+  Status error;  ///< Why the scan has no image. Only the times, `sent` and `stored` are valid then.
   double scheduled_start_time = 0;
   double scheduled_end_time = 0;
   SentScan sent;

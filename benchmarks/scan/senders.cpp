@@ -24,13 +24,19 @@ struct Trigger {
   std::vector<ScheduledScan> scans;
   double frames_per_second = 0;
   bool compresses_frames = false;
+  DetectorSocketType socket_type = DetectorSocketType::kPush;
   uint32_t receiver_count = 0;
   double start_time = 0;  ///< 0 only generates the frames and waits for the receivers.
 };
 
 Trigger make_trigger(const Workload& workload, uint32_t receiver_count = 0, double start_time = 0) {
-  return {workload.simulations,       workload.scans, workload.frames_per_second,
-          workload.compresses_frames, receiver_count, start_time};
+  return {workload.simulations,
+          workload.scans,
+          workload.frames_per_second,
+          workload.compresses_frames,
+          workload.socket_type,
+          receiver_count,
+          start_time};
 }
 
 std::string encode_trigger(const Trigger& trigger) {
@@ -38,8 +44,8 @@ std::string encode_trigger(const Trigger& trigger) {
   FieldWriter writer(message);
   writer.write_array(trigger.simulations);
   writer.write_array(trigger.scans);
-  writer.write_values(trigger.frames_per_second, trigger.compresses_frames, trigger.receiver_count,
-                      trigger.start_time);
+  writer.write_values(trigger.frames_per_second, trigger.compresses_frames, trigger.socket_type,
+                      trigger.receiver_count, trigger.start_time);
   return message;
 }
 
@@ -48,8 +54,8 @@ Result<Trigger> decode_trigger(const zmq::message_t& message) {
   FieldReader reader(to_bytes(message.to_string_view()));
   reader.read_array(trigger.simulations);
   reader.read_array(trigger.scans);
-  reader.read_values(trigger.frames_per_second, trigger.compresses_frames, trigger.receiver_count,
-                     trigger.start_time);
+  reader.read_values(trigger.frames_per_second, trigger.compresses_frames, trigger.socket_type,
+                     trigger.receiver_count, trigger.start_time);
   LOCKSTEP_RETURN_IF_ERROR(reader.get_status("trigger"));
   return trigger;
 }
@@ -70,8 +76,18 @@ Result<zmq::message_t> receive_message(zmq::socket_t& socket, TimePoint deadline
 
 class Sender {
  public:
-  Sender(uint32_t sender_index, uint32_t sender_count)
-      : sender_index_(sender_index), sender_count_(sender_count) {}
+  Sender(std::string_view host, uint32_t sender_index, uint32_t sender_count)
+      : address_(get_sender_address(host, sender_index)),
+        sender_index_(sender_index),
+        sender_count_(sender_count) {}
+
+  /// Replaces a PUB socket in any case, because it still counts the subscribers on destroyed machines.
+  Status bind_socket(DetectorSocketType type) {
+    if (std::exchange(socket_type_, type) == type && type == DetectorSocketType::kPush) return {};
+    detector_.reset();
+    LOCKSTEP_ASSIGN_OR_RETURN(detector_, DetectorSocket::bind(address_, type));
+    return {};
+  }
 
   /// Keeps the frames of the previous trigger that `trigger` uses too, and frees the others.
   Status generate_frames(const Trigger& trigger) {
@@ -88,11 +104,12 @@ class Sender {
     return {};
   }
 
-  Status serve_trigger(zmq::socket_t& trigger_socket, DetectorSocket& detector) {
+  Status serve_trigger(zmq::socket_t& trigger_socket) {
     LOCKSTEP_ASSIGN_OR_RETURN(const zmq::message_t request, receive_message(trigger_socket));
     LOCKSTEP_ASSIGN_OR_RETURN(const Trigger trigger, decode_trigger(request));
+    if (trigger.start_time == 0) LOCKSTEP_RETURN_IF_ERROR(bind_socket(trigger.socket_type));
     LOCKSTEP_RETURN_IF_ERROR(generate_frames(trigger));
-    LOCKSTEP_RETURN_IF_ERROR(detector.wait_for_receivers(trigger.receiver_count));
+    LOCKSTEP_RETURN_IF_ERROR(detector_->wait_for_receivers(trigger.receiver_count));
     std::vector<SentScan> sent_scans;
     for (size_t index = 0; trigger.start_time > 0 && index < trigger.scans.size(); ++index) {
       const GeneratedScan& scan = generated_.at(trigger.scans[index].simulation_index);
@@ -100,7 +117,7 @@ class Sender {
                                 .frames_per_second = trigger.frames_per_second,
                                 .start_time = trigger.start_time + trigger.scans[index].start_seconds};
       LOCKSTEP_ASSIGN_OR_RETURN(const SendReport report,
-                                detector.send_series({index + 1}, scan.series, options));
+                                detector_->send_series({index + 1}, scan.series, options));
       sent_scans.push_back({report, scan.checksum});
     }
     std::string reply;
@@ -116,10 +133,13 @@ class Sender {
     uint64_t checksum = 0;
   };
 
+  std::string address_;
   uint32_t sender_index_;
   uint32_t sender_count_;
   bool compresses_frames_ = false;
   std::vector<GeneratedScan> generated_;
+  std::optional<DetectorSocketType> socket_type_;
+  std::unique_ptr<DetectorSocket> detector_;
 };
 
 Status accumulate_reply(const zmq::message_t& reply, std::vector<SentScan>& totals) {
@@ -169,16 +189,15 @@ std::string get_sender_address(std::string_view host, uint32_t sender_index) {
 
 Status run_sender(const Workload& workload, std::string_view host, uint32_t sender_index,
                   uint32_t sender_count) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto detector, DetectorSocket::bind(get_sender_address(host, sender_index),
-                                                                      DetectorSocketType::kPush));
   const std::string address = get_trigger_address(host, sender_index);
   return call_zmq("cannot receive triggers at " + address, [&]() -> Status {
     zmq::context_t context;
     zmq::socket_t trigger_socket(context, zmq::socket_type::rep);
     trigger_socket.bind(address);
-    Sender sender(sender_index, sender_count);
+    Sender sender(host, sender_index, sender_count);
+    LOCKSTEP_RETURN_IF_ERROR(sender.bind_socket(workload.socket_type));
     LOCKSTEP_RETURN_IF_ERROR(sender.generate_frames(make_trigger(workload)));
-    while (true) LOCKSTEP_RETURN_IF_ERROR(sender.serve_trigger(trigger_socket, *detector));
+    while (true) LOCKSTEP_RETURN_IF_ERROR(sender.serve_trigger(trigger_socket));
   });
 }
 

@@ -25,9 +25,23 @@ auto tie_fields(const FrameAccounting& frames) {
 
 }  // namespace
 
-Status verify_scan(const ScanSimulator& simulator, const ScanMeasurement& scan, double image_error) {
+uint64_t count_lost_frames(const ScanSimulator& simulator, const ScanMeasurement& scan) {
+  uint64_t generated_count = scan.sent.report.sent_frame_count + scan.sent.report.dropped_frame_count;
+  uint64_t received_count = scan.stored.frame_count;
+  if (scan.result) {
+    const FrameAccounting expected = predict_frame_accounting(simulator);
+    const FrameAccounting& actual = scan.result->solution.frame_accounting;
+    generated_count = expected.expected_count - expected.missing_indices.size();
+    received_count = actual.expected_count - actual.missing_indices.size();
+  }
+  return generated_count - std::min(generated_count, received_count);
+}
+
+Status verify_scan(const ScanSimulator& simulator, const ScanMeasurement& scan, double image_error,
+                   bool allows_copies) {
   const SendReport& sent = scan.sent.report;
-  if (sent.dropped_frame_count > 0 || sent.sent_frame_count != scan.stored.frame_count) {
+  if (count_lost_frames(simulator, scan) > 0 || sent.dropped_frame_count > 0 ||
+      (!allows_copies && sent.sent_frame_count != scan.stored.frame_count)) {
     return make_error(ErrorCode::kDataLoss,
                       "the senders dropped {} frames and sent {}, of which {} were stored",
                       sent.dropped_frame_count, sent.sent_frame_count, scan.stored.frame_count);
@@ -38,7 +52,8 @@ Status verify_scan(const ScanSimulator& simulator, const ScanMeasurement& scan, 
                       scan.stored_checksum, scan.sent.checksum);
   }
   const SolverResult& solution = scan.result->solution;
-  const FrameAccounting expected = predict_frame_accounting(simulator);
+  FrameAccounting expected = predict_frame_accounting(simulator);
+  if (allows_copies) expected.duplicate_count = solution.frame_accounting.duplicate_count;
   if (tie_fields(solution.frame_accounting) != tie_fields(expected)) {
     return make_error(ErrorCode::kInternal, "the result has {}; expected {}",
                       describe_frame_counts(solution.frame_accounting), describe_frame_counts(expected));

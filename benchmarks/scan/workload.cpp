@@ -86,7 +86,8 @@ Workload make_workload(const WorkloadOptions& options) {
   Workload workload{
       .frame_size_bytes = simulation.detector_shape.pixel_count() * sizeof(uint16_t),
       .compresses_frames = options.compresses_frames,
-      .maximum_socket_count = preset.maximum_socket_count,
+      .socket_type = options.socket_type,
+      .maximum_socket_count = options.maximum_socket_count.value_or(preset.maximum_socket_count),
       .worker_count = std::max(kMinimumWorkerCount, scale_count(preset.worker_count, options.scale)),
       .slots_per_worker = preset.slots_per_worker,
       .reconstructs = options.kind != BenchmarkKind::kIngest,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ptycho/job/reconstruction_job.h"
+#include "ptycho/pipeline/pipeline_options.h"
 #include "ptycho/simulation/simulator.h"
 
 namespace lockstep::ptycho {
@@ -35,6 +36,8 @@ struct WorkloadOptions {
   std::optional<double> gigabytes_per_second;
   bool compresses_frames =
       false;  ///< The senders use bitshuffle-LZ4. The data rate still counts pixel bytes.
+  DetectorSocketType socket_type = DetectorSocketType::kPush;
+  std::optional<uint32_t> maximum_socket_count;
   double background_count = SimulationOptions().background_count;
   Duration ingest_duration = std::chrono::seconds(60);
   /// Of kPipeline: replaces its ten scans of different sizes with this many of size 1.
@@ -58,6 +61,7 @@ struct Workload {
   double frames_per_second = 0;
   uint64_t frame_size_bytes = 0;
   bool compresses_frames = false;
+  DetectorSocketType socket_type = DetectorSocketType::kPush;
   uint32_t maximum_socket_count = 1;
   uint32_t worker_count = 0;
   uint32_t slots_per_worker = 0;

@@ -12,7 +12,7 @@ namespace {
 
 constexpr double kBytesPerGigabyte = 1e9;
 
-Report make_ingest_report(const Workload& workload, const ScanMeasurement& scan) {
+Report make_ingest_report(const Workload& workload, const ScanMeasurement& scan, uint64_t lost_count) {
   const auto raw_bytes = static_cast<double>(scan.stored.frame_count * workload.frame_size_bytes);
   const uint64_t generated_count = scan.sent.report.sent_frame_count + scan.sent.report.dropped_frame_count;
   const double durable_seconds = scan.stored.seal_time - scan.scheduled_start_time;
@@ -20,7 +20,10 @@ Report make_ingest_report(const Workload& workload, const ScanMeasurement& scan)
           {"durable_gigabytes_per_second", raw_bytes / durable_seconds / kBytesPerGigabyte},
           {"seconds", durable_seconds},
           {"generated_frame_count", generated_count},
-          {"lost_frame_count", generated_count - std::min(generated_count, scan.stored.frame_count)},
+          {"lost_frame_count", lost_count},
+          {"lost_seconds", static_cast<double>(lost_count) / workload.frames_per_second},
+          {"gateway_count", scan.stored.sources.size()},
+          {"scan_version", scan.stored.version},
           {"dropped_frame_count", scan.sent.report.dropped_frame_count},
           {"maximum_sender_lag_seconds", scan.sent.report.maximum_lag_seconds},
           {"stored_bytes", scan.stored.size_bytes},
@@ -45,11 +48,12 @@ class ScanEvaluator {
 
  private:
   Status check_scan(size_t simulation_index, const ScanMeasurement& scan, Report& report) {
-    LOCKSTEP_RETURN_IF_ERROR(scan.error);
     const ScanSimulator& simulator = *simulators_[simulation_index];
     if (scan.result) report = make_scan_report(*scan.result);
-    report["ingest"] = make_ingest_report(workload_, scan);
-    if (!scan.result) return verify_scan(simulator, scan, 0);
+    report["ingest"] = make_ingest_report(workload_, scan, count_lost_frames(simulator, scan));
+    LOCKSTEP_RETURN_IF_ERROR(scan.error);
+    const bool allows_copies = workload_.socket_type == DetectorSocketType::kPublish;
+    if (!scan.result) return verify_scan(simulator, scan, 0, allows_copies);
 
     const SolverResult& solution = scan.result->solution;
     LOCKSTEP_ASSIGN_OR_RETURN(const double image_error,
@@ -57,9 +61,10 @@ class ScanEvaluator {
     const uint64_t hash = hash_record(std::as_bytes(std::span(solution.object.values)));
     report["gang_worker_count"] = scan.attempts.back().count_workers();
     report["attempts"] = make_attempt_report(scan.attempts);
+    report.update(make_schedule_report(workload_.reconstruction.parameters.solver, solution));
     report["image_error"] = image_error;
     report["image_hash"] = fmt::format("{:016x}", hash);
-    LOCKSTEP_RETURN_IF_ERROR(verify_scan(simulator, scan, image_error));
+    LOCKSTEP_RETURN_IF_ERROR(verify_scan(simulator, scan, image_error, allows_copies));
     const uint64_t expected_hash = image_hashes_.try_emplace(simulation_index, hash).first->second;
     if (hash == expected_hash) return {};
     return make_error(ErrorCode::kInternal, "image_hash is {:016x}, but the same frames gave {:016x} before",
@@ -80,9 +85,8 @@ Report summarize_pipeline(const Workload& workload, const std::vector<ScanMeasur
     const ScanMeasurement& scan = scans[index];
     reports[index]["start_seconds"] = workload.scans[index].start_seconds;
     latencies.push_back(scan.result ? scan.result->scan_to_result_seconds : HUGE_VAL);
-    if (!scan.result) continue;
     lost_frame_count += reports[index]["ingest"]["lost_frame_count"].get<uint64_t>();
-    if (index > 0 && scans[index - 1].result)
+    if (index > 0 && scan.result && scans[index - 1].result)
       reports[index]["overlap_seconds"] = compute_overlap_seconds(scans[index - 1], scan);
   }
   const auto worst = std::ranges::max_element(latencies);
@@ -122,7 +126,7 @@ Status check_run_conditions(const Workload& workload, const RunOptions& options,
                                scan.killed_worker_id, options.has_external_fault},
                               scan.attempts));
   }
-  if (run.occupancy)
+  if (run.occupancy && !options.has_external_fault)
     LOCKSTEP_RETURN_IF_ERROR(check_occupancy(options.occupancy, run.occupancy->mean, run.slot_count));
   return {};
 }
@@ -141,13 +145,12 @@ Status run_benchmark_command(const GlobalOptions& global, BenchmarkOptions optio
   options.run.cluster_file = global.cluster_file;
   LOCKSTEP_ASSIGN_OR_RETURN(const RunMeasurement run, run_workload(workload, simulators, options.run));
 
-  if (run.scans.size() == 1) LOCKSTEP_RETURN_IF_ERROR(run.scans.front().error);
   ScanEvaluator evaluator(workload, simulators);
   std::vector<Report> reports(run.scans.size());
   for (size_t index = 0; index < reports.size(); ++index)
     reports[index] = evaluator.evaluate_scan(index, run.scans[index]);
   Report report = reports.size() == 1 ? reports.front() : summarize_pipeline(workload, run.scans, reports);
-  if (options.workload.kind == BenchmarkKind::kScan) {
+  if (options.workload.kind == BenchmarkKind::kScan && run.scans.front().result) {
     for (const auto& [name, seconds] :
          compute_roofline_seconds(workload, run.scans.front(), run.host_count, options.limits)) {
       report["roofline_seconds"][name] = seconds;

@@ -21,6 +21,7 @@ void add_workload_options(CLI::App& command, WorkloadOptions& options) {
       ->check(CLI::Range(0.001, 40.0));
   command.add_flag("--compress", options.compresses_frames,
                    "Send bitshuffle-LZ4; --rate still counts pixel bytes");
+  add_socket_type_option(command, options.socket_type);
   command.add_option("--background", options.background_count, "The mean background count per pixel");
 }
 
@@ -37,7 +38,9 @@ void add_run_options(CLI::App& command, BenchmarkOptions& options) {
   command.add_option("--gateway-labels", run.gateway_labels, "The labels of the gateways' workers")
       ->delimiter(',');
   command.add_flag("--external-fault", run.has_external_fault,
-                   "You inject a fault, so 90% of the ranks suffice");
+                   "You inject a fault, so 90% of the ranks suffice and the client outlasts an outage");
+  add_seconds_option(command, "--recovery-timeout", run.recovery_timeout,
+                     "Seconds to wait for a provisional or failed scan to be solved again");
   command.add_option("--start-time", run.start_time, "Send no frame before this Unix time");
   command
       .add_option("--background-load", run.occupancy,
@@ -66,6 +69,10 @@ void add_benchmark_options(CLI::App& command, BenchmarkKind kind, BenchmarkOptio
   if (kind == BenchmarkKind::kIngest) {
     workload = {.kind = kind, .preset = Preset::kHost};
     add_seconds_option(command, "--seconds", workload.ingest_duration, "The duration of the stream");
+    command
+        .add_option("--sockets", workload.maximum_socket_count,
+                    "Use a socket for each 0.7 GB/s, up to this many")
+        ->check(CLI::Range(1, 16));
   } else if (kind == BenchmarkKind::kPipeline) {
     workload = {.kind = kind, .preset = Preset::kHost, .scale = 0.25};
     add_seconds_option(command, "--period", workload.scan_period,

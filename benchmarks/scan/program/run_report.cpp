@@ -1,5 +1,7 @@
 #include "scan/program/run_report.h"
 
+#include "scan/program/used_schedule.h"
+
 namespace lockstep::ptycho {
 namespace {
 
@@ -32,6 +34,7 @@ Report make_parameter_report(const BenchmarkOptions& options, const Workload& wo
           {"masked_pixel_fraction", scan.masked_pixel_fraction},
           {"frames_per_second", workload.frames_per_second},
           {"compresses_frames", workload.compresses_frames},
+          {"socket_type", workload.socket_type == DetectorSocketType::kPublish ? "pub" : "push"},
           {"scan_count", workload.scans.size()},
           {"period_seconds",
            workload.scans.size() > 1 ? Report(to_seconds(options.workload.scan_period)) : Report()},
@@ -45,7 +48,7 @@ Report make_parameter_report(const BenchmarkOptions& options, const Workload& wo
           {"probe_mode_count", std::max(solver.probe_mode_count, 1U)},
           {"position_mode", get_position_mode_name(solver.position_mode)},
           {"momentum", to_report(solver.momentum)},
-          {"update_mode", get_update_mode_name(solver.schedule.mode)},
+          {"requested_update_mode", get_update_mode_name(solver.schedule.mode)},
           {"object_delay", solver.schedule.get_object_delay()},
           {"probe_interval", to_report(solver.schedule.probe_interval)},
           {"probe_delay", to_report(solver.schedule.probe_delay)},
@@ -55,6 +58,16 @@ Report make_parameter_report(const BenchmarkOptions& options, const Workload& wo
           {"background_labels", run.background_labels},
           {"kill_round", to_report(run.kill_round)},
           {"has_external_fault", run.has_external_fault}};
+}
+
+Report make_schedule_report(const SolverParameters& parameters, const SolverResult& solution) {
+  if (!solution.model) return Report::object();
+  const UpdateSchedule schedule =
+      find_used_schedule(parameters, solution.probe.mode_count, solution.model->position_mode);
+  return {{"update_mode", get_update_mode_name(schedule.mode)},
+          {"object_delay", schedule.get_object_delay()},
+          {"probe_interval", to_report(schedule.probe_interval)},
+          {"probe_delay", to_report(schedule.probe_delay)}};
 }
 
 Report make_attempt_report(std::span<const AttemptMeasurement> attempts) {
