@@ -40,6 +40,7 @@ class Gang : public StageContext {
   /// Collective. Copies `state` and returns; the commit runs in the background. By default it first waits for
   /// the previous checkpoint. `round` must be equal on all ranks and exceed the previous or restored round.
   /// It does not wait for other ranks' copies, so call node_barrier before changing state in a node buffer.
+  /// The checkpoint includes the records that the ranks have written so far.
   virtual Status save_checkpoint(uint64_t round, const CheckpointState& state) = 0;
   /// Returns when the latest save_checkpoint is acknowledged.
   virtual Status wait_for_checkpoint() = 0;
@@ -52,6 +53,8 @@ class Gang : public StageContext {
   /// The round of the last checkpoint that was acknowledged before this attempt, or 0 if there is none.
   /// The restore functions read that checkpoint, and return kNotFound without one. Call them before the
   /// first save_checkpoint, which replaces it.
+  /// Resuming also restores the stage output: the checkpoint's records replace those that this rank wrote
+  /// before its first call of a restore function or, if it calls none, of restored_round.
   virtual uint64_t restored_round() const = 0;
   virtual Result<std::string> restore_shared_state() = 0;
   virtual Result<std::string> restore_rank_state() = 0;

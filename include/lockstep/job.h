@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "lockstep/resources.h"
 #include "lockstep/types.h"
 
 namespace lockstep {
@@ -100,6 +101,7 @@ struct Stage {
   uint32_t minimum_rank_count = 0;
   /// Restarts a gang from its last checkpoint without a slow worker, if that is predicted to save time.
   bool replaces_stragglers = false;
+  RankResources rank_resources;
 };
 
 struct Job {

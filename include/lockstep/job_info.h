@@ -115,6 +115,10 @@ struct WorkerInfo {
   uint64_t storage_free_bytes = 0;  ///< Within the worker's quota and its file system.
   std::string health;               ///< "healthy", "degraded" or "quarantined".
   std::string health_reason;        ///< The evidence. Empty for a healthy worker.
+  uint32_t gpu_count = 0;
+  uint32_t free_gpu_count = 0;
+  uint64_t memory_bytes = 0;
+  uint64_t free_memory_bytes = 0;  ///< What no running gang has requested.
 };
 
 struct ClusterInfo {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "lockstep/resources.h"
 #include "lockstep/status.h"
 #include "lockstep/types.h"
 
@@ -17,6 +18,8 @@ struct LocalClusterOptions {
   uint32_t coordinator_count = 1;  ///< 1 or 3. There are as many etcd members.
   /// The labels of the first workers; entry i belongs to worker_id i + 1.
   std::vector<std::vector<std::string>> worker_labels;
+  /// The GPUs of the first workers, as entries for CUDA_VISIBLE_DEVICES.
+  std::vector<std::vector<std::string>> worker_gpus;
   uint32_t workers_per_failure_domain = 1;
   /// 0 selects 3, lowered to keep one spare failure domain.
   uint32_t replication_factor = 0;
@@ -25,6 +28,11 @@ struct LocalClusterOptions {
   std::filesystem::path executable;  ///< The `lockstep` program. Defaults to find_program("lockstep").
   Duration start_timeout = std::chrono::seconds(120);
 };
+
+/// Returns the options of a cluster on which the gang fits beside `spare_worker_count` idle workers. If the
+/// ranks need GPUs, the first worker gets those of this host.
+LocalClusterOptions size_local_cluster(uint32_t rank_count, const RankResources& resources,
+                                       uint32_t spare_worker_count);
 
 /// Looks for the program `name` in the directory of the running executable, and then in PATH.
 Result<std::filesystem::path> find_program(std::string_view name);

@@ -28,8 +28,8 @@ class PairWriter {
     using is_transparent = void;
   };
 
-  PairWriter(StageContext& context, const Combiner& combiner, size_t memory_limit_bytes)
-      : context_(context), combiner_(combiner), memory_limit_bytes_(memory_limit_bytes) {}
+  PairWriter(StageContext& context, const Combiner& combiner, size_t memory_limit_bytes);
+  ~PairWriter() { context_.exchange_flush_callback(std::move(outer_flush_callback_)); }
 
   Status emit_pair(std::string_view key, std::string_view value);
   Status flush();
@@ -40,6 +40,7 @@ class PairWriter {
   size_t buffered_bytes_ = 0;
   std::unordered_map<std::string, std::string, KeyHash, std::equal_to<>> accumulators_;
   std::string record_;
+  std::function<Status()> outer_flush_callback_;
 };
 
 /// The reduce side: iterates over the keys of a PairWriter's records in byte order, and over each key's

@@ -32,6 +32,9 @@ class StageContext {
   virtual Status write_record(ByteSpan record) = 0;
   /// Appends `record` to a partition of a shuffle. Requires `partition_index` < output_partition_count.
   virtual Status write_record(uint32_t partition_index, ByteSpan record) = 0;
+  /// For a class that buffers records: a gang calls `callback`, which must pass them to write_record, before
+  /// it saves or restores a checkpoint. Returns the previous callback, which may be empty.
+  virtual std::function<Status()> exchange_flush_callback(std::function<Status()> /*callback*/) { return {}; }
 
   /// Updates StageInfo::progress. Calls in quick succession are dropped, except one that completes the work.
   virtual void report_progress(const Progress& progress) = 0;

@@ -323,7 +323,7 @@ class RecordCopier:
     def copy_record(self, record: Any) -> Any: ...
 
     def copy_batch(
-        self, records: Iterable[Any], maximum_length: int, maximum_size_bytes: int
+        self, records: Iterable[Any], maximum_length: int, maximum_size_bytes: int, batch: list[Any]
     ) -> list[Any]: ...
 
 

@@ -52,21 +52,26 @@ def copy_records(records: Iterable[Any]) -> Iterator[Any]:
 
 def copy_batch(records: Iterator[Any], maximum_length: int, maximum_size_bytes: int) -> list[Any]:
     """Return copies of the next records, up to the one that reaches either limit."""
-    return _copier.copy_batch(records, maximum_length, maximum_size_bytes)
+    return _copier.copy_batch(records, maximum_length, maximum_size_bytes, [])
 
 
-def serialize_records(records: Iterable[object]) -> Iterator[bytes]:
-    """Yield batches whose length adapts to the records' size."""
+def serialize_records(records: Iterable[object], batch: list[Any] | None = None) -> Iterator[bytes]:
+    """Yield batches whose length adapts to the records' size.
+
+    Records wait in `batch`, from which the code that produces `records` may take them.
+    """
     if isinstance(records, range):
         yield serialize_value(records)
         return
     iterator = iter(records)
+    batch = [] if batch is None else batch
     batch_length = 1
-    while batch := copy_batch(iterator, batch_length, BATCH_SIZE_BYTES):
+    while _copier.copy_batch(iterator, batch_length, BATCH_SIZE_BYTES, batch):
         content = serialize_value(batch)
-        yield content
         fitting_length = max(1, len(batch) * BATCH_SIZE_BYTES // len(content))
         batch_length = min(fitting_length, 4 * batch_length, MAXIMUM_BATCH_LENGTH)
+        batch.clear()
+        yield content
 
 
 def deserialize_batch(content: bytes) -> Any:

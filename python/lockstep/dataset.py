@@ -135,7 +135,7 @@ class Dataset(Generic[T]):
             check_positive("minimum_rank_count", minimum_rank_count)
         is_raw = self._node.is_raw
 
-        def run_rank(context: _native.Gang, records: Iterator[Any]) -> Iterator[U]:
+        def run_rank(context: _native.Gang, records: Iterator[Any]) -> None:
             with Gang(context) as gang:
                 if partitioner is not None:
                     reader = _open_assigned_partitions(context, gang, partitioner)
@@ -147,7 +147,7 @@ class Dataset(Generic[T]):
                         "records; use `yield record` or `return [record]`"
                     )
                 if results is not None:
-                    yield from results
+                    gang.write_output(results)
 
         operator = Operator(
             getattr(function, "__name__", "map_gang"),

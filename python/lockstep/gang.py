@@ -47,6 +47,7 @@ class Gang(Collectives[Array]):
         self._planned_patches: list[object] = []
         self._shared_state_buffer = io.BytesIO()
         self._rank_state_buffer = io.BytesIO()
+        self._output_batch: list[Any] = []
 
     def __enter__(self) -> "Gang":
         return self
@@ -88,6 +89,7 @@ class Gang(Collectives[Array]):
         In `body`, node and region operations, node_barrier and save_checkpoint involve only the active ranks.
         Other collectives raise FailedPreconditionError.
         """
+        self._flush_output()  # An idle rank takes part in checkpoints without running Python code.
         self._communicator.run_on_first_ranks(active_rank_count, body)
 
     def set_background_progress(self, is_enabled: bool) -> None:
@@ -153,7 +155,9 @@ class Gang(Collectives[Array]):
 
         `round_number` starts at 1 or more and increases. `shared_state` is equal on all ranks, and is stored
         once. The call first waits until fewer than `maximum_pending_count` (1 to 4) commits are pending.
+        The checkpoint includes the records that the ranks have yielded or written so far.
         """
+        self._flush_output()
         self._context.save_checkpoint(
             round_number,
             serialize_value(shared_state, self._shared_state_buffer) if self.rank == 0 else b"",
@@ -170,7 +174,11 @@ class Gang(Collectives[Array]):
         self._context.report_work(work_amount, busy_seconds)
 
     def restore_checkpoint(self, shared_state: object = None, rank_state: object = None) -> Checkpoint:
-        """Return the last checkpoint of an earlier attempt, or else round 0 with the given initial state."""
+        """Return the last checkpoint of an earlier attempt, or else round 0 with the given initial state.
+
+        The checkpoint's output records replace those that this rank has yielded or written so far.
+        """
+        self._flush_output()
         if self._context.restored_round == 0:
             return Checkpoint(0, shared_state, rank_state)
         rank_content = self._context.restore_rank_state()
@@ -193,11 +201,17 @@ class Gang(Collectives[Array]):
 
     def write_output(self, records: Iterable[Any], *, is_raw: bool = False) -> None:
         """Append to this rank's partition of the stage output, which is committed when all ranks succeed."""
-        for record in records if is_raw else serialize_records(records):
+        self._flush_output()
+        for record in records if is_raw else serialize_records(records, self._output_batch):
             self._context.write_record(record, None)
 
     def report_progress(self, completed_count: int, total_count: int, **metrics: float) -> None:
         self._context.report_progress(completed_count, total_count, metrics)
+
+    def _flush_output(self) -> None:
+        if self._output_batch:
+            self._context.write_record(serialize_value(self._output_batch), None)
+            self._output_batch.clear()
 
     def _get_handles(self) -> tuple[_native.Gang, _native.Communicator]:
         if self._handles is None:

@@ -34,11 +34,10 @@ class RecordCopier {
     return copy ? copy : copy_object_(record);
   }
 
-  /// Returns copies of the next records. It stops after the one with which their strings and arrays reach
-  /// `maximum_size_bytes`.
-  py::list copy_batch(py::handle iterator, size_t maximum_length, size_t maximum_size_bytes) {
+  /// Appends copies of the next records to `batch`, and returns it. It stops after the record with which
+  /// their strings and arrays reach `maximum_size_bytes`.
+  py::list copy_batch(py::handle iterator, size_t maximum_length, size_t maximum_size_bytes, py::list batch) {
     if (PyIter_Check(iterator.ptr()) == 0) throw py::type_error("records must be an iterator");
-    py::list batch;
     for (size_t size_bytes = 0; batch.size() < maximum_length && size_bytes < maximum_size_bytes;) {
       const auto record = py::reinterpret_steal<py::object>(PyIter_Next(iterator.ptr()));
       if (!record) break;

@@ -6,8 +6,8 @@
 namespace lockstep {
 
 CheckpointWriter::CheckpointWriter(WorkerChannel& channel, RuntimeCommunicator& communicator,
-                                   uint64_t restored_round)
-    : channel_(channel), communicator_(communicator), last_round_(restored_round) {
+                                   CheckpointedOutput& output, uint64_t restored_round)
+    : channel_(channel), communicator_(communicator), output_(output), last_round_(restored_round) {
   communicator.set_idle_checkpoint_handler(std::bind_front(&CheckpointWriter::vote_as_idle_rank, this));
 }
 
@@ -53,6 +53,7 @@ Status CheckpointWriter::vote_as_idle_rank(const OperationRecord& checkpoint) {
 
 Status CheckpointWriter::request_commit(uint64_t round, uint64_t collective_hash,
                                         uint64_t expected_key_count) {
+  LOCKSTEP_RETURN_IF_ERROR(output_.save_output());
   proto::ProcessMessage message;
   proto::Checkpoint& checkpoint = *message.mutable_checkpoint();
   checkpoint.set_round(round);

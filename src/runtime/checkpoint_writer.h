@@ -4,6 +4,7 @@
 
 #include "collectives/communicator_factory.h"
 #include "runtime/checkpoint_format.h"
+#include "runtime/checkpointed_output.h"
 #include "runtime/worker_channel.h"
 
 namespace lockstep {
@@ -12,7 +13,8 @@ namespace lockstep {
 /// stores and commits them while the rank continues.
 class CheckpointWriter {
  public:
-  CheckpointWriter(WorkerChannel& channel, RuntimeCommunicator& communicator, uint64_t restored_round);
+  CheckpointWriter(WorkerChannel& channel, RuntimeCommunicator& communicator, CheckpointedOutput& output,
+                   uint64_t restored_round);
   CheckpointWriter(const CheckpointWriter&) = delete;
   CheckpointWriter& operator=(const CheckpointWriter&) = delete;
 
@@ -59,6 +61,7 @@ class CheckpointWriter {
 
   WorkerChannel& channel_;
   RuntimeCommunicator& communicator_;
+  CheckpointedOutput& output_;
   std::deque<PendingCommit> pending_commits_;
   uint64_t last_round_;
   Layout layout_;

@@ -63,6 +63,7 @@ class ProcessContext : public Interface {
   }
 
   WorkerChannel& channel() const { return channel_; }
+  OutputWriter& output() { return output_; }
   ProgressReporter& progress_reporter() { return progress_; }
 
  private:

@@ -23,7 +23,8 @@ class GangContext final : public ProcessContext<Gang> {
       : ProcessContext(channel, command, command.rank()),
         command_(command),
         communicator_(communicator),
-        checkpoint_writer_(channel, communicator, command.restored_round()) {}
+        checkpointed_output_(output(), command),
+        checkpoint_writer_(channel, communicator, checkpointed_output_, command.restored_round()) {}
 
   Status run_function(const std::function<Status(Gang&)>& function) {
     if (command_.has_checkpoint()) {
@@ -122,7 +123,15 @@ class GangContext final : public ProcessContext<Gang> {
     const TimelineSpan span(communicator_, "wait_for_checkpoint");
     return checkpoint_writer_.wait_for_checkpoint();
   }
-  uint64_t restored_round() const override { return command_.restored_round(); }
+
+  uint64_t restored_round() const override {
+    checkpointed_output_.restore_output(CheckpointedOutput::Phase::kHasReadRound);
+    return command_.restored_round();
+  }
+
+  std::function<Status()> exchange_flush_callback(std::function<Status()> callback) override {
+    return checkpointed_output_.exchange_flush_callback(std::move(callback));
+  }
 
   void report_work(double work_amount, Duration busy_duration) override {
     if (command_.stage().replaces_stragglers() && communicator_.local_rank() == 0)
@@ -130,17 +139,17 @@ class GangContext final : public ProcessContext<Gang> {
   }
 
   Result<std::string> restore_shared_state() override {
-    LOCKSTEP_RETURN_IF_ERROR(check_restore_point());
+    LOCKSTEP_RETURN_IF_ERROR(begin_restore());
     return checkpoint_reader_->restore_shared_state();
   }
 
   Result<std::string> restore_rank_state() override {
-    LOCKSTEP_RETURN_IF_ERROR(check_restore_point());
+    LOCKSTEP_RETURN_IF_ERROR(begin_restore());
     return checkpoint_reader_->restore_rank_state();
   }
 
   Status restore_array(size_t array_index, std::span<const ArrayPatch> patches) override {
-    LOCKSTEP_RETURN_IF_ERROR(check_restore_point());
+    LOCKSTEP_RETURN_IF_ERROR(begin_restore());
     return checkpoint_reader_->restore_array(array_index, patches);
   }
 
@@ -160,9 +169,10 @@ class GangContext final : public ProcessContext<Gang> {
     return {};
   }
 
-  Status check_restore_point() const {
+  Status begin_restore() {
     if (!checkpoint_reader_)
       return make_error(ErrorCode::kNotFound, "the stage has no acknowledged checkpoint");
+    checkpointed_output_.restore_output(CheckpointedOutput::Phase::kHasReadState);
     if (checkpoint_writer_.last_round() == restored_round()) return {};
     return make_error(ErrorCode::kFailedPrecondition, "the checkpoint of round {} is replaced by round {}",
                       restored_round(), checkpoint_writer_.last_round());
@@ -171,6 +181,7 @@ class GangContext final : public ProcessContext<Gang> {
   const proto::StartRank& command_;
   RuntimeCommunicator& communicator_;
   proto::Fence next_fence_;
+  mutable CheckpointedOutput checkpointed_output_;
   CheckpointWriter checkpoint_writer_;
   std::optional<CheckpointReader> checkpoint_reader_;
 };

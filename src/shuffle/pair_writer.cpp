@@ -16,6 +16,14 @@ uint32_t select_partition(std::string_view key, uint32_t partition_count) {
 
 }  // namespace
 
+PairWriter::PairWriter(StageContext& context, const Combiner& combiner, size_t memory_limit_bytes)
+    : context_(context), combiner_(combiner), memory_limit_bytes_(memory_limit_bytes) {
+  outer_flush_callback_ = context.exchange_flush_callback([this]() -> Status {
+    if (outer_flush_callback_) LOCKSTEP_RETURN_IF_ERROR(outer_flush_callback_());
+    return flush();
+  });
+}
+
 Status PairWriter::write_pairs(StageContext& context, const Combiner& combiner,
                                const std::function<Status(PairWriter&)>& produce, size_t memory_limit_bytes) {
   PairWriter writer(context, combiner, memory_limit_bytes);

@@ -6,6 +6,7 @@
 
 #include "functions.h"
 #include "lockstep/collectives.h"
+#include "lockstep/shuffle.h"
 
 namespace lockstep::testing {
 namespace {
@@ -53,6 +54,13 @@ Status restore_state(Gang& gang, IterationState& state) {
   return {};
 }
 
+Status raise_signal_in_first_attempt(Gang& gang) {
+  if (gang.attempt_number() > 1 || gang.rank() + 1 < gang.rank_count()) return {};
+  LOCKSTEP_RETURN_IF_ERROR(gang.wait_for_checkpoint());
+  std::raise(static_cast<int>(parse_number(gang.parameters())));
+  return {};
+}
+
 }  // namespace
 
 Status iterate_with_checkpoints(Gang& gang) {
@@ -67,10 +75,7 @@ Status iterate_with_checkpoints(Gang& gang) {
     for (int64_t index = state.first_row * kColumnCount; int64_t & element : state.elements)
       element += index++;
     LOCKSTEP_RETURN_IF_ERROR(save_state(gang, round, state));
-    if (round == kFaultRound && gang.attempt_number() == 1 && gang.rank() + 1 == gang.rank_count()) {
-      LOCKSTEP_RETURN_IF_ERROR(gang.wait_for_checkpoint());
-      std::raise(static_cast<int>(parse_number(gang.parameters())));
-    }
+    if (round == kFaultRound) LOCKSTEP_RETURN_IF_ERROR(raise_signal_in_first_attempt(gang));
   }
   return write_numbers(gang, gang.restored_round(), state.shared_value, state.rank_value,
                        state.elements.front(), state.elements.back());
@@ -90,6 +95,24 @@ Status restore_array_after_worker_loss(Gang& gang) {
   }
   LOCKSTEP_RETURN_IF_ERROR(gang.restore_array(0, std::span(&patch, 1)));
   return write_numbers(gang, elements.front(), elements.back());
+}
+
+Status write_pairs_with_checkpoints(Gang& gang) {
+  const Combiner concatenate = [](std::string& accumulator, std::string_view value) { accumulator += value; };
+  return PairWriter::write_pairs(gang, concatenate, [&](PairWriter& writer) -> Status {
+    const auto write_round = [&](uint64_t round) {
+      return writer.write_pair("rounds", fmt::format("{} ", 100 * round + gang.rank()));
+    };
+    const uint64_t restored_round = gang.restored_round();
+    LOCKSTEP_RETURN_IF_ERROR(write_round(0));
+    if (restored_round > 0) LOCKSTEP_RETURN_IF_ERROR(gang.restore_shared_state().status());
+    for (uint64_t round = restored_round + 1; round <= kRoundCount; ++round) {
+      LOCKSTEP_RETURN_IF_ERROR(write_round(round));
+      LOCKSTEP_RETURN_IF_ERROR(gang.save_checkpoint(round, {}));
+      if (round == kFaultRound) LOCKSTEP_RETURN_IF_ERROR(raise_signal_in_first_attempt(gang));
+    }
+    return {};
+  });
 }
 
 }  // namespace lockstep::testing

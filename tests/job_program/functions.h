@@ -13,6 +13,9 @@ void register_gang_functions(FunctionRegistry& registry);
 Status iterate_with_checkpoints(Gang& gang);
 /// Saves an array and kills the worker whose process ID is the parameter. The retry writes the array's ends.
 Status restore_array_after_worker_loss(Gang& gang);
+/// Shuffles combined pairs in every round, with a checkpoint after each. The parameters hold a signal, as
+/// above.
+Status write_pairs_with_checkpoints(Gang& gang);
 
 inline int64_t parse_number(std::string_view text) { return std::stoll(std::string(text)); }
 

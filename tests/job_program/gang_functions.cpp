@@ -77,6 +77,7 @@ void register_gang_functions(FunctionRegistry& registry) {
                              {"deviate_in_last_rank", deviate_in_last_rank},
                              {"repeat_allreduce_in_first_attempt", repeat_allreduce_in_first_attempt},
                              {"restore_array_after_worker_loss", restore_array_after_worker_loss},
+                             {"write_pairs_with_checkpoints", write_pairs_with_checkpoints},
                              {"iterate_with_checkpoints", iterate_with_checkpoints}};
 }
 

@@ -46,6 +46,10 @@ Job make_job(Stage stage) {
   } else if (job.name == "gang_of_large_records") {
     const StageIndex records = job.add_stage({.function = "write_large_records", .process_count = 1});
     stage = make_summing_gang({records}, stage.process_count);
+  } else if (job.name == "write_pairs_with_checkpoints") {
+    stage.output_partition_count = 2;
+    const StageIndex gang = job.add_stage(stage);
+    stage = {.function = "write_pair_values", .inputs = {{gang}}};
   } else if (job.name == "stream") {
     job.add_stage({.kind = StageKind::kService,
                    .function = "append_to_stream",

@@ -6,6 +6,7 @@
 
 #include "functions.h"
 #include "lockstep/client.h"
+#include "lockstep/shuffle.h"
 
 namespace lockstep::testing {
 namespace {
@@ -73,6 +74,12 @@ Status keep_state(Task& service) {
   return {};
 }
 
+Status write_pair_values(Task& task) {
+  return reduce_pairs(
+      *task.open_input(), [](std::string& accumulator, std::string_view value) { accumulator += value; },
+      [&](std::string_view /*key*/, std::string_view values) { return task.write_record(to_bytes(values)); });
+}
+
 }  // namespace
 
 void register_task_functions(FunctionRegistry& registry) {
@@ -83,6 +90,7 @@ void register_task_functions(FunctionRegistry& registry) {
       {"write_large_records", write_large_records},
       {"append_to_stream", append_to_stream},
       {"keep_state", keep_state},
+      {"write_pair_values", write_pair_values},
       {"write_pid", [](Task& task) { return write_numbers(task, getpid()); }},
       {"throw_exception", [](Task&) -> Status { throw std::out_of_range("frame 7 is missing"); }}};
 }

@@ -1,5 +1,6 @@
 #include "coordinator/core/gang_attempts.h"
 
+#include "coordinator/core/manifests.h"
 #include "coordinator/core/record_keys.h"
 
 namespace lockstep::coordinator {
@@ -98,7 +99,8 @@ void GangAttempts::record_wire_up(const proto::GangWiredUp& wired_up) {
 void GangAttempts::record_commit(const proto::CommitGang& commit) {
   ++context_.counters.gang_commit_count;
   get_active_attempt().set_commit_count(commit.sequence_number());
-  proto::Manifest manifest = commit.manifest();
+  proto::Manifest manifest = make_commit_manifest(
+      last_commit_ ? last_commit_->get_manifest() : proto::Manifest::default_instance(), commit);
   if (commit.is_output()) manifest.set_partition_count(stage_.get_output().get_partition_count());
   // It must outlive the update of the record that names it.
   const std::unique_ptr<RetainedManifest> previous_commit = exchange_last_commit(std::move(manifest));

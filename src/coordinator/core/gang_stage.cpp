@@ -91,7 +91,9 @@ void GangStage::launch_attempt(const GangPlacement& placement) {
   proto::GangData data;
   inputs_.add_manifests(kAllPartitions, *context_.catalog, *data.mutable_inputs());
   if (attempts_.get_last_commit()) {
-    *data.mutable_checkpoint() = attempts_.get_last_commit()->get_manifest();
+    const proto::Manifest& checkpoint = attempts_.get_last_commit()->get_manifest();
+    *data.mutable_checkpoint() = select_checkpoint_state(checkpoint);
+    data.set_has_checkpoint_output(data.checkpoint().parts_size() < checkpoint.parts_size());
     context_.catalog->fill_locations(*data.mutable_checkpoint());
     data.set_restored_round(attempts_.get_history().acknowledged_round());
   }
@@ -211,7 +213,8 @@ Status GangStage::validate_commit(const proto::CommitGang& commit) {
   if (!are_producers_committed() && !inputs_.are_readable(kAllPartitions)) {
     return make_error(ErrorCode::kUnavailable, "the input that a restored attempt would need is unreadable");
   }
-  return validate_checkpoint_manifest(commit.manifest(), commit.expected_key_count());
+  return validate_checkpoint_manifest(commit.manifest(), commit.expected_key_count(),
+                                      output_.get_partition_count());
 }
 
 void GangStage::apply_commit(const proto::CommitGang& commit) {

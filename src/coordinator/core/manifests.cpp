@@ -29,6 +29,15 @@ Status validate_part(const proto::Part& part) {
                     part.block().size_bytes());
 }
 
+Status validate_dataset_part(const proto::Part& part, uint64_t first_key, uint64_t end_key) {
+  for (const uint64_t key : part.section_keys()) {
+    if (key >= first_key && key < end_key) continue;
+    return make_error(ErrorCode::kInvalidArgument, "partition index {} is outside the range [{}, {})", key,
+                      first_key, end_key);
+  }
+  return validate_part(part);
+}
+
 }  // namespace
 
 Fingerprint combine_fingerprints(Fingerprint first, Fingerprint second) {
@@ -50,19 +59,19 @@ Fingerprint compute_fingerprint(const proto::Manifest& manifest) {
 
 Status validate_dataset_manifest(const proto::Manifest& manifest, uint64_t first_key, uint64_t end_key) {
   for (const proto::Part& part : manifest.parts()) {
-    LOCKSTEP_RETURN_IF_ERROR(validate_part(part));
-    for (const uint64_t key : part.section_keys()) {
-      if (key >= first_key && key < end_key) continue;
-      return make_error(ErrorCode::kInvalidArgument, "partition index {} is outside the range [{}, {})", key,
-                        first_key, end_key);
-    }
+    LOCKSTEP_RETURN_IF_ERROR(validate_dataset_part(part, first_key, end_key));
   }
   return {};
 }
 
-Status validate_checkpoint_manifest(const proto::Manifest& manifest, uint64_t expected_key_count) {
+Status validate_checkpoint_manifest(const proto::Manifest& manifest, uint64_t expected_key_count,
+                                    uint32_t partition_count) {
   std::vector<uint64_t> keys;
   for (const proto::Part& part : manifest.parts()) {
+    if (part.role() != proto::Part::ROLE_CONTENT) {
+      LOCKSTEP_RETURN_IF_ERROR(validate_dataset_part(part, 0, partition_count));
+      continue;
+    }
     LOCKSTEP_RETURN_IF_ERROR(validate_part(part));
     keys.insert(keys.end(), part.section_keys().begin(), part.section_keys().end());
   }
@@ -72,6 +81,32 @@ Status validate_checkpoint_manifest(const proto::Manifest& manifest, uint64_t ex
   return make_error(ErrorCode::kInvalidArgument,
                     "the checkpoint has {} distinct keys, but expected_key_count is {}", keys.size(),
                     expected_key_count);
+}
+
+proto::Manifest make_commit_manifest(const proto::Manifest& previous_checkpoint,
+                                     const proto::CommitGang& commit) {
+  const bool is_first_of_attempt = commit.sequence_number() == 1;
+  proto::Manifest manifest;
+  for (const proto::Part& part : previous_checkpoint.parts()) {
+    // Only the attempt that wrote a tail writes it again.
+    const bool is_kept = is_first_of_attempt
+                             ? commit.has_restored_output() && part.role() != proto::Part::ROLE_CONTENT
+                             : part.role() == proto::Part::ROLE_OUTPUT;
+    if (is_kept) (*manifest.add_parts() = part).set_role(proto::Part::ROLE_OUTPUT);
+  }
+  manifest.MergeFrom(commit.manifest());
+  if (commit.is_output()) {
+    for (proto::Part& part : *manifest.mutable_parts()) part.clear_role();
+  }
+  return manifest;
+}
+
+proto::Manifest select_checkpoint_state(const proto::Manifest& checkpoint) {
+  proto::Manifest state;
+  for (const proto::Part& part : checkpoint.parts()) {
+    if (part.role() == proto::Part::ROLE_CONTENT) *state.add_parts() = part;
+  }
+  return state;
 }
 
 void clear_locations(proto::Manifest& manifest) {

@@ -287,6 +287,7 @@ void GangMachine::handle_rank_finished(uint32_t local_rank, std::optional<uint64
 
 void GangMachine::add_rank_vote(uint32_t local_rank, proto::Vote vote) {
   vote.set_first_rank(topology_.first_local_rank() + local_rank);
+  vote.set_has_restored_output(has_restored_output_);
   votes_.add_rank_vote(local_rank, std::move(vote));
   advance_commit();
 }
@@ -326,6 +327,7 @@ void GangMachine::send_vote() {
   request.set_sequence_number(vote.sequence_number());
   request.set_is_output(vote.is_output());
   request.set_round(vote.round());
+  request.set_has_restored_output(vote.has_restored_output());
   request.set_expected_key_count(vote.expected_key_count());
   *request.mutable_manifest()->mutable_parts() = vote.parts();
   if (vote.is_output()) {

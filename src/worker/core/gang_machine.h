@@ -47,6 +47,8 @@ class GangMachine {
   // Events from the local ranks.
   void handle_fence(uint32_t local_rank, const KeyValues& entries);
   void handle_checkpoint(uint32_t local_rank, const proto::Checkpoint& checkpoint);
+  /// A rank continues the stage output of the restore point.
+  void handle_output_restored() { has_restored_output_ = true; }
   /// The rank has succeeded. A rank that does not use the runtime has no `collective_hash`.
   void handle_rank_finished(uint32_t local_rank, std::optional<uint64_t> collective_hash);
   /// Rank 0 has completed its first barrier.
@@ -131,6 +133,7 @@ class GangMachine {
 
   KeyValueExchange exchange_;
   VoteCollector votes_;
+  bool has_restored_output_ = false;
   Duration commit_request_time_{};
   std::optional<Duration> vote_mismatch_time_;
 

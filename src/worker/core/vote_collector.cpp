@@ -79,6 +79,7 @@ void VoteCollector::merge_vote(proto::Vote& other) {
     return;
   }
   if (other.has_collective_hash()) vote_.set_collective_hash(other.collective_hash());
+  if (other.has_restored_output()) vote_.set_has_restored_output(true);
   vote_.set_expected_key_count(vote_.expected_key_count() + other.expected_key_count());
   for (proto::Part& part : *other.mutable_parts()) vote_.mutable_parts()->Add(std::move(part));
 }

@@ -63,8 +63,7 @@ class GangDriver final : public GangHost {
                        .rank_count = machine_.topology().local_rank_count(),
                        .content = identify_content(data_.manifests.inputs())};
     data_.input_cache = context_.retained_inputs.take_cache(*input_identity_);
-    create_writer(data_.output);
-    create_writer(data_.checkpoint);
+    create_commit_writer();
     // This also lets the start message leave for the children first.
     post_while_active([this] { abort_on_error(start_processes(), "start the ranks"); });
   }
@@ -75,12 +74,9 @@ class GangDriver final : public GangHost {
     });
   }
 
-  void store_blocks(bool is_output) override {
-    (is_output ? data_.output : data_.checkpoint)->finish_parts();
-  }
+  void store_blocks(bool /*is_output*/) override { data_.commits->finish_commit(); }
 
   void acknowledge_checkpoint() override {
-    create_writer(data_.checkpoint);
     for (RankSession& rank : ranks_) rank.acknowledge_checkpoint();
   }
 
@@ -98,8 +94,7 @@ class GangDriver final : public GangHost {
     InputCache input_cache = std::exchange(data_.input_cache, InputCache());
     if (!is_committed && input_identity_)
       context_.retained_inputs.retain_cache(std::move(*input_identity_), std::move(input_cache));
-    data_.output.reset();
-    data_.checkpoint.reset();
+    data_.commits.reset();
     deferred_.post([this] {
       network_.reset();
       release_if_exited();
@@ -205,17 +200,16 @@ class GangDriver final : public GangHost {
     return launcher_->start_processes();
   }
 
-  void create_writer(std::optional<PartWriter>& writer) {
+  void create_commit_writer() {
     const auto& labels = machine_.definition().required_labels();
     PartWriter::Options options{.writer_id = machine_.attempt_id().value,
                                 .replication_factor = std::max(machine_.launch().replication_factor(), 1U),
-                                .required_labels = {labels.begin(), labels.end()},
-                                .is_checkpoint = &writer == &data_.checkpoint};
+                                .required_labels = {labels.begin(), labels.end()}};
     options.on_complete = [this](Result<std::vector<proto::Part>> parts) {
       if (!parts.ok()) return abort_on_error(parts.status(), "store the ranks' blocks");
       machine_.handle_blocks_stored(std::move(*parts));
     };
-    writer.emplace(context_.loop, context_.storage, std::move(options));
+    data_.commits.emplace(context_.loop, context_.storage, std::move(options));
   }
 
   void handle_rank_exit(uint32_t local_rank, ProcessExit exit) {

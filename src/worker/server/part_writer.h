@@ -35,6 +35,8 @@ class PartWriter {
 
   /// Calls `on_accepted`, possibly before it returns, when the process may write more.
   void add_write(uint32_t process_index, MappedWrite write, Callback on_accepted);
+  /// Omits the writes that the process has added so far. All of them must have been accepted.
+  void discard_writes(uint32_t process_index) { blocks_by_process_.erase(process_index); }
   /// Call it once, after the last write.
   void finish_parts();
 

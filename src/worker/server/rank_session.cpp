@@ -62,6 +62,7 @@ void RankSession::enter_fence(const KeyValues& entries, Callback on_completed) {
 void RankSession::acknowledge_checkpoint() {
   process_.send_reply(pending_checkpoints_.front().request_id);
   pending_checkpoints_.pop_front();
+  ++acknowledged_checkpoint_count_;
   if (!pending_checkpoints_.empty() && machine_.is_active()) submit_oldest_checkpoint();
 }
 
@@ -77,7 +78,10 @@ void RankSession::handle_checkpoint(uint64_t request_id, const proto::Checkpoint
 
 void RankSession::submit_oldest_checkpoint() {
   PendingCheckpoint& checkpoint = pending_checkpoints_.front();
-  if (checkpoint.write) data_.checkpoint->add_write(local_rank_, std::move(*checkpoint.write), [] {});
+  if (checkpoint.write) {
+    data_.commits->get_writer(acknowledged_checkpoint_count_, proto::Part::ROLE_CONTENT)
+        .add_write(local_rank_, std::move(*checkpoint.write), [] {});
+  }
   machine_.handle_checkpoint(local_rank_, checkpoint.request);
 }
 
@@ -111,6 +115,8 @@ void RankSession::handle_message(proto::ProcessMessage& message,
                                manifests.has_checkpoint() ? &manifests.checkpoint() : nullptr);
     case proto::ProcessMessage::kWrite:
       return handle_write(request_id, std::move(*message.mutable_write()), descriptors);
+    case proto::ProcessMessage::kRestoreOutput:
+      return restore_output();
     case proto::ProcessMessage::kCheckpoint:
       return handle_checkpoint(request_id, message.checkpoint());
     case proto::ProcessMessage::kFence:
@@ -138,10 +144,21 @@ void RankSession::handle_write(uint64_t request_id, proto::Write write,
     return;
   }
   ++pending_write_count_;
-  data_.output->add_write(local_rank_, std::move(*mapped_write), [this, request_id] {
+  PartWriter& writer = data_.commits->get_writer(
+      acknowledged_checkpoint_count_ + pending_checkpoints_.size(),
+      mapped_write->write.is_output_tail() ? proto::Part::ROLE_OUTPUT_TAIL : proto::Part::ROLE_OUTPUT);
+  writer.add_write(local_rank_, std::move(*mapped_write), [this, request_id] {
     --pending_write_count_;
     process_.send_reply(request_id);
   });
+}
+
+void RankSession::restore_output() {
+  if (pending_write_count_ > 0 || acknowledged_checkpoint_count_ + pending_checkpoints_.size() > 0)
+    return fail_rank(
+        {ErrorCode::kFailedPrecondition, "restore_output follows a Checkpoint or a pending Write"});
+  data_.commits->get_writer(0, proto::Part::ROLE_OUTPUT).discard_writes(local_rank_);
+  machine_.handle_output_restored();
 }
 
 void RankSession::handle_get(uint64_t request_id, const proto::Get& get) {

@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "worker/core/gang_machine.h"
-#include "worker/server/part_writer.h"
+#include "worker/server/commit_writer.h"
 #include "worker/server/read_server.h"
 #include "worker/server/slot_table.h"
 
@@ -13,8 +13,7 @@ namespace lockstep {
 struct NodeData {
   proto::GangData manifests;
   InputCache input_cache;
-  std::optional<PartWriter> output;
-  std::optional<PartWriter> checkpoint;  ///< Of the oldest checkpoint that is not acknowledged.
+  std::optional<CommitWriter> commits;
   Callback on_first_barrier;
 };
 
@@ -55,6 +54,7 @@ class RankSession {
   ProcessAssignment make_assignment(std::function<void(ProcessExit)> on_exit);
   void handle_message(proto::ProcessMessage& message, std::span<const FileDescriptor> descriptors);
   void handle_write(uint64_t request_id, proto::Write write, std::span<const FileDescriptor> descriptors);
+  void restore_output();
   void handle_checkpoint(uint64_t request_id, const proto::Checkpoint& request);
   void submit_oldest_checkpoint();
   void handle_get(uint64_t request_id, const proto::Get& get);
@@ -70,6 +70,7 @@ class RankSession {
   Callback on_fence_completed_;
   std::optional<MappedWrite> checkpoint_write_;        ///< For the next Checkpoint.
   std::deque<PendingCheckpoint> pending_checkpoints_;  ///< `machine_` knows only the first.
+  uint64_t acknowledged_checkpoint_count_ = 0;
   uint32_t pending_write_count_ = 0;
   bool needs_finish_;                    ///< The process uses the runtime, which may buffer output.
   std::optional<uint64_t> finish_hash_;  ///< Set by a successful Finish.

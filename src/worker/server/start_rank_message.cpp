@@ -46,6 +46,7 @@ proto::StartRank make_start_rank(const proto::LaunchGang& launch, const proto::S
     start.mutable_inputs(index)->set_edge(stage.inputs(index).edge());
   }
   start.set_has_checkpoint(data.has_checkpoint());
+  start.set_has_checkpoint_output(data.has_checkpoint_output());
   start.set_restored_round(data.restored_round());
   return start;
 }

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <functional>
+#include <utility>
+
+#include "runtime/output_writer.h"
+
+namespace lockstep {
+
+/// Makes a rank's output part of its checkpoints (docs/formats/checkpoint.md). A retry repeats the code that
+/// precedes its restore, so the restore point's output replaces the records of that code.
+class CheckpointedOutput {
+ public:
+  /// How far the rank has come in resuming.
+  enum class Phase { kStarted, kHasReadRound, kHasReadState, kHasSaved };
+
+  CheckpointedOutput(OutputWriter& output, const proto::StartRank& command)
+      : output_(output),
+        has_checkpoint_output_(command.has_checkpoint_output()),
+        is_shuffle_(command.stage().output_partition_count() > 0) {}
+
+  std::function<Status()> exchange_flush_callback(std::function<Status()> callback) {
+    return std::exchange(flush_callback_, std::move(callback));
+  }
+
+  /// Restores the output, unless the rank has reached `phase` before.
+  void restore_output(Phase phase) {
+    if (phase <= phase_ || !has_checkpoint_output_) return;
+    phase_ = phase;
+    if (flush_callback_) static_cast<void>(flush_callback_());  // These records are replaced too.
+    output_.restore_output();
+  }
+
+  /// Call it before each Checkpoint request.
+  Status save_output() {
+    phase_ = Phase::kHasSaved;
+    if (flush_callback_) LOCKSTEP_RETURN_IF_ERROR(flush_callback_());
+    // A retry keeps the tails as blocks, which would change the order in a partition with several writers.
+    return output_.prepare_checkpoint(/*allows_tail=*/!is_shuffle_);
+  }
+
+ private:
+  OutputWriter& output_;
+  bool has_checkpoint_output_;
+  bool is_shuffle_;
+  Phase phase_ = Phase::kStarted;
+  std::function<Status()> flush_callback_;
+};
+
+}  // namespace lockstep
