@@ -1,22 +1,10 @@
 #include "common/file_descriptor.h"
 
-#include <fcntl.h>
 #include <unistd.h>
 
 #include <cerrno>
 
 namespace lockstep {
-
-void FileDescriptor::reset(int descriptor) {
-  if (is_valid()) close(descriptor_);
-  descriptor_ = descriptor;
-}
-
-Result<FileDescriptor> FileDescriptor::duplicate() const {
-  FileDescriptor copy(fcntl(descriptor_, F_DUPFD_CLOEXEC, 0));
-  if (!copy.is_valid()) return make_errno_error("duplicate descriptor");
-  return copy;
-}
 
 Status write_all(int descriptor, ByteSpan bytes) {
   while (!bytes.empty()) {

@@ -191,7 +191,7 @@ class FileSpool final : public Spool {
     const SpoolHeader header = header_;
     lock.unlock();
 
-    Descriptor new_descriptor;
+    FileDescriptor new_descriptor;
     if (starts_file) {
       LOCKSTEP_ASSIGN_OR_RETURN(new_descriptor, directory_.create_file(file, header));
     }
@@ -279,7 +279,7 @@ class FileSpool final : public Spool {
   const uint64_t identity_;
 
   std::mutex append_mutex_;
-  Descriptor last_file_descriptor_;
+  FileDescriptor last_file_descriptor_;
   std::mutex range_mutex_;
   bool is_range_durable_ = false;
   std::mutex state_file_mutex_;

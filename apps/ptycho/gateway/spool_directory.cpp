@@ -19,7 +19,7 @@ namespace fs = std::filesystem;
 constexpr char kStateFileName[] = "state";
 
 /// Writes `header` and then `body` at `offset`.
-Status write_bytes(const Descriptor& descriptor, uint64_t offset, ByteSpan header, ByteSpan body,
+Status write_bytes(const FileDescriptor& descriptor, uint64_t offset, ByteSpan header, ByteSpan body,
                    const fs::path& directory) {
   while (!header.empty() || !body.empty()) {
     const iovec parts[] = {{const_cast<std::byte*>(header.data()), header.size()},
@@ -36,7 +36,7 @@ Status write_bytes(const Descriptor& descriptor, uint64_t offset, ByteSpan heade
 
 /// Returns the filled part of `buffer`.
 Result<ByteSpan> read_bytes(const fs::path& path, uint64_t offset, MutableByteSpan buffer) {
-  const Descriptor descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!descriptor.is_valid() && errno == ENOENT) return ByteSpan();
   const ssize_t size_bytes = descriptor.is_valid() ? ::pread(descriptor.get(), buffer.data(), buffer.size(),
                                                              static_cast<off_t>(offset))
@@ -46,7 +46,7 @@ Result<ByteSpan> read_bytes(const fs::path& path, uint64_t offset, MutableByteSp
 }
 
 Status sync_path(const fs::path& path) {
-  const Descriptor descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (descriptor.is_valid() ? ::fsync(descriptor.get()) == 0 : errno == ENOENT) return {};
   return make_errno_error("cannot fsync " + path.native());
 }
@@ -63,11 +63,11 @@ Result<SpoolDirectory> SpoolDirectory::open(const fs::path& path) {
   fs::create_directories(path, error);
   if (error)
     return make_error(ErrorCode::kInternal, "cannot create the spool {}: {}", path.native(), error.message());
-  Descriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!directory.is_valid()) return make_errno_error("cannot open the spool " + path.native());
   if (::flock(directory.get(), LOCK_EX | LOCK_NB) != 0)
     return make_error(ErrorCode::kUnavailable, "another process uses the spool {}", path.native());
-  Descriptor state(::openat(directory.get(), kStateFileName, O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  FileDescriptor state(::openat(directory.get(), kStateFileName, O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   if (!state.is_valid()) return make_errno_error("cannot open " + (path / kStateFileName).native());
   return SpoolDirectory(fs::absolute(path), std::move(directory), std::move(state));
 }
@@ -152,15 +152,15 @@ Status SpoolDirectory::sync_state() const {
   return {};
 }
 
-Result<Descriptor> SpoolDirectory::create_file(const SpoolFile& file, const SpoolHeader& header) const {
+Result<FileDescriptor> SpoolDirectory::create_file(const SpoolFile& file, const SpoolHeader& header) const {
   const fs::path path = get_file_path(file);
-  Descriptor descriptor(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  FileDescriptor descriptor(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
   if (!descriptor.is_valid()) return make_errno_error("cannot create " + path.native());
   LOCKSTEP_RETURN_IF_ERROR(write_bytes(descriptor, 0, encode_value(add_checksum(header)), {}, path_));
   return descriptor;
 }
 
-Result<size_t> SpoolDirectory::write_record(const Descriptor& descriptor, const SpoolFile& file,
+Result<size_t> SpoolDirectory::write_record(const FileDescriptor& descriptor, const SpoolFile& file,
                                             const SpoolRecord& record, uint64_t identity) const {
   const SpoolRecordHeader header = make_record_header(record, identity);
   LOCKSTEP_RETURN_IF_ERROR(

@@ -3,8 +3,8 @@
 
 #include <deque>
 
-#include "ptycho/gateway/descriptor.h"
 #include "ptycho/gateway/spool_format.h"
+#include "utilities/file_descriptor.h"
 
 namespace lockstep::ptycho {
 
@@ -33,10 +33,10 @@ class SpoolDirectory {
   /// Also makes the directory itself durable.
   Status sync_state() const;
 
-  Result<Descriptor> create_file(const SpoolFile& file, const SpoolHeader& header) const;
+  Result<FileDescriptor> create_file(const SpoolFile& file, const SpoolHeader& header) const;
   /// Writes `record` at the end of `file`, and returns the number of bytes written.
-  Result<size_t> write_record(const Descriptor& descriptor, const SpoolFile& file, const SpoolRecord& record,
-                              uint64_t identity) const;
+  Result<size_t> write_record(const FileDescriptor& descriptor, const SpoolFile& file,
+                              const SpoolRecord& record, uint64_t identity) const;
   /// Returns the content from `offset` on, which refers to `buffer`. A deleted file has no content.
   Result<ByteSpan> read_file(const SpoolFile& file, uint64_t offset, std::vector<std::byte>& buffer) const;
   /// Makes the content and the names of `files` durable. Skips deleted files.
@@ -49,7 +49,7 @@ class SpoolDirectory {
   const std::filesystem::path& path() const { return path_; }
 
  private:
-  SpoolDirectory(std::filesystem::path path, Descriptor directory, Descriptor state)
+  SpoolDirectory(std::filesystem::path path, FileDescriptor directory, FileDescriptor state)
       : path_(std::move(path)), directory_(std::move(directory)), state_(std::move(state)) {}
 
   std::filesystem::path get_file_path(const SpoolFile& file) const;
@@ -58,8 +58,8 @@ class SpoolDirectory {
   Result<std::optional<SpoolHeader>> read_latest_header(const std::deque<SpoolFile>& files) const;
 
   std::filesystem::path path_;
-  Descriptor directory_;
-  Descriptor state_;
+  FileDescriptor directory_;
+  FileDescriptor state_;
 };
 
 }  // namespace lockstep::ptycho

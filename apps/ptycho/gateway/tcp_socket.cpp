@@ -21,13 +21,13 @@ constexpr int kKeepaliveIntervalSeconds = 5;
 constexpr int kUnacknowledgedTimeoutMilliseconds = 50'000;
 constexpr size_t kMaximumLowWatermarkBytes = size_t{512} << 10;
 
-bool wait_for_events(const Descriptor& descriptor, int16_t events, Duration timeout) {
+bool wait_for_events(const FileDescriptor& descriptor, int16_t events, Duration timeout) {
   pollfd request{.fd = descriptor.get(), .events = events};
   return ::poll(&request, 1,
                 static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(timeout).count())) > 0;
 }
 
-void set_options(const Descriptor& descriptor) {
+void set_options(const FileDescriptor& descriptor) {
   const auto set_option = [&](int level, int name, int value) {
     ::setsockopt(descriptor.get(), level, name, &value, sizeof(value));
   };
@@ -42,7 +42,7 @@ void set_options(const Descriptor& descriptor) {
 }
 
 /// Returns an errno value, or 0.
-int connect_socket(const Descriptor& descriptor, const addrinfo& address, Duration timeout) {
+int connect_socket(const FileDescriptor& descriptor, const addrinfo& address, Duration timeout) {
   set_options(descriptor);
   if (::connect(descriptor.get(), address.ai_addr, address.ai_addrlen) != 0 && errno != EINPROGRESS)
     return errno;
@@ -77,7 +77,7 @@ Result<TcpSocket> TcpSocket::connect(const TcpAddress& address, Duration timeout
   const std::unique_ptr<addrinfo, void (*)(addrinfo*)> candidates(candidate, ::freeaddrinfo);
   int error_number = 0;
   for (; candidate != nullptr; candidate = candidate->ai_next) {
-    Descriptor descriptor(::socket(candidate->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+    FileDescriptor descriptor(::socket(candidate->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
     error_number = descriptor.is_valid() ? connect_socket(descriptor, *candidate, timeout) : errno;
     if (error_number == 0) return TcpSocket(std::move(descriptor));
   }

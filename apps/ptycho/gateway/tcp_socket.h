@@ -3,7 +3,7 @@
 
 #include "lockstep/status.h"
 #include "lockstep/types.h"
-#include "ptycho/gateway/descriptor.h"
+#include "utilities/file_descriptor.h"
 
 namespace lockstep::ptycho {
 
@@ -31,9 +31,9 @@ class TcpSocket {
   void shut_down_sending() const;
 
  private:
-  explicit TcpSocket(Descriptor descriptor) : descriptor_(std::move(descriptor)) {}
+  explicit TcpSocket(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
 
-  Descriptor descriptor_;
+  FileDescriptor descriptor_;
 };
 
 }  // namespace lockstep::ptycho

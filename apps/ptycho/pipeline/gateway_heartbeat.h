@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "ptycho/control/control_records.h"
+#include "utilities/file_descriptor.h"
 
 namespace lockstep::ptycho {
 
@@ -29,9 +30,7 @@ class HeartbeatSocket {
  public:
   /// Binds an ephemeral port of `host`.
   static Result<std::shared_ptr<const HeartbeatSocket>> bind(const std::string& host);
-  explicit HeartbeatSocket(int descriptor) : descriptor_(descriptor) {}
-  HeartbeatSocket(const HeartbeatSocket&) = delete;
-  ~HeartbeatSocket();
+  explicit HeartbeatSocket(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}
 
   uint16_t get_port() const;
   void send_heartbeat(const HeartbeatAddress& address, const Heartbeat& heartbeat) const;
@@ -39,7 +38,7 @@ class HeartbeatSocket {
   std::vector<Heartbeat> receive_heartbeats(GatewayId receiver_id) const;
 
  private:
-  int descriptor_;
+  FileDescriptor descriptor_;
 };
 
 }  // namespace lockstep::ptycho
