@@ -14,12 +14,49 @@ using Kind = RecordSummary::Kind;
 
 constexpr double kEpoch = 1000;
 constexpr double kReportIntervalSeconds = 0.25;
+constexpr double kTakeoverSeconds = 0.5;
 constexpr double kTimeoutSeconds = 600;
 
 struct Message {
   RecordSummary summary;
   size_t scan_index = 0;
 };
+
+bool silences_gateway(const ModelFault& fault) { return fault.kind != kLoss && fault.kind != kStall; }
+
+/// A standby disconnects at the first pause of the detector after the primary has returned.
+bool is_connected(const BeamlineModel& model, size_t gateway_index, double time) {
+  if (!model.has_standby || gateway_index == 0) return true;
+  return std::ranges::any_of(model.gateways[0].faults, [&](const ModelFault& fault) {
+    const double connect_time = fault.start_time + kTakeoverSeconds;
+    double disconnect_time = fault.end_time;
+    for (const ModelScan& scan : model.scans) {
+      if (scan.has_series && scan.start_time <= disconnect_time)
+        disconnect_time = std::max(disconnect_time, scan.start_time + scan.duration + kTransitSeconds);
+    }
+    return silences_gateway(fault) && connect_time < fault.end_time && connect_time <= time &&
+           time < disconnect_time;
+  });
+}
+
+/// Returns the messages that are sent to one gateway. A PUSH socket alternates between its connections.
+std::vector<Message> select_messages(const BeamlineModel& model, size_t gateway_index, SpoolContent content,
+                                     std::span<const Message> messages) {
+  std::vector<Message> selected;
+  for (size_t index = 0; index < messages.size(); ++index) {
+    const double time = messages[index].summary.arrival_time;
+    const auto disconnects_primary = [&](const ModelFault& fault) {
+      return fault.kind == kRestart && fault.start_time <= time && time < fault.end_time;
+    };
+    bool is_selected = is_connected(model, gateway_index, time);
+    if (model.has_standby && content == SpoolContent::kFrames && is_connected(model, 1, time)) {
+      is_selected = gateway_index ==
+                    (std::ranges::any_of(model.gateways[0].faults, disconnects_primary) ? 1 : index % 2);
+    }
+    if (is_selected) selected.push_back(messages[index]);
+  }
+  return selected;
+}
 
 /// What one gateway has of one source.
 class ModelSpool {
@@ -46,10 +83,19 @@ class ModelSpool {
   }
 
   bool is_empty() const { return next_index_ == messages_.size() && table_.get_report().parts.empty(); }
-  const std::vector<Message>& get_messages() const { return messages_; }
+
+  Extent compute_extent(size_t scan_index, double until_time = HUGE_VAL) const {
+    Extent extent;
+    for (const auto& [summary, index] : messages_) {
+      if (index == scan_index && summary.kind == Kind::kData && summary.arrival_time <= until_time)
+        extent.merge_extent(
+            {summary.first_index, summary.end_index, summary.arrival_time, summary.arrival_time});
+    }
+    return extent;
+  }
 
   /// Stores at most `upload_count` parts in `streams`, and returns the next report.
-  SpoolReport forward_parts(const Routes& routes, double now, size_t upload_count,
+  SpoolReport forward_parts(const Routes& routes, double now, bool is_capturing, size_t upload_count,
                             std::map<std::string, std::vector<const Message*>>& streams) {
     table_.set_routes(routes);
     const auto has_message = [&] {
@@ -57,6 +103,7 @@ class ModelSpool {
     };
     while (has_message() && table_.add_record(messages_[next_index_].summary)) ++next_index_;
     if (!has_message()) table_.advance_time(now);
+    if (!has_message() && !is_capturing) table_.interrupt_part();
     const auto find_message = [&](uint64_t sequence_number) {
       return std::ranges::lower_bound(messages_, sequence_number, {},
                                       [](const Message& message) { return message.summary.sequence_number; });
@@ -133,19 +180,23 @@ class Simulation {
  public:
   explicit Simulation(const BeamlineModel& model)
       : model_(model),
-        controller_({.subscribes = model.gateways.size() > 1,
+        controller_({.subscribes = model.gateways.size() > 1 && !model.has_standby,
                      .position_origin = PositionOrigin::kLive,
                      .idle_timeout_seconds = 30},
                     {}),
         outcomes_(model.scans.size(), '.') {
     const std::vector<Message> frames = make_detector_messages(model);
     const std::vector<Message> positions = make_position_messages(model);
-    for (uint64_t id = 0; const ModelGateway& gateway : model.gateways) {
-      frame_spools_.emplace_back(++id, SpoolContent::kFrames, frames, gateway);
-      position_spools_.emplace_back(++id, SpoolContent::kPositions, positions, gateway);
+    for (size_t index = 0; index < model.gateways.size(); ++index) {
+      using enum SpoolContent;
+      frame_spools_.emplace_back(2 * index + 1, kFrames, select_messages(model, index, kFrames, frames),
+                                 model.gateways[index]);
+      position_spools_.emplace_back(2 * index + 2, kPositions,
+                                    select_messages(model, index, kPositions, positions),
+                                    model.gateways[index]);
     }
     for (size_t index = 0; index < outcomes_.size(); ++index) {
-      if (find_last_arrival_time(frame_spools_, index)) outcomes_[index] = '?';
+      if (has_frames(index)) outcomes_[index] = '?';
     }
   }
 
@@ -173,17 +224,19 @@ class Simulation {
   void publish_report(size_t index, double time) {
     const ModelGateway& gateway = model_.gateways[index];
     for (const ModelFault& fault : gateway.faults) {
-      if (fault.kind != kLoss && fault.kind != kStall && fault.start_time <= time && time < fault.end_time)
-        return;
+      if (silences_gateway(fault) && fault.start_time <= time && time < fault.end_time) return;
     }
     const double now = kEpoch + time + gateway.clock_error;
     GatewayReport& report = reports_[index];
     ++report.revision;
-    report.is_capturing = true;
+    // A standby publishes that it captures before it connects.
+    report.is_capturing =
+        is_connected(model_, index, time) || is_connected(model_, index, time + kReportIntervalSeconds);
     report.answered_query_number = record_.query_number;
     // Positions upload faster than frames.
-    report.frames = frame_spools_[index].forward_parts(record_.routes, now, 2, streams_);
-    report.positions = position_spools_[index].forward_parts(record_.routes, now, SIZE_MAX, streams_);
+    report.frames = frame_spools_[index].forward_parts(record_.routes, now, report.is_capturing, 2, streams_);
+    report.positions =
+        position_spools_[index].forward_parts(record_.routes, now, report.is_capturing, SIZE_MAX, streams_);
   }
 
   Outcome run_operation(const Operation& operation) {
@@ -213,24 +266,24 @@ class Simulation {
     if (outcome == 'W' || (recorded != 'W' && recorded != 'w' && recorded != 'U')) recorded = outcome;
   }
 
-  /// Of the scan's last frame or sample in the first spool that has one, without that gateway's clock error.
-  std::optional<double> find_last_arrival_time(std::span<const ModelSpool> spools, size_t scan_index) const {
-    std::optional<double> time;
-    for (size_t index = 0; index < spools.size() && !time; ++index) {
-      for (const Message& message : spools[index].get_messages()) {
-        if (message.scan_index == scan_index && message.summary.kind == Kind::kData)
-          time = message.summary.arrival_time - model_.gateways[index].clock_error;
-      }
-    }
-    return time;
+  bool has_frames(size_t scan_index) const {
+    return std::ranges::any_of(
+        frame_spools_, [&](const ModelSpool& spool) { return !spool.compute_extent(scan_index).is_empty(); });
   }
 
-  bool is_undecidable(size_t scan_index, size_t other_index) const {
-    const double tolerance = 1 + model_.scans[scan_index].duration / kModelFrameCount;
-    return !model_.sends_series_id && !find_last_arrival_time(position_spools_, scan_index) &&
-           !find_last_arrival_time(frame_spools_, other_index) &&
-           std::abs(find_last_arrival_time(position_spools_, other_index).value() -
-                    find_last_arrival_time(frame_spools_, scan_index).value()) <= tolerance;
+  bool is_undecidable(size_t scan_index, size_t other_index, uint64_t frame_index) const {
+    if (model_.sends_series_id || has_frames(other_index)) return false;
+    for (size_t index = 0; index < frame_spools_.size(); ++index) {
+      const Extent frames = frame_spools_[index].compute_extent(scan_index);
+      const double tolerance = 1 + (frames.last_time - frames.first_time) / (kModelFrameCount - 1);
+      const ModelSpool& positions = position_spools_[index];
+      if (!frames.is_empty() &&
+          positions.compute_extent(scan_index, frames.last_time + 2 * tolerance).end_index <= frame_index &&
+          std::abs(positions.compute_extent(other_index).last_time - frames.last_time) <= tolerance) {
+        return true;
+      }
+    }
+    return false;
   }
 
   char check_positions(const ScanStatus& scan) {
@@ -248,7 +301,9 @@ class Simulation {
     }
     for (const auto& [frame_index, source_index] : scan_indices_by_frame) {
       if (source_index == scan_index && model_.scans[scan_index].missed_trigger_count == 0) continue;
-      return !scan.pairing_warning.empty() ? 'w' : is_undecidable(scan_index, source_index) ? 'U' : 'W';
+      return is_undecidable(scan_index, source_index, frame_index) ? 'U'
+             : scan.pairing_warning.empty()                        ? 'W'
+                                                                   : 'w';
     }
     if (scan_indices_by_frame.size() < model_.scans[scan_index].trigger_count) return '~';
     return scan.pairing_warning.empty() ? '+' : '!';

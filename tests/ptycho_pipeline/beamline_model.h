@@ -43,15 +43,17 @@ struct BeamlineModel {
   std::vector<ModelScan> scans;
   uint32_t batch_size = 4;  ///< With kModelFrameCount, the source sends all positions after the scan.
   bool sends_series_id = false;
-  double position_latency = 0.1;          ///< Negative if a sample precedes its frame by the exposure time.
-  std::vector<ModelGateway> gateways{1};  ///< Several subscribe to a PUB socket.
+  double position_latency = 0.1;  ///< Negative if a sample precedes its frame by the exposure time.
+  std::vector<ModelGateway> gateways{1};
+  /// The second gateway reads the PUSH socket while the first is silent. Otherwise both subscribe to PUB.
+  bool has_standby = false;
 };
 
 /// Returns a character for each scan: '+' for all its own positions, '!' for those with a warning, '~' for
 /// some of them, 'E' for an error, '?' if it got no answer, and '.' if no frame arrived. If any version of
-/// the scan had a wrong position, the character is 'w' with a warning and 'W' without. 'U' replaces 'W' if
-/// the messages equal those of a scan without faults: nothing arrived of the series' own acquisition or of
-/// the other acquisition's series, and the two that remain ended together.
+/// the scan had a wrong position, the character is 'w' with a warning and 'W' without. 'U' replaces both if
+/// the messages until the decision equal those of a scan that has its own positions: no frame arrived of the
+/// other scan, its acquisition ended together with the series, and the series' own sample was absent.
 std::string run_beamline_model(const BeamlineModel& model);
 
 }  // namespace lockstep::ptycho

@@ -74,7 +74,9 @@ TEST(BeamlineModelTest, SeriesSurvivesAnInterruptionWithinIt) {
 TEST(BeamlineModelTest, DoesNotJoinTheHeadOfOneAcquisitionWithTheTailOfTheNext) {
   BeamlineModel model = make_regular_model(3, 4, 6);
   model.gateways[0].faults = {{kLoss, 12.05, 18.05, false, true}};
-  EXPECT_EQ(run_beamline_model(model), "EE!");
+  EXPECT_EQ(run_beamline_model(model), "EEE");
+  model.scans.insert(model.scans.begin(), {4, 4});
+  EXPECT_EQ(run_beamline_model(model), "+EE!");
 }
 
 TEST(BeamlineModelTest, RefusesAnAcquisitionThatMissedATrigger) {
@@ -83,7 +85,7 @@ TEST(BeamlineModelTest, RefusesAnAcquisitionThatMissedATrigger) {
   EXPECT_EQ(run_beamline_model(model), "+E!");
 }
 
-TEST(BeamlineModelTest, ClockErrorOfOnePeriodIsHarmlessAndSuchALatencyIsReported) {
+TEST(BeamlineModelTest, ClockErrorOfOnePeriodIsHarmlessAndSuchALatencyFails) {
   for (const double duration : {0.02, 3.0}) {
     BeamlineModel model = make_regular_model(5, duration, 4);
     for (const double clock_error : {-4, 4}) {
@@ -92,7 +94,39 @@ TEST(BeamlineModelTest, ClockErrorOfOnePeriodIsHarmlessAndSuchALatencyIsReported
     }
     model.gateways.pop_back();
     model.position_latency = 4;
-    EXPECT_EQ(run_beamline_model(model), duration < 1 ? "EEEEE" : "Ewwww");
+    EXPECT_EQ(run_beamline_model(model), "EEEEE");
+  }
+}
+
+TEST(BeamlineModelTest, SourceThatIsAlwaysAScanLateFailsEveryScan) {
+  for (const double duration : {0.02, 3.0, 20.0}) {
+    for (const double gap : {1.5, 8.0, 200.0}) {
+      for (const uint32_t batch_size : {1U, 7U, kModelFrameCount}) {
+        BeamlineModel model = make_regular_model(5, duration, duration + gap);
+        model.batch_size = batch_size;
+        model.position_latency = duration + gap;
+        EXPECT_EQ(run_beamline_model(model), "EEEEE") << duration << ' ' << gap << ' ' << batch_size;
+      }
+    }
+  }
+}
+
+TEST(BeamlineModelTest, ScanOfAnotherLengthShowsThatTheSourceIsOnTime) {
+  BeamlineModel model = make_regular_model(4, 4, 100);
+  model.scans[0].has_acquisition = false;
+  EXPECT_EQ(run_beamline_model(model), "EEEE");
+  model.scans[2].trigger_count = 25;
+  EXPECT_EQ(run_beamline_model(model), "EE++");
+}
+
+TEST(BeamlineModelTest, PositionsSentInAdvanceNeedASeriesId) {
+  for (const double position_latency : {-5, -8}) {
+    BeamlineModel model = make_regular_model(4, 4, 8);
+    model.batch_size = kModelFrameCount;
+    model.position_latency = position_latency;
+    EXPECT_EQ(run_beamline_model(model), "EEEE");
+    model.sends_series_id = true;
+    EXPECT_EQ(run_beamline_model(model), "++++");
   }
 }
 
@@ -143,7 +177,7 @@ testing::Message describe_model(const BeamlineModel& model) {
   testing::Message text;
   text << std::setprecision(4) << "duration " << model.scans[0].duration << ", batch_size "
        << model.batch_size << ", position_latency " << model.position_latency << ", sends_series_id "
-       << model.sends_series_id << "\nscans:";
+       << model.sends_series_id << ", has_standby " << model.has_standby << "\nscans:";
   for (const ModelScan& scan : model.scans) {
     text << ' ' << scan.start_time << (scan.has_series ? "" : "(no series)")
          << (scan.has_acquisition ? "" : "(no acquisition)");
@@ -160,22 +194,44 @@ testing::Message describe_model(const BeamlineModel& model) {
   return text;
 }
 
-// LOCKSTEP_SEED_COUNT selects a longer run.
-TEST(BeamlineModelTest, NoSeriesGetsOtherPositionsWithoutAnErrorOrWarning) {
-  const char* seed_count = std::getenv("LOCKSTEP_SEED_COUNT");
-  std::map<char, int> counts;
-  for (uint32_t seed = 0; seed < (seed_count == nullptr ? 3000 : std::stoul(seed_count)); ++seed) {
-    const BeamlineModel model = ModelGenerator(seed).generate_model();
+uint32_t read_environment_number(const char* name, uint32_t default_value) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? default_value : static_cast<uint32_t>(std::stoul(text));
+}
+
+/// A model with one gateway also runs with a standby.
+void check_seed(uint32_t seed, std::map<char, int>& counts) {
+  std::vector<BeamlineModel> models{ModelGenerator(seed).generate_model()};
+  if (models[0].gateways.size() == 1 && !models[0].gateways[0].faults.empty()) {
+    models.push_back(models[0]);
+    models[1].has_standby = true;
+    models[1].gateways.push_back({.clock_error = std::array{0.0, 0.0, -3.0, 3.0}[seed % 4]});
+  }
+  for (const BeamlineModel& model : models) {
     const std::string outcomes = run_beamline_model(model);
-    EXPECT_EQ(outcomes.find_first_of("W?"), std::string::npos)
+    EXPECT_EQ(outcomes.find_first_of("Ww?"), std::string::npos)
         << "seed " << seed << ": " << outcomes << ", " << describe_model(model);
-    if (outcomes.find_first_of("wU") != std::string::npos)
-      std::cout << "seed " << seed << ": " << outcomes << ", " << describe_model(model) << std::endl;
     for (const char outcome : outcomes) ++counts[outcome];
   }
+}
+
+TEST(BeamlineModelTest, NoSeriesGetsOtherPositionsUnderRareCombinationsOfFaults) {
+  std::map<char, int> counts;
+  for (const uint32_t seed : {8309, 11461, 13849, 19012, 22765, 27845, 36152, 37929, 39924, 49881, 50239,
+                              71957, 78607, 92129, 42629, 46219, 80542})
+    check_seed(seed, counts);
+  EXPECT_EQ(counts['U'], 0);
+}
+
+// LOCKSTEP_FIRST_SEED and LOCKSTEP_SEED_COUNT select a longer run.
+TEST(BeamlineModelTest, NoSeriesGetsOtherPositions) {
+  const uint32_t first_seed = read_environment_number("LOCKSTEP_FIRST_SEED", 0);
+  std::map<char, int> counts;
+  for (uint32_t index = 0; index < read_environment_number("LOCKSTEP_SEED_COUNT", 3000); ++index)
+    check_seed(first_seed + index, counts);
   for (const auto& [outcome, count] : counts) std::cout << outcome << ' ' << count << '\n';
   const int correct_count = counts['+'] + counts['!'];
-  EXPECT_LT(counts['U'] + counts['w'], correct_count / 5000);
+  EXPECT_LT(counts['U'], correct_count / 5000);
   EXPECT_GT(correct_count, counts['E']);
 }
 

@@ -85,21 +85,23 @@ TEST_F(PositionPairingTest, RefusesAnAcquisitionThatFitsTwoSeries) {
 }
 
 TEST_F(PositionPairingTest, RefusesASourceThatMayBeOneScanLate) {
-  evidence_.last_unpaired_time = 95;
+  evidence_.history.unpaired_series = {{100, 100, 95}};
   add_acquisition("a", {0, 100, 110, 110});
   EXPECT_THAT(pair_scan(make_scan(2, {0, 100, 100, 110})).value().error, HasSubstr("a scan late"));
 }
 
-TEST_F(PositionPairingTest, WarnsIfAnEarlierAcquisitionHasNoSeries) {
+TEST_F(PositionPairingTest, EarlierAcquisitionWithoutASeriesIsAnErrorUntilTheSourceWasOnTime) {
   add_acquisition("a", {0, 100, 89, 99});
   add_acquisition("b", {0, 100, 100, 110});
+  EXPECT_THAT(pair_scan(make_scan(1, {0, 100, 100, 110})).value().error, HasSubstr("a scan late"));
+  evidence_.history.source_timing = SourceTiming::kOnTime;
   const Pairing pairing = pair_scan(make_scan(1, {0, 100, 100, 110})).value();
   EXPECT_THAT(pairing.stream_names, ElementsAre("b"));
   EXPECT_THAT(pairing.warning, HasSubstr("has no partner"));
 }
 
 TEST_F(PositionPairingTest, IgnoresALateCopyOfAPairedAcquisition) {
-  evidence_.last_paired_time = 99;
+  evidence_.history.last_paired_time = 99;
   add_acquisition("a", {0, 100, 89, 99});
   add_acquisition("b", {0, 100, 100, 110});
   EXPECT_THAT(get_paired_names(make_scan(2, {0, 100, 100, 110})), ElementsAre("b"));

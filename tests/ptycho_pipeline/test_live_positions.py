@@ -8,7 +8,7 @@ import h5py
 import pytest
 import zmq
 
-from support.cluster import DEFAULT_TIMEOUT_SECONDS, wait_until
+from support.cluster import DEFAULT_TIMEOUT_SECONDS, kill_process, wait_until
 from support.scans import bind_socket, read_image, wait_for_report
 
 ALL_BATCHES = range(0, 100, 10)
@@ -165,3 +165,49 @@ def test_wrong_channel_is_the_error_of_the_scan(start_beamline, publisher):
     publisher.send_batches([0])
     detector.send_series(1)
     assert 'no channel "z"; the channels are ["x", "y"]' in pipeline.wait_for_scans(1)[0]["error"]
+
+
+def send_timed_series(detector, publisher, series_number, batch_indices=ALL_BATCHES):
+    """Send each ten frames together with their positions, which name no series."""
+    for index in batch_indices:
+        if index == 0:
+            detector.send_start(series_number)
+        detector.send_frames(series_number, range(index, index + 10))
+        publisher.send_batches([index])
+        time.sleep(0.2)  # The exposure time.
+
+
+def test_source_that_is_a_scan_late_fails_until_an_update(
+    start_beamline, publisher, reconstruct_again, expected_image
+):
+    detector, pipeline = start_beamline()
+    detector.send_series(1)
+    time.sleep(2)  # The pause between the scans.
+    send_timed_series(detector, publisher, 2)
+    first, second = pipeline.wait_for_scans(2)
+    assert "no acquisition arrived" in first["error"] and "a scan late" in second["error"]
+    assert reconstruct_again(first, "--positions", f"{pipeline.name}/positions/1") == expected_image
+
+    pipeline.cluster.run("pipeline", "update", pipeline.definition_path)
+    pipeline.cluster.run("job", "wait", pipeline.job_id)
+    send_timed_series(detector, publisher, 3)
+    assert pipeline.wait_for_scans(3)[2]["error"] == ""
+
+
+def test_pairing_by_time_survives_the_controller(start_beamline, publisher, expected_image):
+    detector, pipeline = start_beamline()
+    controller_pid = pipeline.cluster.get_job(pipeline.job_id)["stages"][-1]["running_tasks"][0]["pid"]
+    send_timed_series(detector, publisher, 1, ALL_BATCHES[:5])
+    kill_process(controller_pid)
+    send_timed_series(detector, publisher, 1, ALL_BATCHES[5:])
+    assert pipeline.wait_for_scans(1)[0]["error"] == ""
+    assert read_image(pipeline.output_directory / "1-test.h5") == expected_image
+
+
+def test_fit_diagnosis_reports_other_positions_that_arrive_like_the_right_ones(start_beamline, publisher):
+    detector, pipeline = start_beamline()
+    rows = publisher.translations.reshape(10, 10, 2)
+    rows[1::2] = rows[1::2, ::-1].copy()  # The same raster, with the other direction in every second row.
+    publisher.translations = rows.reshape(-1, 2)
+    send_timed_series(detector, publisher, 1)
+    assert "positions of another scan" in pipeline.wait_for_scans(1)[0]["warning"]

@@ -65,9 +65,16 @@ void route_acquisitions(const ControllerOptions& options, const GatewayTable& ga
       if (entry != acquisitions.end()) entry->part = part;
     }
   }
+  for (const ActiveScan* scan : scans) {
+    if (!scan->get_status().position_stream_names.empty())
+      record_series_ends(scan->get_status(), record.pairing_history);
+  }
   std::erase_if(acquisitions, [&](const Acquisition& acquisition) {
-    return std::ranges::any_of(
-        scans, [&](const ActiveScan* scan) { return has_claimed(*scan, acquisition) && scan->is_saved(); });
+    return std::ranges::any_of(scans, [&](const ActiveScan* scan) {
+      // A later version checks the samples that an unreachable gateway has added since the claim.
+      return has_claimed(*scan, acquisition) && scan->is_saved() && acquisition.part.is_stored &&
+             may_belong_to(acquisition, scan->get_status());
+    });
   });
   // A gateway that was cut off reports old acquisitions after another has reported new ones.
   const auto get_end_time = [](const Acquisition& acquisition) { return acquisition.part.end_time; };
@@ -80,8 +87,7 @@ std::optional<Pairing> claim_acquisitions(const ControllerOptions& options, cons
                                           ControllerRecord& record, double observed_time) {
   std::vector<Acquisition> unclaimed = record.acquisitions;
   PairingEvidence evidence{.observed_until_time = get_observed_until_time(gateways, record.routes),
-                           .last_unpaired_time = record.last_unpaired_time,
-                           .last_paired_time = record.last_paired_time,
+                           .history = record.pairing_history,
                            .idle_timeout_seconds = options.idle_timeout_seconds};
   // After an outage, the spool of positions may be further behind than the spool of frames.
   if (evidence.observed_until_time < scan.get_status().end_time) return std::nullopt;
@@ -92,6 +98,8 @@ std::optional<Pairing> claim_acquisitions(const ControllerOptions& options, cons
                   [&](const Acquisition& acquisition) { return has_claimed(*other, acquisition); });
   }
   evidence.acquisitions = unclaimed;
+  std::ranges::copy_if(record.acquisitions, std::back_inserter(evidence.claimed_acquisitions),
+                       [&](const Acquisition& acquisition) { return has_claimed(scan, acquisition); });
   const std::string source_error = get_position_error(gateways);
   evidence.has_timed_out = scan.get_idle_seconds(observed_time) >= options.idle_timeout_seconds ||
                            (record.is_stopping && std::isinf(evidence.observed_until_time)) ||
@@ -99,25 +107,22 @@ std::optional<Pairing> claim_acquisitions(const ControllerOptions& options, cons
                            !scan.get_status().position_stream_names.empty();
   std::optional<Pairing> pairing = pair_positions(scan.get_status(), evidence);
   if (!pairing) return std::nullopt;
-  if (!pairing->error.empty()) {
-    if (!source_error.empty()) pairing->error += ": " + source_error;
-    // A later version that finds no further positions still has those of the earlier ones.
-    if (scan.get_status().position_stream_names.empty())
-      record.last_unpaired_time = std::max(record.last_unpaired_time, scan.get_status().end_time);
-    return pairing;
-  }
+  if (!pairing->error.empty() && !source_error.empty()) pairing->error += ": " + source_error;
   bool is_stored = true;
   for (const Acquisition& acquisition : unclaimed) {
     const auto route = record.routes.find(acquisition.part.id);
     if (route == record.routes.end() ||
         std::ranges::count(pairing->stream_names, acquisition.stream_name) == 0)
       continue;
+    // The positions that an error offers must be complete, unless they are those of a later scan.
+    if (!pairing->error.empty() &&
+        (acquisition.part.has_series || !may_belong_to(acquisition, scan.get_status())))
+      continue;
     route->second.has_ended = true;
     is_stored &= acquisition.part.is_stored || !gateways.at(acquisition.gateway_id).is_reachable();
   }
   if (!is_stored) return std::nullopt;
-  if (!pairing->follows_unpaired_input)
-    record.last_paired_time = std::max(record.last_paired_time, scan.get_status().end_time);
+  record.pairing_history = extend_history(scan.get_status(), evidence, *pairing);
   return pairing;
 }
 

@@ -69,6 +69,7 @@ void ActiveScan::set_provisional(bool is_provisional) {
 void ActiveScan::apply_pairing(const Pairing& pairing, bool is_selected) {
   needs_save_ = true;
   status_.is_paired = true;
+  if (pairing.withdraws_claim) status_.position_stream_names.clear();
   if (pairing.error.empty()) {
     std::ranges::copy(pairing.stream_names, std::back_inserter(status_.position_stream_names));
     if (!pairing.warning.empty() && status_.pairing_warning.empty())

@@ -53,8 +53,9 @@ struct Part {
   double start_time = 0;  ///< Of its first record.
   double end_time = 0;    ///< Of its last record.
   Extent data;
-  uint64_t rising_count = 0;  ///< Of the frames whose index exceeds all earlier ones, which are distinct.
-  uint64_t index_digest = 0;  ///< Equal for parts with the same frame indices.
+  uint64_t first_batch_size = 1;  ///< The samples in its first record with data.
+  uint64_t rising_count = 0;      ///< Of the frames whose index exceeds all earlier ones, which are distinct.
+  uint64_t index_digest = 0;      ///< Equal for parts with the same frame indices.
   FrameHashes frame_hashes{};
   PartEnd end = PartEnd::kOpen;
   bool is_start_stored = false;
@@ -140,6 +141,40 @@ struct Acquisition {
   friend bool operator==(const Acquisition&, const Acquisition&) = default;
 };
 
+/// A series that got no live positions, and might be the owner of a later acquisition.
+struct UnpairedSeries {
+  uint64_t end_index = 0;  ///< Of its received frames.
+  uint64_t announced_frame_count = 0;
+  double end_time = 0;
+
+  friend bool operator==(const UnpairedSeries&, const UnpairedSeries&) = default;
+};
+
+/// What earlier scans show about a position source that names no series. The values are stored.
+enum class SourceTiming {
+  kUnknown = 0,
+  kOnTime = 1,     ///< A series has got its positions.
+  kMayBeLate = 2,  ///< None has, and one ended without any positions.
+};
+
+/// When one gateway received the last frame of a series that has its positions.
+struct SeriesEnd {
+  std::string scan_name;
+  GatewayId gateway_id = 0;
+  double time = 0;
+
+  friend bool operator==(const SeriesEnd&, const SeriesEnd&) = default;
+};
+
+struct PairingHistory {
+  SourceTiming source_timing = SourceTiming::kUnknown;
+  std::vector<UnpairedSeries> unpaired_series;  ///< The latest one of each length.
+  std::vector<SeriesEnd> series_ends;           ///< The latest few.
+  double last_paired_time = 0;  ///< Of the latest series that got its positions without a warning.
+
+  friend bool operator==(const PairingHistory&, const PairingHistory&) = default;
+};
+
 struct ControllerRecord {
   JobId job_id;
   uint32_t socket_count = 0;
@@ -150,8 +185,7 @@ struct ControllerRecord {
   std::vector<Acquisition> acquisitions;
   uint64_t acquisition_count = 0;
   bool is_pairing = false;  ///< A scan waits for positions, so the gateways that record them must report.
-  double last_unpaired_time = 0;  ///< Of the last frame of the latest series without positions.
-  double last_paired_time = 0;    ///< Of the latest series that got its positions without a warning.
+  PairingHistory pairing_history;  ///< Since the pipeline was started or updated.
   std::string last_described_scan_name;
   std::string last_solved_scan_name;
   std::string first_scan_name;  ///< Of the first series with a start message.

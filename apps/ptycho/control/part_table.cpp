@@ -70,6 +70,7 @@ bool PartTable::add_record(const RecordSummary& record) {
       hash != part.frame_hashes.end() && !record.frame_bytes.empty()) {
     *hash = std::hash<std::string_view>()(record.frame_bytes);
   }
+  if (part.data.is_empty()) part.first_batch_size = record.end_index - record.first_index;
   part.index_digest += hash_index(record.end_index);
   part.data.merge_extent({record.first_index, record.end_index, record.arrival_time, record.arrival_time});
   return true;

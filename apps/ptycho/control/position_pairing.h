@@ -6,12 +6,12 @@
 namespace lockstep::ptycho {
 
 struct PairingEvidence {
-  std::span<const Acquisition> acquisitions;     ///< Unclaimed, and for each gateway in the order of arrival.
-  std::vector<const ScanStatus*> waiting_scans;  ///< The scans without a decision.
+  std::span<const Acquisition> acquisitions;  ///< Unclaimed, and for each gateway in the order of arrival.
+  std::vector<Acquisition> claimed_acquisitions;  ///< Of an earlier version of the scan.
+  std::vector<const ScanStatus*> waiting_scans;   ///< The scans without a decision.
   /// The two lists have every message that arrived before this time.
   double observed_until_time = 0;
-  double last_unpaired_time = 0;  ///< See ControllerRecord.
-  double last_paired_time = 0;    ///< See ControllerRecord.
+  PairingHistory history;
   double idle_timeout_seconds = 0;
   bool has_timed_out = false;  ///< The scan cannot wait for further positions.
 };
@@ -21,11 +21,21 @@ struct Pairing {
   /// The series' acquisitions. After an error, the unclaimed ones that are nearest in time.
   std::vector<std::string> stream_names;
   std::string warning;
-  bool follows_unpaired_input = false;  ///< One source may be a scan late.
+  bool withdraws_claim = false;  ///< The error also concerns the positions of an earlier version.
 };
 
 /// `scan` must have ended, with at least one frame. Returns nothing while later messages can change the
 /// result.
 std::optional<Pairing> pair_positions(const ScanStatus& scan, const PairingEvidence& evidence);
+
+/// Returns false if `acquisition` names no series and has samples from outside the time of `scan`.
+bool may_belong_to(const Acquisition& acquisition, const ScanStatus& scan);
+
+/// Keeps other series from claiming another gateway's copy of the positions of `scan`. It can be repeated.
+void record_series_ends(const ScanStatus& scan, PairingHistory& history);
+
+/// Returns `evidence.history` with the final decision about `scan`.
+PairingHistory extend_history(const ScanStatus& scan, const PairingEvidence& evidence,
+                              const Pairing& pairing);
 
 }  // namespace lockstep::ptycho

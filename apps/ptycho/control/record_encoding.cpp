@@ -9,8 +9,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Extent, first_index, end_index, 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartId, spool_id, first_sequence_number)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Part, id, end_sequence_number, has_series, series, has_start,
                                                 announced_frame_count, start_time, end_time, data,
-                                                rising_count, index_digest, frame_hashes, end,
-                                                is_start_stored, is_stored)
+                                                first_batch_size, rising_count, index_digest, frame_hashes,
+                                                end, is_start_stored, is_stored)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SpoolReport, spool_id, end_sequence_number,
                                                 indexed_until_time, parts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
@@ -21,12 +21,16 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     spool_free_bytes, spool_capacity_seconds, warnings)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Route, scan_name, stream_name, has_ended, is_released)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Acquisition, stream_name, gateway_id, part)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UnpairedSeries, end_index, announced_frame_count, end_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SeriesEnd, scan_name, gateway_id, time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PairingHistory, source_timing, unpaired_series, series_ends,
+                                                last_paired_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ControllerRecord, job_id.value, socket_count,
                                                 active_scan_names, routes, query_number, acquisitions,
-                                                acquisition_count, is_pairing, last_unpaired_time,
-                                                last_paired_time, last_described_scan_name,
-                                                last_solved_scan_name, first_scan_name, error,
-                                                unreachable_gateway_ids, is_stopping, is_drained, has_stopped)
+                                                acquisition_count, is_pairing, pairing_history,
+                                                last_described_scan_name, last_solved_scan_name,
+                                                first_scan_name, error, unreachable_gateway_ids, is_stopping,
+                                                is_drained, has_stopped)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanSource, socket_index, first_sequence_number,
                                                 end_sequence_number, has_start, has_ended, start_time,
                                                 end_time, frames, rising_count, stored_digest, frame_hashes)

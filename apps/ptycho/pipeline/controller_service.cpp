@@ -158,7 +158,13 @@ Status control_pipeline(Task& task, const PipelineOptions& options) {
   if (record.job_id == JobId()) {
     LOCKSTEP_ASSIGN_OR_RETURN(record.acquisition_count, find_last_acquisition_number(*client, options.name));
   }
-  record.job_id = task.job_id();
+  if (std::exchange(record.job_id, task.job_id()) != task.job_id()) {
+    record.pairing_history = {};
+    // The unused positions of the previous job raise no suspicion either.
+    for (const Acquisition& acquisition : record.acquisitions)
+      record.pairing_history.last_paired_time =
+          std::max(record.pairing_history.last_paired_time, acquisition.part.end_time);
+  }
   record.socket_count = options.get_socket_count();
   record.is_stopping = record.is_drained = record.has_stopped = false;
   // The job keeps the epochs in the scans' statuses rising after the pipeline's state was deleted.
