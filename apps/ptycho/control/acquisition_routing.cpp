@@ -12,15 +12,20 @@ bool has_claimed(const ActiveScan& scan, const Acquisition& acquisition) {
   return std::ranges::count(scan.get_status().position_stream_names, acquisition.stream_name) > 0;
 }
 
+double get_first_unrouted_time(const GatewayReport& report, const Routes& routes) {
+  for (const Part& part : report.frames.parts) {
+    if (!routes.contains(part.id)) return part.start_time;
+  }
+  return HUGE_VAL;
+}
+
 double get_observed_until_time(const GatewayTable& gateways, const Routes& routes) {
   double time = HUGE_VAL;
   for (const auto& [id, gateway] : gateways) {
     const GatewayReport& report = gateway.report;
     if (report.socket_index != 0 || !report.is_capturing || !gateway.is_reachable()) continue;
     time = std::min({time, report.frames.indexed_until_time, report.positions.indexed_until_time});
-    for (const Part& part : report.frames.parts) {
-      if (!routes.contains(part.id)) time = std::min(time, part.start_time);
-    }
+    time = std::min(time, get_first_unrouted_time(report, routes));
   }
   return time;
 }
@@ -100,6 +105,13 @@ std::optional<Pairing> claim_acquisitions(const ControllerOptions& options, cons
   evidence.acquisitions = unclaimed;
   std::ranges::copy_if(record.acquisitions, std::back_inserter(evidence.claimed_acquisitions),
                        [&](const Acquisition& acquisition) { return has_claimed(scan, acquisition); });
+  for (const auto& [id, gateway] : gateways) {
+    GatewayCoverage& coverage = evidence.coverage_by_gateway[id];
+    if (!options.subscribes) coverage.takeover_time = gateway.takeover_time;
+    if (gateway.report.is_capturing && !gateway.is_reachable())
+      coverage.unreachable_time = gateway.report.positions.indexed_until_time;
+    coverage.first_unrouted_time = get_first_unrouted_time(gateway.report, record.routes);
+  }
   const std::string source_error = get_position_error(gateways);
   evidence.has_timed_out = scan.get_idle_seconds(observed_time) >= options.idle_timeout_seconds ||
                            (record.is_stopping && std::isinf(evidence.observed_until_time)) ||

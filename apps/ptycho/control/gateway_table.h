@@ -9,6 +9,7 @@ struct GatewayEntry {
   GatewayReport report;
   double silent_seconds = 0;   ///< Since its report changed.
   double overdue_seconds = 0;  ///< The part of that time during which the controller needed a report.
+  double takeover_time = 0;    ///< When it last began to capture as a standby, on its own clock.
 
   /// A gateway reports every second while the controller needs it, and otherwise every 10 s.
   bool is_reachable() const { return overdue_seconds < 3 && silent_seconds < 30; }

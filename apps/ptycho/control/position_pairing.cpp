@@ -2,66 +2,18 @@
 
 #include <cmath>
 
+#include "ptycho/control/arrival_times.h"
+
 namespace lockstep::ptycho {
 namespace {
 
-/// The difference between the arrivals of a frame and its sample that buffering in the sources explains.
-constexpr double kBufferingSeconds = 1;
 /// For this time, a series or an acquisition without a partner may mean that one source is a scan late.
 constexpr double kSuspicionSeconds = 60;
-/// The series of a backlog end within this time of each other.
-constexpr double kBacklogSeconds = 0.1;
-/// A gateway has read a backlog if its frame period is below this fraction of another gateway's.
-constexpr double kBacklogPeriodRatio = 0.75;
 constexpr size_t kMaximumUnpairedSeriesCount = 64;
 constexpr size_t kMaximumSeriesEndCount = 8;
 constexpr size_t kNearestAcquisitionCount = 3;
-
-/// The parts that one gateway has of one acquisition.
-struct Chain {
-  std::vector<const Acquisition*> parts;
-  Extent samples;
-
-  const Part& get_last_part() const { return parts.back()->part; }
-  bool names_series() const { return get_last_part().has_series; }
-  bool may_continue() const {
-    return get_last_part().is_open() || get_last_part().end == PartEnd::kInterrupted;
-  }
-  /// Returns whether the sample count allows that the acquisition belongs to `series`.
-  bool fits_length(const UnpairedSeries& series) const {
-    return (samples.end_index >= series.end_index || get_last_part().end != PartEnd::kEndMessage) &&
-           (series.announced_frame_count == 0 ||
-            samples.end_index <= std::max(series.announced_frame_count, series.end_index));
-  }
-  /// Extrapolates from the first batch when sample `index` would have arrived on its own.
-  double estimate_arrival_time(uint64_t index) const {
-    const auto first_index = static_cast<double>(samples.first_index + parts[0]->part.first_batch_size - 1);
-    const double period_count = std::max(1.0, static_cast<double>(samples.end_index - 1) - first_index);
-    return samples.first_time + (static_cast<double>(index) - first_index) *
-                                    (samples.last_time - samples.first_time) / period_count;
-  }
-  bool spans_restart() const {
-    return std::ranges::adjacent_find(parts, [](const Acquisition* earlier, const Acquisition* later) {
-             return earlier->part.end_sequence_number < later->part.id.first_sequence_number;
-           }) != parts.end();
-  }
-};
-
-std::map<GatewayId, std::vector<Chain>> join_parts(std::span<const Acquisition> acquisitions) {
-  std::map<GatewayId, std::vector<Chain>> chains_by_gateway;
-  for (const Acquisition& acquisition : acquisitions) {
-    std::vector<Chain>& chains = chains_by_gateway[acquisition.gateway_id];
-    const Part& part = acquisition.part;
-    if (chains.empty() || !chains.back().may_continue() ||
-        chains.back().get_last_part().series != part.series ||
-        part.data.first_index < chains.back().samples.end_index) {
-      chains.emplace_back();
-    }
-    chains.back().parts.push_back(&acquisition);
-    chains.back().samples.merge_extent(part.data);
-  }
-  return chains_by_gateway;
-}
+constexpr char kRestartError[] =
+    "the gateway restarted during the acquisition, whose parts may be those of two scans";
 
 Extent merge_frame_extents(const ScanStatus& scan) {
   Extent frames;
@@ -72,78 +24,6 @@ Extent merge_frame_extents(const ScanStatus& scan) {
 UnpairedSeries summarize_series(const ScanStatus& scan) {
   return {merge_frame_extents(scan).end_index, scan.announced_frame_count, scan.end_time};
 }
-
-bool has_frames(const ScanStatus& scan, GatewayId gateway_id) {
-  const auto source = scan.sources.find(gateway_id);
-  return source != scan.sources.end() && !source->second.frames.is_empty();
-}
-
-double get_frame_period_seconds(const Extent& frames) {
-  const uint64_t period_count = std::max<uint64_t>(2, frames.end_index - frames.first_index) - 1;
-  return (frames.last_time - frames.first_time) / static_cast<double>(period_count);
-}
-
-/// Returns whether another gateway of the first socket knows better when the series ended.
-bool has_better_end_time(const ScanStatus& scan, GatewayId gateway_id) {
-  const ScanSource& own = scan.sources.at(gateway_id);
-  return std::ranges::any_of(scan.sources, [&](const auto& entry) {
-    const ScanSource& peer = entry.second;
-    // The gateways of a PUSH socket get alternate frames.
-    if (peer.socket_index != 0 || peer.frames.is_empty() || peer.frames.end_index + 1 < own.frames.end_index)
-      return false;
-    const double period_seconds = get_frame_period_seconds(peer.frames);
-    const bool has_lost_frames =
-        own.has_start && peer.has_start && peer.frames.end_index > own.frames.end_index;
-    const bool is_delayed = own.frames.last_time > peer.frames.last_time + kBufferingSeconds + period_seconds;
-    const bool has_read_backlog = peer.frames.last_time - peer.frames.first_time > kBufferingSeconds &&
-                                  get_frame_period_seconds(own.frames) < kBacklogPeriodRatio * period_seconds;
-    return has_lost_frames || is_delayed || has_read_backlog;
-  });
-}
-
-/// The arrival times of a series, on the clock of one gateway if that has frames of it.
-class SeriesInterval {
- public:
-  SeriesInterval(const ScanStatus& scan, GatewayId gateway_id) {
-    for (const auto& [id, source] : scan.sources) {
-      if (!has_frames(scan, gateway_id) || id == gateway_id || source.socket_index != 0)
-        frames_.merge_extent(source.frames);
-    }
-    // A sample can precede its frame by the exposure time.
-    tolerance_ = kBufferingSeconds + get_frame_period_seconds(frames_);
-  }
-
-  const Extent& get_frames() const { return frames_; }
-  /// After this time, no further acquisition or series can compete for the pairing.
-  double get_decision_time() const { return frames_.last_time + 2 * tolerance_; }
-  double get_distance_seconds(const Extent& samples) const {
-    return std::max({0.0, samples.first_time - frames_.last_time, frames_.first_time - samples.last_time});
-  }
-  bool contains(const Extent& samples) const {
-    return samples.first_time >= frames_.first_time - tolerance_ &&
-           samples.last_time <= frames_.last_time + tolerance_;
-  }
-  bool is_concurrent_with(const Chain& chain) const {
-    return contains(chain.samples) && chain.samples.last_time - chain.samples.first_time > tolerance_ &&
-           frames_.last_time - frames_.first_time > tolerance_ &&
-           std::abs(chain.estimate_arrival_time(frames_.first_index) - frames_.first_time) <= tolerance_;
-  }
-  double get_end_distance_seconds(const Extent& samples) const {
-    return std::abs(samples.last_time - frames_.last_time);
-  }
-  bool ends_with(const Extent& samples) const {
-    return contains(samples) && samples.last_time >= frames_.last_time - tolerance_;
-  }
-  /// Returns whether messages of `other` arrived when the series ended, or were overdue then.
-  bool overlaps_end(const Extent& other) const {
-    return get_end_distance_seconds(other) <= tolerance_ ||
-           (other.first_time < frames_.last_time - kBacklogSeconds && other.last_time > frames_.last_time);
-  }
-
- private:
-  Extent frames_;
-  double tolerance_ = 0;
-};
 
 struct Match {
   const Chain* chain = nullptr;
@@ -161,7 +41,10 @@ class ChainMatcher {
         evidence_(evidence),
         gateway_id_(gateway_id),
         chains_(chains),
-        series_(scan, gateway_id) {}
+        series_(scan, gateway_id),
+        coverage_(evidence.coverage_by_gateway.contains(gateway_id)
+                      ? evidence.coverage_by_gateway.at(gateway_id)
+                      : GatewayCoverage()) {}
 
   /// Returns nothing while later messages can change the result.
   std::optional<Match> find_match() const {
@@ -171,8 +54,14 @@ class ChainMatcher {
         [&](const Chain& chain) { return !chain.names_series() && series_.is_concurrent_with(chain); });
     if (concurrent.size() > 1) return Match{nullptr, "several acquisitions arrived during the series"};
     if (concurrent.size() == 1) {
+      if (!evidence_.has_timed_out &&
+          coverage_.first_unrouted_time <= concurrent[0]->samples.last_time + kBacklogSeconds)
+        return {};
       if (fits_later_series(concurrent[0]->samples))
         return Match{nullptr, "the frames arrived late, and a later series fits the same acquisition"};
+      if (concurrent[0]->spans_restart() &&
+          concurrent[0]->get_last_part().data.first_time > series_.get_frames().last_time)
+        return Match{nullptr, kRestartError};
       return check_earlier_input({concurrent[0]});
     }
     if (!evidence_.has_timed_out && evidence_.observed_until_time < series_.get_decision_time()) return {};
@@ -249,13 +138,15 @@ class ChainMatcher {
     };
     if (std::ranges::any_of(evidence_.history.series_ends, ends_together) ||
         has_other_scan([&](const ScanStatus& other, const SeriesInterval& interval) {
-          return interval.ends_with(chains[0]->samples) ||
-                 (has_frames(other, gateway_id_) && other.has_end_message &&
-                  series_.overlaps_end(interval.get_frames()));
+          return interval.ends_with(chains[0]->samples) || have_close_ends(scan_, other);
         }))
       return {nullptr, "another series ended together with the same acquisition"};
-    if (chains[0]->spans_restart())
-      return {nullptr, "the gateway restarted during the acquisition, whose parts may be those of two scans"};
+    if (chains[0]->spans_restart()) return {nullptr, kRestartError};
+    // A gateway knows of no competing series from before its takeover, and may not have reported a later
+    // acquisition.
+    if (coverage_.takeover_time > chains[0]->samples.last_time - kBufferingSeconds)
+      return {.is_absent = true};
+    if (coverage_.unreachable_time < series_.get_decision_time()) return {};
     return check_earlier_input({.chain = chains[0], .is_by_end_time = true});
   }
 
@@ -305,6 +196,7 @@ class ChainMatcher {
   const GatewayId gateway_id_;
   const std::span<const Chain> chains_;
   const SeriesInterval series_;
+  const GatewayCoverage coverage_;
 };
 
 /// Returns whether a gateway has the whole series but no samples from that time. Those of another subscriber
@@ -407,6 +299,7 @@ PairingHistory extend_history(const ScanStatus& scan, const PairingEvidence& evi
   PairingHistory history = evidence.history;
   if (pairing.error.empty()) {
     history.source_timing = SourceTiming::kOnTime;
+    record_series_ends(scan, history);
     if (pairing.warning.empty()) history.last_paired_time = std::max(history.last_paired_time, scan.end_time);
     return history;
   }

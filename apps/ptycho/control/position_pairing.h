@@ -1,9 +1,18 @@
 // Decides which live positions belong to a series (docs/beamline.md, journal/live-positions.md).
 #pragma once
 
+#include <cmath>
+
 #include "ptycho/control/scan_status.h"
 
 namespace lockstep::ptycho {
+
+/// The limits of what the controller knows about the messages of one gateway.
+struct GatewayCoverage {
+  double takeover_time = 0;
+  double unreachable_time = HUGE_VAL;
+  double first_unrouted_time = HUGE_VAL;  ///< Of a series that has no scan yet.
+};
 
 struct PairingEvidence {
   std::span<const Acquisition> acquisitions;  ///< Unclaimed, and for each gateway in the order of arrival.
@@ -11,6 +20,7 @@ struct PairingEvidence {
   std::vector<const ScanStatus*> waiting_scans;   ///< The scans without a decision.
   /// The two lists have every message that arrived before this time.
   double observed_until_time = 0;
+  std::map<GatewayId, GatewayCoverage> coverage_by_gateway;
   PairingHistory history;
   double idle_timeout_seconds = 0;
   bool has_timed_out = false;  ///< The scan cannot wait for further positions.
