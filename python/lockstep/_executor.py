@@ -28,8 +28,6 @@ StageFunction = Callable[[Any], None]  # Receives a _native.Task or a _native.Ga
 CODE_FILE_NAME = "stages.pickle"
 MODULES_FILE_NAME = "modules.zip"
 MAXIMUM_TRACEBACK_SIZE_BYTES = 3500
-# A slot is one core, and a template must have one thread when it forks.
-THREAD_LIMITS = {"OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1", "MKL_NUM_THREADS": "1"}
 
 
 def archive_local_modules() -> bytes:
@@ -60,7 +58,7 @@ def build_environment(executable: str, variables: dict[str, str]) -> dict[str, s
         installed = [*site.getsitepackages(), site.getusersitepackages(), sysconfig.get_path("stdlib")]
         search_path = [entry for entry in search_path if not any(map(entry.is_relative_to, installed))]
     python_path = os.pathsep.join(map(str, search_path))
-    return {**THREAD_LIMITS, "PYTHONPATH": python_path, **variables, "PYTHONHASHSEED": "0"}
+    return {"PYTHONPATH": python_path, **variables, "PYTHONHASHSEED": "0"}
 
 
 def build_program(stages: list[StageCode], interpreter: str, environment: dict[str, str]) -> _native.Program:

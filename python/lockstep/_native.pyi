@@ -43,6 +43,10 @@ class Program:
     uses_runtime: bool
 
 
+class RankResources:
+    def __init__(self, core_count: int, gpu_count: int, memory_bytes: int, /) -> None: ...
+
+
 class Stage:
     name: str
     kind: StageKind
@@ -58,6 +62,7 @@ class Stage:
     max_infrastructure_failures: int
     reserves_slots: bool
     minimum_rank_count: int
+    rank_resources: RankResources
     replaces_stragglers: bool
     collective_timeout: timedelta
 
@@ -161,6 +166,10 @@ class WorkerInfo:
     data_directory: str
     slot_count: int
     free_slot_count: int
+    gpu_count: int
+    free_gpu_count: int
+    memory_bytes: int
+    free_memory_bytes: int
     rack: str
     storage_used_bytes: int
     storage_free_bytes: int

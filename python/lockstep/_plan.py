@@ -30,6 +30,7 @@ class Operator:
     reserves_slots: bool = False
     minimum_rank_count: int = 0
     replaces_stragglers: bool = False
+    rank_resources: _native.RankResources | None = None
     is_raw: bool = False  # The records are bytes, and are stored as they are.
     command: Sequence[str] = ()  # A program that runs instead of `function`.
 

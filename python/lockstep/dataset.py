@@ -123,6 +123,9 @@ class Dataset(Generic[T]):
         reserves_slots: bool = False,
         minimum_rank_count: int | None = None,
         replaces_stragglers: bool = False,
+        cores_per_rank: int = 1,
+        gpus_per_rank: int = 0,
+        memory_per_rank: int = 0,
     ) -> "Dataset[U]":
         """Run `function` on `rank_count` ranks that start, fail and commit together.
 
@@ -130,6 +133,7 @@ class Dataset(Generic[T]):
         partitions. With `reserves_slots`, the slots are reserved while the input is still being produced.
         An attempt may have only `minimum_rank_count` ranks if healthy workers are short. With
         `replaces_stragglers`, the gang restarts from its checkpoint without a slow worker if that saves time.
+        Each rank holds `cores_per_rank` slots, `gpus_per_rank` GPUs and `memory_per_rank` bytes.
         """
         if minimum_rank_count is not None:
             check_positive("minimum_rank_count", minimum_rank_count)
@@ -157,10 +161,20 @@ class Dataset(Generic[T]):
             reserves_slots=reserves_slots,
             minimum_rank_count=minimum_rank_count or 0,
             replaces_stragglers=replaces_stragglers,
+            rank_resources=_make_rank_resources(cores_per_rank, gpus_per_rank, memory_per_rank),
         )
         return Dataset(self._client, operator, rank_count)
 
-    def map_program(self, command: Sequence[str], rank_count: int, *, is_raw: bool = False) -> "Dataset[Any]":
+    def map_program(
+        self,
+        command: Sequence[str],
+        rank_count: int,
+        *,
+        is_raw: bool = False,
+        cores_per_rank: int = 1,
+        gpus_per_rank: int = 0,
+        memory_per_rank: int = 0,
+    ) -> "Dataset[Any]":
         """Run a program that is installed on the workers, such as an MPI program, as a gang.
 
         It reads this dataset and writes the result through run_gang_function; with `is_raw`, as byte records.
@@ -174,6 +188,7 @@ class Dataset(Generic[T]):
             rank_count=check_positive("rank_count", rank_count),
             is_raw=is_raw,
             command=list(command),
+            rank_resources=_make_rank_resources(cores_per_rank, gpus_per_rank, memory_per_rank),
         )
         return Dataset(self._client, operator, rank_count)
 
@@ -245,6 +260,13 @@ class Dataset(Generic[T]):
             for input_index, parent in enumerate(parents)
         ]
         return Dataset(self._client, Operator(name, function, writers), count)
+
+
+def _make_rank_resources(core_count: int, gpu_count: int, memory_bytes: int) -> _native.RankResources:
+    for name, value in (("gpus_per_rank", gpu_count), ("memory_per_rank", memory_bytes)):
+        if value < 0:
+            raise ValueError(f"{name} must be at least 0, not {value}")
+    return _native.RankResources(check_positive("cores_per_rank", core_count), gpu_count, int(memory_bytes))
 
 
 def _forward_records(_: object, records: Iterator[U]) -> Iterator[U]:

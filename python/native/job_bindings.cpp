@@ -33,6 +33,7 @@ void bind_definitions(py::module_& module) {
       .def_readwrite("environment", &Program::environment)
       .def_readwrite("working_directory", &Program::working_directory)
       .def_readwrite("uses_runtime", &Program::uses_runtime);
+  py::class_<RankResources>(module, "RankResources").def(py::init<uint32_t, uint32_t, uint64_t>());
   py::class_<Stage>(module, "Stage")
       .def(py::init<>())
       .def_readwrite("name", &Stage::name)
@@ -50,6 +51,7 @@ void bind_definitions(py::module_& module) {
       .def_readwrite("reserves_slots", &Stage::reserves_slots)
       .def_readwrite("minimum_rank_count", &Stage::minimum_rank_count)
       .def_readwrite("replaces_stragglers", &Stage::replaces_stragglers)
+      .def_readwrite("rank_resources", &Stage::rank_resources)
       .def_readwrite("collective_timeout", &Stage::collective_timeout);
   py::class_<Job>(module, "Job")
       .def(py::init<>())
@@ -134,6 +136,10 @@ void bind_snapshots(py::module_& module) {
       .def_readonly("data_directory", &WorkerInfo::data_directory)
       .def_readonly("slot_count", &WorkerInfo::slot_count)
       .def_readonly("free_slot_count", &WorkerInfo::free_slot_count)
+      .def_readonly("gpu_count", &WorkerInfo::gpu_count)
+      .def_readonly("free_gpu_count", &WorkerInfo::free_gpu_count)
+      .def_readonly("memory_bytes", &WorkerInfo::memory_bytes)
+      .def_readonly("free_memory_bytes", &WorkerInfo::free_memory_bytes)
       .def_readonly("labels", &WorkerInfo::labels)
       .def_readonly("rack", &WorkerInfo::rack)
       .def_readonly("storage_used_bytes", &WorkerInfo::storage_used_bytes)

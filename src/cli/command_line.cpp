@@ -8,6 +8,7 @@
 #include "etcd_guard/guard.h"
 #include "launcher/node_processes.h"
 #include "launcher/temporary_cluster.h"
+#include "utilities/resource_options.h"
 #include "worker/server/worker_server.h"
 
 namespace lockstep::cli {
@@ -119,6 +120,13 @@ class CommandLine {
     start.add_option("--workers-per-failure-domain", local_cluster_.workers_per_failure_domain,
                      "Workers that count as failing together");
     start.option_defaults()->always_capture_default(false);
+    start.add_option_function<std::vector<std::string>>(
+        "--gpus",
+        [this](const std::vector<std::string>& lists) {
+          for (const std::string& list : lists)
+            local_cluster_.worker_gpus.push_back(CLI::detail::split(list, ','));
+        },
+        "The comma-separated GPUs of the first worker, then those of the second, and so on");
     add_storage_options(start, local_cluster_);
     add_directory_command(cluster, "stop", "Stop a cluster on this host and keep its data",
                           [this] { return stop_local_cluster(directory_); });
@@ -167,6 +175,9 @@ class CommandLine {
     worker.add_option("--data-directory", worker_.data_directory, "A directory on a local disk");
     worker.add_option("--slots", worker_.slot_count, "Default: one for each core")
         ->check(make_range(0, kMaximumSlotsPerWorker));
+    worker.add_option("--gpus", worker_.gpus, "Comma-separated indices or UUIDs")->delimiter(',');
+    add_size_option(worker, "--memory", worker_.memory_bytes,
+                    "What ranks may request. Default: the machine's memory");
     worker.add_option("--failure-domain", worker_.failure_domain, "Default: the host name");
     worker.add_option("--rack", worker_.rack, "Replicas go to different racks where possible");
     worker.add_option("--interface", worker_.interface_name, "The network interface for data");
@@ -203,6 +214,7 @@ class CommandLine {
     CLI::App& run =
         add_command(app_, "run", "Run a program as a gang", [this] { return run_program(global_, run_); });
     run.add_option("--ranks", run_.rank_count, "Number of ranks")->required()->check(make_range(1));
+    add_resource_options(run, run_.rank_resources);
     run.add_option("--max-attempts", run_.max_attempts, "Fail after this many attempts")
         ->check(make_range(1));
     run.add_option("--name", run_.name, "The job's name");

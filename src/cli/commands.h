@@ -18,6 +18,7 @@ inline constexpr const char* kRunUsage = "Usage: lockstep run --ranks N [OPTION.
 struct RunOptions {
   std::vector<std::string> command;
   uint32_t rank_count = 0;
+  RankResources rank_resources;
   uint32_t max_attempts = 0;  ///< 0 keeps the limits of Stage.
   std::string name;
   int32_t priority = 0;

@@ -69,7 +69,8 @@ Result<Job> make_job(const RunOptions& options) {
     return make_error(ErrorCode::kInvalidArgument, "PROGRAM is missing. {}", kRunUsage);
   Stage stage{.name = fs::path(options.command.front()).filename(),
               .kind = StageKind::kGang,
-              .process_count = options.rank_count};
+              .process_count = options.rank_count,
+              .rank_resources = options.rank_resources};
   LOCKSTEP_ASSIGN_OR_RETURN(stage.program, make_program(options));
   stage.max_attempts = options.max_attempts;
   if (options.max_attempts > 0)
@@ -84,9 +85,8 @@ Result<Job> make_job(const RunOptions& options) {
 Result<std::unique_ptr<TemporaryCluster>> start_temporary_cluster(const RunOptions& options) {
   if (options.detaches)
     return make_error(ErrorCode::kInvalidArgument, "--detach needs --cluster or LOCKSTEP_CLUSTER");
-  LocalClusterOptions cluster;
-  cluster.worker_count = std::max(cluster.worker_count, (options.rank_count - 1) / cluster.slot_count + 1);
-  return TemporaryCluster::start(cluster);
+  return TemporaryCluster::start(
+      size_local_cluster(options.rank_count, options.rank_resources, /*spare_worker_count=*/0));
 }
 
 }  // namespace

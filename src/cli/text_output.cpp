@@ -99,14 +99,14 @@ void print_text(const ClusterInfo& cluster) {
         make_row(coordinator.address, coordinator.is_leader ? "leader" : "standby", coordinator.pid));
   }
   print_table(rows);
-  rows = {make_row("WORKER", "STATE", "HEALTH", "HOST", "PID", "SLOTS", "FREE", "USED_GB", "FREE_GB", "RACK",
-                   "LABELS")};
+  rows = {make_row("WORKER", "STATE", "HEALTH", "HOST", "PID", "SLOTS", "FREE", "GPUS", "FREE_GPUS",
+                   "USED_GB", "FREE_GB", "RACK", "LABELS")};
   for (const WorkerInfo& worker : cluster.workers) {
     std::string labels;
     for (const std::string& label : worker.labels) labels += (labels.empty() ? "" : ",") + label;
     rows.push_back(make_row(worker.worker_id, worker.state, worker.health, worker.host, worker.pid,
-                            worker.slot_count, worker.free_slot_count,
-                            format_gigabytes(worker.storage_used_bytes),
+                            worker.slot_count, worker.free_slot_count, worker.gpu_count,
+                            worker.free_gpu_count, format_gigabytes(worker.storage_used_bytes),
                             format_gigabytes(worker.storage_free_bytes), worker.rack, labels));
   }
   fmt::print("\n");

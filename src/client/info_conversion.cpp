@@ -90,6 +90,10 @@ WorkerInfo convert_worker(const proto::WorkerInfo& worker) {
       .storage_free_bytes = worker.storage_free_bytes(),
       .health = worker.health(),
       .health_reason = worker.health_reason(),
+      .gpu_count = worker.gpu_count(),
+      .free_gpu_count = worker.free_gpu_count(),
+      .memory_bytes = worker.memory_bytes(),
+      .free_memory_bytes = worker.free_memory_bytes(),
   };
 }
 

@@ -85,6 +85,14 @@ Status JobUploader::add_stage(const Job& job, const Stage& stage, uint32_t progr
   message.set_max_infrastructure_failures(stage.max_infrastructure_failures);
   message.set_max_attempts(stage.max_attempts);
   message.set_reserves_slots(stage.reserves_slots);
+  if (stage.rank_resources.core_count == 0)
+    return make_error(ErrorCode::kInvalidArgument, "rank_resources.core_count must be at least 1");
+  if (stage.rank_resources != RankResources()) {
+    proto::Resources& resources = *message.mutable_rank_resources();
+    resources.set_core_count(stage.rank_resources.core_count);
+    resources.set_gpu_count(stage.rank_resources.gpu_count);
+    resources.set_memory_bytes(stage.rank_resources.memory_bytes);
+  }
   message.set_minimum_rank_count(stage.minimum_rank_count);
   message.set_replaces_stragglers(stage.replaces_stragglers);
   message.set_collective_timeout_seconds(to_seconds(stage.collective_timeout));

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <climits>
+#include <set>
 
 #include "cluster/credentials.h"
 #include "cluster/limits.h"
@@ -42,6 +43,19 @@ void read_worker_addresses(TomlReader& reader, const WorkerOverrides& overrides,
   worker.advertised_host = reader.get_string("advertised_host", get_reachable_host(worker.listen_host));
   worker.gang_port = reader.get_integer("gang_port", 0, UINT16_MAX, 0);
   worker.storage_port = reader.get_integer("storage_port", 0, UINT16_MAX, 0);
+}
+
+void read_worker_devices(TomlReader& reader, const WorkerOverrides& overrides, WorkerConfiguration& worker) {
+  worker.gpus = reader.get_strings("gpus");
+  if (!overrides.gpus.empty()) worker.gpus = overrides.gpus;
+  std::set<std::string> distinct_gpus;
+  for (const std::string& gpu : worker.gpus) {
+    if (gpu.empty() || gpu.find(',') != std::string::npos || !distinct_gpus.insert(gpu).second)
+      reader.add_error("gpus",
+                       fmt::format("must name one distinct device in each entry, but has \"{}\"", gpu));
+  }
+  worker.memory_bytes = overrides.memory_bytes.value_or(reader.get_integer(
+      "memory_bytes", 0, int64_t{1} << 50, ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE)));
 }
 
 HealthTimeouts read_timeouts(TomlReader& reader) {
@@ -111,7 +125,7 @@ Result<WorkerConfiguration> load_worker_configuration(const std::filesystem::pat
   worker.data_directory = reader.get_path("data_directory", overrides.data_directory);
   if (overrides.data_directory) worker.data_directory = std::filesystem::absolute(*overrides.data_directory);
   read_worker_addresses(reader, overrides, worker);
-  worker.gpus = reader.get_strings("gpus");
+  read_worker_devices(reader, overrides, worker);
   worker.storage_quota_bytes = reader.get_integer("storage_quota_bytes", 0, INT64_MAX, 0);
   const std::filesystem::path data_key_file = reader.get_path("data_key_file");
   LOCKSTEP_RETURN_IF_ERROR(reader.finish());

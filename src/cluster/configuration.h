@@ -45,6 +45,7 @@ struct WorkerConfiguration {
   uint16_t gang_port = 0;            ///< 0 selects a free port.
   uint16_t storage_port = 0;         ///< 0 selects a free port.
   std::vector<std::string> gpus;     ///< Entries for CUDA_VISIBLE_DEVICES.
+  uint64_t memory_bytes = 0;         ///< What the ranks on this worker may request together.
   uint64_t storage_quota_bytes = 0;  ///< 0: limited only by the file system.
 };
 
@@ -62,6 +63,8 @@ struct WorkerOverrides {
   std::optional<std::string> failure_domain;
   std::optional<std::string> rack;
   std::optional<std::string> interface_name;
+  std::vector<std::string> gpus;
+  std::optional<uint64_t> memory_bytes;
   std::vector<std::string> labels;  ///< Added to those of the file.
 };
 

@@ -1,5 +1,7 @@
 #include "launcher/local_nodes.h"
 
+#include <sstream>
+
 #include "cluster/cluster_directory.h"
 #include "cluster/credentials.h"
 #include "cluster/limits.h"
@@ -36,26 +38,59 @@ Status check_options(const LocalClusterOptions& options) {
   LOCKSTEP_RETURN_IF_ERROR(check_range("slot_count", options.slot_count, 1, kMaximumSlotsPerWorker));
   LOCKSTEP_RETURN_IF_ERROR(
       check_range("worker_labels.size()", options.worker_labels.size(), 0, options.worker_count));
+  LOCKSTEP_RETURN_IF_ERROR(
+      check_range("worker_gpus.size()", options.worker_gpus.size(), 0, options.worker_count));
   return check_range("workers_per_failure_domain", options.workers_per_failure_domain, 1,
                      options.worker_count);
 }
 
 /// Returns one comma-separated entry for each worker.
-Result<std::vector<std::string>> join_labels(const std::vector<std::vector<std::string>>& worker_labels) {
+Result<std::vector<std::string>> join_names(std::string_view kind,
+                                            const std::vector<std::vector<std::string>>& worker_names) {
   std::vector<std::string> entries;
-  for (const std::vector<std::string>& labels : worker_labels) {
+  for (const std::vector<std::string>& names : worker_names) {
     std::string& entry = entries.emplace_back();
-    for (const std::string& label : labels) {
-      if (label.empty() || label.find(',') != std::string::npos) {
-        return make_error(ErrorCode::kInvalidArgument, "the label \"{}\" is empty or has a comma", label);
+    for (const std::string& name : names) {
+      if (name.empty() || name.find(',') != std::string::npos) {
+        return make_error(ErrorCode::kInvalidArgument, "the {} \"{}\" is empty or has a comma", kind, name);
       }
-      entry += (entry.empty() ? "" : ",") + label;
+      entry += (entry.empty() ? "" : ",") + name;
     }
   }
   return entries;
 }
 
+/// Returns the entries of CUDA_VISIBLE_DEVICES or, if it is not set, the indices of the NVIDIA driver's GPUs.
+std::vector<std::string> list_host_gpus() {
+  std::vector<std::string> gpus;
+  if (const char* visible_devices = std::getenv("CUDA_VISIBLE_DEVICES")) {
+    std::istringstream entries(visible_devices);
+    for (std::string gpu; std::getline(entries, gpu, ',') && gpu != "-1";) gpus.push_back(gpu);
+    return gpus;
+  }
+  std::error_code no_driver;
+  for ([[maybe_unused]] const auto& entry : fs::directory_iterator("/proc/driver/nvidia/gpus", no_driver))
+    gpus.push_back(std::to_string(gpus.size()));
+  return gpus;
+}
+
 }  // namespace
+
+LocalClusterOptions size_local_cluster(uint32_t rank_count, const RankResources& resources,
+                                       uint32_t spare_worker_count) {
+  LocalClusterOptions options;
+  uint32_t worker_rank_count = std::max(options.slot_count / resources.core_count, 1U);
+  if (resources.gpu_count > 0) {
+    options.worker_gpus = {list_host_gpus()};
+    worker_rank_count =
+        std::max<uint32_t>(worker_rank_count, options.worker_gpus[0].size() / resources.gpu_count);
+  } else {
+    const uint32_t node_count = (rank_count + worker_rank_count - 1) / worker_rank_count;
+    options.worker_count = std::max(options.worker_count, node_count + spare_worker_count);
+  }
+  options.slot_count = worker_rank_count * resources.core_count;
+  return options;
+}
 
 fs::path get_definition_file(const fs::path& directory) { return directory / "cluster.toml"; }
 
@@ -65,7 +100,9 @@ fs::path get_log_file(const fs::path& directory, std::string_view node_name) {
 
 Status define_local_cluster(const fs::path& directory, const LocalClusterOptions& options) {
   LOCKSTEP_RETURN_IF_ERROR(check_options(options));
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<std::string> labels, join_labels(options.worker_labels));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<std::string> labels,
+                            join_names("label", options.worker_labels));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<std::string> gpus, join_names("GPU", options.worker_gpus));
   ClusterDefinition definition{
       .failure_domain_count = (options.worker_count - 1) / options.workers_per_failure_domain + 1,
       .replication_factor = options.replication_factor,
@@ -88,6 +125,7 @@ Status define_local_cluster(const fs::path& directory, const LocalClusterOptions
       .add("slot_count", options.slot_count)
       .add("workers_per_failure_domain", options.workers_per_failure_domain)
       .add("worker_labels", labels)
+      .add("worker_gpus", gpus)
       .write_to(get_definition_file(directory));
 }
 
@@ -98,6 +136,7 @@ Result<std::vector<LocalNode>> load_local_nodes(const fs::path& directory) {
   const size_t slot_count = reader.get_integer("slot_count", 1, kMaximumSlotsPerWorker);
   const size_t domain_size = reader.get_integer("workers_per_failure_domain", 1, kMaximumLocalWorkerCount);
   const std::vector<std::string> labels = reader.get_strings("worker_labels");
+  const std::vector<std::string> gpus = reader.get_strings("worker_gpus");
   LOCKSTEP_RETURN_IF_ERROR(reader.finish());
 
   std::vector<LocalNode> nodes;
@@ -118,6 +157,7 @@ Result<std::vector<LocalNode>> load_local_nodes(const fs::path& directory) {
                                           fmt::format("--slots={}", slot_count),
                                           fmt::format("--failure-domain=domain-{}", index / domain_size + 1)};
     if (index < labels.size() && !labels[index].empty()) arguments.push_back("--labels=" + labels[index]);
+    if (index < gpus.size() && !gpus[index].empty()) arguments.push_back("--gpus=" + gpus[index]);
     nodes.push_back({LocalNodeKind::kWorker, name, std::move(arguments)});
   }
   return nodes;

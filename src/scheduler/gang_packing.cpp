@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "lockstep/status.h"
+#include "scheduler/rank_packing.h"
 
 namespace lockstep::scheduling {
 namespace {
@@ -31,8 +32,8 @@ void reserve_free_slots(SlotLedger& ledger, WaitingGang& gang, const WorkerTier&
     if (slots.slot_count > 0) ledger.reserve_free_slots(gang.reservation, slots);
   };
   for (const auto& [severity, worker_id] : tier.severities.get_entries())
-    reserve_up_to(worker_id, gang.rank_count);
-  for (const WorkerSlots& node : gang.request.previous_nodes) reserve_up_to(node.worker_id, node.slot_count);
+    reserve_up_to(worker_id, gang.slot_count);
+  for (const WorkerSlots& node : gang.previous_slots) reserve_up_to(node.worker_id, node.slot_count);
   reserve_from_ranking(gang, tier.free_slots,
                        [&](WorkerSlots slots) { ledger.reserve_free_slots(gang.reservation, slots); });
 }
@@ -84,8 +85,6 @@ void reserve_node(SlotLedger& ledger, Reservation& reservation, const WorkerTier
   }
 }
 
-}  // namespace
-
 uint64_t count_reserved_slots(const Reservation& reservation, const WorkerTier& tier) {
   uint64_t count = 0;
   for (const auto& [slot_count, worker_id] : reservation.slots.get_entries())
@@ -93,7 +92,79 @@ uint64_t count_reserved_slots(const Reservation& reservation, const WorkerTier& 
   return count;
 }
 
+WorkerOffer make_offer(const WaitingGang& gang, const SlotSources& sources, WorkerId worker_id) {
+  const WorkerEntry* worker = sources.workers.find_worker(worker_id);
+  if (worker == nullptr) return {};
+  const uint32_t held_count = gang.reservation.slots.get_count(worker_id);
+  uint32_t count = held_count;
+  for (const WorkerTier& tier : sources.tiers) {
+    if (!tier.contains(worker_id)) continue;
+    count += tier.free_slots.get_count(worker_id);
+    for (const Reservation* donor : sources.donors) count += donor->slots.get_count(worker_id);
+    for (const auto& [priority, tasks] : tier.task_slots_by_priority)
+      count += priority < gang.job->policy.priority ? tasks.get_count(worker_id) : 0;
+  }
+  DeviceAmounts devices = worker->devices;
+  devices -= worker->gang_devices;
+  for (const Reservation* other : worker->reservations) {
+    if (other != &gang.reservation && std::ranges::count(sources.donors, other) == 0)
+      devices -= DeviceAmounts::for_slots(other->rank_resources, other->slots.get_count(worker_id));
+  }
+  const RankResources& resources = gang.request.rank_resources;
+  return {.worker_id = worker_id,
+          .condition = worker->condition,
+          .held_slot_count = held_count,
+          .obtainable_slot_count = count,
+          .usable_slot_count = count_fitting_slots(resources, count, devices),
+          .capacity_slot_count = count_fitting_slots(resources, worker->slot_count, worker->devices)};
+}
+
+std::vector<WorkerOffer> list_offers(const WaitingGang& gang, const SlotSources& sources) {
+  std::vector<WorkerOffer> offers;
+  for (const WorkerTier& tier : sources.tiers) {
+    for (const auto& [count, worker_id] : tier.total_slots.get_entries()) {
+      const WorkerOffer offer = make_offer(gang, sources, worker_id);
+      if (offer.obtainable_slot_count > 0 && offer.capacity_slot_count > 0) offers.push_back(offer);
+    }
+  }
+  return offers;
+}
+
+/// Examines all workers only if those of the reservation are not enough.
+RankPacking plan_ranks(const WaitingGang& gang, const SlotSources& sources) {
+  std::vector<WorkerOffer> offers;
+  for (const auto& [count, worker_id] : gang.reservation.slots.get_entries())
+    offers.push_back(make_offer(gang, sources, worker_id));
+  const auto holds_whole_ranks = [&](const WorkerOffer& offer) {
+    return offer.held_slot_count <= offer.usable_slot_count &&
+           offer.held_slot_count % gang.request.rank_resources.core_count == 0;
+  };
+  if (gang.reservation.slots.get_total() == gang.slot_count && std::ranges::all_of(offers, holds_whole_ranks))
+    return {.nodes = gang.reservation.slots.list_descending(), .is_complete = true};
+  std::ranges::copy_if(list_offers(gang, sources), std::back_inserter(offers),
+                       [](const WorkerOffer& offer) { return offer.held_slot_count == 0; });
+  return pack_ranks(std::move(offers), gang.slot_count, gang.request.rank_resources.core_count);
+}
+
+}  // namespace
+
+uint64_t count_capacity_slots(const WaitingGang& gang, const WorkerTable& workers,
+                              std::span<const WorkerTier> tiers) {
+  uint64_t count = 0;
+  for (const WorkerTier& tier : tiers) {
+    if (gang.needs_only_slots()) {
+      count += tier.total_slots.get_total();
+      continue;
+    }
+    for (const auto& [slot_count, worker_id] : tier.total_slots.get_entries())
+      count += count_fitting_slots(gang.request.rank_resources, slot_count,
+                                   workers.find_worker(worker_id)->devices);
+  }
+  return count;
+}
+
 bool can_complete_reservation(const WaitingGang& gang, const SlotSources& sources) {
+  if (!gang.needs_only_slots()) return plan_ranks(gang, sources).is_complete;
   const uint32_t missing_count = gang.count_missing_slots();
   uint64_t available_count = 0;
   for (const WorkerTier& tier : sources.tiers)
@@ -112,6 +183,8 @@ bool can_complete_reservation(const WaitingGang& gang, const SlotSources& source
 }
 
 void grow_reservation(SlotLedger& ledger, WaitingGang& gang, const SlotSources& sources) {
+  if (!gang.needs_only_slots())
+    return move_reservation(ledger, gang, sources, plan_ranks(gang, sources).nodes);
   for (const WorkerTier& tier : sources.tiers) {
     if (gang.count_missing_slots() == 0) return;
     reserve_free_slots(ledger, gang, tier);
@@ -125,13 +198,19 @@ void grow_reservation(SlotLedger& ledger, WaitingGang& gang, const SlotSources& 
 }
 
 uint32_t count_obtainable_slots(const WaitingGang& gang, const SlotSources& sources, WorkerId worker_id) {
-  uint32_t count = gang.reservation.slots.get_count(worker_id);
+  return make_offer(gang, sources, worker_id).usable_slot_count;
+}
+
+uint64_t count_obtainable_slots(const WaitingGang& gang, const SlotSources& sources) {
+  uint64_t count = 0;
+  if (!gang.needs_only_slots()) {
+    for (const WorkerOffer& offer : list_offers(gang, sources)) count += offer.usable_slot_count;
+    return count;
+  }
   for (const WorkerTier& tier : sources.tiers) {
-    if (!tier.contains(worker_id)) continue;
-    count += tier.free_slots.get_count(worker_id);
-    for (const Reservation* donor : sources.donors) count += donor->slots.get_count(worker_id);
-    for (const auto& [priority, tasks] : tier.task_slots_by_priority)
-      count += priority < gang.job->policy.priority ? tasks.get_count(worker_id) : 0;
+    count +=
+        tier.count_available_slots(gang.job->policy.priority) + count_reserved_slots(gang.reservation, tier);
+    for (const Reservation* donor : sources.donors) count += count_reserved_slots(*donor, tier);
   }
   return count;
 }
@@ -196,8 +275,10 @@ void allocate_reservation(SlotLedger& ledger, WaitingGang& gang, std::vector<Wor
     }
   }
   ledger.clear_reservation(reservation);
-  const AllocationId allocation_id = ledger.allocate_gang(*gang.job, reservation.stage, nodes);
-  decisions.gangs.push_back({allocation_id, reservation.stage, std::move(nodes)});
+  const AllocationId allocation_id =
+      ledger.allocate_gang(*gang.job, reservation.stage, nodes, reservation.rank_resources);
+  decisions.gangs.push_back(
+      {allocation_id, reservation.stage, convert_to_ranks(std::move(nodes), reservation.rank_resources)});
 }
 
 }  // namespace lockstep::scheduling

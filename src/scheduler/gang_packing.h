@@ -9,11 +9,14 @@ namespace lockstep::scheduling {
 
 /// Where a gang may take slots: free ones, those of `donors` and those of tasks of lower priority.
 struct SlotSources {
+  const WorkerTable& workers;
   std::span<const WorkerTier> tiers;     ///< In order of preference.
   std::span<Reservation* const> donors;  ///< In order of preference.
 };
 
-uint64_t count_reserved_slots(const Reservation& reservation, const WorkerTier& tier);
+/// Counts the slots that the gang's ranks could use if the workers of `tiers` ran nothing.
+uint64_t count_capacity_slots(const WaitingGang& gang, const WorkerTable& workers,
+                              std::span<const WorkerTier> tiers);
 
 /// Returns whether grow_reservation would complete the reservation.
 bool can_complete_reservation(const WaitingGang& gang, const SlotSources& sources);
@@ -21,8 +24,11 @@ bool can_complete_reservation(const WaitingGang& gang, const SlotSources& source
 /// Reserves as many of the missing slots as `sources` have, on few workers.
 void grow_reservation(SlotLedger& ledger, WaitingGang& gang, const SlotSources& sources);
 
-/// Counts the slots of the worker that the gang has reserved or could take from `sources`.
+/// Counts the slots of the worker that the gang has reserved or could take from `sources`, for whole ranks
+/// whose GPUs and memory are available too.
 uint32_t count_obtainable_slots(const WaitingGang& gang, const SlotSources& sources, WorkerId worker_id);
+/// Sums those counts over the workers of `sources.tiers`.
+uint64_t count_obtainable_slots(const WaitingGang& gang, const SlotSources& sources);
 
 /// Changes the reservation to exactly `nodes`, each of which is within count_obtainable_slots.
 void move_reservation(SlotLedger& ledger, WaitingGang& gang, const SlotSources& sources,

@@ -18,10 +18,9 @@ struct Candidate {
   friend auto operator<=>(const Candidate&, const Candidate&) = default;
 };
 
-std::vector<Candidate> list_candidates(const WaitingGang& gang, const SlotSources& sources,
-                                       const WorkerTable& workers) {
+std::vector<Candidate> list_candidates(const WaitingGang& gang, const SlotSources& sources) {
   std::map<WorkerId, bool> has_previous_node;
-  for (const WorkerSlots& node : gang.request.previous_nodes) has_previous_node[node.worker_id] = true;
+  for (const WorkerSlots& node : gang.previous_slots) has_previous_node[node.worker_id] = true;
   for (const auto& [count, worker_id] : gang.reservation.slots.get_entries())
     has_previous_node.try_emplace(worker_id);
   for (const WorkerTier& tier : sources.tiers) {
@@ -32,7 +31,7 @@ std::vector<Candidate> list_candidates(const WaitingGang& gang, const SlotSource
   for (const auto& [worker_id, has_node] : has_previous_node) {
     const uint32_t slot_count = count_obtainable_slots(gang, sources, worker_id);
     if (slot_count == 0) continue;
-    candidates.push_back({.condition = workers.find_worker(worker_id)->condition,
+    candidates.push_back({.condition = sources.workers.find_worker(worker_id)->condition,
                           .is_avoided = gang.request.avoided_workers.contains(worker_id),
                           .has_previous_node = has_node,
                           .slot_count = slot_count,
@@ -66,18 +65,17 @@ bool assign_workers(std::vector<WorkerSlots*> nodes, std::vector<Candidate>& can
 
 }  // namespace
 
-std::vector<WorkerSlots> match_previous_nodes(const WaitingGang& gang, const SlotSources& sources,
-                                              const WorkerTable& workers) {
-  uint32_t previous_rank_count = 0;
-  for (const WorkerSlots& node : gang.request.previous_nodes) previous_rank_count += node.slot_count;
-  if (previous_rank_count != gang.rank_count) return {};
+std::vector<WorkerSlots> match_previous_nodes(const WaitingGang& gang, const SlotSources& sources) {
+  uint32_t previous_slot_count = 0;
+  for (const WorkerSlots& node : gang.previous_slots) previous_slot_count += node.slot_count;
+  if (previous_slot_count != gang.slot_count) return {};
 
   // A worker that fits a node fits all smaller ones too. If the largest nodes choose first, no choice
   // therefore prevents an assignment that exists.
-  std::vector<WorkerSlots> nodes = gang.request.previous_nodes;
+  std::vector<WorkerSlots> nodes = gang.previous_slots;
   std::map<uint32_t, std::vector<WorkerSlots*>, std::greater<>> nodes_by_size;
   for (WorkerSlots& node : nodes) nodes_by_size[node.slot_count].push_back(&node);
-  std::vector<Candidate> candidates = list_candidates(gang, sources, workers);
+  std::vector<Candidate> candidates = list_candidates(gang, sources);
   for (const auto& [slot_count, equal_nodes] : nodes_by_size) {
     if (!assign_workers(equal_nodes, candidates)) return {};
   }
@@ -85,7 +83,7 @@ std::vector<WorkerSlots> match_previous_nodes(const WaitingGang& gang, const Slo
 }
 
 std::vector<WorkerSlots> order_reserved_workers(const WaitingGang& gang) {
-  const std::vector<WorkerSlots>& previous_nodes = gang.request.previous_nodes;
+  const std::vector<WorkerSlots>& previous_nodes = gang.previous_slots;
   std::map<WorkerId, uint32_t> unordered;
   for (const auto& [count, worker_id] : gang.reservation.slots.get_entries()) unordered[worker_id] = count;
 

@@ -8,8 +8,7 @@ namespace lockstep::scheduling {
 
 /// Finds a distinct worker with enough obtainable slots for each of GangRequest::previous_nodes. Returns an
 /// empty vector if no such assignment exists.
-std::vector<WorkerSlots> match_previous_nodes(const WaitingGang& gang, const SlotSources& sources,
-                                              const WorkerTable& workers);
+std::vector<WorkerSlots> match_previous_nodes(const WaitingGang& gang, const SlotSources& sources);
 
 /// Puts the reservation's new workers at the node indices of the lost ones, so that as many other workers as
 /// possible keep their ranks and reuse their input.

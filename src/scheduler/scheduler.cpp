@@ -1,5 +1,7 @@
 #include "scheduler/scheduler.h"
 
+#include "scheduler/gang_packing.h"
+#include "scheduler/rank_packing.h"
 #include "scheduler/scheduling_pass.h"
 #include "scheduler/service_placement.h"
 
@@ -28,27 +30,39 @@ std::string describe_unreachable_workers(const WorkerPool& pool) {
   return count == 0 ? "" : fmt::format("; quarantined workers that their peers cannot reach: {}", count);
 }
 
-std::string describe_gang_wait(const WaitingGang& gang) {
-  const uint32_t rank_count = gang.rank_count;
+std::string describe_gang_wait(const WaitingGang& gang, const scheduling::WorkerTable& workers) {
+  const RankResources& resources = gang.request.rank_resources;
+  const std::string demand = gang.needs_only_slots()
+                                 ? fmt::format("{} slots", gang.slot_count)
+                                 : fmt::format("{} ranks with {} each",
+                                               gang.slot_count / resources.core_count, to_string(resources));
   switch (gang.state) {
     case GangWaitState::kInputUnavailable:
       return "waiting for its input or checkpoint to be readable";
     case GangWaitState::kExceedsLiveCapacity:
-      return fmt::format("needs {} slots, but the live workers{} have {}{}", rank_count,
-                         describe_labels(gang.job->policy.required_labels),
-                         gang.job->pool->get_live_slot_count(),
-                         describe_unreachable_workers(*gang.job->pool));
-    case GangWaitState::kAccumulating:
-      return fmt::format("first in the queue; has accumulated {} of {} slots",
-                         gang.reservation.slots.get_total(), rank_count);
+      return fmt::format(
+          "needs {}, but the live workers{} {} {}{}", demand,
+          describe_labels(gang.job->policy.required_labels), gang.needs_only_slots() ? "have" : "can hold",
+          count_capacity_slots(gang, workers, gang.job->pool->get_live_tiers()) / resources.core_count,
+          describe_unreachable_workers(*gang.job->pool));
+    case GangWaitState::kAccumulating: {
+      uint64_t slot_count = 0;
+      for (const auto& [count, worker_id] : gang.reservation.slots.get_entries())
+        slot_count += count_obtainable_slots(gang, {workers}, worker_id);
+      return fmt::format("first in the queue; has accumulated {} of {}", slot_count / resources.core_count,
+                         demand);
+    }
     case GangWaitState::kReserved:
-      return fmt::format("has reserved {} slots; waiting for its input or checkpoint to be readable",
-                         rank_count);
+      return fmt::format("has reserved {}; waiting for its input or checkpoint to be readable", demand);
     case GangWaitState::kQueued:
       break;
   }
-  return fmt::format("waiting for {} slots behind jobs that precede it by priority, fair share or age",
-                     rank_count);
+  return fmt::format("waiting for {} behind jobs that precede it by priority, fair share or age", demand);
+}
+
+scheduling::DeviceAmounts get_free_devices(const WorkerEntry* worker) {
+  if (worker == nullptr) return {};
+  return scheduling::DeviceAmounts(worker->devices) -= worker->gang_devices;
 }
 
 }  // namespace
@@ -101,7 +115,10 @@ Scheduler::~Scheduler() = default;
 void Scheduler::set_worker(WorkerId worker_id, const WorkerResources& resources) {
   WorkerEntry& worker = state_->workers.get_or_add_worker(worker_id);
   std::set<std::string> labels(resources.labels.begin(), resources.labels.end());
-  if (worker.slot_count == resources.slot_count && worker.labels == labels) return;
+  const scheduling::DeviceAmounts devices{resources.gpu_count, resources.memory_bytes};
+  if (worker.slot_count == resources.slot_count && worker.devices == devices && worker.labels == labels)
+    return;
+  worker.devices = devices;
   worker.slot_count = resources.slot_count;
   worker.labels = std::move(labels);
   state_->apply_worker_change(worker, /*keeps_reservations=*/false);
@@ -132,13 +149,37 @@ uint32_t Scheduler::get_free_slot_count(WorkerId worker_id) const {
          worker->borrowed_slot_count;
 }
 
-Status Scheduler::check_gang_size(uint32_t rank_count,
-                                  const std::vector<std::string>& required_labels) const {
-  const uint64_t slot_count = state_->workers.count_configured_slots(required_labels, rank_count);
-  if (rank_count <= slot_count) return {};
+uint32_t Scheduler::get_free_gpu_count(WorkerId worker_id) const {
+  return get_free_devices(state_->workers.find_worker(worker_id)).gpu_count;
+}
+
+uint64_t Scheduler::get_free_memory_bytes(WorkerId worker_id) const {
+  return get_free_devices(state_->workers.find_worker(worker_id)).memory_bytes;
+}
+
+Status Scheduler::check_gang_size(uint32_t rank_count, const std::vector<std::string>& required_labels,
+                                  const RankResources& resources) const {
+  const std::vector<const WorkerEntry*> workers = state_->workers.list_workers(required_labels);
+  uint64_t fitting_count = 0;
+  RankResources largest{.core_count = 0};
+  for (const WorkerEntry* worker : workers) {
+    const auto [gpu_count, memory_bytes] = worker->devices;
+    fitting_count += resources.count_fitting_ranks(worker->slot_count, gpu_count, memory_bytes);
+    largest = {std::max(largest.core_count, worker->slot_count),
+               std::max<uint32_t>(largest.gpu_count, gpu_count),
+               std::max(largest.memory_bytes, memory_bytes)};
+  }
+  if (rank_count <= fitting_count) return {};
+  if (resources == RankResources()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "rank_count {} exceeds the {} slots of the cluster's workers{}", rank_count,
+                      fitting_count, describe_labels(required_labels));
+  }
   return make_error(ErrorCode::kInvalidArgument,
-                    "rank_count {} exceeds the {} slots of the cluster's workers{}", rank_count, slot_count,
-                    describe_labels(required_labels));
+                    "rank_count {} exceeds the {} ranks with {} each that fit on the cluster's {} workers{}, "
+                    "each of which has at most {}",
+                    rank_count, fitting_count, to_string(resources), workers.size(),
+                    describe_labels(required_labels), to_string(largest));
 }
 
 void Scheduler::add_job(JobId job_id, const JobPolicy& policy) {
@@ -164,9 +205,12 @@ uint32_t Scheduler::get_used_slot_count(JobId job_id) const {
   return entry == state_->jobs.end() ? 0 : entry->second.used_slot_count;
 }
 
-uint64_t Scheduler::count_spare_slots(JobId job_id) const {
-  const JobEntry& job = state_->get_job(job_id);
-  return job.pool->tiers[WorkerPool::kHealthyTier].count_available_slots(job.policy.priority);
+uint64_t Scheduler::count_spare_ranks(JobId job_id, const RankResources& resources) const {
+  WaitingGang gang;
+  gang.job = &state_->get_job(job_id);
+  gang.request.rank_resources = resources;
+  return count_obtainable_slots(gang, {state_->workers, std::span(gang.job->pool->tiers).first(1)}) /
+         resources.core_count;
 }
 
 void Scheduler::set_task_demand(StageKey stage, uint32_t task_count) {
@@ -210,11 +254,13 @@ void Scheduler::request_gang(StageKey stage, const GangRequest& request) {
   if (is_new || request.is_ready != gang.request.is_ready) state_->new_stages.push_back(stage);
   if (request.rank_count != gang.request.rank_count) {
     state_->ledger.clear_reservation(gang.reservation);
-    gang.rank_count = request.rank_count;
+    gang.slot_count = request.rank_count * request.rank_resources.core_count;
   }
   gang.job = gang.reservation.job = &state_->get_job(stage.job_id);
   gang.reservation.stage = stage;
+  gang.reservation.rank_resources = request.rank_resources;
   gang.request = request;
+  gang.previous_slots = scheduling::convert_to_slots(request.previous_nodes, request.rank_resources);
   state_->has_changed = true;
 }
 
@@ -256,9 +302,11 @@ AllocationId Scheduler::adopt_service(StageKey stage, WorkerId worker_id) {
   return state_->ledger.allocate_service(state_->get_job(stage.job_id), stage, worker_id);
 }
 
-AllocationId Scheduler::adopt_gang(StageKey stage, const std::vector<WorkerSlots>& workers) {
+AllocationId Scheduler::adopt_gang(StageKey stage, const std::vector<WorkerSlots>& nodes,
+                                   const RankResources& resources) {
   state_->has_changed = true;
-  return state_->ledger.allocate_gang(state_->get_job(stage.job_id), stage, workers);
+  return state_->ledger.allocate_gang(state_->get_job(stage.job_id), stage,
+                                      scheduling::convert_to_slots(nodes, resources), resources);
 }
 
 SchedulingDecisions Scheduler::make_decisions(TimePoint now) {
@@ -287,7 +335,7 @@ SchedulingDecisions Scheduler::make_decisions(TimePoint now) {
 std::string Scheduler::get_wait_reason(StageKey stage) const {
   const scheduling::WaitQueues& queues = state_->queues;
   if (const auto gang = queues.gangs.find(stage); gang != queues.gangs.end())
-    return describe_gang_wait(gang->second);
+    return describe_gang_wait(gang->second, state_->workers);
   const WaitingStage* waiting = state_->queues.find_stage(stage);
   if (waiting == nullptr) return {};
   const std::string labels = describe_labels(waiting->job->policy.required_labels);

@@ -23,17 +23,21 @@ class Scheduler {
   void set_worker_condition(WorkerId worker_id, WorkerCondition condition);
   /// Returns the slots that run nothing, reserved ones included.
   uint32_t get_free_slot_count(WorkerId worker_id) const;
+  /// These return what no running gang holds.
+  uint32_t get_free_gpu_count(WorkerId worker_id) const;
+  uint64_t get_free_memory_bytes(WorkerId worker_id) const;
 
-  /// Returns kInvalidArgument if the workers with `required_labels`, live or not, have too few slots.
-  Status check_gang_size(uint32_t rank_count, const std::vector<std::string>& required_labels) const;
+  /// Returns kInvalidArgument if the workers with `required_labels`, live or not, cannot hold the ranks.
+  Status check_gang_size(uint32_t rank_count, const std::vector<std::string>& required_labels,
+                         const RankResources& resources = {}) const;
 
   /// Must precede every call for a stage of the job. A lower `job_id` is older.
   void add_job(JobId job_id, const JobPolicy& policy);
   /// Withdraws the job's demand and releases its allocations. Ignores an unknown job.
   void remove_job(JobId job_id);
   uint32_t get_used_slot_count(JobId job_id) const;
-  /// Counts the slots of healthy workers that a gang of the job could take at once.
-  uint64_t count_spare_slots(JobId job_id) const;
+  /// Counts the further ranks of a gang of the job that healthy workers could take at once.
+  uint64_t count_spare_ranks(JobId job_id, const RankResources& resources = {}) const;
 
   /// Sets how many one-slot tasks could start now. Each ProcessPlacement decrements the count.
   void set_task_demand(StageKey stage, uint32_t task_count);
@@ -60,7 +64,8 @@ class Scheduler {
   /// such a worker gets no new work until it has a free slot again.
   AllocationId adopt_task(StageKey stage, WorkerId worker_id);
   AllocationId adopt_service(StageKey stage, WorkerId worker_id);
-  AllocationId adopt_gang(StageKey stage, const std::vector<WorkerSlots>& workers);
+  AllocationId adopt_gang(StageKey stage, const std::vector<WorkerSlots>& nodes,
+                          const RankResources& resources = {});
 
   /// Call it after each batch of events, and a few times a second for timeouts. It is cheap when idle.
   SchedulingDecisions make_decisions(TimePoint now);

@@ -6,6 +6,7 @@
 
 #include "scheduler/gang_packing.h"
 #include "scheduler/node_layout.h"
+#include "scheduler/rank_packing.h"
 
 namespace lockstep::scheduling {
 namespace {
@@ -87,34 +88,40 @@ class SchedulingPass {
     for (const Candidate& holder : holders) later_reservations_.push_back(&holder.gang->reservation);
   }
 
-  /// Adds a worse tier only if the better ones have fewer than `slot_count` slots in total.
-  static std::span<const WorkerTier> select_tiers(const JobEntry& job, uint32_t slot_count,
-                                                  bool accepts_degraded) {
+  /// Adds a worse tier only if the better ones are too small for the gang even when they run nothing.
+  std::span<const WorkerTier> select_tiers(const WaitingGang& gang, bool accepts_degraded) const {
+    const std::span<const WorkerTier> tiers = gang.job->pool->tiers;
     size_t tier_count = accepts_degraded ? 2 : 1;
-    while (tier_count < WorkerPool::kUnreachableTier && job.pool->count_slots(tier_count) < slot_count)
+    while (tier_count < WorkerPool::kUnreachableTier &&
+           count_capacity_slots(gang, workers_, tiers.first(tier_count)) < gang.slot_count)
       ++tier_count;
-    return std::span(job.pool->tiers).first(tier_count);
+    return tiers.first(tier_count);
+  }
+
+  /// Tasks use quarantined workers only if their job has no others.
+  static std::span<const WorkerTier> select_task_tiers(const WorkerPool& pool) {
+    constexpr size_t kPreferredTierCount = WorkerPool::kDegradedTier + 1;
+    return pool.count_slots(kPreferredTierCount) > 0 ? std::span(pool.tiers).first(kPreferredTierCount)
+                                                     : pool.get_live_tiers();
   }
 
   /// Counts the slots that a gang with a minimum prefers to running with fewer ranks.
   uint64_t count_usable_slots(const WaitingGang& gang) const {
     const std::span<const WorkerTier> tiers = gang.job->pool->tiers;
-    const WorkerTier& healthy_tier = tiers[WorkerPool::kHealthyTier];
-    const WorkerTier& degraded_tier = tiers[WorkerPool::kDegradedTier];
     // A gang that has had its slots does not wait for other jobs again.
     const bool starts_at_once = gang.request.is_ready && (gang.request.is_retry || gang.was_complete);
-    uint64_t count = healthy_tier.total_slots.get_total();
-    if (starts_at_once) {
-      count = healthy_tier.count_available_slots(gang.job->policy.priority) +
-              count_reserved_slots(gang.reservation, healthy_tier);
-      for (const Reservation* donor : later_reservations_)
-        count += count_reserved_slots(*donor, healthy_tier);
-    }
-    for (const auto& [severity, worker_id] : degraded_tier.severities.get_entries()) {
+    uint64_t count = starts_at_once
+                         ? count_obtainable_slots(gang, {workers_, tiers.first(1), later_reservations_})
+                         : count_capacity_slots(gang, workers_, tiers.first(1));
+    for (const auto& [severity, worker_id] : tiers[WorkerPool::kDegradedTier].severities.get_entries()) {
       // A gang that needs a worker for its minimum gains nothing by using only some of its slots.
-      if (severity >= gang.request.shrink_severity && count >= gang.request.minimum_rank_count) break;
-      count += starts_at_once ? count_obtainable_slots(gang, {tiers, later_reservations_}, worker_id)
-                              : degraded_tier.total_slots.get_count(worker_id);
+      if (severity >= gang.request.shrink_severity &&
+          count >= gang.convert_to_slots(gang.request.minimum_rank_count))
+        break;
+      const WorkerEntry& worker = workers_.get_worker(worker_id);
+      count += starts_at_once
+                   ? count_obtainable_slots(gang, {workers_, tiers, later_reservations_}, worker_id)
+                   : count_fitting_slots(gang.request.rank_resources, worker.slot_count, worker.devices);
     }
     return count;
   }
@@ -122,16 +129,19 @@ class SchedulingPass {
   /// Selects the gang's rank count, and gives up the slots on unhealthy workers that it does not need.
   void resize_gang(WaitingGang& gang) {
     const GangRequest& request = gang.request;
-    const WorkerTier& healthy_tier = gang.job->pool->tiers[WorkerPool::kHealthyTier];
+    if (request.minimum_rank_count > 0) {
+      gang.slot_count =
+          std::clamp<uint64_t>(count_usable_slots(gang), gang.convert_to_slots(request.minimum_rank_count),
+                               gang.convert_to_slots(request.rank_count));
+    }
     const std::vector<WorkerSlots> unhealthy_slots = list_unhealthy_slots(gang.reservation);
-    uint64_t obtainable_count =
-        gang.reservation.slots.get_total() + healthy_tier.count_available_slots(gang.job->policy.priority);
-    if (request.minimum_rank_count > 0)
-      gang.rank_count =
-          std::clamp<uint64_t>(count_usable_slots(gang), request.minimum_rank_count, request.rank_count);
+    if (unhealthy_slots.empty()) return;
+    const SlotSources healthy_sources{workers_, std::span(gang.job->pool->tiers).first(1)};
+    uint64_t obtainable_count = count_obtainable_slots(gang, healthy_sources);
+    for (const WorkerSlots& slots : unhealthy_slots) obtainable_count += slots.slot_count;
     for (const WorkerSlots& slots : unhealthy_slots) {
-      if (obtainable_count <= gang.rank_count) break;
-      const uint32_t count = std::min<uint64_t>(slots.slot_count, obtainable_count - gang.rank_count);
+      if (obtainable_count <= gang.slot_count) break;
+      const uint32_t count = std::min<uint64_t>(slots.slot_count, obtainable_count - gang.slot_count);
       ledger_.unreserve_slots(gang.reservation, {slots.worker_id, count});
       obtainable_count -= count;
     }
@@ -151,7 +161,8 @@ class SchedulingPass {
     if (!request.is_ready && (!request.reserves_slots || has_waiting_producer_gang(gang.reservation.stage))) {
       return GangWaitState::kInputUnavailable;
     }
-    if (gang.rank_count > gang.job->pool->get_live_slot_count()) return GangWaitState::kExceedsLiveCapacity;
+    if (gang.slot_count > count_capacity_slots(gang, workers_, gang.job->pool->get_live_tiers()))
+      return GangWaitState::kExceedsLiveCapacity;
     return std::nullopt;
   }
 
@@ -165,9 +176,9 @@ class SchedulingPass {
       return;
     }
     if (!gang.blocked_time) gang.blocked_time = now_;
-    const SlotSources sources{
-        select_tiers(*gang.job, gang.rank_count, now_ - *gang.blocked_time >= options_.avoidance_timeout),
-        later_reservations_};
+    const SlotSources sources{workers_,
+                              select_tiers(gang, now_ - *gang.blocked_time >= options_.avoidance_timeout),
+                              later_reservations_};
     if (can_complete_reservation(gang, sources)) {
       complete_gang(gang, sources);
     } else if (may_accumulate(gang)) {
@@ -183,16 +194,19 @@ class SchedulingPass {
     const bool held_slots = !gang.reservation.slots.empty();
     const bool lacked_slots = gang.count_missing_slots() > 0;
     std::vector<WorkerSlots> nodes;
-    if (gang.request.is_ready || lacked_slots) nodes = match_previous_nodes(gang, sources, workers_);
+    if (gang.request.is_ready || lacked_slots) nodes = match_previous_nodes(gang, sources);
     if (!nodes.empty()) move_reservation(ledger_, gang, sources, nodes);
     grow_reservation(ledger_, gang, sources);
-    if (held_slots && !gang.request.is_retry) compact_reservation(ledger_, gang.reservation, freed_workers_);
+    if (held_slots && gang.needs_only_slots() && !gang.request.is_retry)
+      compact_reservation(ledger_, gang.reservation, freed_workers_);
     if (!gang.request.is_ready) {
       gang.blocked_time.reset();
       gang.was_complete = true;
       if (lacked_slots || gang.state != GangWaitState::kReserved)
         decisions_.reservations.push_back(
-            {{}, gang.reservation.stage, gang.reservation.slots.list_descending()});
+            {{},
+             gang.reservation.stage,
+             convert_to_ranks(gang.reservation.slots.list_descending(), gang.request.rank_resources)});
       admit_gang(gang, GangWaitState::kReserved);
       return;
     }
@@ -229,29 +243,28 @@ class SchedulingPass {
   /// Backfill ends once `gang` lacks only the slots of backfilled gangs, so it cannot starve. The limit
   /// leaves it enough slots even if the backfilled gangs never end.
   uint64_t compute_backfill_budget(WaitingGang& gang) const {
-    if (gang.request.reserves_slots || gang.request.is_retry) return 0;
+    if (gang.request.reserves_slots || gang.request.is_retry || !gang.needs_only_slots()) return 0;
     std::erase_if(gang.backfilled_gangs,
                   [&](AllocationId other) { return ledger_.get_slot_count(other) == 0; });
     uint64_t backfilled_slot_count = 0;
     for (const AllocationId other : gang.backfilled_gangs)
       backfilled_slot_count += ledger_.get_slot_count(other);
     if (backfilled_slot_count >= gang.count_missing_slots()) return 0;
-    const uint32_t rank_count = gang.rank_count;
-    const uint64_t limit = std::min(static_cast<uint64_t>(options_.backfill_fraction * rank_count),
-                                    gang.job->pool->get_live_slot_count() - rank_count);
+    const uint64_t limit = std::min(static_cast<uint64_t>(options_.backfill_fraction * gang.slot_count),
+                                    gang.job->pool->get_live_slot_count() - gang.slot_count);
     return limit - std::min(limit, backfilled_slot_count);
   }
 
   /// Starts `gang` on slots of the accumulating gang. Destroys `gang` if it returns true.
   bool try_backfill(WaitingGang& gang, std::span<const WorkerTier> tiers) {
-    if (!gang.request.is_ready || gang.rank_count > backfill_slot_budget_ ||
+    if (!gang.request.is_ready || gang.slot_count > backfill_slot_budget_ ||
         gang.job->policy.priority < accumulating_gang_->job->policy.priority) {
       return false;
     }
     const std::array donors{&accumulating_gang_->reservation};
-    if (!can_complete_reservation(gang, {tiers, donors})) return false;
-    backfill_slot_budget_ -= gang.rank_count;
-    complete_gang(gang, {tiers, donors});
+    if (!can_complete_reservation(gang, {workers_, tiers, donors})) return false;
+    backfill_slot_budget_ -= gang.slot_count;
+    complete_gang(gang, {workers_, tiers, donors});
     accumulating_gang_->backfilled_gangs.push_back(decisions_.gangs.back().allocation_id);
     return true;
   }
@@ -269,7 +282,7 @@ class SchedulingPass {
   }
 
   bool try_place_task(StageKey stage, WaitingProcesses& tasks) {
-    const auto tiers = select_tiers(*tasks.job, 1, /*accepts_degraded=*/true);
+    const auto tiers = select_task_tiers(*tasks.job->pool);
     if (tasks.retries.task_count > 0) {
       if (try_place_retry(stage, tasks, tiers)) return true;
       if (should_delay_retries(tasks, tiers)) return false;

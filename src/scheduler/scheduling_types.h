@@ -8,6 +8,7 @@
 
 #include "common/identifiers.h"
 #include "health/health_state.h"
+#include "lockstep/resources.h"
 
 namespace lockstep {
 
@@ -35,6 +36,8 @@ using AllocationId = Identifier<struct AllocationTag>;
 struct WorkerResources {
   uint32_t slot_count = 0;
   std::vector<std::string> labels;
+  uint32_t gpu_count = 0;
+  uint64_t memory_bytes = 0;
 };
 
 struct JobPolicy {
@@ -44,6 +47,7 @@ struct JobPolicy {
   Duration queue_timeout = std::chrono::hours(1);
 };
 
+/// Where the Scheduler takes or returns the nodes of a gang, slot_count is the number of ranks.
 struct WorkerSlots {
   WorkerId worker_id;
   uint32_t slot_count = 0;
@@ -63,6 +67,7 @@ struct GangRequest {
   uint32_t minimum_rank_count = 0;  ///< 0: the gang needs rank_count slots.
   /// A gang with a minimum shrinks instead of using a degraded worker of at least this severity.
   uint32_t shrink_severity = std::numeric_limits<uint32_t>::max();
+  RankResources rank_resources;
 };
 
 /// The waiting tasks of a stage that have failed before, and the workers on which they failed.

@@ -19,14 +19,15 @@ AllocationId SlotLedger::allocate_service(JobEntry& job, StageKey stage, WorkerI
   return add_allocation({AllocationKind::kService, stage, &job, {{worker_id, 0}}});
 }
 
-AllocationId SlotLedger::allocate_gang(JobEntry& job, StageKey stage,
-                                       const std::vector<WorkerSlots>& workers) {
+AllocationId SlotLedger::allocate_gang(JobEntry& job, StageKey stage, const std::vector<WorkerSlots>& workers,
+                                       const RankResources& rank_resources) {
   for (const WorkerSlots& slots : workers) {
     WorkerEntry& worker = workers_.get_or_add_worker(slots.worker_id);
     worker.gang_slot_count += slots.slot_count;
+    worker.gang_devices += DeviceAmounts::for_slots(rank_resources, slots.slot_count);
     reconcile_worker(worker);
   }
-  return add_allocation({AllocationKind::kGang, stage, &job, workers});
+  return add_allocation({AllocationKind::kGang, stage, &job, workers, rank_resources});
 }
 
 void SlotLedger::release_allocation(AllocationId allocation_id) {
@@ -44,6 +45,7 @@ void SlotLedger::release_allocation(AllocationId allocation_id) {
         break;
       case AllocationKind::kGang:
         worker.gang_slot_count -= slots.slot_count;
+        worker.gang_devices -= DeviceAmounts::for_slots(allocation.rank_resources, slots.slot_count);
         break;
     }
     workers_.reindex_worker(worker);

@@ -21,6 +21,7 @@ struct JobEntry {
 struct Reservation {
   StageKey stage;
   JobEntry* job = nullptr;
+  RankResources rank_resources;  ///< The slots of a rank also claim its GPUs and memory.
   WorkerRanking slots;
   WorkerRanking idle_slots;
   std::set<std::pair<WorkerId, AllocationId>> borrowers;
@@ -38,7 +39,8 @@ class SlotLedger {
   /// Uses an idle slot of `lender`, or an unreserved slot if `lender` is null.
   AllocationId allocate_task(JobEntry& job, StageKey stage, WorkerId worker_id, Reservation* lender);
   AllocationId allocate_service(JobEntry& job, StageKey stage, WorkerId worker_id);
-  AllocationId allocate_gang(JobEntry& job, StageKey stage, const std::vector<WorkerSlots>& workers);
+  AllocationId allocate_gang(JobEntry& job, StageKey stage, const std::vector<WorkerSlots>& workers,
+                             const RankResources& rank_resources);
   /// Ignores an unknown `allocation_id`.
   void release_allocation(AllocationId allocation_id);
   /// Releases a task and returns its placement.
@@ -67,6 +69,7 @@ class SlotLedger {
     StageKey stage;
     JobEntry* job = nullptr;
     std::vector<WorkerSlots> workers;
+    RankResources rank_resources;
     uint32_t slot_count = 0;
     Reservation* lender = nullptr;
   };

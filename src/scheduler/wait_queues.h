@@ -1,6 +1,7 @@
 // The stages that wait for slots.
 #pragma once
 
+#include <algorithm>
 #include <tuple>
 
 #include "scheduler/slot_ledger.h"
@@ -36,7 +37,8 @@ enum class GangWaitState {
 
 struct WaitingGang : WaitingStage {
   GangRequest request;
-  uint32_t rank_count = 0;    ///< The size of the next attempt, which each pass selects within the request.
+  std::vector<WorkerSlots> previous_slots;  ///< request.previous_nodes, in slots.
+  uint32_t slot_count = 0;    ///< The size of the next attempt, which each pass selects within the request.
   bool was_complete = false;  ///< Whether the reservation has ever been complete.
   Reservation reservation;
   GangWaitState state = GangWaitState::kQueued;
@@ -45,7 +47,14 @@ struct WaitingGang : WaitingStage {
   std::optional<TimePoint> blocked_time;  ///< Since when the gang has lacked slots.
   std::vector<AllocationId> backfilled_gangs;
 
-  uint32_t count_missing_slots() const { return rank_count - reservation.slots.get_total(); }
+  uint32_t count_missing_slots() const {
+    return slot_count - std::min<uint64_t>(slot_count, reservation.slots.get_total());
+  }
+  uint32_t convert_to_slots(uint32_t rank_count) const {
+    return rank_count * request.rank_resources.core_count;
+  }
+  /// Whether each slot can run a rank, so that totals over the workers decide whether the gang fits.
+  bool needs_only_slots() const { return request.rank_resources == RankResources(); }
 };
 
 struct WaitQueues {

@@ -65,6 +65,23 @@ uint64_t WorkerPool::count_slots(size_t tier_count) const {
   return count;
 }
 
+DeviceAmounts DeviceAmounts::for_slots(const RankResources& resources, uint32_t slot_count) {
+  const uint64_t rank_count = (slot_count + resources.core_count - 1) / resources.core_count;
+  return {rank_count * resources.gpu_count, rank_count * resources.memory_bytes};
+}
+
+DeviceAmounts& DeviceAmounts::operator+=(const DeviceAmounts& other) {
+  gpu_count += other.gpu_count;
+  memory_bytes += other.memory_bytes;
+  return *this;
+}
+
+DeviceAmounts& DeviceAmounts::operator-=(const DeviceAmounts& other) {
+  gpu_count -= std::min(gpu_count, other.gpu_count);
+  memory_bytes -= std::min(memory_bytes, other.memory_bytes);
+  return *this;
+}
+
 int64_t WorkerEntry::count_unclaimed_slots() const {
   int64_t count = int64_t{slot_count} - gang_slot_count - reserved_slot_count;
   for (const auto& [priority, tasks] : tasks_by_priority) count -= std::ssize(tasks);
@@ -97,15 +114,14 @@ std::shared_ptr<const WorkerPool> WorkerTable::acquire_pool(const std::vector<st
   return pools_[labels] = pool;
 }
 
-uint64_t WorkerTable::count_configured_slots(const std::vector<std::string>& required_labels,
-                                             uint64_t limit) const {
+std::vector<const WorkerEntry*> WorkerTable::list_workers(
+    const std::vector<std::string>& required_labels) const {
   const std::set<std::string> labels(required_labels.begin(), required_labels.end());
-  uint64_t slot_count = 0;
+  std::vector<const WorkerEntry*> workers;
   for (const auto& [worker_id, worker] : workers_) {
-    if (slot_count >= limit) break;
-    if (has_labels(worker, labels)) slot_count += worker.slot_count;
+    if (has_labels(worker, labels)) workers.push_back(&worker);
   }
-  return slot_count;
+  return workers;
 }
 
 }  // namespace lockstep::scheduling

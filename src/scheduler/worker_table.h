@@ -36,20 +36,36 @@ struct WorkerPool {
 
   /// Counts the slots of the first `tier_count` tiers.
   uint64_t count_slots(size_t tier_count) const;
+  std::span<const WorkerTier> get_live_tiers() const { return std::span(tiers).first(kUnreachableTier); }
   uint64_t get_live_slot_count() const { return count_slots(kUnreachableTier); }
 };
 
 struct Reservation;
 
+/// What ranks hold on a worker besides slots.
+struct DeviceAmounts {
+  uint64_t gpu_count = 0;
+  uint64_t memory_bytes = 0;
+
+  /// Returns the needs of the ranks on `slot_count` slots, including a rank that has only some of its slots.
+  static DeviceAmounts for_slots(const RankResources& resources, uint32_t slot_count);
+  DeviceAmounts& operator+=(const DeviceAmounts& other);
+  /// Stops at zero.
+  DeviceAmounts& operator-=(const DeviceAmounts& other);
+  friend bool operator==(const DeviceAmounts&, const DeviceAmounts&) = default;
+};
+
 struct WorkerEntry {
   WorkerId worker_id;
   uint32_t slot_count = 0;
+  DeviceAmounts devices;
   std::set<std::string> labels;
   bool is_live = false;
   bool is_draining = false;
   WorkerCondition condition;
 
   uint32_t gang_slot_count = 0;
+  DeviceAmounts gang_devices;
   uint32_t reserved_slot_count = 0;
   uint32_t borrowed_slot_count = 0;  ///< The reserved slots that run tasks.
   uint32_t service_count = 0;
@@ -71,8 +87,8 @@ class WorkerTable {
 
   /// The pool stays current while the caller holds it. Only its first use scans the workers.
   std::shared_ptr<const WorkerPool> acquire_pool(const std::vector<std::string>& required_labels);
-  /// Counts the slots of the workers with `required_labels`, live or not, until the count reaches `limit`.
-  uint64_t count_configured_slots(const std::vector<std::string>& required_labels, uint64_t limit) const;
+  /// Returns the workers with `required_labels`, live or not.
+  std::vector<const WorkerEntry*> list_workers(const std::vector<std::string>& required_labels) const;
 
  private:
   std::unordered_map<WorkerId, WorkerEntry> workers_;

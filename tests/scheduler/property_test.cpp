@@ -12,11 +12,15 @@ namespace {
 
 class SchedulerModel {
  public:
-  explicit SchedulerModel(uint32_t seed) : random_(seed) {
+  SchedulerModel(uint32_t seed, bool has_resources) : random_(seed), has_resources_(has_resources) {
     for (uint32_t index = 1, count = 2 + draw_below(8); index <= count; ++index) {
-      const Worker worker{.slot_count = 1 + draw_below(8), .has_label = index % 2 == 1};
+      Worker worker{.slot_count = 1 + draw_below(8), .has_label = index % 2 == 1};
+      if (has_resources) worker.free_gpu_count = draw_below(5);
+      if (has_resources) worker.free_memory_bytes = draw_below(100);
       workers_[{index}] = worker;
-      scheduler_.set_worker({index}, {worker.slot_count, make_labels(worker.has_label)});
+      scheduler_.set_worker({index}, {worker.slot_count, make_labels(worker.has_label),
+                                      static_cast<uint32_t>(worker.free_gpu_count),
+                                      static_cast<uint64_t>(worker.free_memory_bytes)});
       scheduler_.set_worker_live({index}, true);
     }
   }
@@ -69,6 +73,14 @@ class SchedulerModel {
     bool is_live = true;
     uint32_t used_slot_count = 0;
     WorkerCondition condition;
+    int64_t free_gpu_count = 0;
+    int64_t free_memory_bytes = 0;
+
+    void add_processes(int64_t count, const RankResources& resources) {
+      used_slot_count += count * resources.core_count;
+      free_gpu_count -= count * resources.gpu_count;
+      free_memory_bytes -= count * static_cast<int64_t>(resources.memory_bytes);
+    }
   };
 
   static std::vector<std::string> make_labels(bool has_label) {
@@ -93,8 +105,15 @@ class SchedulerModel {
     scheduler_.add_job(job_id, jobs_[job_id] = policy);
     if (draw_below(2) == 0) add_task_demand({job_id, 0}, 1 + draw_below(10));
     for (const uint32_t stage_index : {1, 2}) {
-      const GangRequest request{1 + draw_below(1 + draw_below(24)), draw_below(3) > 0, draw_below(3) == 0};
-      if (draw_below(2) == 0 || !scheduler_.check_gang_size(request.rank_count, policy.required_labels).ok())
+      GangRequest request{1 + draw_below(1 + draw_below(24)), draw_below(3) > 0, draw_below(3) == 0};
+      if (has_resources_ && draw_below(3) > 0) {
+        request.rank_resources = {1 + draw_below(3), draw_below(3), draw_below(2) == 0 ? 0 : draw_below(40)};
+        request.minimum_rank_count = draw_below(3) == 0 ? 1 + draw_below(request.rank_count) : 0;
+      }
+      resources_[{job_id, stage_index}] = request.rank_resources;
+      if (draw_below(2) == 0 ||
+          !scheduler_.check_gang_size(request.rank_count, policy.required_labels, request.rank_resources)
+               .ok())
         continue;
       scheduler_.request_gang({job_id, stage_index}, gangs_[{job_id, stage_index}] = request);
     }
@@ -119,9 +138,9 @@ class SchedulerModel {
     const GangPlacement allocation = allocations_.at(allocation_id);
     allocations_.erase(allocation_id);
     scheduler_.release_allocation(allocation_id);
-    GangRequest retry{.is_retry = true};
+    GangRequest retry{.is_retry = true, .rank_resources = resources_[allocation.stage]};
     for (const WorkerSlots& slots : allocation.workers) {
-      workers_.at(slots.worker_id).used_slot_count -= slots.slot_count;
+      workers_.at(slots.worker_id).add_processes(-int64_t{slots.slot_count}, retry.rank_resources);
       retry.rank_count += slots.slot_count;
       retry.previous_nodes.push_back(slots);
     }
@@ -143,7 +162,7 @@ class SchedulerModel {
     uint32_t slot_count = 0;
     for (const WorkerSlots& slots : allocation.workers) {
       Worker& worker = workers_.at(slots.worker_id);
-      worker.used_slot_count += slots.slot_count;
+      worker.add_processes(slots.slot_count, resources_[allocation.stage]);
       slot_count += slots.slot_count;
       EXPECT_GT(slots.slot_count, 0U);
       EXPECT_LE(worker.used_slot_count, worker.slot_count);
@@ -167,13 +186,18 @@ class SchedulerModel {
     }
     for (const GangPlacement& gang : decisions.gangs) {
       EXPECT_TRUE(gangs_.at(gang.stage).is_ready);
-      EXPECT_EQ(add_allocation(gang), gangs_.at(gang.stage).rank_count);
+      const GangRequest& request = gangs_.at(gang.stage);
+      const uint32_t rank_count = add_allocation(gang);
+      EXPECT_LE(rank_count, request.rank_count);
+      EXPECT_GE(rank_count, request.minimum_rank_count > 0 ? request.minimum_rank_count : request.rank_count);
       gangs_.erase(gang.stage);
     }
     for (const ProcessPlacement& task : decisions.processes)
       add_allocation({task.allocation_id, task.stage, {{task.worker_id, 1}}});
     for (const auto& [worker_id, worker] : workers_) {
       EXPECT_EQ(scheduler_.get_free_slot_count(worker_id), worker.slot_count - worker.used_slot_count);
+      EXPECT_EQ(scheduler_.get_free_gpu_count(worker_id), worker.free_gpu_count);
+      EXPECT_EQ(scheduler_.get_free_memory_bytes(worker_id), worker.free_memory_bytes);
     }
     if (decisions.evictions.empty()) check_work_conservation();
   }
@@ -186,6 +210,8 @@ class SchedulerModel {
   }
 
   std::mt19937 random_;
+  bool has_resources_;
+  std::map<StageKey, RankResources> resources_;
   Scheduler scheduler_;
   TimePoint now_;
   uint64_t job_count_ = 0;
@@ -197,9 +223,9 @@ class SchedulerModel {
 };
 
 TEST(SchedulerPropertyTest, RandomHistoriesAreSafeAndLive) {
-  for (uint32_t seed = 0; seed < 2000 && !HasFailure(); ++seed) {
+  for (uint32_t seed = 0; seed < 3500 && !HasFailure(); ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
-    SchedulerModel model(seed);
+    SchedulerModel model(seed, /*has_resources=*/seed >= 2000);
     for (int step = 0; step < 300; ++step) model.apply_random_operation();
     model.check_liveness();
   }

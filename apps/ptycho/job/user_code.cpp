@@ -41,8 +41,6 @@ Result<Stage> apply_function(const UserCode& code, const UserFunction& function,
       "import sys; sys.path += sys.argv[3:]; import lockstep._ptycho_stages as stages; stages.{}", call);
   program.arguments = {code.interpreter, "-B", "-c", script, file_name, function.name};
   std::ranges::copy(code.module_directories, std::back_inserter(program.arguments));
-  // A template must have one thread when it forks.
-  program.environment = {{"OMP_NUM_THREADS", "1"}, {"OPENBLAS_NUM_THREADS", "1"}, {"MKL_NUM_THREADS", "1"}};
   stage.name = std::exchange(stage.function, "python");
   return stage;
 }

@@ -1,5 +1,6 @@
 #include "coordinator/core/gang_attempts.h"
 
+#include "common/rank_resources.h"
 #include "coordinator/core/manifests.h"
 #include "coordinator/core/record_keys.h"
 
@@ -47,7 +48,8 @@ Status GangAttempts::restore_record(const RecordSnapshot& snapshot) {
   if (record.has_manifest()) exchange_last_commit(record.manifest());
   for (const proto::AttemptRecord& attempt : history_.attempts())
     register_attempt(attempt, /*has_processes=*/has_active_attempt() && &attempt == &get_last_attempt());
-  if (has_active_attempt()) allocation_id_ = context_.scheduler.adopt_gang(key_, list_nodes());
+  if (has_active_attempt())
+    allocation_id_ = context_.scheduler.adopt_gang(key_, list_nodes(), get_rank_resources(stage_.get_spec()));
   return {};
 }
 

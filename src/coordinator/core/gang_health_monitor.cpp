@@ -1,5 +1,7 @@
 #include "coordinator/core/gang_health_monitor.h"
 
+#include "common/rank_resources.h"
+
 namespace lockstep::coordinator {
 namespace {
 
@@ -81,23 +83,23 @@ std::optional<Finding> GangHealthMonitor::evaluate_stragglers() {
   std::vector<WorkerId> worker_ids;
   std::vector<Finding> stragglers;
   uint64_t rank_count = 0;
-  uint64_t usable_slot_count = context_.scheduler.count_spare_slots(key_.job_id);
+  uint64_t usable_rank_count = context_.scheduler.count_spare_ranks(key_.job_id, get_rank_resources(spec_));
   for (const WorkerSlots& node : nodes_) {
     worker_ids.push_back(node.worker_id);
     rank_count += node.slot_count;
     if (Finding finding = context_.health.get_finding(node.worker_id); delays_ranks(finding.defect)) {
       stragglers.push_back(std::move(finding));
     } else {
-      usable_slot_count += node.slot_count;
+      usable_rank_count += node.slot_count;
     }
   }
   if (detector_->take_link_test_request(now))
     context_.health_service.get_tester().test_group(std::move(worker_ids), /*measures_machines=*/false);
 
-  if (usable_slot_count < (spec_.minimum_rank_count() > 0 ? spec_.minimum_rank_count() : rank_count))
+  if (usable_rank_count < (spec_.minimum_rank_count() > 0 ? spec_.minimum_rank_count() : rank_count))
     return std::nullopt;
   const double capacity_ratio =
-      std::min(static_cast<double>(usable_slot_count) / static_cast<double>(rank_count), 1.0);
+      std::min(static_cast<double>(usable_rank_count) / static_cast<double>(rank_count), 1.0);
   if (!detector_->should_restart(stragglers, capacity_ratio, now)) return std::nullopt;
   return std::ranges::max(stragglers, {}, &Finding::defect);
 }

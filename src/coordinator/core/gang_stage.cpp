@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error_message.h"
+#include "common/rank_resources.h"
 
 namespace lockstep::coordinator {
 namespace {
@@ -60,7 +61,8 @@ void GangStage::request_slots() {
                       .previous_nodes = attempts_.list_nodes(),
                       .avoided_workers = retry_policy_.get_avoided_workers(),
                       .minimum_rank_count = spec_.minimum_rank_count(),
-                      .shrink_severity = static_cast<uint32_t>(shrink_defect_)};
+                      .shrink_severity = static_cast<uint32_t>(shrink_defect_),
+                      .rank_resources = get_rank_resources(spec_)};
   health_monitor_.set_reservation_testing(request.reserves_slots && !is_readable);
   connection_preparer_.set_enabled(request.reserves_slots && !is_readable);
   if (request.is_ready || request.reserves_slots) {

@@ -3,6 +3,7 @@
 #include <climits>
 #include <set>
 
+#include "common/rank_resources.h"
 #include "coordinator/core/manifests.h"
 #include "lockstep/job.h"
 
@@ -131,9 +132,10 @@ class JobValidator {
   Status validate_gang_options(const proto::Stage& stage) const {
     const uint32_t minimum_count = stage.minimum_rank_count();
     if (stage.kind() != proto::STAGE_KIND_GANG) {
-      if (minimum_count == 0 && !stage.replaces_stragglers()) return {};
+      if (minimum_count == 0 && !stage.replaces_stragglers() && get_rank_resources(stage) == RankResources())
+        return {};
       return make_error(ErrorCode::kInvalidArgument,
-                        "minimum_rank_count and replaces_stragglers require a gang stage");
+                        "minimum_rank_count, rank_resources and replaces_stragglers require a gang stage");
     }
     if (minimum_count > stage.process_count()) {
       return make_error(ErrorCode::kInvalidArgument, "minimum_rank_count {} exceeds rank_count {}",
@@ -141,7 +143,7 @@ class JobValidator {
     }
     const auto& labels = spec_.required_labels();
     return scheduler_.check_gang_size(minimum_count > 0 ? minimum_count : stage.process_count(),
-                                      {labels.begin(), labels.end()});
+                                      {labels.begin(), labels.end()}, get_rank_resources(stage));
   }
 
   Status validate_stage_fields(const proto::Stage& stage) const {

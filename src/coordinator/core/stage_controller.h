@@ -84,6 +84,7 @@ class StageController {
   void add_consumer(StageController& consumer) { consumers_.push_back(&consumer); }
   JobDataset& get_output() { return output_; }
   /// Whether the job's success requires a commit of this stage. Other stages run on demand.
+  const proto::Stage& get_spec() const { return spec_; }
   bool is_required() const { return spec_.is_output() || consumers_.empty(); }
   bool is_committed() const { return is_committed_; }
   bool is_commit_durable() const { return is_commit_durable_; }

@@ -155,6 +155,8 @@ class GangDriver final : public GangHost {
   }
 
   Status create_processes(const std::filesystem::path& program_directory) {
+    if (!std::ranges::all_of(ranks_, &RankSession::has_requested_gpus))
+      return make_error(ErrorCode::kUnavailable, "an earlier attempt still holds some of the worker's GPUs");
     LOCKSTEP_ASSIGN_OR_RETURN(node_files_, create_node_files(ranks_.size()));
     LOCKSTEP_ASSIGN_OR_RETURN(status_page_,
                               StatusPage::map_file(node_files_.status_page.get(), ranks_.size()));

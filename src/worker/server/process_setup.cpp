@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "common/rank_resources.h"
 #include "worker/server/worker_directory.h"
 
 namespace lockstep {
@@ -37,6 +38,11 @@ Environment make_stage_environment(const WorkerConfiguration& configuration,
   Environment environment = get_inherited_environment();
   // A slot is one core, so numerical libraries must not start a thread for each core of the machine.
   environment.try_emplace("OMP_NUM_THREADS", "1");
+  if (const uint32_t core_count = get_rank_resources(definition.stage()).core_count;
+      core_count > 1 || definition.program().uses_runtime()) {
+    for (const char* name : {"OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS"})
+      environment[name] = std::to_string(core_count);
+  }
   for (const std::string& entry : definition.program().environment()) set_variable(environment, entry);
   environment["LOCKSTEP_JOB_ID"] = std::to_string(definition.job_id());
   environment["LOCKSTEP_WORKER_ID"] = std::to_string(configuration.worker_id);

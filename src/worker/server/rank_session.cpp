@@ -1,5 +1,6 @@
 #include "worker/server/rank_session.h"
 
+#include "common/rank_resources.h"
 #include "lockstep/checkpoint.h"
 #include "process/process_inspection.h"
 #include "worker/core/failure.h"
@@ -32,7 +33,7 @@ RankSession::RankSession(WorkerContext& context, GangMachine& machine, NodeData&
       data_(data),
       local_rank_(local_rank),
       rank_(machine.topology().first_local_rank() + local_rank),
-      slot_(std::in_place, context.slots),
+      slot_(std::in_place, context.slots, get_rank_resources(machine.definition().stage())),
       process_(context, make_assignment(std::move(on_exit)),
                machine.definition().program().uses_runtime() ? kRuntimeRankInspectionInterval
                                                              : kPlainRankInspectionInterval),
@@ -180,13 +181,19 @@ void RankSession::handle_finish(const proto::Finish& finish) {
   // A program that has only attached the library continues, and its exit status decides.
   if (!machine_.definition().program().uses_runtime()) return;
   process_.flush_output();
+  report_success();
+}
+
+void RankSession::report_success() {
+  // The coordinator may launch the next gang on these GPUs before this node hears of the commit.
+  slot_.reset();
   machine_.handle_rank_finished(local_rank_, finish_hash_);
 }
 
 void RankSession::handle_exit(ProcessExit exit) {
   if (finish_hash_ && machine_.definition().program().uses_runtime()) return;
   const bool has_succeeded = exit.is_success() && (finish_hash_ || !needs_finish_);
-  if (has_succeeded) return machine_.handle_rank_finished(local_rank_, finish_hash_);
+  if (has_succeeded) return report_success();
   machine_.handle_failure(process_.make_exit_failure(exit));
 }
 

@@ -29,6 +29,7 @@ class RankSession {
               std::function<void(ProcessExit)> on_exit);
 
   UserProcess& process() { return process_; }
+  bool has_requested_gpus() const { return slot_->has_requested_gpus(); }
   /// Returns the variables that differ between the ranks of a node.
   Environment make_rank_environment() const;
 
@@ -59,6 +60,7 @@ class RankSession {
   void submit_oldest_checkpoint();
   void handle_get(uint64_t request_id, const proto::Get& get);
   void handle_finish(const proto::Finish& finish);
+  void report_success();
 
   GangMachine& machine_;
   NodeData& data_;
