@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include <cmath>
-#include <unordered_map>
 #include <unordered_set>
 
 #include "utilities/statistics.h"
@@ -16,16 +15,10 @@ using namespace std::chrono_literals;
 constexpr Duration kReportLifetime = 10s;
 constexpr Duration kFailureLifetime = 30s;
 constexpr double kLossDecaySeconds = 3;
-constexpr double kLossyLinkFraction = 0.003;
-constexpr double kMinimumLostPacketCount = 5;
-/// One overflow of a queue drops one probe of each link, which alone would look like a loss of 50%.
-constexpr double kMinimumLinkPacketCount = 5;
 // journal/worker-health.md has the measurements of healthy workers that these thresholds exclude.
-constexpr double kLossyWorkerFraction = 0.007;
-constexpr double kSlowLinkFactor = 10;   ///< Relative to the median of the workers' best links.
-constexpr double kSlowWorkerFactor = 5;  ///< Relative to the median of the links between other workers.
-/// A test measures four links of each worker. An overload often makes two of them slow by chance.
-constexpr size_t kMinimumSlowLinkCount = 3;
+constexpr double kMinimumLostPacketCount = 8;
+constexpr double kMinimumLossFraction = 0.015;
+constexpr double kSlowLinkFactor = 8;
 /// One bad link does not show which end is at fault.
 constexpr size_t kMinimumBadLinkCount = 2;
 /// Randomly scattered bad links exceed this multiple of their mean at fewer than 1 in 1,000 workers.
@@ -81,19 +74,23 @@ std::string describe_peers(const std::set<WorkerId>& peer_ids) {
 }  // namespace
 
 void LinkEvidence::record_report(WorkerId reporter_id, const proto::LinkReport& report, Duration now) {
-  const WorkerId peer_id{report.peer_worker_id()};
-  Link& link = links_[std::minmax(reporter_id, peer_id)];
+  Link& link = links_[std::minmax(reporter_id, WorkerId{report.peer().worker_id()})];
   if (link.state == proto::LINK_STATE_UNREACHABLE && report.state() == proto::LINK_STATE_REACHABLE)
     link.failure_time.reset();
   link.state = report.state();
-  const double weight = std::exp(-to_seconds(now - link.report_time) / kLossDecaySeconds);
-  link.packet_count = weight * link.packet_count + report.packet_count();
-  link.lost_packet_count = weight * link.lost_packet_count + report.lost_packet_count();
   link.report_time = now;
-  if (report.delivery_bytes_per_second() > 0) {
-    link.bytes_per_second = report.delivery_bytes_per_second();
-    link.rate_time = now;
-  }
+}
+
+void LinkEvidence::record_measurement(WorkerId reporter_id, const proto::LinkMeasurement& measurement,
+                                      Duration now) {
+  const WorkerId peer_id{measurement.peer_worker_id()};
+  Link& link = links_[std::minmax(reporter_id, peer_id)];
+  const double weight =
+      std::exp(-to_seconds(now - std::exchange(link.measurement_time, now)) / kLossDecaySeconds);
+  link.packet_count = weight * link.packet_count + measurement.packet_count();
+  link.lost_packet_count = weight * link.lost_packet_count + measurement.lost_packet_count();
+  if (measurement.delivery_bytes_per_second() > 0)
+    link.rates[reporter_id < peer_id ? 0 : 1] = {measurement.delivery_bytes_per_second(), now};
 }
 
 void LinkEvidence::record_failure(WorkerId reporter_id, WorkerId peer_id, Duration now) {
@@ -106,27 +103,6 @@ void LinkEvidence::remove_worker(WorkerId worker_id) {
   });
 }
 
-bool LinkEvidence::is_unanswered(WorkerId worker_id, WorkerId peer_id) const {
-  const auto entry = links_.find(std::minmax(worker_id, peer_id));
-  return entry != links_.end() && entry->second.state != proto::LINK_STATE_REACHABLE;
-}
-
-bool LinkEvidence::has_only_slow_links(WorkerId worker_id) const {
-  const auto [own_rates, other_rates] = partition_rates(worker_id);
-  return !own_rates.empty() && !other_rates.empty() &&
-         std::ranges::max(own_rates) * kSlowWorkerFactor < compute_median(other_rates);
-}
-
-std::pair<std::vector<double>, std::vector<double>> LinkEvidence::partition_rates(WorkerId worker_id) const {
-  std::pair<std::vector<double>, std::vector<double>> rates;
-  for (const auto& [ends, link] : links_) {
-    const bool is_own_link = ends.first == worker_id || ends.second == worker_id;
-    if (link.bytes_per_second > 0)
-      (is_own_link ? rates.first : rates.second).push_back(link.bytes_per_second);
-  }
-  return rates;
-}
-
 LinkGraph LinkEvidence::list_unreachable_links() const {
   return select_links([](const Link& link) { return link.state == proto::LINK_STATE_UNREACHABLE; });
 }
@@ -135,16 +111,20 @@ std::vector<Finding> LinkEvidence::find_defects(Duration now) {
   std::unordered_set<WorkerId> worker_ids;
   for (auto& [ends, link] : links_) {
     if (link.failure_time && now - *link.failure_time > kFailureLifetime) link.failure_time.reset();
-    if (now - link.rate_time > kReportLifetime) link.bytes_per_second = 0;
-    if (now - link.report_time > kReportLifetime) link = {.failure_time = link.failure_time};
+    if (now - link.report_time > kReportLifetime) link.state = proto::LINK_STATE_REACHABLE;
+    if (now - link.measurement_time > kReportLifetime) link.packet_count = link.lost_packet_count = 0;
+    for (Rate& rate : link.rates) {
+      if (now - rate.time > kReportLifetime) rate = {};
+    }
     worker_ids.insert({ends.first, ends.second});
   }
   std::erase_if(links_, [&](const auto& entry) {
-    return !entry.second.failure_time && now - entry.second.report_time > kReportLifetime;
+    const Link& link = entry.second;
+    return !link.failure_time && now - std::max(link.report_time, link.measurement_time) > kReportLifetime;
   });
   std::vector<Finding> findings;
   find_unanswered_links(worker_ids.size(), now, findings);
-  find_lossy_links(worker_ids.size(), findings);
+  find_lossy_links(findings);
   find_slow_links(findings);
   return findings;
 }
@@ -200,53 +180,79 @@ void LinkEvidence::find_unanswered_links(size_t worker_count, Duration now, std:
   }
 }
 
-void LinkEvidence::find_lossy_links(size_t worker_count, std::vector<Finding>& findings) const {
-  const auto is_lossy = [](const Link& link) {
-    return link.packet_count >= kMinimumLinkPacketCount &&
-           std::round(link.lost_packet_count) > kLossyLinkFraction * link.packet_count;
-  };
-  for (const CommonEnd& end : find_outliers(select_links(is_lossy), worker_count)) {
+void LinkEvidence::find_lossy_links(std::vector<Finding>& findings) const {
+  struct Loss {
     double packet_count = 0;
     double lost_packet_count = 0;
-    for (const WorkerId peer_id : end.peer_ids) {
-      packet_count += get_link(end.worker_id, peer_id).packet_count;
-      lost_packet_count += get_link(end.worker_id, peer_id).lost_packet_count;
+
+    double get_fraction() const { return lost_packet_count / std::max(packet_count, 1.0); }
+  };
+  std::map<WorkerId, Loss> losses;
+  for (const auto& [ends, link] : links_) {
+    if (link.packet_count == 0) continue;
+    for (const WorkerId worker_id : {ends.first, ends.second}) {
+      losses[worker_id].packet_count += link.packet_count;
+      losses[worker_id].lost_packet_count += link.lost_packet_count;
     }
-    if (lost_packet_count < std::max(kMinimumLostPacketCount, kLossyWorkerFraction * packet_count)) continue;
-    findings.push_back({end.worker_id, proto::WORKER_DEFECT_PACKET_LOSS,
-                        fmt::format("its links to {} lose {:.1f}% of their packets",
-                                    describe_peers(end.peer_ids), 100 * lost_packet_count / packet_count)});
+  }
+  while (losses.size() >= kMinimumComparedWorkerCount) {
+    const auto worst = losses.extract(std::ranges::max_element(
+        losses, {}, [](const auto& entry) { return entry.second.lost_packet_count; }));
+    const Loss& loss = worst.mapped();
+    // The worst worker explains the loss on its links, which clears their other ends.
+    std::vector<double> other_fractions;
+    for (auto& [peer_id, peer_loss] : losses) {
+      if (const auto entry = links_.find(std::minmax(worst.key(), peer_id)); entry != links_.end()) {
+        peer_loss.packet_count -= entry->second.packet_count;
+        peer_loss.lost_packet_count -= entry->second.lost_packet_count;
+      }
+      other_fractions.push_back(peer_loss.get_fraction());
+    }
+    const double median_fraction = std::max(compute_median(std::move(other_fractions)), 0.0);
+    if (loss.lost_packet_count < kMinimumLostPacketCount ||
+        loss.get_fraction() < std::max(kMinimumLossFraction, kOutlierFactor * median_fraction))
+      return;
+    findings.push_back({worst.key(), proto::WORKER_DEFECT_PACKET_LOSS,
+                        fmt::format("its links lose {:.1f}% of their packets; the median is {:.1f}%",
+                                    100 * loss.get_fraction(), 100 * median_fraction)});
   }
 }
 
 void LinkEvidence::find_slow_links(std::vector<Finding>& findings) const {
-  std::unordered_map<WorkerId, double> best_rates;
-  for (const auto& [ends, link] : links_) {
-    if (link.bytes_per_second == 0) continue;
-    for (const WorkerId worker_id : {ends.first, ends.second})
-      best_rates[worker_id] = std::max(best_rates[worker_id], link.bytes_per_second);
-  }
-  if (best_rates.size() < kMinimumComparedWorkerCount) return;
-  std::vector<double> rates;
-  rates.reserve(best_rates.size());
-  for (const auto& [worker_id, rate] : best_rates) rates.push_back(rate);
-  const double median_rate = compute_median(std::move(rates));
-  const auto is_slow = [&](const Link& link) {
-    return link.bytes_per_second > 0 && link.bytes_per_second * kSlowLinkFactor < median_rate;
+  struct Direction {
+    double best_bytes_per_second = 0;
+    std::set<WorkerId> peer_ids;
   };
-  for (const CommonEnd& end : find_outliers(select_links(is_slow), best_rates.size())) {
-    double rate = 0;
-    for (const WorkerId peer_id : end.peer_ids)
-      rate = std::max(rate, get_link(end.worker_id, peer_id).bytes_per_second);
-    const auto [own_rates, other_rates] = partition_rates(end.worker_id);
-    if (end.peer_ids.size() < std::min(own_rates.size(), kMinimumSlowLinkCount) || other_rates.empty())
-      continue;
-    // When the rates scatter widely, each worker's best one overstates a typical link.
-    const double typical_rate = compute_median(other_rates);
-    if (rate * kSlowWorkerFactor >= typical_rate) continue;
-    findings.push_back({end.worker_id, proto::WORKER_DEFECT_SLOW_LINK,
-                        fmt::format("its links to {} carry at most {:.1f} MB/s; the median is {:.1f} MB/s",
-                                    describe_peers(end.peer_ids), rate / 1e6, typical_rate / 1e6)});
+  std::map<std::pair<WorkerId, std::string_view>, Direction> directions;
+  const auto add_rate = [&](WorkerId worker_id, std::string_view name, WorkerId peer_id, const Rate& rate) {
+    if (rate.bytes_per_second == 0) return;
+    Direction& direction = directions[{worker_id, name}];
+    direction.best_bytes_per_second = std::max(direction.best_bytes_per_second, rate.bytes_per_second);
+    direction.peer_ids.insert(peer_id);
+  };
+  for (const auto& [ends, link] : links_) {
+    add_rate(ends.first, "to", ends.second, link.rates[0]);
+    add_rate(ends.second, "from", ends.first, link.rates[0]);
+    add_rate(ends.second, "to", ends.first, link.rates[1]);
+    add_rate(ends.first, "from", ends.second, link.rates[1]);
+  }
+  if (directions.empty()) return;
+  std::vector<double> best_rates;
+  for (const auto& [key, direction] : directions) best_rates.push_back(direction.best_bytes_per_second);
+  const double median_rate = compute_median(std::move(best_rates));
+  const auto is_slow = [&](double rate) { return rate > 0 && rate * kSlowLinkFactor < median_rate; };
+  LinkGraph graph = select_links(
+      [&](const Link& link) { return std::ranges::any_of(link.rates, is_slow, &Rate::bytes_per_second); });
+  for (const CommonEnd& end : extract_common_ends(graph)) {
+    for (const std::string_view name : {"to", "from"}) {
+      const Direction& direction = directions[{end.worker_id, name}];
+      if (direction.peer_ids.size() < kMinimumBadLinkCount || !is_slow(direction.best_bytes_per_second))
+        continue;
+      findings.push_back({end.worker_id, proto::WORKER_DEFECT_SLOW_LINK,
+                          fmt::format("its links {} {} carry at most {:.1f} MB/s; the median is {:.1f} MB/s",
+                                      name, describe_peers(direction.peer_ids),
+                                      direction.best_bytes_per_second / 1e6, median_rate / 1e6)});
+    }
   }
 }
 

@@ -1,6 +1,7 @@
 // Decides which end of a bad link is at fault, from the reports of all workers.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 #include <optional>
@@ -22,36 +23,37 @@ class LinkEvidence {
   explicit LinkEvidence(std::function<bool(WorkerId)> is_live) : is_live_(std::move(is_live)) {}
 
   void record_report(WorkerId reporter_id, const proto::LinkReport& report, Duration now);
+  void record_measurement(WorkerId reporter_id, const proto::LinkMeasurement& measurement, Duration now);
   /// An attempt has failed because of the link. Probes may still be answered.
   void record_failure(WorkerId reporter_id, WorkerId peer_id, Duration now);
   void remove_worker(WorkerId worker_id);
 
-  bool is_unanswered(WorkerId worker_id, WorkerId peer_id) const;
-  /// A weaker condition than that of a finding, so that a worker near the threshold is not released.
-  bool has_only_slow_links(WorkerId worker_id) const;
   LinkGraph list_unreachable_links() const;
   /// Discards expired evidence and evaluates the rest. A worker can have several findings.
   std::vector<Finding> find_defects(Duration now);
 
  private:
+  struct Rate {
+    double bytes_per_second = 0;  ///< 0: not measured.
+    Duration time{};
+  };
+
   struct Link {
     Duration report_time{};
     proto::LinkState state = proto::LINK_STATE_REACHABLE;
     std::optional<Duration> failure_time;
+    Duration measurement_time{};
     double packet_count = 0;  ///< This and the next count decay exponentially.
     double lost_packet_count = 0;
-    double bytes_per_second = 0;
-    Duration rate_time{};
+    std::array<Rate, 2> rates;  ///< From the end with the lower identifier, and to it.
 
     bool has_failed() const { return failure_time || state == proto::LINK_STATE_UNREACHABLE; }
   };
 
   const Link& get_link(WorkerId worker_id, WorkerId peer_id) const;
-  /// Returns the rates of the worker's links, and those of all other links.
-  std::pair<std::vector<double>, std::vector<double>> partition_rates(WorkerId worker_id) const;
   LinkGraph select_links(const std::function<bool(const Link&)>& predicate) const;
   void find_unanswered_links(size_t worker_count, Duration now, std::vector<Finding>& findings);
-  void find_lossy_links(size_t worker_count, std::vector<Finding>& findings) const;
+  void find_lossy_links(std::vector<Finding>& findings) const;
   void find_slow_links(std::vector<Finding>& findings) const;
 
   std::function<bool(WorkerId)> is_live_;

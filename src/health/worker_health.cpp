@@ -14,8 +14,6 @@ constexpr uint32_t kMaximumBackoffExponent = 6;
 constexpr Duration kRepetitionWindow = 10min;
 /// Pauses of many workers within this time indicate an overload.
 constexpr Duration kOverloadWindow = 60s;
-/// A LinkMonitor can report the previous process of a restarted peer for this long.
-constexpr Duration kStaleReportDuration = 25s;
 constexpr size_t kWorkersPerQuarantine = 10;
 constexpr size_t kMaximumReasonSizeBytes = 300;
 
@@ -59,6 +57,9 @@ void WorkerHealth::record_report(WorkerId worker_id, const proto::HealthReport& 
   for (const proto::LinkReport& link : report.links()) {
     if (!is_report_stale(worker_id, link, now)) links_.record_report(worker_id, link, now);
   }
+  for (const proto::LinkMeasurement& measurement : report.link_measurements()) {
+    if (is_live({measurement.peer_worker_id()})) links_.record_measurement(worker_id, measurement, now);
+  }
   machines_.record_report(worker_id, report.machine(), now);
   if (const Duration pause = from_seconds(report.machine().pause_seconds());
       pause >= timeouts_.get_suspicion_timeout())
@@ -67,11 +68,10 @@ void WorkerHealth::record_report(WorkerId worker_id, const proto::HealthReport& 
 
 bool WorkerHealth::is_report_stale(WorkerId reporter_id, const proto::LinkReport& report,
                                    Duration now) const {
-  const auto peer = workers_.find({report.peer_worker_id()});
+  const auto peer = workers_.find({report.peer().worker_id()});
   if (peer == workers_.end() || peer->first == reporter_id || peer->second.is_lost) return true;
-  // A link to the peer's current process would have been reported as silent first.
-  return report.state() == proto::LINK_STATE_UNREACHABLE && !links_.is_unanswered(reporter_id, peer->first) &&
-         peer->second.return_time > now - kStaleReportDuration;
+  // The reporter may not have heard the peer since its return.
+  return peer->second.return_time > now - timeouts_.worker_timeout;
 }
 
 void WorkerHealth::record_link_failure(WorkerId reporter_id, WorkerId peer_id, Duration now) {
@@ -97,7 +97,7 @@ void WorkerHealth::record_pause(WorkerId worker_id, Duration duration, Duration 
 void WorkerHealth::count_incident(WorkerId worker_id, std::string_view reason, Duration now) {
   std::optional<Duration>& incident_time = workers_[worker_id].incident_time;
   // One fault is reported by several detectors and attempts.
-  if (incident_time > now - timeouts_.get_connection_timeout()) return;
+  if (incident_time > now - timeouts_.link_timeout) return;
   if (std::exchange(incident_time, now) > now - kRepetitionWindow) {
     record_finding({worker_id, proto::WORKER_DEFECT_REPEATED_FAILURES,
                     fmt::format("it fails or pauses repeatedly; most recently, {}", reason)},
@@ -147,9 +147,7 @@ std::vector<WorkerId> WorkerHealth::list_release_candidates(Duration now) const 
 void WorkerHealth::record_release_test(WorkerId worker_id, Duration now) {
   Worker& worker = workers_.at(worker_id);
   worker.has_record_changed = true;
-  const bool is_still_slow =
-      worker.held_finding.defect == proto::WORKER_DEFECT_SLOW_LINK && links_.has_only_slow_links(worker_id);
-  if (worker.is_release_due(now) && !is_still_slow) {
+  if (worker.is_release_due(now)) {
     worker.held_finding = {};
     worker.release_time = now;
   } else {

@@ -30,10 +30,10 @@ class UdpSocket final : public DatagramSocket {
     watcher_.watch_readable([this] { receive_datagrams(); });
   }
 
-  void send_datagram(const Endpoint& endpoint, const std::string& body) override {
-    if (const auto address = parse_numeric_address(endpoint)) return send_to_address(*address, body);
+  void send_datagram(const Endpoint& endpoint, const proto::Datagram& datagram) override {
+    if (const auto address = parse_numeric_address(endpoint)) return send_to_address(*address, datagram);
     Resolution& resolution = resolutions_[endpoint.host];
-    if (resolution.address) send_to_address({*resolution.address, endpoint.port}, body);
+    if (resolution.address) send_to_address({*resolution.address, endpoint.port}, datagram);
     if (Clock::now() < resolution.expiry_time) return;
     resolution.expiry_time = TimePoint::max();
     resolver_.async_resolve(protocol_, endpoint.host, "", Resolver::v4_mapped,
@@ -52,8 +52,8 @@ class UdpSocket final : public DatagramSocket {
     TimePoint expiry_time;
   };
 
-  void send_to_address(const SocketAddress& address, const std::string& body) {
-    const std::string bytes = sign_body(key_, kSignatureContext, body);
+  void send_to_address(const SocketAddress& address, const proto::Datagram& datagram) {
+    const std::string bytes = sign_body(key_, kSignatureContext, datagram.SerializeAsString());
     ::sendto(socket_.get(), bytes.data(), bytes.size(), 0, address.data(), address.size());
   }
 
@@ -67,8 +67,9 @@ class UdpSocket final : public DatagramSocket {
       if (size_bytes < 0) return;
       const Result<std::string> body =
           verify_body(key_, kSignatureContext, std::string(buffer, size_bytes), 0);
-      if (!body.ok()) continue;
-      if (const std::optional<std::string> answer = handler_(*body)) send_to_address(source, *answer);
+      proto::Datagram datagram;
+      if (!body.ok() || !datagram.ParseFromString(*body)) continue;
+      if (const auto answer = handler_(datagram)) send_to_address(source, *answer);
     }
   }
 

@@ -42,10 +42,14 @@ class HealthServiceTest : public testing::Test {
   /// A `bytes_per_second` of 0 reports the peer as unreachable.
   void report_link(uint32_t worker_id, uint32_t peer_id, float bytes_per_second) {
     proto::WorkerEvent event;
-    proto::LinkReport& link = *event.mutable_heartbeat()->mutable_report()->add_links();
-    link.set_peer_worker_id(peer_id);
-    link.set_delivery_bytes_per_second(bytes_per_second);
-    if (bytes_per_second == 0) link.set_state(proto::LINK_STATE_UNREACHABLE);
+    proto::HealthReport& report = *event.mutable_heartbeat()->mutable_report();
+    if (bytes_per_second == 0) {
+      *report.add_links()->mutable_peer() = ScriptedCluster::get_address(peer_id);
+      report.mutable_links(0)->set_state(proto::LINK_STATE_UNREACHABLE);
+    } else {
+      report.add_link_measurements()->set_peer_worker_id(peer_id);
+      report.mutable_link_measurements(0)->set_delivery_bytes_per_second(bytes_per_second);
+    }
     cluster_.send_event(worker_id, event);
   }
 
@@ -60,9 +64,11 @@ class HealthServiceTest : public testing::Test {
       event.mutable_process_output()->mutable_progress()->set_completed_count(round);
       cluster_.send_event(1, event);
       if (round == 30) {
-        report_link(1, 2, 6e6);
-        report_link(2, 3, 6e6);
-        report_link(3, 1, 1e8);
+        for (const uint32_t peer_id : {1, 3}) {
+          report_link(peer_id, 2, 6e6);
+          report_link(2, peer_id, 6e6);
+          report_link(peer_id, 4 - peer_id, 1e8);
+        }
         ASSERT_OK(cluster_.send_commit(gang, cluster_.prepare_commit(gang, 1, round)));
       }
     }

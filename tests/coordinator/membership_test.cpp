@@ -28,6 +28,22 @@ TEST(MembershipTest, ExtendsTimeoutWhenManyWorkersAreSilent) {
   EXPECT_EQ(count_worker_losses(cluster), 1);
 }
 
+TEST(MembershipTest, LosesAFailedRackAfterTheWorkerTimeout) {
+  ScriptedCluster cluster(40);
+  set_silent(cluster, 8, true);
+  cluster.advance_time(2750ms);
+  EXPECT_EQ(count_worker_losses(cluster), 8);
+}
+
+TEST(MembershipTest, ExtendsTimeoutWhenSomeOfTheSilentWorkersReturn) {
+  ScriptedCluster cluster(40);
+  set_silent(cluster, 10, true);
+  cluster.advance_time(2s);
+  set_silent(cluster, 1, false);
+  cluster.advance_time(5s);
+  EXPECT_EQ(count_worker_losses(cluster), 0);
+}
+
 TEST(MembershipTest, LeaderThatWasCutOffLetsWorkersReconnect) {
   ScriptedCluster cluster(3);
   set_silent(cluster, 3, true);

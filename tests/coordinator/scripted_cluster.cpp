@@ -160,6 +160,14 @@ void ScriptedCluster::execute_storage_command(uint32_t worker_id, const proto::S
   queue_event(worker_id, make_storage_event(report));
 }
 
+proto::WorkerAddress ScriptedCluster::get_address(uint32_t worker_id) {
+  proto::WorkerAddress address;
+  address.set_worker_id(worker_id);
+  address.set_failure_domain(std::to_string(worker_id));
+  address.set_host(fmt::format("host{}", worker_id));
+  return address;
+}
+
 void ScriptedCluster::connect_worker(uint32_t worker_id) {
   ScriptedWorker& worker = get_worker(worker_id);
   worker.is_silent = false;
@@ -167,9 +175,7 @@ void ScriptedCluster::connect_worker(uint32_t worker_id) {
   worker_ids_by_connection_[*worker.connection_id] = worker_id;
   proto::WorkerEvent event;
   proto::RegisterWorker& registration = *event.mutable_register_worker();
-  registration.mutable_address()->set_worker_id(worker_id);
-  registration.mutable_address()->set_failure_domain(std::to_string(worker_id));
-  registration.mutable_address()->set_host(fmt::format("host{}", worker_id));
+  *registration.mutable_address() = get_address(worker_id);
   registration.set_slot_count(slot_count_);
   *registration.mutable_write_position() = worker.write_position;
   for (const auto& [attempt_id, gang] : worker.gangs) registration.add_gangs()->set_attempt_id(attempt_id);

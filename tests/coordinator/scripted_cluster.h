@@ -50,6 +50,7 @@ class ScriptedCluster {
   Revision elect_successor();
 
   ScriptedWorker& get_worker(uint32_t worker_id) { return workers_.at(worker_id); }
+  static proto::WorkerAddress get_address(uint32_t worker_id);
   void connect_worker(uint32_t worker_id);
   void disconnect_worker(uint32_t worker_id);
   /// Ends the worker's process. Its blocks remain, and connect_worker restarts it.

@@ -16,7 +16,7 @@ constexpr uint32_t kWorkerCount = 40;
 
 class WorkerHealthTest : public testing::Test {
  protected:
-  using LinkModel = std::function<void(bool touches_worker_7, proto::LinkReport&)>;
+  using LinkModel = std::function<void(bool touches_worker_7, proto::LinkMeasurement&)>;
 
   WorkerHealthTest() {
     for (uint32_t worker_id = 1; worker_id <= kWorkerCount; ++worker_id)
@@ -28,7 +28,7 @@ class WorkerHealthTest : public testing::Test {
     proto::HealthReport report;
     for (const uint32_t peer_id : peer_ids) {
       proto::LinkReport& link = *report.add_links();
-      link.set_peer_worker_id(peer_id);
+      link.mutable_peer()->set_worker_id(peer_id);
       link.set_state(state);
     }
     health_.record_report({reporter_id}, report, now_);
@@ -39,7 +39,7 @@ class WorkerHealthTest : public testing::Test {
     for (uint32_t worker_id = 1; worker_id <= kWorkerCount; ++worker_id) {
       proto::HealthReport report;
       for (uint32_t offset = 0; offset < peer_count; ++offset) {
-        proto::LinkReport& link = *report.add_links();
+        proto::LinkMeasurement& link = *report.add_link_measurements();
         link.set_peer_worker_id((worker_id + offset) % kWorkerCount + 1);
         link.set_packet_count(100);
         model(worker_id == 7 || link.peer_worker_id() == 7, link);
@@ -131,8 +131,30 @@ TEST_F(WorkerHealthTest, DegradesWorkerWithSlowLinksButNoneOnSlowNetwork) {
   EXPECT_THAT(health_.get_finding({7}).reason, HasSubstr("6.0 MB/s; the median is 100.0 MB/s"));
 }
 
-TEST_F(WorkerHealthTest, DegradesWorkerThatLosesOnePercent) {
-  report_ring(6, [](bool is_lossy, auto& link) { link.set_lost_packet_count(is_lossy ? 1 : 0); });
+TEST_F(WorkerHealthTest, DegradesWorkerThatLosesOnePercentInEachDirection) {
+  report_ring(6, [](bool is_lossy, auto& link) { link.set_lost_packet_count(is_lossy ? 2 : 0); });
+  EXPECT_THAT(list_degraded(), ElementsAre(7));
+}
+
+TEST_F(WorkerHealthTest, DegradesWorkersWhoseLinksAreSlowInOneDirection) {
+  report_ring(2, [](bool touches_worker_7, auto& link) {
+    const bool is_from_worker_7 = touches_worker_7 && link.peer_worker_id() != 7;
+    link.set_delivery_bytes_per_second(is_from_worker_7 || link.peer_worker_id() == 20 ? 6e6 : 1e8);
+  });
+  EXPECT_THAT(list_degraded(), ElementsAre(7, 20));
+  EXPECT_THAT(health_.get_finding({7}).reason, HasSubstr("its links to workers 8, 9 carry"));
+  EXPECT_THAT(health_.get_finding({20}).reason, HasSubstr("its links from workers 18, 19 carry"));
+}
+
+TEST_F(WorkerHealthTest, LossOnAFewLinksIsComparedWithAllPacketsOfTheWorker) {
+  report_ring(10, [lossy_count = 0](bool touches_worker_7, auto& link) mutable {
+    if (touches_worker_7 && ++lossy_count <= 3) link.set_lost_packet_count(4);
+  });
+  EXPECT_THAT(list_degraded(), IsEmpty());
+}
+
+TEST_F(WorkerHealthTest, HeavyLossOfOneWorkerDoesNotDegradeItsPeers) {
+  report_ring(4, [](bool is_lossy, auto& link) { link.set_lost_packet_count(is_lossy ? 30 : 0); });
   EXPECT_THAT(list_degraded(), ElementsAre(7));
 }
 

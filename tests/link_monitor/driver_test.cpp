@@ -1,9 +1,8 @@
 #include <linux/filter.h>
 #include <sys/socket.h>
 
-#include "health/driver/client_link_monitor.h"
 #include "health/driver/connection_progress.h"
-#include "health/driver/probe_socket.h"
+#include "net/datagram_socket.h"
 #include "net/tcp.h"
 #include "support/status_matchers.h"
 
@@ -30,49 +29,56 @@ class HealthDriverTest : public testing::Test {
   FileDescriptor receiver_;
   std::unique_ptr<TcpListener> listener_ = *TcpListener::listen(
       loop_, {"127.0.0.1"}, [this](FileDescriptor socket) { receiver_ = std::move(socket); });
-  LinkMonitor monitor_{{1}, /*seed=*/2, nullptr, Clock::now()};
 };
 
-TEST_F(HealthDriverTest, AClientProbesAWorkerByHostName) {
-  const auto socket = *open_probe_socket(loop_, get_endpoint(), "key",
-                                         std::bind_front(&LinkMonitor::handle_datagram, &monitor_));
-  ClientLinkMonitor client(loop_, "key");
-  proto::WorkerAddress address;
-  address.set_worker_id(1);
-  address.set_host("localhost");
-  address.set_gang_port(get_endpoint().port);
-  client.get_monitor().test_link(address, 1, kTestTimeout);
-  EXPECT_TRUE(
-      loop_.run_until([&] { return client.get_monitor().get_round_trip_time({1}) > 0s; }, kTestTimeout));
+TEST_F(HealthDriverTest, SendsADatagramToAHostNameAndReceivesTheAnswer) {
+  const auto responder = *DatagramSocket::open(loop_, get_endpoint(), "key",
+                                               [](const proto::Datagram& datagram) { return datagram; });
+  uint64_t answered_probe_id = 0;
+  const auto sender = *DatagramSocket::open(loop_, {"127.0.0.1"}, "key", [&](const proto::Datagram& answer) {
+    answered_probe_id = answer.probe().probe_id();
+    return std::nullopt;
+  });
+  proto::Datagram datagram;
+  datagram.mutable_probe()->set_probe_id(7);
+  Timer send_timer(loop_);
+  send_timer.start_periodic(10ms, [&] {
+    sender->send_datagram({"localhost", get_endpoint().port}, datagram);
+  });
+  EXPECT_TRUE(loop_.run_until([&] { return answered_probe_id == 7; }, kTestTimeout));
 }
 
 TEST_F(HealthDriverTest, IgnoresADatagramWithAnotherKey) {
-  std::vector<std::string> bodies;
-  const auto receiver = *DatagramSocket::open(loop_, get_endpoint(), "key", [&](const std::string& body) {
-    bodies.push_back(body);
-    return std::nullopt;
-  });
-  for (const std::string key : {"other key", "key"})
-    (*DatagramSocket::open(loop_, {"127.0.0.1"}, key, nullptr))->send_datagram(get_endpoint(), key);
-  ASSERT_TRUE(loop_.run_until([&] { return !bodies.empty(); }, kTestTimeout));
-  EXPECT_THAT(bodies, testing::ElementsAre("key"));
+  std::vector<uint64_t> probe_ids;
+  const auto receiver =
+      *DatagramSocket::open(loop_, get_endpoint(), "key", [&](const proto::Datagram& datagram) {
+        probe_ids.push_back(datagram.probe().probe_id());
+        return std::nullopt;
+      });
+  proto::Datagram datagram;
+  for (const std::string key : {"other key", "key"}) {
+    datagram.mutable_probe()->set_probe_id(datagram.probe().probe_id() + 1);
+    (*DatagramSocket::open(loop_, {"127.0.0.1"}, key, nullptr))->send_datagram(get_endpoint(), datagram);
+  }
+  ASSERT_TRUE(loop_.run_until([&] { return !probe_ids.empty(); }, kTestTimeout));
+  EXPECT_THAT(probe_ids, testing::ElementsAre(2));
 }
 
 TEST_F(HealthDriverTest, AConnectionWhoseSegmentsAreDroppedStalls) {
   connect_sockets();
-  ConnectionProgress progress(*sender_.duplicate(), {2});
-  progress.measure_stall(0s, monitor_);
-  EXPECT_EQ(progress.measure_stall(60s, monitor_), 0s);
+  ConnectionProgress progress{*sender_.duplicate()};
+  progress.measure_stall(0s);
+  EXPECT_EQ(progress.measure_stall(60s), 0s);
   sock_filter drop_packet = BPF_STMT(BPF_RET | BPF_K, 0);
   const sock_fprog program{1, &drop_packet};
   ASSERT_EQ(::setsockopt(receiver_.get(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program)), 0);
   ASSERT_EQ(::send(sender_.get(), "x", 1, 0), 1);
-  EXPECT_EQ(progress.measure_stall(69s, monitor_), 9s);
+  EXPECT_EQ(progress.measure_stall(69s), 9s);
 }
 
 TEST_F(HealthDriverTest, AReceiverThatDoesNotReadCausesNoStall) {
   connect_sockets();
-  ConnectionProgress progress(*sender_.duplicate(), {2});
+  ConnectionProgress progress{*sender_.duplicate()};
   const std::string bytes(size_t{1} << 16, 'x');
   Duration active_time{};
   int healthy_sample_count = 0;
@@ -80,8 +86,7 @@ TEST_F(HealthDriverTest, AReceiverThatDoesNotReadCausesNoStall) {
   Timer sample_timer(loop_);
   sample_timer.start_periodic(10ms, [&] {
     while (::send(sender_.get(), bytes.data(), bytes.size(), 0) > 0) healthy_sample_count = 0;
-    healthy_sample_count =
-        progress.measure_stall(active_time += 10s, monitor_) == 0s ? healthy_sample_count + 1 : 0;
+    healthy_sample_count = progress.measure_stall(active_time += 10s) == 0s ? healthy_sample_count + 1 : 0;
   });
   EXPECT_TRUE(loop_.run_until([&] { return healthy_sample_count >= 30; }, kTestTimeout));
 }

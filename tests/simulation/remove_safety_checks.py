@@ -31,7 +31,7 @@ MUTATIONS = [
     Mutation("peer message has this attempt's identifier", "worker/core/gang_machine.cpp",
              "message.attempt_id() != launch_.attempt_id()", "false"),
     Mutation("worker aborts when a peer is silent", "worker/core/gang_machine.cpp",
-             "detect_silence(is_node_blocked))", "detect_silence(is_node_blocked); false)"),
+             "detect_silence())", "detect_silence(); false)"),
     Mutation("attempt is durable before its launch", "coordinator/core/gang_stage.cpp",
              "context_.writer.call_when_durable([this, attempt_id,", "std::invoke([this, attempt_id,"),
     Mutation("commit is durable before its acknowledgement", "coordinator/core/gang_stage.cpp",

@@ -91,7 +91,7 @@ class HedgingTest : public testing::Test {
 
   const std::string content_ = generate_content(4 << 20);
   EventLoop loop_;
-  LinkMonitor monitor_{{}, 1, [](const auto&, const auto&) {}, Clock::now()};
+  LinkMonitor monitor_{/*seed=*/1, Clock::now()};
   TransferContext context_{.peers = {loop_, std::string(kTestDataKey), &monitor_},
                            .send_lookup = [](const wire::Lookup&, const LookupCallback&) {}};
   std::map<uint32_t, FakeWorker> workers_;

@@ -31,14 +31,12 @@ class LeaderCore final : public CoordinatorCore {
 
   std::optional<proto::Datagram> handle_datagram(const proto::Datagram& datagram, TimePoint now) override {
     context_.clock.set_time(now);
-    if (!datagram.has_leader_probe() ||
-        context_.membership.record_datagram({datagram.source_worker_id()},
-                                            datagram.leader_probe().incarnation())) {
-      return std::nullopt;
-    }
+    if (!datagram.has_leader_probe()) return std::nullopt;
     proto::Datagram answer;
-    answer.mutable_registration_request()->set_epoch(context_.options.epoch);
-    *answer.mutable_registration_request()->mutable_probe() = datagram.leader_probe();
+    answer.mutable_leader_answer()->set_epoch(context_.options.epoch);
+    answer.mutable_leader_answer()->set_needs_registration(
+        !context_.membership.record_probe(datagram.leader_probe()));
+    *answer.mutable_leader_answer()->mutable_probe() = datagram.leader_probe();
     return answer;
   }
 

@@ -36,9 +36,9 @@ struct CoordinatorOptions {
   Duration dashboard_token_lifetime{};
   HealthTimeouts timeouts;
 
-  /// When this many workers or all of them are silent at once, the likely cause is an overload, which
-  /// restarting their work would increase, or a partition of the leader. Gangs have their own detectors.
-  /// The connection timeout then replaces worker_timeout and minimum_recovery_duration.
+  /// From this many silent workers on, the cause can be an overload, which restarting their work would
+  /// increase, or a partition of the leader (docs/failure-detection.md). The link timeout then replaces
+  /// worker_timeout and minimum_recovery_duration.
   size_t correlated_suspect_count = 8;
   /// A new leader schedules once all known workers have reported. If some are missing, it waits at least the
   /// minimum, and up to the maximum while registrations keep arriving.

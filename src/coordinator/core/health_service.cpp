@@ -30,6 +30,14 @@ void HealthService::handle_report(WorkerId worker_id, proto::HealthReport report
     }
     if (context_.membership.has_recent_correlated_silence()) machine.clear_pause_seconds();
   }
+  // A worker keeps probing the previous address of a restarted peer.
+  const auto has_previous_address = [&membership = context_.membership](const proto::LinkReport& link) {
+    if (!membership.is_known({link.peer().worker_id()})) return true;
+    const proto::WorkerAddress& address = membership.get_address({link.peer().worker_id()});
+    return link.peer().host() != address.host() || link.peer().gang_port() != address.gang_port();
+  };
+  auto& links = *report.mutable_links();
+  links.erase(std::remove_if(links.begin(), links.end(), has_previous_address), links.end());
   context_.health.record_report(worker_id, report, context_.clock.get_active_time());
   if (tester_.is_release_test(worker_id, report.finished_test_id()))
     finished_release_tests_[worker_id] = context_.clock.get_active_time();
@@ -41,11 +49,12 @@ void HealthService::attribute_failure(const proto::Failure& failure, WorkerId re
   if (!context_.membership.is_known(peer_id) || context_.membership.is_lost(peer_id) ||
       kind == proto::AbortCause::KIND_ATTEMPT_ENDED)
     return;
-  if (peer_id == reporter_id || !context_.membership.is_known(reporter_id) ||
-      kind == proto::AbortCause::KIND_PEER_UNREACHABLE) {
+  if (peer_id == reporter_id || !context_.membership.is_known(reporter_id))
     return record_worker_failure(peer_id, failure.error().message());
-  }
   context_.health.record_link_failure(reporter_id, peer_id, context_.clock.get_active_time());
+  // Further links show which end is at fault.
+  for (const WorkerId worker_id : {reporter_id, peer_id})
+    tester_.probe_healthy_peers(worker_id, context_.health);
   request_evaluation();
 }
 

@@ -6,6 +6,8 @@ namespace lockstep::coordinator {
 namespace {
 
 constexpr Duration kMinimumAnswerInterval = std::chrono::milliseconds(700);
+/// Larger networks can take seconds to set up many paths at once.
+constexpr size_t kMaximumFastContactWorkerCount = 128;
 constexpr uint32_t kMaximumSlotCount = 65'536;
 constexpr size_t kMaximumWorkerRecordSizeBytes = 16'384;
 
@@ -87,24 +89,45 @@ void Membership::record_activity(WorkerId worker_id) {
   Worker& worker = workers_.at(worker_id);
   worker.last_activity_time = clock_.get_active_time();
   last_activity_time_ = worker.last_activity_time;
+  if (worker.state == State::kSuspect) late_activity_time_ = last_activity_time_;
   set_state(worker_id, worker, State::kLive);
 }
 
-bool Membership::record_datagram(WorkerId worker_id, uint64_t incarnation) {
-  if (!is_known(worker_id)) return false;
-  Worker& worker = workers_.at(worker_id);
-  if (!worker.connection || worker.connection->incarnation != incarnation) return false;
-  worker.last_datagram_time = clock_.get_active_time();
+bool Membership::record_probe(const proto::Datagram::LeaderProbe& probe) {
+  if (!is_known({probe.worker_id()})) return false;
+  Worker& worker = workers_.at({probe.worker_id()});
+  if (!worker.connection || worker.connection->incarnation != probe.incarnation()) return false;
+  worker.congestion_end_time =
+      probe.is_cut_off() ? Duration{} : clock_.get_active_time() + options_.timeouts.worker_timeout;
   return true;
 }
 
-void Membership::answer_heartbeat(WorkerId worker_id) {
-  Duration& last_answer_time = workers_.at(worker_id).last_answer_time;
-  if (clock_.get_active_time() - last_answer_time < kMinimumAnswerInterval) return;
-  last_answer_time = clock_.get_active_time();
+void Membership::answer_heartbeat(WorkerId worker_id, const proto::Heartbeat& heartbeat) {
+  Worker& worker = workers_.at(worker_id);
+  worker.acknowledged_answer_time = from_seconds(heartbeat.leader_seconds());
+  const Duration now = clock_.get_active_time();
   proto::Command command;
-  command.mutable_heartbeat()->set_has_correlated_silence(has_recent_correlated_silence());
+  proto::Heartbeat& answer = *command.mutable_heartbeat();
+  for (const proto::LinkReport& link : heartbeat.report().links()) {
+    if (has_link_failed(link)) answer.add_unreachable_worker_ids(link.peer().worker_id());
+  }
+  if (answer.unreachable_worker_ids().empty() && now - worker.last_answer_time < kMinimumAnswerInterval)
+    return;
+  worker.last_answer_time = now;
+  answer.set_leader_seconds(to_seconds(now));
   send_command(worker_id, command);
+}
+
+bool Membership::has_link_failed(const proto::LinkReport& link) const {
+  if (link.state() != proto::LINK_STATE_SILENT || !is_known({link.peer().worker_id()})) return false;
+  const Worker& peer = workers_.at({link.peer().worker_id()});
+  if (peer.state == State::kLost) return true;
+  if (link.was_recently_late() ||
+      (link.is_first_contact() && workers_.size() > kMaximumFastContactWorkerCount))
+    return false;
+  // A round trip that began after the first probe has overtaken it, so no queue or pause of the peer holds
+  // it.
+  return peer.acknowledged_answer_time > clock_.get_active_time() - from_seconds(link.unanswered_seconds());
 }
 
 void Membership::disconnect_worker(WorkerId worker_id) {
@@ -132,7 +155,7 @@ void Membership::publish_health(WorkerId worker_id) {
 
 std::vector<WorkerId> Membership::check_workers() {
   std::vector<WorkerId> suspects;
-  bool has_live_worker = false;
+  size_t live_count = 0;
   for (auto& [worker_id, worker] : workers_) {
     if (worker.state == State::kLost) continue;
     update_draining(worker_id, worker);
@@ -141,9 +164,13 @@ std::vector<WorkerId> Membership::check_workers() {
       set_state(worker_id, worker, State::kSuspect);
       suspects.push_back(worker_id);
     }
-    has_live_worker |= worker.state == State::kLive;
+    live_count += worker.state == State::kLive ? 1 : 0;
   }
-  if (suspects.size() >= (has_live_worker ? options_.correlated_suspect_count : 2))
+  // Under an overload, some of the silent workers keep returning. Those of a failed rack do not.
+  const bool may_be_overloaded =
+      suspects.size() >= live_count ||
+      late_activity_time_ > clock_.get_active_time() - options_.timeouts.worker_timeout;
+  if (may_be_overloaded && suspects.size() >= (live_count > 0 ? options_.correlated_suspect_count : 2))
     correlated_silence_time_ = clock_.get_active_time();
   std::erase_if(suspects, [this](WorkerId worker_id) { return !has_timed_out(workers_.at(worker_id)); });
   return suspects;
@@ -161,11 +188,11 @@ bool Membership::is_leader_isolated() const {
 }
 
 bool Membership::has_timed_out(const Worker& worker) const {
-  if (clock_.get_active_time() - worker.last_datagram_time < options_.timeouts.worker_timeout)
-    return clock_.get_active_time() - worker.last_activity_time >= options_.timeouts.get_connection_timeout();
-  const bool is_correlated = worker.last_activity_time < correlated_silence_time_;
-  return clock_.get_active_time() - worker.last_activity_time >=
-         (is_correlated ? options_.timeouts.get_connection_timeout() : options_.timeouts.worker_timeout);
+  const Duration now = clock_.get_active_time();
+  const bool may_be_slow =
+      now < worker.congestion_end_time || worker.last_activity_time < correlated_silence_time_;
+  return now - worker.last_activity_time >=
+         (may_be_slow ? options_.timeouts.link_timeout : options_.timeouts.worker_timeout);
 }
 
 std::optional<WorkerId> Membership::find_worker(ConnectionId connection_id) const {

@@ -35,11 +35,12 @@ class Membership {
   void accept_worker(WorkerConnection connection, const proto::RegisterWorker& registration);
   /// Records that the registered worker has sent a message.
   void record_activity(WorkerId worker_id);
-  /// Postpones the loss of a worker whose connection is congested, up to the connection timeout.
-  /// Returns false if this `incarnation` has no connection.
-  bool record_datagram(WorkerId worker_id, uint64_t incarnation);
-  /// Answers about one Heartbeat a second, because each answer costs a wake-up of the worker.
-  void answer_heartbeat(WorkerId worker_id);
+  /// Postpones the loss of a worker whose connection is congested, up to the link timeout.
+  /// Returns false if the sender's incarnation has no connection.
+  bool record_probe(const proto::Datagram::LeaderProbe& probe);
+  /// Names the silent peers in the report that have failed. Otherwise it answers only about one Heartbeat a
+  /// second, because each answer costs a wake-up of the worker.
+  void answer_heartbeat(WorkerId worker_id, const proto::Heartbeat& heartbeat);
   /// Closes the worker's connection. The worker is suspect until it registers again or times out.
   void disconnect_worker(WorkerId worker_id);
   void mark_worker_lost(WorkerId worker_id);
@@ -47,7 +48,7 @@ class Membership {
   void publish_health(WorkerId worker_id);
   /// Updates liveness and draining. Returns the workers that have timed out and are not yet marked lost.
   std::vector<WorkerId> check_workers();
-  /// Whether all workers, or correlated_suspect_count of them, were silent within the last worker_timeout.
+  /// Whether an overload or a partition of the leader was likely within the last worker_timeout.
   bool has_recent_correlated_silence() const;
 
   /// Whether this leader had several workers, and has heard none of them for 1.5 worker timeouts. A standby
@@ -79,10 +80,12 @@ class Membership {
     std::optional<WorkerConnection> connection;
     Duration last_activity_time{};
     Duration last_answer_time{};
-    Duration last_datagram_time{};
+    Duration acknowledged_answer_time{};  ///< The worker has received the answer that was sent then.
+    Duration congestion_end_time{};       ///< Until then, its latest probe shows that it is only slow.
     bool is_draining = false;
   };
 
+  bool has_link_failed(const proto::LinkReport& link) const;
   bool has_timed_out(const Worker& worker) const;
   void set_state(WorkerId worker_id, Worker& worker, State state);
   std::vector<WorkerId> list_workers(State state) const;
@@ -101,6 +104,7 @@ class Membership {
   std::map<WorkerId, Worker> workers_;
   std::unordered_map<ConnectionId, WorkerId> worker_ids_by_connection_;
   std::optional<Duration> correlated_silence_time_;
+  std::optional<Duration> late_activity_time_;  ///< Of a worker that was suspect.
   std::optional<Duration> last_activity_time_;  ///< Of any worker.
 };
 

@@ -130,7 +130,7 @@ TaskStage* WorkerService::find_recovering_stage(const proto::TaskAttempt& attemp
 void WorkerService::handle_event(WorkerId worker_id, const proto::WorkerEvent& event) {
   switch (event.event_case()) {
     case proto::WorkerEvent::kHeartbeat:
-      context_.membership.answer_heartbeat(worker_id);
+      context_.membership.answer_heartbeat(worker_id, event.heartbeat());
       if (event.heartbeat().has_report())
         context_.health_service.handle_report(worker_id, event.heartbeat().report());
       break;
@@ -280,7 +280,7 @@ void WorkerService::check_recovery() {
   Duration deadline = options.maximum_recovery_duration;
   if (last_report_time_) {
     const Duration minimum = awaited_workers_.size() >= options.correlated_suspect_count
-                                 ? options.timeouts.get_connection_timeout()
+                                 ? options.timeouts.link_timeout
                                  : options.minimum_recovery_duration;
     deadline = std::clamp(*last_report_time_ + kRecoveryIdleTimeout, minimum, deadline);
   }

@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kMaximumPeerCount = 12;
 constexpr uint32_t kThroughputPeerCount = 2;
-constexpr size_t kReleasePeerCount = 4;
+constexpr size_t kHealthyPeerCount = 4;
 constexpr size_t kOffsetStride = 37;
 
 /// The powers of two are the links of the collectives. One more offset differs in each test.
@@ -30,17 +30,28 @@ void WorkerTester::test_group(std::vector<WorkerId> worker_ids, bool measures_ma
 
 void WorkerTester::test_for_release(WorkerId worker_id, const WorkerHealth& health) {
   if (!is_being_tested(worker_id)) {
-    std::vector<WorkerId> ring = membership_.list_live_workers();
-    const auto get_preference = [&](WorkerId peer_id) {
-      return std::tuple(peer_id != worker_id, health.get_condition(peer_id), !is_idle(peer_id),
-                        is_being_tested(peer_id), peer_id);
-    };
-    const auto end = ring.begin() + std::min<ptrdiff_t>(std::ssize(ring), kReleasePeerCount + 1);
-    std::ranges::partial_sort(ring, end, {}, get_preference);
-    ring.erase(end, ring.end());
+    std::vector<WorkerId> ring = select_healthy_peers(worker_id, health);
+    ring.insert(ring.begin(), worker_id);
     test_ring(ring, /*measures_machines=*/true);
   }
   last_tests_.at(worker_id).is_for_release = true;
+}
+
+void WorkerTester::probe_healthy_peers(WorkerId worker_id, const WorkerHealth& health) {
+  if (!is_being_tested(worker_id)) send_test(worker_id, select_healthy_peers(worker_id, health), {});
+}
+
+std::vector<WorkerId> WorkerTester::select_healthy_peers(WorkerId worker_id,
+                                                         const WorkerHealth& health) const {
+  std::vector<WorkerId> peer_ids = membership_.list_live_workers();
+  std::erase(peer_ids, worker_id);
+  const auto get_preference = [&](WorkerId peer_id) {
+    return std::tuple(health.get_condition(peer_id), !is_idle(peer_id), is_being_tested(peer_id), peer_id);
+  };
+  const auto end = peer_ids.begin() + std::min<ptrdiff_t>(std::ssize(peer_ids), kHealthyPeerCount);
+  std::ranges::partial_sort(peer_ids, end, {}, get_preference);
+  peer_ids.erase(end, peer_ids.end());
+  return peer_ids;
 }
 
 void WorkerTester::probe_links(WorkerId worker_id, const std::set<WorkerId>& peer_ids) {

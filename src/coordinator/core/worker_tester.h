@@ -18,6 +18,8 @@ class WorkerTester {
   void test_group(std::vector<WorkerId> worker_ids, bool measures_machines);
   /// Compares the worker with a few healthy ones, unless it is being tested.
   void test_for_release(WorkerId worker_id, const WorkerHealth& health);
+  /// Makes the worker probe a few healthy ones, unless it is being tested.
+  void probe_healthy_peers(WorkerId worker_id, const WorkerHealth& health);
   /// Makes the worker probe `peer_ids` again, unless it is being tested.
   void probe_links(WorkerId worker_id, const std::set<WorkerId>& peer_ids);
 
@@ -36,6 +38,7 @@ class WorkerTester {
 
   bool is_being_tested(WorkerId worker_id) const;
   bool is_idle(WorkerId worker_id) const { return attempts_.list_attempts(worker_id).empty(); }
+  std::vector<WorkerId> select_healthy_peers(WorkerId worker_id, const WorkerHealth& health) const;
   void test_ring(const std::vector<WorkerId>& ring, bool measures_machines);
   void send_test(WorkerId worker_id, std::span<const WorkerId> peer_ids, proto::TestWorker test);
 

@@ -13,8 +13,8 @@
 #include "coordinator/server/core_driver.h"
 #include "coordinator/server/election_driver.h"
 #include "dashboard/dashboard_server.h"
-#include "health/driver/probe_socket.h"
 #include "metadata/etcd_store.h"
+#include "net/datagram_socket.h"
 #include "net/tcp.h"
 #include "utilities/unix_time.h"
 
@@ -77,13 +77,13 @@ class CoordinatorServer {
     };
     LOCKSTEP_ASSIGN_OR_RETURN(const auto listener,
                               TcpListener::listen(loop_, configuration_.listen_endpoint, accept_connection));
-    const auto handle_datagram = [this](const proto::Datagram& datagram, TimePoint now) {
+    const auto handle_datagram = [this](const proto::Datagram& datagram) {
       return driver_.get_core() == nullptr ? std::nullopt
-                                           : driver_.get_core()->handle_datagram(datagram, now);
+                                           : driver_.get_core()->handle_datagram(datagram, Clock::now());
     };
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        const auto probe_socket,
-        open_probe_socket(loop_, configuration_.listen_endpoint, configuration_.data_key, handle_datagram));
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto probe_socket,
+                              DatagramSocket::open(loop_, configuration_.listen_endpoint,
+                                                   configuration_.data_key, handle_datagram));
     if (const auto& endpoint = configuration_.dashboard_endpoint) {
       LOCKSTEP_ASSIGN_OR_RETURN(dashboard_, dashboard::DashboardServer::start(loop_, *endpoint));
     }

@@ -23,7 +23,7 @@ struct StorageServiceOptions {
   uint64_t quota_bytes = 0;  ///< 0: limited only by the file system.
   /// Sends a report to the coordinator, in call order. Called only while the coordinator is connected.
   std::function<void(proto::StorageReport)> send_report;
-  LinkMonitor* link_monitor = nullptr;  ///< Outlives the service. If it is null, the service runs its own.
+  LinkMonitor* link_monitor = nullptr;  ///< Outlives the service. If it is null, no peer is probed.
 };
 
 /// The outcome of a proto::Read.

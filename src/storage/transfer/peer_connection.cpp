@@ -47,7 +47,7 @@ void PeerConnection::send_ping() {
 void PeerConnection::connect_channel() {
   auto on_connected = [this](Result<FileDescriptor> socket) {
     if (!socket.ok()) return fail_calls(socket.status().message(), /*is_unreachable=*/false);
-    monitor_.record_message({address_.worker_id()});
+    monitor_.record_message(address_);
     silence_ = response_wait_ = {};
     socket_received_bytes_ = socket_acknowledged_bytes_ = 0;
     socket_descriptor_ = socket->get();
@@ -84,7 +84,7 @@ void PeerConnection::send_call(TransferCall call) {
 }
 
 void PeerConnection::handle_response(const wire::TransferResponse& response, Payload payload) {
-  monitor_.record_message({address_.worker_id()});
+  monitor_.record_message(address_);
   silence_ = response_wait_ = {};
   const auto entry = sent_calls_.extract(response.request_id());
   if (!entry) return;
@@ -104,7 +104,7 @@ void PeerConnection::detect_partial_frames() {
   socklen_t size_bytes = sizeof(info);
   if (!channel_ || getsockopt(socket_descriptor_, IPPROTO_TCP, TCP_INFO, &info, &size_bytes) != 0) return;
   if (std::exchange(socket_received_bytes_, info.tcpi_bytes_received) != info.tcpi_bytes_received) {
-    monitor_.record_message({address_.worker_id()});
+    monitor_.record_message(address_);
     silence_ = {};
   }
   if (info.tcpi_bytes_acked >= socket_acknowledged_bytes_ + kMinimumAcknowledgedBytes) {
@@ -119,7 +119,7 @@ void PeerConnection::check_progress() {
   detect_partial_frames();
   // Answered probes can hide a connection that is blocked.
   if (monitor_.watch_peer(address_, response_wait_) == proto::LINK_STATE_UNREACHABLE ||
-      silence_ >= monitor_.get_timeouts().get_connection_timeout()) {
+      silence_ >= monitor_.get_timeouts().link_timeout) {
     return fail_calls(fmt::format("no answer for {:g} s", to_seconds(response_wait_)),
                       /*is_unreachable=*/true);
   }

@@ -13,8 +13,7 @@ constexpr Duration kIdleTimeout = std::chrono::seconds(20);
 PeerPool::PeerPool(EventLoop& loop, std::string data_key, LinkMonitor* link_monitor)
     : loop_(loop),
       data_key_(std::move(data_key)),
-      monitor_(link_monitor != nullptr ? *link_monitor
-                                       : own_monitor_.emplace(loop, data_key_).get_monitor()) {}
+      monitor_(link_monitor != nullptr ? *link_monitor : inactive_monitor_) {}
 
 bool PeerPool::is_local(const proto::WorkerAddress& address) const {
   return local_handler_ && address.worker_id() == local_worker_id_;
@@ -89,8 +88,8 @@ Duration PeerPool::get_silence(const proto::WorkerAddress& address) const {
 }
 
 bool PeerPool::is_silent(const proto::WorkerAddress& address) const {
-  return monitor_.get_state({address.worker_id()}) != proto::LINK_STATE_REACHABLE ||
-         get_silence(address) >= get_timeouts().get_suspicion_timeout();
+  return std::max(monitor_.get_silence(address), get_silence(address)) >=
+         get_timeouts().get_suspicion_timeout();
 }
 
 }  // namespace lockstep::storage

@@ -4,7 +4,7 @@
 #include <map>
 #include <tuple>
 
-#include "health/driver/client_link_monitor.h"
+#include "health/link_monitor.h"
 #include "storage/transfer/guarded_callback.h"
 #include "storage/transfer/peer_connection.h"
 
@@ -13,7 +13,8 @@ namespace lockstep::storage {
 /// Used on the thread of `loop`.
 class PeerPool {
  public:
-  /// `link_monitor` outlives the pool. If it is null, the pool runs its own.
+  /// `link_monitor` outlives the pool. Without it, as in a client, nothing is probed, and only the link
+  /// timeout of each connection applies.
   PeerPool(EventLoop& loop, std::string data_key, LinkMonitor* link_monitor = nullptr);
 
   /// Requests to `worker_id` then go to `handler` instead of a socket.
@@ -53,7 +54,7 @@ class PeerPool {
 
   EventLoop& loop_;
   const std::string data_key_;
-  std::optional<ClientLinkMonitor> own_monitor_;
+  LinkMonitor inactive_monitor_{/*seed=*/0, {}};
   LinkMonitor& monitor_;
   uint32_t local_worker_id_ = 0;
   TransferHandler local_handler_;

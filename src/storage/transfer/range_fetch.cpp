@@ -104,7 +104,7 @@ class RangeFetch final : public Operation {
       return !plan_.workers.contains(holder_id) ||
              contains_value(blocks_[block_index].failed_holder_ids, holder_id);
     });
-    std::ranges::stable_sort(holder_ids, {}, [&, now = Clock::now()](uint32_t holder_id) {
+    std::ranges::stable_sort(holder_ids, {}, [&, now = context_.get_time()](uint32_t holder_id) {
       const proto::WorkerAddress& address = plan_.workers.at(holder_id);
       const bool is_remote = holder_id != context_.peers.get_local_worker_id();
       return std::tuple(context_.peers.is_silent(address), is_remote && address.is_unhealthy(),
@@ -257,7 +257,7 @@ class RangeFetch final : public Operation {
   void check_stalls() {
     // This limits the wait for a holder that refuses connections, or for the catalog's answer.
     const Duration timeout =
-        context_.holder_wait_timeout.value_or(context_.peers.get_timeouts().get_connection_timeout());
+        context_.holder_wait_timeout.value_or(context_.peers.get_timeouts().link_timeout);
     for (size_t index = 0; index < blocks_.size(); ++index) {
       Block& block = blocks_[index];
       if (!is_stalled(block)) continue;
@@ -303,7 +303,7 @@ class RangeFetch final : public Operation {
           holder_progress_.select_action(block.holder_id, other_id, size_bytes, block.move_count);
       if (action == HolderProgress::Action::kMeasure) request_sample(block, other_id);
       if (action != HolderProgress::Action::kMove) continue;
-      context_.slow_holders.add_worker(block.holder_id, Clock::now());
+      context_.slow_holders.add_worker(block.holder_id, context_.get_time());
       ++block.move_count;
       return assign_block(block_index, other_id);
     }

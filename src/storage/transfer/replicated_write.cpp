@@ -4,7 +4,6 @@
 #include <set>
 
 #include "common/checksum.h"
-#include "common/random.h"
 #include "storage/format/block_key.h"
 #include "storage/format/containers.h"
 
@@ -86,7 +85,7 @@ class ReplicatedWrite final : public Operation {
  public:
   ReplicatedWrite(TransferContext& context, BlockWrite write, BlockCallback on_written)
       : context_(context),
-        key_{write.writer_id, generate_random_id()},
+        key_{write.writer_id, context.generate_block_id()},
         chunks_(std::move(write.ranges), std::move(write.owner)),
         is_durable_(write.replication_factor > 0),
         is_checkpoint_(write.is_checkpoint),
@@ -96,7 +95,7 @@ class ReplicatedWrite final : public Operation {
         timer_(context.peers.get_loop()) {
     timer_.start_periodic(kStallCheckInterval, [this] { check_stalls(); });
     // If the lookup is slow, the first check_stalls uses the expired targets.
-    if (is_durable_ && Clock::now() >= context_.cached_targets[required_labels_].refresh_time) {
+    if (is_durable_ && context_.get_time() >= context_.cached_targets[required_labels_].refresh_time) {
       send_lookup();
     } else {
       start_targets();
@@ -167,7 +166,7 @@ class ReplicatedWrite final : public Operation {
       domains.insert(target.address.failure_domain());
       racks.insert(target.address.rack());
     }
-    const auto compute_penalty = [&, now = Clock::now()](const proto::WorkerAddress& address) {
+    const auto compute_penalty = [&, now = context_.get_time()](const proto::WorkerAddress& address) {
       return std::tuple(
           avoided_worker_ids_.contains(address.worker_id()) || context_.peers.is_silent(address),
           /*leaves_one_rack=*/!racks.empty() && racks.count(address.rack()) == racks.size(),
@@ -196,7 +195,7 @@ class ReplicatedWrite final : public Operation {
   void send_lookup() {
     is_lookup_in_flight_ = true;
     next_lookup_time_ = elapsed_ + kLookupInterval;
-    context_.cached_targets[required_labels_].refresh_time = Clock::now() + kTargetRefreshInterval;
+    context_.cached_targets[required_labels_].refresh_time = context_.get_time() + kTargetRefreshInterval;
     wire::Lookup lookup;
     lookup.mutable_targets()->mutable_required_labels()->Add(required_labels_.begin(),
                                                              required_labels_.end());
@@ -270,7 +269,8 @@ class ReplicatedWrite final : public Operation {
     }
     if (domains.size() < required_domain_count_) return;
     for (const Target& target : targets_) {
-      if (is_stalled(target)) context_.slow_targets.add_worker(target.address.worker_id(), Clock::now());
+      if (is_stalled(target))
+        context_.slow_targets.add_worker(target.address.worker_id(), context_.get_time());
     }
     *block.mutable_id() = to_block_id(key_);
     block.set_size_bytes(chunks_.get_size_bytes());

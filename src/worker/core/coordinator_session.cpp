@@ -6,8 +6,8 @@ namespace {
 constexpr Duration kMinimumReconnectDelay = std::chrono::milliseconds(20);
 constexpr Duration kMaximumReconnectDelay = std::chrono::milliseconds(500);
 constexpr Duration kCongestionDuration = std::chrono::seconds(20);
-/// Ticks are not exact, and a heartbeat that is almost due must not wait for the next one.
-constexpr Duration kHeartbeatTolerance = std::chrono::milliseconds(100);
+/// In one tick, so about 0.5 Mbit/s.
+constexpr uint32_t kMaximumIdleSizeBytes = 16 << 10;
 constexpr int64_t kJitterStepCount = 256;
 
 }  // namespace
@@ -18,9 +18,8 @@ CoordinatorSession::CoordinatorSession(WorkerHost& host, WorkerId worker_id, siz
       worker_id_(worker_id),
       coordinator_count_(coordinator_count),
       incarnation_(incarnation),
-      clock_(now, kHeartbeatInterval + kHeartbeatTolerance),
-      reconnect_delay_(kMinimumReconnectDelay),
-      registration_timeout_(timeouts_.link_timeout / 2) {}
+      clock_(now, kHeartbeatInterval + kTickTolerance),
+      reconnect_delay_(kMinimumReconnectDelay) {}
 
 void CoordinatorSession::start_connecting() { connect_after({}); }
 
@@ -49,7 +48,6 @@ bool CoordinatorSession::complete_registration(const HealthTimeouts& timeouts) {
   state_ = State::kRegistered;
   reconnect_delay_ = kMinimumReconnectDelay;
   timeouts_ = timeouts;
-  registration_timeout_ = timeouts_.link_timeout / 2;
   host_.handle_registration_changed(true);
   return true;
 }
@@ -62,11 +60,14 @@ void CoordinatorSession::connect_to_next_coordinator() {
   reconnect_delay_ = std::min(2 * reconnect_delay_, kMaximumReconnectDelay);
 }
 
-void CoordinatorSession::handle_registration_request(const proto::Datagram::RegistrationRequest& request) {
-  const proto::Datagram::LeaderProbe& probe = request.probe();
-  const bool is_stale = request.epoch() < highest_epoch_ || probe.incarnation() != incarnation_ ||
-                        probe.connection_number() != connection_number_;
-  if (is_stale || (probe.coordinator_index() == coordinator_index_ && !is_registered())) return;
+void CoordinatorSession::handle_leader_answer(const proto::Datagram::LeaderAnswer& answer) {
+  const proto::Datagram::LeaderProbe& probe = answer.probe();
+  if (answer.epoch() < highest_epoch_ || probe.incarnation() != incarnation_ ||
+      probe.connection_number() != connection_number_)
+    return;
+  receive_time_ = clock_.get_active_time();
+  if (!answer.needs_registration() || (probe.coordinator_index() == coordinator_index_ && !is_registered()))
+    return;
   coordinator_index_ = probe.coordinator_index() % coordinator_count_;
   connect_after({});
 }
@@ -74,16 +75,13 @@ void CoordinatorSession::handle_registration_request(const proto::Datagram::Regi
 bool CoordinatorSession::handle_tick(TimePoint now) {
   clock_.advance_to(now);
   const Duration active_time = clock_.get_active_time();
-  if (active_time - silence_start_time_ >=
-      (is_registered() ? timeouts_.get_connection_timeout() : registration_timeout_)) {
-    // An overloaded leader needs time to work off its queue.
-    registration_timeout_ = std::min(2 * registration_timeout_, timeouts_.link_timeout);
-    connect_to_next_coordinator();
-  }
-  const bool is_heartbeat_due = is_registered() && active_time + kHeartbeatTolerance >= next_heartbeat_time_;
+  if (active_time - silence_start_time_ >= timeouts_.link_timeout) connect_to_next_coordinator();
+  const bool is_heartbeat_due = is_registered() && active_time + kTickTolerance >= next_heartbeat_time_;
   if (is_heartbeat_due) next_heartbeat_time_ = active_time + kHeartbeatInterval;
   if (is_coordinator_silent()) {
     congestion_end_time_ = active_time + kCongestionDuration;
+    const uint32_t previous_size_bytes = std::exchange(received_size_bytes_, host_.count_received_bytes());
+    if (received_size_bytes_ - previous_size_bytes > kMaximumIdleSizeBytes) receive_time_ = active_time;
     for (size_t index = 0; index < coordinator_count_; ++index) send_probe(index);
   } else if (is_heartbeat_due && active_time < congestion_end_time_) {
     send_probe(coordinator_index_);
@@ -93,15 +91,18 @@ bool CoordinatorSession::handle_tick(TimePoint now) {
 
 bool CoordinatorSession::is_coordinator_silent() const {
   // The leader answers every second heartbeat.
-  return clock_.get_active_time() - silence_start_time_ > 2 * kHeartbeatInterval + kHeartbeatTolerance;
+  return clock_.get_active_time() - silence_start_time_ > 2 * kHeartbeatInterval + kTickTolerance;
 }
 
 void CoordinatorSession::send_probe(size_t coordinator_index) {
   proto::Datagram datagram;
-  datagram.set_source_worker_id(worker_id_.value);
-  datagram.mutable_leader_probe()->set_incarnation(incarnation_);
-  datagram.mutable_leader_probe()->set_connection_number(connection_number_);
-  datagram.mutable_leader_probe()->set_coordinator_index(coordinator_index);
+  proto::Datagram::LeaderProbe& probe = *datagram.mutable_leader_probe();
+  probe.set_worker_id(worker_id_.value);
+  probe.set_incarnation(incarnation_);
+  probe.set_connection_number(connection_number_);
+  probe.set_coordinator_index(coordinator_index);
+  probe.set_is_cut_off(clock_.get_active_time() - std::max(receive_time_, silence_start_time_) >
+                       timeouts_.get_suspicion_timeout());
   host_.send_datagram_to_coordinator(coordinator_index, datagram);
 }
 

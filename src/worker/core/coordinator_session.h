@@ -21,7 +21,7 @@ class CoordinatorSession {
   /// Handles WorkerAccepted. Returns false for a duplicate.
   bool complete_registration(const HealthTimeouts& timeouts);
   void connect_to_next_coordinator();
-  void handle_registration_request(const proto::Datagram::RegistrationRequest& request);
+  void handle_leader_answer(const proto::Datagram::LeaderAnswer& answer);
   /// Returns whether a heartbeat is due.
   bool handle_tick(TimePoint now);
   /// Whether the answer to a heartbeat or registration is overdue.
@@ -49,11 +49,12 @@ class CoordinatorSession {
   size_t coordinator_index_ = 0;
   uint64_t highest_epoch_ = 0;
   Duration reconnect_delay_;
-  Duration registration_timeout_;
   uint64_t connection_number_ = 0;
   Duration silence_start_time_{};
   Duration next_heartbeat_time_{};
   Duration congestion_end_time_{};  ///< Until then, a datagram accompanies each heartbeat.
+  Duration receive_time_{};         ///< When a probe was last answered, or this machine received bulk data.
+  uint32_t received_size_bytes_ = 0;
 };
 
 }  // namespace lockstep

@@ -13,11 +13,6 @@ constexpr Duration kDefaultCollectiveTimeout = std::chrono::minutes(30);
 /// diagnosis usually reports the differing arguments instead.
 constexpr Duration kVoteMismatchDelay = 6 * kProbeInterval;
 
-bool is_waiting_for_data(const proto::StalledRanks& group) {
-  const proto::CollectiveStatus& status = group.state().collectives();
-  return status.entered_count() > status.completed_count() || status.has_awaited_rank();
-}
-
 }  // namespace
 
 GangMachine::GangMachine(proto::LaunchGang launch, std::shared_ptr<const proto::DefineStage> definition,
@@ -55,11 +50,10 @@ void GangMachine::handle_tick(TimePoint now) {
   lease_.advance_to(now, clock_.advance_to(now));
   StallReport report;
   if (state_ == State::kRunning) report = progress_.collect_stalls(*host_, clock_.get_active_time());
-  const bool is_node_blocked = std::ranges::any_of(report, is_waiting_for_data);
   for (const StallReport& child_report : child_stall_reports_) {
     for (const proto::StalledRanks& group : child_report) add_stalled_ranks(report, group);
   }
-  if (auto failure = detect_silence(is_node_blocked)) return handle_failure(std::move(*failure));
+  if (auto failure = detect_silence()) return handle_failure(std::move(*failure));
   if (auto failure = detect_stall(report)) return handle_failure(std::move(*failure));
   if (topology_.is_root()) report_blocked_ranks(report);
   for (const uint32_t child : topology_.children()) send_ping(child, {});
@@ -81,8 +75,8 @@ void GangMachine::report_blocked_ranks(const StallReport& report) {
   callbacks_.send_to_coordinator(std::move(event));
 }
 
-std::optional<proto::Failure> GangMachine::detect_silence(bool is_node_blocked) {
-  if (auto failure = peers_.watch_peers(clock_.get_active_time(), is_node_blocked)) return failure;
+std::optional<proto::Failure> GangMachine::detect_silence() {
+  if (auto failure = peers_.watch_peers(clock_.get_active_time())) return failure;
   if (const auto node_index =
           host_->find_stalled_connection(clock_.get_active_time(), get_connection_timeout())) {
     return peers_.make_failure(

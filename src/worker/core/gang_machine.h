@@ -77,8 +77,7 @@ class GangMachine {
   void set_master_port(uint32_t port) { master_port_ = port; }
   uint32_t master_port() const { return master_port_; }
 
-  Duration get_connection_timeout() const { return monitor_.get_timeouts().get_connection_timeout(); }
-  LinkMonitor& get_link_monitor() const { return monitor_; }
+  Duration get_connection_timeout() const { return monitor_.get_timeouts().link_timeout; }
   State state() const { return state_; }
   bool is_active() const { return state_ == State::kLaunching || state_ == State::kRunning; }
   AttemptId attempt_id() const { return {launch_.attempt_id()}; }
@@ -89,7 +88,7 @@ class GangMachine {
   const proto::GangLaunched& get_launch_report() const { return launch_report_; }
 
  private:
-  std::optional<proto::Failure> detect_silence(bool is_node_blocked);
+  std::optional<proto::Failure> detect_silence();
   std::optional<proto::Failure> detect_stall(const StallReport& report) const;
   void report_blocked_ranks(const StallReport& report);
   void send_ping(uint32_t node_index, StallReport report);

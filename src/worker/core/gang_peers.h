@@ -17,28 +17,20 @@ class GangPeers {
   void add_link(uint32_t node_index, Duration active_time);
   /// For a program whose own transport may connect any pair of ranks.
   void add_all_links(Duration active_time);
-  void record_message(uint32_t node_index) { monitor_.record_message(get_worker_id(node_index)); }
-
-  /// Call in every tick. Returns a failure if a peer is unreachable. A cut link that is in use blocks the
-  /// ranks, so links outside the tree are watched in the background unless `is_node_blocked`.
-  std::optional<proto::Failure> watch_peers(Duration active_time, bool is_node_blocked);
-  /// Returns the longest silence of a peer outside the tree that the latest watch_peers has found.
+  void record_message(uint32_t node_index) { monitor_.record_message(get_address(node_index)); }
+  /// Call in every tick. Returns a failure if a peer is unreachable.
+  std::optional<proto::Failure> watch_peers(Duration active_time);
+  /// Returns the longest silence of a peer that the latest watch_peers has found.
   Duration get_link_silence() const { return link_silence_; }
-
   proto::Failure make_failure(uint32_t node_index, proto::AbortCause::Kind kind,
                               std::string_view reason) const;
-  WorkerId get_worker_id(uint32_t node_index) const {
-    return {launch_.nodes(node_index).address().worker_id()};
-  }
 
  private:
-  proto::LinkState watch_peer(uint32_t node_index, Duration watch_duration, bool is_background);
+  const proto::WorkerAddress& get_address(uint32_t index) const { return launch_.nodes(index).address(); }
 
   const proto::LaunchGang& launch_;
-  const GangTopology& topology_;
   LinkMonitor& monitor_;
   std::map<uint32_t, Duration> watch_start_times_;
-  bool has_all_links_ = false;
   Duration link_silence_{};
 };
 

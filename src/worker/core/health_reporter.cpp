@@ -3,44 +3,69 @@
 namespace lockstep {
 namespace {
 
-constexpr Duration kTestDuration = 10 * kProbeInterval;
-/// A loss rate of 1% loses ten of them on average, and none with a probability of 4e-5.
-constexpr uint32_t kTestProbeCount = 1000;
+constexpr Duration kTestDuration = 4 * kHeartbeatInterval;
 
 }  // namespace
 
-void HealthReporter::start_test(const proto::TestWorker& test, TimePoint now) {
-  test_id_ = test.test_id();
-  test_end_time_ = now + kTestDuration - kHeartbeatInterval;
-  std::vector<proto::WorkerAddress> throughput_peers;
-  bool shares_host = false;
-  for (const proto::WorkerAddress& peer : test.peers()) {
-    const bool is_remote = peer.host() != own_host_;
-    shares_host |= !is_remote;
-    monitor_.test_link(peer, is_remote ? kTestProbeCount / test.peers_size() : 1, kTestDuration);
-    if (is_remote && throughput_peers.size() < test.throughput_peer_count()) throughput_peers.push_back(peer);
+void HealthReporter::handle_tick(TimePoint now) {
+  const auto pause_seconds = static_cast<float>(to_seconds(clock_.advance_to(now)));
+  if (pause_seconds > measurements_.machine().pause_seconds())
+    measurements_.mutable_machine()->set_pause_seconds(pause_seconds);
+  send_probes(monitor_.handle_tick(now));
+  if (now >= test_end_time_) return;
+  for (const proto::WorkerAddress& peer : test_.peers()) monitor_.watch_peer(peer, {});
+  send_probes(loss_meter_.handle_tick());
+}
+
+void HealthReporter::send_probes(std::vector<proto::Datagram::Probe> probes) {
+  proto::Datagram datagram;
+  for (proto::Datagram::Probe& probe : probes) {
+    *datagram.mutable_probe() = std::move(probe);
+    host_.send_datagram_to_worker(datagram.probe().target(), datagram);
   }
-  host_.measure_throughput(std::move(throughput_peers));
+}
+
+std::optional<proto::Datagram> HealthReporter::handle_datagram(const proto::Datagram& datagram) {
+  std::optional<proto::Datagram> reply;
+  if (datagram.has_probe()) {
+    if (datagram.probe().target().worker_id() == own_address_.worker_id())
+      *reply.emplace().mutable_answer() = datagram.probe();
+  } else if (datagram.answer().sequence_number() == 0) {
+    monitor_.record_answer(datagram.answer());
+  } else if (auto probe = loss_meter_.handle_answer(datagram.answer())) {
+    *reply.emplace().mutable_probe() = *std::move(probe);
+  }
+  return reply;
+}
+
+void HealthReporter::start_test(const proto::TestWorker& test, TimePoint now) {
+  test_ = test;
+  test_end_time_ = now + kTestDuration;
+  std::vector<proto::WorkerAddress> remote_peers;
+  for (const proto::WorkerAddress& peer : test.peers()) {
+    monitor_.watch_peer(peer, {});
+    if (peer.host() != own_address_.host()) remote_peers.push_back(peer);
+  }
+  const bool shares_host = std::ssize(remote_peers) < test.peers_size();
+  loss_meter_.start_measurement(remote_peers);
+  send_probes(loss_meter_.handle_tick());
+  remote_peers.resize(std::min<size_t>(remote_peers.size(), test.throughput_peer_count()));
+  host_.measure_throughput(std::move(remote_peers));
   if (test.measures_machine() && !shares_host && !std::exchange(is_measuring_machine_, true))
     host_.measure_machine();
 }
 
 void HealthReporter::handle_machine_measured(const proto::MachineReport& report) {
   is_measuring_machine_ = false;
-  add_measurement(report);
-}
-
-void HealthReporter::add_measurement(const proto::MachineReport& report) {
-  if (!unreported_measurement_) unreported_measurement_.emplace();
-  unreported_measurement_->MergeFrom(report);
+  measurements_.mutable_machine()->MergeFrom(report);
 }
 
 proto::Heartbeat HealthReporter::make_heartbeat(TimePoint now) {
   proto::HealthReport report = monitor_.take_report();
-  if (const auto measurement = std::exchange(unreported_measurement_, std::nullopt))
-    report.mutable_machine()->MergeFrom(*measurement);
+  report.MergeFrom(std::exchange(measurements_, {}));
+  loss_meter_.move_counts(report);
   if (now >= test_end_time_ && !is_measuring_machine_)
-    report.set_finished_test_id(std::exchange(test_id_, 0));
+    report.set_finished_test_id(std::exchange(test_, {}).test_id());
   proto::Heartbeat heartbeat;
   if (report.ByteSizeLong() > 0) *heartbeat.mutable_report() = std::move(report);
   return heartbeat;

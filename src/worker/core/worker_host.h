@@ -17,8 +17,12 @@ class WorkerHost {
   virtual void connect_to_coordinator(size_t coordinator_index, Duration delay) = 0;
   virtual void send_to_coordinator(const proto::WorkerMessage& message) = 0;
   virtual void send_datagram_to_coordinator(size_t coordinator_index, const proto::Datagram& datagram) = 0;
+  virtual void send_datagram_to_worker(const proto::WorkerAddress& address,
+                                       const proto::Datagram& datagram) = 0;
+  /// Returns the bytes that this machine has received from other machines, modulo 2^32.
+  virtual uint32_t count_received_bytes() = 0;
 
-  /// Gives the delivery rate to each peer to the LinkMonitor. Cancels the previous call's measurements.
+  /// Passes the delivery rate to each peer to add_measurement. Cancels the previous call's measurements.
   virtual void measure_throughput(std::vector<proto::WorkerAddress> peers) = 0;
   /// Calibrates the CPU and the disk. Leads to handle_machine_measured.
   virtual void measure_machine() = 0;

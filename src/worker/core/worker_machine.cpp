@@ -19,13 +19,14 @@ WorkerMachine::WorkerMachine(WorkerHost& host, LinkMonitor& monitor, WorkerMachi
       description_(std::move(options.description)),
       session_(host, {description_.address().worker_id()}, options.coordinator_count, options.incarnation,
                now),
-      health_(host, monitor, description_.address().host()) {}
+      health_(host, monitor, description_.address(), now) {}
 
 void WorkerMachine::handle_tick(TimePoint now) {
-  monitor_.handle_tick(now);
+  health_.handle_tick(now);
   if (session_.handle_tick(now)) {
     proto::WorkerEvent event;
     *event.mutable_heartbeat() = health_.make_heartbeat(now);
+    event.mutable_heartbeat()->set_leader_seconds(leader_seconds_);
     session_.send_event(std::move(event));
   }
   std::erase_if(gangs_,
@@ -49,6 +50,7 @@ void WorkerMachine::handle_connected() {
     for (const auto& [attempt_id, task] : job.finished_tasks) *registration.add_finished_tasks() = task;
   }
   events_since_registration_.clear();
+  leader_seconds_ = 0;
   session_.send_registration(std::move(registration));
 }
 
@@ -63,10 +65,9 @@ void WorkerMachine::handle_message(proto::CoordinatorMessage message, TimePoint 
   }
 }
 
-std::optional<proto::Datagram> WorkerMachine::handle_datagram(const proto::Datagram& datagram,
-                                                              TimePoint now) {
-  if (!datagram.has_registration_request()) return monitor_.handle_datagram(datagram, now);
-  session_.handle_registration_request(datagram.registration_request());
+std::optional<proto::Datagram> WorkerMachine::handle_datagram(const proto::Datagram& datagram) {
+  if (!datagram.has_leader_answer()) return health_.handle_datagram(datagram);
+  session_.handle_leader_answer(datagram.leader_answer());
   return std::nullopt;
 }
 
@@ -94,7 +95,9 @@ void WorkerMachine::send_event(proto::WorkerEvent event) {
 void WorkerMachine::execute_command(proto::Command& command, TimePoint now) {
   switch (command.command_case()) {
     case proto::Command::kHeartbeat:
-      if (command.heartbeat().has_correlated_silence()) monitor_.record_overload();
+      leader_seconds_ = command.heartbeat().leader_seconds();
+      for (const uint32_t peer_id : command.heartbeat().unreachable_worker_ids())
+        monitor_.confirm_failure({peer_id});
       return;
     case proto::Command::kTestWorker:
       return health_.start_test(command.test_worker(), now);

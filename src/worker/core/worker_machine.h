@@ -36,8 +36,8 @@ class WorkerMachine {
   void handle_disconnected() { session_.connect_to_next_coordinator(); }
   void handle_message(proto::CoordinatorMessage message, TimePoint now);
   /// Returns the datagram to send to the source address, if any.
-  std::optional<proto::Datagram> handle_datagram(const proto::Datagram& datagram, TimePoint now);
-  void add_measurement(const proto::MachineReport& report) { health_.add_measurement(report); }
+  std::optional<proto::Datagram> handle_datagram(const proto::Datagram& datagram);
+  void add_measurement(const proto::HealthReport& report) { health_.add_measurement(report); }
   void handle_machine_measured(const proto::MachineReport& report) {
     health_.handle_machine_measured(report);
   }
@@ -83,6 +83,7 @@ class WorkerMachine {
   proto::RegisterWorker description_;
   CoordinatorSession session_;
   HealthReporter health_;
+  double leader_seconds_ = 0;                                  ///< Of the leader's latest Heartbeat.
   std::vector<proto::WorkerEvent> events_since_registration_;  ///< Sent after WorkerAccepted.
   std::map<JobId, JobState> jobs_;
   std::map<AttemptId, proto::TaskFinished> running_tasks_;  ///< With `attempt` and `input_fingerprint`.

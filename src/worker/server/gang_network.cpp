@@ -102,14 +102,12 @@ void GangNetwork::watch_connection(const FileDescriptor& socket, uint32_t node_i
   }
   Result<FileDescriptor> duplicate = socket.duplicate();
   if (!duplicate.ok()) return machine_.handle_failure(make_infrastructure_failure(duplicate.status()));
-  const WorkerId peer_id{machine_.launch().nodes(node_index).address().worker_id()};
-  watched_connections_.push_back({node_index, local_rank, {*std::move(duplicate), peer_id}});
+  watched_connections_.push_back({node_index, local_rank, {*std::move(duplicate)}});
 }
 
 std::optional<uint32_t> GangNetwork::find_stalled_connection(Duration active_time, Duration timeout) {
   for (WatchedConnection& connection : watched_connections_) {
-    if (connection.progress.measure_stall(active_time, machine_.get_link_monitor()) >= timeout)
-      return connection.node_index;
+    if (connection.progress.measure_stall(active_time) >= timeout) return connection.node_index;
   }
   return std::nullopt;
 }

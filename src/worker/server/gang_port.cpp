@@ -15,7 +15,8 @@ constexpr size_t kMaximumHeldConnectionCount = 1024;
 GangPort::GangPort(EventLoop& loop, std::string key, std::function<bool(AttemptId)> has_attempt_ended)
     : loop_(loop), key_(std::move(key)), has_attempt_ended_(std::move(has_attempt_ended)), deferred_(loop) {}
 
-Result<uint16_t> GangPort::start_listening(const Endpoint& endpoint, const ProbeHandler& handle_datagram) {
+Result<uint16_t> GangPort::start_listening(const Endpoint& endpoint,
+                                           const DatagramSocket::Handler& handle_datagram) {
   AcceptorOptions options{.key = key_, .check_hello = std::bind_front(&GangPort::check_hello, this)};
   options.on_accepted = [this](FileDescriptor socket, const std::string& hello) {
     HeldConnection connection{.socket = std::move(socket),
@@ -26,7 +27,7 @@ Result<uint16_t> GangPort::start_listening(const Endpoint& endpoint, const Probe
   // The number of a free TCP port may be in use for UDP.
   for (int selection_count = 1;; ++selection_count) {
     LOCKSTEP_ASSIGN_OR_RETURN(listener_, listen_authenticated(loop_, endpoint, options));
-    auto socket = open_probe_socket(loop_, {endpoint.host, listener_->get_port()}, key_, handle_datagram);
+    auto socket = DatagramSocket::open(loop_, {endpoint.host, listener_->get_port()}, key_, handle_datagram);
     if (!socket.ok() && endpoint.port == 0 && selection_count < kMaximumPortSelectionCount) continue;
     LOCKSTEP_ASSIGN_OR_RETURN(datagram_socket_, std::move(socket));
     return listener_->get_port();

@@ -4,12 +4,17 @@
 #include <map>
 
 #include "common/identifiers.h"
-#include "health/driver/probe_socket.h"
+#include "net/datagram_socket.h"
 #include "net/tcp.h"
 #include "proto/gang.pb.h"
 #include "worker/server/deferred_calls.h"
 
 namespace lockstep {
+
+/// Returns where a worker accepts gang connections and datagrams.
+inline Endpoint get_gang_endpoint(const proto::WorkerAddress& address) {
+  return {address.host(), static_cast<uint16_t>(address.gang_port())};
+}
 
 /// A worker's port for the connections of all its gangs. It admits only authenticated connections of attempts
 /// that have not ended, and holds those that arrive before their LaunchGang.
@@ -20,9 +25,9 @@ class GangPort {
   GangPort(EventLoop& loop, std::string key, std::function<bool(AttemptId)> has_attempt_ended);
 
   /// Opens a TCP and a UDP port with the same number, and returns it.
-  Result<uint16_t> start_listening(const Endpoint& endpoint, const ProbeHandler& handle_datagram);
+  Result<uint16_t> start_listening(const Endpoint& endpoint, const DatagramSocket::Handler& handle_datagram);
   void send_datagram(const Endpoint& endpoint, const proto::Datagram& datagram) {
-    datagram_socket_->send_datagram(endpoint, datagram.SerializeAsString());
+    datagram_socket_->send_datagram(endpoint, datagram);
   }
 
   /// Passes the attempt's connections to `receiver`, but not inside this call, until remove_receiver.

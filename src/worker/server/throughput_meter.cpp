@@ -11,8 +11,8 @@ constexpr Duration kTimeoutPerPeer = std::chrono::seconds(1);
 
 }  // namespace
 
-ThroughputMeter::ThroughputMeter(EventLoop& loop, GangPort& port, LinkMonitor& monitor)
-    : loop_(loop), port_(port), monitor_(monitor), timeout_(loop) {
+ThroughputMeter::ThroughputMeter(EventLoop& loop, GangPort& port, ResultCallback on_measured)
+    : loop_(loop), port_(port), on_measured_(std::move(on_measured)), timeout_(loop) {
   // No attempt has the identifier 0.
   port_.add_receiver(AttemptId{}, [this](const proto::GangHello&, FileDescriptor socket) {
     accept_connection(std::move(socket));
@@ -48,6 +48,8 @@ void ThroughputMeter::connect_to_next_peer() {
 void ThroughputMeter::start_sending(FileDescriptor socket) {
   ConnectionCallbacks callbacks;
   callbacks.on_frame = [this](const Frame&) {
+    const TimePoint now = Clock::now();
+    longest_wait_ = std::max(longest_wait_, now - std::exchange(acknowledgement_time_, now));
     if (++acknowledged_frame_count_ == kFrameCount) return finish_peer();
     if (acknowledged_frame_count_ + kMaximumUnacknowledgedFrameCount <= kFrameCount) send_frame();
   };
@@ -56,7 +58,8 @@ void ThroughputMeter::start_sending(FileDescriptor socket) {
     finish_peer();
   };
   connection_ = Connection::create(loop_, std::move(socket), std::move(callbacks));
-  start_time_ = Clock::now();
+  start_time_ = acknowledgement_time_ = Clock::now();
+  longest_wait_ = {};
   acknowledged_frame_count_ = 0;
   for (size_t index = 0; index < kMaximumUnacknowledgedFrameCount; ++index) send_frame();
 }
@@ -67,8 +70,14 @@ void ThroughputMeter::finish_peer() {
   if (connection_) {
     // Without any acknowledgement, one frame gives an upper bound.
     const size_t size_bytes = std::max(acknowledged_frame_count_, size_t{1}) * kFrameSizeBytes;
-    monitor_.record_delivery_rate({peers_.front().worker_id()},
-                                  static_cast<double>(size_bytes) / to_seconds(Clock::now() - start_time_));
+    // One retransmission timeout, or one pause of either worker, does not make the link slow.
+    const Duration duration =
+        Clock::now() - start_time_ - (acknowledged_frame_count_ == kFrameCount ? longest_wait_ : Duration{});
+    proto::HealthReport report;
+    proto::LinkMeasurement& measurement = *report.add_link_measurements();
+    measurement.set_peer_worker_id(peers_.front().worker_id());
+    measurement.set_delivery_bytes_per_second(static_cast<float>(size_bytes / to_seconds(duration)));
+    on_measured_(report);
   }
   peers_.erase(peers_.begin());
   connect_to_next_peer();

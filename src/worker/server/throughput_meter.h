@@ -1,7 +1,7 @@
 #pragma once
 
-#include "health/link_monitor.h"
 #include "net/connection.h"
+#include "proto/health.pb.h"
 #include "worker/server/gang_port.h"
 
 namespace lockstep {
@@ -9,9 +9,11 @@ namespace lockstep {
 /// Both ends of the throughput measurements between gang ports (docs/formats/gang-protocol.md).
 class ThroughputMeter {
  public:
-  ThroughputMeter(EventLoop& loop, GangPort& port, LinkMonitor& monitor);
+  using ResultCallback = std::function<void(const proto::HealthReport&)>;
 
-  /// Sends to one peer after another, for at most 1 s each, and gives the rates to the LinkMonitor.
+  ThroughputMeter(EventLoop& loop, GangPort& port, ResultCallback on_measured);
+
+  /// Sends to one peer after another, for at most 1 s each, and passes each rate to `on_measured`.
   /// Cancels the previous measurements.
   void measure_peers(std::vector<proto::WorkerAddress> peers);
 
@@ -24,13 +26,15 @@ class ThroughputMeter {
 
   EventLoop& loop_;
   GangPort& port_;
-  LinkMonitor& monitor_;
+  ResultCallback on_measured_;
   std::list<std::unique_ptr<Connection>> incoming_connections_;
 
   std::vector<proto::WorkerAddress> peers_;  ///< The first is being measured.
   PendingOperation connect_operation_;
   std::unique_ptr<Connection> connection_;
   TimePoint start_time_;
+  TimePoint acknowledgement_time_;
+  Duration longest_wait_{};  ///< For one acknowledgement.
   size_t acknowledged_frame_count_ = 0;
   Timer timeout_;
 };

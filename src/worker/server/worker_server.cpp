@@ -54,11 +54,11 @@ class WorkerServer final : public WorkerHost {
         configuration_(configuration),
         supervisor_(supervisor),
         link_(loop, std::move(tls_context), make_link_callbacks()),
-        link_monitor_({configuration.worker_id}, generate_random_id(),
-                      std::bind_front(&WorkerServer::send_datagram_to_worker, this), Clock::now()),
+        link_monitor_(generate_random_id(), Clock::now()),
         gang_port_(loop, configuration.data_key,
                    [this](AttemptId attempt_id) { return machine_->has_attempt_ended(attempt_id); }),
-        throughput_meter_(loop, gang_port_, link_monitor_),
+        throughput_meter_(loop, gang_port_,
+                          [this](const proto::HealthReport& report) { machine_->add_measurement(report); }),
         slots_(configuration.slot_count, configuration.gpus),
         executors_(slots_),
         tick_timer_(loop),
@@ -72,10 +72,9 @@ class WorkerServer final : public WorkerHost {
     description.mutable_address()->set_storage_port(storage_->get_port());
     LOCKSTEP_ASSIGN_OR_RETURN(
         const uint16_t gang_port,
-        gang_port_.start_listening({configuration_.listen_host, configuration_.gang_port},
-                                   [this](const proto::Datagram& datagram, TimePoint now) {
-                                     return machine_->handle_datagram(datagram, now);
-                                   }));
+        gang_port_.start_listening(
+            {configuration_.listen_host, configuration_.gang_port},
+            [this](const proto::Datagram& datagram) { return machine_->handle_datagram(datagram); }));
     description.mutable_address()->set_gang_port(gang_port);
     log_info("worker started: worker_id={} slot_count={} gang_port={} storage_port={}",
              configuration_.worker_id, configuration_.slot_count, gang_port, storage_->get_port());
@@ -83,10 +82,6 @@ class WorkerServer final : public WorkerHost {
     programs_.emplace(
         loop_, *storage_,
         ProgramCacheOptions{configuration_.data_directory / kProgramDirectoryName, description.address()});
-    link_monitor_.set_receive_counter(count_received_bytes);
-    // The time to open the block store is no pause.
-    link_monitor_.handle_tick(Clock::now());
-    link_monitor_.take_report();
     machine_.emplace(*this, link_monitor_,
                      WorkerMachineOptions{std::move(description), generate_random_id(),
                                           configuration_.coordinators.size()},
@@ -111,6 +106,13 @@ class WorkerServer final : public WorkerHost {
   void send_datagram_to_coordinator(size_t coordinator_index, const proto::Datagram& datagram) override {
     gang_port_.send_datagram(configuration_.coordinators[coordinator_index], datagram);
   }
+
+  void send_datagram_to_worker(const proto::WorkerAddress& address,
+                               const proto::Datagram& datagram) override {
+    gang_port_.send_datagram(get_gang_endpoint(address), datagram);
+  }
+
+  uint32_t count_received_bytes() override { return lockstep::count_received_bytes(); }
 
   void measure_throughput(std::vector<proto::WorkerAddress> peers) override {
     throughput_meter_.measure_peers(std::move(peers));
@@ -209,10 +211,6 @@ class WorkerServer final : public WorkerHost {
     return completion->get_future();
   }
 
-  void send_datagram_to_worker(const proto::WorkerAddress& address, const proto::Datagram& datagram) {
-    gang_port_.send_datagram(get_gang_endpoint(address), datagram);
-  }
-
   CoordinatorLink::Callbacks make_link_callbacks() {
     CoordinatorLink::Callbacks callbacks;
     callbacks.on_connected = [this] { machine_->handle_connected(); };
@@ -265,7 +263,9 @@ class WorkerServer final : public WorkerHost {
     proto::MachineReport report;
     report.set_disk_bytes_per_second(static_cast<float>(speed.write_bytes_per_second));
     report.set_disk_sync_seconds(static_cast<float>(to_seconds(speed.sync_latency)));
-    if (report.ByteSizeLong() > 0) machine_->add_measurement(report);
+    proto::HealthReport measurement;
+    if (report.ByteSizeLong() > 0) *measurement.mutable_machine() = report;
+    machine_->add_measurement(measurement);
   }
 
   void handle_tick() {

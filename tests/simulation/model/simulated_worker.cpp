@@ -10,15 +10,12 @@ SimulatedWorker::SimulatedWorker(World& world, WorkerId worker_id, Disk& disk)
       worker_id_(worker_id),
       disk_(disk),
       store_(world, worker_id, disk, lifetime_, std::bind_front(&SimulatedWorker::send_storage_report, this)),
-      link_monitor_(worker_id, world.kernel.draw_identifier(),
-                    std::bind_front(&SimulatedWorker::send_datagram_to_worker, this),
-                    world.kernel.get_time()),
+      link_monitor_(world.kernel.draw_identifier(), world.kernel.get_time()),
       machine_(*this, link_monitor_, make_machine_options(), world.kernel.get_time()) {
-  world_.network.add_listener(get_worker_machine(worker_id_),
-                              {&lifetime_, std::bind_front(&SimulatedWorker::accept_peer, this),
-                               [this](const proto::Datagram& datagram) {
-                                 return machine_.handle_datagram(datagram, world_.kernel.get_time());
-                               }});
+  world_.network.add_listener(
+      get_worker_machine(worker_id_),
+      {&lifetime_, std::bind_front(&SimulatedWorker::accept_peer, this),
+       [this](const proto::Datagram& datagram) { return machine_.handle_datagram(datagram); }});
   machine_.start_connecting();
   schedule_tick();
 }
@@ -75,14 +72,27 @@ void SimulatedWorker::send_datagram_to_worker(const proto::WorkerAddress& addres
                                datagram);
 }
 
+uint32_t SimulatedWorker::count_received_bytes() {
+  // Only a link with a queue carries bulk data.
+  const LinkConditions& link = world_.network.get_conditions(get_worker_machine(worker_id_));
+  if (link.maximum_queue_delay > Duration{})
+    received_size_bytes_ += static_cast<uint32_t>(link.bytes_per_second * to_seconds(kProbeInterval));
+  return received_size_bytes_;
+}
+
 void SimulatedWorker::measure_throughput(std::vector<proto::WorkerAddress> peers) {
   const auto get_rate = [this](WorkerId worker_id) {
     return world_.network.get_conditions(get_worker_machine(worker_id)).bytes_per_second;
   };
   for (const proto::WorkerAddress& peer : peers) {
     const WorkerId peer_id{peer.worker_id()};
-    if (world_.network.can_exchange(get_worker_machine(worker_id_), get_worker_machine(peer_id)))
-      link_monitor_.record_delivery_rate(peer_id, std::min(get_rate(worker_id_), get_rate(peer_id)));
+    if (!world_.network.can_exchange(get_worker_machine(worker_id_), get_worker_machine(peer_id))) continue;
+    proto::HealthReport report;
+    proto::LinkMeasurement& measurement = *report.add_link_measurements();
+    measurement.set_peer_worker_id(peer_id.value);
+    measurement.set_delivery_bytes_per_second(
+        static_cast<float>(std::min(get_rate(worker_id_), get_rate(peer_id))));
+    machine_.add_measurement(report);
   }
 }
 

@@ -46,7 +46,8 @@ class SimulatedWorker final : private WorkerHost {
 
   WorkerMachineOptions make_machine_options() const;
   void schedule_tick();
-  void send_datagram_to_worker(const proto::WorkerAddress& address, const proto::Datagram& datagram);
+  void send_datagram_to_worker(const proto::WorkerAddress& address, const proto::Datagram& datagram) override;
+  uint32_t count_received_bytes() override;
   void send_storage_report(const storage::wire::WorkerStorageReport& report);
   void accept_peer(std::unique_ptr<Socket> socket, const std::string& hello);
   void route_early_connections();
@@ -63,6 +64,7 @@ class SimulatedWorker final : private WorkerHost {
   std::list<EarlyConnection> early_connections_;
   std::map<AttemptId, Lifetime> tasks_;
   SimulatedGangNode::Registry gang_nodes_;
+  uint32_t received_size_bytes_ = 0;
   LinkMonitor link_monitor_;
   WorkerMachine machine_;
 };

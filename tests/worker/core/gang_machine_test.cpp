@@ -44,15 +44,23 @@ void enter_collective(RecordingGangHost& host, uint64_t hash, const std::string&
   call.set_description(description);
 }
 
-TEST(FirstContactTest, TimeoutGrowsWithTheNodeCount) {
-  for (const auto& [node_count, tolerated_delay] : {std::pair(3, 2500ms), std::pair(400, 8000ms)}) {
+TEST(FirstContactTest, TimeoutIsLongerWithoutTheLeadersConfirmation) {
+  for (const auto& [node_count, tolerated_delay] : {std::pair(3, 2000ms), std::pair(400, 7750ms)}) {
     InMemoryGang gang(node_count, 1);
+    gang.has_leader = node_count == 3;
     gang.cut_links = {{0, 1}, {1, 0}};
     gang.advance_time(tolerated_delay);
     EXPECT_FALSE(gang.find_first_failure());
     gang.advance_time(kProbeInterval);
     EXPECT_EQ(gang.find_first_failure().value().suspect_worker_id(), 2);
   }
+}
+
+TEST(FirstContactTest, ToleratesASlowConnectionWhileProbesAreAnswered) {
+  InMemoryGang gang(2, 1);
+  gang.stalled_links = {{0, 1}, {1, 0}};
+  gang.advance_time(7750ms);
+  EXPECT_FALSE(gang.find_first_failure());
 }
 
 class GangSizeTest : public testing::TestWithParam<uint32_t> {};
@@ -190,7 +198,7 @@ TEST_F(RunningGangTest, DetectsACutOnlyBetweenNodesWhoseRanksAreConnected) {
             "worker 5 is unreachable from worker 20: it has answered no UDP probe for 2.5 s");
 }
 
-TEST_F(RunningGangTest, ProbesAllLinksAtOnceWhileARankIsBlocked) {
+TEST_F(RunningGangTest, DetectsACutAmongManyLinks) {
   for (uint32_t index = 0; index < 19; ++index) gang_.nodes[19].handle_link_opened(index);
   enter_collective(*gang_.hosts[19], 1, "barrier()");
   gang_.cut_links.emplace(9, 19);
@@ -270,17 +278,22 @@ TEST_F(LargeGangTest, DetectsACutWithinThreeSecondsEvenAfterLateHeartbeats) {
   EXPECT_EQ(gang_.find_first_failure().value().suspect_worker_id(), 8);
 }
 
-TEST_F(LargeGangTest, AbortsAllOtherNodesWithinTheWorkerTimeoutAfterAnIsolation) {
+TEST_F(LargeGangTest, AbortsAllNodesWithinTheWorkerTimeoutAfterAnIsolation) {
   gang_.isolate_node(2);
   gang_.advance_time(2500ms);
-  EXPECT_EQ(gang_.count_stopped_nodes(), kNodeCount - 1);
+  EXPECT_EQ(gang_.count_stopped_nodes(), kNodeCount);
   const proto::AbortCause cause = gang_.find_first_failure().value().cause();
   EXPECT_EQ(cause.kind(), proto::AbortCause::KIND_PEER_UNREACHABLE);
   EXPECT_EQ(cause.peer_worker_id(), 3);
-  gang_.advance_time(3500ms);
-  EXPECT_EQ(gang_.events.back().gang_failed().failure().cause().kind(),
-            proto::AbortCause::KIND_REPORTER_ISOLATED);
-  EXPECT_EQ(gang_.events.back().gang_failed().failure().suspect_worker_id(), 3);
+}
+
+TEST_F(LargeGangTest, AbortsAfterTheLinkTimeoutWithoutALeaderAlsoWithLinksToAllNodes) {
+  gang_.has_leader = false;
+  for (uint32_t index = 0; index < 300; ++index) gang_.nodes[300].handle_link_opened(index);
+  gang_.advance_time(4s);
+  gang_.cut_links.emplace(7, 300);
+  gang_.advance_time(HealthTimeouts().link_timeout);
+  EXPECT_EQ(gang_.count_stopped_nodes(), kNodeCount);
 }
 
 TEST_F(LargeGangTest, PathThatHasRecoveredLateGetsTheLinkTimeout) {
@@ -291,7 +304,7 @@ TEST_F(LargeGangTest, PathThatHasRecoveredLateGetsTheLinkTimeout) {
   gang_.cut_links.emplace(3, 2);
   gang_.advance_time(5750ms);
   EXPECT_FALSE(gang_.find_first_failure());
-  gang_.advance_time(kProbeInterval);
+  gang_.advance_time(HealthTimeouts().link_timeout - 5750ms);
   EXPECT_EQ(gang_.count_stopped_nodes(), kNodeCount);
 }
 
@@ -317,7 +330,7 @@ TEST(FirstContactTest, DetectsThatARequestedLinkIsAlreadyCut) {
   gang.launch_all_ranks();
   gang.cut_links = {{5, 2}};
   gang.nodes[2].handle_link_requested(5);
-  gang.advance_time(3s);
+  gang.advance_time(2250ms);
   EXPECT_EQ(gang.find_first_failure().value().suspect_worker_id(), 6);
 }
 

@@ -69,11 +69,7 @@ class InMemoryGang {
         .send_to_coordinator = [this](proto::WorkerEvent event) { events.push_back(std::move(event)); },
         .record_commit = [](const proto::WritePosition&) {}};
     for (uint32_t node_index = 0; node_index < node_count; ++node_index) {
-      const auto send_datagram = [this, node_index](const proto::WorkerAddress& address,
-                                                    const proto::Datagram& datagram) {
-        datagrams_.emplace_back(node_index, address.worker_id() - 1, datagram);
-      };
-      monitors.emplace_back(WorkerId{node_index + 1}, /*seed=*/2, send_datagram, now_);
+      monitors.emplace_back(/*seed=*/2, now_);
       nodes
           .emplace_back(make_test_launch(std::vector(node_count, ranks_per_node), node_index, has_one_host),
                         definition, callbacks, monitors.back(), now_)
@@ -99,13 +95,17 @@ class InMemoryGang {
     }
   }
 
-  void deliver_datagrams() {
-    for (; !datagrams_.empty(); datagrams_.pop_front()) {
-      const auto& [source, target, datagram] = datagrams_.front();
+  void exchange_probes(uint32_t source) {
+    for (const proto::Datagram::Probe& probe : monitors[source].handle_tick(now_)) {
+      const uint32_t target = probe.target().worker_id() - 1;
       probed_links.emplace(source, target);
-      if (cut_links.contains({source, target})) continue;
-      if (const auto answer = monitors[target].handle_datagram(datagram, now_))
-        datagrams_.emplace_back(target, source, *answer);
+      if (!cut_links.contains({source, target}) && !cut_links.contains({target, source}))
+        monitors[source].record_answer(probe);
+    }
+    const proto::HealthReport report = monitors[source].take_report();
+    for (const proto::LinkReport& link : report.links()) {
+      if (has_leader && !link.was_recently_late())
+        monitors[source].confirm_failure({link.peer().worker_id()});
     }
   }
 
@@ -117,9 +117,8 @@ class InMemoryGang {
   void advance_time(Duration duration, Duration tick_interval = kProbeInterval) {
     for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
       now_ += tick_interval;
-      for (LinkMonitor& monitor : monitors) monitor.handle_tick(now_);
+      for (uint32_t index = 0; index < nodes.size(); ++index) exchange_probes(index);
       for (GangMachine& node : nodes) node.handle_tick(now_);
-      deliver_datagrams();
       deliver_messages();
     }
   }
@@ -137,6 +136,7 @@ class InMemoryGang {
   }
   size_t count_stopped_nodes() const { return std::ranges::count_if(hosts, &RecordingGangHost::is_stopped); }
 
+  bool has_leader = true;  ///< It confirms each silent link that was not late.
   std::deque<LinkMonitor> monitors;
   std::deque<GangMachine> nodes;
   std::vector<RecordingGangHost*> hosts;
@@ -147,7 +147,6 @@ class InMemoryGang {
 
  private:
   TimePoint now_;
-  std::deque<std::tuple<uint32_t, uint32_t, proto::Datagram>> datagrams_;
 };
 
 }  // namespace lockstep

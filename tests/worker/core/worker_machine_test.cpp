@@ -29,6 +29,8 @@ class WorkerMachineTest : public testing::Test, public WorkerHost {
   void send_datagram_to_coordinator(size_t coordinator_index, const proto::Datagram& datagram) override {
     leader_probes_[coordinator_index] = datagram.leader_probe();
   }
+  void send_datagram_to_worker(const proto::WorkerAddress&, const proto::Datagram&) override {}
+  uint32_t count_received_bytes() override { return received_size_bytes_ += received_bytes_per_tick_; }
   void measure_throughput(std::vector<proto::WorkerAddress> peers) override {
     throughput_peers_ = std::move(peers);
   }
@@ -78,11 +80,12 @@ class WorkerMachineTest : public testing::Test, public WorkerHost {
     return machine_.find_gang({kTestAttemptId});
   }
 
-  void request_registration(size_t coordinator_index, uint64_t epoch) {
+  void answer_probe(size_t coordinator_index, uint64_t epoch, bool needs_registration = true) {
     proto::Datagram datagram;
-    datagram.mutable_registration_request()->set_epoch(epoch);
-    *datagram.mutable_registration_request()->mutable_probe() = leader_probes_.at(coordinator_index);
-    machine_.handle_datagram(datagram, now_);
+    datagram.mutable_leader_answer()->set_epoch(epoch);
+    *datagram.mutable_leader_answer()->mutable_probe() = leader_probes_.at(coordinator_index);
+    datagram.mutable_leader_answer()->set_needs_registration(needs_registration);
+    machine_.handle_datagram(datagram);
   }
 
   void start_test(const std::vector<std::string>& peer_hosts) {
@@ -112,7 +115,9 @@ class WorkerMachineTest : public testing::Test, public WorkerHost {
   std::map<size_t, proto::Datagram::LeaderProbe> leader_probes_;
   std::vector<proto::WorkerAddress> throughput_peers_;
   int machine_measurement_count_ = 0;
-  LinkMonitor monitor_{{}, /*seed=*/2, [](const auto&, const auto&) {}, now_};
+  uint32_t received_size_bytes_ = 0;
+  uint32_t received_bytes_per_tick_ = 0;
+  LinkMonitor monitor_{/*seed=*/2, now_};
   WorkerMachine machine_{*this, monitor_, {.incarnation = kIncarnation, .coordinator_count = 3}, now_};
 };
 
@@ -181,7 +186,7 @@ TEST_F(WorkerMachineTest, RepeatsAnUnansweredCommitToTheNextLeader) {
   EXPECT_TRUE(last_event_.commit_gang().is_output());
 }
 
-TEST_F(WorkerMachineTest, KeepsASilentLeaderUntilTheConnectionTimeout) {
+TEST_F(WorkerMachineTest, KeepsASilentLeaderUntilTheLinkTimeout) {
   advance_time(1s);
   EXPECT_TRUE(leader_probes_.empty());
   advance_time(6750ms);
@@ -193,14 +198,39 @@ TEST_F(WorkerMachineTest, KeepsASilentLeaderUntilTheConnectionTimeout) {
 
 TEST_F(WorkerMachineTest, MovesToANewLeaderThatAnswersItsDatagram) {
   advance_time(1500ms);
-  request_registration(1, epoch_ - 1);
+  answer_probe(1, epoch_ - 1);
   EXPECT_TRUE(machine_.is_registered());
-  request_registration(2, ++epoch_);
+  answer_probe(2, ++epoch_);
   EXPECT_EQ(coordinator_index_, 2);
   machine_.handle_connected();
   accept_worker();
-  request_registration(2, epoch_);  // A delayed duplicate.
+  answer_probe(2, epoch_);  // A delayed duplicate.
   EXPECT_TRUE(machine_.is_registered());
+}
+
+TEST_F(WorkerMachineTest, IsCutOffOnlyWithoutAnswersAndInboundTraffic) {
+  received_bytes_per_tick_ = 300'000;
+  advance_time(3s);
+  EXPECT_FALSE(leader_probes_.at(0).is_cut_off());
+  received_bytes_per_tick_ = 1000;
+  advance_time(1500ms);
+  EXPECT_TRUE(leader_probes_.at(0).is_cut_off());
+  answer_probe(0, epoch_, /*needs_registration=*/false);
+  advance_time(kProbeInterval);
+  EXPECT_FALSE(leader_probes_.at(0).is_cut_off());
+  EXPECT_TRUE(machine_.is_registered());
+}
+
+TEST_F(WorkerMachineTest, RepeatsOnlyTheClockOfItsCurrentLeader) {
+  proto::Command command;
+  command.mutable_heartbeat()->set_leader_seconds(90);
+  send_command(command);
+  advance_time(kHeartbeatInterval);
+  EXPECT_EQ(last_event_.heartbeat().leader_seconds(), 90);
+  reconnect();
+  accept_worker();
+  advance_time(kHeartbeatInterval);
+  EXPECT_EQ(last_event_.heartbeat().leader_seconds(), 0);
 }
 
 TEST_F(WorkerMachineTest, UsesTheLeadersTimeouts) {
@@ -210,7 +240,7 @@ TEST_F(WorkerMachineTest, UsesTheLeadersTimeouts) {
   command.mutable_worker_accepted()->set_link_timeout_seconds(5);
   send_command(command);
   EXPECT_EQ(monitor_.get_timeouts().worker_timeout, 4s);
-  advance_time(7s);
+  advance_time(5s);
   EXPECT_FALSE(machine_.is_registered());
 }
 

@@ -7,24 +7,22 @@ namespace {
 
 using namespace std::chrono_literals;
 
-TEST(ThroughputMeterTest, GivesTheDeliveryRateToTheMonitor) {
+TEST(ThroughputMeterTest, ReportsTheDeliveryRate) {
   EventLoop loop;
-  LinkMonitor monitor({1}, /*seed=*/2, nullptr, Clock::now());
   GangPort port(loop, "key", [](AttemptId) { return false; });
-  ThroughputMeter meter(loop, port, monitor);
+  proto::HealthReport report;
+  ThroughputMeter meter(loop, port, [&](const proto::HealthReport& result) { report = result; });
   proto::WorkerAddress peer;
   peer.set_worker_id(2);
   peer.set_host("127.0.0.1");
   peer.set_gang_port(*port.start_listening({peer.host()}, nullptr));
-  monitor.add_peer(peer);
   // On a loaded machine, the connection can take longer than a measurement may.
   Timer repetition_timer(loop);
   repetition_timer.start_periodic(2s, [&] { meter.measure_peers({peer}); });
   meter.measure_peers({peer});
-  proto::HealthReport report;
-  ASSERT_TRUE(loop.run_until([&] { return (report = monitor.take_report()).links_size() > 0; }, 60s));
-  RecordProperty("bytes_per_second", std::to_string(report.links(0).delivery_bytes_per_second()));
-  EXPECT_GT(report.links(0).delivery_bytes_per_second(), 0);
+  ASSERT_TRUE(loop.run_until([&] { return report.link_measurements_size() > 0; }, 60s));
+  RecordProperty("bytes_per_second", std::to_string(report.link_measurements(0).delivery_bytes_per_second()));
+  EXPECT_GT(report.link_measurements(0).delivery_bytes_per_second(), 0);
 }
 
 TEST(MachineCalibrationTest, MeasuresTheCpuAndTheDisk) {
