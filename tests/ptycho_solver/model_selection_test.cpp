@@ -35,6 +35,10 @@ class SyntheticScanTest : public testing::Test {
     for (Position& position : scan_.positions) position.column = -position.column;
   }
 
+  void scale_positions(double factor) {
+    for (Position& position : scan_.positions) position = {factor * position.row, factor * position.column};
+  }
+
   void expect_same_result_on_other_nodes(uint64_t restored_round, const SolverResult& expected) {
     stage_.restored_round = restored_round;
     parameters_.checkpoint_interval = 0;
@@ -92,6 +96,8 @@ TEST_P(ModelSelectionTest, RecoversTheObjectWithoutOptions) {
   EXPECT_LT(get_image_error(result), GetParam().maximum_image_error);
   EXPECT_EQ(result.model->position_mode, GetParam().expected_position_mode);
   EXPECT_EQ(result.probe.mode_count > 1, GetParam().options.source_shift > 0);
+  EXPECT_EQ(classify_phase_sign(result.model->absorption_correlation),
+            GetParam().options.exponent.real() < 0 ? PhaseSign::kConfirmed : PhaseSign::kUndetermined);
   if (GetParam().options.source_shift == 0) {
     EXPECT_NEAR(result.error / result.model->noise_floor, 1, 0.5);
   }
@@ -143,6 +149,33 @@ TEST_F(SyntheticScanTest, FindsWrongAxesAtALowDose) {
   EXPECT_EQ(format_axis_mapping(reconstruct_scan().model->position_axes), "-x,y");
 }
 
+TEST_F(SyntheticScanTest, GivesTheImageOfTheRightScaleAlsoAfterARestore) {
+  gives_probe_ = true;
+  scale_positions(1.2);
+  parameters_.checkpoint_interval = 100;
+  const SolverResult result = reconstruct_scan();
+  EXPECT_LT(get_image_error(result), 0.05);
+  for (const uint64_t restored_round : {100, 250}) expect_same_result_on_other_nodes(restored_round, result);
+}
+
+TEST_F(SyntheticScanTest, SelectsTheMirroredAxisByTheAbsorption) {
+  mirror_columns();
+  scale_positions(-1);
+  const SolverResult result = reconstruct_scan();
+  EXPECT_LT(get_image_error(result), 0.05);
+  EXPECT_GT(result.model->normalized_defocus, 0);
+  EXPECT_THAT(result.warnings, ElementsAre(HasSubstr("axes x,-y fit")));
+}
+
+TEST_F(SyntheticScanTest, AcceptsAPhaseAdvanceIfTheUserGaveTheAxes) {
+  scan_ = make_synthetic_scan({.exponent = {-0.3, 0.9}});
+  parameters_.axis_convention.position_axes = AxisMapping{};
+  const SolverResult result = reconstruct_scan();
+  EXPECT_LT(get_image_error(result), 0.05);
+  EXPECT_EQ(classify_phase_sign(result.model->absorption_correlation), PhaseSign::kContradicted);
+  EXPECT_THAT(result.warnings, IsEmpty());
+}
+
 TEST_F(SyntheticScanTest, NamesTooFewRounds) {
   gives_probe_ = true;
   parameters_.round_count = 1;
@@ -168,6 +201,40 @@ TEST_P(FitDiagnosisTest, CorrectsAMirroredAxis) {
   EXPECT_LT(get_image_error(result), 0.05);
   EXPECT_THAT(result.warnings,
               ElementsAre(AllOf(HasSubstr("axes -x,y fit"), HasSubstr("the image uses them"))));
+}
+
+TEST_P(FitDiagnosisTest, NamesTwoNegatedAxesAlthoughTheyFitPerfectly) {
+  // A given probe is its own twin only in the focus.
+  scan_ = make_synthetic_scan({.pupil_radius = 0.13,
+                               .normalized_defocus = gives_probe_ ? 0.0 : 40.0,
+                               .step = 2,
+                               .exponent = {-0.08, -0.9}});
+  scale_positions(-1);
+  EXPECT_THAT(reconstruct_scan().warnings, ElementsAre(HasSubstr("--position-axes=-x,-y")));
+}
+
+TEST_P(FitDiagnosisTest, CorrectsTheScaleOfThePositions) {
+  const SyntheticScanOptions smooth_beam{.pupil = Pupil::kGaussian, .normalized_defocus = 35};
+  const SyntheticScanOptions focused_beam{.pupil_radius = 0.13, .normalized_defocus = 0, .step = 2};
+  for (const auto& [options, factor] :
+       {std::pair(smooth_beam, 1.1), {smooth_beam, 0.7}, {focused_beam, 1.2}}) {
+    scan_ = make_synthetic_scan(options);
+    scale_positions(factor);
+    const SolverResult result = reconstruct_scan();
+    EXPECT_NEAR(result.model->position_scale * factor, 1, 0.015) << "factor " << factor;
+    EXPECT_LT(get_image_error(result), 0.05) << "factor " << factor;
+    EXPECT_THAT(result.warnings, ElementsAre(HasSubstr("the image uses that scale")));
+  }
+}
+
+TEST_P(FitDiagnosisTest, FindsTheScaleOfASampleWithTwoMaterials) {
+  scan_ = make_synthetic_scan({.pupil = Pupil::kGaussian,
+                               .normalized_defocus = 35,
+                               .exponent = {-0.05, -0.9},
+                               .second_exponent = {{-0.6, -0.2}}});
+  EXPECT_THAT(reconstruct_scan().warnings, IsEmpty());
+  scale_positions(1.2);
+  EXPECT_NEAR(reconstruct_scan().model->position_scale * 1.2, 1, 0.03);
 }
 
 TEST_P(FitDiagnosisTest, OnlyNamesBetterAxesIfTheUserGaveSome) {

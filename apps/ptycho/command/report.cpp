@@ -45,11 +45,14 @@ Report make_scan_report(const ScanResult& result) {
   if (const std::optional<Position> center = result.solution.beam_center)
     report["found_beam_center"] = {{"row", center->row}, {"column", center->column}};
   if (const std::optional<ModelSummary>& model = result.solution.model) {
-    Report& entry = report["model"] = {{"probe_modes", result.solution.probe.mode_count},
-                                       {"position_mode", get_position_mode_name(model->position_mode)},
-                                       {"position_axes", format_axis_mapping(model->position_axes)},
-                                       {"noise_floor", model->noise_floor},
-                                       {"featureless_error", model->featureless_error}};
+    Report& entry = report["model"] = {
+        {"probe_modes", result.solution.probe.mode_count},
+        {"position_mode", get_position_mode_name(model->position_mode)},
+        {"position_axes", format_axis_mapping(model->position_axes)},
+        {"position_scale", model->position_scale},
+        {"phase_sign", get_phase_sign_name(classify_phase_sign(model->absorption_correlation))},
+        {"noise_floor", model->noise_floor},
+        {"featureless_error", model->featureless_error}};
     if (model->normalized_defocus)
       entry["defocus"] = result.scan.geometry.convert_to_defocus(*model->normalized_defocus);
     if (model->held_out_error) entry["held_out_error"] = *model->held_out_error;

@@ -96,7 +96,7 @@ ComplexImage make_siemens_star(uint32_t size) {
   constexpr double kSpokeCount = 36;
   constexpr double kRingCount = 3;
   constexpr double kGapHalfWidthPixels = 2;
-  constexpr double kSpokePhaseRadians = 0.8;
+  constexpr double kSpokePhaseRadians = -0.8;
   constexpr double kSpokeAbsorption = 0.1;
   const double outer_radius = 0.4 * size;
   ComplexImage object{size, size, {}};

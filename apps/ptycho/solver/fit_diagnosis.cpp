@@ -2,19 +2,35 @@
 
 #include <cmath>
 
+#include "ptycho/solver/object_focus.h"
+
 namespace lockstep::ptycho {
 namespace {
 
 // journal/solver-fit-diagnosis.md has the measurements behind these values.
 
 constexpr double kMinimumCoverage = 3;
-/// Of the final probe to the given one.
-constexpr double kMinimumCoverageRatio = 0.6;
+/// Between the final probe and the given one. A wrong scale of the positions magnifies a defocused probe.
+constexpr double kCoverageTolerance = 1.08;
 /// The unexplained fraction up to which a reconstruction needs no trial.
 constexpr double kMaximumTrustedFraction = 0.1;
-/// The unexplained fraction of a trial's held-out frames above which the image is unreliable. A trial is
-/// short and lacks some frames, so its fraction exceeds that of the reconstruction.
-constexpr double kMaximumHeldOutFraction = 0.6;
+
+constexpr std::string_view kTwinWarning =
+    "the image is probably rotated by 180 degrees and its phase negated: the phase increases where the "
+    "sample "
+    "absorbs, and for X-rays it normally decreases. The axes x,y and -x,-y fit the frames equally well. Give "
+    "--position-axes=-x,-y to correct the image, or --position-axes=x,y if it is right, as it can be at an "
+    "absorption edge or between two materials";
+
+std::string describe_scale(double scale) {
+  return fmt::format(
+      "the positions fit the frames only if they are multiplied by {:.3f}, and the image uses that scale. If "
+      "the "
+      "positions are right, the image's pixel size is {:.3f} times the stated one; check the detector "
+      "distance, "
+      "the energy and the detector's pixel size",
+      scale, 1 / scale);
+}
 
 std::string describe_axes(const ScanModel& model, const AxisConvention& convention) {
   const AxisMapping axes = convention.convert_to_position_axes(*model.validation->better_axes);
@@ -23,8 +39,8 @@ std::string describe_axes(const ScanModel& model, const AxisConvention& conventi
                   format_axis_mapping(convention.convert_to_position_axes({})),
                   convention.position_axes ? "correct --position-axes"
                                            : "the image uses them, and --position-axes avoids their search");
-  const std::string opposite =
-      format_axis_mapping(compose_axis_mappings(axes, {.negates_x = true, .negates_y = true}));
+  if (classify_phase_sign(model.absorption_correlation) == PhaseSign::kConfirmed) return text;
+  const std::string opposite = format_axis_mapping(negate_both_axes(axes));
   return text +
          fmt::format(
              ". If the probe really has the opposite curvature, the axes are {} instead, which rotates "
@@ -63,9 +79,11 @@ std::string describe_cause(const FitQuality& fit, const ScanModel& model,
 
 }  // namespace
 
-bool FitQuality::needs_validation() const {
+bool FitQuality::needs_validation(uint32_t round_count) const {
   return error_scale.get_unexplained_fraction(error) > kMaximumTrustedFraction ||
-         coverage < std::max(kMinimumCoverage, kMinimumCoverageRatio * given_coverage.value_or(0));
+         coverage < kMinimumCoverage ||
+         (round_count >= kMinimumScaleCheckRoundCount &&
+          !is_within_ratio(coverage / given_coverage.value_or(coverage), kCoverageTolerance));
 }
 
 double compute_coverage(const ScanSummary& scan, std::span<const float> probe_intensity) {
@@ -99,6 +117,10 @@ std::vector<std::string> diagnose_fit(const FitQuality& fit, const ScanModel& mo
                                    describe_cause(fit, model, parameters)));
   }
   if (validation.better_axes) warnings.push_back(describe_axes(model, parameters.axis_convention));
+  if (model.placement.position_scale != 1) warnings.push_back(describe_scale(model.placement.position_scale));
+  if (symptom.empty() && !parameters.axis_convention.position_axes &&
+      classify_phase_sign(model.absorption_correlation) == PhaseSign::kContradicted)
+    warnings.emplace_back(kTwinWarning);
   return warnings;
 }
 

@@ -14,8 +14,9 @@ struct FitQuality {
   /// The same for the given probe. Wrong positions shrink the final one.
   std::optional<double> given_coverage;
 
-  /// Whether the error is high, or a small or shrunken probe lets the frames fit independently of each other.
-  bool needs_validation() const;
+  /// Whether the error is high, a small probe lets the frames fit independently of each other, or the probe
+  /// has another size than the given one.
+  bool needs_validation(uint32_t round_count) const;
 };
 
 /// Returns the mean number of frames that illuminate a point between the scan's positions.

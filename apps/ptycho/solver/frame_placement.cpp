@@ -8,6 +8,7 @@ namespace lockstep::ptycho {
 namespace {
 
 Position map_position(const FramePlacement& placement, Position position) {
+  position = {position.row * placement.position_scale, position.column * placement.position_scale};
   if (placement.axes.swaps_axes) {
     position = {position.column / placement.pixel_aspect_ratio, position.row * placement.pixel_aspect_ratio};
   }

@@ -10,6 +10,9 @@ struct FramePlacement {
   PositionMode position_mode = PositionMode::kWhole;  ///< Never kAutomatic.
   AxisMapping axes;                                   ///< Applied to each position.
   double pixel_aspect_ratio = 1;                      ///< An object pixel's height divided by its width.
+  double position_scale = 1;                          ///< Multiplies each position.
+
+  friend bool operator==(const FramePlacement&, const FramePlacement&) = default;
 };
 
 /// Collective over the node. Returns `frames`, which have not been placed before, with new positions, origin,

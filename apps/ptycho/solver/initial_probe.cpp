@@ -114,13 +114,16 @@ Result<std::vector<float>> compute_mean_amplitudes(Communicator& communicator, c
                             communicator.allocate_node_buffer(2 * pixel_count * sizeof(int64_t)));
   const std::span<int64_t> sums = buffer.as_span<int64_t>().first(pixel_count);
   const std::span<int64_t> valid_counts = buffer.as_span<int64_t>().subspan(pixel_count);
+  // The sums are row-major, because the kernel's pixel order depends on the node's CPU.
+  const std::vector<uint32_t> pixel_order =
+      make_frame_kernel(frames.kernel_kind, scan.frame_shape, 1)->make_pixel_order();
   const double scale = kMeanFrameScale / scan.mean_frame_intensity;
   const IndexRange part =
       get_equal_part(pixel_count, communicator.local_rank(), communicator.local_rank_count());
   for (size_t frame = 0; frame < frames.positions.size(); ++frame) {
     const std::byte* pixels = frames.get_pixels(frame);
     for (size_t index = part.begin; index < part.end; ++index) {
-      const float intensity = get_pixel_intensity(pixels, scan.pixel_type, index);
+      const float intensity = get_pixel_intensity(pixels, scan.pixel_type, pixel_order[index]);
       if (intensity < 0) continue;
       sums[index] += static_cast<int64_t>(intensity * scale);
       ++valid_counts[index];
@@ -129,8 +132,7 @@ Result<std::vector<float>> compute_mean_amplitudes(Communicator& communicator, c
   LOCKSTEP_RETURN_IF_ERROR(communicator.start_node_allreduce(buffer.as_span<int64_t>()).wait());
 
   std::vector<float> amplitudes;
-  for (const uint32_t index :
-       make_frame_kernel(frames.kernel_kind, scan.frame_shape, 1)->make_pixel_order()) {
+  for (size_t index = 0; index < pixel_count; ++index) {
     const bool is_valid = valid_counts[index] > 0;
     amplitudes.push_back(is_valid ? static_cast<float>(std::sqrt(sums[index] / scale / valid_counts[index]))
                                   : -1);

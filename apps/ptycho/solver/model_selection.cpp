@@ -1,6 +1,8 @@
 #include "ptycho/solver/model_selection.h"
 
 #include "ptycho/solver/probe_search.h"
+#include "ptycho/solver/propagation.h"
+#include "ptycho/solver/scale_search.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -73,6 +75,34 @@ Result<Probe> select_probe_and_axes(Gang& gang, const TrialSample& sample, const
   return std::move(estimate.trial.probe);
 }
 
+/// Sets the position scale of `model`. Returns `probe`, or the probe that fits another scale.
+Result<Probe> select_position_scale(Gang& gang, const TrialSample& sample, uint32_t mode_count, Probe probe,
+                                    ScanModel& model) {
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      std::optional<ScaleEstimate> estimate,
+      search_position_scale(gang, sample, {model.placement, mode_count, kShortTrialRoundCount}, probe));
+  if (!estimate) return probe;
+  model.placement.position_scale = estimate->position_scale;
+  model.validation = make_validation(sample, estimate->trial.error, model.validation->better_axes);
+  return std::move(estimate->trial.probe);
+}
+
+/// Sets the absorption correlation of `model`, and returns the probe of `trial` or its twin.
+///
+/// The twin fits exactly as well, and a sample can have a negative correlation. The absorption therefore
+/// decides only between axes that have replaced those of the input.
+Result<Probe> select_phase_sign(Gang& gang, const TrialResult& trial, ScanModel& model) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const ObjectFocus focus, find_trial_focus(gang, trial));
+  model.absorption_correlation = focus.absorption_correlation;
+  if (model.placement.axes == AxisMapping{} ||
+      classify_phase_sign(model.absorption_correlation) != PhaseSign::kContradicted)
+    return trial.probe;
+  model.validation->better_axes = model.placement.axes = negate_both_axes(model.placement.axes);
+  model.normalized_defocus = -*model.normalized_defocus;
+  model.absorption_correlation = -focus.absorption_correlation;
+  return make_twin_probe(trial.probe);
+}
+
 struct ModelCandidate {
   PositionMode position_mode = PositionMode::kWhole;
   uint32_t mode_count = 1;
@@ -106,7 +136,7 @@ class ModelComparison {
  private:
   Status run_candidate(ModelCandidate candidate) {
     if (trials_.contains(candidate)) return {};
-    TrialOptions options{placement_, candidate.mode_count, kModelTrialRoundCount};
+    TrialOptions options{placement_, candidate.mode_count, kModelTrialRoundCount, /*returns_object=*/true};
     options.placement.position_mode = candidate.position_mode;
     LOCKSTEP_ASSIGN_OR_RETURN(trials_[candidate], run_trial(*gang_, *sample_, options, probe_));
     return {};
@@ -125,6 +155,8 @@ Result<Probe> select_model(Gang& gang, const TrialSample& sample, const SolverPa
                            std::span<const float> mean_amplitudes, ScanModel& model) {
   LOCKSTEP_ASSIGN_OR_RETURN(Probe probe,
                             select_probe_and_axes(gang, sample, parameters, mean_amplitudes, model));
+  LOCKSTEP_ASSIGN_OR_RETURN(probe,
+                            select_position_scale(gang, sample, kSearchModeCount, std::move(probe), model));
   ModelComparison comparison(gang, sample, model.placement, std::move(probe));
   ModelCandidate best{parameters.position_mode,
                       parameters.probe_mode_count > 0 ? parameters.probe_mode_count : kSearchModeCount};
@@ -144,24 +176,39 @@ Result<Probe> select_model(Gang& gang, const TrialSample& sample, const SolverPa
   model.placement.position_mode = best.position_mode;
   model.mode_count = best.mode_count;
   model.validation = make_validation(sample, trial.error, model.validation->better_axes);
-  return trial.probe;
+  if (parameters.normalized_defocus.value_or(0) != 0) return trial.probe;
+  return select_phase_sign(gang, trial, model);
+}
+
+Result<ObjectFocus> measure_object_focus(Gang& gang, const TrialSample& sample, const ScanModel& model,
+                                         const Probe& probe) {
+  const TrialOptions options{model.placement, model.mode_count, kShortTrialRoundCount,
+                             /*returns_object=*/true};
+  LOCKSTEP_ASSIGN_OR_RETURN(const TrialResult trial, run_trial(gang, sample, options, probe));
+  return find_trial_focus(gang, trial);
 }
 
 Status validate_model(Gang& gang, const TrialSample& sample, const SolverParameters& parameters,
                       const Probe& initial_probe, const Probe& final_probe, ScanModel& model) {
+  std::vector<Probe> probes(kAxisMappingCount);
   const auto compute_error = [&](AxisMapping axes) -> Result<double> {
     TrialOptions options{model.placement, model.mode_count, kShortTrialRoundCount};
     options.placement.axes = axes;
     const auto get_probe = [&](size_t index) { return index == 0 ? initial_probe : final_probe; };
     LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<TrialResult> trials,
                               run_trials(gang, sample, options, axes == AxisMapping{} ? 2 : 1, get_probe));
-    return std::ranges::min_element(trials, {}, &TrialResult::error)->error;
+    const auto best = std::ranges::min_element(trials, {}, &TrialResult::error);
+    probes[pack_axis_mapping(axes)] = best->probe;
+    return best->error;
   };
   LOCKSTEP_ASSIGN_OR_RETURN(const double input_error, compute_error({}));
   LOCKSTEP_ASSIGN_OR_RETURN(const Validation best,
                             compare_axes(sample, input_error, /*is_curvature_known=*/true, compute_error));
   set_validation(parameters, sample, input_error, best, model);
-  return {};
+  if (parameters.round_count < kMinimumScaleCheckRoundCount) return {};
+  return select_position_scale(gang, sample, model.mode_count,
+                               probes[pack_axis_mapping(model.placement.axes)], model)
+      .status();
 }
 
 }  // namespace lockstep::ptycho

@@ -1,6 +1,7 @@
-// Selects the probe, the mode count, the position mode and the axes by trials (docs/solver.md).
+// Selects the probe, the mode count, the position mode, the axes and the scale by trials (docs/solver.md).
 #pragma once
 
+#include "ptycho/solver/object_focus.h"
 #include "ptycho/solver/scan_model.h"
 #include "ptycho/solver/trial_sample.h"
 
@@ -11,8 +12,13 @@ namespace lockstep::ptycho {
 Result<Probe> select_model(Gang& gang, const TrialSample& sample, const SolverParameters& parameters,
                            std::span<const float> mean_amplitudes, ScanModel& model);
 
+/// Collective. Runs one trial with rank 0's `probe`, and returns the focus of its object.
+/// Requires sample.supports_trials().
+Result<ObjectFocus> measure_object_focus(Gang& gang, const TrialSample& sample, const ScanModel& model,
+                                         const Probe& probe);
+
 /// Collective. Tests a reconstruction that turned rank 0's `initial_probe` into its `final_probe`, and sets
-/// the validation of `model`. Also changes its axes, if `parameters` allow it and others fit much better.
+/// the validation of `model`. Also corrects its position scale and, if `parameters` allow it, its axes.
 /// Requires sample.supports_trials().
 Status validate_model(Gang& gang, const TrialSample& sample, const SolverParameters& parameters,
                       const Probe& initial_probe, const Probe& final_probe, ScanModel& model);

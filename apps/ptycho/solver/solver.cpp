@@ -169,23 +169,30 @@ struct SolverInput {
   GivenProbe given;
 };
 
-/// Returns the model of `state`, with a validation if `fit` needs one.
+/// Returns the model of `state`, with the results of the trials that `fit` and the given probe call for.
 Result<ScanModel> review_model(Gang& gang, const SolverInput& input, const NodeState& state,
                                const FitQuality& fit) {
   ScanModel model = state.model;
-  if (model.validation || !fit.needs_validation()) return model;
+  const bool needs_validation = !model.validation && fit.needs_validation(input.parameters.round_count);
+  if (!needs_validation && !input.given.resembles_twin) return model;
   LOCKSTEP_ASSIGN_OR_RETURN(const TrialSample sample,
                             select_trial_sample(gang.communicator(), input.frames, input.statistics));
   if (!sample.supports_trials()) return model;
   const Probe final_probe =
       gang.rank() == 0 ? convert_to_probe(state.probe, input.frames.scan.frame_shape) : Probe();
+  if (input.given.resembles_twin) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const ObjectFocus focus,
+                              measure_object_focus(gang, sample, model, final_probe));
+    model.absorption_correlation = focus.absorption_correlation;
+  }
+  if (!needs_validation) return model;
   LOCKSTEP_RETURN_IF_ERROR(
       validate_model(gang, sample, input.parameters, input.given.probe, final_probe, model));
   return model;
 }
 
-/// Runs the rounds and writes the output. If they had the wrong axes, or stopped for a new division of the
-/// frames, it returns a new start instead.
+/// Runs the rounds and writes the output. If they had the wrong axes or scale, or stopped for a new division
+/// of the frames, it returns a new start instead.
 Result<std::optional<RoundStart>> reconstruct_scan(Gang& gang, const SolverInput& input, RoundStart start,
                                                    const RebalanceOptions& options, PhaseTimer& timer) {
   LOCKSTEP_ASSIGN_OR_RETURN(const NodeState state, allocate_node_state(gang.communicator(), input.parameters,
@@ -205,7 +212,7 @@ Result<std::optional<RoundStart>> reconstruct_scan(Gang& gang, const SolverInput
                        compute_coverage(input.frames.scan, state.probe_intensity), input.given.coverage};
   LOCKSTEP_ASSIGN_OR_RETURN(ScanModel model, review_model(gang, input, state, fit));
   timer.end_phase("setup");
-  if (model.placement.axes != state.model.placement.axes) {
+  if (model.placement != state.model.placement) {
     model.discarded_round_count = input.parameters.round_count;
     return std::optional(RoundStart(StartingPoint{model, input.given.probe}));
   }

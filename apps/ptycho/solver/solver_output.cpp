@@ -51,7 +51,9 @@ ModelSummary summarize_model(const ScanModel& model, const AxisConvention& conve
                        .position_axes = convention.convert_to_position_axes(model.placement.axes),
                        .normalized_defocus = model.normalized_defocus,
                        .noise_floor = error_scale.noise_floor,
-                       .featureless_error = error_scale.featureless_error};
+                       .featureless_error = error_scale.featureless_error,
+                       .position_scale = model.placement.position_scale,
+                       .absorption_correlation = model.absorption_correlation};
   if (model.validation) summary.held_out_error = model.validation->held_out_error;
   return summary;
 }

@@ -5,6 +5,7 @@
 #include "ptycho/solver/fit_diagnosis.h"
 #include "ptycho/solver/initial_probe.h"
 #include "ptycho/solver/model_selection.h"
+#include "ptycho/solver/propagation.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -31,10 +32,12 @@ ScanModel make_default_model(const SolverParameters& parameters, const GivenProb
   PositionMode position_mode = parameters.position_mode;
   if (position_mode == PositionMode::kAutomatic)
     position_mode = parameters.probe_mode_count > 1 ? PositionMode::kRefined : PositionMode::kWhole;
-  return {.placement = {.position_mode = position_mode,
-                        .pixel_aspect_ratio = parameters.axis_convention.pixel_aspect_ratio},
-          .mode_count =
-              parameters.probe_mode_count > 0 ? parameters.probe_mode_count : std::max(given.mode_count, 1u)};
+  ScanModel model{.placement = {.position_mode = position_mode,
+                                .pixel_aspect_ratio = parameters.axis_convention.pixel_aspect_ratio},
+                  .mode_count = parameters.probe_mode_count > 0 ? parameters.probe_mode_count
+                                                                : std::max(given.mode_count, 1u)};
+  if (given.resembles_twin) model.absorption_correlation = 0;
+  return model;
 }
 
 }  // namespace
@@ -43,7 +46,7 @@ Result<GivenProbe> read_given_probe(Gang& gang, const ScanSummary& scan) {
   const FrameShape frame_shape = scan.frame_shape;
   GivenProbe given;
   if (gang.input_count() < 2) return given;
-  std::array<double, 2> summary{};
+  std::array<double, 3> summary{};
   if (gang.rank() == 0) {
     LOCKSTEP_RETURN_IF_ERROR(gang.open_input(1)->visit_records([&](ByteSpan record) -> Status {
       LOCKSTEP_ASSIGN_OR_RETURN(given.probe, decode_probe_record(record));
@@ -53,11 +56,13 @@ Result<GivenProbe> read_given_probe(Gang& gang, const ScanSummary& scan) {
                         given.probe.shape.width, frame_shape.height, frame_shape.width);
     }));
     summary = {static_cast<double>(given.probe.mode_count),
-               compute_coverage(scan, compute_probe_intensity(given.probe))};
+               compute_coverage(scan, compute_probe_intensity(given.probe)),
+               resembles_twin_probe(given.probe) ? 1.0 : 0.0};
   }
   LOCKSTEP_RETURN_IF_ERROR(gang.communicator().broadcast(std::span<double>(summary), 0));
   given.mode_count = static_cast<uint32_t>(summary[0]);
   if (given.mode_count > 0) given.coverage = summary[1];
+  given.resembles_twin = summary[2] != 0;
   return given;
 }
 
@@ -83,6 +88,7 @@ Result<StartingPoint> select_initial_point(Gang& gang, const SolverParameters& p
     return start;
   }
   const double defocus = start.model.normalized_defocus.emplace(parameters.normalized_defocus.value_or(0));
+  if (defocus == 0) start.model.absorption_correlation = 0;
   if (gang.rank() == 0) start.probe = estimate_probe(amplitudes, frames.scan.frame_shape, defocus);
   return start;
 }

@@ -10,6 +10,7 @@ struct GivenProbe {
   uint32_t mode_count = 0;         ///< Equal on all ranks; 0 if no probe is given.
   std::optional<double> coverage;  ///< From compute_coverage. Equal on all ranks.
   Probe probe;                     ///< Only on rank 0.
+  bool resembles_twin = false;     ///< From resembles_twin_probe. Equal on all ranks.
 };
 
 /// Collective. Reads the optional input 1. Returns kInvalidArgument if its shape is not the frames'.

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "ptycho/solver/frame_placement.h"
+#include "ptycho/solver/object_focus.h"
 #include "ptycho/solver/trial_sample.h"
 
 namespace lockstep::ptycho {
@@ -16,11 +17,13 @@ struct TrialOptions {
   FramePlacement placement;
   uint32_t mode_count = 1;
   uint32_t round_count = 1;
+  bool returns_object = false;
 };
 
 struct TrialResult {
   double error = HUGE_VAL;  ///< Of the held-out frames. Equal on all ranks.
   Probe probe;              ///< After the last round. Only on rank 0.
+  ObjectWindow object;      ///< The centre of the sample. Only on rank 0, and only with `returns_object`.
 };
 
 /// Returns the initial probe of the trial with an index. Called only on rank 0.
@@ -35,5 +38,8 @@ Result<std::vector<TrialResult>> run_trials(Gang& gang, const TrialSample& sampl
 /// Collective. Runs one trial with rank 0's `probe`.
 Result<TrialResult> run_trial(Gang& gang, const TrialSample& sample, const TrialOptions& options,
                               const Probe& probe);
+
+/// Collective. Returns find_object_focus for rank 0's `trial`, which has an object.
+Result<ObjectFocus> find_trial_focus(Gang& gang, const TrialResult& trial);
 
 }  // namespace lockstep::ptycho

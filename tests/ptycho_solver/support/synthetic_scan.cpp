@@ -43,9 +43,14 @@ ComplexImage make_object(const SyntheticScanOptions& options, RandomGenerator& r
   for (uint32_t row = 0; row < side; ++row) {
     for (uint32_t column = 0; column < side; ++column) {
       double square_distance = HUGE_VAL;
-      for (const std::complex<double> grain : grains)
-        square_distance = std::min(square_distance, std::norm(grain - std::complex<double>(row, column)));
-      object.values.emplace_back(std::exp(options.exponent * std::exp(-square_distance / 6)));
+      std::complex<double> exponent;
+      for (size_t index = 0; index < grains.size(); ++index) {
+        const double candidate = std::norm(grains[index] - std::complex<double>(row, column));
+        if (candidate >= square_distance) continue;
+        square_distance = candidate;
+        exponent = index % 2 == 0 ? options.exponent : options.second_exponent.value_or(options.exponent);
+      }
+      object.values.emplace_back(std::exp(exponent * std::exp(-square_distance / 6)));
     }
   }
   return object;

@@ -20,7 +20,8 @@ struct SyntheticScanOptions {
   double source_shift = 0;    ///< Adds four incoherent copies of the beam at this distance.
   double position_error = 0;  ///< The RMS difference of the true positions from the recorded ones.
   std::complex<double> exponent{-0.3, -0.9};  ///< The logarithm of the transmission of the object's grains.
-  double filled_fraction = 1;                 ///< Of each side of the object. The rest is empty.
+  std::optional<std::complex<double>> second_exponent;  ///< Replaces `exponent` in every second grain.
+  double filled_fraction = 1;                           ///< Of each side of the object. The rest is empty.
 };
 
 struct SyntheticScan {

@@ -138,6 +138,8 @@ void write_model_group(const ModelSummary& model, const ScanGeometry& geometry, 
   writer.create_group(group, "NXcollection");
   writer.write_text(group + "/position_mode", get_position_mode_name(model.position_mode));
   writer.write_text(group + "/position_axes", format_axis_mapping(model.position_axes));
+  writer.write_scalar(group + "/position_scale", model.position_scale);
+  writer.write_text(group + "/phase_sign", get_phase_sign_name(classify_phase_sign(model.absorption_correlation)));
   if (model.normalized_defocus)
     writer.write_quantity(group + "/defocus", geometry.convert_to_defocus(*model.normalized_defocus), "m");
   if (model.held_out_error) writer.write_scalar(group + "/held_out_error", *model.held_out_error);

@@ -18,6 +18,10 @@ AxisMapping compose_axis_mappings(AxisMapping first, AxisMapping second) {
           first.negates_y != second.negates_y};
 }
 
+AxisMapping negate_both_axes(AxisMapping mapping) {
+  return {mapping.swaps_axes, !mapping.negates_x, !mapping.negates_y};
+}
+
 std::string format_axis_mapping(AxisMapping mapping) {
   return fmt::format("{}{},{}{}", mapping.negates_x ? "-" : "", mapping.swaps_axes ? 'y' : 'x',
                      mapping.negates_y ? "-" : "", mapping.swaps_axes ? 'x' : 'y');

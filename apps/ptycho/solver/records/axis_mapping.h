@@ -26,6 +26,9 @@ AxisMapping unpack_axis_mapping(uint8_t bits);
 /// Returns the mapping that applies `first` and then `second`.
 AxisMapping compose_axis_mappings(AxisMapping first, AxisMapping second);
 
+/// Returns `mapping`, followed by a rotation by 180 degrees.
+AxisMapping negate_both_axes(AxisMapping mapping);
+
 /// Returns the new x and y in terms of the old ones, such as "y,-x".
 std::string format_axis_mapping(AxisMapping mapping);
 

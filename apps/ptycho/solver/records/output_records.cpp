@@ -61,7 +61,8 @@ std::string encode_model_record(const ModelSummary& model) {
   FieldWriter(record).write_values(OutputRecordKind::kModel, model.position_mode,
                                    pack_axis_mapping(model.position_axes),
                                    model.normalized_defocus.value_or(NAN), model.held_out_error.value_or(NAN),
-                                   model.noise_floor, model.featureless_error);
+                                   model.absorption_correlation.value_or(NAN), model.noise_floor,
+                                   model.featureless_error, model.position_scale);
   return record;
 }
 

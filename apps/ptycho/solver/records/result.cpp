@@ -1,6 +1,7 @@
 #include "ptycho/solver/records/result.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "ptycho/solver/records/input_records.h"
@@ -13,6 +14,8 @@ namespace {
 
 constexpr std::string_view kRecordName = "solver's output record";
 constexpr uint64_t kMaximumAccountedFrameCount = uint64_t{1} << 28;
+/// See journal/solver-fit-diagnosis.md.
+constexpr double kMinimumAbsorptionCorrelation = 0.5;
 
 class ResultAssembler {
  public:
@@ -136,11 +139,12 @@ class ResultAssembler {
     uint8_t position_axes = 0;
     reader.read_values(model.position_mode, position_axes);
     model.position_axes = unpack_axis_mapping(position_axes);
-    for (std::optional<double>* value : {&model.normalized_defocus, &model.held_out_error}) {
+    for (std::optional<double>* value :
+         {&model.normalized_defocus, &model.held_out_error, &model.absorption_correlation}) {
       reader.read_values(value->emplace());
       if (std::isnan(**value)) value->reset();
     }
-    reader.read_values(model.noise_floor, model.featureless_error);
+    reader.read_values(model.noise_floor, model.featureless_error, model.position_scale);
     LOCKSTEP_RETURN_IF_ERROR(reader.get_status(kRecordName));
     return validate_solver_parameters({.position_mode = model.position_mode});
   }
@@ -179,6 +183,17 @@ class ResultAssembler {
 };
 
 }  // namespace
+
+PhaseSign classify_phase_sign(std::optional<double> absorption_correlation) {
+  if (!absorption_correlation) return PhaseSign::kGiven;
+  if (std::abs(*absorption_correlation) < kMinimumAbsorptionCorrelation) return PhaseSign::kUndetermined;
+  return *absorption_correlation > 0 ? PhaseSign::kConfirmed : PhaseSign::kContradicted;
+}
+
+std::string get_phase_sign_name(PhaseSign sign) {
+  constexpr std::array kNames{"given", "confirmed", "undetermined", "contradicted"};
+  return kNames.at(static_cast<size_t>(sign));
+}
 
 Result<SolverResult> read_solver_result(RecordReader& reader, uint64_t expected_frame_count) {
   ResultAssembler assembler;

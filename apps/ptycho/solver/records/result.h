@@ -35,6 +35,13 @@ struct ExcludedPixels {
   friend bool operator==(const ExcludedPixels&, const ExcludedPixels&) = default;
 };
 
+/// The evidence that the object is not its twin, which is conjugated and rotated by 180 degrees. The twin
+/// fits the same frames if both position axes are negated.
+enum class PhaseSign { kGiven, kConfirmed, kUndetermined, kContradicted };
+
+PhaseSign classify_phase_sign(std::optional<double> absorption_correlation);
+std::string get_phase_sign_name(PhaseSign sign);
+
 /// The choices with which the image was computed, whether the user or the solver made them.
 struct ModelSummary {
   PositionMode position_mode = PositionMode::kWhole;
@@ -43,6 +50,9 @@ struct ModelSummary {
   std::optional<double> held_out_error;      ///< Of a trial with these choices, if one ran.
   double noise_floor = 0;                    ///< The error that Poisson noise alone would cause.
   double featureless_error = 0;              ///< The error of predicting the same frame at every position.
+  double position_scale = 1;                 ///< The factor by which the solver multiplied the positions.
+  /// Between the gradients of the object's phase and amplitude. Empty if the user gave the probe's curvature.
+  std::optional<double> absorption_correlation;
 
   friend bool operator==(const ModelSummary&, const ModelSummary&) = default;
 };

@@ -1,0 +1,104 @@
+#include "ptycho/solver/scale_search.h"
+
+#include <cmath>
+
+#include "ptycho/solver/propagation.h"
+#include "ptycho/solver/scan_model.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+// journal/solver-fit-diagnosis.md has the measurements behind these values.
+
+/// The held-out error refutes the scale of an object's focus if it grows by more than this factor.
+constexpr double kMaximumErrorRatio = 1.1;
+constexpr int kMaximumFocusStepCount = 3;
+/// A smaller correction of the scale ends the focusing.
+constexpr double kMinimumFocusStepRatio = 1.004;
+constexpr double kDescentStepRatios[] = {1.12, 1.04, 1.013};
+/// The minimum of the error is less sharp than a focus. It counts only beyond this scale and below this
+/// ratio.
+constexpr double kDescentTolerance = 1.05;
+constexpr double kRequiredErrorRatio = 0.9;
+
+class ScaleSearch {
+ public:
+  ScaleSearch(Gang& gang, const TrialSample& sample, const TrialOptions& options)
+      : gang_(&gang), sample_(&sample), options_(options) {}
+
+  /// Returns the scale at which the object is in focus, or `estimate` if the object gives no evidence.
+  Result<ScaleEstimate> focus_object(ScaleEstimate estimate) const {
+    const double error_limit = kMaximumErrorRatio * estimate.trial.error;
+    for (int step = 0; step < kMaximumFocusStepCount; ++step) {
+      LOCKSTEP_ASSIGN_OR_RETURN(const ObjectFocus focus, find_trial_focus(*gang_, estimate.trial));
+      if (step == 0 ? !focus.is_out_of_focus()
+                    : is_within_ratio(focus.position_scale, kMinimumFocusStepRatio))
+        break;
+      LOCKSTEP_ASSIGN_OR_RETURN(ScaleEstimate candidate, multiply_scale(estimate, focus.position_scale));
+      if (candidate.trial.error > error_limit) break;
+      estimate = std::move(candidate);
+    }
+    return estimate;
+  }
+
+  /// Returns the nearest minimum of the held-out error.
+  Result<ScaleEstimate> minimize_error(ScaleEstimate estimate) const {
+    for (const double step_ratio : kDescentStepRatios) {
+      for (const double factor : {step_ratio, 1 / step_ratio}) {
+        const double initial_scale = estimate.position_scale;
+        while (true) {
+          LOCKSTEP_ASSIGN_OR_RETURN(ScaleEstimate candidate, multiply_scale(estimate, factor));
+          if (!(candidate.trial.error < estimate.trial.error)) break;
+          estimate = std::move(candidate);
+        }
+        if (estimate.position_scale != initial_scale) break;
+      }
+      if (estimate.position_scale == 1) break;
+    }
+    return estimate;
+  }
+
+  /// Runs a trial whose scale and defocus are `factor` times those of `estimate`. The error of a scale
+  /// outside the range is infinite.
+  Result<ScaleEstimate> multiply_scale(const ScaleEstimate& estimate, double factor) const {
+    ScaleEstimate result{estimate.position_scale * factor};
+    if (!is_within_ratio(result.position_scale, kMaximumPositionScale)) return result;
+    TrialOptions options = options_;
+    options.placement.position_scale = result.position_scale;
+    Probe probe = estimate.trial.probe;
+    if (gang_->rank() == 0) probe = propagate_probe(probe, (factor - 1) * measure_defocus(probe));
+    LOCKSTEP_ASSIGN_OR_RETURN(result.trial, run_trial(*gang_, *sample_, options, probe));
+    return result;
+  }
+
+ private:
+  Gang* gang_;
+  const TrialSample* sample_;
+  TrialOptions options_;
+};
+
+}  // namespace
+
+Result<std::optional<ScaleEstimate>> search_position_scale(Gang& gang, const TrialSample& sample,
+                                                           TrialOptions options, const Probe& probe) {
+  // Rounding would favour the scales at which a raster's step is a whole number of pixels.
+  options.placement.position_mode = PositionMode::kSubpixel;
+  options.returns_object = true;
+  const ScaleSearch search(gang, sample, options);
+  ScaleEstimate input;
+  LOCKSTEP_ASSIGN_OR_RETURN(input.trial, run_trial(gang, sample, options, probe));
+  LOCKSTEP_ASSIGN_OR_RETURN(ScaleEstimate best, search.focus_object(input));
+  if (!is_within_ratio(best.position_scale, kScaleTolerance)) return std::optional(std::move(best));
+
+  LOCKSTEP_ASSIGN_OR_RETURN(best, search.minimize_error(input));
+  if (is_within_ratio(best.position_scale, kDescentTolerance)) return std::optional<ScaleEstimate>();
+  // Each step has also improved the probe, which by itself may explain the lower error.
+  LOCKSTEP_ASSIGN_OR_RETURN(const ScaleEstimate control,
+                            search.multiply_scale(best, 1 / best.position_scale));
+  if (best.trial.error > kRequiredErrorRatio * std::min(input.trial.error, control.trial.error) ||
+      sample.error_scale.get_unexplained_fraction(best.trial.error) > kMaximumHeldOutFraction)
+    return std::optional<ScaleEstimate>();
+  return std::optional(std::move(best));
+}
+
+}  // namespace lockstep::ptycho

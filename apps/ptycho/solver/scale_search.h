@@ -1,0 +1,20 @@
+// Finds a common factor that the positions lack, as after a wrong detector distance (docs/solver.md).
+#pragma once
+
+#include <optional>
+
+#include "ptycho/solver/trial_runner.h"
+
+namespace lockstep::ptycho {
+
+struct ScaleEstimate {
+  double position_scale = 1;
+  TrialResult trial;  ///< With that scale.
+};
+
+/// Collective. Starts from rank 0's `probe`, which was fitted with `options`. Returns nothing unless another
+/// scale than 1 predicts the held-out frames clearly better or brings the object into focus.
+Result<std::optional<ScaleEstimate>> search_position_scale(Gang& gang, const TrialSample& sample,
+                                                           TrialOptions options, const Probe& probe);
+
+}  // namespace lockstep::ptycho
