@@ -27,7 +27,7 @@ struct Exchange {
 
 /// Connects to a peer that sends `peer_bytes` one at a time, and then ends its stream.
 Exchange run_exchange(const std::string& peer_bytes) {
-  const Descriptor listener(::socket(AF_INET, SOCK_STREAM, 0));
+  const FileDescriptor listener(::socket(AF_INET, SOCK_STREAM, 0));
   sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   auto* generic_address = reinterpret_cast<sockaddr*>(&address);
   socklen_t address_size = sizeof(address);
@@ -35,7 +35,7 @@ Exchange run_exchange(const std::string& peer_bytes) {
                  ::listen(listener.get(), 1) == 0 &&
                  ::getsockname(listener.get(), generic_address, &address_size) == 0);
   auto gateway_bytes = std::async(std::launch::async, [&] {
-    const Descriptor peer(::accept(listener.get(), nullptr, nullptr));
+    const FileDescriptor peer(::accept(listener.get(), nullptr, nullptr));
     for (const char byte : peer_bytes) ::send(peer.get(), &byte, 1, MSG_NOSIGNAL);
     ::shutdown(peer.get(), SHUT_WR);
     std::string bytes;
