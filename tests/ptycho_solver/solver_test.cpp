@@ -81,6 +81,14 @@ TEST_F(SolverTest, StaysStableWithMoreProbeModesThanTheBeamHas) {
   EXPECT_LT(run_gang({1}, {.probe_mode_count = 3}).value().error, 1.05 * single_mode_error);
 }
 
+TEST_F(SolverTest, ReportsTheScheduleThatRan) {
+  simulate_scan(20, 32, 60);
+  EXPECT_EQ(run_gang({1}, {}).value().schedule, (ScheduleSummary{1, 4, 3}));
+  const ScheduleSummary synchronous{.object_delay = 0, .probe_interval = 1, .probe_delay = 1};
+  EXPECT_EQ(run_gang({1}, {.probe_mode_count = 2}).value().schedule, synchronous);
+  EXPECT_EQ(run_gang({1}, {.position_mode = PositionMode::kRefined}).value().schedule, synchronous);
+}
+
 TEST_F(SolverTest, CorrectsAWrongPosition) {
   simulate_scan(64, 128, 230);
   constexpr uint64_t kFrameIndex = 27;

@@ -57,6 +57,12 @@ Report make_scan_report(const ScanResult& result) {
       entry["defocus"] = result.scan.geometry.convert_to_defocus(*model->normalized_defocus);
     if (model->held_out_error) entry["held_out_error"] = *model->held_out_error;
   }
+  if (const std::optional<ScheduleSummary>& schedule = result.solution.schedule) {
+    report.update({{"update_mode", get_update_mode_name(schedule->get_mode())},
+                   {"object_delay", schedule->object_delay},
+                   {"probe_interval", schedule->probe_interval},
+                   {"probe_delay", schedule->probe_delay}});
+  }
   report["warnings"] = result.warnings;
   return report;
 }

@@ -65,6 +65,9 @@ Status write_solver_output(Gang& gang, const NodeState& state, const ScanModel& 
   LOCKSTEP_RETURN_IF_ERROR(write_through_first_rank(gang, encode_rank_frames(state)));
   if (gang.communicator().local_rank() == 0) LOCKSTEP_RETURN_IF_ERROR(write_owned_patches(gang, state));
   if (gang.rank() != 0) return {};
+  const UpdateRule& rule = state.rule;
+  LOCKSTEP_RETURN_IF_ERROR(gang.write_record(
+      to_bytes(encode_schedule_record({rule.object_delay, rule.probe_interval, rule.probe_delay}))));
   const SolverResult summary{.probe = convert_to_probe(state.probe, state.frames.scan.frame_shape),
                              .origin = state.frames.scan.origin,
                              .error = fit.error,

@@ -61,7 +61,6 @@ class ScanEvaluator {
     const uint64_t hash = hash_record(std::as_bytes(std::span(solution.object.values)));
     report["gang_worker_count"] = scan.attempts.back().count_workers();
     report["attempts"] = make_attempt_report(scan.attempts);
-    report.update(make_schedule_report(workload_.reconstruction.parameters.solver, solution));
     report["image_error"] = image_error;
     report["image_hash"] = fmt::format("{:016x}", hash);
     LOCKSTEP_RETURN_IF_ERROR(verify_scan(simulator, scan, image_error, allows_copies));

@@ -1,7 +1,5 @@
 #include "scan/program/run_report.h"
 
-#include "scan/program/used_schedule.h"
-
 namespace lockstep::ptycho {
 namespace {
 
@@ -58,16 +56,6 @@ Report make_parameter_report(const BenchmarkOptions& options, const Workload& wo
           {"background_labels", run.background_labels},
           {"kill_round", to_report(run.kill_round)},
           {"has_external_fault", run.has_external_fault}};
-}
-
-Report make_schedule_report(const SolverParameters& parameters, const SolverResult& solution) {
-  if (!solution.model) return Report::object();
-  const UpdateSchedule schedule =
-      find_used_schedule(parameters, solution.probe.mode_count, solution.model->position_mode);
-  return {{"update_mode", get_update_mode_name(schedule.mode)},
-          {"object_delay", schedule.get_object_delay()},
-          {"probe_interval", to_report(schedule.probe_interval)},
-          {"probe_delay", to_report(schedule.probe_delay)}};
 }
 
 Report make_attempt_report(std::span<const AttemptMeasurement> attempts) {

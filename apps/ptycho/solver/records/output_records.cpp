@@ -66,6 +66,12 @@ std::string encode_model_record(const ModelSummary& model) {
   return record;
 }
 
+std::string encode_schedule_record(const ScheduleSummary& schedule) {
+  std::string record;
+  FieldWriter(record).write_values(OutputRecordKind::kSchedule, schedule);
+  return record;
+}
+
 std::string encode_warning_record(std::string_view warning) {
   std::string record;
   FieldWriter writer(record);

@@ -13,7 +13,8 @@ enum class OutputRecordKind : uint8_t {
   kWarning = 4,
   kExcludedPixels = 5,
   kBeamCenter = 6,
-  kModel = 7
+  kModel = 7,
+  kSchedule = 8
 };
 
 /// The value of the object pixels that no patch contains.
@@ -47,6 +48,7 @@ std::string encode_frame_list_record(const FrameList& frames);
 std::string encode_excluded_pixels_record(const ExcludedPixels& pixels);
 std::string encode_beam_center_output_record(Position beam_center);
 std::string encode_model_record(const ModelSummary& model);
+std::string encode_schedule_record(const ScheduleSummary& schedule);
 /// Only rank 0 writes warnings, so that each appears once and their order is fixed.
 std::string encode_warning_record(std::string_view warning);
 

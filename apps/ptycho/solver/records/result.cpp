@@ -38,6 +38,9 @@ class ResultAssembler {
         return reader.get_status(kRecordName);
       case OutputRecordKind::kModel:
         return read_model(reader);
+      case OutputRecordKind::kSchedule:
+        reader.read_values(result_.schedule.emplace());
+        return reader.get_status(kRecordName);
       case OutputRecordKind::kWarning:
         reader.read_array(result_.warnings.emplace_back());
         return reader.get_status(kRecordName);

@@ -57,6 +57,17 @@ struct ModelSummary {
   friend bool operator==(const ModelSummary&, const ModelSummary&) = default;
 };
 
+/// The schedule with which the rounds ran. Some models do not use the requested UpdateSchedule.
+struct ScheduleSummary {
+  uint32_t object_delay = 0;
+  uint32_t probe_interval = 0;
+  uint32_t probe_delay = 0;
+
+  UpdateMode get_mode() const { return object_delay > 0 ? UpdateMode::kPipelined : UpdateMode::kSynchronous; }
+
+  friend bool operator==(const ScheduleSummary&, const ScheduleSummary&) = default;
+};
+
 struct SolverResult {
   ComplexImage object;
   Probe probe;
@@ -72,6 +83,7 @@ struct SolverResult {
   std::map<std::string, double> phase_seconds;
   std::vector<std::string> warnings;
   std::optional<ModelSummary> model;
+  std::optional<ScheduleSummary> schedule;  ///< Empty for a user's solver.
 };
 
 /// Reads all output records of the solver stage. Frames below `expected_frame_count` without a record are
