@@ -91,6 +91,10 @@ class MpiCommunicator final : public Communicator {
     return reject_operation();
   }
   Request start_region_allreduce(RegionPlanId, size_t) override { return reject_operation(); }
+  Request start_incremental_region_allreduce(RegionPlanId, size_t) override { return reject_operation(); }
+  Status finish_region_tiles(RegionPlanId, size_t, size_t, const Rectangle&) override {
+    return reject_operation();
+  }
 
  private:
   struct MpiCompletion final : Request::Completion {

@@ -179,6 +179,15 @@ class Communicator {
   /// execute in call order. Calls with different offsets are concurrent, and their memory must not overlap.
   virtual Request start_region_allreduce(RegionPlanId plan, size_t offset_bytes) = 0;
   Request start_region_allreduce(RegionPlanId plan) { return start_region_allreduce(plan, 0); }
+  /// Like start_region_allreduce, but this rank may write each tile of its contributed patches until it
+  /// finishes that tile. A message leaves when all ranks that declared its tiles have finished them.
+  /// Request::wait finishes the remaining tiles, and must precede the next call with this plan and offset.
+  /// The ranks of a node use the same form, but other nodes may call start_region_allreduce instead.
+  virtual Request start_incremental_region_allreduce(RegionPlanId plan, size_t offset_bytes) = 0;
+  /// Not collective, and never blocks. Finishes the tiles that lie wholly inside `area` of the plan's array
+  /// `array_index`. This rank must not access their patches again until Request::wait returns.
+  virtual Status finish_region_tiles(RegionPlanId plan, size_t offset_bytes, size_t array_index,
+                                     const Rectangle& area) = 0;
 
   // Typed, blocking forms of the operations that CollectiveKind describes.
 

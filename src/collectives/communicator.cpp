@@ -1,4 +1,5 @@
 #include <deque>
+#include <map>
 
 #include "collectives/active_ranks.h"
 #include "collectives/algorithms/two_level.h"
@@ -198,15 +199,25 @@ class GangCommunicator final : public RuntimeCommunicator {
   }
 
   Request start_region_allreduce(RegionPlanId plan, size_t offset_bytes) override {
-    if (plan.value == 0 || plan.value > region_allreduces_.size()) {
-      return make_error(ErrorCode::kInvalidArgument, "plan {} is not a result of plan_region_allreduce",
-                        plan);
+    return start_region_call(plan, offset_bytes, /*is_incremental=*/false);
+  }
+
+  Request start_incremental_region_allreduce(RegionPlanId plan, size_t offset_bytes) override {
+    return start_region_call(plan, offset_bytes, /*is_incremental=*/true);
+  }
+
+  Status finish_region_tiles(RegionPlanId plan, size_t offset_bytes, size_t array_index,
+                             const Rectangle& area) override {
+    const auto entry = incremental_calls_.find({plan.value, offset_bytes});
+    if (entry == incremental_calls_.end()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "no incremental region allreduce of plan {} with offset_bytes {} is in progress",
+                        plan, offset_bytes);
     }
-    RegionAllreduce& region = region_allreduces_[plan.value - 1];
-    LOCKSTEP_RETURN_IF_ERROR(check_patch_offset(region.plan().regions, offset_bytes));
-    auto pending = std::make_unique<PendingOperation>(*this);
-    pending->operation.record.arguments = {.kind = OperationKind::kRegionAllreduce, .count = plan.value};
-    return start_node_call(std::move(pending), &region, offset_bytes);
+    const CallerScope scope(engine_);
+    LOCKSTEP_RETURN_IF_ERROR(entry->second->finish_area(array_index, area));
+    engine_.run_ready_tasks();
+    return context_.executor.status();
   }
 
  private:
@@ -233,6 +244,8 @@ class GangCommunicator final : public RuntimeCommunicator {
     std::optional<uint64_t> node_call_index;
     TimePoint start_time;  ///< On the driver of a node call: when all callers had arrived.
     TimePoint end_time;
+    bool is_incremental = false;
+    std::optional<TileProgress> tile_progress;
     Task task;
   };
 
@@ -308,6 +321,25 @@ class GangCommunicator final : public RuntimeCommunicator {
                            values.empty() ? 0 : context_.memory->get_offset(values.data()));
   }
 
+  Request start_region_call(RegionPlanId plan, size_t offset_bytes, bool is_incremental) {
+    if (plan.value == 0 || plan.value > region_allreduces_.size()) {
+      return make_error(ErrorCode::kInvalidArgument, "plan {} is not a result of plan_region_allreduce",
+                        plan);
+    }
+    if (incremental_calls_.contains({plan.value, offset_bytes})) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "the incremental region allreduce of plan {} with offset_bytes {} has not been waited for", plan,
+          offset_bytes);
+    }
+    RegionAllreduce& region = region_allreduces_[plan.value - 1];
+    LOCKSTEP_RETURN_IF_ERROR(check_patch_offset(region.plan().regions, offset_bytes));
+    auto pending = std::make_unique<PendingOperation>(*this);
+    pending->operation.record.arguments = {.kind = OperationKind::kRegionAllreduce, .count = plan.value};
+    pending->is_incremental = is_incremental;
+    return start_node_call(std::move(pending), &region, offset_bytes);
+  }
+
   /// Starts `region` with its patches shifted by `offset_bytes`. If it is null, starts the reduction of the
   /// values at `offset_bytes` in the node's memory.
   Request start_node_call(std::unique_ptr<PendingOperation> pending, RegionAllreduce* region,
@@ -315,8 +347,13 @@ class GangCommunicator final : public RuntimeCommunicator {
     const CallerScope scope(engine_);
     LOCKSTEP_RETURN_IF_ERROR(node_calls_.check_capacity());
     LOCKSTEP_RETURN_IF_ERROR(enter_operation(pending->operation));
-    const uint64_t index = node_calls_.start_call(pending->operation.record, offset_bytes);
-    pending->node_call_index = index;
+    const OperationRecord& record = pending->operation.record;
+    pending->node_call_index =
+        node_calls_.start_call(record, offset_bytes | (pending->is_incremental ? kIncrementalCallFlag : 0));
+    if (pending->is_incremental) {
+      incremental_calls_[{record.arguments.count, offset_bytes}] =
+          &pending->tile_progress.emplace(context_, region->plan(), record, node_calls_.rank_count());
+    }
     if (local_rank() == 0) pending->task = drive_node_call(*pending, region, offset_bytes);
     return Request(std::move(pending));
   }
@@ -332,12 +369,14 @@ class GangCommunicator final : public RuntimeCommunicator {
     const Operation& operation = pending.operation;
     Task task = wait_for_callers(pending);
     if (region) {
-      task = region->execute_plan(context_, operation.record, offset_bytes, std::move(task));
+      const TileProgress* progress = pending.tile_progress ? &*pending.tile_progress : nullptr;
+      task = region->execute_plan(context_, operation.record, offset_bytes, progress, std::move(task));
     } else {
       co_await task;
       task = reduce_node_values(context_, operation);
     }
     co_await task;
+    if (pending.tile_progress) co_await pending.tile_progress->wait_for_all_tiles();
     pending.end_time = Clock::now();
     node_calls_.complete_call(*pending.node_call_index);
   }
@@ -359,7 +398,15 @@ class GangCommunicator final : public RuntimeCommunicator {
     if (!pending.node_call_index) return wait_for_task(task, &pending.operation);
     const uint64_t index = *pending.node_call_index;
     node_calls_.begin_wait(index);
-    return wait_until([this, index] { return node_calls_.is_complete(index); }, &pending.operation);
+    if (std::optional<TileProgress>& progress = pending.tile_progress) {
+      std::erase_if(incremental_calls_, [&](const auto& entry) { return entry.second == &*progress; });
+      progress->finish_all_tiles();
+    }
+    const auto is_done = [this, &pending] {
+      return node_calls_.is_complete(*pending.node_call_index) &&
+             (!pending.tile_progress || pending.tile_progress->is_idle());
+    };
+    return wait_until(is_done, &pending.operation);
   }
 
   Status wait_for_task(const Task& task, const Operation* operation) {
@@ -405,6 +452,7 @@ class GangCommunicator final : public RuntimeCommunicator {
   ActiveRanks active_ranks_;
   std::function<Status(const OperationRecord&)> idle_checkpoint_handler_;
   std::deque<RegionAllreduce> region_allreduces_;
+  std::map<std::pair<uint64_t, size_t>, TileProgress*> incremental_calls_;  ///< By plan and offset.
   uint64_t started_collective_count_ = 0;
   uint64_t completed_collective_count_ = 0;
   ProgressEngine engine_;  ///< Last, so that its thread stops first.

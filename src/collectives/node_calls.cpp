@@ -46,9 +46,13 @@ Task NodeCalls::wait_for_ranks(uint64_t index, uint32_t rank_count) {
     }
     if (other.buffer_offset == own.buffer_offset) continue;
     const Status error =
-        make_error(ErrorCode::kInvalidArgument,
-                   "rank {} and rank {} passed different memory to {}, expected one node buffer",
-                   topology.rank, other_rank, describe_arguments(own.record.arguments));
+        ((other.buffer_offset ^ own.buffer_offset) & kIncrementalCallFlag) != 0
+            ? make_error(ErrorCode::kInvalidArgument,
+                         "only one of rank {} and rank {} started an incremental {}", topology.rank,
+                         other_rank, describe_arguments(own.record.arguments))
+            : make_error(ErrorCode::kInvalidArgument,
+                         "rank {} and rank {} passed different memory to {}, expected one node buffer",
+                         topology.rank, other_rank, describe_arguments(own.record.arguments));
     co_await executor.report_error(error);
   }
 }

@@ -7,6 +7,9 @@
 
 namespace lockstep::collectives {
 
+/// Part of the `buffer_offset` of an incremental region allreduce.
+inline constexpr uint64_t kIncrementalCallFlag = uint64_t{1} << 63;
+
 /// Tracks node and region allreduces, which all ranks number alike from 0. Local rank 0, the driver, does all
 /// the work of a call. The others only publish their arrival and read the completion, so they need no thread.
 class NodeCalls {

@@ -37,6 +37,15 @@ class RandomArray {
     return communicator_.allreduce<T>(dense_);
   }
 
+  /// Adds `change` to the contributed values in the rows from `begin_row` to before `end_row`.
+  void change_terms(int64_t begin_row, int64_t end_row, int change) {
+    const int64_t row_size = declaration_.column_count * declaration_.channel_count;
+    visit_values(declaration_.contributed, [&](T& value, const T& sum) {
+      const int64_t row = (&sum - dense_.data()) / row_size;
+      if (row >= begin_row && row < end_row) value += static_cast<T>(change);
+    });
+  }
+
   size_t count_wrong_values() {
     size_t count = 0;
     visit_values(declaration_.needed, [&](T value, T sum) { count += value != sum; });
@@ -66,7 +75,7 @@ class RandomArray {
       const Rectangle area =
           patch.rectangle.intersect({0, 0, declaration_.row_count, declaration_.column_count});
       for (int64_t row = area.row; row < area.end_row(); ++row) {
-        const T* values =
+        T* values =
             static_cast<T*>(patch.data) + (row - patch.rectangle.row) * patch.row_stride_bytes / sizeof(T);
         for (int64_t index = area.column * channel_count; index < area.end_column() * channel_count;
              ++index) {
@@ -112,6 +121,82 @@ TEST_P(RegionAllreduceTest, EqualsTheDenseAllreduceForRandomRegions) {
     }
     return {};
   }));
+}
+
+TEST_P(RegionAllreduceTest, ReadsEachTileOfAnIncrementalCallOnlyWhenItIsFinished) {
+  EXPECT_OK(run_gang(GetParam(), [&](Communicator& communicator) -> Status {
+    for (uint32_t seed = 0; seed < 30; ++seed) {
+      RandomArray<uint32_t> array(communicator, seed);
+      LOCKSTEP_ASSIGN_OR_RETURN(const auto plan,
+                                communicator.plan_region_allreduce({&array.declaration(), 1}));
+      LOCKSTEP_RETURN_IF_ERROR(array.draw_values());
+      communicator.set_background_progress(seed % 3 == 0);
+      if ((seed + communicator.node_index()) % 4 == 0) {
+        LOCKSTEP_RETURN_IF_ERROR(communicator.start_region_allreduce(plan).wait());
+      } else {
+        array.change_terms(0, INT64_MAX, -1);
+        Request request = communicator.start_incremental_region_allreduce(plan, 0);
+        const int64_t step = 3 + (seed + 5 * communicator.rank()) % 20;
+        int64_t row = 0;
+        for (; row < 70; row += step) {
+          array.change_terms(row, row + step, 1);
+          LOCKSTEP_RETURN_IF_ERROR(communicator.finish_region_tiles(plan, 0, 0, {0, 0, row + step, 100}));
+        }
+        array.change_terms(row, INT64_MAX, 1);
+        LOCKSTEP_RETURN_IF_ERROR(request.wait());
+      }
+      EXPECT_EQ(array.count_wrong_values(), 0U) << "seed " << seed << ", rank " << communicator.rank();
+    }
+    return {};
+  }));
+}
+
+/// Plans a sum in place of one row of tiles with one value each. Both nodes have tile 1, and one other.
+Result<RegionPlanId> plan_two_tiles(Communicator& communicator, const SharedBuffer& buffer) {
+  const ArrayPatch patch{{0, communicator.node_index(), 1, 2}, buffer.bytes().data(), buffer.bytes().size()};
+  const RegionDeclaration array{
+      .row_count = 1, .column_count = 3, .tile_size = 1, .contributed = {patch}, .needed = {patch}};
+  return communicator.plan_region_allreduce({&array, 1});
+}
+
+TEST(IncrementalRegionAllreduceTest, ExchangesASharedTileWhileAnotherIsUnfinished) {
+  EXPECT_OK(run_gang({{1, 1}}, [](Communicator& communicator) -> Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer, communicator.allocate_buffer(2 * sizeof(int32_t)));
+    LOCKSTEP_ASSIGN_OR_RETURN(const RegionPlanId plan, plan_two_tiles(communicator, buffer));
+    communicator.set_background_progress(false);
+    Request request = communicator.start_incremental_region_allreduce(plan, 0);
+    int32_t& shared_value = buffer.as_span<int32_t>()[1 - communicator.rank()] = 21;
+    LOCKSTEP_RETURN_IF_ERROR(communicator.finish_region_tiles(plan, 0, 0, {0, 1, 1, 1}));
+    const TimePoint deadline = Clock::now() + std::chrono::seconds(30);
+    while (shared_value != 42 && Clock::now() < deadline) communicator.advance_requests();
+    EXPECT_EQ(shared_value, 42);
+    return request.wait();
+  }));
+}
+
+TEST(IncrementalRegionAllreduceTest, RejectsInvalidCallsWithoutEffect) {
+  EXPECT_OK(run_gang({{1}}, [](Communicator& communicator) -> Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer, communicator.allocate_buffer(2 * sizeof(int32_t)));
+    LOCKSTEP_ASSIGN_OR_RETURN(const RegionPlanId plan, plan_two_tiles(communicator, buffer));
+    const auto is_invalid = [](const char* cause) { return HasError(ErrorCode::kInvalidArgument, cause); };
+    Request request = communicator.start_incremental_region_allreduce(plan, 0);
+    EXPECT_THAT(communicator.start_region_allreduce(plan).wait(), is_invalid("has not been waited for"));
+    EXPECT_THAT(communicator.finish_region_tiles(plan, 0, 1, {}), is_invalid("array_index 1"));
+    EXPECT_THAT(communicator.finish_region_tiles(plan, 0, 0, {0, 0, -1, 1}), is_invalid("row_count is -1"));
+    LOCKSTEP_RETURN_IF_ERROR(request.wait());
+    EXPECT_THAT(communicator.finish_region_tiles(plan, 0, 0, {}), is_invalid("no incremental"));
+    return {};
+  }));
+}
+
+TEST(IncrementalRegionAllreduceTest, FailsIfTheRanksOfANodeUseDifferentForms) {
+  const std::vector<Status> outcomes = run_failing_gang({{2}}, [](Communicator& communicator) -> Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer, communicator.allocate_buffer(2 * sizeof(int32_t)));
+    LOCKSTEP_ASSIGN_OR_RETURN(const RegionPlanId plan, plan_two_tiles(communicator, buffer));
+    if (communicator.rank() == 0) return communicator.start_region_allreduce(plan).wait();
+    return communicator.start_incremental_region_allreduce(plan, 0).wait();
+  });
+  EXPECT_THAT(outcomes[0], HasError(ErrorCode::kInvalidArgument, "only one of rank 0 and rank 1"));
 }
 
 TEST_P(RegionAllreduceTest, CountsANodeBufferOnceAndRepeatsInCallOrder) {

@@ -12,8 +12,9 @@ class RegionAllreduce {
   RegionPlan& plan() { return plan_; }
 
   /// Runs on the node's driver, after `arrival`. Executions with equal `offset_bytes` run one at a time, in
-  /// call order.
-  Task execute_plan(Context& context, const OperationRecord& record, size_t offset_bytes, Task arrival);
+  /// call order. `progress` is null unless the execution is incremental.
+  Task execute_plan(Context& context, const OperationRecord& record, size_t offset_bytes,
+                    const TileProgress* progress, Task arrival);
 
  private:
   struct ExecutionCounts {

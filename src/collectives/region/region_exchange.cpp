@@ -28,26 +28,32 @@ std::vector<RegionExchange::Message> RegionExchange::make_messages(const Topolog
 RegionExchange::RegionExchange(Context& context, const RegionPlan& plan)
     : context_(context), plan_(plan), codec_(plan.tiles) {
   const Topology& topology = context.topology;
-  sum_buffer_ = std::make_unique_for_overwrite<std::byte[]>(get_maximum_encoded_size(plan_.owned_tiles));
+  for (const NodeTile* tile : plan.owned_tiles) {
+    if (tile->is_shared) {
+      shared_tiles_.push_back(tile);
+    } else if (!tile->is_in_place()) {
+      local_tiles_.push_back(tile);
+    }
+  }
+  sum_buffer_ = std::make_unique_for_overwrite<std::byte[]>(get_maximum_encoded_size(shared_tiles_));
   encoded_sums_.resize(plan_.tiles.size());
   outgoing_terms_ = make_messages(topology, plan_.outgoing_terms);
   incoming_terms_ = make_messages(topology, plan_.incoming_terms);
   incoming_sums_ = make_messages(topology, plan_.incoming_sums);
 }
 
-void RegionExchange::send_terms(const OperationRecord& record) {
-  for (Message& message : outgoing_terms_) {
-    std::byte* end = message.payload.get();
-    for (const NodeTile* tile : message.tiles) {
-      end = TileCodec::encode_tile(*tile, codec_.read_terms(*tile), end);
-    }
-    message.transfer = context_.messenger.send_message({&record, message.peer_rank, kTermsTag},
-                                                       BufferList(ByteSpan(message.payload.get(), end)));
-  }
+Task RegionExchange::send_terms(const OperationRecord& record, const Message& message) {
+  co_await wait_for_tiles(message.tiles);
+  std::byte* end = message.payload.get();
+  for (const NodeTile* tile : message.tiles)
+    end = TileCodec::encode_tile(*tile, codec_.read_terms(*tile), end);
+  const Task send = context_.messenger.send_message({&record, message.peer_rank, kTermsTag},
+                                                    BufferList(ByteSpan(message.payload.get(), end)));
+  co_await send;
 }
 
-// Each tile is finished while it is in the L1 cache. Every message lists its tiles in the owner's order.
-Status RegionExchange::sum_owned_tiles() {
+// Each tile is summed while it is in the L1 cache. Every message lists its tiles in the owner's order.
+Status RegionExchange::sum_shared_tiles() {
   struct Reader {
     uint32_t peer_rank;
     std::span<const NodeTile* const> tiles;
@@ -58,8 +64,7 @@ Status RegionExchange::sum_owned_tiles() {
     readers.push_back({message.peer_rank, message.tiles, {message.payload.get(), message.size_bytes}});
   }
   std::byte* output = sum_buffer_.get();
-  for (const NodeTile* tile : plan_.owned_tiles) {
-    if (!tile->is_shared && tile->is_in_place()) continue;
+  for (const NodeTile* tile : shared_tiles_) {
     const StridedRows sum = codec_.begin_sum(*tile);
     for (Reader& reader : readers) {
       if (reader.tiles.empty() || reader.tiles.front() != tile) continue;
@@ -97,7 +102,9 @@ Status RegionExchange::store_sums(const Message& message) {
   return {};
 }
 
-Task RegionExchange::exchange_tiles(const OperationRecord& record, size_t offset_bytes) {
+Task RegionExchange::exchange_tiles(const OperationRecord& record, size_t offset_bytes,
+                                    const TileProgress* progress) {
+  progress_ = progress;
   codec_.set_base_address(context_.memory->get_address(offset_bytes));
   const auto post_receives = [&](std::vector<Message>& messages, uint64_t tag) {
     for (Message& message : messages) {
@@ -108,10 +115,11 @@ Task RegionExchange::exchange_tiles(const OperationRecord& record, size_t offset
   };
   post_receives(incoming_terms_, kTermsTag);
   post_receives(incoming_sums_, kSumsTag);
-  send_terms(record);
+  for (Message& message : outgoing_terms_) message.transfer = send_terms(record, message);
 
+  co_await wait_for_tiles(shared_tiles_);
   for (const Message& message : incoming_terms_) co_await message.transfer;
-  Status status = sum_owned_tiles();
+  Status status = sum_shared_tiles();
   if (!status.ok()) co_await context_.executor.report_error(status);
   const std::vector<Task> sends = send_sums(record);
   for (const Message& message : incoming_sums_) {
@@ -119,6 +127,8 @@ Task RegionExchange::exchange_tiles(const OperationRecord& record, size_t offset
     status = store_sums(message);
     if (!status.ok()) co_await context_.executor.report_error(status);
   }
+  co_await wait_for_tiles(local_tiles_);
+  for (const NodeTile* tile : local_tiles_) codec_.store_sum(*tile, codec_.begin_sum(*tile));
   for (const Message& message : outgoing_terms_) co_await message.transfer;
   for (const Task& send : sends) co_await send;
 }

@@ -25,12 +25,16 @@ Status check_shape(const RegionDeclaration& array) {
   return check_range("type", static_cast<int>(array.type), 0, static_cast<int>(DataType::kComplex128));
 }
 
-/// Returns the part of `rectangle` that is inside `array`.
-Result<Rectangle> clip_rectangle(const Rectangle& rectangle, const RegionDeclaration& array) {
+Status check_rectangle(const Rectangle& rectangle) {
   LOCKSTEP_RETURN_IF_ERROR(check_range("row", rectangle.row, -kMaximumSideLength, kMaximumSideLength));
   LOCKSTEP_RETURN_IF_ERROR(check_range("column", rectangle.column, -kMaximumSideLength, kMaximumSideLength));
   LOCKSTEP_RETURN_IF_ERROR(check_range("row_count", rectangle.row_count, 0, kMaximumSideLength));
-  LOCKSTEP_RETURN_IF_ERROR(check_range("column_count", rectangle.column_count, 0, kMaximumSideLength));
+  return check_range("column_count", rectangle.column_count, 0, kMaximumSideLength);
+}
+
+/// Returns the part of `rectangle` that is inside `array`.
+Result<Rectangle> clip_rectangle(const Rectangle& rectangle, const RegionDeclaration& array) {
+  LOCKSTEP_RETURN_IF_ERROR(check_rectangle(rectangle));
   const Rectangle area = rectangle.intersect({0, 0, array.row_count, array.column_count});
   const int64_t tile_size = array.tile_size;
   if (area.is_empty() || (area.row % tile_size == 0 && area.column % tile_size == 0 &&
@@ -75,6 +79,7 @@ Status add_patch(const RegionDeclaration& array, size_t array_index, const Array
     for (int64_t column = area.column; column < area.end_column(); column += array.tile_size) {
       regions.uses.push_back({regions.grid.get_tile_index(array_index, row, column), is_needed,
                               get_offset(row, column), patch.row_stride_bytes});
+      if (!is_needed) regions.contributed_indices.push_back(regions.uses.back().tile_index);
     }
   }
   return {};
@@ -123,6 +128,27 @@ TileLocation TileGrid::locate_tile(uint32_t tile_index) const {
   const RegionDeclaration& array = arrays_[array_index];
   return {array_index, (tile_index - *first_index) / get_tile_column_count(array) * array.tile_size,
           (tile_index - *first_index) % get_tile_column_count(array) * array.tile_size};
+}
+
+Result<std::vector<uint32_t>> TileGrid::list_enclosed_tiles(size_t array_index, const Rectangle& area) const {
+  if (array_index >= arrays_.size()) {
+    return make_error(ErrorCode::kInvalidArgument, "array_index {} is not below the plan's array count {}",
+                      array_index, arrays_.size());
+  }
+  const RegionDeclaration& array = arrays_[array_index];
+  LOCKSTEP_RETURN_IF_ERROR(check_rectangle(area));
+  const Rectangle bounds{0, 0, array.row_count, array.column_count};
+  const Rectangle clipped = area.intersect(bounds);
+  const int64_t size = array.tile_size;
+  std::vector<uint32_t> tile_indices;
+  for (int64_t row = clipped.row / size * size; row < clipped.end_row(); row += size) {
+    for (int64_t column = clipped.column / size * size; column < clipped.end_column(); column += size) {
+      const Rectangle tile = bounds.intersect({row, column, size, size});
+      if (!tile.is_empty() && tile.intersect(clipped) == tile)
+        tile_indices.push_back(get_tile_index(array_index, row, column));
+    }
+  }
+  return tile_indices;
 }
 
 TileShape TileGrid::get_shape(uint32_t tile_index) const {

@@ -30,6 +30,8 @@ class TileGrid {
   uint32_t get_tile_index(size_t array_index, int64_t row, int64_t column) const;
   TileShape get_shape(uint32_t tile_index) const;
   TileLocation locate_tile(uint32_t tile_index) const;
+  /// Returns the indices of the tiles whose elements are all inside `area`.
+  Result<std::vector<uint32_t>> list_enclosed_tiles(size_t array_index, const Rectangle& area) const;
 
  private:
   std::vector<RegionDeclaration> arrays_;  ///< Without patches.
@@ -50,6 +52,7 @@ struct TileUse {
 struct RankRegions {
   TileGrid grid;
   std::vector<TileUse> uses;
+  std::vector<uint32_t> contributed_indices;           ///< Of this rank's tiles. They may repeat.
   std::vector<SharedBuffer> buffers;                   ///< Contain the patches.
   size_t maximum_offset_bytes = kNodeMemorySizeBytes;  ///< By which all patches can be shifted in `buffers`.
   size_t offset_alignment_bytes = 1;
