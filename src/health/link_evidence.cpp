@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kReportLifetime = 10s;
 constexpr Duration kFailureLifetime = 30s;
-constexpr double kLossDecaySeconds = 3;
+constexpr double kLossDecaySeconds = 1.5;
 // journal/worker-health.md has the measurements of healthy workers that these thresholds exclude.
 constexpr double kMinimumLostPacketCount = 8;
 constexpr double kMinimumLossFraction = 0.015;

@@ -61,8 +61,11 @@ void LinkMonitor::record_answer(const proto::Datagram::Probe& answer) {
 
 void LinkMonitor::confirm_failure(WorkerId peer_id) {
   const std::scoped_lock lock(mutex_);
-  for (auto& [peer, link] : links_)
+  for (auto& [peer, link] : links_) {
+    // The queue may be on this link alone, or it may have delayed the confirmation of an earlier silence.
+    if (link.late_answer_time && get_age(*link.late_answer_time) < kMemoryDuration) continue;
     link.is_failure_confirmed |= peer.worker_id() == peer_id.value && link.state == proto::LINK_STATE_SILENT;
+  }
 }
 
 std::vector<proto::Datagram::Probe> LinkMonitor::handle_tick(TimePoint now) {
@@ -106,7 +109,6 @@ proto::HealthReport LinkMonitor::take_report() {
     entry.set_state(link.state);
     if (link.first_probe_time) entry.set_unanswered_seconds(to_seconds(get_age(*link.first_probe_time)));
     entry.set_is_first_contact(!link.has_answered);
-    entry.set_was_recently_late(link.late_answer_time && get_age(*link.late_answer_time) < kMemoryDuration);
   }
   return report;
 }

@@ -6,6 +6,8 @@ namespace lockstep {
 namespace {
 
 constexpr Duration kSampleLifetime = std::chrono::seconds(5);
+/// With less, the sample is too short to show the processor's speed.
+constexpr double kMinimumMeasurableCpuShare = 0.5;
 
 }  // namespace
 
@@ -16,8 +18,9 @@ MachineEvidence::MachineEvidence()
            .description = "its processor speed in millions of operations per CPU second",
            .get_value =
                [](const proto::MachineReport& report) {
-                 return report.cpu_share() > 0 ? report.cpu_operations_per_second() / report.cpu_share() / 1e6
-                                               : 0;
+                 return report.cpu_share() > kMinimumMeasurableCpuShare
+                            ? report.cpu_operations_per_second() / report.cpu_share() / 1e6
+                            : 0;
                },
            .slow_factor = kSlowProcessorFactor,
            .sufficient_value = std::numeric_limits<double>::infinity()},

@@ -9,6 +9,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRateWindow = 400ms;
 constexpr uint32_t kRequiredSlowCount = 2;
+constexpr size_t kNodesPerStraggler = 10;
 /// One rate below the first fraction of the best, or two below the second, start a test of the links.
 constexpr double kSlowdownFraction = 0.6;
 constexpr double kLastingSlowdownFraction = 0.7;
@@ -63,14 +64,19 @@ std::vector<Finding> StragglerDetector::find_slow_processors() {
     unit_times.push_back(work.seconds_per_unit);
     busy_fractions.push_back(work.busy_fraction);
   }
-  const double median_unit_time = compute_median(std::move(unit_times));
+  const double median_unit_time = compute_median(unit_times);
+  // Under a uniform overload the times scatter widely, and many nodes are slow by chance.
+  const size_t slow_count = std::ranges::count_if(
+      unit_times, [&](double unit_time) { return unit_time > kSlowProcessorFactor * median_unit_time; });
+  const bool is_overloaded = slow_count > (unit_times.size() + kNodesPerStraggler - 1) / kNodesPerStraggler;
   const double median_busy_fraction = compute_median(std::move(busy_fractions));
   std::vector<Finding> findings;
   for (auto& [worker_id, work] : node_work_) {
     if (std::exchange(work.is_evaluated, true)) continue;
     // Fixed costs inflate the time per unit of a node with little work.
     const double factor = work.seconds_per_unit / median_unit_time;
-    const bool is_slow = factor > kSlowProcessorFactor && work.busy_fraction > median_busy_fraction;
+    const bool is_slow =
+        !is_overloaded && factor > kSlowProcessorFactor && work.busy_fraction > median_busy_fraction;
     work.consecutive_slow_count = is_slow ? work.consecutive_slow_count + 1 : 0;
     if (work.consecutive_slow_count < kRequiredSlowCount) continue;
     findings.push_back({worker_id, proto::WORKER_DEFECT_SLOW_PROCESSOR,

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 namespace lockstep {
 namespace {
 
@@ -70,6 +72,21 @@ TEST_F(StragglerDetectorTest, RestartsGangThatHasMostlyWaitedSinceLaunch) {
   run_rounds({3, 3});
   EXPECT_TRUE(detector_.take_link_test_request(now_));
   EXPECT_TRUE(should_restart());
+}
+
+TEST_F(StragglerDetectorTest, WidelyScatteredWorkTimesShowNoSlowProcessor) {
+  std::mt19937 random(1);
+  std::lognormal_distribution<double> distribution(-5, 2);
+  for (int repetition = 0; repetition < 50; ++repetition) {
+    for (uint32_t worker_id = 1; worker_id <= 40; ++worker_id) {
+      proto::WorkReport report;
+      report.set_work_amount(100);
+      report.set_busy_seconds(distribution(random));
+      report.set_elapsed_seconds(0.5);
+      detector_.record_work({worker_id}, report);
+    }
+    ASSERT_THAT(detector_.find_slow_processors(), IsEmpty());
+  }
 }
 
 TEST_F(StragglerDetectorTest, DoesNotRestartNearTheEnd) {

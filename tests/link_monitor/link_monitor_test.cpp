@@ -61,13 +61,17 @@ TEST_F(LinkMonitorTest, AnyOtherSilenceIsAFailureAfterTheLinkTimeout) {
   EXPECT_NEAR(to_seconds(watch_peer_for(10s).value()), 7.75, 0.25);
 }
 
-TEST_F(LinkMonitorTest, ReportsALateAnswerForTwentySeconds) {
-  for (const auto& [healthy_duration, expected] : {std::pair(1s, false), {15s, true}, {25s, false}}) {
+TEST_F(LinkMonitorTest, IgnoresConfirmationsForTwentySecondsAfterALateAnswer) {
+  is_confirmed_by_leader_ = true;
+  for (const auto& [healthy_duration, expected_seconds] : {std::pair(10s, 7.75), {20s, 2.25}}) {
+    is_cut_ = false;
+    watch_peer_for(1s);
+    is_cut_ = true;
+    watch_peer_for(1s);
     is_cut_ = false;
     watch_peer_for(healthy_duration);
     is_cut_ = true;
-    watch_peer_for(2s);
-    EXPECT_EQ(monitor_.take_report().links().at(0).was_recently_late(), expected);
+    EXPECT_NEAR(to_seconds(watch_peer_for(10s).value()), expected_seconds, 0.25);
   }
 }
 

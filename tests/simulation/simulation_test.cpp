@@ -25,7 +25,9 @@ TEST(SimulationTest, KeepsPromisesUnderRandomFaults) {
        {"gang restored a checkpoint", "task repeated", "leader deposed", "leader's transaction rejected",
         "stream writer fenced", "nonempty segment fenced", "read found no replica",
         "block copy found no source", "connection of an ended attempt refused", "job succeeded",
-        "job cancelled", "seed in which nothing may abort", "fault: transaction applied after its timeout"}) {
+        "job cancelled", "worker's read failed", "worker's write failed", "worker quarantined",
+        "straggler replaced", "gang launched with fewer ranks", "seed in which nothing may abort",
+        "fault: transaction applied after its timeout"}) {
     EXPECT_GT(branch_counts[name], 0U) << name;
   }
 }

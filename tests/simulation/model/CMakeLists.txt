@@ -1,2 +1,2 @@
-lockstep_add_library(lockstep_simulation lockstep_coordinator_core lockstep_storage_client lockstep_worker_core)
+lockstep_add_library(lockstep_simulation lockstep_coordinator_core lockstep_storage_transfer lockstep_worker_core)
 target_include_directories(lockstep_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)

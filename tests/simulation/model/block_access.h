@@ -1,20 +1,21 @@
-// Reads and writes of simulated blocks. A transfer is instantaneous; callers add the delays and the retries.
+// The content of simulated blocks. Each section has one byte.
 #pragma once
 
 #include "simulation/model/world.h"
 
 namespace lockstep::simulation {
 
-/// Returns the sum of the sections of each key, or only of `selected_key`.
+/// A client's instantaneous read. Returns the sum of the sections of each key.
 /// Fails with kUnavailable if `reader` reaches no replica of a needed block.
-Result<Sections> read_sections(World& world, MachineId reader, const proto::Manifest& manifest,
-                               std::optional<uint64_t> selected_key = {});
+Result<Sections> read_sections(World& world, MachineId reader, const proto::Manifest& manifest);
+
+/// `first_sequence_number` is that of the replica that was read.
+Value decode_section(const World& world, const proto::Part& part, uint64_t key,
+                     uint64_t first_sequence_number);
 
 Value sum_sections(const Sections& sections);
 
-/// Writes one block. A `replication_factor` of 0 writes one unsynced replica.
-/// Returns nothing if too few workers are reachable.
-std::optional<proto::Part> write_block(World& world, WorkerId writer, AttemptId attempt_id, Sections sections,
-                                       uint32_t replication_factor);
+/// Remembers the content of a block that has been written, and describes it.
+proto::Part record_block(World& world, const proto::BlockRef& block, Sections sections);
 
 }  // namespace lockstep::simulation

@@ -3,12 +3,22 @@
 #include "simulation/model/promise_checker.h"
 
 namespace lockstep::simulation {
+namespace {
+
+/// Returns 0 if `line` does not contain `prefix`.
+uint32_t parse_number_after(const std::string& line, std::string_view prefix) {
+  const size_t position = line.find(prefix);
+  return position == std::string::npos ? 0 : std::stoul(line.substr(position + prefix.size()));
+}
+
+}  // namespace
 
 void CauseChecker::record_fault(Severity severity, std::set<WorkerId> worker_ids, Duration duration) {
   faults_.push_back({severity, std::move(worker_ids), kernel_.get_time() + duration});
 }
 
 void CauseChecker::check_abort(const proto::LaunchGang& launch) const {
+  if (replaced_attempts_.contains({launch.job_id(), launch.attempt_number()})) return;
   kernel_.check_invariant(has_recent_failure(std::nullopt),
                           "attempt {} of job {} was aborted without a failure", launch.attempt_number(),
                           launch.job_id());
@@ -27,14 +37,22 @@ void CauseChecker::check_cause(const proto::LaunchGang& launch, const proto::Fai
                           launch.attempt_number(), launch.job_id(), failure.error().message());
 }
 
-void CauseChecker::check_log_line(const std::string& line) const {
-  constexpr std::string_view kPrefix = "worker health changed: worker_id=";
-  if (!line.starts_with(kPrefix) || line.find(" health=quarantined") == std::string::npos) return;
-  kernel_.count_branch("worker quarantined");
-  const WorkerId worker_id{static_cast<uint32_t>(std::stoul(line.substr(kPrefix.size())))};
-  kernel_.check_invariant(
-      std::ranges::any_of(faults_, [&](const Fault& fault) { return fault.worker_ids.contains(worker_id); }),
-      "a quarantine has no cause: {}", line);
+void CauseChecker::check_log_line(const std::string& line) {
+  if (const uint32_t straggler_id = parse_number_after(line, "replace the straggler worker ")) {
+    kernel_.count_branch("straggler replaced");
+    kernel_.check_invariant(has_had_fault({straggler_id}), "a replacement has no cause: {}", line);
+    replaced_attempts_.emplace(parse_number_after(line, "job_id="),
+                               parse_number_after(line, "attempt_number="));
+  } else if (line.find(" health=quarantined") != std::string::npos) {
+    kernel_.count_branch("worker quarantined");
+    kernel_.check_invariant(has_had_fault({parse_number_after(line, "worker_id=")}),
+                            "a quarantine has no cause: {}", line);
+  }
+}
+
+bool CauseChecker::has_had_fault(WorkerId worker_id) const {
+  return std::ranges::any_of(faults_,
+                             [&](const Fault& fault) { return fault.worker_ids.contains(worker_id); });
 }
 
 bool CauseChecker::has_recent_failure(std::optional<WorkerId> worker_id) const {

@@ -18,12 +18,13 @@ class CauseChecker {
   /// `worker_ids` is empty for a fault of a coordinator, the metadata store or a client.
   void record_fault(Severity severity, std::set<WorkerId> worker_ids, Duration duration);
 
-  /// Some failure anywhere must precede an abort. A slowdown never justifies one.
+  /// Some failure anywhere must precede an abort. A slowdown justifies only the replacement of a straggler.
   void check_abort(const proto::LaunchGang& launch) const;
   /// A failure of one of the workers that it names must precede the abort cause in `failure`.
   void check_cause(const proto::LaunchGang& launch, const proto::Failure& failure) const;
-  /// A fault of a worker or of one of its links must precede the leader's line about its quarantine.
-  void check_log_line(const std::string& line) const;
+  /// A fault of a worker or of one of its links must precede the leader's line about its quarantine,
+  /// or about its replacement as a straggler.
+  void check_log_line(const std::string& line);
 
  private:
   struct Fault {
@@ -32,10 +33,12 @@ class CauseChecker {
     TimePoint end_time;
   };
 
+  bool has_had_fault(WorkerId worker_id) const;
   bool has_recent_failure(std::optional<WorkerId> worker_id) const;
 
   Kernel& kernel_;
   std::vector<Fault> faults_;
+  std::set<std::pair<uint64_t, uint64_t>> replaced_attempts_;  ///< Their job_id and attempt_number.
 };
 
 }  // namespace lockstep::simulation

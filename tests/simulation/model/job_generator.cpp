@@ -25,9 +25,13 @@ proto::Stage& add_stage(proto::JobSpec& spec, proto::StageKind kind, uint32_t pr
   return stage;
 }
 
-uint32_t draw_rank_count(World& world) {
-  return world.kernel.draw_integer(
-      1, std::reduce(world.shape.slot_counts.begin(), world.shape.slot_counts.end()));
+proto::Stage& add_gang_stage(World& world, proto::JobSpec& spec) {
+  Kernel& kernel = world.kernel;
+  const uint32_t slot_count = std::reduce(world.shape.slot_counts.begin(), world.shape.slot_counts.end());
+  proto::Stage& stage = add_stage(spec, proto::STAGE_KIND_GANG, kernel.draw_integer(1, slot_count));
+  stage.set_replaces_stragglers(kernel.draw_boolean(0.25));
+  if (kernel.draw_boolean(0.3)) stage.set_minimum_rank_count(kernel.draw_integer(1, stage.process_count()));
+  return stage;
 }
 
 /// Makes the last stage read the stage `producer_index`.
@@ -48,8 +52,7 @@ void add_random_stage(World& world, proto::JobSpec& spec) {
   Kernel& kernel = world.kernel;
   const uint32_t index = spec.stages_size();
   if (kernel.draw_boolean(0.4)) {
-    add_stage(spec, proto::STAGE_KIND_GANG, draw_rank_count(world))
-        .set_reserves_slots(kernel.draw_boolean(0.3));
+    add_gang_stage(world, spec).set_reserves_slots(kernel.draw_boolean(0.3));
   } else {
     const bool is_service = index == 0 && kernel.draw_boolean(0.15);
     proto::Stage& stage = add_stage(spec, is_service ? proto::STAGE_KIND_SERVICE : proto::STAGE_KIND_TASK,
@@ -86,7 +89,7 @@ proto::JobSpec generate_batch_job(World& world, const std::string& name) {
 proto::JobSpec generate_stream_job(World& world, const std::string& name) {
   proto::JobSpec spec = make_single_stage_job(name, proto::STAGE_KIND_TASK, 0);
   spec.mutable_stages(0)->add_inputs()->set_stream_name(name);
-  proto::Stage& gang = add_stage(spec, proto::STAGE_KIND_GANG, draw_rank_count(world));
+  proto::Stage& gang = add_gang_stage(world, spec);
   gang.add_inputs()->set_stage_index(0);
   gang.set_reserves_slots(true);
   gang.set_is_output(true);

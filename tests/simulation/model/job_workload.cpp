@@ -159,8 +159,8 @@ void JobWorkload::handle_output(uint32_t stage_index, const proto::ClientRespons
 }
 
 void JobWorkload::check_output(uint32_t stage_index, const Sections& sections) {
-  std::vector<uint64_t> numbers;
-  for (const auto& [key, value] : sections) numbers.push_back(value.number);
+  std::vector<uint64_t> numbers(expected_outputs_[stage_index].size());
+  for (const auto& [key, value] : sections) numbers.at(key) = value.number;
   world_.kernel.check_invariant(numbers == expected_outputs_[stage_index],
                                 "P5: job {} stage {} has a wrong result", job_id_, stage_index);
   sum_of_outputs_.add_value(sum_sections(sections));

@@ -54,7 +54,7 @@ bool Network::draw_loss(MachineId source, MachineId target) {
 Duration Network::draw_latency(MachineId source, MachineId target) {
   constexpr double kQueuePeriodSeconds = 5;
   const double queue_fraction = std::abs(2 * std::fmod(kernel_.get_seconds() / kQueuePeriodSeconds, 1) - 1);
-  Duration latency = kernel_.draw_duration(100us, 3ms);
+  Duration latency = kernel_.draw_duration(100us, 3ms) + conditions_[target].inbound_queue_delay;
   for (const LinkConditions& link : {conditions_[source], conditions_[target]})
     latency += link.delay + from_seconds(queue_fraction * to_seconds(link.maximum_queue_delay));
   return latency;
@@ -81,12 +81,12 @@ bool Network::is_cut(MachineId source, MachineId target) const {
 }
 
 void Network::enqueue_frame(const std::shared_ptr<Pipe>& pipe, std::optional<std::string> frame) {
-  pipe->frames.push_back(std::move(frame));
+  const Duration latency = draw_latency(pipe->source, pipe->target);
+  pipe->frames.push_back({std::move(frame), kernel_.get_time() + latency});
   if (pipe->frames.size() > 1) return;
   const bool is_delayed = kernel_.draw_boolean(fault_probability_);
   if (is_delayed) kernel_.count_branch("fault: frame delayed");
-  schedule_transmission(
-      pipe, is_delayed ? kernel_.draw_duration(10ms, 3s) : draw_latency(pipe->source, pipe->target));
+  schedule_transmission(pipe, is_delayed ? kernel_.draw_duration(10ms, 3s) : latency);
 }
 
 void Network::schedule_transmission(const std::shared_ptr<Pipe>& pipe, Duration delay) {
@@ -95,7 +95,13 @@ void Network::schedule_transmission(const std::shared_ptr<Pipe>& pipe, Duration 
 
 void Network::transmit_frame(const std::shared_ptr<Pipe>& pipe) {
   if (pipe->receiver == nullptr) return pipe->frames.clear();
-  if (is_cut(pipe->source, pipe->target) || draw_loss(pipe->source, pipe->target))
+  // Without acknowledgements, a connection delivers only the frames that precede its retransmission timeout.
+  if (!is_cut(pipe->target, pipe->source))
+    pipe->timeout_time = TimePoint::max();
+  else
+    pipe->timeout_time = std::min(pipe->timeout_time, kernel_.get_time() + 200ms);
+  if (kernel_.get_time() > pipe->timeout_time || is_cut(pipe->source, pipe->target) ||
+      draw_loss(pipe->source, pipe->target))
     return schedule_transmission(pipe, kernel_.draw_duration(200ms, 1s));
   if (kernel_.draw_boolean(fault_probability_ / 5)) {
     kernel_.count_branch("fault: connection reset with lost frames");
@@ -103,15 +109,17 @@ void Network::transmit_frame(const std::shared_ptr<Pipe>& pipe) {
     on_connection_reset(pipe->source, pipe->target);
     return deliver_frame(*pipe, std::nullopt);
   }
-  if (pipe->frames.front() && kernel_.draw_boolean(fault_probability_)) {
+  if (pipe->frames.front().bytes && pipe->has_duplicates && kernel_.draw_boolean(fault_probability_)) {
     kernel_.count_branch("fault: frame duplicated");
     kernel_.print_trace("frame from machine {} to {} is duplicated", pipe->source, pipe->target);
-    deliver_frame(*pipe, pipe->frames.front());
+    deliver_frame(*pipe, pipe->frames.front().bytes);
   } else {
-    deliver_frame(*pipe, std::move(pipe->frames.front()));
+    deliver_frame(*pipe, std::move(pipe->frames.front().bytes));
     pipe->frames.pop_front();
   }
-  if (!pipe->frames.empty()) schedule_transmission(pipe, kernel_.draw_duration(1us, 1ms));
+  if (pipe->frames.empty()) return;
+  schedule_transmission(pipe, std::max(kernel_.draw_duration(1us, 1ms),
+                                       pipe->frames.front().earliest_arrival_time - kernel_.get_time()));
 }
 
 void Network::deliver_frame(Pipe& pipe, std::optional<std::string> frame) {

@@ -18,6 +18,7 @@ struct LinkConditions {
   /// Bulk data repeatedly fills and drains the link's queue, which adds up to this delay.
   Duration maximum_queue_delay{};
   double loss_probability = 0;
+  Duration inbound_queue_delay{};  ///< Only of the packets to the machine.
 };
 
 /// One end of a connection. Destruction closes it after the frames that were sent, also inside a callback.
@@ -27,6 +28,8 @@ class Socket {
   ~Socket();
 
   void send_frame(std::string frame);
+  /// For a protocol whose messages consist of several frames. Applies to both directions.
+  void disable_duplicates() { outgoing_->has_duplicates = incoming_->has_duplicates = false; }
 
   std::function<void(const std::string&)> on_frame;
   Action on_closed;
@@ -34,12 +37,19 @@ class Socket {
  private:
   friend class Network;
 
+  struct SentFrame {
+    std::optional<std::string> bytes;  ///< Absent at the end of the stream.
+    TimePoint earliest_arrival_time;
+  };
+
   /// One direction of the connection.
   struct Pipe {
     MachineId source;
     MachineId target;
     Socket* receiver = nullptr;
-    std::deque<std::optional<std::string>> frames;  ///< An empty element is the end of the stream.
+    bool has_duplicates = true;
+    TimePoint timeout_time = TimePoint::max();
+    std::deque<SentFrame> frames;
   };
 
   Network& network_;

@@ -2,7 +2,7 @@
 
 namespace lockstep::simulation {
 
-void PromiseChecker::record_launch(const proto::LaunchGang& launch, uint32_t expected_rank_count) {
+void PromiseChecker::record_launch(const proto::LaunchGang& launch, const proto::Stage& stage) {
   const AttemptId attempt_id{launch.attempt_id()};
   Attempt& attempt = attempts_[attempt_id];
   attempt.stage = {{launch.job_id()}, launch.stage_index()};
@@ -11,8 +11,12 @@ void PromiseChecker::record_launch(const proto::LaunchGang& launch, uint32_t exp
 
   uint32_t rank_count = 0;
   for (const proto::GangNode& node : launch.nodes()) rank_count += node.rank_count();
-  kernel_.check_invariant(rank_count == expected_rank_count, "P1: job {} launched {} of {} ranks",
-                          launch.job_id(), rank_count, expected_rank_count);
+  const uint32_t minimum_count =
+      stage.minimum_rank_count() > 0 ? stage.minimum_rank_count() : stage.process_count();
+  kernel_.check_invariant(rank_count >= minimum_count && rank_count <= stage.process_count(),
+                          "P1: job {} launched {} of {} ranks", launch.job_id(), rank_count,
+                          stage.process_count());
+  if (rank_count < stage.process_count()) kernel_.count_branch("gang launched with fewer ranks");
   const auto numbered = attempts_by_number_[attempt.stage].emplace(attempt.attempt_number, attempt_id).first;
   kernel_.check_invariant(numbered->second == attempt_id, "P3: job {} reused attempt number {}",
                           launch.job_id(), attempt.attempt_number);

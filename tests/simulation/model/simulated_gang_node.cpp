@@ -6,15 +6,18 @@
 namespace lockstep::simulation {
 
 SimulatedGangNode::SimulatedGangNode(World& world, WorkerId worker_id, const Lifetime& process,
-                                     GangMachine& machine, Registry& registry)
+                                     GangMachine& machine, Registry& registry, SimulatedTransfers& transfers,
+                                     EventSender send_event)
     : world_(world),
       worker_id_(worker_id),
       lifetime_(process.create_sibling()),
       machine_(machine),
       registry_(registry),
+      transfers_(transfers),
+      send_event_(std::move(send_event)),
       attempt_id_(machine.attempt_id()) {
   registry_[attempt_id_] = this;
-  world_.checker.record_launch(machine_.launch(), machine_.definition().stage().process_count());
+  world_.checker.record_launch(machine_.launch(), get_stage());
 }
 
 SimulatedGangNode::~SimulatedGangNode() {
@@ -97,33 +100,30 @@ void SimulatedGangNode::launch_ranks() {
 
 void SimulatedGangNode::start_ranks(proto::GangData data) {
   world_.checker.record_user_code_entry(machine_.launch(), data.restored_round());
-  start_loading(std::move(data), world_.kernel.get_time() + HealthTimeouts().worker_timeout);
-}
-
-void SimulatedGangNode::start_loading(proto::GangData data, TimePoint deadline) {
-  schedule_step(100ms, [this, data = std::move(data), deadline] {
-    const Status status = load_data(data);
-    if (status.ok()) return enter_fence();
-    if (world_.kernel.get_time() < deadline) return start_loading(data, deadline);
-    machine_.handle_failure(make_infrastructure_failure(status));
+  std::vector<SimulatedTransfers::Read> reads;
+  for (const proto::Manifest& manifest : data.inputs()) reads.push_back({manifest});
+  const bool has_rank_state = get_stage().minimum_rank_count() == 0;
+  reads.push_back({data.checkpoint(), has_rank_state ? machine_.topology().first_local_rank() : 0});
+  std::set<uint64_t> keys;
+  for (const proto::Part& part : data.checkpoint().parts())
+    keys.insert(part.section_keys().begin(), part.section_keys().end());
+  world_.kernel.check_invariant(
+      data.restored_round() == 0 || keys.size() == (has_rank_state ? machine_.topology().rank_count() : 1),
+      "P4: job {} restored a partial checkpoint", machine_.launch().job_id());
+  schedule_step(100ms, [this, reads, restored_round = data.restored_round()] {
+    transfer_ =
+        transfers_.read_sections(reads, std::bind_front(&SimulatedGangNode::load_data, this, restored_round),
+                                 std::bind_front(&GangMachine::handle_failure, &machine_));
   });
 }
 
-Status SimulatedGangNode::load_data(const proto::GangData& data) {
-  const MachineId reader = get_worker_machine(worker_id_);
-  input_ = {};
-  for (const proto::Manifest& manifest : data.inputs()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const Sections sections, read_sections(world_, reader, manifest));
-    input_.add_value(sum_sections(sections));
-  }
-  LOCKSTEP_ASSIGN_OR_RETURN(const Sections checkpoint, read_sections(world_, reader, data.checkpoint()));
-  round_ = data.restored_round();
-  if (round_ == 0) return {};
-  const bool is_complete = checkpoint.size() == machine_.topology().rank_count();
-  world_.kernel.check_invariant(is_complete, "P4: job {} restored a partial checkpoint",
-                                machine_.launch().job_id());
-  if (is_complete) state_ = checkpoint.at(machine_.topology().first_local_rank());
-  return {};
+void SimulatedGangNode::load_data(uint64_t restored_round, const std::vector<Sections>& sections) {
+  for (size_t index = 0; index + 1 < sections.size(); ++index)
+    input_.add_value(sum_sections(sections[index]));
+  round_ = restored_round;
+  round_start_time_ = world_.kernel.get_time();
+  state_ = sum_sections(sections.back());
+  enter_fence();
 }
 
 std::string SimulatedGangNode::describe_state() const {
@@ -149,7 +149,28 @@ void SimulatedGangNode::complete_fence() {
                                   "P2: a fence of job {} returned {} for rank {} instead of {}",
                                   machine_.launch().job_id(), actual, rank, expected);
   }
-  schedule_step(500ms, [this] { finish_round(); });
+  if (!get_stage().replaces_stragglers()) return schedule_step(500ms, [this] { finish_round(); });
+  const Duration duration =
+      world_.kernel.draw_duration(100ms, 200ms) * world_.slowdowns[worker_id_].cpu_factor;
+  world_.kernel.schedule_action(lifetime_, duration, [this, duration] {
+    report_round(duration);
+    finish_round();
+  });
+}
+
+void SimulatedGangNode::report_round(Duration busy_duration) {
+  const TimePoint now = world_.kernel.get_time();
+  proto::WorkerEvent event;
+  proto::ProcessOutput& output = *event.mutable_process_output();
+  output.set_job_id(machine_.launch().job_id());
+  output.set_stage_index(machine_.launch().stage_index());
+  output.set_attempt_id(attempt_id_.value);
+  output.mutable_progress()->set_completed_count(round_ + 1);
+  output.mutable_progress()->set_total_count(get_round_count(get_stage()));
+  output.mutable_work()->set_work_amount(1);
+  output.mutable_work()->set_busy_seconds(to_seconds(busy_duration));
+  output.mutable_work()->set_elapsed_seconds(to_seconds(now - std::exchange(round_start_time_, now)));
+  send_event_(std::move(event));
 }
 
 void SimulatedGangNode::finish_round() {
@@ -160,20 +181,22 @@ void SimulatedGangNode::finish_round() {
 
 void SimulatedGangNode::continue_after_round() {
   const uint32_t local_rank_count = machine_.topology().local_rank_count();
-  if (round_ == kRoundCount) {
+  if (round_ == get_round_count(get_stage())) {
     for (uint32_t local_rank = 0; local_rank < local_rank_count; ++local_rank)
       machine_.handle_rank_finished(local_rank, round_);
     return;
   }
-  if (round_ % kCheckpointInterval == 0) {
+  if (round_ % get_checkpoint_interval(get_stage()) == 0) {
     awaits_checkpoint_ = pending_checkpoint_.has_value();
     if (awaits_checkpoint_) return;
     pending_checkpoint_ = {round_, state_};
     proto::Checkpoint checkpoint;
     checkpoint.set_round(round_);
-    checkpoint.set_expected_key_count(1);
-    for (uint32_t local_rank = 0; local_rank < local_rank_count; ++local_rank)
+    for (uint32_t local_rank = 0; local_rank < local_rank_count; ++local_rank) {
+      const uint32_t rank = machine_.topology().first_local_rank() + local_rank;
+      checkpoint.set_expected_key_count(is_writing_rank(get_stage(), rank) ? 1 : 0);
       machine_.handle_checkpoint(local_rank, checkpoint);
+    }
   }
   enter_fence();
 }
@@ -183,6 +206,7 @@ Sections SimulatedGangNode::make_sections(bool is_output) const {
   Sections sections;
   for (uint32_t local_rank = 0; local_rank < topology.local_rank_count(); ++local_rank) {
     const uint32_t rank = topology.first_local_rank() + local_rank;
+    if (!is_writing_rank(get_stage(), rank)) continue;
     sections[rank] = is_output ? compute_rank_output(state_, rank) : pending_checkpoint_.value().second;
     if (is_output) sections[rank].origins[{machine_.launch().stage_index(), 0}] = attempt_id_.value;
   }
@@ -190,11 +214,15 @@ Sections SimulatedGangNode::make_sections(bool is_output) const {
 }
 
 void SimulatedGangNode::store_blocks(bool is_output) {
-  schedule_step(300ms * world_.slowdowns[worker_id_].disk_factor, [this, is_output] {
-    const std::optional<proto::Part> part = write_block(
-        world_, worker_id_, attempt_id_, make_sections(is_output), machine_.launch().replication_factor());
-    if (!part) return store_blocks(is_output);
-    machine_.handle_blocks_stored({*part});
+  schedule_step(300ms, [this, sections = make_sections(is_output)] {
+    if (sections.empty()) return machine_.handle_blocks_stored({});
+    transfer_ =
+        transfers_.write_block(attempt_id_, sections, machine_.launch().replication_factor(),
+                               [this](const Result<proto::Part>& part) {
+                                 if (!part.ok())
+                                   return machine_.handle_failure(make_infrastructure_failure(part.status()));
+                                 machine_.handle_blocks_stored({*part});
+                               });
   });
 }
 
@@ -214,6 +242,7 @@ void SimulatedGangNode::stop_ranks(bool is_committed) {
   world_.checker.record_node_end(attempt_id_, worker_id_);
   lifetime_ = lifetime_.create_sibling();
   peers_.clear();
+  transfer_.reset();
   schedule_step(100ms, [this] { machine_.handle_ranks_stopped(); });
 }
 

@@ -1,20 +1,21 @@
 // The ranks and peer connections of one production GangMachine.
 #pragma once
 
-#include "simulation/model/world.h"
+#include "simulation/model/simulated_transfers.h"
 #include "worker/core/gang_machine.h"
 
 namespace lockstep::simulation {
 
-/// The ranks read the whole input and run kRoundCount rounds. Each round is a fence in which every rank
+/// The ranks read the whole input and run get_round_count rounds. Each round is a fence in which every rank
 /// publishes its attempt, round and state. Checkpoints commit while the next rounds run.
 class SimulatedGangNode final : public GangHost {
  public:
   using Registry = std::map<AttemptId, SimulatedGangNode*>;
+  using EventSender = std::function<void(proto::WorkerEvent)>;
 
   /// The node is in `registry` while it exists.
   SimulatedGangNode(World& world, WorkerId worker_id, const Lifetime& process, GangMachine& machine,
-                    Registry& registry);
+                    Registry& registry, SimulatedTransfers& transfers, EventSender send_event);
   ~SimulatedGangNode() override;
 
   void attach_peer(uint32_t node_index, std::unique_ptr<Socket> socket);
@@ -44,11 +45,12 @@ class SimulatedGangNode final : public GangHost {
 
   void schedule_step(Duration maximum_delay, Action action);
   void connect_to_peer(uint32_t node_index);
-  /// Like a real reader, it waits for silent holders until `deadline`.
-  void start_loading(proto::GangData data, TimePoint deadline);
-  Status load_data(const proto::GangData& data);
+  /// `sections` has those of the inputs, followed by those of the checkpoint.
+  void load_data(uint64_t restored_round, const std::vector<Sections>& sections);
+  const proto::Stage& get_stage() const { return machine_.definition().stage(); }
   std::string describe_state() const;
   void enter_fence();
+  void report_round(Duration busy_duration);
   void finish_round();
   void continue_after_round();
   Sections make_sections(bool is_output) const;
@@ -58,6 +60,9 @@ class SimulatedGangNode final : public GangHost {
   Lifetime lifetime_;
   GangMachine& machine_;
   Registry& registry_;
+  SimulatedTransfers& transfers_;
+  EventSender send_event_;
+  PendingOperation transfer_;
   AttemptId attempt_id_;
   std::map<uint32_t, Peer> peers_;
 
@@ -65,6 +70,7 @@ class SimulatedGangNode final : public GangHost {
   Value state_;
   uint64_t round_ = 0;  ///< The last completed round.
   uint64_t fence_count_ = 0;
+  TimePoint round_start_time_;
   std::optional<std::pair<uint64_t, Value>> pending_checkpoint_;
   bool awaits_checkpoint_ = false;
 };

@@ -11,6 +11,8 @@ SimulatedWorker::SimulatedWorker(World& world, WorkerId worker_id, Disk& disk)
       disk_(disk),
       store_(world, worker_id, disk, lifetime_, std::bind_front(&SimulatedWorker::send_storage_report, this)),
       link_monitor_(world.kernel.draw_identifier(), world.kernel.get_time()),
+      transfers_(world, worker_id, lifetime_, store_, link_monitor_,
+                 std::bind_front(&SimulatedWorker::send_storage_report, this)),
       machine_(*this, link_monitor_, make_machine_options(), world.kernel.get_time()) {
   world_.network.add_listener(
       get_worker_machine(worker_id_),
@@ -28,6 +30,7 @@ WorkerMachineOptions SimulatedWorker::make_machine_options() const {
   proto::WorkerAddress& address = *options.description.mutable_address();
   address.set_worker_id(worker_id_.value);
   address.set_host(fmt::format("worker-{}", worker_id_));
+  address.set_storage_port(worker_id_.value);
   address.set_failure_domain(address.host());
   options.description.set_slot_count(world_.shape.slot_counts[worker_id_.value - 1]);
   *options.description.mutable_write_position() = disk_.write_position;
@@ -75,7 +78,7 @@ void SimulatedWorker::send_datagram_to_worker(const proto::WorkerAddress& addres
 uint32_t SimulatedWorker::count_received_bytes() {
   // Only a link with a queue carries bulk data.
   const LinkConditions& link = world_.network.get_conditions(get_worker_machine(worker_id_));
-  if (link.maximum_queue_delay > Duration{})
+  if (link.maximum_queue_delay + link.inbound_queue_delay > Duration{})
     received_size_bytes_ += static_cast<uint32_t>(link.bytes_per_second * to_seconds(kProbeInterval));
   return received_size_bytes_;
 }
@@ -111,11 +114,15 @@ void SimulatedWorker::measure_machine() {
 
 void SimulatedWorker::handle_registration_changed(bool is_registered) {
   world_.kernel.print_trace("worker {} is registered: {}", worker_id_, is_registered);
-  if (is_registered) store_.send_inventory();
+  if (!is_registered) return;
+  store_.send_inventory();
+  transfers_.repeat_lookups();
 }
 
 void SimulatedWorker::handle_storage_command(const proto::StorageCommand& command) {
-  store_.handle_command(parse_message<storage::wire::WorkerStorageCommand>(command.body()));
+  const auto body = parse_message<storage::wire::WorkerStorageCommand>(command.body());
+  store_.handle_command(body);
+  transfers_.handle_command(body);
 }
 
 void SimulatedWorker::send_storage_report(const storage::wire::WorkerStorageReport& report) {
@@ -127,10 +134,12 @@ void SimulatedWorker::send_storage_report(const storage::wire::WorkerStorageRepo
 
 std::unique_ptr<GangHost> SimulatedWorker::create_gang_host(GangMachine& gang) {
   world_.kernel.schedule_action(lifetime_, {}, [this] { route_early_connections(); });
-  return std::make_unique<SimulatedGangNode>(world_, worker_id_, lifetime_, gang, gang_nodes_);
+  return std::make_unique<SimulatedGangNode>(world_, worker_id_, lifetime_, gang, gang_nodes_, transfers_,
+                                             std::bind_front(&WorkerMachine::send_event, &machine_));
 }
 
 void SimulatedWorker::accept_peer(std::unique_ptr<Socket> socket, const std::string& hello) {
+  if (hello == kStorageHello) return transfers_.accept_connection(std::move(socket));
   const auto connection = early_connections_.insert(
       early_connections_.end(), {parse_message<proto::GangHello>(hello), std::move(socket)});
   connection->socket->on_frame = [this, connection](const std::string& frame) {
@@ -165,53 +174,70 @@ void SimulatedWorker::start_task(proto::LaunchTask launch,
   kernel.print_trace("worker {} starts job {} stage {} task {} ({:016x})", worker_id_, attempt.job_id(),
                      attempt.stage_index(), attempt.task_index(), attempt_id.value);
   kernel.count_branch(attempt.attempt_number() > 1 ? "task repeated" : "task started");
-  const Lifetime& task = tasks_.emplace(attempt_id, lifetime_.create_sibling()).first->second;
+  const Lifetime& task = tasks_.emplace(attempt_id, Task{lifetime_.create_sibling()}).first->second.lifetime;
   kernel.schedule_action(task, 1ms, [this, attempt_id] { machine_.handle_task_started(attempt_id, 1); });
   kernel.schedule_action(
       task, kernel.draw_duration(world_.shape.minimum_task_duration, world_.shape.maximum_task_duration),
-      [this, attempt_id, launch = std::move(launch), definition = std::move(definition)] {
-        finish_task(attempt_id, execute_task(launch, definition->stage()));
+      [this, launch = std::move(launch), definition = std::move(definition)] {
+        read_task_input(launch, definition->stage());
       });
 }
 
-Result<proto::Part> SimulatedWorker::execute_task(const proto::LaunchTask& launch,
-                                                  const proto::Stage& stage) {
-  const proto::TaskAttempt& attempt = launch.attempt();
-  Value input;
+void SimulatedWorker::read_task_input(const proto::LaunchTask& launch, const proto::Stage& stage) {
+  std::vector<SimulatedTransfers::Read> reads;
   for (int index = 0; index < stage.inputs_size(); ++index) {
-    std::optional<uint64_t> key;
-    if (stage.inputs(index).edge() != proto::EDGE_KIND_BROADCAST) key = attempt.task_index();
-    LOCKSTEP_ASSIGN_OR_RETURN(const Sections sections, read_sections(world_, get_worker_machine(worker_id_),
-                                                                     launch.inputs(index), key));
-    input.add_value(sum_sections(sections));
+    reads.push_back({launch.inputs(index)});
+    if (stage.inputs(index).edge() != proto::EDGE_KIND_BROADCAST)
+      reads.back().selected_key = launch.attempt().task_index();
   }
-  if (stage.function() == kNondeterministicFunction)
-    input.origins[{attempt.stage_index(), attempt.task_index()}] = attempt.attempt_id();
-  std::optional<proto::Part> part = write_block(
-      world_, worker_id_, {attempt.attempt_id()},
-      compute_task_output(stage, attempt.task_index(), std::move(input)), launch.output_replication_factor());
-  if (!part) return Status(ErrorCode::kUnavailable, "too few replica targets are reachable");
-  return *std::move(part);
+  const AttemptId attempt_id{launch.attempt().attempt_id()};
+  tasks_.at(attempt_id).transfer = transfers_.read_sections(
+      reads, std::bind_front(&SimulatedWorker::write_task_output, this, launch, stage),
+      std::bind_front(&SimulatedWorker::fail_task, this, attempt_id));
 }
 
-void SimulatedWorker::finish_task(AttemptId attempt_id, const Result<proto::Part>& part) {
-  world_.kernel.print_trace("worker {} finishes task {:016x}: {}", worker_id_, attempt_id.value,
-                            part.ok() ? "ok" : part.status().message());
-  tasks_.erase(attempt_id);
+void SimulatedWorker::write_task_output(const proto::LaunchTask& launch, const proto::Stage& stage,
+                                        const std::vector<Sections>& inputs) {
+  const proto::TaskAttempt& attempt = launch.attempt();
+  const AttemptId attempt_id{attempt.attempt_id()};
+  Value input;
+  for (const Sections& sections : inputs) input.add_value(sum_sections(sections));
+  if (stage.function() == kNondeterministicFunction)
+    input.origins[{attempt.stage_index(), attempt.task_index()}] = attempt.attempt_id();
+  auto on_written = [this, attempt_id](const Result<proto::Part>& part) {
+    proto::TaskFinished outcome;
+    if (part.ok()) {
+      *outcome.add_parts() = *part;
+    } else {
+      *outcome.mutable_failure() = make_infrastructure_failure(part.status());
+      outcome.mutable_failure()->set_suspect_worker_id(worker_id_.value);
+    }
+    finish_task(attempt_id, std::move(outcome));
+  };
+  tasks_.at(attempt_id).transfer =
+      transfers_.write_block(attempt_id, compute_task_output(stage, attempt.task_index(), std::move(input)),
+                             launch.output_replication_factor(), on_written);
+}
+
+void SimulatedWorker::fail_task(AttemptId attempt_id, proto::Failure failure) {
   proto::TaskFinished outcome;
-  if (part.ok()) {
-    *outcome.add_parts() = *part;
-  } else {
-    *outcome.mutable_failure() = make_infrastructure_failure(part.status());
-  }
+  *outcome.mutable_failure() = std::move(failure);
+  finish_task(attempt_id, std::move(outcome));
+}
+
+void SimulatedWorker::finish_task(AttemptId attempt_id, proto::TaskFinished outcome) {
+  world_.kernel.print_trace("worker {} finishes task {:016x}: {}", worker_id_, attempt_id.value,
+                            outcome.has_failure() ? outcome.failure().error().message() : "ok");
+  tasks_.erase(attempt_id);
   machine_.handle_task_finished(attempt_id, std::move(outcome));
 }
 
 void SimulatedWorker::kill_task(AttemptId attempt_id) {
   // The task may still succeed before the signal arrives.
   world_.kernel.schedule_action(
-      tasks_.at(attempt_id), world_.kernel.draw_duration(100us, 100ms),
-      [this, attempt_id] { finish_task(attempt_id, Status(ErrorCode::kAborted, "the task was killed")); });
+      tasks_.at(attempt_id).lifetime, world_.kernel.draw_duration(100us, 100ms), [this, attempt_id] {
+        fail_task(attempt_id, make_infrastructure_failure({ErrorCode::kAborted, "the task was killed"}));
+      });
 }
 
 void SimulatedWorker::crash_task() {

@@ -29,6 +29,11 @@ class SimulatedWorker final : private WorkerHost {
     std::vector<std::string> frames;
   };
 
+  struct Task {
+    Lifetime lifetime;
+    PendingOperation transfer;
+  };
+
   void connect_to_coordinator(size_t coordinator_index, Duration delay) override;
   void send_to_coordinator(const proto::WorkerMessage& message) override;
   void send_datagram_to_coordinator(size_t coordinator_index, const proto::Datagram& datagram) override;
@@ -51,21 +56,25 @@ class SimulatedWorker final : private WorkerHost {
   void send_storage_report(const storage::wire::WorkerStorageReport& report);
   void accept_peer(std::unique_ptr<Socket> socket, const std::string& hello);
   void route_early_connections();
-  Result<proto::Part> execute_task(const proto::LaunchTask& launch, const proto::Stage& stage);
-  void finish_task(AttemptId attempt_id, const Result<proto::Part>& part);
+  void read_task_input(const proto::LaunchTask& launch, const proto::Stage& stage);
+  void write_task_output(const proto::LaunchTask& launch, const proto::Stage& stage,
+                         const std::vector<Sections>& inputs);
+  void fail_task(AttemptId attempt_id, proto::Failure failure);
+  void finish_task(AttemptId attempt_id, proto::TaskFinished outcome);
 
   World& world_;
   WorkerId worker_id_;
   Disk& disk_;
   Lifetime lifetime_;
   SimulatedBlockStore store_;
+  LinkMonitor link_monitor_;
+  SimulatedTransfers transfers_;
   std::unique_ptr<Socket> coordinator_socket_;
   Lifetime connection_attempt_;
   std::list<EarlyConnection> early_connections_;
-  std::map<AttemptId, Lifetime> tasks_;
+  std::map<AttemptId, Task> tasks_;
   SimulatedGangNode::Registry gang_nodes_;
   uint32_t received_size_bytes_ = 0;
-  LinkMonitor link_monitor_;
   WorkerMachine machine_;
 };
 

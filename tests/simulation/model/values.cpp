@@ -68,8 +68,9 @@ std::vector<std::vector<uint64_t>> evaluate_job(const proto::JobSpec& spec, uint
       }
       if (is_gang) {
         Value state;
-        for (uint64_t round = 1; round <= kRoundCount; ++round) state = compute_round(state, input, round);
-        output[index] = compute_rank_output(state, index).number;
+        for (uint64_t round = 1; round <= get_round_count(stage); ++round)
+          state = compute_round(state, input, round);
+        if (is_writing_rank(stage, index)) output[index] = compute_rank_output(state, index).number;
       } else {
         for (const auto& [key, value] : compute_task_output(stage, index, input)) output[key] += value.number;
       }

@@ -10,8 +10,16 @@ namespace lockstep::simulation {
 
 /// Stage::function of a task stage whose every attempt writes different content.
 inline constexpr char kNondeterministicFunction[] = "nondeterministic";
-inline constexpr uint64_t kRoundCount = 8;
-inline constexpr uint64_t kCheckpointInterval = 2;
+
+/// A gang that replaces stragglers runs long enough for a restart to save time.
+inline uint64_t get_round_count(const proto::Stage& stage) { return stage.replaces_stragglers() ? 48 : 8; }
+inline uint64_t get_checkpoint_interval(const proto::Stage& stage) {
+  return stage.replaces_stragglers() ? 8 : 2;
+}
+/// With a minimum rank count, only rank 0 has output and checkpoint state.
+inline bool is_writing_rank(const proto::Stage& stage, uint32_t rank) {
+  return rank == 0 || stage.minimum_rank_count() == 0;
+}
 
 uint64_t combine_hashes(uint64_t first, uint64_t second);
 

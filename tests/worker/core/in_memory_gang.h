@@ -104,8 +104,7 @@ class InMemoryGang {
     }
     const proto::HealthReport report = monitors[source].take_report();
     for (const proto::LinkReport& link : report.links()) {
-      if (has_leader && !link.was_recently_late())
-        monitors[source].confirm_failure({link.peer().worker_id()});
+      if (has_leader) monitors[source].confirm_failure({link.peer().worker_id()});
     }
   }
 
@@ -136,7 +135,7 @@ class InMemoryGang {
   }
   size_t count_stopped_nodes() const { return std::ranges::count_if(hosts, &RecordingGangHost::is_stopped); }
 
-  bool has_leader = true;  ///< It confirms each silent link that was not late.
+  bool has_leader = true;  ///< It confirms each silent link.
   std::deque<LinkMonitor> monitors;
   std::deque<GangMachine> nodes;
   std::vector<RecordingGangHost*> hosts;
