@@ -52,6 +52,37 @@ GB/s for blocks of Poisson noise, the best of 15 passes in CPU time:
 The loop decodes almost empty frames faster, but those limit nothing. The same socket then carried 2.10 GB/s, in one run;
 [the sender's kernel time](detector-capture.md#one-socket-on-32-cores) was the next limit.
 
+## Recompression with idle threads
+
+With three replicas on the 32-core host's one disk, both missed ingest goals stopped at 610 to 680 MB/s of writes. 4 GB/s at a background
+of 0.1 needs 678 MB/s, and 8 GB/s as bitshuffle-LZ4 needs 860. A profile at a reduced rate showed no CPU cost worth removing: per GB of pixels the sender
+used 0.58 s, the gateway about 0.45 s, and the three replicas together 0.15 s. So the bytes had to shrink.
+
+The sparse encoding spends 0.90 bits on a pixel at a background of 0.1, whose noise has an entropy of 0.48. Most of the excess is in bitmap bytes
+with one set bit, which an entropy coder removes. Zstandard over a whole sparse frame, one pass over 60 frames on a loaded machine:
+
+| Frames | Sparse | Level 1: ratio | Compress | Decompress | Level -1000 with Huffman coding: ratio | Compress |
+|---|---|---|---|---|---|---|
+| 1028 x 512, background 0.01 | 65.1 | 97.4 | 10.2 | 40 | 93.9 | 38 |
+| Background 0.1 | 17.7 | 25.5 | 4.6 | 14 | 24.0 | 8.3 |
+| Background 1 | 5.9 | 6.9 | 2.0 | 5.7 | 6.8 | 4.3 |
+| 256 x 256, background 0.01 | 10.3 | 14.6 | 1.4 | 4.1 | 13.1 | 4.8 |
+
+Level 1 was chosen, because the faster levels do Huffman coding only through an experimental parameter. Rice codes for the gaps between photons would reach about 26:1
+by calculation, but need a new scalar codec. The filter has to undo the Zstandard layer for the whole frame, so frames below 24 KiB, which include those of all
+three presets, are left alone.
+
+Recompressing every frame would lower the rate that a small gateway can capture, and so lose frames. A thread therefore recompresses only a message that has waited less than
+10 ms, and skips 63 frames after one that did not shrink, such as an EIGER frame with wide gaps. Subscribers never recompress, because the controller compares
+the bytes of their first frames.
+
+| `bench ingest`, one run of 4 s on a loaded 8-core machine | Ratio before | After | Added CPU seconds per GB |
+|---|---|---|---|
+| 0.6 GB/s at a background of 0.1 | 17.7 | 25.4 | 0.2 |
+| 1 GB/s as bitshuffle-LZ4 | 27.9 | 61.5 | 0.3 |
+
+A scan gave the same `image_hash` from recompressed frames as from sparse ones.
+
 ## Filter
 
 | Change | Before | After |

@@ -180,8 +180,17 @@ class WorkloadRun {
   Status read_stored_frames(ScanMeasurement& scan) {
     LOCKSTEP_RETURN_IF_ERROR(wait_for_seal(scan.stored));
     LOCKSTEP_ASSIGN_OR_RETURN(const auto reader, client_.open_dataset(scan.stored.name));
-    return reader->visit_records([&](ByteSpan record) {
-      scan.stored_checksum += hash_record(record);
+    std::vector<std::byte> pixels;
+    std::string sparse_bytes;
+    std::string canonical_record;
+    return reader->visit_records([&](ByteSpan record) -> Status {
+      // The checksum is defined on the encoding that a raw frame gets without recompression.
+      LOCKSTEP_ASSIGN_OR_RETURN(StoredFrame stored, parse_stored_frame(record));
+      LOCKSTEP_ASSIGN_OR_RETURN(stored.frame, stored.frame.encoding == FrameEncoding::kBitshuffleLz4
+                                                  ? decompress_frame(stored.frame, pixels)
+                                                  : remove_zstd_layer(stored.frame, sparse_bytes));
+      encode_stored_frame(stored, canonical_record);
+      scan.stored_checksum += hash_record(to_bytes(canonical_record));
       return check_interruption();
     });
   }

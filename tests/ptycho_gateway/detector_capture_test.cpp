@@ -17,6 +17,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr FrameShape kSmallShape{200, 300};
+
 class DetectorCaptureTest : public testing::Test {
  protected:
   void bind_detector(zmq::socket_type type = zmq::socket_type::push) {
@@ -56,7 +58,11 @@ class DetectorCaptureTest : public testing::Test {
     EXPECT_EQ(message.series, series_);
     EXPECT_EQ(message.frame_index, frame_index);
     const FrameView frame = parse_stored_frame(message.body)->frame;
-    EXPECT_EQ(frame.encoding, frame_index % 3 == 1 ? FrameEncoding::kBitshuffleLz4 : FrameEncoding::kSparse);
+    EXPECT_NE(frame.encoding, FrameEncoding::kRaw);
+    if (shape_ == kSmallShape) {  // A larger frame may be recompressed.
+      EXPECT_EQ(frame.encoding,
+                frame_index % 3 == 1 ? FrameEncoding::kBitshuffleLz4 : FrameEncoding::kSparse);
+    }
     std::vector<std::byte> buffer;
     EXPECT_TRUE(to_string_view(decompress_frame(frame, buffer)->bytes) ==
                 to_string_view(make_frame_view(shape_, make_counts(frame_index)).bytes));
@@ -89,7 +95,7 @@ class DetectorCaptureTest : public testing::Test {
   }
 
   const SeriesId series_{7};
-  FrameShape shape_{200, 300};
+  FrameShape shape_ = kSmallShape;
   TemporaryDirectory directory_;
   zmq::context_t context_;
   zmq::socket_t detector_;

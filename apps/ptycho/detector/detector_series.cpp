@@ -63,6 +63,7 @@ uint64_t pregenerate_frames(const ScanSimulator& simulator, DetectorSeries& seri
                             bool uses_bitshuffle_lz4) {
   const std::vector<uint64_t>& indices = series.frame_indices;
   std::vector<std::string> records(series.metadata.frame_count);
+  std::vector<uint64_t> hashes(records.size());
   std::atomic<size_t> next_message_index = 0;
   const auto generate_frames = [&] {
     std::vector<uint16_t> counts;
@@ -71,9 +72,10 @@ uint64_t pregenerate_frames(const ScanSimulator& simulator, DetectorSeries& seri
     for (size_t index = 0; (index = next_message_index++) < indices.size();) {
       if (index > 0 && indices[index] == indices[index - 1]) continue;
       const FrameView frame = generate_frame(simulator, indices[index], counts);
-      encode_stored_frame(
-          {indices[index], uses_bitshuffle_lz4 ? compress_frame_as_bitshuffle_lz4(frame, buffer) : frame},
-          record);
+      encode_stored_frame({indices[index], frame}, record);
+      hashes[indices[index]] = hash_record(to_bytes(record));
+      if (uses_bitshuffle_lz4)
+        encode_stored_frame({indices[index], compress_frame_as_bitshuffle_lz4(frame, buffer)}, record);
       records[indices[index]] = record;
     }
   };
@@ -82,7 +84,7 @@ uint64_t pregenerate_frames(const ScanSimulator& simulator, DetectorSeries& seri
   threads.clear();
 
   uint64_t checksum = 0;
-  for (const uint64_t frame_index : indices) checksum += hash_record(to_bytes(records[frame_index]));
+  for (const uint64_t frame_index : indices) checksum += hashes[frame_index];
   series.read_frame = [records = std::move(records), uses_bitshuffle_lz4,
                        buffer = std::vector<std::byte>()](uint64_t frame_index) mutable {
     const FrameView frame = parse_stored_frame(to_bytes(records[frame_index]))->frame;

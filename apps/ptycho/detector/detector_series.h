@@ -20,7 +20,7 @@ DetectorSeries make_simulated_series(const ScanSimulator& simulator, uint32_t so
 std::vector<Translation> make_simulated_translations(const ScanSimulator& simulator);
 
 /// Generates the frames of `series` on all cores and keeps them compressed, so that read_frame is many times
-/// faster than a detector. Returns the sum of hash_record over the stored frame of each message.
+/// faster than a detector. Returns the sum of hash_record over the stored form of each message's raw frame.
 /// read_frame then returns raw frames, unless `uses_bitshuffle_lz4`.
 uint64_t pregenerate_frames(const ScanSimulator& simulator, DetectorSeries& series,
                             bool uses_bitshuffle_lz4 = false);

@@ -18,6 +18,7 @@ enum class FrameEncoding : uint8_t {
   kLz4Block = 3,       ///< Stream V1 "lz4<".
   kLz4Blocks = 4,      ///< Stream V2 "lz4" and HDF5 filter 32004.
   kSparse = 5,         ///< Lockstep's encoding for photon counts.
+  kSparseZstd = 6,     ///< One Zstandard frame that contains kSparse.
 };
 
 /// Refers to the row-major pixels of one frame without owning them. The two largest values of an integer
@@ -70,5 +71,10 @@ Result<FrameView> decompress_frame(const FrameView& frame, std::vector<std::byte
 /// Returns `raw_frame` with the encoding kBitshuffleLz4, as a detector sends it. The result refers to
 /// `buffer`.
 FrameView compress_frame_as_bitshuffle_lz4(const FrameView& raw_frame, std::string& buffer);
+
+/// Converts kSparse to kSparseZstd. The result refers to `buffer`.
+FrameView add_zstd_layer(const FrameView& sparse_frame, std::string& buffer);
+/// Converts kSparseZstd to kSparse, and returns any other frame unchanged. The result may refer to `buffer`.
+Result<FrameView> remove_zstd_layer(const FrameView& frame, std::string& buffer);
 
 }  // namespace lockstep::ptycho

@@ -1,6 +1,7 @@
 // The functions of frame.h that write an encoding.
 #include <endian.h>
 #include <lz4.h>
+#include <zstd.h>
 
 #include <algorithm>
 #include <array>
@@ -61,6 +62,17 @@ FrameView compress_frame_as_bitshuffle_lz4(const FrameView& raw_frame, std::stri
   buffer.clear();
   append_bitshuffle_lz4(raw_frame, buffer);
   return {raw_frame.shape, raw_frame.pixel_type, FrameEncoding::kBitshuffleLz4, to_bytes(buffer)};
+}
+
+FrameView add_zstd_layer(const FrameView& sparse_frame, std::string& buffer) {
+  LOCKSTEP_CHECK(sparse_frame.encoding == FrameEncoding::kSparse);
+  const ByteSpan input = sparse_frame.bytes;
+  buffer.resize(ZSTD_compressBound(input.size()));
+  const size_t size_bytes =
+      ZSTD_compress(buffer.data(), buffer.size(), input.data(), input.size(), /*compressionLevel=*/1);
+  LOCKSTEP_CHECK(ZSTD_isError(size_bytes) == 0);
+  buffer.resize(size_bytes);
+  return {sparse_frame.shape, sparse_frame.pixel_type, FrameEncoding::kSparseZstd, to_bytes(buffer)};
 }
 
 void append_compressed_frame(const FrameView& frame, std::string& record) {

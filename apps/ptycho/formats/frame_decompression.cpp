@@ -1,5 +1,6 @@
 // The functions of frame.h that read an encoding.
 #include <lz4.h>
+#include <zstd.h>
 
 #include <algorithm>
 
@@ -73,6 +74,16 @@ Status visit_length_prefixed_blocks(const FrameView& frame, Visitor visit_block)
   return {};
 }
 
+Result<size_t> read_zstd_content_size(const FrameView& frame) {
+  constexpr size_t kMaximumSparsePaddingBytes = 4096;
+  // The library's error values exceed this limit too.
+  const size_t maximum_size = 2 * get_raw_size_bytes(frame) + kMaximumSparsePaddingBytes;
+  const size_t size = ZSTD_getFrameContentSize(frame.bytes.data(), frame.bytes.size());
+  if (size <= maximum_size) return size;
+  return make_input_error("the compressed pixels have no Zstandard header for at most {} bytes",
+                          maximum_size);
+}
+
 /// Validates the structure of `frame` and calls `visit_block` for its blocks in order.
 template <typename Visitor>
 Status visit_blocks(const FrameView& frame, Visitor visit_block) {
@@ -93,6 +104,8 @@ Status visit_blocks(const FrameView& frame, Visitor visit_block) {
     case FrameEncoding::kLz4Blocks:
     case FrameEncoding::kSparse:
       return visit_length_prefixed_blocks(frame, visit_block);
+    case FrameEncoding::kSparseZstd:  // Only remove_zstd_layer reveals its blocks.
+      return read_zstd_content_size(frame).status();
   }
   return make_input_error("the frame has the unknown encoding {}", static_cast<int>(frame.encoding));
 }
@@ -137,6 +150,15 @@ Status validate_frame(const FrameView& frame) {
   return visit_blocks(frame, [](const Block&) {});
 }
 
+Result<FrameView> remove_zstd_layer(const FrameView& frame, std::string& buffer) {
+  if (frame.encoding != FrameEncoding::kSparseZstd) return frame;
+  LOCKSTEP_RETURN_IF_ERROR(validate_frame(frame));
+  buffer.resize(read_zstd_content_size(frame).value());
+  if (ZSTD_decompress(buffer.data(), buffer.size(), frame.bytes.data(), frame.bytes.size()) != buffer.size())
+    return make_input_error("the Zstandard layer of the compressed pixels is corrupt");
+  return FrameView{frame.shape, frame.pixel_type, FrameEncoding::kSparse, to_bytes(buffer)};
+}
+
 Result<ByteSpan> decompress_rows(const FrameView& frame, uint32_t first_row, uint32_t row_count,
                                  std::vector<std::byte>& buffer) {
   LOCKSTEP_CHECK(uint64_t{first_row} + row_count <= frame.shape.height);
@@ -144,7 +166,9 @@ Result<ByteSpan> decompress_rows(const FrameView& frame, uint32_t first_row, uin
   const size_t begin = first_row * row_size;
   const size_t end = begin + row_count * row_size;
   std::vector<Block> blocks;
-  LOCKSTEP_RETURN_IF_ERROR(visit_blocks(frame, [&](const Block& block) {
+  std::string sparse_bytes;
+  LOCKSTEP_ASSIGN_OR_RETURN(const FrameView inner_frame, remove_zstd_layer(frame, sparse_bytes));
+  LOCKSTEP_RETURN_IF_ERROR(visit_blocks(inner_frame, [&](const Block& block) {
     if (block.raw_offset < end && block.raw_offset + block.raw_size_bytes > begin) blocks.push_back(block);
   }));
   if (row_count == 0) return ByteSpan();

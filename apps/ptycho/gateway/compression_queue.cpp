@@ -11,6 +11,8 @@ namespace {
 
 /// Enough for 8 GB/s of the frames that compress most slowly.
 constexpr uint32_t kMaximumDefaultThreadCount = 8;
+/// An older message shows a backlog, so recompression must not delay it further.
+constexpr double kMaximumRecompressionDelaySeconds = 0.01;
 constexpr size_t kMaximumSparePayloadCount = 64;
 constexpr Duration kAppendTimeout = std::chrono::milliseconds(50);
 
@@ -80,7 +82,10 @@ void CompressionQueue::compress_entries() {
     size_t size_bytes = 0;
     for (size_t index = 0; index < entry.encoded_messages.size(); ++index) {
       EncodedMessage& message = entry.encoded_messages[index];
-      message.kind = encoder.encode_message(entry.batch.messages[index], message.payload);
+      // The controller recognizes the copies of two subscribers by their equal bytes.
+      const bool is_recompressing =
+          !options_.subscribes && get_unix_time() < entry.arrival_time + kMaximumRecompressionDelaySeconds;
+      message.kind = encoder.encode_message(entry.batch.messages[index], is_recompressing, message.payload);
       size_bytes += message.payload.capacity() + sizeof(Entry);
     }
     entry.batch = {};

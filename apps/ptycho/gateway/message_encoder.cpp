@@ -5,15 +5,16 @@
 
 namespace lockstep::ptycho {
 
-SpoolRecordKind MessageEncoder::encode_message(std::span<const ByteSpan> parts, std::string& payload) {
-  const Result<SpoolRecordKind> kind = encode_valid_message(parts, payload);
+SpoolRecordKind MessageEncoder::encode_message(std::span<const ByteSpan> parts, bool is_recompressing,
+                                               std::string& payload) {
+  const Result<SpoolRecordKind> kind = encode_valid_message(parts, is_recompressing, payload);
   if (kind.ok()) return *kind;
   payload = kind.status().with_context(options_.address).message();
   return SpoolRecordKind::kMalformedMessage;
 }
 
 Result<SpoolRecordKind> MessageEncoder::encode_valid_message(std::span<const ByteSpan> parts,
-                                                             std::string& payload) {
+                                                             bool is_recompressing, std::string& payload) {
   LOCKSTEP_ASSIGN_OR_RETURN(DetectorMessage message, parse_detector_message(parts));
   SpoolRecordKind kind = SpoolRecordKind::kSeriesEnd;
   body_.clear();
@@ -28,6 +29,7 @@ Result<SpoolRecordKind> MessageEncoder::encode_valid_message(std::span<const Byt
       LOCKSTEP_ASSIGN_OR_RETURN(stored, cropper_.crop_frame(stored, *options_.retained_crop));
     }
     encode_stored_frame(stored, body_);
+    if (is_recompressing) recompressor_.recompress_record(body_);
   }
   encode_captured_message({std::move(message.series), message.frame_index, to_bytes(body_)}, payload);
   return kind;

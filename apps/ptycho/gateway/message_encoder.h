@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ptycho/gateway/detector_capture.h"
+#include "ptycho/gateway/frame_recompressor.h"
 #include "ptycho/stages/frame_cropper.h"
 
 namespace lockstep::ptycho {
@@ -12,13 +13,17 @@ class MessageEncoder {
   explicit MessageEncoder(const CaptureOptions& options) : options_(options) {}
 
   /// Replaces the content of `payload`. A frame is compressed unless the detector has done that.
-  SpoolRecordKind encode_message(std::span<const ByteSpan> parts, std::string& payload);
+  /// `is_recompressing` spends more time on a smaller frame.
+  SpoolRecordKind encode_message(std::span<const ByteSpan> parts, bool is_recompressing,
+                                 std::string& payload);
 
  private:
-  Result<SpoolRecordKind> encode_valid_message(std::span<const ByteSpan> parts, std::string& payload);
+  Result<SpoolRecordKind> encode_valid_message(std::span<const ByteSpan> parts, bool is_recompressing,
+                                               std::string& payload);
 
   const CaptureOptions& options_;
   FrameCropper cropper_;
+  FrameRecompressor recompressor_;
   std::string body_;
 };
 
