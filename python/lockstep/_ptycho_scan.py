@@ -59,11 +59,12 @@ def check_shape(name: str, values: Array, expected: tuple[int, ...]) -> None:
 class Scan:
     """One rank's share of a screened scan. Valid until the solver returns."""
 
-    def __init__(self, gang: Gang, geometry: Geometry) -> None:
+    def __init__(self, gang: Gang, geometry: Geometry, metadata: dict[str, Any]) -> None:
         self._gang = gang
         self._session = _ptycho.SolverSession(gang._context)
         share = self._session.describe_share()
         self.geometry = geometry
+        self.metadata = metadata
         self.frames: Array = share["intensities"]
         self.mask = extract_mask(self.frames)
         self.frame_indices: Array = share["frame_indices"]

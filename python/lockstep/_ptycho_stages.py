@@ -1,5 +1,6 @@
 """The programs of --solver and --filter. Their arguments are a file of the program and a function's name."""
 import importlib.util
+import json
 import sys
 from collections.abc import Callable
 from functools import partial
@@ -26,9 +27,11 @@ def load_user_function(program_directory: Path) -> Any:
     return getattr(module, function_name)
 
 
-def run_solver(function: Callable[[Gang, Scan], object], geometry: Geometry, context: _native.Gang) -> None:
+def run_solver(
+    function: Callable[[Gang, Scan], object], make_scan: Callable[[Gang], Scan], context: _native.Gang
+) -> None:
     with Gang(context) as gang:
-        scan = Scan(gang, geometry)
+        scan = make_scan(gang)
         solution = function(gang, scan)
         if not isinstance(solution, Solution):
             raise TypeError(f"the solver returned {type(solution).__name__}, expected a Solution")
@@ -52,7 +55,12 @@ def run_filter(function: Callable[[Frame], object], task: _native.Task) -> None:
 
 
 def serve_solver(*lengths: float) -> None:
-    serve_function(lambda directory: partial(run_solver, load_user_function(directory), Geometry(*lengths)))
+    def load_solver(directory: Path) -> Callable[[Any], None]:
+        metadata = json.loads((directory / "scan_metadata.json").read_bytes())
+        make_scan = partial(Scan, geometry=Geometry(*lengths), metadata=metadata)
+        return partial(run_solver, load_user_function(directory), make_scan)
+
+    serve_function(load_solver)
 
 
 def serve_filter() -> None:

@@ -13,7 +13,7 @@ from .__main__ import make_command_environment
 from ._ptycho_scan import Frame, Geometry, Scan, Solution
 from .client import LOCKSTEP_PROGRAM, Client, PathLike
 from .collectives import Array
-from .errors import DeadlineExceededError, LockstepError
+from .errors import DeadlineExceededError, LockstepError, NotFoundError
 
 __all__ = ["Frame", "Geometry", "Pipeline", "Scan", "Solution", "StoredScan", "start_pipeline"]
 
@@ -21,12 +21,17 @@ POLL_INTERVAL_SECONDS = 0.25
 
 
 class StoredScan:
-    """The raw frames of a scan in the cluster. `translations` has the (x, y) of each frame, in metres."""
+    """The raw frames of a scan in the cluster.
+
+    `translations` has the (x, y) of each frame in metres, and `metadata` the detector's user data.
+    """
 
     def __init__(self, client: Client, name: str) -> None:
         self._client = client
-        self._stream_name, translations = _ptycho.describe_stored_scan(client._connection, name)
+        self.name = name
+        self._stream_name, translations, metadata = _ptycho.describe_stored_scan(client._connection, name)
         self.translations = np.array(translations).reshape(-1, 2)
+        self.metadata: dict[str, Any] = json.loads(metadata or "{}")
 
     def read_frames(self) -> Iterator[tuple[int, Array]]:
         """Yield the index and the pixels of each frame once, in the order of storage."""
@@ -36,6 +41,11 @@ class StoredScan:
             if frame_index not in seen_indices:
                 seen_indices.add(frame_index)
                 yield frame_index, pixels
+
+    def export_frames(self, path: PathLike) -> dict[str, Any]:
+        """Write the raw scan as NeXus, and return the JSON document of `lockstep pipeline export`."""
+        options = ["--frames", "--output", os.fspath(path)]
+        return _run_pipeline_command(self._client, "export", self.name, *options)
 
 
 class Pipeline:
@@ -52,6 +62,7 @@ class Pipeline:
     def watch_scans(self, timeout_seconds: float = float("inf")) -> Iterator[dict[str, Any]]:
         """Yield the status of each scan that has finished, also of earlier ones, until the pipeline stops.
 
+        The key "metadata" has StoredScan.metadata.
         A scan that is solved again with late frames is yielded again, with a higher "version".
         Raise DeadlineExceededError if no scan finishes for `timeout_seconds`.
         """
@@ -63,7 +74,7 @@ class Pipeline:
                 version = (scan["name"], scan["version"])
                 if scan["state"] in ("succeeded", "failed", "stored") and version not in seen_versions:
                     seen_versions.add(version)
-                    yield scan
+                    yield scan | {"metadata": self._read_metadata(scan["name"])}
                     deadline = time.monotonic() + timeout_seconds
             if status["state"] == "stopped":
                 if status["error"]:
@@ -77,15 +88,21 @@ class Pipeline:
         """Stop receiving, and return when the received scans have finished."""
         _run_pipeline_command(self._client, "stop", self.name)
 
+    def _read_metadata(self, scan_name: str) -> dict[str, Any]:
+        try:
+            return StoredScan(self._client, scan_name).metadata
+        except NotFoundError:  # The scan was deleted after its status had been read.
+            return {}
+
 
 def start_pipeline(client: Client, definition_path: PathLike) -> Pipeline:
     """Start the pipeline that a TOML file defines."""
     return Pipeline(client, _run_pipeline_command(client, "start", os.fspath(definition_path))["name"])
 
 
-def _run_pipeline_command(client: Client, command: str, target: str) -> dict[str, Any]:
+def _run_pipeline_command(client: Client, command: str, *operands: str) -> dict[str, Any]:
     options = ["--json", "--cluster", str(client.cluster_file)]
-    arguments = [str(LOCKSTEP_PROGRAM), "pipeline", command, *options, target]
+    arguments = [str(LOCKSTEP_PROGRAM), "pipeline", command, *options, *operands]
     process = subprocess.run(arguments, capture_output=True, text=True, env=make_command_environment())
     if process.returncode != 0:
         raise LockstepError(process.stderr.strip())

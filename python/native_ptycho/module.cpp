@@ -123,15 +123,16 @@ void run_filter(Task& task, const py::function& function) {
   }));
 }
 
-/// Returns the name of the scan's latest version, and the (x, y) of each frame in metres.
-auto describe_stored_scan(Client& client, const std::string& name) {
+/// Returns the name of the scan's latest version, the (x, y) of each frame in metres, and the user metadata.
+auto describe_stored_scan(Client& client, const std::string& short_name) {
+  const std::string name = call_without_gil([&] { return resolve_scan_name(client, short_name); });
   const StoredScan scan(client,
                         call_without_gil([&] { return StoredScan(client, name).find_latest_version(); }));
   const ScanDescription description = call_without_gil([&] { return scan.read_description(); });
   std::vector<std::pair<double, double>> translations;
   for (const Translation& translation : description.translations)
     translations.emplace_back(translation.x, translation.y);
-  return std::pair(scan.get_name(), translations);
+  return std::tuple(scan.get_name(), translations, description.metadata.user_metadata);
 }
 
 /// Returns the frame index and the pixels, with the detector's shape and type.
@@ -140,10 +141,13 @@ py::tuple decode_stored_frame(std::string_view record) {
   FrameCropper cropper;
   std::vector<std::byte> buffer;
   const FrameView frame = unwrap(decompress_frame(unwrap(cropper.expand_frame(stored)), buffer));
-  const py::dtype type(fmt::format("<{}{}", frame.pixel_type == PixelType::kFloat32 ? 'f' : 'u',
-                                   get_pixel_size_bytes(frame.pixel_type)));
-  return py::make_tuple(stored.frame_index,
-                        py::array(type, Shape{frame.shape.height, frame.shape.width}, frame.bytes.data()));
+  const size_t pixel_size_bytes = get_pixel_size_bytes(frame.pixel_type);
+  const py::dtype type(
+      fmt::format("<{}{}", frame.pixel_type == PixelType::kFloat32 ? 'f' : 'u', pixel_size_bytes));
+  // The strides are explicit because pybind11 before 2.12 misreads the item size of NumPy 2.
+  const Shape strides{frame.shape.width * pixel_size_bytes, pixel_size_bytes};
+  return py::make_tuple(stored.frame_index, py::array(type, Shape{frame.shape.height, frame.shape.width},
+                                                      strides, frame.bytes.data()));
 }
 
 }  // namespace

@@ -59,7 +59,9 @@ TEST_P(StreamVersionTest, StandardFieldsCarryTheGeometry) {
   expected.detector_axes = {};
   expected.mean_dark_frame.clear();
   if (GetParam() == 1) expected.masked_pixels.clear();
-  EXPECT_EQ(parse_parts(parts)->metadata, expected);
+  ScanMetadata metadata = parse_parts(parts)->metadata;
+  EXPECT_THAT(std::exchange(metadata.user_metadata, {}), testing::HasSubstr("beam_center_x"));
+  EXPECT_EQ(metadata, expected);
 }
 
 TEST_P(StreamVersionTest, ImageRefersToTheMessage) {

@@ -4,6 +4,7 @@ import shutil
 import struct
 
 import h5py
+import matplotlib.image
 import numpy as np
 import pytest
 
@@ -33,6 +34,16 @@ CXI_DEVIATIONS = {
     },
     "stale_corner_position": {DETECTOR + "corner_position": [25 * scan.PIXEL_SIZE, 20 * scan.PIXEL_SIZE, 2]},
     "one_beam_center_coordinate": {DETECTOR + "beam_center_x": 15.0},
+    "numbers_as_text": {DETECTOR + "distance": (" 2000.0", "mm"), DETECTOR + "saturation_value": "N/A"},
+    "placeholders": {
+        SOURCE + "wavelength": h5py.Empty("f8"),
+        DETECTOR + "saturation_value": -1,
+        DETECTOR + "underload_value": np.nan,
+        DETECTOR + "basis_vectors": np.zeros((2, 3)),
+        DETECTOR + "data_dark": np.zeros((0, *MASK.shape)),
+        DETECTOR + "dark": 0,
+    },
+    "mask_per_frame": {DETECTOR + "mask": [MASK * (index == 5) for index in range(scan.FRAME_COUNT)]},
     "nxcxi_ptycho_raster": {
         "entry_1/definition": "NXcxi_ptycho",
         SOURCE + "energy": (3.0, "GeV"),
@@ -71,15 +82,22 @@ CORRECTING_OPTIONS = {
     ),
 }
 
+IGNORED_METADATA = {
+    "corner_position has the shape": {DETECTOR + "corner_position": [1.0, 2.0]},
+    "is outside the 24 x 30 detector": {DETECTOR + "beam_center_x": 2000.0, DETECTOR + "beam_center_y": 3.0},
+    'unit "furlong"': {DETECTOR + "beam_center_x": (1.0, "furlong")},
+    "saturation_value": {DETECTOR + "saturation_value": h5py.ExternalLink("absent.h5", "value")},
+}
+
 MALFORMED_CXI = {
     "has no frames": {DETECTOR + "data": None},
     "has 12 frames, but": {TRANSLATION: TRANSLATIONS[1:]},
-    "position 0 in": {TRANSLATION: TRANSLATIONS * np.nan},
+    "no position in the file is finite": {TRANSLATION: TRANSLATIONS * np.nan},
     "has no positions": {TRANSLATION: None},
     "no photon energy": {SOURCE + "energy": 8.0},
     'unit "furlong"': {DETECTOR + "distance": (1.0, "furlong")},
     "must be along x and y": SKEWED_BASIS,
-    "corner_position has the shape": {DETECTOR + "corner_position": [1.0, 2.0]},
+    'distance is "2 or 3", expected a number': {DETECTOR + "distance": "2 or 3"},
     "check the units of the positions": {TRANSLATION: (TRANSLATIONS, "um")},
     "the frames do not overlap": {TRANSLATION: TRANSLATIONS * 50},
     "mask has the shape (30, 24)": {DETECTOR + "mask": MASK.T},
@@ -102,6 +120,79 @@ def test_option_overrides_metadata(name, tmp_path, reconstruct, assert_reference
 @pytest.mark.parametrize("cause", MALFORMED_CXI)
 def test_malformed_cxi_names_the_cause(cause, tmp_path, reconstruct):
     assert cause in reconstruct(scan.write_cxi(tmp_path, MALFORMED_CXI[cause]), expects_failure=True)
+
+
+def read_warnings(result_path):
+    with h5py.File(result_path) as result:
+        return "; ".join(result["entry_1/process_1/warnings"].asstr())
+
+
+@pytest.mark.parametrize("cause", IGNORED_METADATA)
+def test_unreadable_optional_metadata_gives_a_warning(cause, tmp_path, reconstruct, assert_reference_image):
+    result_path = reconstruct(scan.write_cxi(tmp_path, IGNORED_METADATA[cause]))
+    assert_reference_image(result_path)
+    assert cause in read_warnings(result_path)
+
+
+@pytest.mark.parametrize("uses_swmr", [False, True])
+def test_file_that_its_writer_has_not_closed(uses_swmr, tmp_path, reconstruct, assert_reference_image):
+    link = h5py.ExternalLink("open.cxi", DETECTOR + "data")
+    with h5py.File(tmp_path / "open.cxi", "w", libver="latest") as file:
+        with h5py.File(scan.write_cxi(tmp_path, {DETECTOR + "data": None})) as source:
+            source.copy("entry_1", file)
+        frames = file.create_dataset(DETECTOR + "data", (0, *MASK.shape), "u2", maxshape=(None, *MASK.shape))
+        if uses_swmr:
+            file.swmr_mode = True
+        frames.resize(FRAMES.shape)
+        frames[...] = FRAMES
+        (frames if uses_swmr else file).flush()
+        assert_reference_image(reconstruct(file.filename))
+        assert_reference_image(reconstruct(scan.write_cxi(tmp_path, {DETECTOR + "data": link})))
+
+
+def write_nexus(directory, entry_names):
+    """No group has its usual name, and the entries also have a fluorescence detector."""
+    values = {
+        "title": "first light",
+        "i13/dcm/energy": (scan.ENERGY_EV / 1000, "keV"),
+        "i13/fluorescence/data": np.ones((scan.FRAME_COUNT, 4, 64)),
+        "i13/merlin/distance": scan.DISTANCE,
+        "i13/merlin/x_pixel_size": (scan.PIXEL_SIZE * 1e6, "um"),
+        "i13/merlin/pixel_mask": MASK,
+        "images/counts": FRAMES.reshape(2, 6, *MASK.shape),
+        "specimen/name": "catalyst",
+        "specimen/rotation_angle": (12.5, "deg"),
+        "specimen/x_translation": (TRANSLATIONS[:, 0] * 1e3, "mm"),
+        "specimen/y_translation": (TRANSLATIONS[:, 1] * 1e6, "um"),
+    }
+    classes = {".": "entry", "i13": "instrument", "i13/dcm": "monochromator", "i13/fluorescence": "detector"}
+    classes |= {"i13/merlin": "detector", "images": "data", "specimen": "sample"}
+    datasets = {f"{entry}/{name}": value for entry in entry_names for name, value in values.items()}
+    with h5py.File(scan.write_hdf5(directory / "scan.nxs", datasets), "r+") as file:
+        file.create_group("alignment").attrs["NX_class"] = "NXentry"
+        for entry in entry_names:
+            file[entry]["images"].attrs["signal"] = "counts"
+            for name, nexus_class in classes.items():
+                file[entry][name].attrs["NX_class"] = np.bytes_("NX" + nexus_class)
+    return directory / "scan.nxs"
+
+
+def test_nexus_groups_are_found_by_class(tmp_path, reconstruct, assert_reference_image):
+    result_path = reconstruct(write_nexus(tmp_path, ["scan_7"]))
+    assert_reference_image(result_path)
+    with h5py.File(result_path) as result:
+        assert result["entry_1/sample_1/name"][()] == b"catalyst"
+        assert result["entry_1/metadata/title"][()] == b"first light"
+        assert result["entry_1/metadata/sample/rotation_angle"][()] == 12.5
+
+
+def test_one_of_several_nexus_scans_must_be_the_default(tmp_path, reconstruct, assert_reference_image):
+    path = write_nexus(tmp_path, ["scan_7", "scan_8"])
+    assert "several scans: /scan_7, /scan_8" in reconstruct(path, expects_failure=True)
+    with h5py.File(path, "r+") as file:
+        file["scan_7/images/counts"][...] = 0
+        file.attrs["default"] = "scan_8"
+    assert_reference_image(reconstruct(path))
 
 
 def test_corner_position_gives_the_beam_center(tmp_path, reconstruct):
@@ -137,11 +228,26 @@ def write_eiger_files(directory, is_virtual):
 
 
 @pytest.mark.parametrize("is_virtual", [False, True])
-def test_eiger_master_needs_every_data_file(is_virtual, tmp_path, reconstruct, assert_reference_image):
+def test_eiger_master_needs_its_first_data_file(is_virtual, tmp_path, reconstruct, assert_reference_image):
     arguments = [write_eiger_files(tmp_path, is_virtual), "--positions", scan.write_positions(tmp_path)]
     assert_reference_image(reconstruct(*arguments))
+    (tmp_path / "scan_data_000001.h5").unlink()
+    assert "scan_data_000001.h5" in reconstruct(*arguments, expects_failure=True)
+
+
+@pytest.mark.parametrize("is_virtual, frame_count", [(False, 7), (True, 7), (True, 10)])
+def test_aborted_eiger_scan_gives_its_recorded_part(is_virtual, frame_count, tmp_path, reconstruct):
+    master = write_eiger_files(tmp_path, is_virtual)
     (tmp_path / "scan_data_000002.h5").unlink()
-    assert "scan_data_000002.h5" in reconstruct(*arguments, expects_failure=True)
+    if frame_count > 7:
+        scan.write_hdf5(tmp_path / "scan_data_000002.h5", {"entry/data/data": FRAMES[7:frame_count]})
+    result_path = reconstruct(master, "--positions", scan.write_positions(tmp_path))
+    assert f"the file ends after {frame_count} frames" in read_warnings(result_path)
+    recorded = {DETECTOR + "data": FRAMES[:frame_count], TRANSLATION: TRANSLATIONS[:frame_count]}
+    expected_path = reconstruct(scan.write_cxi(tmp_path, recorded))
+    with h5py.File(result_path) as result, h5py.File(expected_path) as expected:
+        assert list(result["entry_1/frames/missing"]) == list(range(frame_count, scan.FRAME_COUNT))
+        np.testing.assert_array_equal(result["entry_1/object/data"], expected["entry_1/object/data"])
 
 
 @pytest.mark.parametrize(
@@ -235,7 +341,7 @@ def test_result_is_cxi_and_nexus(tmp_path, reconstruct, reference_result):
         plot = entry[entry.attrs["default"]]
         image = plot[plot.attrs["signal"]]
         assert (plot.attrs["NX_class"], image.dtype) == ("NXdata", np.complex64)
-        assert image == result["entry_1/result_1/data"]
+        assert image == result["entry_1/result_1/data"] == result["entry_1/data_1/data"]
         assert image.shape == tuple(len(plot[axis]) for axis in plot.attrs["axes"])
         pixel_width = scan.WAVELENGTH_ANGSTROMS * 1e-10 * scan.DISTANCE / (scan.WIDTH * scan.PIXEL_SIZE)
         np.testing.assert_allclose(np.diff(plot["col_coords"]), pixel_width)
@@ -244,6 +350,30 @@ def test_result_is_cxi_and_nexus(tmp_path, reconstruct, reference_result):
         rejected = {reason: list(indices) for reason, indices in entry["frames/rejected"].items()}
         assert rejected == {"skipped": [0, 1], "blank": [5]}
         assert len(entry["process_1/error_history"]) == 4
+
+
+def test_result_has_given_default_and_derived_parameters(reference_result):
+    with h5py.File(reference_result) as result:
+        settings = {key: text.asstr()[()] for key, text in result["entry_1/process_1/configuration"].items()}
+    expected = dict(rounds="4", checkpoint_interval="10", allreduce="region", keep_outliers="false")
+    assert settings.items() >= (expected | {"distance": "2"}).items()
+
+
+def test_picture_shows_amplitude_and_phase(reference_result):
+    with h5py.File(reference_result) as result:
+        image, last = result["entry_1/object/data"][()], result["entry_1/frames/position"][()].max(axis=0)
+    (top, left), (bottom, right) = np.int64(np.outer([0.375, 0.625], MASK.shape) + [[0, 0], last])
+    area = image[top:bottom, left:right]
+    picture = matplotlib.image.imread(reference_result.with_suffix(".png"))
+    for half, values in zip(np.array_split(picture, 2, axis=1), [abs(area), np.angle(area / area.mean())]):
+        # The image is the first of the wide blocks. The grey scale follows it.
+        rows = np.flatnonzero((half < 1).mean(axis=1) > 0.5)
+        image_rows, scale_rows = np.split(rows, np.flatnonzero(np.diff(rows) > 1) + 1)
+        panel = half[image_rows][:, (half[image_rows] < 1).any(axis=0)]
+        sizes = zip(area.shape, panel.shape)
+        centres = [np.int64((np.arange(size) + 0.5) * side / size) for size, side in sizes]
+        assert np.corrcoef(panel[np.ix_(*centres)].ravel(), values.ravel())[0, 1] > 0.98
+        assert len(np.unique(half[scale_rows])) == 256
 
 
 def test_result_has_real_valued_maps(reference_result):

@@ -107,6 +107,29 @@ def test_detector_stream(make_stream, start_sender, tmp_path, reconstruct, asser
     assert_reference_image(reconstruct(detector, "--positions", scan.write_positions(tmp_path)))
 
 
+USER_DATA = {"sample": "catalyst", "angle": -37.5, "is_cold": True, "stage/x": {"range": [1, 2.5]}}
+
+
+@pytest.mark.parametrize(
+    "make_stream, user_data",
+    [(make_stream_v1, USER_DATA), (make_stream_v2, USER_DATA), (make_stream_v2, json.dumps(USER_DATA))],
+)
+def test_user_data_reaches_the_result(make_stream, user_data, start_sender, tmp_path, reconstruct):
+    messages = list(make_stream())
+    if make_stream is make_stream_v1:
+        messages[0].append(encode_json(**user_data))
+    else:
+        messages[0] = [cbor2.dumps(cbor2.loads(messages[0][0]) | {"user_data": user_data})]
+    detector = start_detector(start_sender, messages)
+    with h5py.File(reconstruct(detector, "--positions", scan.write_positions(tmp_path))) as result:
+        metadata = json.loads(result["entry_1/metadata_json"][()])
+        assert scan.PIXEL_SIZE in metadata.pop("detector_settings").values()
+        assert metadata == USER_DATA
+        assert result["entry_1/sample_1/name"][()] == b"catalyst"
+        assert result["entry_1/metadata/angle"][()] == -37.5
+        assert list(result["entry_1/metadata/stage%2Fx/range"]) == [1, 2.5]
+
+
 def test_stream_v1_without_header_detail(start_sender, tmp_path, reconstruct, assert_reference_image):
     messages = list(make_stream_v1())
     messages[0] = [encode_json(header_detail="none", htype="dheader-1.0", series=1)]

@@ -71,18 +71,6 @@ def read_object(result_path):
         return result["entry_1/object/data"][()]
 
 
-def compute_error(result_path, small_scan):
-    """Return the error of the result file's model for the scan file's frames."""
-    with h5py.File(result_path) as result:
-        image, probe = result["entry_1/object/data"][()], result["entry_1/probe/data"][0]
-        frames = small_scan.read_frames()[result["entry_1/frames/frame_index"][()], 8:72, 16:80].astype(float)
-        corners = result["entry_1/frames/position"][()].astype(int)
-    patches = np.array([image[row:, column:][:64, :64] for row, column in corners])
-    model = np.fft.fftshift(abs(np.fft.fft2(probe * patches, norm="ortho")), (1, 2))
-    is_valid = frames < 65534
-    return ((model - np.sqrt(frames)) ** 2)[is_valid].sum() / frames[is_valid].sum()
-
-
 @pytest.fixture(scope="module")
 def single_rank_path(shared_cluster, small_scan):
     path = small_scan.scan_path.with_name("numpy.h5")
@@ -93,7 +81,7 @@ def single_rank_path(shared_cluster, small_scan):
 def test_numpy_solver_fits_the_frames(shared_cluster, small_scan, result_path):
     arguments = make_arguments(small_scan, solver=NUMPY_SOLVER, rounds=60, output=result_path)
     report = shared_cluster.run_json(*arguments)
-    assert compute_error(result_path, small_scan) == pytest.approx(report["error"], rel=0.01)
+    assert small_scan.compute_error(result_path) == pytest.approx(report["error"], rel=0.01)
     assert report["error"] < 2 * report["model"]["noise_floor"]
     assert report["frame_counts"]["used"] == 100 and report["warnings"] == []
 

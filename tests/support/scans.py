@@ -27,10 +27,10 @@ class SmallScan:
     probe_path: Path
 
     @classmethod
-    def write_files(cls, directory):
+    def write_files(cls, directory, *options):
         scan = cls(directory / "scan.cxi", directory / "positions.csv", directory / "probe.npy")
         outputs = ["--write-scan", scan.scan_path, "--write-positions", scan.positions_path]
-        run_lockstep("simulate", *SMALL_SCAN_ARGUMENTS, *outputs, "--write-probe", scan.probe_path)
+        run_lockstep("simulate", *SMALL_SCAN_ARGUMENTS, *options, *outputs, "--write-probe", scan.probe_path)
         return scan
 
     def get_arguments(self, **overrides):
@@ -47,6 +47,17 @@ class SmallScan:
 
     def read_translations(self):
         return np.loadtxt(self.positions_path, delimiter=",", skiprows=1)
+
+    def compute_error(self, result_path):
+        """Return the error of the result file's model for this scan's frames."""
+        with h5py.File(result_path) as result:
+            image, probe = result["entry_1/object/data"][()], result["entry_1/probe/data"][0]
+            frames = self.read_frames()[result["entry_1/frames/frame_index"][()], 8:72, 16:80].astype(float)
+            corners = result["entry_1/frames/position"][()].astype(int)
+        patches = np.array([image[row:, column:][:64, :64] for row, column in corners])
+        model = np.fft.fftshift(abs(np.fft.fft2(probe * patches, norm="ortho")), (1, 2))
+        is_valid = frames < 65534
+        return ((model - np.sqrt(frames)) ** 2)[is_valid].sum() / frames[is_valid].sum()
 
 
 def read_image(result_path):
@@ -107,11 +118,11 @@ class ScriptedDetector:
     def wait_for_disconnections(self, connection_count):
         self._consume_events(zmq.EVENT_DISCONNECTED, connection_count)
 
-    def send_start(self, series_number):
+    def send_start(self, series_number, **fields):
         frame_count, height, width = self.frames.shape
         sizes = dict(number_of_images=frame_count, image_size_x=width, image_size_y=height)
         lengths = dict(pixel_size_x=75e-6, pixel_size_y=75e-6, detector_translation=[0.0, 0.0, -2.0])
-        self._send_message("start", series_number, incident_energy=10_000.0, **sizes, **lengths)
+        self._send_message("start", series_number, incident_energy=10_000.0, **(sizes | lengths | fields))
 
     def send_frames(self, series_number, frame_indices):
         for index in frame_indices:

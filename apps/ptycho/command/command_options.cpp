@@ -1,5 +1,7 @@
 #include "ptycho/command/command_options.h"
 
+#include <fmt/format.h>
+
 namespace lockstep::ptycho {
 namespace {
 
@@ -71,6 +73,19 @@ void add_reconstruct_options(CLI::App& command, ReconstructOptions& options) {
   command.add_option("--name", options.pipeline.name, "The name under which the cluster keeps the scan");
   add_pipeline_options(command, options.pipeline);
   add_user_code_options(command, options.pipeline.reconstruction.user_code);
+}
+
+Settings collect_settings(const CLI::App& command) {
+  Settings settings;
+  for (const CLI::Option* option : command.get_options()) {
+    if (option->get_lnames().empty() || option == command.get_help_ptr()) continue;
+    std::string key = option->get_lnames().front();
+    std::ranges::replace(key, '-', '_');
+    std::string value = option->get_expected_min() == 0 ? "false" : option->get_default_str();
+    if (option->count() > 0) value = fmt::format("{}", fmt::join(option->results(), ","));
+    if (!value.empty() && value != "[]" && value != "{}") settings[key] = value;
+  }
+  return settings;
 }
 
 void add_simulate_options(CLI::App& command, SimulateOptions& options) {

@@ -12,4 +12,7 @@ void add_user_code_options(CLI::App& command, UserCode& code);
 void add_reconstruct_options(CLI::App& command, ReconstructOptions& options);
 void add_simulate_options(CLI::App& command, SimulateOptions& options);
 
+/// Returns the given or default value of each option of a parsed `command`.
+Settings collect_settings(const CLI::App& command);
+
 }  // namespace lockstep::ptycho

@@ -40,6 +40,7 @@ Status run_simulate_command(const GlobalOptions& global, const SimulateOptions& 
 struct PipelineCommandOptions {
   std::string target;  ///< A TOML file, a pipeline's name or a scan's name.
   std::filesystem::path output_path;
+  bool exports_frames = false;
 };
 
 Status run_pipeline_start_command(const GlobalOptions& global, const PipelineCommandOptions& options);

@@ -2,6 +2,7 @@
 
 #include "ptycho/command/pipeline_file.h"
 #include "ptycho/command/report.h"
+#include "ptycho/job/scan_export.h"
 #include "ptycho/pipeline/pipeline_job.h"
 
 namespace lockstep::ptycho {
@@ -85,6 +86,28 @@ Status submit_pipeline_file(const GlobalOptions& global, const std::string& path
   return {};
 }
 
+/// `name` is as for resolve_scan_name.
+Result<ScanStatus> read_sealed_scan(Client& client, const std::string& name) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string full_name, resolve_scan_name(client, name));
+  LOCKSTEP_RETURN_IF_ERROR(seal_abandoned_scan(client, full_name));
+  LOCKSTEP_ASSIGN_OR_RETURN(ScanStatus status, read_scan_status(client, full_name));
+  if (status.is_sealed) return status;
+  return make_error(ErrorCode::kFailedPrecondition, "{} is still being written", status.name);
+}
+
+Result<Report> export_frames(Client& client, const ScanStatus& status, const std::filesystem::path& path) {
+  ProgressLine progress;
+  LOCKSTEP_ASSIGN_OR_RETURN(ExportSummary summary, export_stored_frames(client, status.name, path, progress));
+  if (status.is_provisional && summary.missing_count > 0)
+    summary.warnings.emplace_back(
+        "a gateway may hold the missing frames; export the scan again when it is reachable");
+  return Report{{"scan", status.name},
+                {"file", path.native()},
+                {"frame_count", summary.frame_count},
+                {"missing_frame_count", summary.missing_count},
+                {"warnings", summary.warnings}};
+}
+
 }  // namespace
 
 Status run_pipeline_start_command(const GlobalOptions& global, const PipelineCommandOptions& options) {
@@ -137,13 +160,20 @@ Status run_pipeline_stop_command(const GlobalOptions& global, const PipelineComm
 
 Status run_pipeline_export_command(const GlobalOptions& global, const PipelineCommandOptions& options) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto client, connect_client(global));
-  LOCKSTEP_ASSIGN_OR_RETURN(const ScanStatus status, read_scan_status(*client, options.target));
+  LOCKSTEP_ASSIGN_OR_RETURN(const ScanStatus status, read_sealed_scan(*client, options.target));
+  if (options.exports_frames) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const Report report, export_frames(*client, status, options.output_path));
+    print_report(global, report);
+    return {};
+  }
   ScanResult result;
   LOCKSTEP_ASSIGN_OR_RETURN(result.scan, read_submitted_scan(*client, status));
   LOCKSTEP_ASSIGN_OR_RETURN(
       const auto reader,
       client->open_dataset(StoredScan(*client, status.get_stream_name()).get_result_name()));
   LOCKSTEP_ASSIGN_OR_RETURN(result.solution, read_solver_result(*reader, result.scan.expected_frame_count));
+  result.warnings = collect_warnings(result.scan, result.solution);
+  mark_if_provisional(status, result);
   LOCKSTEP_RETURN_IF_ERROR(write_result_files(options.output_path, result, global.command_line));
   print_report(global, make_output_report(options.output_path));
   return {};
@@ -151,10 +181,7 @@ Status run_pipeline_export_command(const GlobalOptions& global, const PipelineCo
 
 Status run_pipeline_delete_command(const GlobalOptions& global, const PipelineCommandOptions& options) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto client, connect_client(global));
-  LOCKSTEP_RETURN_IF_ERROR(seal_abandoned_scan(*client, options.target));
-  LOCKSTEP_ASSIGN_OR_RETURN(const ScanStatus status, read_scan_status(*client, options.target));
-  if (!status.is_sealed)
-    return make_error(ErrorCode::kFailedPrecondition, "{} is still being written", status.name);
+  LOCKSTEP_ASSIGN_OR_RETURN(const ScanStatus status, read_sealed_scan(*client, options.target));
   return StoredScan(*client, status.name).delete_datasets();
 }
 

@@ -52,6 +52,7 @@ Result<PipelineOptions> parse_pipeline(std::string_view text) {
   PipelineOptions options;
   CLI::App parser;
   parser.set_help_flag();
+  parser.option_defaults()->always_capture_default();
   parser.add_option("--name", options.name)->required();
   parser.add_option("--detector", options.detector_addresses)->required();
   parser.add_option("--output-directory", options.output_directory);
@@ -68,6 +69,7 @@ Result<PipelineOptions> parse_pipeline(std::string_view text) {
                               convert_to_arguments(toml::parse(text), parser));
     std::ranges::reverse(arguments);  // CLI11 consumes a vector from its end.
     parser.parse(arguments);
+    options.reconstruction.settings = collect_settings(parser);
     return options;
   } catch (const toml::parse_error& error) {
     return make_input_error("line {}: {}", error.source().begin.line, error.description());

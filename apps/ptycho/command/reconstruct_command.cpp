@@ -73,7 +73,7 @@ Result<ScanResult> reconstruct_file(const GlobalOptions& global, const std::stri
 }
 
 /// Further `names` add their frames to the first scan.
-Result<ScanResult> reconstruct_stored_scan(const GlobalOptions& global, const std::vector<std::string>& names,
+Result<ScanResult> reconstruct_stored_scan(const GlobalOptions& global, std::vector<std::string> names,
                                            const PipelineOptions& options) {
   const auto make_not_found_error = [](const std::string& name) {
     return make_error(ErrorCode::kNotFound, "{}: no such file or stored scan", name);
@@ -81,9 +81,11 @@ Result<ScanResult> reconstruct_stored_scan(const GlobalOptions& global, const st
   if (global.cluster_file.empty()) return make_not_found_error(names.front());
   LOCKSTEP_ASSIGN_OR_RETURN(const auto client, Client::connect({.cluster_file = global.cluster_file}));
   std::vector<std::string> versions;
-  for (const std::string& name : names) {
-    const Status status = seal_abandoned_scan(*client, name);
-    if (!status.ok()) return status.code() == ErrorCode::kNotFound ? make_not_found_error(name) : status;
+  for (std::string& name : names) {
+    const Result<std::string> full_name = resolve_scan_name(*client, name);
+    if (full_name.status().code() == ErrorCode::kNotFound) return make_not_found_error(name);
+    LOCKSTEP_ASSIGN_OR_RETURN(name, full_name);
+    LOCKSTEP_RETURN_IF_ERROR(seal_abandoned_scan(*client, name));
     LOCKSTEP_ASSIGN_OR_RETURN(versions.emplace_back(), StoredScan(*client, name).find_latest_version());
   }
   LOCKSTEP_ASSIGN_OR_RETURN(auto translations,

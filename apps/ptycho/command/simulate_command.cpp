@@ -1,4 +1,3 @@
-#include <numeric>
 #include <set>
 
 #include "ptycho/command/report.h"
@@ -49,9 +48,8 @@ Status emit_series(const GlobalOptions& global, const SimulateOptions& options, 
 
 Status replay_file(const GlobalOptions& global, const SimulateOptions& options) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto reader, ScanReader::open(options.replay_path));
-  DetectorSeries series{reader->get_metadata(), std::vector<uint64_t>(reader->get_metadata().frame_count),
+  DetectorSeries series{reader->get_metadata(), reader->list_recorded_indices(),
                         [&](uint64_t frame_index) { return reader->read_frame(frame_index); }};
-  std::iota(series.frame_indices.begin(), series.frame_indices.end(), 0);
   return emit_series(global, options, series, reader->read_translations(std::nullopt));
 }
 

@@ -9,8 +9,12 @@ namespace {
 
 void add_scan_commands(CommandLine& command_line) {
   CLI::App& reconstruct = command_line.add_command("reconstruct", "Reconstruct an image from a scan");
-  add_reconstruct_options(
-      reconstruct, command_line.bind_command<ReconstructOptions>(reconstruct, run_reconstruct_command));
+  const auto run_command = [&reconstruct](const GlobalOptions& global, ReconstructOptions options) {
+    options.pipeline.reconstruction.settings = collect_settings(reconstruct);
+    return run_reconstruct_command(global, std::move(options));
+  };
+  add_reconstruct_options(reconstruct,
+                          command_line.bind_command<ReconstructOptions>(reconstruct, run_command));
   CLI::App& simulate = command_line.add_command("simulate", "Simulate a detector or replay a scan");
   add_simulate_options(simulate, command_line.bind_command<SimulateOptions>(simulate, run_simulate_command));
 }
@@ -23,15 +27,19 @@ void add_pipeline_commands(CommandLine& command_line) {
     CLI::App& command = *pipeline.add_subcommand(name, description);
     auto& options = command_line.bind_command<PipelineCommandOptions>(command, function);
     command.add_option(target, options.target)->required();
-    if (function == run_pipeline_export_command)
+    if (function == run_pipeline_export_command) {
       command.add_option("--output", options.output_path)->required();
+      command.add_flag("--frames", options.exports_frames,
+                       "Write the raw scan as NeXus instead of the result");
+    }
   };
   add_command("start", "file", run_pipeline_start_command, "Start the pipeline that a TOML file defines");
   add_command("update", "file", run_pipeline_update_command,
               "Apply a changed TOML file to a running pipeline");
   add_command("status", "name", run_pipeline_status_command, "List a pipeline's gateways and scans");
   add_command("stop", "name", run_pipeline_stop_command, "Stop receiving, and finish the received scans");
-  add_command("export", "scan", run_pipeline_export_command, "Write the result file of a pipeline's scan");
+  add_command("export", "scan", run_pipeline_export_command,
+              "Write the result or the frames of a stored scan");
   add_command("delete", "scan", run_pipeline_delete_command, "Delete a stored scan and its result");
 }
 

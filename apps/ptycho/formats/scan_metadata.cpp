@@ -78,7 +78,8 @@ std::string encode_scan_metadata(const ScanMetadata& metadata) {
     writer.write_values(metadata.series->number);
     writer.write_array(metadata.series->unique_id);
   }
-  if (metadata.is_beam_center_inferred) writer.write_values(uint8_t{1});
+  writer.write_values(uint8_t{metadata.is_beam_center_inferred});
+  writer.write_array(metadata.user_metadata);
   return record;
 }
 
@@ -102,7 +103,11 @@ Result<ScanMetadata> decode_scan_metadata(ByteSpan record) {
     reader.read_values(series.number);
     reader.read_array(series.unique_id);
   }
-  metadata.is_beam_center_inferred = to_string_view(reader.get_remaining_bytes()).starts_with(1);
+  // A stored record may end before either of the following fields.
+  uint8_t is_inferred = 0;
+  if (!reader.get_remaining_bytes().empty()) reader.read_values(is_inferred);
+  metadata.is_beam_center_inferred = is_inferred != 0;
+  if (!reader.get_remaining_bytes().empty()) reader.read_array(metadata.user_metadata);
   LOCKSTEP_RETURN_IF_ERROR(reader.get_status("scan metadata"));
   LOCKSTEP_RETURN_IF_ERROR(validate_scan_metadata(metadata));
   return metadata;

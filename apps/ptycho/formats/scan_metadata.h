@@ -1,6 +1,7 @@
 // What a scan file or a detector's start message says about a scan.
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "ptycho/formats/frame.h"
@@ -9,6 +10,12 @@
 namespace lockstep::ptycho {
 
 inline constexpr uint64_t kMaximumScanFrameCount = uint64_t{1} << 26;
+
+inline constexpr size_t kMaximumUserMetadataSizeBytes = 1 << 20;
+inline constexpr int kMaximumUserMetadataDepth = 64;
+
+/// The values of options as text, by their keys in a pipeline file. An option without a value is absent.
+using Settings = std::map<std::string, std::string>;
 
 /// The bits of a NeXus or DECTRIS pixel mask that mark a defect.
 inline constexpr uint32_t kNexusDefectBits = 0xFFFF;
@@ -51,6 +58,9 @@ struct ScanMetadata {
   std::optional<SeriesId> series;       ///< Set by the receiver of a live scan.
   /// `beam_center` follows from the detector's position, which is stale if the frames were cropped later.
   bool is_beam_center_inferred = false;
+  /// A JSON object about the experiment, such as the sample and its angle, or else empty. It has no effect on
+  /// the image.
+  std::string user_metadata;
 
   friend bool operator==(const ScanMetadata&, const ScanMetadata&) = default;
 };

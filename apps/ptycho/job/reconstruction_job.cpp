@@ -88,6 +88,19 @@ Result<StageIndex> add_filter_stages(Job& job, const StoredScan& scan, const Fil
        .output_partition_count = plan.grid.get_partition_count()});
 }
 
+Settings complete_settings(Settings settings, const FilterPlan& plan, uint32_t rank_count) {
+  const auto add_default = [&](const char* key, std::optional<double> value) {
+    if (value) settings.try_emplace(key, fmt::to_string(*value));
+  };
+  const ScanMetadata& metadata = plan.metadata;
+  add_default("ranks", rank_count);
+  add_default("energy", kPhotonEnergyTimesWavelength / plan.geometry.wavelength);
+  add_default("distance", metadata.detector_distance);
+  add_default("saturation_value", metadata.saturation_value);
+  if (metadata.pixel_height == metadata.pixel_width) add_default("pixel_size", metadata.pixel_width);
+  return settings;
+}
+
 }  // namespace
 
 Status check_rank_count(Client& client, const ReconstructionOptions& options) {
@@ -149,8 +162,12 @@ Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredSc
                  .minimum_rank_count = std::min(options.parameters.minimum_rank_count, rank_count),
                  .replaces_stragglers = parameters.checkpoint_interval > 0});
   Stage& solver = job.stages.back();
+  if (!options.user_code.solver.file_path.empty())
+    solver.program.files["scan_metadata.json"] =
+        plan.metadata.user_metadata.empty() ? "{}" : plan.metadata.user_metadata;
   LOCKSTEP_ASSIGN_OR_RETURN(solver, apply_user_solver(options.user_code, geometry, std::move(solver)));
-  return ReconstructionJob{std::move(job), geometry, probe};
+  return ReconstructionJob{std::move(job), geometry, probe,
+                           complete_settings(options.settings, plan, rank_count)};
 }
 
 }  // namespace lockstep::ptycho

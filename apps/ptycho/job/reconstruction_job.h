@@ -26,12 +26,14 @@ struct ReconstructionOptions {
   std::filesystem::path mask_path;
   std::filesystem::path solver_program;
   UserCode user_code;
+  Settings settings;  ///< As the user gave them. They are only recorded.
 };
 
 struct ReconstructionJob {
   Job job;  ///< Its last stage is the solver.
   ScanGeometry geometry;
   std::optional<Probe> initial_probe;  ///< The solver's second input.
+  Settings settings;  ///< Those of the options, and the values that the scan and the cluster supplied.
 };
 
 /// Returns kInvalidArgument if the gang exceeds the cluster. Call it before a scan that cannot be repeated.

@@ -1,7 +1,7 @@
 #include "ptycho/job/scan_result.h"
 
-#include "ptycho/formats/files/phase_png.h"
 #include "ptycho/formats/files/result_file.h"
+#include "ptycho/formats/files/result_picture.h"
 #include "ptycho/job/stored_scan.h"
 
 namespace lockstep::ptycho {
@@ -31,6 +31,8 @@ PhaseSeconds compute_phase_seconds(const ScanResult& result, const StageInfo& so
   return phases;
 }
 
+}  // namespace
+
 std::vector<std::string> collect_warnings(const SubmittedScan& scan, const SolverResult& solution) {
   std::vector<std::string> warnings = scan.warnings;
   const FrameAccounting& frames = solution.frame_accounting;
@@ -42,8 +44,6 @@ std::vector<std::string> collect_warnings(const SubmittedScan& scan, const Solve
   warnings.insert(warnings.end(), solution.warnings.begin(), solution.warnings.end());
   return warnings;
 }
-
-}  // namespace
 
 Result<ScanResult> read_scan_result(Client& client, const SubmittedScan& scan, const JobInfo& job) {
   const StageIndex solver_index{static_cast<uint32_t>(job.stages.size() - 1)};
@@ -68,7 +68,9 @@ Status write_result_files(const std::filesystem::path& path, const ScanResult& r
                               {{"source", result.scan.source},
                                {"job_id", std::to_string(result.scan.job_id.value)},
                                {"round_count", std::to_string(result.solution.error_history.size())}},
-                              result.warnings};
+                              result.warnings,
+                              result.scan.user_metadata};
+  provenance.configuration.insert(result.scan.settings.begin(), result.scan.settings.end());
   if (const std::optional<SeriesId>& series = result.scan.series) {
     provenance.configuration["series_id"] = std::to_string(series->number);
     if (!series->unique_id.empty()) provenance.configuration["series_unique_id"] = series->unique_id;
@@ -76,7 +78,7 @@ Status write_result_files(const std::filesystem::path& path, const ScanResult& r
   if (result.attempt_count > 0)
     provenance.configuration["attempt_count"] = std::to_string(result.attempt_count);
   LOCKSTEP_RETURN_IF_ERROR(write_result_file(path, result.solution, result.scan.geometry, provenance));
-  return write_phase_png(get_picture_path(path), result.solution);
+  return write_result_picture(get_picture_path(path), result.solution, result.scan.geometry);
 }
 
 std::filesystem::path get_picture_path(std::filesystem::path result_path) {

@@ -18,6 +18,8 @@ struct SubmittedScan {
   double seal_time = 0;               ///< Every frame was durable, and the stream was sealed.
   std::vector<std::string> warnings;  ///< From the acquisition of the scan.
   bool is_queued = false;             ///< As in ScanStatus.
+  std::string user_metadata;          ///< As in ScanMetadata.
+  Settings settings;
 };
 
 using PhaseSeconds = std::vector<std::pair<std::string, double>>;
@@ -35,10 +37,13 @@ struct ScanResult {
 /// Reads the image of `job`, which has succeeded.
 Result<ScanResult> read_scan_result(Client& client, const SubmittedScan& scan, const JobInfo& job);
 
+/// Returns the value of ScanResult::warnings.
+std::vector<std::string> collect_warnings(const SubmittedScan& scan, const SolverResult& solution);
+
 /// Fails if write_result_files would refuse `path`. Call it before a long computation.
 Status check_result_paths(const std::filesystem::path& path);
 
-/// Writes the result file at `path`, and a picture of the phase at get_picture_path(path).
+/// Writes the result file at `path`, and its picture at get_picture_path(path).
 Status write_result_files(const std::filesystem::path& path, const ScanResult& result,
                           const std::string& command);
 

@@ -17,7 +17,9 @@ Result<SubmittedScan> submit_job(Client& client, const StoredScan& scan, const S
                        .job_id = job_id,
                        .geometry = reconstruction.geometry,
                        .expected_frame_count = description.get_frame_count(),
-                       .end_time = submit_time};
+                       .end_time = submit_time,
+                       .user_metadata = description.metadata.user_metadata,
+                       .settings = reconstruction.settings};
 }
 
 /// Returns the Unix time at which the last frame was sent.
@@ -28,7 +30,7 @@ Result<double> upload_frames(Client& client, const ScanFile& file, const StoredS
       client.open_stream_writer(scan.get_name(), {.segment_size_bytes = kSegmentSizeBytes}));
   const uint64_t frame_count = file.description.get_frame_count();
   std::string record;
-  for (uint64_t frame_index = 0; frame_index < frame_count; ++frame_index) {
+  for (const uint64_t frame_index : file.reader->list_recorded_indices()) {
     LOCKSTEP_RETURN_IF_ERROR(check_interruption());
     progress.show_text(fmt::format("sent {} of {} frames", frame_index, frame_count));
     LOCKSTEP_ASSIGN_OR_RETURN(const FrameView frame, file.reader->read_frame(frame_index));
@@ -53,6 +55,10 @@ Result<ScanFile> open_scan_file(const std::filesystem::path& path, std::vector<T
     LOCKSTEP_ASSIGN_OR_RETURN(translations, std::move(stored));
   }
   ScanDescription description{reader->get_metadata(), std::move(translations)};
+  // The positions of an aborted scan may include those of the frames that were not recorded.
+  if (reader->is_aborted())
+    description.metadata.frame_count =
+        std::max(description.metadata.frame_count, description.translations.size());
   LOCKSTEP_RETURN_IF_ERROR(check_position_count(description).with_context(path.native()));
   return ScanFile{std::move(reader), std::move(description)};
 }
@@ -72,6 +78,7 @@ Result<SubmittedScan> submit_scan_file(Client& client, const ScanFile& file, con
   LOCKSTEP_ASSIGN_OR_RETURN(SubmittedScan submitted,
                             submit_job(client, scan, file.description, reconstruction));
   submitted.seal_time = std::exchange(submitted.end_time, end_time);
+  submitted.warnings = file.reader->get_warnings();
   return submitted;
 }
 

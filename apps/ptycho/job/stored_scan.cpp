@@ -1,6 +1,7 @@
 #include "ptycho/job/stored_scan.h"
 
 #include <fmt/chrono.h>
+#include <fmt/format.h>
 
 #include <random>
 
@@ -98,6 +99,21 @@ Status StoredScan::delete_datasets() const {
     LOCKSTEP_RETURN_IF_ERROR(ignore_not_found(client_->delete_dataset(name)));
   }
   return {};
+}
+
+Result<std::string> resolve_scan_name(Client& client, const std::string& name) {
+  const Status status = client.get_dataset(name).status();
+  if (status.ok()) return name;
+  LOCKSTEP_RETURN_IF_ERROR(ignore_not_found(status));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<DatasetInfo> datasets, client.list_datasets(name + "-"));
+  std::vector<std::string> names;
+  for (const DatasetInfo& dataset : datasets) {
+    if (dataset.name.rfind('/') < name.size()) names.push_back(dataset.name);
+  }
+  if (names.empty()) return status;
+  if (names.size() == 1) return names.front();
+  return make_error(ErrorCode::kInvalidArgument, "several scans have the series number of {}; give one of {}",
+                    name, fmt::join(names, ", "));
 }
 
 Status ignore_not_found(Status status) {

@@ -50,6 +50,10 @@ class StoredScan {
   std::string name_;
 };
 
+/// Returns `name` if that dataset exists, and otherwise the only scan that is named "`name`-UNIQUE_ID".
+/// Returns kNotFound if there is none, and kInvalidArgument with the full names if there are several.
+Result<std::string> resolve_scan_name(Client& client, const std::string& name);
+
 Status ignore_not_found(Status status);
 Status delete_datasets_with_prefix(Client& client, const std::string& name_prefix);
 

@@ -14,7 +14,7 @@ void visit_fields(Options& options, const Visitor& visitor) {
           stream.metres_per_unit, stream.samples_per_frame, options.reuses_probe,
           options.concurrent_scan_count, options.stops_after_first_scan, options.output_directory,
           reconstruction.parameters, reconstruction.labels, reconstruction.probe_path,
-          reconstruction.mask_path, reconstruction.solver_program);
+          reconstruction.mask_path, reconstruction.solver_program, reconstruction.settings);
   auto& code = reconstruction.user_code;
   visitor(code.solver.file_path, code.solver.name, code.filter.file_path, code.filter.name, code.interpreter,
           code.module_directories);
@@ -26,6 +26,9 @@ void write_field(FieldWriter& writer, const Value& value) {
     writer.write_values(value);
   } else if constexpr (std::is_convertible_v<Value, std::string>) {
     writer.write_array(std::string(value));
+  } else if constexpr (std::is_same_v<Value, Settings::value_type>) {
+    writer.write_array(value.first);
+    writer.write_array(value.second);
   } else {
     writer.write_values(value.size());
     for (const auto& element : value) write_field(writer, element);
@@ -43,6 +46,14 @@ void read_field(FieldReader& reader, Value& value) {
     reader.read_values(element_count);
     value.resize(element_count);
     for (auto& element : value) read_field(reader, element);
+  }
+}
+
+void read_field(FieldReader& reader, Settings& settings) {
+  size_t entry_count = 0;
+  for (reader.read_values(entry_count); entry_count > 0; --entry_count) {
+    const std::string key(to_string_view(reader.read_array_bytes(1)));
+    reader.read_array(settings[key]);
   }
 }
 

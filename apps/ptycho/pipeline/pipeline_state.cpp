@@ -219,7 +219,9 @@ Result<SubmittedScan> read_submitted_scan(Client& client, const ScanStatus& stat
                        .end_time = status.end_time,
                        .seal_time = status.seal_time,
                        .warnings = status.warnings,
-                       .is_queued = status.is_queued};
+                       .is_queued = status.is_queued,
+                       .user_metadata = description.metadata.user_metadata,
+                       .settings = description.settings};
 }
 
 bool mark_if_provisional(const ScanStatus& status, ScanResult& result) {

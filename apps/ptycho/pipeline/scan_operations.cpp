@@ -137,8 +137,8 @@ Status ScanOperations::submit_job(const Operation& operation, Outcome& outcome) 
   LOCKSTEP_ASSIGN_OR_RETURN(ReconstructionJob reconstruction,
                             make_reconstruction_job(client_, scan, description, options_.reconstruction));
   lock.unlock();
-  LOCKSTEP_RETURN_IF_ERROR(ignore_sealed_stream(
-      scan.append_description_record(encode_geometry_record(reconstruction.geometry), labels_)));
+  LOCKSTEP_RETURN_IF_ERROR(ignore_sealed_stream(scan.append_description_record(
+      encode_geometry_record(reconstruction.geometry, reconstruction.settings), labels_)));
   LOCKSTEP_RETURN_IF_ERROR(
       ignore_sealed_stream(scan.store_initial_probe(reconstruction.initial_probe, labels_)));
   reconstruction.job.submission_key = fmt::format("{}@{}", scan.get_name(), stream.creation_time);

@@ -40,6 +40,16 @@ void merge_frame_indices(FieldReader& reader, ScanDescription& description) {
   std::ranges::copy(frame_indices, std::back_inserter(description.received_frame_indices[socket_index]));
 }
 
+void merge_geometry(FieldReader& reader, ScanDescription& description) {
+  reader.read_values(description.geometry.emplace());
+  description.settings.clear();
+  while (reader.get_status("").ok() && !reader.get_remaining_bytes().empty()) {
+    std::string key;
+    reader.read_array(key);
+    reader.read_array(description.settings[key]);
+  }
+}
+
 Status merge_description_record(ByteSpan record, ScanDescription& description) {
   FieldReader reader(record);
   RecordKind kind{};
@@ -49,7 +59,7 @@ Status merge_description_record(ByteSpan record, ScanDescription& description) {
   } else if (kind == RecordKind::kTranslations) {
     LOCKSTEP_RETURN_IF_ERROR(merge_translations(reader, description.translations));
   } else if (kind == RecordKind::kGeometry) {
-    reader.read_values(description.geometry.emplace());
+    merge_geometry(reader, description);
   } else if (kind == RecordKind::kFrameIndices) {
     merge_frame_indices(reader, description);
   } else {
@@ -96,9 +106,14 @@ std::string encode_translations_record(uint64_t first_frame_index,
   return record;
 }
 
-std::string encode_geometry_record(const ScanGeometry& geometry) {
+std::string encode_geometry_record(const ScanGeometry& geometry, const Settings& settings) {
   std::string record;
-  FieldWriter(record).write_values(RecordKind::kGeometry, geometry);
+  FieldWriter writer(record);
+  writer.write_values(RecordKind::kGeometry, geometry);
+  for (const auto& [key, value] : settings) {
+    writer.write_array(key);
+    writer.write_array(value);
+  }
   return record;
 }
 

@@ -31,6 +31,7 @@ struct ScanDescription {
   ScanMetadata metadata;
   std::vector<Translation> translations;  ///< By frame index. An unknown translation is NaN.
   std::optional<ScanGeometry> geometry;   ///< Of the pipeline's own reconstruction.
+  Settings settings;                      ///< Of the same reconstruction.
   /// By socket index, in any order. Receivers store them only if a connection is overdue.
   std::map<uint32_t, std::vector<uint64_t>> received_frame_indices;
 
@@ -42,7 +43,7 @@ struct ScanDescription {
 
 std::string encode_metadata_record(const ScanMetadata& metadata);
 std::string encode_translations_record(uint64_t first_frame_index, std::span<const Translation> translations);
-std::string encode_geometry_record(const ScanGeometry& geometry);
+std::string encode_geometry_record(const ScanGeometry& geometry, const Settings& settings);
 std::string encode_frame_indices_record(uint32_t socket_index, std::span<const uint64_t> frame_indices);
 
 /// Merges the results of the four functions above, in any order and with any repetitions.

@@ -37,6 +37,33 @@ std::string read_text(const Hdf5Handle& type, Function read_element) {
   return text;
 }
 
+std::string read_object_attribute(hid_t object, const char* name) {
+  if (H5Aexists(object, name) <= 0) return "";
+  const Hdf5Handle attribute(H5Aopen(object, name, H5P_DEFAULT));
+  const Hdf5Handle type(H5Aget_type(attribute.get()));
+  const Hdf5Handle space(H5Aget_space(attribute.get()));
+  if (H5Sget_simple_extent_npoints(space.get()) != 1) return "";
+  return read_text(type, [&](void* buffer) { H5Aread(attribute.get(), type.get(), buffer); });
+}
+
+/// Ignores a writer's file lock and the flag that marks the file as open, as h5clear does.
+Hdf5Handle make_file_access_properties() {
+  Hdf5Handle properties(H5Pcreate(H5P_FILE_ACCESS));
+  H5Pset_file_locking(properties.get(), /*use_file_locking=*/false, /*ignore_when_disabled=*/true);
+  hbool_t clears_flags = true;
+  H5Pset(properties.get(), "clear_status_flags", &clears_flags);
+  H5Pset_metadata_read_attempts(properties.get(), 3);
+  return properties;
+}
+
+/// Calls `open_object(access_flags)`. Only a SWMR reader may access what a SWMR writer has appended, and only
+/// an ordinary reader detects a truncated file.
+template <typename Function>
+Hdf5Handle open_as_swmr_reader(Function open_object) {
+  if (!Hdf5Handle(open_object(H5F_ACC_RDONLY)).is_valid()) return Hdf5Handle();
+  return Hdf5Handle(open_object(H5F_ACC_RDONLY | H5F_ACC_SWMR_READ));
+}
+
 void allow_time_for_path(const std::filesystem::path& path) {
   std::error_code error;
   const uint64_t size_bytes = std::filesystem::file_size(path, error);
@@ -66,12 +93,7 @@ Status Hdf5Dataset::read_hyperslab(std::span<const hsize_t> start, std::span<con
 }
 
 std::string Hdf5Dataset::read_text_attribute(const char* name) const {
-  if (H5Aexists(get_id(), name) <= 0) return "";
-  const Hdf5Handle attribute(H5Aopen(get_id(), name, H5P_DEFAULT));
-  const Hdf5Handle type(H5Aget_type(attribute.get()));
-  const Hdf5Handle space(H5Aget_space(attribute.get()));
-  if (H5Sget_simple_extent_npoints(space.get()) != 1) return "";
-  return read_text(type, [&](void* buffer) { H5Aread(attribute.get(), type.get(), buffer); });
+  return read_object_attribute(get_id(), name);
 }
 
 std::string Hdf5Dataset::read_first_text() const {
@@ -131,7 +153,9 @@ bool Hdf5Reader::is_hdf5_file(const std::filesystem::path& path) {
 Result<Hdf5Reader> Hdf5Reader::open(const std::filesystem::path& path) {
   initialize_hdf5();
   allow_time_for_path(path);
-  Hdf5Handle file(H5Fopen(path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT));
+  const Hdf5Handle properties = make_file_access_properties();
+  Hdf5Handle file =
+      open_as_swmr_reader([&](unsigned flags) { return H5Fopen(path.c_str(), flags, properties.get()); });
   if (!file.is_valid()) return make_read_error("the file as HDF5");
   return Hdf5Reader(std::move(file));
 }
@@ -147,11 +171,47 @@ Result<bool> Hdf5Reader::has_link(const std::string& path) const {
   return true;
 }
 
-Result<Hdf5Dataset> Hdf5Reader::open_dataset(const std::string& path) const {
-  Hdf5Handle handle(H5Dopen2(file_.get(), path.c_str(), H5P_DEFAULT));
+bool Hdf5Reader::links_to_absent_file(const std::string& path) const {
+  std::array<char, 2 * PATH_MAX> value{};
+  const char* file_name = nullptr;
+  if (H5Lget_val(file_.get(), path.c_str(), value.data(), value.size() - 1, H5P_DEFAULT) < 0 ||
+      H5Lunpack_elink_val(value.data(), value.size(), nullptr, &file_name, nullptr) < 0)
+    return false;
+  return is_absent_file(std::filesystem::path(read_name(H5Fget_name, file_.get())).parent_path() / file_name);
+}
+
+std::vector<std::string> Hdf5Reader::list_children(const std::string& group) const {
+  std::vector<std::string> paths;
+  const auto add_name = [](hid_t, const char* name, const H5L_info_t*, void* names) -> herr_t {
+    static_cast<std::vector<std::string>*>(names)->emplace_back(name);
+    return 0;
+  };
+  restart_processor_time_limit();
+  H5Literate_by_name(file_.get(), (group + "/").c_str(), H5_INDEX_NAME, H5_ITER_INC, nullptr, add_name,
+                     &paths, H5P_DEFAULT);
+  for (std::string& path : paths) path.insert(0, group + "/");
+  return paths;
+}
+
+std::string Hdf5Reader::read_text_attribute(const std::string& path, const char* name) const {
+  return read_object_attribute(Hdf5Handle(H5Oopen(file_.get(), path.c_str(), H5P_DEFAULT)).get(), name);
+}
+
+Result<Hdf5Dataset> Hdf5Reader::open_partial_dataset(const std::string& path) const {
+  const Hdf5Handle properties(H5Pcreate(H5P_DATASET_ACCESS));
+  H5Pset_elink_fapl(properties.get(), make_file_access_properties().get());
+  Hdf5Handle handle = open_as_swmr_reader([&](unsigned flags) {
+    H5Pset_elink_acc_flags(properties.get(), flags);
+    return H5Dopen2(file_.get(), path.c_str(), properties.get());
+  });
   if (!handle.is_valid()) return make_read_error(path);
   Hdf5Dataset dataset(path, std::move(handle));
   allow_time_for_path(read_name(H5Fget_name, dataset.get_id()));  // An external link leads to another file.
+  return dataset;
+}
+
+Result<Hdf5Dataset> Hdf5Reader::open_dataset(const std::string& path) const {
+  LOCKSTEP_ASSIGN_OR_RETURN(Hdf5Dataset dataset, open_partial_dataset(path));
   LOCKSTEP_RETURN_IF_ERROR(check_virtual_sources(dataset));
   return dataset;
 }
@@ -161,12 +221,11 @@ Result<std::optional<Hdf5Dataset>> Hdf5Reader::find_dataset(const std::vector<st
     LOCKSTEP_ASSIGN_OR_RETURN(const bool exists, has_link(path));
     if (!exists) continue;
     LOCKSTEP_ASSIGN_OR_RETURN(Hdf5Dataset dataset, open_dataset(path));
-    return std::optional(std::move(dataset));
+    if (!dataset.is_empty()) return std::optional(std::move(dataset));
   }
   return std::nullopt;
 }
 
-// HDF5 reads an absent source as fill values and reports no error.
 Status Hdf5Reader::check_virtual_sources(const Hdf5Dataset& dataset) {
   for (const VirtualSource& source : dataset.list_virtual_sources()) {
     const Result<Hdf5Reader> file = open(source.file_path);
@@ -177,6 +236,11 @@ Status Hdf5Reader::check_virtual_sources(const Hdf5Dataset& dataset) {
     }
   }
   return {};
+}
+
+bool is_absent_file(const std::filesystem::path& path) {
+  std::error_code error;
+  return !std::filesystem::exists(path, error) && !error;
 }
 
 Result<Hdf5Dataset> open_virtual_source(const VirtualSource& source) {

@@ -1,6 +1,7 @@
 // Reads datasets of an HDF5 file.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 
 #include "ptycho/formats/files/hdf5_handle.h"
@@ -23,6 +24,7 @@ class Hdf5Dataset {
   const std::string& get_path() const { return path_; }
   hid_t get_id() const { return handle_.get(); }
   const std::vector<uint64_t>& get_shape() const { return shape_; }
+  bool is_empty() const { return std::ranges::count(shape_, 0) > 0; }
 
   /// Converts all elements to `Value`. Fails if there are none or more than `maximum_count`.
   template <typename Value>
@@ -57,15 +59,25 @@ class Hdf5Dataset {
 class Hdf5Reader {
  public:
   static bool is_hdf5_file(const std::filesystem::path& path);
+  /// Also opens a file whose writer is still running or has not closed it.
   static Result<Hdf5Reader> open(const std::filesystem::path& path);
 
   /// `path` is absolute. The link may dangle.
   Result<bool> has_link(const std::string& path) const;
 
+  bool links_to_absent_file(const std::string& path) const;
+
+  /// Returns the paths of the links in `group`, or nothing if it is not a group. The root group is "".
+  std::vector<std::string> list_children(const std::string& group) const;
+  /// Returns "" unless the object at `path` exists and its attribute is one string.
+  std::string read_text_attribute(const std::string& path, const char* name) const;
+
   /// Fails if the dataset, or a source of a virtual dataset, is absent.
   Result<Hdf5Dataset> open_dataset(const std::string& path) const;
+  /// Does not check the sources. HDF5 reads an absent one as fill values and reports no error.
+  Result<Hdf5Dataset> open_partial_dataset(const std::string& path) const;
 
-  /// Opens the first of `paths` that has a link.
+  /// Opens the first of `paths` that has a link and is not an empty placeholder.
   Result<std::optional<Hdf5Dataset>> find_dataset(const std::vector<std::string>& paths) const;
 
  private:
@@ -75,6 +87,9 @@ class Hdf5Reader {
 
   Hdf5Handle file_;
 };
+
+/// Returns false for a file that exists but cannot be accessed.
+bool is_absent_file(const std::filesystem::path& path);
 
 Result<Hdf5Dataset> open_virtual_source(const VirtualSource& source);
 

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "ptycho/formats/files/array_shape.h"
+#include "ptycho/formats/files/frame_sources.h"
 #include "ptycho/formats/files/metadata_reader.h"
 
 namespace lockstep::ptycho {
@@ -11,10 +12,15 @@ namespace {
 
 constexpr size_t kBatchSizeBytes = size_t{8} << 20;
 
+Result<double> select_length_unit(const Hdf5Dataset& dataset, std::optional<double> metres_per_unit) {
+  return metres_per_unit ? *metres_per_unit : read_length_unit(dataset);
+}
+
 /// Accepts 2 or 3 coordinates along the last axis, or else along the first.
-Result<std::vector<Translation>> read_translation_dataset(const Hdf5Dataset& dataset, uint64_t frame_count,
-                                                          double metres_per_unit) {
+Result<std::vector<Translation>> read_translation_table(const Hdf5Dataset& dataset, uint64_t frame_count,
+                                                        std::optional<double> metres_per_unit) {
   const std::vector<uint64_t>& shape = dataset.get_shape();
+  LOCKSTEP_ASSIGN_OR_RETURN(const double factor, select_length_unit(dataset, metres_per_unit));
   LOCKSTEP_ASSIGN_OR_RETURN(const auto values, dataset.read_values<double>(3 * kMaximumScanFrameCount));
   const auto count_positions = [&](uint64_t axis_size) {
     return axis_size == 2 || axis_size == 3 ? values.size() / axis_size : 0;
@@ -23,54 +29,36 @@ Result<std::vector<Translation>> read_translation_dataset(const Hdf5Dataset& dat
     return make_input_error("{} has the shape {}, expected ({}, 3)", dataset.get_path(), format_shape(shape),
                             frame_count);
   }
-  const bool is_transposed = count_positions(shape.back()) != frame_count;
-  if (is_transposed && count_positions(shape.front()) != frame_count) {
-    return make_input_error("the scan has {} frames, but {} has {} positions", frame_count,
-                            dataset.get_path(),
-                            std::max(count_positions(shape.front()), count_positions(shape.back())));
-  }
+  const bool is_transposed =
+      count_positions(shape.back()) != frame_count &&
+      (count_positions(shape.back()) == 0 || count_positions(shape.front()) == frame_count);
+  const size_t position_count = count_positions(is_transposed ? shape.front() : shape.back());
   std::vector<Translation> translations;
-  for (size_t index = 0; index < frame_count; ++index) {
-    const double x = values[is_transposed ? index : index * shape.back()];
-    const double y = values[is_transposed ? index + frame_count : index * shape.back() + 1];
-    if (!std::isfinite(x) || !std::isfinite(y)) {
-      return make_input_error("position {} in {} is ({}, {})", index, dataset.get_path(), x, y);
-    }
-    translations.push_back({x * metres_per_unit, y * metres_per_unit});
+  for (size_t index = 0; index < position_count; ++index) {
+    translations.push_back(
+        {factor * values[is_transposed ? index : index * shape.back()],
+         factor * values[is_transposed ? index + position_count : index * shape.back() + 1]});
   }
   return translations;
 }
 
-/// Returns whether `source` puts all frames of a dataset at consecutive indices of `dataset`.
-bool maps_whole_frames(const VirtualSource& source, const Hdf5Dataset& dataset) {
-  std::vector<uint64_t> shape;
-  for (size_t axis = 0; axis < dataset.get_shape().size(); ++axis) {
-    shape.push_back(source.last_coordinates[axis] - source.first_coordinates[axis] + 1);
+Result<std::vector<Translation>> read_translation_axes(const Hdf5Reader& file, const ScanLayout& layout,
+                                                       std::optional<double> metres_per_unit) {
+  std::vector<Translation> translations;
+  for (const auto& [paths, axis] : {std::pair(&layout.x_translations, &Translation::x),
+                                    std::pair(&layout.y_translations, &Translation::y)}) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto dataset, file.find_dataset(*paths));
+    if (!dataset || dataset->get_shape().empty())
+      return Status(ErrorCode::kNotFound, "the file has no positions");
+    LOCKSTEP_ASSIGN_OR_RETURN(const double factor, select_length_unit(*dataset, metres_per_unit));
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto values, dataset->read_values<double>(kMaximumScanFrameCount));
+    if (!translations.empty() && translations.size() != values.size())
+      return make_input_error("{} has {} values, but x has {}", dataset->get_path(), values.size(),
+                              translations.size());
+    translations.resize(values.size());
+    for (size_t index = 0; index < values.size(); ++index) translations[index].*axis = factor * values[index];
   }
-  const Result<Hdf5Dataset> frames = open_virtual_source(source);
-  const Result<uint64_t> element_count = count_array_elements(shape, source.element_count);
-  if (!frames.ok() || !element_count.ok() ||
-      !std::equal(shape.end() - 2, shape.end(), dataset.get_shape().end() - 2))
-    return false;
-  if (shape.size() > frames->get_shape().size() && shape[1] == 1) shape.erase(shape.begin() + 1);
-  return frames->get_shape() == shape;
-}
-
-/// Returns the datasets that `dataset` concatenates, or nothing if it is not such a virtual dataset.
-std::vector<VirtualSource> list_concatenated_sources(const Hdf5Dataset& dataset, SecondAxis second_axis) {
-  const bool has_channels = dataset.get_shape().size() == 4 && second_axis == SecondAxis::kChannel;
-  if (dataset.get_shape().size() != 3 && !has_channels) return {};
-  std::vector<VirtualSource> sources = dataset.list_virtual_sources();
-  std::erase_if(sources,
-                [&](const VirtualSource& source) { return has_channels && source.first_coordinates[1] > 0; });
-  std::ranges::sort(sources, {}, &VirtualSource::first_coordinates);
-  uint64_t frame_count = 0;
-  for (const VirtualSource& source : sources) {
-    if (source.first_coordinates[0] != frame_count || !maps_whole_frames(source, dataset)) return {};
-    frame_count = source.last_coordinates[0] + 1;
-  }
-  if (frame_count != dataset.get_shape().front()) return {};
-  return sources;
+  return translations;
 }
 
 }  // namespace
@@ -83,23 +71,10 @@ Result<Hdf5ScanFile> Hdf5ScanFile::open(const std::filesystem::path& path) {
   return file;
 }
 
-// Unlike a virtual dataset, its sources give compressed chunks, which need no plugin and no recompression.
-Status Hdf5ScanFile::list_sources() {
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<std::string> paths, list_frame_datasets(file_, layout_));
-  LOCKSTEP_ASSIGN_OR_RETURN(const Hdf5Dataset first_dataset, file_.open_dataset(paths.front()));
-  if (paths.size() == 1) sources_ = list_concatenated_sources(first_dataset, layout_.second_axis);
-  if (!sources_.empty()) return {};
-  for (const std::string& path : paths) sources_.push_back({.dataset_path = path});
-  return {};
-}
-
 Status Hdf5ScanFile::index_datasets() {
-  LOCKSTEP_RETURN_IF_ERROR(list_sources());
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto underload, file_.find_dataset(layout_.underload_value));
-  if (underload) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto values, underload->read_values<double>(kMaximumScanFrameCount));
-    underload_value_ = values.front();
-  }
+  LOCKSTEP_ASSIGN_OR_RETURN(FrameSources frames, list_frame_sources(file_, layout_));
+  sources_ = std::move(frames.sources);
+  underload_value_ = ignore_optional_error(read_number(file_, layout_.underload_value), warnings_);
   for (size_t index = 0; index < sources_.size(); ++index) {
     LOCKSTEP_RETURN_IF_ERROR(select_dataset(index));
     const FrameShape shape = dataset_->get_frame_shape();
@@ -116,24 +91,49 @@ Status Hdf5ScanFile::index_datasets() {
       batch_indices_.push_back(frame_index);
     }
   }
+  const auto read_count = [&](const ScanLayout::Paths& paths) {
+    return ignore_optional_error(read_number(file_, paths), warnings_).value_or(1);
+  };
+  const double planned_count = read_count(layout_.frames_per_trigger) * read_count(layout_.trigger_count);
+  is_aborted_ = frames.is_truncated || planned_count > static_cast<double>(frame_metadata_.frame_count);
+  if (is_aborted_) {
+    warnings_.push_back(
+        fmt::format("the file ends after {} frames: the scan was aborted, or its last data files are absent",
+                    frame_metadata_.frame_count));
+  }
   return {};
 }
 
-Result<ScanMetadata> Hdf5ScanFile::read_metadata(const GeometryOptions& options) const {
+Result<ScanMetadata> Hdf5ScanFile::read_metadata(const GeometryOptions& options) {
   ScanMetadata metadata = frame_metadata_;
-  LOCKSTEP_RETURN_IF_ERROR(read_scan_metadata(file_, layout_, options, metadata));
+  LOCKSTEP_RETURN_IF_ERROR(read_scan_metadata(file_, layout_, options, metadata, warnings_));
   LOCKSTEP_RETURN_IF_ERROR(validate_scan_metadata(metadata));
   return metadata;
 }
 
+Result<std::vector<uint64_t>> Hdf5ScanFile::read_missing_indices() const {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto dataset, file_.find_dataset(layout_.missing_frames));
+  return dataset ? dataset->read_values<uint64_t>(kMaximumScanFrameCount) : std::vector<uint64_t>();
+}
+
 Result<std::vector<Translation>> Hdf5ScanFile::read_translations(
     std::optional<double> metres_per_unit) const {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto dataset, file_.find_dataset(layout_.translations));
-  if (!dataset) return Status(ErrorCode::kNotFound, "the file has no positions");
-  if (!metres_per_unit) {
-    LOCKSTEP_ASSIGN_OR_RETURN(metres_per_unit, read_length_unit(*dataset));
+  const uint64_t frame_count = frame_metadata_.frame_count;
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto table, file_.find_dataset(layout_.translations));
+  LOCKSTEP_ASSIGN_OR_RETURN(std::vector<Translation> translations,
+                            table ? read_translation_table(*table, frame_count, metres_per_unit)
+                                  : read_translation_axes(file_, layout_, metres_per_unit));
+  if (translations.size() < frame_count || (translations.size() > frame_count && !is_aborted_)) {
+    return make_input_error("the scan has {} frames, but the file has {} positions", frame_count,
+                            translations.size());
   }
-  return read_translation_dataset(*dataset, frame_metadata_.frame_count, *metres_per_unit);
+  const auto is_unknown = [](Translation translation) {
+    return !std::isfinite(translation.x + translation.y);
+  };
+  if (std::ranges::all_of(translations, is_unknown))
+    return make_input_error("no position in the file is finite");
+  std::ranges::replace_if(translations, is_unknown, Translation{NAN, NAN});
+  return translations;
 }
 
 // Only one dataset is open, because a scan can have more data files than a process has descriptors.

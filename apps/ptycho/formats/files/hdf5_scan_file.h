@@ -10,23 +10,28 @@ class Hdf5ScanFile {
  public:
   static Result<Hdf5ScanFile> open(const std::filesystem::path& path);
 
-  Result<ScanMetadata> read_metadata(const GeometryOptions& options) const;
+  Result<ScanMetadata> read_metadata(const GeometryOptions& options);
+  Result<std::vector<uint64_t>> read_missing_indices() const;
   Result<std::vector<Translation>> read_translations(std::optional<double> metres_per_unit) const;
   /// The result lasts until the next call.
   Result<FrameView> read_frame(uint64_t frame_index);
 
   /// Returns the first frame index of each batch. Batches share no chunks, so they can be read in parallel.
   const std::vector<uint64_t>& get_batch_indices() const { return batch_indices_; }
+  bool is_aborted() const { return is_aborted_; }
+  /// Complete after read_metadata.
+  const std::vector<std::string>& get_warnings() const { return warnings_; }
 
  private:
   Hdf5ScanFile(Hdf5Reader file, ScanLayout layout) : file_(std::move(file)), layout_(std::move(layout)) {}
 
-  Status list_sources();
   Status index_datasets();
   Status select_dataset(size_t index);
 
   Hdf5Reader file_;
   ScanLayout layout_;
+  bool is_aborted_ = false;
+  std::vector<std::string> warnings_;
   std::optional<double> underload_value_;
   ScanMetadata frame_metadata_;                ///< Only the count, the shape and the pixel type.
   std::vector<VirtualSource> sources_;         ///< An empty file_path means `file_`.

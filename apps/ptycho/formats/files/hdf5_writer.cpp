@@ -63,6 +63,11 @@ void Hdf5Writer::write_text_list(const std::string& path, const std::vector<std:
   write_dataset(path, make_hdf5_text_type(), {pointers.size()}, pointers.data());
 }
 
+void Hdf5Writer::write_text_group(const std::string& path, const std::map<std::string, std::string>& texts) {
+  create_group(path, "NXcollection");
+  for (const auto& [key, text] : texts) write_text(path + "/" + key, text);
+}
+
 void Hdf5Writer::set_attribute(const std::string& path, const char* name, const std::string& text) {
   const char* characters = text.c_str();
   write_attribute(path, name, {}, &characters);
@@ -73,16 +78,23 @@ void Hdf5Writer::set_list_attribute(const std::string& path, const char* name,
   write_attribute(path, name, {texts.size()}, texts.data());
 }
 
-Hdf5Handle Hdf5Writer::create_frame_dataset(const std::string& path, uint64_t frame_count, FrameShape shape,
-                                            PixelType type) {
+Hdf5Handle Hdf5Writer::create_frame_dataset(const std::string& path, FrameShape shape, PixelType type) {
   // Every HDF5 reader has the deflate filter, unlike bitshuffle-LZ4.
   const Hdf5Handle properties(H5Pcreate(H5P_DATASET_CREATE));
   const hsize_t chunk_shape[] = {1, shape.height, shape.width};
   check_result(H5Pset_chunk(properties.get(), std::size(chunk_shape), chunk_shape));
   check_result(H5Pset_deflate(properties.get(), /*level=*/1));
-  return Hdf5Handle(check_result(H5Dcreate2(file_.get(), path.c_str(), make_hdf5_pixel_type(type).get(),
-                                            make_dataspace({frame_count, shape.height, shape.width}).get(),
-                                            link_properties_.get(), properties.get(), H5P_DEFAULT)));
+  const hsize_t initial_shape[] = {0, shape.height, shape.width};
+  const hsize_t maximum_shape[] = {H5S_UNLIMITED, shape.height, shape.width};
+  const Hdf5Handle space(H5Screate_simple(std::size(initial_shape), initial_shape, maximum_shape));
+  return Hdf5Handle(
+      check_result(H5Dcreate2(file_.get(), path.c_str(), make_hdf5_pixel_type(type).get(), space.get(),
+                              link_properties_.get(), properties.get(), H5P_DEFAULT)));
+}
+
+void Hdf5Writer::set_frame_count(const Hdf5Handle& dataset, uint64_t frame_count, FrameShape shape) {
+  const hsize_t sizes[] = {frame_count, shape.height, shape.width};
+  check_result(H5Dset_extent(dataset.get(), sizes));
 }
 
 void Hdf5Writer::write_frame(const Hdf5Handle& dataset, uint64_t frame_index, const FrameView& raw_frame) {

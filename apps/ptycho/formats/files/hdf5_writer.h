@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <map>
 
 #include "ptycho/formats/files/hdf5_handle.h"
 
@@ -38,13 +39,15 @@ class Hdf5Writer {
   void write_quantity(const std::string& path, double value, const std::string& units);
   void write_text(const std::string& path, const std::string& text);
   void write_text_list(const std::string& path, const std::vector<std::string>& texts);
+  /// Creates an NXcollection with one dataset for each entry. A key contains no '/'.
+  void write_text_group(const std::string& path, const std::map<std::string, std::string>& texts);
 
   void set_attribute(const std::string& path, const char* name, const std::string& text);
   void set_list_attribute(const std::string& path, const char* name, const std::vector<const char*>& texts);
 
-  /// Creates a compressed dataset of (frame_count, height, width) for write_frame.
-  Hdf5Handle create_frame_dataset(const std::string& path, uint64_t frame_count, FrameShape shape,
-                                  PixelType type);
+  /// Creates a compressed dataset of (0, height, width) for write_frame.
+  Hdf5Handle create_frame_dataset(const std::string& path, FrameShape shape, PixelType type);
+  void set_frame_count(const Hdf5Handle& dataset, uint64_t frame_count, FrameShape shape);
   void write_frame(const Hdf5Handle& dataset, uint64_t frame_index, const FrameView& raw_frame);
   /// Unlike the destructor, records an error in writing the buffered data.
   void close_dataset(Hdf5Handle dataset);

@@ -5,6 +5,7 @@
 #include "ptycho/formats/files/array_shape.h"
 #include "ptycho/formats/files/mask_array.h"
 #include "ptycho/formats/files/pixel_converter.h"
+#include "ptycho/formats/files/user_metadata_file.h"
 #include "ptycho/formats/invalid_pixels.h"
 #include "ptycho/formats/text.h"
 #include "ptycho/formats/units.h"
@@ -24,12 +25,25 @@ Quantity make_quantity(double value, const Hdf5Dataset& dataset) {
   return {value, std::string(trim_text(dataset.read_text_attribute("units"))), dataset.get_path()};
 }
 
-/// Of an array with one value per frame, returns the first.
+/// Of an array with one value per frame, returns the first. Returns NaN for a text such as "" or "N/A".
+Result<double> read_first_number(const Hdf5Dataset& dataset) {
+  if (H5Tget_class(Hdf5Handle(H5Dget_type(dataset.get_id())).get()) != H5T_STRING) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto values, dataset.read_values<double>(kMaximumScanFrameCount));
+    return values.front();
+  }
+  const std::string text(trim_text(dataset.read_first_text()));
+  if (text.find_first_of("0123456789") == std::string::npos) return NAN;
+  char* end = nullptr;
+  const double value = std::strtod(text.c_str(), &end);
+  if (*end == '\0') return value;
+  return make_input_error("{} is {}, expected a number", dataset.get_path(), quote_input(text));
+}
+
 Result<Quantity> read_quantity(const Hdf5Reader& file, const ScanLayout::Paths& paths) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto dataset, file.find_dataset(paths));
   if (!dataset) return Quantity{};
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto values, dataset->read_values<double>(kMaximumScanFrameCount));
-  return make_quantity(std::isnan(values.front()) ? 0 : values.front(), *dataset);
+  LOCKSTEP_ASSIGN_OR_RETURN(const double value, read_first_number(*dataset));
+  return make_quantity(std::isnan(value) ? 0 : value, *dataset);
 }
 
 Result<double> convert_quantity(const Quantity& quantity, Result<double> (*parse_unit)(std::string_view),
@@ -83,6 +97,7 @@ Result<AxisMapping> read_detector_axes(const Hdf5Dataset& dataset) {
                             format_shape(dataset.get_shape()));
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto values, dataset.read_values<double>(6));
+  if (std::ranges::none_of(values, [](double value) { return std::isnormal(value); })) return AxisMapping{};
   Translation row_step{values[0], values[is_transposed ? 2 : 1]};
   Translation column_step{values[is_transposed ? 1 : 3], values[is_transposed ? 3 : 4]};
   const bool swaps_axes = std::abs(row_step.x) > std::abs(row_step.y);
@@ -131,11 +146,16 @@ Result<Value> ignore_error_if(bool is_overridden, Result<Value> value) {
   return is_overridden && !value.ok() ? Value{} : value;
 }
 
-Result<Position> read_beam_center(const Hdf5Reader& file, const ScanLayout& layout, Position pixel_size) {
+Result<Position> read_beam_center(const Hdf5Reader& file, const ScanLayout& layout, Position pixel_size,
+                                  FrameShape detector) {
   Position center;
   LOCKSTEP_ASSIGN_OR_RETURN(center.row, read_beam_coordinate(file, layout.beam_row, pixel_size.row));
   LOCKSTEP_ASSIGN_OR_RETURN(center.column, read_beam_coordinate(file, layout.beam_column, pixel_size.column));
-  return center;
+  if (center.row >= 0 && center.row <= detector.height - 1 && center.column >= 0 &&
+      center.column <= detector.width - 1)
+    return center;
+  return make_input_error("the beam centre (row {}, column {}) is outside the {} x {} detector", center.row,
+                          center.column, detector.height, detector.width);
 }
 
 /// Returns 0 for a side that is unknown.
@@ -145,7 +165,7 @@ Position select_pixel_size(const ScanMetadata& metadata, const GeometryOptions& 
 }
 
 Status read_scalars(const Hdf5Reader& file, const ScanLayout& layout, const GeometryOptions& options,
-                    ScanMetadata& metadata) {
+                    ScanMetadata& metadata, std::vector<std::string>& warnings) {
   const auto read_overridable_length = [&](const ScanLayout::Paths& paths, std::optional<double> option) {
     return ignore_error_if(option.has_value(), read_length(file, paths));
   };
@@ -157,10 +177,14 @@ Status read_scalars(const Hdf5Reader& file, const ScanLayout& layout, const Geom
                             read_overridable_length(layout.pixel_height, options.pixel_size));
   LOCKSTEP_ASSIGN_OR_RETURN(metadata.pixel_width,
                             read_overridable_length(layout.pixel_width, options.pixel_size));
-  const Result<Position> center = read_beam_center(file, layout, select_pixel_size(metadata, options));
-  LOCKSTEP_ASSIGN_OR_RETURN(metadata.beam_center, ignore_error_if(options.beam_center.has_value(), center));
-  LOCKSTEP_ASSIGN_OR_RETURN(const Quantity saturation, read_quantity(file, layout.saturation_value));
-  metadata.saturation_value = saturation.value;
+  if (!options.beam_center) {
+    metadata.beam_center = ignore_optional_error(
+        read_beam_center(file, layout, select_pixel_size(metadata, options), metadata.detector_shape),
+        warnings);
+  }
+  metadata.saturation_value = ignore_optional_error(read_number(file, layout.saturation_value), warnings);
+  if (!(metadata.saturation_value > 0 && std::isfinite(*metadata.saturation_value)))
+    metadata.saturation_value.reset();
   clear_unset_values(metadata);
   return {};
 }
@@ -178,19 +202,35 @@ std::optional<Position> find_axis_pixel(Translation corner, Position pixel_size,
   return std::nullopt;
 }
 
-/// Derives the distance and the beam centre, where `metadata` has none, from the corner of the first pixel.
-Status apply_corner_position(const Hdf5Dataset& dataset, Position pixel_size, ScanMetadata& metadata) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto corner, dataset.read_values<double>(3));
-  if (corner.size() != 3) {
-    return make_input_error("{} has the shape {}, expected (3)", dataset.get_path(),
-                            format_shape(dataset.get_shape()));
+/// Returns the x, y and z in metres of the corner of the first pixel, or nothing if the file has none.
+Result<std::vector<double>> read_corner_position(const Hdf5Reader& file, const ScanLayout& layout) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto dataset, file.find_dataset(layout.corner_position));
+  if (!dataset) return std::vector<double>();
+  LOCKSTEP_ASSIGN_OR_RETURN(auto corner, dataset->read_values<double>(3 * kMaximumScanFrameCount));
+  if (corner.size() != 3 && (corner.size() < 3 || dataset->get_shape().back() != 3)) {
+    return make_input_error("{} has the shape {}, expected (3)", dataset->get_path(),
+                            format_shape(dataset->get_shape()));
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const double factor, read_length_unit(dataset));
-  if (!metadata.detector_distance && corner[2] > 0) metadata.detector_distance = corner[2] * factor;
-  if (metadata.beam_center) return {};
-  metadata.beam_center = find_axis_pixel({corner[0] * factor, corner[1] * factor}, pixel_size, metadata);
+  LOCKSTEP_ASSIGN_OR_RETURN(const double factor, read_length_unit(*dataset));
+  return std::vector{corner[0] * factor, corner[1] * factor, corner[2] * factor};
+}
+
+/// Derives the distance and the beam centre, where `metadata` has none.
+void apply_corner_position(std::span<const double> corner, Position pixel_size, ScanMetadata& metadata) {
+  if (!metadata.detector_distance && corner[2] > 0) metadata.detector_distance = corner[2];
+  if (metadata.beam_center) return;
+  metadata.beam_center = find_axis_pixel({corner[0], corner[1]}, pixel_size, metadata);
   metadata.is_beam_center_inferred = metadata.beam_center.has_value();
-  return {};
+}
+
+/// Acquisition software writes a single 0, NaN or text in place of an array that it does not have.
+Result<std::optional<Hdf5Dataset>> find_array(const Hdf5Reader& file, const ScanLayout::Paths& paths) {
+  LOCKSTEP_ASSIGN_OR_RETURN(auto dataset, file.find_dataset(paths));
+  if (dataset && count_array_elements(dataset->get_shape(), 1).ok()) {
+    const Result<double> value = read_first_number(*dataset);
+    if (value.ok() && !std::isnormal(*value)) dataset.reset();
+  }
+  return dataset;
 }
 
 }  // namespace
@@ -199,29 +239,32 @@ Result<double> read_length_unit(const Hdf5Dataset& dataset) {
   return convert_quantity(make_quantity(1, dataset), parse_length_unit, 1);
 }
 
+Result<std::optional<double>> read_number(const Hdf5Reader& file, const ScanLayout::Paths& paths) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto dataset, file.find_dataset(paths));
+  if (!dataset) return std::optional<double>();
+  LOCKSTEP_ASSIGN_OR_RETURN(const double value, read_first_number(*dataset));
+  return std::isnan(value) ? std::nullopt : std::optional(value);
+}
+
 Status read_scan_metadata(const Hdf5Reader& file, const ScanLayout& layout, const GeometryOptions& options,
-                          ScanMetadata& metadata) {
-  LOCKSTEP_RETURN_IF_ERROR(read_scalars(file, layout, options, metadata));
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto basis_vectors, file.find_dataset(layout.basis_vectors));
+                          ScanMetadata& metadata, std::vector<std::string>& warnings) {
+  LOCKSTEP_RETURN_IF_ERROR(read_scalars(file, layout, options, metadata, warnings));
+  metadata.user_metadata = read_user_metadata(file, layout);
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto basis_vectors, find_array(file, layout.basis_vectors));
   if (basis_vectors) {
     LOCKSTEP_ASSIGN_OR_RETURN(
         metadata.detector_axes,
         ignore_error_if(options.detector_orientation.has_value(), read_detector_axes(*basis_vectors)));
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto corner, file.find_dataset(layout.corner_position));
-  if (corner) {
-    const bool is_redundant = (metadata.detector_distance || options.detector_distance) &&
-                              (metadata.beam_center || options.beam_center);
-    const Status status = apply_corner_position(*corner, select_pixel_size(metadata, options), metadata);
-    if (!is_redundant) LOCKSTEP_RETURN_IF_ERROR(status);
-  }
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto dark_frames, file.find_dataset(layout.dark_frames));
+  const std::vector<double> corner = ignore_optional_error(read_corner_position(file, layout), warnings);
+  if (!corner.empty()) apply_corner_position(corner, select_pixel_size(metadata, options), metadata);
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto dark_frames, find_array(file, layout.dark_frames));
   if (dark_frames) {
     LOCKSTEP_ASSIGN_OR_RETURN(metadata.mean_dark_frame,
                               read_mean_dark_frame(*dark_frames, metadata.detector_shape));
   }
   for (const std::string& path : layout.mask) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto mask, file.find_dataset({path}));
+    const auto mask = ignore_optional_error(find_array(file, {path}), warnings);
     if (mask) LOCKSTEP_RETURN_IF_ERROR(apply_mask_array(*mask, layout.mask_defect_bits, metadata));
   }
   std::vector<uint32_t>& indices = metadata.masked_pixels;

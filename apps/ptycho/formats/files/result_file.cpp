@@ -6,6 +6,7 @@
 #include "ptycho/formats/files/hdf5_writer.h"
 #include "ptycho/formats/files/reader_process.h"
 #include "ptycho/formats/files/scan_layout.h"
+#include "ptycho/formats/files/user_metadata_file.h"
 #include "ptycho/formats/input_error.h"
 
 namespace lockstep::ptycho {
@@ -90,7 +91,7 @@ bool is_result_file(const std::filesystem::path& path) {
     LOCKSTEP_ASSIGN_OR_RETURN(const Hdf5Reader file, Hdf5Reader::open(path));
     LOCKSTEP_RETURN_IF_ERROR(file.open_dataset("/entry_1/frames/duplicate_count").status());
     LOCKSTEP_ASSIGN_OR_RETURN(const ScanLayout layout, detect_scan_layout(file));
-    if (list_frame_datasets(file, layout).ok()) return make_input_error("the file has frames");
+    if (has_frames(file, layout)) return make_input_error("the file has frames");
     return std::string();
   };
   return ReaderProcess::run_function(check_content).ok();
@@ -139,7 +140,8 @@ void write_model_group(const ModelSummary& model, const ScanGeometry& geometry, 
   writer.write_text(group + "/position_mode", get_position_mode_name(model.position_mode));
   writer.write_text(group + "/position_axes", format_axis_mapping(model.position_axes));
   writer.write_scalar(group + "/position_scale", model.position_scale);
-  writer.write_text(group + "/phase_sign", get_phase_sign_name(classify_phase_sign(model.absorption_correlation)));
+  writer.write_text(group + "/phase_sign",
+                    get_phase_sign_name(classify_phase_sign(model.absorption_correlation)));
   if (model.normalized_defocus)
     writer.write_quantity(group + "/defocus", geometry.convert_to_defocus(*model.normalized_defocus), "m");
   if (model.held_out_error) writer.write_scalar(group + "/held_out_error", *model.held_out_error);
@@ -155,10 +157,7 @@ void write_process_group(const SolverResult& result, const ResultProvenance& pro
   writer.write_text_list("/entry_1/process_1/warnings", provenance.warnings);
   writer.write_scalar("/entry_1/process_1/error", result.error);
   writer.write_vector("/entry_1/process_1/error_history", result.error_history);
-  writer.create_group("/entry_1/process_1/configuration", "NXcollection");
-  for (const auto& [key, value] : provenance.configuration) {
-    writer.write_text("/entry_1/process_1/configuration/" + key, value);
-  }
+  writer.write_text_group("/entry_1/process_1/configuration", provenance.configuration);
 }
 
 }  // namespace
@@ -193,6 +192,9 @@ Status write_result_file(const std::filesystem::path& path, const SolverResult& 
                        probe_origin},
                       geometry, writer);
     write_object_maps("/entry_1/result_1", result, writer);
+    writer.create_soft_link("/entry_1/data_1", "/entry_1/result_1");
+    writer.create_group("/entry_1/sample_1", "NXsample");
+    write_user_metadata(provenance.user_metadata, writer);
     write_frame_group(result, writer);
     write_detector_group(result, geometry, writer);
     write_process_group(result, provenance, writer);

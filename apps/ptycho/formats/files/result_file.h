@@ -11,9 +11,11 @@ namespace lockstep::ptycho {
 /// How a result was produced.
 struct ResultProvenance {
   std::string command;  ///< The command line.
-  /// Such as "source", "job_id", "series_id", "attempt_count" and "round_count". A key contains no '/'.
-  std::map<std::string, std::string> configuration;
+  /// The options, and further keys such as "source", "job_id", "series_id", "attempt_count" and
+  /// "round_count". A key contains no '/'.
+  Settings configuration;
   std::vector<std::string> warnings;
+  std::string user_metadata;  ///< As in ScanMetadata.
 };
 
 /// Fails if `path` is not writable, or if it holds detector frames, which cannot be measured again.

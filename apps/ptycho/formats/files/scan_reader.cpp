@@ -26,16 +26,34 @@ class ParallelScanReader final : public ScanReader {
           LOCKSTEP_ASSIGN_OR_RETURN(const ScanMetadata metadata, file.read_metadata(options));
           writer.write_array(file.get_batch_indices());
           writer.write_array(encode_scan_metadata(metadata));
+          LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint64_t> missing_indices, file.read_missing_indices());
+          writer.write_array(missing_indices);
+          writer.write_values(file.is_aborted());
+          for (const std::string& warning : file.get_warnings()) writer.write_array(warning);
           return {};
         }));
     FieldReader reader(to_bytes(record));
     reader.read_array(batch_indices_);
     LOCKSTEP_ASSIGN_OR_RETURN(metadata_, decode_scan_metadata(reader.read_array_bytes(1)));
+    reader.read_array(missing_indices_);
+    std::ranges::sort(missing_indices_);
+    reader.read_values(is_aborted_);
+    while (!reader.get_remaining_bytes().empty()) reader.read_array(warnings_.emplace_back());
     batch_indices_.push_back(metadata_.frame_count);
     return {};
   }
 
   const ScanMetadata& get_metadata() const override { return metadata_; }
+  bool is_aborted() const override { return is_aborted_; }
+  const std::vector<std::string>& get_warnings() const override { return warnings_; }
+
+  std::vector<uint64_t> list_recorded_indices() const override {
+    std::vector<uint64_t> indices;
+    for (uint64_t index = 0; index < metadata_.frame_count; ++index) {
+      if (!std::ranges::binary_search(missing_indices_, index)) indices.push_back(index);
+    }
+    return indices;
+  }
 
   Result<std::vector<Translation>> read_translations(std::optional<double> metres_per_unit) override {
     const Result<std::string> record = read_record([&](Hdf5ScanFile& file, FieldWriter writer) {
@@ -123,6 +141,9 @@ class ParallelScanReader final : public ScanReader {
 
   std::filesystem::path path_;
   ScanMetadata metadata_;
+  bool is_aborted_ = false;
+  std::vector<uint64_t> missing_indices_;
+  std::vector<std::string> warnings_;
   std::vector<uint64_t> batch_indices_;  ///< The first frame index of each batch, and then the frame count.
   std::vector<std::unique_ptr<ReaderProcess>> processes_;
   std::optional<Hdf5ScanFile> child_file_;

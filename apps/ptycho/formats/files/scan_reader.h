@@ -1,4 +1,4 @@
-// Reads a scan from a CXI, NXcxi_ptycho or EIGER master file (docs/input-formats.md).
+// Reads a scan from a CXI, NeXus or EIGER master file (docs/input-formats.md).
 #pragma once
 
 #include <filesystem>
@@ -17,9 +17,15 @@ class ScanReader {
   virtual ~ScanReader() = default;
 
   virtual const ScanMetadata& get_metadata() const = 0;
+  /// Whether the file announces more frames than it has. The metadata counts only those that it has.
+  virtual bool is_aborted() const = 0;
+  /// Returns the frames that the file does not list as missing, ascending.
+  virtual std::vector<uint64_t> list_recorded_indices() const = 0;
+  virtual const std::vector<std::string>& get_warnings() const = 0;
 
-  /// Returns one finite translation per frame. Returns kNotFound if the file has none, and kInvalidArgument
-  /// if their count differs from the frame count. `metres_per_unit` overrides the unit in the file.
+  /// Returns one translation per frame, NaN if it is unknown. An aborted scan may have more. Returns
+  /// kNotFound if the file has none, and kInvalidArgument for another count. `metres_per_unit` overrides the
+  /// unit in the file.
   virtual Result<std::vector<Translation>> read_translations(std::optional<double> metres_per_unit) = 0;
 
   /// Returns a valid, compressed frame, which lasts until the next call. Ascending order is fastest.

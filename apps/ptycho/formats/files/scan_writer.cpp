@@ -1,7 +1,8 @@
 #include "ptycho/formats/files/scan_writer.h"
 
-#include "ptycho/formats/files/hdf5_writer.h"
-#include "ptycho/formats/files/scan_layout.h"
+#include <cmath>
+
+#include "ptycho/formats/files/user_metadata_file.h"
 #include "ptycho/formats/input_error.h"
 #include "ptycho/formats/units.h"
 
@@ -43,39 +44,113 @@ void write_metadata(const ScanMetadata& metadata, const ScanLayout& layout, Hdf5
     writer.write_array(layout.dark_frames.front(), shape, metadata.mean_dark_frame.data());
 }
 
-Status write_frames(const ScanMetadata& metadata, uint64_t frame_count, const FrameSource& read_frame,
-                    const std::string& path, Hdf5Writer& writer) {
-  Hdf5Handle dataset =
-      writer.create_frame_dataset(path, frame_count, metadata.detector_shape, metadata.pixel_type);
+void create_groups(Hdf5Writer& writer) {
+  constexpr std::pair<const char*, const char*> kGroups[] = {
+      {"/entry_1", "NXentry"},
+      {"/entry_1/data_1", "NXdata"},
+      {"/entry_1/sample_1", "NXsample"},
+      {"/entry_1/sample_1/geometry_1", "NXcollection"},
+      {"/entry_1/instrument_1", "NXinstrument"},
+      {"/entry_1/instrument_1/detector_1", "NXdetector"},
+      // CXI has the photon energy here, whereas the energy of an NXsource is the accelerator's.
+      {"/entry_1/instrument_1/source_1", "NXcollection"}};
+  for (const auto& [path, nexus_class] : kGroups) writer.create_group(path, nexus_class);
+  writer.set_attribute("/", "default", "entry_1");
+  writer.set_attribute("/entry_1", "default", "data_1");
+  writer.set_attribute("/entry_1/data_1", "signal", "data");
+  writer.write_scalar("/cxi_version", kCxiVersion);
+}
+
+void write_provenance(const ScanFileContent& content, const ScanLayout& layout, Hdf5Writer& writer) {
+  writer.write_text("/entry_1/entry_identifier", content.name);
+  writer.create_group("/entry_1/process_1", "NXprocess");
+  writer.write_text("/entry_1/process_1/program", "lockstep");
+  writer.write_text("/entry_1/process_1/version", LOCKSTEP_VERSION);
+  writer.write_text_group("/entry_1/process_1/configuration", content.settings);
+  if (!content.metadata.wavelength) return;
+  writer.create_group("/entry_1/instrument_1/beam_1", "NXbeam");
+  writer.create_soft_link("/entry_1/instrument_1/beam_1/incident_wavelength", layout.wavelength.front());
+  writer.create_soft_link("/entry_1/instrument_1/beam_1/incident_energy", layout.photon_energy.front());
+}
+
+void write_translations(std::span<const Translation> translations, size_t frame_count,
+                        const std::string& path, Hdf5Writer& writer) {
+  std::vector<double> coordinates;
+  for (const auto [x, y] : translations) coordinates.insert(coordinates.end(), {x, y, 0});
+  coordinates.resize(3 * frame_count, NAN);
+  writer.write_array(path, {frame_count, 3}, coordinates.data());
+  writer.set_attribute(path, "units", "m");
+  writer.create_soft_link("/entry_1/data_1/translation", path);
+}
+
+/// Returns whether each frame of the dataset was written.
+Result<std::vector<bool>> write_frames(const ScanFileContent& content, const std::string& path,
+                                       Hdf5Writer& writer) {
+  const FrameShape shape = content.metadata.detector_shape;
+  std::vector<bool> is_written(std::max(content.metadata.frame_count, content.translations.size()));
+  Hdf5Handle dataset;
+  std::optional<PixelType> pixel_type;
   std::vector<std::byte> buffer;
-  for (uint64_t frame_index = 0; frame_index < frame_count && writer.get_status().ok(); ++frame_index) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const FrameView frame, read_frame(frame_index));
-    if (frame.shape != metadata.detector_shape || frame.pixel_type != metadata.pixel_type) {
-      return make_input_error("the shape or the pixel type of frame {} differs from the scan's", frame_index);
-    }
+  LOCKSTEP_RETURN_IF_ERROR(content.visit_frames([&](uint64_t frame_index, const FrameView& frame) -> Status {
+    if (frame_index >= kMaximumScanFrameCount || frame.shape != shape ||
+        frame.pixel_type != pixel_type.value_or(frame.pixel_type))
+      return make_input_error("the index, shape or pixel type of frame {} does not fit the scan",
+                              frame_index);
     LOCKSTEP_ASSIGN_OR_RETURN(const FrameView raw_frame, decompress_frame(frame, buffer));
+    if (!pixel_type || frame_index >= is_written.size()) {
+      if (!pixel_type)
+        dataset = writer.create_frame_dataset(path, shape, pixel_type.emplace(frame.pixel_type));
+      is_written.resize(std::max(is_written.size(), frame_index + 1));
+      writer.set_frame_count(dataset, is_written.size(), shape);
+    }
     writer.write_frame(dataset, frame_index, raw_frame);
-  }
+    is_written[frame_index] = true;
+    return writer.get_status();
+  }));
+  if (!pixel_type) return make_input_error("the scan has no frames");
   writer.close_dataset(std::move(dataset));
-  return {};
+  writer.create_soft_link("/entry_1/data_1/data", path);
+  return is_written;
 }
 
 }  // namespace
 
+Result<std::vector<uint64_t>> write_scan_file(const std::filesystem::path& path,
+                                              const ScanFileContent& content) {
+  LOCKSTEP_RETURN_IF_ERROR(validate_scan_metadata(content.metadata));
+  const ScanLayout layout = make_cxi_layout(/*has_beam_group=*/false);
+  std::vector<uint64_t> missing_indices;
+  LOCKSTEP_RETURN_IF_ERROR(Hdf5Writer::write_file(path, [&](Hdf5Writer& writer) -> Status {
+    create_groups(writer);
+    write_metadata(content.metadata, layout, writer);
+    write_user_metadata(content.metadata.user_metadata, writer);
+    if (!content.name.empty()) write_provenance(content, layout, writer);
+    LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<bool> is_written,
+                              write_frames(content, layout.frames.front(), writer));
+    for (uint64_t index = 0; index < is_written.size(); ++index) {
+      if (!is_written[index]) missing_indices.push_back(index);
+    }
+    if (!missing_indices.empty()) writer.write_vector(layout.missing_frames.front(), missing_indices);
+    if (!content.translations.empty())
+      write_translations(content.translations, is_written.size(), layout.translations.front(), writer);
+    return {};
+  }));
+  return missing_indices;
+}
+
 Status write_cxi_scan(const std::filesystem::path& path, const ScanMetadata& metadata,
                       std::span<const Translation> translations, const FrameSource& read_frame) {
-  LOCKSTEP_RETURN_IF_ERROR(validate_scan_metadata(metadata));
-  const ScanLayout layout = make_cxi_layout(/*has_beam_group=*/false);
-  std::vector<double> coordinates;
-  for (const auto [x, y] : translations) coordinates.insert(coordinates.end(), {x, y, 0});
-  return Hdf5Writer::write_file(path, [&](Hdf5Writer& writer) {
-    writer.write_scalar("/cxi_version", kCxiVersion);
-    write_metadata(metadata, layout, writer);
-    writer.write_array(layout.translations.front(), {translations.size(), 3}, coordinates.data());
-    writer.create_soft_link("/entry_1/data_1/translation", layout.translations.front());
-    writer.create_soft_link("/entry_1/data_1/data", layout.frames.front());
-    return write_frames(metadata, translations.size(), read_frame, layout.frames.front(), writer);
-  });
+  const auto visit_frames = [&](const FrameSink& add_frame) -> Status {
+    for (uint64_t frame_index = 0; frame_index < translations.size(); ++frame_index) {
+      LOCKSTEP_ASSIGN_OR_RETURN(const FrameView frame, read_frame(frame_index));
+      LOCKSTEP_RETURN_IF_ERROR(add_frame(frame_index, frame));
+    }
+    return {};
+  };
+  return write_scan_file(path, {.metadata = metadata,
+                                .translations = {translations.begin(), translations.end()},
+                                .visit_frames = visit_frames})
+      .status();
 }
 
 }  // namespace lockstep::ptycho

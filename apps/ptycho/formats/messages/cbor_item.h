@@ -9,7 +9,7 @@
 namespace lockstep::ptycho {
 
 struct CborItem {
-  enum class Kind { kOther, kUnsigned, kNumber, kBytes, kText, kArray, kMap, kTag };
+  enum class Kind { kOther, kUnsigned, kNumber, kBoolean, kBytes, kText, kArray, kMap, kTag };
 
   /// Each accessor returns a kOther item, or nothing, if this item has another kind or lacks the element.
   const CborItem& get_field(std::string_view key) const;
@@ -20,7 +20,7 @@ struct CborItem {
   std::string_view get_text() const;
 
   Kind kind = Kind::kOther;
-  uint64_t integer = 0;            ///< Of kUnsigned and kTag.
+  uint64_t integer = 0;            ///< Of kUnsigned, kBoolean and kTag.
   double number = 0;               ///< Of kNumber.
   ByteSpan bytes;                  ///< Of kBytes and kText.
   std::vector<CborItem> children;  ///< In a map, keys and values alternate.

@@ -1,5 +1,6 @@
 #include "ptycho/formats/messages/json_message.h"
 #include "ptycho/formats/messages/stream_formats.h"
+#include "ptycho/formats/messages/user_metadata.h"
 #include "ptycho/formats/units.h"
 
 namespace lockstep::ptycho {
@@ -7,6 +8,7 @@ namespace {
 
 constexpr size_t kImagePartCount = 3;  ///< Up to the pixels; the timing and the appendix are not read.
 constexpr size_t kMaskHeaderIndex = 4;
+constexpr size_t kFullHeaderPartCount = 8;  ///< Without the appendix.
 
 Result<FrameEncoding> parse_encoding(std::string_view name, PixelType type) {
   if (name.empty()) return FrameEncoding::kRaw;
@@ -73,13 +75,19 @@ Result<ScanMetadata> parse_start(std::string_view header_detail, std::span<const
   if (to_string_view(parts.back()).starts_with(kReplayMetadataKey)) {
     return decode_scan_metadata(parts.back().subspan(kReplayMetadataKey.size()));
   }
-  if (header_detail == "none") return ScanMetadata{};
+  const auto get_appendix = [&](size_t index) {
+    return index < parts.size() ? to_string_view(parts[index]) : "";
+  };
+  if (header_detail == "none")
+    return ScanMetadata{.user_metadata = make_stream_v1_user_metadata("", get_appendix(1))};
   const bool has_mask = header_detail == "all";
   if (parts.size() < (has_mask ? kMaskHeaderIndex + 2 : 2)) {
     return make_input_error("a start with header_detail {} has only {} parts", quote_input(header_detail),
                             parts.size());
   }
   LOCKSTEP_ASSIGN_OR_RETURN(ScanMetadata metadata, parse_configuration(parts[1]));
+  metadata.user_metadata = make_stream_v1_user_metadata(to_string_view(parts[1]),
+                                                        get_appendix(has_mask ? kFullHeaderPartCount : 2));
   if (has_mask) {
     LOCKSTEP_ASSIGN_OR_RETURN(const FrameView mask,
                               parse_pixel_array("dpixelmask-1.0", parts.subspan(kMaskHeaderIndex)));

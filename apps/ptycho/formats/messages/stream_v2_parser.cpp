@@ -4,6 +4,7 @@
 #include "ptycho/formats/input_error.h"
 #include "ptycho/formats/messages/cbor_item.h"
 #include "ptycho/formats/messages/stream_formats.h"
+#include "ptycho/formats/messages/user_metadata.h"
 #include "ptycho/formats/units.h"
 
 namespace lockstep::ptycho {
@@ -106,6 +107,7 @@ Result<ScanMetadata> parse_start(const CborItem& fields) {
     LOCKSTEP_ASSIGN_OR_RETURN(metadata.pixel_type, parse_pixel_type(type));
   }
   parse_geometry(fields, metadata);
+  metadata.user_metadata = make_stream_v2_user_metadata(fields);
   // Detector simulators send an untagged placeholder instead of a mask.
   const CborItem& masks = fields.get_field("pixel_mask");
   const CborItem& channels = fields.get_field("channels");

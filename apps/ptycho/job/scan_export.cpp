@@ -1,0 +1,95 @@
+#include "ptycho/job/scan_export.h"
+
+#include <unordered_map>
+
+#include "ptycho/formats/files/file_io.h"
+#include "ptycho/formats/files/scan_writer.h"
+#include "ptycho/formats/input_error.h"
+#include "ptycho/stages/frame_cropper.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+/// A detector often reports no distance or beam centre, which the pipeline's options then supply.
+ScanMetadata make_effective_metadata(const ScanDescription& description) {
+  ScanMetadata metadata = description.metadata;
+  if (metadata.is_beam_center_inferred) metadata.beam_center.reset();
+  if (!description.geometry) return metadata;
+  const ScanGeometry& geometry = *description.geometry;
+  const Settings& settings = description.settings;
+  const auto read_setting = [&](const char* key) { return std::strtod(settings.at(key).c_str(), nullptr); };
+  metadata.wavelength = geometry.wavelength;
+  if (settings.contains("distance")) metadata.detector_distance = read_setting("distance");
+  if (settings.contains("pixel_size"))
+    metadata.pixel_height = metadata.pixel_width = read_setting("pixel_size");
+  if (settings.contains("beam_center"))
+    metadata.beam_center = {static_cast<double>(geometry.beam_row),
+                            static_cast<double>(geometry.beam_column)};
+  return metadata;
+}
+
+/// Passes the first copy of each stored frame to a sink.
+class FrameCopier {
+ public:
+  Status copy_frame(ByteSpan record, const FrameSink& add_frame) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const StoredFrame stored, parse_stored_frame(record));
+    const size_t hash = std::hash<std::string_view>()(to_string_view(record));
+    if (const auto copy = hashes_.find(stored.frame_index); copy != hashes_.end()) {
+      if (copy->second == hash) return {};
+      return make_input_error("two different frames have the index {}", stored.frame_index);
+    }
+    LOCKSTEP_ASSIGN_OR_RETURN(const FrameView frame, cropper_.expand_frame(stored));
+    LOCKSTEP_RETURN_IF_ERROR(add_frame(stored.frame_index, frame));
+    hashes_[stored.frame_index] = hash;
+    return {};
+  }
+
+  uint64_t get_frame_count() const { return hashes_.size(); }
+
+ private:
+  FrameCropper cropper_;
+  std::unordered_map<uint64_t, uint64_t> hashes_;  ///< By frame index.
+};
+
+}  // namespace
+
+Result<ExportSummary> export_stored_frames(Client& client, const std::string& name,
+                                           const std::filesystem::path& path, ProgressLine& progress) {
+  if (has_content(path))
+    return make_error(ErrorCode::kAlreadyExists, "{} already exists; delete it or choose another path",
+                      path.native());
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string version, StoredScan(client, name).find_latest_version());
+  LOCKSTEP_ASSIGN_OR_RETURN(const ScanDescription description,
+                            StoredScan(client, version).read_description());
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto reader, client.open_dataset(version));
+  FrameCopier copier;
+  uint64_t omitted_count = 0;
+  Status first_omission;
+  const auto visit_frames = [&](const FrameSink& add_frame) {
+    return reader->visit_records([&](ByteSpan record) -> Status {
+      LOCKSTEP_RETURN_IF_ERROR(check_interruption());
+      progress.show_text(fmt::format("wrote {} frames", copier.get_frame_count()));
+      Status status = copier.copy_frame(record, add_frame);
+      if (status.code() != ErrorCode::kInvalidArgument) return status;
+      // One corrupt frame must not keep all others out of the archive.
+      if (omitted_count++ == 0) first_omission = std::move(status);
+      return {};
+    });
+  };
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const std::vector<uint64_t> missing_indices,
+      write_scan_file(path, {make_effective_metadata(description), description.translations, name,
+                             description.settings, visit_frames}));
+  ExportSummary summary{copier.get_frame_count(), missing_indices.size()};
+  if (!missing_indices.empty()) {
+    summary.warnings.push_back(fmt::format("{} frames are missing; the first missing index is {}",
+                                           missing_indices.size(), missing_indices.front()));
+  }
+  if (omitted_count > 0) {
+    summary.warnings.push_back(
+        fmt::format("the file lacks {} stored frames: {}", omitted_count, first_omission.message()));
+  }
+  return summary;
+}
+
+}  // namespace lockstep::ptycho

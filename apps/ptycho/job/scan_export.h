@@ -1,0 +1,19 @@
+// Copies the raw frames of a stored scan to a file (docs/formats/scan-file.md).
+#pragma once
+
+#include "ptycho/job/job_monitor.h"
+#include "ptycho/job/stored_scan.h"
+
+namespace lockstep::ptycho {
+
+struct ExportSummary {
+  uint64_t frame_count = 0;  ///< Without the missing frames.
+  uint64_t missing_count = 0;
+  std::vector<std::string> warnings;  ///< Empty if the file has every frame that was announced or stored.
+};
+
+/// Writes the latest version of the sealed scan `name`. Returns kAlreadyExists instead of replacing a file.
+Result<ExportSummary> export_stored_frames(Client& client, const std::string& name,
+                                           const std::filesystem::path& path, ProgressLine& progress);
+
+}  // namespace lockstep::ptycho
