@@ -36,7 +36,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanSource, socket_index, first_
                                                 end_time, frames, rising_count, stored_digest, frame_hashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FrameCounts, expected, used, missing, duplicate,
                                                 rejected_by_reason)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ResultSummary, is_delivered, frame_counts, warnings, file)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ResultSummary, is_delivered, frame_counts, warnings, file,
+                                                scan_to_result_seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanStatus, series, sources, announced_frame_count,
                                                 start_time, end_time, has_metadata, has_end_message,
                                                 has_all_frames, version, job_id.value, seal_time, error,

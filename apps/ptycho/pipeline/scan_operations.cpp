@@ -173,7 +173,10 @@ Status ScanOperations::deliver_result(const ScanStatus& status, ResultSummary& s
   LOCKSTEP_ASSIGN_OR_RETURN(ScanResult result, read_scan_result(client_, submitted, job));
   mark_if_provisional(status, result);
   const FrameAccounting& frames = result.solution.frame_accounting;
-  summary = {.is_delivered = true, .frame_counts = count_frames(frames), .warnings = result.warnings};
+  summary = {.is_delivered = true,
+             .frame_counts = count_frames(frames),
+             .warnings = result.warnings,
+             .scan_to_result_seconds = result.scan_to_result_seconds};
   fmt::print("{}: {}; error {:.5f}; {:.1f} s after the scan\n", status.get_stream_name(),
              describe_frame_counts(frames), result.solution.error, result.scan_to_result_seconds);
   if (status.selected_result_file.empty()) return {};
