@@ -2,11 +2,13 @@
 
 #include <gmock/gmock.h>
 
+#include <map>
 #include <mutex>
 #include <numeric>
 #include <random>
 
-#include "ptycho/solver/frame_store.h"
+#include "ptycho/solver/frame_balancer.h"
+#include "ptycho/solver/frame_exchange.h"
 #include "ptycho/solver/records/tile_grid.h"
 #include "thread_gang/thread_gang.h"
 
@@ -74,9 +76,67 @@ TEST(FrameDivisionTest, AcceptsMoreNodesThanFrames) {
   EXPECT_EQ(std::ranges::count(shares, 1, &std::vector<FrameCell>::size), 3);
 }
 
-TEST(FrameDivisionTest, ReplacesUnknownAndImplausibleSpeeds) {
-  EXPECT_THAT(convert_speeds_to_weights({{0, 0}}, {{8, 2}}), ElementsAre(8, 2));
-  EXPECT_THAT(convert_speeds_to_weights({{80, 0, 1, 160}}, {{8, 2, 8, 8}}), ElementsAre(80, 20, 10, 160));
+TEST(FrameBordersTest, BoundsTheCopiesOfCoincidentFrames) {
+  const std::vector<FrameCell> cells(4000);
+  const std::vector<uint32_t> owners =
+      assign_frames_to_nodes(cells, std::vector<uint32_t>(40, 100), std::vector<double>(40, 1));
+  const BorderPlan plan = plan_borders(cells, owners, 40, {16, 32});
+  std::vector<uint32_t> borrowed_counts(40);
+  for (const Border& border : plan.borders) {
+    borrowed_counts[border.first_node] += border.frame_count - border.split;
+    borrowed_counts[border.second_node] += border.split;
+  }
+  EXPECT_THAT(borrowed_counts, testing::Each(100));
+}
+
+class FrameBalancerTest : public testing::Test {
+ protected:
+  static constexpr uint32_t kNodeCount = 25;
+
+  FrameBalancerTest() {
+    std::vector<uint32_t> read_counts(kNodeCount);
+    read_counts[0] = cells_.size();
+    const auto owners = assign_frames_to_nodes(cells_, read_counts, std::vector<double>(kNodeCount, 1));
+    borders_ = plan_borders(cells_, owners, kNodeCount, {1, 1}).borders;
+    for (const uint32_t owner : owners) ++loads_[owner].frame_count;
+  }
+
+  /// Balances after each of `count` intervals. Returns the slowest node's last time, relative to the mean.
+  double run_intervals(std::span<const double> frame_costs, int count) {
+    std::vector<int32_t> microseconds(kNodeCount), frame_counts(kNodeCount);
+    for (int interval = 0; interval < count; ++interval) {
+      for (size_t node = 0; node < kNodeCount; ++node) {
+        frame_counts[node] = static_cast<int32_t>(loads_[node].frame_count);
+        microseconds[node] = static_cast<int32_t>(100 * frame_costs[node] * frame_counts[node]);
+      }
+      EXPECT_EQ(std::reduce(frame_counts.begin(), frame_counts.end()), cells_.size());
+      update_frame_costs(microseconds, frame_counts, loads_);
+      balance_borders(borders_, loads_);
+    }
+    return kNodeCount * std::ranges::max(microseconds) /
+           std::reduce(microseconds.begin(), microseconds.end(), 0.0);
+  }
+
+  std::vector<FrameCell> cells_ = make_raster();
+  std::vector<Border> borders_;
+  std::vector<NodeLoad> loads_{kNodeCount};
+};
+
+TEST_F(FrameBalancerTest, FollowsSpeedsThatDifferByAFactorOfTwoAndChange) {
+  std::vector<double> costs = draw_weights(kNodeCount);
+  for (int change = 0; change < 2; ++change) {
+    EXPECT_GT(run_intervals(costs, 1), 1.2);
+    EXPECT_LT(run_intervals(costs, 8), 1.1);
+    std::ranges::reverse(costs);
+  }
+}
+
+TEST_F(FrameBalancerTest, RecoversFromAPause) {
+  std::vector<double> costs(kNodeCount, 1);
+  costs[7] = 100;
+  run_intervals(costs, 1);
+  costs[7] = 1;
+  EXPECT_LT(run_intervals(costs, 3), 1.05);
 }
 
 constexpr uint64_t kFramesPerRank = 10;
@@ -88,38 +148,45 @@ std::vector<OwnedInputRecord> make_rank_frames(uint32_t rank) {
     encode_frame_record(index, {static_cast<double>(index % 7), static_cast<double>(index % 11)}, {16, 16},
                         std::vector<uint16_t>(256, index + 1), record);
     const ByteSpan bytes = to_bytes(record);
-    frames.push_back({.bytes = {bytes.begin(), bytes.end()}, .record_index = 100 + index});
+    frames.push_back({.bytes = {bytes.begin(), bytes.end()}, .record_index = 2 * index});
+    frames.back().view = parse_input_record(frames.back().bytes).value();
   }
   return frames;
 }
 
-TEST(FrameStoreTest, MovesEveryFrameIntactToOneNode) {
+TEST(FrameExchangeTest, GivesEveryFrameIntactToItsOwnerAndToTheOtherNodeOfItsBorder) {
   std::mutex mutex;
-  std::vector<uint64_t> frame_indices;
+  std::vector<uint64_t> own_indices;
+  std::map<std::pair<uint32_t, uint32_t>, std::vector<uint64_t>> indices_by_slot;
   const Status status = run_thread_gang({2, 1, 3}, [&](Communicator& communicator) -> Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(FrameStore store,
-                              FrameStore::create(communicator, make_rank_frames(communicator.rank())));
-    EXPECT_THAT(store.get_node_frame_counts(), ElementsAre(20, 10, 30));
-    for (const std::array<float, 3> speeds : {std::array{10.0f, 45.0f, 5.0f}, {35, 5, 20}}) {
-      const float speed = speeds[communicator.node_index()];
-      LOCKSTEP_RETURN_IF_ERROR(store.divide_frames(communicator, {}, {6, 10}, speed));
-      EXPECT_THAT(store.get_node_frame_counts(), testing::ElementsAreArray(speeds));
-      EXPECT_EQ(store.get_frames().size(), speed);
-    }
+    const uint32_t node = communicator.node_index();
+    const ExchangeOptions options{{}, {6, 10}, std::array{10.0f, 35.0f, 15.0f}[node], /*has_borders=*/true};
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        auto exchange,
+        FrameExchange::start(communicator, make_rank_frames(communicator.rank()), 120, options));
+    LOCKSTEP_ASSIGN_OR_RETURN(const NodeShare share, exchange.receive_share());
+    EXPECT_THAT(share.gang_shares.own_counts, ElementsAre(10, 35, 15));
     const std::scoped_lock lock(mutex);
-    for (const StoredFrame& frame : store.get_frames()) {
+    for (const auto& [record_index, slot, frame] : share.frames) {
       std::vector<NonzeroPixel> pixels;
-      LOCKSTEP_RETURN_IF_ERROR(decode_nonzero_pixels(frame.view, pixels));
-      EXPECT_EQ(pixels.at(255).intensity, frame.view.frame_index + 1);
-      EXPECT_EQ(frame.record_index, 100 + frame.view.frame_index);
-      if (communicator.local_rank() == 0) frame_indices.push_back(frame.view.frame_index);
+      LOCKSTEP_RETURN_IF_ERROR(decode_nonzero_pixels(frame, pixels));
+      EXPECT_EQ(pixels.at(255).intensity, frame.frame_index + 1);
+      EXPECT_EQ(record_index, 2 * frame.frame_index);
+      if (communicator.local_rank() > 0) continue;
+      if (slot.has_border()) indices_by_slot[{slot.border_index, slot.offset}].push_back(frame.frame_index);
+      if (!slot.has_border() ||
+          share.gang_shares.borders[slot.border_index].get_processing_node(slot.offset) == node)
+        own_indices.push_back(frame.frame_index);
     }
     return {};
   });
   ASSERT_TRUE(status.ok()) << status.message();
   std::vector<uint64_t> expected_indices(60);
   std::iota(expected_indices.begin(), expected_indices.end(), 0);
-  EXPECT_THAT(frame_indices, testing::WhenSorted(expected_indices));
+  EXPECT_THAT(own_indices, testing::WhenSorted(expected_indices));
+  EXPECT_FALSE(indices_by_slot.empty());
+  for (const auto& [slot, indices] : indices_by_slot)
+    EXPECT_THAT(indices, ElementsAre(indices[0], indices[0]));
 }
 
 }  // namespace

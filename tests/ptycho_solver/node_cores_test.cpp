@@ -52,15 +52,13 @@ TEST_F(NodeCoresTest, BindsEquallyManyNodesToEachCore) {
 
 TEST_F(NodeCoresTest, NodesOnAMoreCrowdedCoreAreSlower) {
   run_gang(std::vector<uint32_t>(17, 1), [](Communicator& communicator) {
-    EXPECT_EQ(estimate_node_speed(communicator, {16, 16}).value(),
-              communicator.node_index() < 9 ? 1.0f / 9 : 1.0f / 8);
+    EXPECT_EQ(estimate_node_speed(communicator).value(), communicator.node_index() < 9 ? 1.0f / 9 : 1.0f / 8);
   });
 }
 
-TEST_F(NodeCoresTest, DoesNotMeasureTheSpeedOfNodesThatShareCores) {
-  run_gang({1, 1, 1}, [](Communicator& communicator) {
-    EXPECT_EQ(estimate_node_speed(communicator, {16, 16}).value(), 0);
-  });
+TEST_F(NodeCoresTest, NodesThatShareCoresAreAsFastAsTheirRankCount) {
+  run_gang({2, 2, 2},
+           [](Communicator& communicator) { EXPECT_EQ(estimate_node_speed(communicator).value(), 2); });
 }
 
 TEST_F(NodeCoresTest, DoesNotBindFewNodes) {

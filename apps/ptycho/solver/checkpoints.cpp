@@ -84,7 +84,7 @@ Status CheckpointSaver::advance_checkpoints() {
   Communicator& communicator = gang_->communicator();
   const uint32_t round = reconstruction_->get_round();
   if (save_round_ == round) {
-    latest_save_round_ = std::exchange(save_round_, std::nullopt);
+    save_round_.reset();
     LOCKSTEP_RETURN_IF_ERROR(gang_->save_checkpoint(state_->model.discarded_round_count + checkpoint_round_,
                                                     describe_checkpoint()));
   }
@@ -106,7 +106,8 @@ void CheckpointSaver::copy_state(uint32_t round) const {
     std::ranges::copy(state_->replicated_buffer.bytes(), shared_.replicated_state.begin());
   std::ranges::fill(shared_.distributed_values, 0);
   std::ranges::copy(state_->node_errors.first(round), shared_.errors.begin());
-  for (size_t index = 0; index < state_->corrections.size(); ++index) {
+  if (state_->corrections.empty()) return;
+  for (const uint32_t index : state_->balancer.get_active_frames()) {
     shared_.corrections[state_->frames.record_indices[index]] = state_->corrections[index];
   }
 }
@@ -141,21 +142,10 @@ Status CheckpointSaver::copy_pending_sums() {
   return is_last_round ? request_.wait() : Status();
 }
 
-Result<CheckpointTransfer> CheckpointSaver::transfer_checkpoint(std::string& shared_state) const {
-  Communicator& communicator = gang_->communicator();
-  LOCKSTEP_RETURN_IF_ERROR(communicator.broadcast(shared_.buffer.bytes(), 0));
-  if (communicator.local_rank() == 0) shared_state = to_string_view(shared_.buffer.bytes());
-  uint32_t round = checkpoint_round_;  // The ranks outside the team do not know it.
-  LOCKSTEP_RETURN_IF_ERROR(communicator.broadcast(std::span(&round, 1), 0));
-  return CheckpointTransfer::create(communicator, round, describe_checkpoint().arrays.front());
-}
-
 Status restore_checkpoint(Gang& gang, const NodeState& state, std::string_view shared_state,
-                          const std::optional<CheckpointTransfer>& transfer, Reconstruction& reconstruction) {
+                          Reconstruction& reconstruction) {
   Communicator& communicator = gang.communicator();
-  const uint32_t round =
-      transfer ? transfer->get_round()
-               : static_cast<uint32_t>(gang.restored_round() - state.model.discarded_round_count);
+  const uint32_t round = static_cast<uint32_t>(gang.restored_round() - state.model.discarded_round_count);
   LOCKSTEP_ASSIGN_OR_RETURN(const SharedSnapshot shared, SharedSnapshot::create(communicator, state));
   if (communicator.local_rank() == 0) {
     if (shared_state.size() != shared.buffer.bytes().size()) {
@@ -168,11 +158,8 @@ Status restore_checkpoint(Gang& gang, const NodeState& state, std::string_view s
   LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
   LOCKSTEP_ASSIGN_OR_RETURN(const CheckpointArray array,
                             CheckpointArray::create(communicator, state, shared.header->is_compact));
-  std::vector<ArrayPatch> patches;
-  if (communicator.local_rank() == 0) patches = array.describe_patches(state.region.patches).patches;
-  if (transfer) LOCKSTEP_RETURN_IF_ERROR(transfer->restore_array(communicator, patches));
   if (communicator.local_rank() == 0) {
-    if (!transfer) LOCKSTEP_RETURN_IF_ERROR(gang.restore_array(0, patches));
+    LOCKSTEP_RETURN_IF_ERROR(gang.restore_array(0, array.describe_patches(state.region.patches).patches));
     for (const Rectangle& patch : state.region.patches) {
       array.copy_object(CopyDirection::kRestore, patch);
       for (uint32_t pending = get_first_pending_round(round, state.rule.object_delay); pending < round;
@@ -181,8 +168,8 @@ Status restore_checkpoint(Gang& gang, const NodeState& state, std::string_view s
       }
     }
   }
-  LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
-  return reconstruction.resume_from_round(round);
+  reconstruction.resume_from_round(round);
+  return communicator.node_barrier();
 }
 
 }  // namespace lockstep::ptycho

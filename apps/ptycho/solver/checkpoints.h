@@ -2,7 +2,6 @@
 #pragma once
 
 #include "ptycho/solver/checkpoint_array.h"
-#include "ptycho/solver/checkpoint_transfer.h"
 #include "ptycho/solver/reconstruction.h"
 
 namespace lockstep::ptycho {
@@ -42,13 +41,6 @@ class CheckpointSaver {
   /// Between compute_gradients and apply_gradients.
   Status copy_pending_sums();
 
-  /// Not collective. Whether this round's advance_checkpoints saved a checkpoint and began no other.
-  bool can_transfer_checkpoint() const {
-    return !save_round_ && latest_save_round_ == reconstruction_->get_round();
-  }
-  /// Follows run_on_team. Returns that checkpoint, and sets `shared_state` as restore_checkpoint expects it.
-  Result<CheckpointTransfer> transfer_checkpoint(std::string& shared_state) const;
-
  private:
   CheckpointSaver(Gang& gang, const NodeState& state, Reconstruction& reconstruction, SharedSnapshot shared,
                   CheckpointArray array);
@@ -65,13 +57,12 @@ class CheckpointSaver {
   uint32_t checkpoint_round_ = 0;
   /// The checkpoint of `checkpoint_round_` is saved at the start of this round. Empty if none is in progress.
   std::optional<uint32_t> save_round_;
-  std::optional<uint32_t> latest_save_round_;
   Request request_;  ///< Of `distributed_values`.
 };
 
 /// Collective. Restores `state` with its pending sums, and resumes `reconstruction`. Only local rank 0 passes
-/// the checkpoint's `shared_state`. Without a `transfer`, it is the checkpoint that the attempt restores.
+/// the checkpoint's `shared_state`.
 Status restore_checkpoint(Gang& gang, const NodeState& state, std::string_view shared_state,
-                          const std::optional<CheckpointTransfer>& transfer, Reconstruction& reconstruction);
+                          Reconstruction& reconstruction);
 
 }  // namespace lockstep::ptycho

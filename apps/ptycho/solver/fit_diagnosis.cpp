@@ -86,14 +86,17 @@ bool FitQuality::needs_validation(uint32_t round_count) const {
           !is_within_ratio(coverage / given_coverage.value_or(coverage), kCoverageTolerance));
 }
 
-double compute_coverage(const ScanSummary& scan, std::span<const float> probe_intensity) {
+double compute_beam_area(std::span<const float> probe_intensity) {
   double sum = 0;
   double square_sum = 0;
   for (const double intensity : probe_intensity) {
     sum += intensity;
     square_sum += intensity * intensity;
   }
-  const double beam_area = sum * sum / square_sum;
+  return sum * sum / square_sum;
+}
+
+double compute_coverage(const ScanSummary& scan, double beam_area) {
   const double beam_side = std::sqrt(beam_area);
   return static_cast<double>(scan.frame_count) * beam_area /
          ((scan.position_extent.row + beam_side) * (scan.position_extent.column + beam_side));

@@ -19,8 +19,10 @@ struct FitQuality {
   bool needs_validation(uint32_t round_count) const;
 };
 
+/// Returns the effective area of a probe, in pixels.
+double compute_beam_area(std::span<const float> probe_intensity);
 /// Returns the mean number of frames that illuminate a point between the scan's positions.
-double compute_coverage(const ScanSummary& scan, std::span<const float> probe_intensity);
+double compute_coverage(const ScanSummary& scan, double beam_area);
 
 /// Returns the warnings about a reconstruction. A good one with the input's axes has none.
 std::vector<std::string> diagnose_fit(const FitQuality& fit, const ScanModel& model,

@@ -12,7 +12,8 @@ namespace lockstep::ptycho {
 inline constexpr double kSignificance = 6;
 
 struct FrameMeasurement {
-  double total = 0;
+  double total = 0;                ///< An invalid pixel counts with its typical intensity.
+  double valid_total = 0;          ///< Of the pixels that the solver uses.
   double signal = 0;               ///< The intensity in the beam's area beyond a uniform background.
   double background_variance = 0;  ///< The variance that the photons of the background add to `signal`.
   /// The standard deviations by which the pairs of photons that share a pixel exceed those of a uniform

@@ -2,18 +2,17 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 #include <numeric>
-
-#include "utilities/statistics.h"
+#include <random>
+#include <utility>
 
 namespace lockstep::ptycho {
 namespace {
 
 /// An area with a lower ratio of its sides may be cut across either axis.
 constexpr double kSquareAspectRatio = 1.3;
-/// Limits the effect of a measurement that a pause has disturbed.
-constexpr double kMinimumRelativeSpeed = 0.125;
 
 struct Frame {
   std::array<uint16_t, 2> coordinates;
@@ -25,13 +24,35 @@ struct CutOrder {
   size_t axis = 0;
   bool is_descending = false;
 
-  /// Distinct for all frames, so that the result does not depend on the implementation of nth_element.
-  uint64_t get_key(const Frame& frame) const {
-    const uint64_t key =
-        uint64_t{frame.coordinates[axis]} << 48 | uint64_t{frame.coordinates[1 - axis]} << 32 | frame.index;
-    return is_descending ? ~key : key;
+  /// Distinct for all frames.
+  uint64_t get_key(Frame frame) const {
+    const uint64_t coordinates = std::rotl(std::bit_cast<uint32_t>(frame.coordinates), axis == 0 ? 16 : 0);
+    return (coordinates << 32 | frame.index) ^ (is_descending ? UINT64_MAX : 0);
   }
 };
+
+/// Moves the `count` frames with the least keys to the front. Unlike std::nth_element, its inner loop has no
+/// branch to mispredict.
+void select_first_frames(std::span<Frame> frames, size_t count, CutOrder order) {
+  for (std::minstd_rand random; count > 0 && count < frames.size();) {
+    std::array<uint64_t, 5> samples{};
+    for (uint64_t& sample : samples) sample = order.get_key(frames[random() % frames.size()]);
+    std::ranges::sort(samples);
+    const uint64_t pivot = samples[count * samples.size() / frames.size()];
+    size_t lower_count = 0;
+    for (Frame& slot : frames) {
+      const Frame frame = std::exchange(slot, frames[lower_count]);
+      frames[lower_count] = frame;
+      lower_count += order.get_key(frame) < pivot;
+    }
+    if (count < lower_count) {
+      frames = frames.first(lower_count);
+    } else {
+      frames = frames.subspan(lower_count);
+      count -= lower_count;
+    }
+  }
+}
 
 class Bisection {
  public:
@@ -58,8 +79,7 @@ class Bisection {
     }
     const uint32_t middle_node = std::midpoint(begin_node, end_node);
     const CutOrder order = select_cut_order(begin_node, middle_node, end_node);
-    std::ranges::nth_element(frames, frames.begin() + std::ssize(get_frames(begin_node, middle_node)), {},
-                             [order](const Frame& frame) { return order.get_key(frame); });
+    select_first_frames(frames, get_frames(begin_node, middle_node).size(), order);
     divide_between_nodes(begin_node, middle_node);
     divide_between_nodes(middle_node, end_node);
   }
@@ -120,22 +140,6 @@ std::vector<uint32_t> assign_frames_to_nodes(std::span<const FrameCell> cells,
   Bisection bisection(cells, held_counts, weights);
   bisection.divide_between_nodes(0, static_cast<uint32_t>(weights.size()));
   return bisection.take_frame_nodes();
-}
-
-std::vector<double> convert_speeds_to_weights(std::span<const float> speeds,
-                                              std::span<const uint32_t> rank_counts) {
-  std::vector<double> rank_speeds;
-  for (size_t node = 0; node < speeds.size(); ++node) {
-    if (speeds[node] > 0) rank_speeds.push_back(static_cast<double>(speeds[node]) / rank_counts[node]);
-  }
-  const double median_rank_speed = rank_speeds.empty() ? 1 : compute_median(rank_speeds);
-  std::vector<double> weights(speeds.size());
-  for (size_t node = 0; node < speeds.size(); ++node) {
-    const double typical_speed = median_rank_speed * rank_counts[node];
-    weights[node] = speeds[node] > 0 ? std::max<double>(speeds[node], kMinimumRelativeSpeed * typical_speed)
-                                     : typical_speed;
-  }
-  return weights;
 }
 
 }  // namespace lockstep::ptycho

@@ -20,9 +20,4 @@ std::vector<uint32_t> assign_frames_to_nodes(std::span<const FrameCell> cells,
                                              std::span<const uint32_t> held_counts,
                                              std::span<const double> weights);
 
-/// Returns each node's weight for assign_frames_to_nodes. A speed of 0 is unknown, and counts as the median
-/// speed per rank.
-std::vector<double> convert_speeds_to_weights(std::span<const float> speeds,
-                                              std::span<const uint32_t> rank_counts);
-
 }  // namespace lockstep::ptycho

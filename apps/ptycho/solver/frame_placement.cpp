@@ -39,13 +39,14 @@ Result<NodeFrames> place_frames(Communicator& communicator, const NodeFrames& fr
                        static_cast<uint32_t>(last.column + margin) + scan.frame_shape.width};
 
   NodeArrayAllocator allocator;
-  allocator.add_array(placed.positions, frames.positions.size());
+  allocator.add_array(placed.positions, frames.get_held_positions().size());
   LOCKSTEP_ASSIGN_OR_RETURN(placed.position_buffer, allocator.allocate_arrays(communicator));
   if (communicator.local_rank() == 0) {
-    std::ranges::transform(frames.positions, placed.positions.begin(), [&](Position position) {
+    std::ranges::transform(frames.get_held_positions(), placed.positions.begin(), [&](Position position) {
       return convert_to_object_position(map_position(placement, position));
     });
   }
+  placed.positions = placed.positions.first(frames.positions.size());
   LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
   return placed;
 }

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "ptycho/solver/node_memory.h"
+#include "ptycho/solver/reduce_fields.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -50,9 +51,9 @@ struct PixelSums {
 
 void accumulate_pixel_sums(const NodeFrames& frames, std::span<const uint32_t> pixel_indices, IndexRange part,
                            std::span<PixelSums> sums) {
-  for (size_t frame = 0; frame < frames.positions.size(); ++frame) {
+  for (size_t frame = part.begin; frame < part.end; ++frame) {
     const std::byte* pixels = frames.get_pixels(frame);
-    for (size_t index = part.begin; index < part.end; ++index) {
+    for (size_t index = 0; index < sums.size(); ++index) {
       const float count = get_pixel_intensity(pixels, frames.scan.pixel_type, pixel_indices[index]);
       sums[index].valid_count += count >= 0;
       if (count <= 0) continue;
@@ -94,33 +95,51 @@ double FrameStatistics::compute_contrast(const NodeFrames& frames, size_t frame_
              : 0;
 }
 
-Result<FrameStatistics> compute_frame_statistics(Communicator& communicator, const NodeFrames& frames) {
-  FrameStatistics statistics{.pixel_indices = select_pixels(frames)};
-  const size_t pixel_count = statistics.pixel_indices.size();
-  LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer,
-                            communicator.allocate_node_buffer(pixel_count * sizeof(PixelSums)));
+Result<PendingFrameStatistics> PendingFrameStatistics::start(Communicator& communicator,
+                                                             const NodeFrames& frames) {
+  PendingFrameStatistics pending;
+  pending.pixel_indices_ = select_pixels(frames);
+  pending.mean_frame_intensity_ = frames.scan.mean_frame_intensity;
+  std::vector<PixelSums> rank_sums(pending.pixel_indices_.size());
   accumulate_pixel_sums(
-      frames, statistics.pixel_indices,
-      get_equal_part(pixel_count, communicator.local_rank(), communicator.local_rank_count()),
-      buffer.as_span<PixelSums>());
-  LOCKSTEP_RETURN_IF_ERROR(communicator.start_node_allreduce(buffer.as_span<int64_t>()).wait());
+      frames, pending.pixel_indices_,
+      get_equal_part(frames.positions.size(), communicator.local_rank(), communicator.local_rank_count()),
+      rank_sums);
+  LOCKSTEP_ASSIGN_OR_RETURN(pending.sums_,
+                            communicator.allocate_node_buffer(rank_sums.size() * sizeof(PixelSums)));
+  for (size_t index = 0; index < rank_sums.size(); ++index) {
+    for (const auto field :
+         {&PixelSums::valid_count, &PixelSums::amplitude, &PixelSums::intensity, &PixelSums::noise})
+      add_atomically(rank_sums[index].*field, pending.sums_.as_span<PixelSums>()[index].*field);
+  }
+  pending.request_ = communicator.start_node_allreduce(pending.sums_.as_span<int64_t>());
+  return pending;
+}
 
+Result<FrameStatistics> PendingFrameStatistics::wait() {
+  LOCKSTEP_RETURN_IF_ERROR(request_.wait());
+  FrameStatistics statistics{.pixel_indices = pixel_indices_};
   double total = 0;
   double noise = 0;
   double variance = 0;
-  for (const PixelSums& sums : buffer.as_span<PixelSums>()) {
+  for (const PixelSums& sums : sums_.as_span<PixelSums>()) {
     const double divisor = kFixedPointScale * static_cast<double>(std::max<int64_t>(sums.valid_count, 1));
     const double amplitude = static_cast<double>(sums.amplitude) / divisor;
     const double intensity = static_cast<double>(sums.intensity) / divisor;
     statistics.mean_amplitudes.push_back(static_cast<float>(amplitude));
     total += intensity;
-    noise += static_cast<double>(sums.noise) / divisor / frames.scan.mean_frame_intensity;
+    noise += static_cast<double>(sums.noise) / divisor / mean_frame_intensity_;
     variance += intensity - amplitude * amplitude;
   }
   statistics.sampled_intensity = total;
   const bool has_counts = variance >= kMinimumCountVariance * noise;
   if (total > 0) statistics.error_scale = {has_counts ? noise / total : 0, variance / total};
   return statistics;
+}
+
+Result<FrameStatistics> compute_frame_statistics(Communicator& communicator, const NodeFrames& frames) {
+  LOCKSTEP_ASSIGN_OR_RETURN(auto pending, PendingFrameStatistics::start(communicator, frames));
+  return pending.wait();
 }
 
 }  // namespace lockstep::ptycho

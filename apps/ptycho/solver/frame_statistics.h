@@ -26,7 +26,22 @@ struct FrameStatistics {
   double compute_contrast(const NodeFrames& frames, size_t frame_index) const;
 };
 
-/// Collective. Reads at most about 2,000 pixels of each frame, and needs one small allreduce.
+/// Statistics whose allreduce overlaps other collectives.
+class PendingFrameStatistics {
+ public:
+  /// Collective. Reads at most about 2,000 pixels of each frame.
+  static Result<PendingFrameStatistics> start(Communicator& communicator, const NodeFrames& frames);
+  /// May be called repeatedly.
+  Result<FrameStatistics> wait();
+
+ private:
+  std::vector<uint32_t> pixel_indices_;
+  double mean_frame_intensity_ = 0;
+  SharedBuffer sums_;
+  Request request_;
+};
+
+/// Collective. The blocking form of PendingFrameStatistics.
 Result<FrameStatistics> compute_frame_statistics(Communicator& communicator, const NodeFrames& frames);
 
 }  // namespace lockstep::ptycho

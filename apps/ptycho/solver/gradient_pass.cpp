@@ -25,6 +25,7 @@ Result<GradientPass> GradientPass::create(Communicator& communicator, const Node
                                           const NodeTeam& team) {
   GradientPass pass(communicator, state);
   if (team.is_member()) pass.frame_processor_.emplace(state);
+  pass.first_tickets_.resize(team.get_rank_count());
   pass.accumulators_.resize(team.get_rank_count() - 1);
   NodeArrayAllocator allocator;
   allocator.add_array(pass.frame_counters_, team.get_rank_count());
@@ -41,7 +42,6 @@ Result<GradientPass> GradientPass::create(Communicator& communicator, const Node
 void GradientPass::accumulate_frames(NodeTeam& team, const PassOptions& options, const PassSums& sums) {
   frame_processor_->begin_pass(options);
   process_frames(sums);
-  ++pass_index_;
   team.wait_for_ranks();
   if (accumulators_.empty()) return;
   const TimelineSpan span(*communicator_, "merge");
@@ -67,12 +67,14 @@ void GradientPass::process_frames(PassSums sums) {
   const TimelineSpan span(*communicator_, "frames");
   TimePoint poll_time = Clock::now() + kPollInterval;
   int64_t error_sum = 0;
+  const std::span<const uint32_t> active_frames = state_->balancer.get_active_frames();
   for (size_t offset = 0; offset < frame_counters_.size(); ++offset) {
     const size_t part_index = (local_rank + offset) % frame_counters_.size();
-    const IndexRange part = get_equal_part(frames.positions.size(), part_index, frame_counters_.size());
-    while (const auto index =
-               frame_counters_[part_index].claim_ticket(pass_index_ * part.size(), part.size())) {
-      const size_t frame_index = part.begin + *index;
+    const IndexRange part = get_equal_part(active_frames.size(), part_index, frame_counters_.size());
+    const uint64_t first_ticket = first_tickets_[part_index];
+    first_tickets_[part_index] += part.size();
+    while (const auto index = frame_counters_[part_index].claim_ticket(first_ticket, part.size())) {
+      const size_t frame_index = active_frames[part.begin + *index];
       if (accumulator) mark_changed(*accumulator, frame_index);
       const float error = frame_processor_->process_frame(frame_index, sums.object_sums, sums.probe_sums);
       error_sum += quantize_error(error / frames.scan.mean_frame_intensity);

@@ -49,7 +49,7 @@ class GradientPass {
   std::span<TicketCounter> frame_counters_;
   Rectangle node_tiles_;  ///< The region's bounds, in tiles.
   SharedBuffer buffer_;
-  uint64_t pass_index_ = 0;
+  std::vector<uint64_t> first_tickets_;  ///< Of the next pass, for each of `frame_counters_`.
 };
 
 }  // namespace lockstep::ptycho

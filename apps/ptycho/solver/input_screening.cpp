@@ -73,6 +73,7 @@ class FrameInspector {
     double pair_count = 0;
     double invalid_count = 0;
     for (const auto [index, intensity] : pixels_) {
+      measurement.valid_total += std::max(intensity, 0.0f);
       const float typical_intensity = typical_.intensities[index];
       if (typical_intensity < 0) continue;
       // A frame with a few saturated pixels must not appear dim.
@@ -135,7 +136,9 @@ Result<ScanDistribution> reduce_distribution(Communicator& communicator,
         spikes.empty() ? 0 : std::ranges::max(spikes, {}, &NonzeroPixel::intensity).intensity;
     ++distribution.largest_spikes[convert_to_level(largest)];
   }
-  return reduce_fields<int32_t>(communicator, distribution, Reduction::kSum);
+  using DistributionSum = PendingSum<int32_t, ScanDistribution>;
+  LOCKSTEP_ASSIGN_OR_RETURN(DistributionSum sum, DistributionSum::start(communicator, distribution));
+  return sum.wait();
 }
 
 /// Invalidates the spikes above `threshold`, and leaves only these in `screened.spikes`.
@@ -204,6 +207,7 @@ Result<ExcludedPixels> screen_input(Communicator& communicator, ScreeningOptions
     }
     for (const NonzeroPixel spike : screened[index].spikes)
       excluded.outliers.push_back({frame_index, spike.index});
+    frames[index].intensity = screened[index].measurement.valid_total;
     input.frames.push_back(std::move(frames[index]));
   }
   return excluded;

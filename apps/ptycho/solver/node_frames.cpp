@@ -53,6 +53,10 @@ struct Extent {
 struct FrameExtents {
   Extent row, column, height, width, kind;
 
+  Position get_origin() const { return {row.get_minimum(), column.get_minimum()}; }
+  Position get_position_extent() const {
+    return {row.maximum - row.get_minimum(), column.maximum - column.get_minimum()};
+  }
   FrameShape get_frame_shape() const {
     return {static_cast<uint32_t>(height.maximum), static_cast<uint32_t>(width.maximum)};
   }
@@ -78,16 +82,21 @@ Status describe_empty_input(Communicator& communicator, const RankInput& input) 
   return {ErrorCode::kInvalidArgument, message};
 }
 
-/// Collective. Fails unless there are frames, and all have one shape.
-Result<FrameExtents> reduce_extents(Communicator& communicator, const RankInput& input) {
+FrameExtents measure_extents(std::span<const OwnedInputRecord> frames) {
   FrameExtents extents;
-  for (const OwnedInputRecord& frame : input.frames) {
+  for (const OwnedInputRecord& frame : frames) {
     extents.row.include_value(frame.view.position.row);
     extents.column.include_value(frame.view.position.column);
     extents.height.include_value(frame.view.shape.height);
     extents.width.include_value(frame.view.shape.width);
     extents.kind.include_value(static_cast<double>(frame.view.kind));
   }
+  return extents;
+}
+
+/// Collective. Fails unless there are frames, and all have one shape.
+Result<FrameExtents> reduce_extents(Communicator& communicator, FrameExtents extents,
+                                    const RankInput& input) {
   LOCKSTEP_ASSIGN_OR_RETURN(extents, reduce_fields<double>(communicator, extents, Reduction::kMaximum));
   if (extents.height.maximum < 0) return describe_empty_input(communicator, input);
   if (extents.height.get_minimum() == extents.height.maximum &&
@@ -99,25 +108,24 @@ Result<FrameExtents> reduce_extents(Communicator& communicator, const RankInput&
 }
 
 /// Collective. Also writes the excluded pixels and the beam centre to the output.
-Result<RankInput> read_screened_input(Gang& gang) {
+Status screen_frames(Gang& gang, FrameShape shape, RankInput& input) {
+  const TimelineSpan span(gang.communicator(), "screen_frames");
   LOCKSTEP_ASSIGN_OR_RETURN(const SolverParameters parameters, decode_solver_parameters(gang.parameters()));
-  LOCKSTEP_ASSIGN_OR_RETURN(RankInput input, read_rank_input(gang));
-  LOCKSTEP_ASSIGN_OR_RETURN(const FrameExtents extents, reduce_extents(gang.communicator(), input));
-  LOCKSTEP_ASSIGN_OR_RETURN(ExcludedPixels pixels, screen_input(gang.communicator(), parameters.screening,
-                                                                extents.get_frame_shape(), input));
+  LOCKSTEP_ASSIGN_OR_RETURN(ExcludedPixels pixels,
+                            screen_input(gang.communicator(), parameters.screening, shape, input));
   if (gang.rank() != 0) pixels.defective_indices.clear();
   if (pixels != ExcludedPixels{})
     LOCKSTEP_RETURN_IF_ERROR(gang.write_record(to_bytes(encode_excluded_pixels_record(pixels))));
   if (input.beam_center)
     LOCKSTEP_RETURN_IF_ERROR(
         gang.write_record(to_bytes(encode_beam_center_output_record(*input.beam_center))));
-  return input;
+  return {};
 }
 
 /// Returns everything but the frame count and the intensity.
 Result<ScanSummary> summarize_extents(const FrameExtents& extents) {
-  const Position origin{extents.row.get_minimum(), extents.column.get_minimum()};
-  const Position extent{extents.row.maximum - origin.row, extents.column.maximum - origin.column};
+  const Position origin = extents.get_origin();
+  const Position extent = extents.get_position_extent();
   const double height = std::floor(extent.row) + 2 * kMaximumCorrectionPixels + extents.height.maximum;
   const double width = std::floor(extent.column) + 2 * kMaximumCorrectionPixels + extents.width.maximum;
   if (height * width > kMaximumObjectPixelCount) {
@@ -142,39 +150,57 @@ Result<double> decode_frame(const InputRecord& frame, std::span<const uint32_t> 
              : decode_frame_pixels(frame, order, {reinterpret_cast<float*>(pixels), order.size()});
 }
 
-/// Collective over the node. Fills `frames` from its store, and adds this rank's part to `totals`. The ranks
-/// must synchronize before they use each other's frames.
-Status decode_frames(Communicator& communicator, NodeFrames& frames, FrameTotals& totals) {
-  const ScanSummary& scan = frames.scan;
-  const std::span<const StoredFrame> stored_frames = frames.store.get_frames();
+/// Collective over the node. Fills the arrays of `frames` from `share`.
+Status decode_frames(Communicator& communicator, const NodeShare& share, NodeFrames& frames) {
+  const TimelineSpan span(communicator, "decode_frames");
+  std::vector<size_t> share_indices(share.frames.size());
+  std::iota(share_indices.begin(), share_indices.end(), 0);
+  const auto is_own_frame = [&](size_t index) {
+    const BorderSlot slot = share.frames[index].slot;
+    return !slot.has_border() || share.gang_shares.borders[slot.border_index].get_processing_node(
+                                     slot.offset) == communicator.node_index();
+  };
+  frames.borrowed_count = std::ranges::stable_partition(share_indices, is_own_frame).size();
+  frames.gang_shares = share.gang_shares;
+  const size_t held_count = share.frames.size();
   NodeArrayAllocator allocator;
-  allocator.add_array(frames.positions, stored_frames.size());
-  allocator.add_array(frames.record_indices, stored_frames.size());
-  allocator.add_array(frames.pixels, stored_frames.size() * frames.get_frame_size_bytes());
+  allocator.add_array(frames.positions, held_count);
+  allocator.add_array(frames.frame_indices, held_count);
+  allocator.add_array(frames.record_indices, held_count);
+  allocator.add_array(frames.held_frames, held_count);
+  allocator.add_array(frames.pixels, held_count * frames.get_frame_size_bytes());
   LOCKSTEP_ASSIGN_OR_RETURN(frames.buffer, allocator.allocate_arrays(communicator));
+  frames.positions = frames.positions.first(held_count - frames.borrowed_count);
 
+  const ScanSummary& scan = frames.scan;
   const std::vector<uint32_t> order =
       make_frame_kernel(frames.kernel_kind, scan.frame_shape, 1)->make_pixel_order();
   const IndexRange part =
-      get_equal_part(stored_frames.size(), communicator.local_rank(), communicator.local_rank_count());
-  frames.first_rank_frame = part.begin;
-  frames.rank_frames.used_frames.clear();
+      get_equal_part(held_count, communicator.local_rank(), communicator.local_rank_count());
   for (size_t index = part.begin; index < part.end; ++index) {
-    const InputRecord& frame = stored_frames[index].view;
-    LOCKSTEP_ASSIGN_OR_RETURN(const double intensity,
-                              decode_frame(frame, order, scan.pixel_type, frames.get_pixels(index)));
-    if (intensity > kMaximumFrameIntensity) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "the total count {:g} of frame {} exceeds the maximum of {:g}", intensity,
-                        frame.frame_index, kMaximumFrameIntensity);
-    }
-    totals.add_frame(intensity);
-    frames.positions[index] = {frame.position.row - scan.origin.row,
-                               frame.position.column - scan.origin.column};
-    frames.record_indices[index] = stored_frames[index].record_index;
-    frames.rank_frames.used_frames.push_back({frame.frame_index, frames.positions[index]});
+    const auto& [record_index, slot, frame] = share.frames[share_indices[index]];
+    LOCKSTEP_RETURN_IF_ERROR(decode_frame(frame, order, scan.pixel_type, frames.get_pixels(index)).status());
+    frames.get_held_positions()[index] = {frame.position.row - scan.origin.row,
+                                          frame.position.column - scan.origin.column};
+    frames.frame_indices[index] = frame.frame_index;
+    frames.record_indices[index] = record_index;
+    frames.held_frames[share_indices[index]] = {static_cast<uint32_t>(index), slot};
   }
-  return {};
+  return communicator.node_barrier();
+}
+
+Result<FrameTotals> count_rank_frames(const RankInput& input) {
+  FrameTotals totals{std::ssize(input.rejected_frames), static_cast<int64_t>(input.duplicate_count),
+                     std::ranges::count(input.rejected_frames, kOutlierReason, &RejectedFrame::reason)};
+  for (const OwnedInputRecord& frame : input.frames) {
+    if (frame.intensity > kMaximumFrameIntensity) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the total count {:g} of frame {} exceeds the maximum of {:g}", frame.intensity,
+                        frame.view.frame_index, kMaximumFrameIntensity);
+    }
+    totals.add_frame(frame.intensity);
+  }
+  return totals;
 }
 
 Status validate_totals(const ScanSummary& scan) {
@@ -192,31 +218,33 @@ Status validate_totals(const ScanSummary& scan) {
 
 }  // namespace
 
-Result<NodeFrames> load_node_frames(Gang& gang) {
+Result<NodeFrames> load_node_frames(Gang& gang, bool has_borders) {
   Communicator& communicator = gang.communicator();
-  LOCKSTEP_ASSIGN_OR_RETURN(RankInput input, read_screened_input(gang));
-  LOCKSTEP_ASSIGN_OR_RETURN(const FrameExtents extents, reduce_extents(communicator, input));
+  LOCKSTEP_ASSIGN_OR_RETURN(const float node_speed, estimate_node_speed(communicator));
+  LOCKSTEP_ASSIGN_OR_RETURN(RankInput input, read_rank_input(gang));
+  LOCKSTEP_ASSIGN_OR_RETURN(FrameExtents extents,
+                            reduce_extents(communicator, measure_extents(input.frames), input));
+  LOCKSTEP_RETURN_IF_ERROR(screen_frames(gang, extents.get_frame_shape(), input));
+  const FrameExtents used_extents = measure_extents(input.frames);
 
-  NodeFrames frames;
+  // The next three allreduces overlap.
+  using TotalSum = PendingSum<int64_t, FrameTotals>;
+  LOCKSTEP_ASSIGN_OR_RETURN(FrameTotals totals, count_rank_frames(input));
+  LOCKSTEP_ASSIGN_OR_RETURN(TotalSum total_sum, TotalSum::start(communicator, totals));
+  // On one host, the nodes' times show only the order of their scheduling.
+  const ExchangeOptions options{extents.get_origin(), extents.get_position_extent(), node_speed,
+                                has_borders && !is_single_host(communicator)};
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      FrameExchange exchange,
+      FrameExchange::start(communicator, std::exchange(input.frames, {}), input.total_record_count, options));
+  LOCKSTEP_ASSIGN_OR_RETURN(extents, reduce_extents(communicator, used_extents, input));
+
+  NodeFrames frames{.unused_frames = {.rejected_frames = std::move(input.rejected_frames),
+                                      .duplicate_count = input.duplicate_count}};
   ScanSummary& scan = frames.scan;
   LOCKSTEP_ASSIGN_OR_RETURN(scan, summarize_extents(extents));
   frames.kernel_kind = select_fastest_kernel(scan.frame_shape);
-  frames.rank_frames = {.rejected_frames = std::move(input.rejected_frames),
-                        .duplicate_count = input.duplicate_count};
-  LOCKSTEP_ASSIGN_OR_RETURN(frames.store, FrameStore::create(communicator, std::exchange(input.frames, {})));
-  if (communicator.node_count() > 1) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const float speed, estimate_node_speed(communicator, scan.frame_shape));
-    LOCKSTEP_RETURN_IF_ERROR(
-        frames.store.divide_frames(communicator, scan.origin, scan.position_extent, speed));
-  }
-
-  FrameTotals totals{
-      std::ssize(frames.rank_frames.rejected_frames), static_cast<int64_t>(input.duplicate_count),
-      std::ranges::count(frames.rank_frames.rejected_frames, kOutlierReason, &RejectedFrame::reason)};
-  LOCKSTEP_RETURN_IF_ERROR(decode_frames(communicator, frames, totals));
-
-  // This also publishes the frames to the node's other ranks.
-  LOCKSTEP_ASSIGN_OR_RETURN(totals, reduce_fields<int64_t>(communicator, totals, Reduction::kSum));
+  LOCKSTEP_ASSIGN_OR_RETURN(totals, total_sum.wait());
   scan.frame_count = totals.frame_count;
   scan.rejection_count = totals.rejection_count;
   scan.duplicate_count = totals.duplicate_count;
@@ -230,16 +258,9 @@ Result<NodeFrames> load_node_frames(Gang& gang) {
                                                    "exposure, or give --keep-outliers",
                                                    totals.outlier_count)))));
   }
+  LOCKSTEP_ASSIGN_OR_RETURN(const NodeShare share, exchange.receive_share());
+  LOCKSTEP_RETURN_IF_ERROR(decode_frames(communicator, share, frames));
   return frames;
-}
-
-Status rebalance_node_frames(Communicator& communicator, float node_speed, NodeFrames& frames) {
-  frames.buffer = {};  // Otherwise the node would hold its pixels twice.
-  LOCKSTEP_RETURN_IF_ERROR(
-      frames.store.divide_frames(communicator, frames.scan.origin, frames.scan.position_extent, node_speed));
-  FrameTotals totals;
-  LOCKSTEP_RETURN_IF_ERROR(decode_frames(communicator, frames, totals));
-  return communicator.node_barrier();
 }
 
 }  // namespace lockstep::ptycho

@@ -3,7 +3,7 @@
 
 #include "lockstep/collectives.h"
 #include "lockstep/gang.h"
-#include "ptycho/solver/frame_store.h"
+#include "ptycho/solver/frame_exchange.h"
 #include "ptycho/solver/kernel/frame_kernel.h"
 #include "ptycho/solver/records/output_records.h"
 #include "ptycho/solver/records/parameters.h"
@@ -30,29 +30,38 @@ struct ScanSummary {
   PixelType pixel_type = PixelType::kUint16;
 };
 
+struct HeldFrame {
+  uint32_t index = 0;  ///< In the arrays of NodeFrames.
+  BorderSlot slot;
+};
+
+/// Each frame has one owner. In a node's arrays, the frames that it borrows from others follow its own.
 struct NodeFrames {
   ScanSummary scan;
   KernelKind kernel_kind = KernelKind::kGeneral;  ///< Determines the pixel order.
-  std::span<Position> positions;                  ///< In the object, of each of this node's frames.
-  std::span<uint64_t> record_indices;             ///< OwnedInputRecord::record_index of each frame.
+  std::span<Position> positions;                  ///< In the object, of only the own frames.
+  size_t borrowed_count = 0;
+  std::span<uint64_t> frame_indices;   ///< In the scan.
+  std::span<uint64_t> record_indices;  ///< OwnedInputRecord::record_index of each frame.
+  std::span<HeldFrame> held_frames;    ///< Along a Hilbert curve.
   std::span<std::byte> pixels;
   SharedBuffer buffer;
-  SharedBuffer position_buffer;  ///< Holds `positions` after place_frames.
-  FrameStore store;              ///< The same frames, compressed.
-  FrameList rank_frames;         ///< The frames that this rank decoded, and the other records that it read.
-  size_t first_rank_frame = 0;   ///< The index in `positions` of the first used frame of `rank_frames`.
+  SharedBuffer position_buffer;  ///< Holds the positions after place_frames.
+  GangShares gang_shares;
+  FrameList unused_frames;  ///< The rejections and duplicates that this rank read.
 
+  std::span<Position> get_held_positions() const {
+    return {positions.data(), positions.size() + borrowed_count};
+  }
   size_t get_frame_size_bytes() const {
     return scan.frame_shape.pixel_count() * get_pixel_size_bytes(scan.pixel_type);
   }
   std::byte* get_pixels(size_t index) const { return &pixels[index * get_frame_size_bytes()]; }
 };
 
-/// Collective. Gives each node a compact share of the frames of input 0, in proportion to its speed.
+/// Collective. Gives each node a compact share of the frames of input 0, in proportion to its cores. With
+/// `has_borders`, nodes on separate machines also borrow frames for a FrameBalancer.
 /// Returns kInvalidArgument if there is no frame, if frames differ in shape, or if the scan exceeds a limit.
-Result<NodeFrames> load_node_frames(Gang& gang);
-
-/// Collective. Divides a result of load_node_frames again, in proportion to each node's `node_speed`.
-Status rebalance_node_frames(Communicator& communicator, float node_speed, NodeFrames& frames);
+Result<NodeFrames> load_node_frames(Gang& gang, bool has_borders);
 
 }  // namespace lockstep::ptycho

@@ -1,14 +1,15 @@
-// Estimates how fast a node processes frames. See journal/frame-shares.md.
+// Estimates how fast a node processes frames, before any round has run. See journal/frame-shares.md.
 #pragma once
 
 #include "lockstep/collectives.h"
-#include "ptycho/solver/records/image.h"
 
 namespace lockstep::ptycho {
 
-/// Collective over the node. Returns a speed that is comparable between the gang's nodes, or 0 if it is
-/// unknown. A node that has its machine to itself runs the frame kernel on all its cores for 30 ms. All nodes
-/// should call it at once, because virtual machines slow each other down.
-Result<float> estimate_node_speed(Communicator& communicator, FrameShape shape);
+inline bool is_single_host(const Communicator& communicator) {
+  return communicator.host_rank_count() == communicator.rank_count();
+}
+
+/// Collective over the node. Returns a value in proportion to the cores on which it processes frames.
+Result<float> estimate_node_speed(Communicator& communicator);
 
 }  // namespace lockstep::ptycho

@@ -51,8 +51,10 @@ Result<NodeState> allocate_node_state(Communicator& communicator, const SolverPa
                                       const NodeFrames& input, const ScanModel& model) {
   NodeState state{.parameters = parameters, .rule = make_update_rule(parameters, model), .model = model};
   LOCKSTEP_ASSIGN_OR_RETURN(state.frames, place_frames(communicator, input, model.placement));
-  LOCKSTEP_ASSIGN_OR_RETURN(state.region,
-                            plan_object_region(communicator, state.frames, parameters.allreduce_mode));
+  RegionPlanner planner;
+  LOCKSTEP_RETURN_IF_ERROR(
+      planner.start_plan(communicator, state.frames, parameters.allreduce_mode, state.region));
+  LOCKSTEP_ASSIGN_OR_RETURN(state.balancer, FrameBalancer::create(communicator, state.frames));
   const ScanSummary& scan = state.frames.scan;
   const size_t padded_pixel_count = state.get_probe_layout().get_block_count() * kBlockSize;
   const size_t block_count = model.mode_count * state.get_probe_layout().get_block_count();
@@ -81,7 +83,7 @@ Result<NodeState> allocate_node_state(Communicator& communicator, const SolverPa
   local.add_array(state.error_history, parameters.round_count);
   local.add_array(state.object_step_sizes, element_count / 2);
   for (std::span<Position>* corrections : {&state.corrections, &state.next_corrections}) {
-    local.add_array(*corrections, refines_positions ? state.frames.positions.size() : 0);
+    local.add_array(*corrections, refines_positions ? state.frames.get_held_positions().size() : 0);
   }
   local.add_array(state.probe_intensity, padded_pixel_count);
   for (std::span<int32_t>& values : probe_sums) {
@@ -100,6 +102,7 @@ Result<NodeState> allocate_node_state(Communicator& communicator, const SolverPa
     }
     LOCKSTEP_ASSIGN_OR_RETURN(state.object_plan, communicator.plan_region_allreduce({&declaration, 1}));
   }
+  LOCKSTEP_RETURN_IF_ERROR(planner.finish_plan(communicator, state.region));
   return state;
 }
 

@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "ptycho/solver/frame_balancer.h"
 #include "ptycho/solver/object_region.h"
 #include "ptycho/solver/probe_sums.h"
 #include "ptycho/solver/scan_model.h"
@@ -45,6 +46,7 @@ struct NodeState {
   SolverParameters parameters;
   UpdateRule rule;
   NodeFrames frames;
+  FrameBalancer balancer;
   ObjectRegion region;
   ScanModel model;
   /// Set in a trial: this many last frames add only to the error, and the others only to the gradients.
@@ -68,7 +70,7 @@ struct NodeState {
   std::span<float> object_step_sizes;  ///< Real, with rows of region.stride.
   std::span<float> patch_weights;      ///< The greatest weight in each of the region's patches.
 
-  // For each of the node's frames. Empty unless positions are refined.
+  // For each held frame, but current only for the active ones. Empty unless positions are refined.
   std::span<Position> corrections;
   std::span<Position> next_corrections;
 
@@ -88,7 +90,7 @@ struct NodeState {
     return frames.positions.first(frames.positions.size() - held_out_frame_count.value_or(0));
   }
   Position get_position(size_t frame_index) const {
-    const Position position = frames.positions[frame_index];
+    const Position position = frames.get_held_positions()[frame_index];
     const Position correction = corrections.empty() ? Position{} : corrections[frame_index];
     return {position.row + correction.row, position.column + correction.column};
   }

@@ -17,39 +17,15 @@ ObjectTiling select_tiling(const Rectangle& object) {
 
 Rectangle get_bounding_area(const NodeFrames& frames) {
   if (frames.positions.empty()) return {};
-  const auto [top, bottom] = std::ranges::minmax(frames.positions, {}, &Position::row);
-  const auto [left, right] = std::ranges::minmax(frames.positions, {}, &Position::column);
+  const auto [top, bottom] = std::ranges::minmax(frames.get_held_positions(), {}, &Position::row);
+  const auto [left, right] = std::ranges::minmax(frames.get_held_positions(), {}, &Position::column);
   return get_reachable_area({top.row, left.column}, {bottom.row, right.column}, frames.scan);
 }
-
-/// Row-major maps of all tiles of the object.
-struct TileMaps {
-  ObjectTiling tiling;
-  int64_t column_count = 0;
-  std::span<int32_t> node_frame_counts;
-  std::span<int32_t> scan_frame_counts;
-  /// The greatest claim owns a tile: that of the node with the most frames on it.
-  std::span<int32_t> claims;
-};
 
 int32_t make_claim(int32_t frame_count, const Communicator& communicator) {
   const auto node_count = static_cast<int32_t>(communicator.node_count());
   return std::min(frame_count, INT32_MAX / node_count - 1) * node_count +
          static_cast<int32_t>(communicator.node_index());
-}
-
-void add_node_frames(const NodeFrames& frames, const Communicator& communicator, const TileMaps& maps) {
-  for (const Position& position : frames.positions) {
-    const Rectangle tiles =
-        maps.tiling.get_touched_tiles(get_reachable_area(position, position, frames.scan));
-    for (int64_t row = tiles.row; row < tiles.end_row(); ++row) {
-      for (int64_t column = tiles.column; column < tiles.end_column(); ++column) {
-        const size_t index = row * maps.column_count + column;
-        maps.scan_frame_counts[index] = ++maps.node_frame_counts[index];
-        maps.claims[index] = make_claim(maps.node_frame_counts[index], communicator);
-      }
-    }
-  }
 }
 
 /// Returns the pixels of each run of `tiles` for which `is_selected(row, column)` holds.
@@ -90,39 +66,63 @@ Rectangle get_reachable_area(Position first, Position last, const ScanSummary& s
   return {begin.row, begin.column, end.end_row() - begin.row, end.end_column() - begin.column};
 }
 
-Result<ObjectRegion> plan_object_region(Communicator& communicator, const NodeFrames& frames,
-                                        AllreduceMode mode) {
-  const Rectangle object{0, 0, frames.scan.object_shape.height, frames.scan.object_shape.width};
-  const ObjectTiling tiling = select_tiling(object);
-  const Rectangle object_tiles = tiling.get_touched_tiles(object);
-  TileMaps maps{.tiling = tiling, .column_count = object_tiles.column_count};
-  NodeArrayAllocator allocator;
-  for (std::span<int32_t>* map : {&maps.node_frame_counts, &maps.scan_frame_counts, &maps.claims}) {
-    allocator.add_array(*map, object_tiles.row_count * object_tiles.column_count);
+void RegionPlanner::add_node_frames(const Communicator& communicator, const NodeFrames& frames,
+                                    ObjectTiling tiling) const {
+  const std::span<const Position> positions = frames.get_held_positions();
+  for (size_t frame = 0; frame < positions.size(); ++frame) {
+    const Rectangle tiles =
+        tiling.get_touched_tiles(get_reachable_area(positions[frame], positions[frame], frames.scan));
+    for (int64_t row = tiles.row; row < tiles.end_row(); ++row) {
+      const size_t first_index = row * tile_column_count_ + tiles.column;
+      std::ranges::fill(is_touched_.subspan(first_index, tiles.column_count), true);
+      if (frame >= frames.positions.size()) continue;
+      for (int32_t& count : frame_counts_.subspan(first_index, tiles.column_count)) ++count;
+    }
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer, allocator.allocate_arrays(communicator));
-  if (communicator.local_rank() == 0) add_node_frames(frames, communicator, maps);
-  Request count_request = communicator.start_node_allreduce(maps.scan_frame_counts);
-  LOCKSTEP_RETURN_IF_ERROR(communicator.start_node_allreduce(maps.claims, Reduction::kMaximum).wait());
-  LOCKSTEP_RETURN_IF_ERROR(count_request.wait());
+  std::ranges::transform(frame_counts_, claims_.begin(),
+                         [&](int32_t count) { return count > 0 ? make_claim(count, communicator) : 0; });
+}
+
+Status RegionPlanner::start_plan(Communicator& communicator, const NodeFrames& frames, AllreduceMode mode,
+                                 ObjectRegion& region) {
+  object_ = {0, 0, frames.scan.object_shape.height, frames.scan.object_shape.width};
+  const ObjectTiling tiling = select_tiling(object_);
+  const Rectangle object_tiles = tiling.get_touched_tiles(object_);
+  tile_column_count_ = object_tiles.column_count;
+  const size_t tile_count = object_tiles.row_count * object_tiles.column_count;
+  NodeArrayAllocator allocator;
+  allocator.add_array(is_touched_, tile_count);
+  allocator.add_array(frame_counts_, tile_count);
+  allocator.add_array(claims_, tile_count);
+  LOCKSTEP_ASSIGN_OR_RETURN(buffer_, allocator.allocate_arrays(communicator));
+  if (communicator.local_rank() == 0) add_node_frames(communicator, frames, tiling);
+  count_request_ = communicator.start_node_allreduce(frame_counts_);
+  claim_request_ = communicator.start_node_allreduce(claims_, Reduction::kMaximum);
+  LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
 
   const auto is_touched = [&](int64_t row, int64_t column) {
-    return maps.node_frame_counts[row * maps.column_count + column] > 0;
+    return is_touched_[row * tile_column_count_ + column];
   };
-  const auto is_owned = [&](int64_t row, int64_t column) {
-    return is_touched(row, column) &&
-           maps.claims[row * maps.column_count + column] % communicator.node_count() ==
-               communicator.node_index();
-  };
-  const Rectangle node_tiles = tiling.get_touched_tiles(get_bounding_area(frames));
+  node_tiles_ = tiling.get_touched_tiles(get_bounding_area(frames));
   const Rectangle bounds =
-      mode == AllreduceMode::kDense ? object : object.intersect(tiling.get_tile_pixels(node_tiles));
-  return ObjectRegion{.tiling = tiling,
-                      .bounds = bounds,
-                      .stride = get_planar_stride(bounds.column_count),
-                      .patches = find_tile_runs(tiling, node_tiles, object, is_touched),
-                      .owned_patches = find_tile_runs(tiling, node_tiles, object, is_owned),
-                      .maximum_overlap = static_cast<uint32_t>(std::ranges::max(maps.scan_frame_counts))};
+      mode == AllreduceMode::kDense ? object_ : object_.intersect(tiling.get_tile_pixels(node_tiles_));
+  region = {.tiling = tiling,
+            .bounds = bounds,
+            .stride = get_planar_stride(bounds.column_count),
+            .patches = find_tile_runs(tiling, node_tiles_, object_, is_touched)};
+  return {};
+}
+
+Status RegionPlanner::finish_plan(const Communicator& communicator, ObjectRegion& region) {
+  LOCKSTEP_RETURN_IF_ERROR(claim_request_.wait());
+  LOCKSTEP_RETURN_IF_ERROR(count_request_.wait());
+  const auto is_owned = [&](int64_t row, int64_t column) {
+    const int32_t claim = claims_[row * tile_column_count_ + column];
+    return claim > 0 && claim % communicator.node_count() == communicator.node_index();
+  };
+  region.owned_patches = find_tile_runs(region.tiling, node_tiles_, object_, is_owned);
+  region.maximum_overlap = static_cast<uint32_t>(std::ranges::max(frame_counts_));
+  return {};
 }
 
 }  // namespace lockstep::ptycho

@@ -21,7 +21,7 @@ struct ObjectRegion {
   ObjectTiling tiling;
   Rectangle bounds;                      ///< What the node's arrays span.
   size_t stride = 0;                     ///< PlanarView::stride of those arrays.
-  std::vector<Rectangle> patches;        ///< The tiles that the node's frames touch.
+  std::vector<Rectangle> patches;        ///< The tiles that the node's held frames touch.
   std::vector<Rectangle> owned_patches;  ///< Those that this node stores. Each touched tile has one owner.
   uint32_t maximum_overlap = 0;          ///< The most frames of the scan that touch one tile.
 
@@ -56,8 +56,30 @@ inline Rectangle get_frame_area(Position position, FrameShape shape) {
 /// Returns the pixels that a frame with an uncorrected position from `first` to `last` can cover.
 Rectangle get_reachable_area(Position first, Position last, const ScanSummary& scan);
 
-/// Collective. In dense mode the bounds are the whole object.
-Result<ObjectRegion> plan_object_region(Communicator& communicator, const NodeFrames& frames,
-                                        AllreduceMode mode);
+/// Plans a region in two steps, between which other collectives may run. Both steps are collective.
+class RegionPlanner {
+ public:
+  /// Sets all of `region` but `owned_patches` and `maximum_overlap`. In dense mode the bounds are the whole
+  /// object.
+  Status start_plan(Communicator& communicator, const NodeFrames& frames, AllreduceMode mode,
+                    ObjectRegion& region);
+  /// Sets the remaining fields.
+  Status finish_plan(const Communicator& communicator, ObjectRegion& region);
+
+ private:
+  void add_node_frames(const Communicator& communicator, const NodeFrames& frames, ObjectTiling tiling) const;
+
+  Rectangle object_;
+  Rectangle node_tiles_;
+  int64_t tile_column_count_ = 0;
+  // Row-major maps of all tiles of the object.
+  std::span<bool> is_touched_;
+  std::span<int32_t> frame_counts_;
+  /// The greatest claim owns a tile: that of the node with the most own frames on it.
+  std::span<int32_t> claims_;
+  SharedBuffer buffer_;
+  Request count_request_;
+  Request claim_request_;
+};
 
 }  // namespace lockstep::ptycho

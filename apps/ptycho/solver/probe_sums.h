@@ -15,7 +15,7 @@ class ProbeSums {
     size_t node_count = 0;
 
     size_t get_value_count() const {
-      return block_count * kBlockValueCount + kErrorDigitCount + 2 * node_count + pixel_count;
+      return block_count * kBlockValueCount + kErrorDigitCount + 3 * node_count + pixel_count;
     }
   };
 
@@ -32,6 +32,10 @@ class ProbeSums {
   std::span<int32_t> get_weights() const { return values_.last(shape_.pixel_count); }
   /// The microseconds for which each node has processed frames since the previous probe round.
   std::span<int32_t> get_node_times() const { return get_values(false).last(shape_.node_count); }
+  /// The frames that each node has processed in that time.
+  std::span<int32_t> get_node_frame_counts() const {
+    return get_values(false).last(2 * shape_.node_count).first(shape_.node_count);
+  }
 
   /// Sets this node's part of the round's error, which is a sum of results of quantize_error.
   void set_error(int64_t quantized_error) const;
@@ -41,7 +45,7 @@ class ProbeSums {
   /// Over all nodes.
   float get_maximum_object_weight() const;
 
-  /// Copies all but the times to `destination`, which may have another node count.
+  /// Copies all but the times and frame counts to `destination`, which may have another node count.
   void copy_sums(const ProbeSums& destination) const;
 
  private:

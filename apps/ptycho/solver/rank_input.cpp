@@ -72,9 +72,11 @@ Result<RankInput> read_rank_input(Gang& gang) {
   std::vector<uint32_t> partition_indices;
   for (const PartitionSelection& selection : selections)
     partition_indices.push_back(selection.partition_index);
+  const TimelineSpan span(communicator, "read_frames");
   const std::unique_ptr<RecordReader> reader = gang.open_partitions(0, partition_indices);
 
   RankInput input;
+  for (const PartitionSize& size : sizes) input.total_record_count += size.record_count;
   for (const PartitionSelection& selection : selections) {
     LOCKSTEP_ASSIGN_OR_RETURN(auto records, read_sorted_records(*reader, selection.record_count));
     for (size_t index = selection.selected_records.begin; index < selection.selected_records.end; ++index) {

@@ -11,12 +11,14 @@ struct OwnedInputRecord {
   std::vector<std::byte> bytes;
   InputRecord view;           ///< Into `bytes`. It stays valid when the record is moved.
   uint64_t record_index = 0;  ///< In the order of all records of the input.
+  double intensity = 0;       ///< The sum of the valid pixels, which screen_input sets.
 };
 
 struct RankInput {
   std::vector<OwnedInputRecord> frames;  ///< Without duplicates, also across ranks.
   std::vector<RejectedFrame> rejected_frames;
   uint64_t duplicate_count = 0;
+  uint64_t total_record_count = 0;      ///< Of all ranks.
   std::optional<Position> beam_center;  ///< Set on the rank that read the beam centre record.
 };
 

@@ -49,17 +49,13 @@ Status Reconstruction::start_from_probe(Probe probe) {
     set_initial_probe(*state_, probe);
   }
   // The other nodes' copies are zero, so this sum is a broadcast.
-  LOCKSTEP_RETURN_IF_ERROR(
-      communicator_->start_node_allreduce(state_->replicated_buffer.as_span<int32_t>()).wait());
-  return initialize_step_sizes();
-}
-
-Status Reconstruction::resume_from_round(uint32_t round) {
-  round_ = round;
-  return initialize_step_sizes();
+  initial_probe_request_ = communicator_->start_node_allreduce(state_->replicated_buffer.as_span<int32_t>());
+  return {};
 }
 
 Status Reconstruction::run_on_team(const std::function<Status()>& run_rounds) {
+  LOCKSTEP_RETURN_IF_ERROR(initial_probe_request_.wait());
+  LOCKSTEP_RETURN_IF_ERROR(initialize_step_sizes());
   communicator_->set_background_progress(false);
   Status status = communicator_->run_on_first_ranks(team_.get_rank_count(), [&] {
     // A checkpoint does not store pending weights.
@@ -119,6 +115,7 @@ void Reconstruction::compute_gradients() {
       probe_sums.set_maximum_object_weight(communicator_->node_index(), state_->get_maximum_node_weight());
     }
   }
+  unreported_frame_count_ += state_->balancer.get_active_frames().size();
   gradient_pass_.accumulate_frames(
       team_,
       {.computes_probe_gradient = is_probe_round,
@@ -132,6 +129,8 @@ void Reconstruction::compute_gradients() {
   if (communicator_->local_rank() == 0) {
     probe_sums.set_error(state_->node_errors[round_]);
     probe_sums.get_node_times()[communicator_->node_index()] = take_frame_microseconds();
+    probe_sums.get_node_frame_counts()[communicator_->node_index()] =
+        static_cast<int32_t>(std::exchange(unreported_frame_count_, 0));
   }
   probe_requests_[rule.get_probe_slot(round_)] =
       communicator_->start_node_allreduce(probe_sums.get_values(computes_probe_weights));
@@ -223,16 +222,14 @@ void Reconstruction::apply_probe_sums(uint32_t round) const {
       static_cast<float>(std::sqrt(error * scan.mean_frame_intensity / scan.frame_shape.pixel_count()));
   scalars.latest_maximum_weight = sums.get_maximum_object_weight();
   statistics_->add_frame_times(*communicator_, sums.get_node_times(), node_frame_times_);
+  // Only the node that refines a frame's position has its correction.
+  if (state_->model.placement.position_mode != PositionMode::kRefined ||
+      round_ < kFirstPositionRefinementRound)
+    state_->balancer.balance_frames(sums.get_node_times(), sums.get_node_frame_counts());
   if (header.has_weights) convert_probe_weights(*state_, sums.get_weights());
   update_probe(*state_, sums.get_gradient(), header.scale);
   std::ranges::fill(sums.get_values(header.has_weights), 0);
   analyze_probe(*state_, round_ + 1);
-}
-
-Status Reconstruction::abandon_rounds() {
-  for (Request& request : object_requests_) LOCKSTEP_RETURN_IF_ERROR(request.wait());
-  for (Request& request : probe_requests_) LOCKSTEP_RETURN_IF_ERROR(request.wait());
-  return weight_request_.wait();
 }
 
 Status Reconstruction::finish_rounds() {

@@ -17,10 +17,10 @@ class Reconstruction {
   static Result<Reconstruction> create(Communicator& communicator, const NodeState& state);
 
   /// Starts at round 0 with a uniform object and rank 0's `probe`, after prepare_probe. Other ranks' `probe`
-  /// is ignored.
+  /// is ignored. The probe's broadcast overlaps the collectives before run_on_team.
   Status start_from_probe(Probe probe);
   /// Continues from the state and the pending sums that a checkpoint has restored.
-  Status resume_from_round(uint32_t round);
+  void resume_from_round(uint32_t round) { round_ = round; }
 
   /// Follows each start or resumption once. The team's ranks call `run_rounds`, which uses the methods below
   /// and ends with finish_rounds. The other ranks sleep.
@@ -32,8 +32,6 @@ class Reconstruction {
   Status apply_gradients();
   /// Follows the last round. Applies the pending sums, and computes `error_history` and the final error.
   Status finish_rounds();
-  /// Replaces finish_rounds if the rounds stop early. Waits for the pending sums without applying them.
-  Status abandon_rounds();
 
   /// Wait for the allreduce of a `round` whose sums have not been applied.
   Status wait_for_object_sums(uint32_t round);
@@ -47,8 +45,6 @@ class Reconstruction {
   Duration get_frame_time() const { return frame_time_; }
   /// Since the start or the restore.
   const RoundStatistics& get_statistics() const { return *statistics_; }
-  /// Of each node, as of the latest probe sums. Between two rounds, they are equal on all ranks.
-  std::span<const Duration> get_node_frame_times() const { return node_frame_times_; }
 
  private:
   Reconstruction(Communicator& communicator, const NodeState& state, NodeTeam team,
@@ -80,6 +76,8 @@ class Reconstruction {
   ReplicatedScalars scalars_;
   Duration frame_time_{};
   Duration unreported_frame_time_{};
+  size_t unreported_frame_count_ = 0;
+  Request initial_probe_request_;
   std::vector<Request> object_requests_;  ///< By slot, like `probe_requests_`.
   std::vector<Request> probe_requests_;
   Request weight_request_;

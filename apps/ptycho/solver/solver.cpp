@@ -5,6 +5,7 @@
 #include "ptycho/solver/node_cores.h"
 #include "ptycho/solver/previews.h"
 #include "ptycho/solver/reconstruction.h"
+#include "ptycho/solver/reduce_fields.h"
 #include "ptycho/solver/solver_output.h"
 #include "ptycho/solver/starting_point.h"
 
@@ -28,18 +29,12 @@ class PhaseTimer {
     seconds_[phase] += to_seconds(now - std::exchange(phase_start_, now));
   }
 
-  /// Adds the times of the rounds of one division of the frames. Their waits are not part of "compute".
+  /// Adds the times of the rounds of one reconstruction. Their waits are not part of "compute".
   void add_statistics(const RoundStatistics& statistics) {
     for (const auto& [name, seconds] : statistics.get_seconds()) seconds_[name] += seconds;
     const double wait_seconds = to_seconds(statistics.object_wait + statistics.probe_wait);
     seconds_["collectives"] += wait_seconds;
     seconds_["compute"] -= wait_seconds;
-  }
-
-  /// Ends a part of the phase "setup" that is also reported by itself.
-  void end_rebalancing() {
-    seconds_["rebalancing"] += to_seconds(Clock::now() - phase_start_);
-    end_phase("setup");
   }
 
   const std::map<std::string, double>& get_seconds() const { return seconds_; }
@@ -61,37 +56,10 @@ void report_progress(Gang& gang, const NodeState& state, const Reconstruction& r
                                     {"duplicate_frame_count", state.frames.scan.duplicate_count}}});
 }
 
-struct RoundStart : StartingPoint {
-  RoundStart(StartingPoint point) : StartingPoint(std::move(point)) {}
-
-  /// Set if the checkpoint is of this attempt, whose frames must first be divided by `node_speed`.
-  std::optional<CheckpointTransfer> transfer;
-  float node_speed = 0;
-};
-
-/// The outcome of a team's rounds, for all ranks of the node.
-struct RoundOutcome {
-  bool needs_rebalancing = false;
-  float node_speed = 0;
-};
-
-/// Returns nothing if the nodes share one host, where their times show only the order of their scheduling.
-std::optional<RebalancePolicy> make_rebalance_policy(const Communicator& communicator, const NodeState& state,
-                                                     uint32_t first_round, const RebalanceOptions& options) {
-  if (communicator.host_rank_count() == communicator.rank_count()) return std::nullopt;
-  const std::span<const uint32_t> frame_counts = state.frames.store.get_node_frame_counts();
-  const std::span<const uint32_t> rank_counts = communicator.node_rank_counts();
-  return RebalancePolicy(options, {{frame_counts.begin(), frame_counts.end()},
-                                   {rank_counts.begin(), rank_counts.end()},
-                                   first_round,
-                                   state.parameters.round_count});
-}
-
 Status run_team_rounds(Gang& gang, const NodeState& state, Reconstruction& reconstruction,
                        PreviewPublisher& previews, CheckpointSaver& checkpoints, int32_t computing_rank_count,
-                       const RebalanceOptions& options, RoundOutcome& outcome, PhaseTimer& timer) {
-  std::optional<RebalancePolicy> policy =
-      make_rebalance_policy(gang.communicator(), state, reconstruction.get_round(), options);
+                       PhaseTimer& timer) {
+  timer.end_phase("setup");
   const uint32_t round_count = state.parameters.round_count;
   Duration stall_timeout = kMinimumStallTimeout;
   for (uint32_t round = reconstruction.get_round(); round < round_count; ++round) {
@@ -105,15 +73,9 @@ Status run_team_rounds(Gang& gang, const NodeState& state, Reconstruction& recon
     timer.end_phase("compute");
     LOCKSTEP_RETURN_IF_ERROR(checkpoints.advance_checkpoints());
     timer.end_phase("checkpoint");
-    if (policy && checkpoints.can_transfer_checkpoint()) {
-      if (const auto speeds = policy->evaluate_times(round, reconstruction.get_node_frame_times())) {
-        if (gang.communicator().local_rank() == 0)
-          outcome = {true, (*speeds)[gang.communicator().node_index()]};
-        break;
-      }
-    }
+    const size_t frame_count = state.balancer.get_active_frames().size();
     reconstruction.compute_gradients();
-    gang.report_work(static_cast<double>(state.frames.positions.size()), reconstruction.get_frame_time());
+    gang.report_work(static_cast<double>(frame_count), reconstruction.get_frame_time());
     LOCKSTEP_RETURN_IF_ERROR(checkpoints.copy_pending_sums());
     LOCKSTEP_RETURN_IF_ERROR(reconstruction.apply_gradients());
     stall_timeout =
@@ -121,10 +83,6 @@ Status run_team_rounds(Gang& gang, const NodeState& state, Reconstruction& recon
     gang.communicator().set_stall_timeout(stall_timeout);
   }
   gang.communicator().set_stall_timeout({});
-  if (reconstruction.get_round() < round_count) {
-    LOCKSTEP_RETURN_IF_ERROR(previews.publish_pending_previews());
-    return reconstruction.abandon_rounds();
-  }
   LOCKSTEP_RETURN_IF_ERROR(checkpoints.advance_checkpoints());
   LOCKSTEP_RETURN_IF_ERROR(previews.update_previews());
   // The preview reads the object, which the pending sums change.
@@ -136,37 +94,26 @@ Status run_team_rounds(Gang& gang, const NodeState& state, Reconstruction& recon
   return {};
 }
 
-/// Returns the point from which to resume if the rounds stopped for a new division of the frames.
-Result<std::optional<RoundStart>> run_rounds(Gang& gang, const NodeState& state,
-                                             Reconstruction& reconstruction, const RebalanceOptions& options,
-                                             PhaseTimer& timer) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer,
-                            gang.communicator().allocate_node_buffer(sizeof(RoundOutcome)));
-  RoundOutcome& outcome = buffer.as_span<RoundOutcome>().front();
+Status run_rounds(Gang& gang, const NodeState& state, Reconstruction& reconstruction, PhaseTimer& timer) {
+  using RankCountSum = PendingSum<int32_t, int32_t>;
+  LOCKSTEP_ASSIGN_OR_RETURN(RankCountSum rank_count_sum,
+                            RankCountSum::start(gang.communicator(), reconstruction.get_team().is_member()));
   LOCKSTEP_ASSIGN_OR_RETURN(PreviewPublisher previews, PreviewPublisher::create(gang, state));
   LOCKSTEP_ASSIGN_OR_RETURN(CheckpointSaver checkpoints,
                             CheckpointSaver::create(gang, state, reconstruction));
-  int32_t computing_rank_count = reconstruction.get_team().is_member() ? 1 : 0;
-  LOCKSTEP_RETURN_IF_ERROR(gang.communicator().allreduce(std::span(&computing_rank_count, 1)));
-  timer.end_phase("setup");
+  LOCKSTEP_ASSIGN_OR_RETURN(const int32_t computing_rank_count, rank_count_sum.wait());
   LOCKSTEP_RETURN_IF_ERROR(reconstruction.run_on_team([&] {
-    return run_team_rounds(gang, state, reconstruction, previews, checkpoints, computing_rank_count, options,
-                           outcome, timer);
+    return run_team_rounds(gang, state, reconstruction, previews, checkpoints, computing_rank_count, timer);
   }));
   timer.end_phase("compute");
   timer.add_statistics(reconstruction.get_statistics());
-  std::optional<RoundStart> start;
-  if (!outcome.needs_rebalancing) return start;
-  start.emplace(StartingPoint{state.model}).node_speed = outcome.node_speed;
-  LOCKSTEP_ASSIGN_OR_RETURN(start->transfer, checkpoints.transfer_checkpoint(start->shared_state.emplace()));
-  return start;
+  return {};
 }
 
-struct SolverInput {
+struct SolverInput : LoadedScan {
   SolverParameters parameters;
-  NodeFrames frames;
-  FrameStatistics statistics;
-  GivenProbe given;
+  PendingFrameStatistics pending_statistics;
+  FrameStatistics statistics;  ///< Set before a trial or the first round.
 };
 
 /// Returns the model of `state`, with the results of the trials that `fit` and the given probe call for.
@@ -191,57 +138,54 @@ Result<ScanModel> review_model(Gang& gang, const SolverInput& input, const NodeS
   return model;
 }
 
-/// Runs the rounds and writes the output. If they had the wrong axes or scale, or stopped for a new division
-/// of the frames, it returns a new start instead.
-Result<std::optional<RoundStart>> reconstruct_scan(Gang& gang, const SolverInput& input, RoundStart start,
-                                                   const RebalanceOptions& options, PhaseTimer& timer) {
+/// Runs the rounds and writes the output. If they had the wrong axes or scale, it returns a new start
+/// instead.
+Result<std::optional<StartingPoint>> reconstruct_scan(Gang& gang, SolverInput& input, StartingPoint start,
+                                                      PhaseTimer& timer) {
   LOCKSTEP_ASSIGN_OR_RETURN(const NodeState state, allocate_node_state(gang.communicator(), input.parameters,
                                                                        input.frames, start.model));
   LOCKSTEP_ASSIGN_OR_RETURN(Reconstruction reconstruction,
                             Reconstruction::create(gang.communicator(), state));
-  LOCKSTEP_RETURN_IF_ERROR(start.shared_state
-                               ? restore_checkpoint(gang, state, *std::exchange(start.shared_state, {}),
-                                                    start.transfer, reconstruction)
-                               : reconstruction.start_from_probe(std::move(start.probe)));
+  LOCKSTEP_RETURN_IF_ERROR(
+      start.shared_state
+          ? restore_checkpoint(gang, state, *std::exchange(start.shared_state, {}), reconstruction)
+          : reconstruction.start_from_probe(std::move(start.probe)));
   bind_to_node_core(gang.communicator());
-  if (start.transfer) timer.end_rebalancing();
+  LOCKSTEP_ASSIGN_OR_RETURN(input.statistics, input.pending_statistics.wait());
 
-  Result<std::optional<RoundStart>> resumption = run_rounds(gang, state, reconstruction, options, timer);
-  if (!resumption.ok() || *resumption) return resumption;
+  LOCKSTEP_RETURN_IF_ERROR(run_rounds(gang, state, reconstruction, timer));
   const FitQuality fit{reconstruction.get_final_error(), input.statistics.error_scale,
-                       compute_coverage(input.frames.scan, state.probe_intensity), input.given.coverage};
+                       compute_coverage(input.frames.scan, compute_beam_area(state.probe_intensity)),
+                       input.given.coverage};
   LOCKSTEP_ASSIGN_OR_RETURN(ScanModel model, review_model(gang, input, state, fit));
   timer.end_phase("setup");
   if (model.placement != state.model.placement) {
     model.discarded_round_count = input.parameters.round_count;
-    return std::optional(RoundStart(StartingPoint{model, input.given.probe}));
+    return std::optional(StartingPoint{model, input.given.probe});
   }
   LOCKSTEP_RETURN_IF_ERROR(write_solver_output(gang, state, model, fit, timer.get_seconds()));
-  return std::optional<RoundStart>();
+  return std::optional<StartingPoint>();
 }
 
 }  // namespace
 
-Status run_solver(Gang& gang) { return run_solver_with_options(gang, {}); }
-
-Status run_solver_with_options(Gang& gang, RebalanceOptions options) {
+Status run_solver(Gang& gang) {
   PhaseTimer timer;
-  SolverInput input;
-  LOCKSTEP_ASSIGN_OR_RETURN(input.parameters, decode_solver_parameters(gang.parameters()));
-  LOCKSTEP_ASSIGN_OR_RETURN(input.frames, load_node_frames(gang));
-  LOCKSTEP_ASSIGN_OR_RETURN(input.given, read_given_probe(gang, input.frames.scan));
+  LOCKSTEP_ASSIGN_OR_RETURN(const SolverParameters parameters, decode_solver_parameters(gang.parameters()));
+  LOCKSTEP_ASSIGN_OR_RETURN(LoadedScan scan, load_scan(gang, /*has_borders=*/true));
+  SolverInput input{std::move(scan), parameters};
   timer.end_phase("input");
 
-  LOCKSTEP_ASSIGN_OR_RETURN(input.statistics, compute_frame_statistics(gang.communicator(), input.frames));
+  LOCKSTEP_ASSIGN_OR_RETURN(input.pending_statistics,
+                            PendingFrameStatistics::start(gang.communicator(), input.frames));
+  if (input.given.mode_count == 0) {
+    LOCKSTEP_ASSIGN_OR_RETURN(input.statistics, input.pending_statistics.wait());
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(
-      std::optional<RoundStart> start,
+      std::optional<StartingPoint> start,
       select_starting_point(gang, input.parameters, input.frames, input.statistics, input.given));
   while (start) {
-    if (start->transfer) {
-      LOCKSTEP_RETURN_IF_ERROR(rebalance_node_frames(gang.communicator(), start->node_speed, input.frames));
-      options.minimum_saving_ratio *= 2;
-    }
-    LOCKSTEP_ASSIGN_OR_RETURN(start, reconstruct_scan(gang, input, std::move(*start), options, timer));
+    LOCKSTEP_ASSIGN_OR_RETURN(start, reconstruct_scan(gang, input, std::move(*start), timer));
   }
   return {};
 }

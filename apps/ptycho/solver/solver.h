@@ -2,7 +2,6 @@
 #pragma once
 
 #include "lockstep/gang.h"
-#include "ptycho/solver/rebalance_policy.h"
 
 namespace lockstep::ptycho {
 
@@ -14,7 +13,5 @@ namespace lockstep::ptycho {
 ///   Output: records for read_solver_result.
 /// The result depends only on the set of input records and on the parameters.
 Status run_solver(Gang& gang);
-/// The same with `options`, which are equal on all ranks and never change the result.
-Status run_solver_with_options(Gang& gang, RebalanceOptions options);
 
 }  // namespace lockstep::ptycho

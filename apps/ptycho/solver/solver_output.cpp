@@ -21,10 +21,13 @@ Status write_owned_patches(Gang& gang, const NodeState& state) {
   return {};
 }
 
-std::string encode_rank_frames(const NodeState& state) {
-  FrameList frames = state.frames.rank_frames;
-  size_t index = state.frames.first_rank_frame;
-  for (UsedFrame& frame : frames.used_frames) frame.position = state.get_position(index++);
+/// Lists the frames of the last pass, so that the reader would notice one that two nodes processed, or none.
+std::string encode_rank_frames(const Communicator& communicator, const NodeState& state) {
+  FrameList frames = state.frames.unused_frames;
+  if (communicator.local_rank() == 0) {
+    for (const uint32_t index : state.balancer.get_active_frames())
+      frames.used_frames.push_back({state.frames.frame_indices[index], state.get_position(index)});
+  }
   return encode_frame_list_record(frames);
 }
 
@@ -62,7 +65,7 @@ ModelSummary summarize_model(const ScanModel& model, const AxisConvention& conve
 
 Status write_solver_output(Gang& gang, const NodeState& state, const ScanModel& model, const FitQuality& fit,
                            std::map<std::string, double> phase_seconds) {
-  LOCKSTEP_RETURN_IF_ERROR(write_through_first_rank(gang, encode_rank_frames(state)));
+  LOCKSTEP_RETURN_IF_ERROR(write_through_first_rank(gang, encode_rank_frames(gang.communicator(), state)));
   if (gang.communicator().local_rank() == 0) LOCKSTEP_RETURN_IF_ERROR(write_owned_patches(gang, state));
   if (gang.rank() != 0) return {};
   const UpdateRule& rule = state.rule;

@@ -1,11 +1,10 @@
 #include "ptycho/solver/starting_point.h"
 
-#include <array>
-
 #include "ptycho/solver/fit_diagnosis.h"
 #include "ptycho/solver/initial_probe.h"
 #include "ptycho/solver/model_selection.h"
 #include "ptycho/solver/propagation.h"
+#include "ptycho/solver/reduce_fields.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -40,30 +39,44 @@ ScanModel make_default_model(const SolverParameters& parameters, const GivenProb
   return model;
 }
 
+/// What all ranks need to know about the given probe. It is zero without one.
+struct ProbeSummary {
+  FrameShape shape;
+  uint32_t mode_count = 0;
+  uint32_t resembles_twin = 0;
+  double beam_area = 0;
+};
+
 }  // namespace
 
-Result<GivenProbe> read_given_probe(Gang& gang, const ScanSummary& scan) {
-  const FrameShape frame_shape = scan.frame_shape;
-  GivenProbe given;
-  if (gang.input_count() < 2) return given;
-  std::array<double, 3> summary{};
-  if (gang.rank() == 0) {
+Result<LoadedScan> load_scan(Gang& gang, bool has_borders) {
+  LoadedScan loaded;
+  GivenProbe& given = loaded.given;
+  ProbeSummary summary;
+  if (gang.rank() == 0 && gang.input_count() > 1) {
     LOCKSTEP_RETURN_IF_ERROR(gang.open_input(1)->visit_records([&](ByteSpan record) -> Status {
       LOCKSTEP_ASSIGN_OR_RETURN(given.probe, decode_probe_record(record));
-      if (given.probe.shape == frame_shape) return {};
-      return make_error(ErrorCode::kInvalidArgument,
-                        "the probe is {} x {}, but the cropped frames are {} x {}", given.probe.shape.height,
-                        given.probe.shape.width, frame_shape.height, frame_shape.width);
+      summary = {given.probe.shape, given.probe.mode_count, resembles_twin_probe(given.probe),
+                 compute_beam_area(compute_probe_intensity(given.probe))};
+      return {};
     }));
-    summary = {static_cast<double>(given.probe.mode_count),
-               compute_coverage(scan, compute_probe_intensity(given.probe)),
-               resembles_twin_probe(given.probe) ? 1.0 : 0.0};
   }
-  LOCKSTEP_RETURN_IF_ERROR(gang.communicator().broadcast(std::span<double>(summary), 0));
-  given.mode_count = static_cast<uint32_t>(summary[0]);
-  if (given.mode_count > 0) given.coverage = summary[1];
-  given.resembles_twin = summary[2] != 0;
-  return given;
+  // As the first collective, this also opens the connections between the nodes while they read frames.
+  using SummarySum = PendingSum<uint64_t, ProbeSummary>;
+  LOCKSTEP_ASSIGN_OR_RETURN(SummarySum sum, SummarySum::start(gang.communicator(), summary));
+  LOCKSTEP_ASSIGN_OR_RETURN(loaded.frames, load_node_frames(gang, has_borders));
+  LOCKSTEP_ASSIGN_OR_RETURN(summary, sum.wait());
+  if (summary.mode_count == 0) return loaded;
+  const ScanSummary& scan = loaded.frames.scan;
+  if (summary.shape != scan.frame_shape) {
+    return make_error(ErrorCode::kInvalidArgument, "the probe is {} x {}, but the cropped frames are {} x {}",
+                      summary.shape.height, summary.shape.width, scan.frame_shape.height,
+                      scan.frame_shape.width);
+  }
+  given.mode_count = summary.mode_count;
+  given.coverage = compute_coverage(scan, summary.beam_area);
+  given.resembles_twin = summary.resembles_twin != 0;
+  return loaded;
 }
 
 Result<StartingPoint> select_starting_point(Gang& gang, const SolverParameters& parameters,

@@ -13,8 +13,14 @@ struct GivenProbe {
   bool resembles_twin = false;     ///< From resembles_twin_probe. Equal on all ranks.
 };
 
-/// Collective. Reads the optional input 1. Returns kInvalidArgument if its shape is not the frames'.
-Result<GivenProbe> read_given_probe(Gang& gang, const ScanSummary& scan);
+struct LoadedScan {
+  NodeFrames frames;
+  GivenProbe given;
+};
+
+/// Collective. Calls load_node_frames, and reads the optional input 1. Returns kInvalidArgument if the
+/// probe's shape is not the frames'.
+Result<LoadedScan> load_scan(Gang& gang, bool has_borders);
 
 struct StartingPoint {
   ScanModel model;

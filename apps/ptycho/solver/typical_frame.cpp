@@ -1,10 +1,11 @@
 #include "ptycho/solver/typical_frame.h"
 
-#include <atomic>
 #include <numeric>
 
 #include "ptycho/solver/frame_classifier.h"
 #include "ptycho/solver/isolated_pixels.h"
+#include "ptycho/solver/node_memory.h"
+#include "ptycho/solver/reduce_fields.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -33,10 +34,6 @@ Status add_frames(std::span<const OwnedInputRecord> frames, std::span<PixelSums>
     }
   }
   return {};
-}
-
-void add_atomically(uint32_t term, uint32_t& sum) {
-  if (term != 0) std::atomic_ref(sum).fetch_add(term, std::memory_order_relaxed);
 }
 
 /// The direct beam of an unfocused probe, or the zero order of a zone plate, can be a single pixel.
@@ -89,28 +86,31 @@ Result<TypicalFrame> compute_typical_frame(Communicator& communicator,
   std::vector<PixelSums> rank_sums(frames.empty() ? 0 : pixel_count);
   LOCKSTEP_RETURN_IF_ERROR(add_frames(frames, rank_sums));
 
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      const SharedBuffer buffer,
-      communicator.allocate_node_buffer(pixel_count * sizeof(PixelSums) + sizeof(uint32_t)));
-  const std::span<PixelSums> sums = buffer.as_span<PixelSums>();
-  uint32_t& frame_count = buffer.as_span<uint32_t>().back();
-  add_atomically(static_cast<uint32_t>(frames.size()), frame_count);
+  // In separate arrays, the counts are mostly zeros, which the allreduce does not send.
+  std::span<uint32_t> level_sums, invalid_counts, flag_counts;
+  uint32_t* frame_count_sum = nullptr;
+  NodeArrayAllocator allocator;
+  for (std::span<uint32_t>* array : {&level_sums, &invalid_counts, &flag_counts})
+    allocator.add_array(*array, pixel_count);
+  allocator.add_value(frame_count_sum);
+  LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer, allocator.allocate_arrays(communicator));
+  add_atomically(static_cast<uint32_t>(frames.size()), *frame_count_sum);
   for (size_t index = 0; index < rank_sums.size(); ++index) {
-    add_atomically(rank_sums[index].level_sum, sums[index].level_sum);
-    add_atomically(rank_sums[index].invalid_count, sums[index].invalid_count);
-    add_atomically(rank_sums[index].flag_count, sums[index].flag_count);
+    add_atomically(rank_sums[index].level_sum, level_sums[index]);
+    add_atomically(rank_sums[index].invalid_count, invalid_counts[index]);
+    add_atomically(rank_sums[index].flag_count, flag_counts[index]);
   }
   LOCKSTEP_RETURN_IF_ERROR(communicator.start_node_allreduce(buffer.as_span<uint32_t>()).wait());
+  const uint32_t frame_count = *frame_count_sum;
   if (frames.empty() && communicator.rank() != 0) return TypicalFrame{.frame_count = frame_count};
 
   TypicalFrame typical{shape, frame_count, std::vector(pixel_count, kInvalidIntensity)};
   for (uint32_t index = 0; index < pixel_count; ++index) {
-    const uint32_t valid_count = frame_count - sums[index].invalid_count;
-    if (sums[index].flag_count > 0.75 * frame_count) {
+    const uint32_t valid_count = frame_count - invalid_counts[index];
+    if (flag_counts[index] > 0.75 * frame_count) {
       typical.stuck_indices.push_back(index);
     } else if (valid_count > frame_count / 2) {
-      typical.intensities[index] =
-          convert_to_intensity(static_cast<double>(sums[index].level_sum) / valid_count);
+      typical.intensities[index] = convert_to_intensity(static_cast<double>(level_sums[index]) / valid_count);
     }
   }
   return typical;

@@ -8,29 +8,21 @@
 namespace lockstep::ptycho {
 namespace {
 
-/// Collective over the node. Copies this rank's part of the placed `frames` to `share`.
-Status copy_rank_frames(Communicator& communicator, const NodeFrames& frames, ScanShare& share) {
+/// Copies this rank's part of the placed `frames` to `share`.
+void copy_rank_frames(const Communicator& communicator, const NodeFrames& frames, ScanShare& share) {
   const size_t node_frame_count = frames.positions.size();
-  LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer,
-                            communicator.allocate_node_buffer(node_frame_count * sizeof(uint64_t)));
-  const std::span<uint64_t> frame_indices = buffer.as_span<uint64_t>();
-  std::ranges::transform(frames.rank_frames.used_frames,
-                         frame_indices.subspan(frames.first_rank_frame).begin(), &UsedFrame::frame_index);
-  LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
-
   const std::vector<uint32_t> pixel_order =
       make_frame_kernel(frames.kernel_kind, frames.scan.frame_shape, 1)->make_pixel_order();
   const size_t begin = node_frame_count * communicator.local_rank() / communicator.local_rank_count();
   const size_t end = node_frame_count * (communicator.local_rank() + 1) / communicator.local_rank_count();
   share.intensities.reserve((end - begin) * pixel_order.size());
   for (size_t index = begin; index < end; ++index) {
-    share.frame_indices.push_back(frame_indices[index]);
+    share.frame_indices.push_back(frames.frame_indices[index]);
     share.positions.push_back(frames.positions[index]);
     const std::byte* pixels = frames.get_pixels(index);
     for (const uint32_t pixel_index : pixel_order)
       share.intensities.push_back(get_pixel_intensity(pixels, frames.scan.pixel_type, pixel_index));
   }
-  return communicator.node_barrier();
 }
 
 /// Collective. Returns the initial probe on every rank.
@@ -70,8 +62,8 @@ Result<SolverSession> SolverSession::create(Gang& gang) {
   // A trial must not select fractional positions for a solver that may not support them.
   if (share.parameters.position_mode == PositionMode::kAutomatic)
     share.parameters.position_mode = PositionMode::kWhole;
-  LOCKSTEP_ASSIGN_OR_RETURN(const NodeFrames input, load_node_frames(gang));
-  LOCKSTEP_ASSIGN_OR_RETURN(const GivenProbe given, read_given_probe(gang, input.scan));
+  LOCKSTEP_ASSIGN_OR_RETURN(const LoadedScan loaded, load_scan(gang, /*has_borders=*/false));
+  const auto& [input, given] = loaded;
   state.input_end_time = Clock::now();
 
   LOCKSTEP_ASSIGN_OR_RETURN(const FrameStatistics statistics, compute_frame_statistics(communicator, input));
@@ -80,7 +72,7 @@ Result<SolverSession> SolverSession::create(Gang& gang) {
   LOCKSTEP_ASSIGN_OR_RETURN(const NodeFrames frames,
                             place_frames(communicator, input, start.model.placement));
   LOCKSTEP_ASSIGN_OR_RETURN(share.probe, broadcast_probe(communicator, start, frames.scan));
-  LOCKSTEP_RETURN_IF_ERROR(copy_rank_frames(communicator, frames, share));
+  copy_rank_frames(communicator, frames, share);
   share.object_shape = frames.scan.object_shape;
   share.used_frame_count = frames.scan.frame_count;
   share.rejected_frame_count = frames.scan.rejection_count;
@@ -88,8 +80,7 @@ Result<SolverSession> SolverSession::create(Gang& gang) {
   state.scan = frames.scan;
   state.model = start.model;
   state.fit = {.error_scale = statistics.error_scale, .given_coverage = given.coverage};
-  state.unused_frames = frames.rank_frames;
-  state.unused_frames.used_frames.clear();
+  state.unused_frames = frames.unused_frames;
   state.setup_end_time = Clock::now();
   return session;
 }
@@ -111,7 +102,7 @@ Status SolverSession::write_output(std::span<const Position> positions, SolverRe
 
   FitQuality fit = state.fit;
   fit.error = summary.error;
-  fit.coverage = compute_coverage(state.scan, compute_probe_intensity(summary.probe));
+  fit.coverage = compute_coverage(state.scan, compute_beam_area(compute_probe_intensity(summary.probe)));
   summary.origin = state.scan.origin;
   summary.phase_seconds = {{"input", to_seconds(state.input_end_time - state.start_time)},
                            {"setup", to_seconds(state.setup_end_time - state.input_end_time)},

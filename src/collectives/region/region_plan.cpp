@@ -67,19 +67,30 @@ std::vector<TileRun> group_uses(RegionPlan& plan, uint32_t node) {
   return runs;
 }
 
-/// Replaces this node's `runs` by those of all nodes. The tree needs the fewest new connections.
+/// Gives each node the blocks of all nodes. On one host the tree costs least, because it has the fewest
+/// messages. Between hosts the allgather does, with half the hops and evenly loaded links.
+Task distribute_blocks(Group group, Blocks blocks) {
+  if (!group.topology->is_single_host) {
+    co_await allgather_blocks(group, blocks);
+    co_return;
+  }
+  co_await gather_over_tree(group, blocks, 0);
+  co_await broadcast_over_tree(group, blocks.bytes, 0);
+}
+
+/// Replaces this node's `runs` by those of all nodes.
 Task allgather_runs(Group group, std::vector<TileRun>& runs) {
+  std::vector<size_t> size_offsets(group.size + 1);
+  for (size_t node = 0; node <= group.size; ++node) size_offsets[node] = node * sizeof(size_t);
   std::vector<size_t> offsets(group.size + 1);
   offsets[group.index + 1] = runs.size() * sizeof(TileRun);
-  co_await allreduce_between_nodes(group, std::as_writable_bytes(std::span(offsets)),
-                                   find_reduction_kernel(DataType::kUint64, Reduction::kSum),
-                                   AllreduceSchedule::kTree);
+  const Blocks sizes{std::as_writable_bytes(std::span(offsets).subspan(1)), group.size, size_offsets};
+  co_await distribute_blocks(group, sizes);
   std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
   std::vector<TileRun> all_runs(offsets.back() / sizeof(TileRun));
   const Blocks blocks{std::as_writable_bytes(std::span(all_runs)), group.size, offsets};
   copy_bytes(std::as_bytes(std::span(runs)), blocks.bytes.data() + offsets[group.index]);
-  co_await gather_over_tree(group, blocks, 0);
-  co_await broadcast_over_tree(group, blocks.bytes, 0);
+  co_await distribute_blocks(group, blocks);
   runs = std::move(all_runs);
 }
 

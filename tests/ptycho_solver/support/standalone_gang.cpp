@@ -183,7 +183,7 @@ std::filesystem::path get_output_path(const StandaloneStage& stage, uint32_t ran
 Status run_standalone_solver(const StandaloneStage& stage, Communicator& communicator) {
   std::string output;
   StandaloneGang gang(stage, communicator, output);
-  LOCKSTEP_RETURN_IF_ERROR(run_solver_with_options(gang, stage.rebalance_options));
+  LOCKSTEP_RETURN_IF_ERROR(run_solver(gang));
   return store_file(get_output_path(stage, communicator.rank()), output);
 }
 

@@ -4,7 +4,6 @@
 #include "lockstep/collectives.h"
 #include "lockstep/gang.h"
 #include "lockstep/job.h"
-#include "ptycho/solver/rebalance_policy.h"
 #include "ptycho/solver/records/result.h"
 
 namespace lockstep::ptycho {
@@ -14,7 +13,6 @@ struct StandaloneStage {
   std::vector<UploadedDataset> inputs;
   std::filesystem::path directory;  ///< Shared by all ranks. It keeps every checkpoint.
   uint64_t restored_round = 0;
-  RebalanceOptions rebalance_options;
 };
 
 std::filesystem::path get_output_path(const StandaloneStage& stage, uint32_t rank);
