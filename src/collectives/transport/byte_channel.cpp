@@ -108,12 +108,6 @@ Result<std::unique_ptr<ByteChannel>> create_socket_channel(FileDescriptor socket
   // This fails only for sockets other than TCP, which do not delay.
   const int is_enabled = 1;
   setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof(is_enabled));
-  // A lost last segment otherwise stops the gang for 200 ms (journal/node-allreduce-messages.md). The new
-  // minimum exceeds the 40 ms of a delayed acknowledgement. Linux before 6.15 refuses the option.
-  constexpr int kTcpRtoMinUs = 45;  // TCP_RTO_MIN_US, which older headers lack.
-  const int minimum_timeout_microseconds = 50'000;
-  setsockopt(socket.get(), IPPROTO_TCP, kTcpRtoMinUs, &minimum_timeout_microseconds,
-             sizeof(minimum_timeout_microseconds));
   auto channel = std::make_unique<SocketChannel>(std::move(socket));
   LOCKSTEP_RETURN_IF_ERROR(channel->watch_socket(poller));
   return channel;

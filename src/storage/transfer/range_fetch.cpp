@@ -15,8 +15,11 @@ namespace {
 
 constexpr size_t kMaximumRequestRangeCount = 1024;
 constexpr size_t kMaximumHolderRequestCount = 8;
-/// Above it, each holder gets only one request at a time.
-constexpr size_t kMaximumRequestCount = 32;
+/// Bounds the requested bytes. If hundreds of holders answered at once, the queue at the reader's link would
+/// cause retransmissions, and healthy holders would appear to lag.
+constexpr size_t kWindowSizeBytes = kMaximumHolderRequestCount * kChunkSizeBytes;
+/// An unanswered request leaves the window after this many stall checks, so a slow holder blocks no other.
+constexpr uint64_t kWindowCheckCount = 3;
 constexpr Duration kLookupInterval = 6 * kStallCheckInterval;
 /// For each kStallCheckInterval. When all first connections are slow, further ones would only add to that.
 constexpr int kMaximumSampleCount = 2;
@@ -88,6 +91,7 @@ class RangeFetch final : public Operation {
   struct Holder {
     std::deque<Piece> pieces;
     size_t request_count = 0;
+    bool is_ready = false;  ///< Whether it is in `ready_holder_ids_`.
     bool was_sampled = false;
     bool is_unreachable = false;
   };
@@ -137,7 +141,19 @@ class RangeFetch final : public Operation {
             {range_index, offset, std::min(kChunkSizeBytes, size_bytes - offset), block.generation});
       }
     }
-    ready_holder_ids_.insert(holder_id);
+    enqueue_holder(holder_id);
+  }
+
+  void enqueue_holder(uint32_t holder_id) {
+    Holder& holder = holders_[holder_id];
+    if (holder.pieces.empty() || holder.request_count >= kMaximumHolderRequestCount) return;
+    if (!std::exchange(holder.is_ready, true)) ready_holder_ids_.push_back(holder_id);
+  }
+
+  size_t get_window_bytes() const {
+    size_t total_size_bytes = 0;
+    for (const auto& [check_index, size_bytes] : window_bytes_) total_size_bytes += size_bytes;
+    return total_size_bytes;
   }
 
   void fail_holder(size_t block_index, Status error) {
@@ -152,12 +168,12 @@ class RangeFetch final : public Operation {
   void advance_fetch() {
     if (!sink_status_.ok()) return finish_fetch(sink_status_, 0);
     if (missing_range_count_ == 0) return finish_fetch({}, last_holder_id_);
-    for (const uint32_t holder_id : std::exchange(ready_holder_ids_, {})) {
-      Holder& holder = holders_[holder_id];
-      while (!holder.pieces.empty() && holder.request_count < kMaximumHolderRequestCount &&
-             (holder.request_count == 0 || request_count_ < kMaximumRequestCount)) {
-        send_read(holder_id, holder);
-      }
+    while (!ready_holder_ids_.empty() && get_window_bytes() < kWindowSizeBytes) {
+      const uint32_t holder_id = ready_holder_ids_.front();
+      ready_holder_ids_.pop_front();
+      holders_[holder_id].is_ready = false;
+      send_read(holder_id, holders_[holder_id]);
+      enqueue_holder(holder_id);
     }
     if (is_lookup_due_ && !is_lookup_in_flight_) send_lookup();
   }
@@ -187,21 +203,21 @@ class RangeFetch final : public Operation {
       size_bytes += piece.size_bytes;
     }
     ++holders_[holder_id].request_count;
-    ++request_count_;
+    window_bytes_[check_count_] += size_bytes;
     call.is_obsolete = [observer = lifetime_.observe()] { return observer.expired(); };
-    call.on_result = guard_callback(
-        lifetime_, [this, holder_id, size_bytes, pieces = std::move(pieces)](TransferResult result) {
-          if (on_fetched_) handle_read_result(holder_id, pieces, size_bytes, std::move(result));
-        });
+    call.on_result = guard_callback(lifetime_, [this, holder_id, size_bytes, check_index = check_count_,
+                                                pieces = std::move(pieces)](TransferResult result) {
+      if (window_bytes_.contains(check_index)) window_bytes_[check_index] -= size_bytes;
+      if (on_fetched_) handle_read_result(holder_id, pieces, size_bytes, std::move(result));
+    });
     context_.peers.start_call(plan_.workers.at(holder_id), std::move(call));
   }
 
   void handle_read_result(uint32_t holder_id, const std::vector<Piece>& pieces, size_t size_bytes,
                           TransferResult result) {
     --holders_[holder_id].request_count;
-    --request_count_;
     holders_[holder_id].is_unreachable = result.is_unreachable;
-    ready_holder_ids_.insert(holder_id);
+    enqueue_holder(holder_id);
     if (result.status.ok() && result.payload.bytes.size() != size_bytes) {
       result.status = make_error(ErrorCode::kDataLoss, "worker {} sent {} bytes, expected {}", holder_id,
                                  result.payload.bytes.size(), size_bytes);
@@ -266,6 +282,7 @@ class RangeFetch final : public Operation {
       if (block.holder_id == 0 && block.stall_duration >= timeout) return fail_fetch(index);
     }
     hedge_lagging_holders();
+    window_bytes_.erase(++check_count_ - kWindowCheckCount);
     advance_fetch();
   }
 
@@ -275,6 +292,7 @@ class RangeFetch final : public Operation {
       if (holder.request_count > 0) backlog_bytes[holder_id] = 0;
     }
     for (const Block& block : blocks_) {
+      if (!backlog_bytes.contains(block.holder_id)) continue;
       for (const size_t index : block.range_indexes)
         backlog_bytes[block.holder_id] +=
             plan_.ranges[index].size_bytes - range_progress_[index].received_bytes;
@@ -283,7 +301,7 @@ class RangeFetch final : public Operation {
     sample_count_ = 0;
     for (size_t index = 0; index < blocks_.size(); ++index) {
       const Block& block = blocks_[index];
-      if (block.range_indexes.empty() || block.holder_id == 0) continue;
+      if (block.range_indexes.empty() || !backlog_bytes.contains(block.holder_id)) continue;
       // A worker delays the read of a program file while it fetches that file itself.
       if (is_stalled(block) ||
           (plan_.program_sha256.empty() &&
@@ -396,8 +414,10 @@ class RangeFetch final : public Operation {
   Status sink_status_;
   size_t missing_range_count_ = 0;
   std::map<uint32_t, Holder> holders_;
-  std::set<uint32_t> ready_holder_ids_;  ///< They have new pieces or a free request.
-  size_t request_count_ = 0;
+  std::deque<uint32_t> ready_holder_ids_;  ///< They have pieces and a free request, and take turns.
+  uint64_t check_count_ = 0;
+  std::map<uint64_t, size_t>
+      window_bytes_;  ///< Of the pending requests, by the `check_count_` at their start.
   HolderProgress holder_progress_;
   int sample_count_ = 0;  ///< In the current interval.
   uint32_t last_holder_id_ = 0;
