@@ -2,7 +2,7 @@
 #pragma once
 
 #include "ptycho/solver/kernel/simd_plan.h"
-#include "ptycho/solver/kernel/simd_vector.h"
+#include "ptycho/solver/kernel/spectrum_operations.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -33,21 +33,28 @@ struct RowVector {
   }
 };
 
+/// Calls `visit(block_index, visit_vectors)` for each block of a row of `width` pixels.
+/// `visit_vectors(function)` calls `function` with each RowVector of that block.
+template <typename Visitor>
+void visit_row_blocks(size_t width, Visitor visit) {
+  const auto visit_block = [&](size_t block, size_t pixel_count) {
+    visit(block, [=](auto function) {
+      size_t remainder = pixel_count;
+      visit_block_vectors([&](size_t lane) {
+        const size_t lane_count = remainder < kLaneCount ? remainder : kLaneCount;
+        function(RowVector{block, lane, lane_count});
+        remainder -= lane_count;
+      });
+    });
+  };
+  for (size_t block = 0; block < width / kBlockSize; ++block) visit_block(block, kBlockSize);
+  if (width % kBlockSize != 0) visit_block(width / kBlockSize, width % kBlockSize);
+}
+
 /// Calls `visit(RowVector)` for each vector of each block of a row of `width` pixels.
 template <typename Visitor>
 void visit_row_vectors(size_t width, Visitor visit) {
-  const size_t full_block_count = width / kBlockSize;
-#pragma GCC unroll 2
-  for (size_t block = 0; block < full_block_count; ++block) {
-    visit_block_vectors([&](size_t lane) { visit(RowVector{block, lane, kLaneCount}); });
-  }
-  size_t remainder = width % kBlockSize;
-  if (remainder == 0) return;
-  visit_block_vectors([&](size_t lane) {
-    const size_t lane_count = remainder < kLaneCount ? remainder : kLaneCount;
-    visit(RowVector{full_block_count, lane, lane_count});
-    remainder -= lane_count;
-  });
+  visit_row_blocks(width, [&](size_t, auto visit_vectors) { visit_vectors(visit); });
 }
 
 /// Returns the index of a row's first block in ProbeLayout.
@@ -63,14 +70,13 @@ class TermWriter {
         operands_(operands),
         probe_scale_(operands.probe_quantization.scale / operands.object_quantization.scale) {}
 
-  /// The row's blocks are `stride` apart in `residuals`. Prefetches for `next_row`.
+  /// The row's blocks are `stride` apart in `residuals`. Prefetches for `next_row`, which is within the
+  /// frame.
   [[gnu::flatten, gnu::noinline]] void write_row(size_t mode, size_t row, size_t next_row,
                                                  const ComplexBlock* residuals, size_t stride) const {
     const size_t first_block = get_probe_row_index(plan_, mode, row);
     const size_t next_block = get_probe_row_index(plan_, mode, next_row);
-    if (operands_.object_sums.data != nullptr) {
-      add_object_terms(row, operands_.probe + first_block, operands_.probe + next_block, residuals, stride);
-    }
+    if (operands_.object_sums.data != nullptr) add_object_terms(mode, row, next_row, residuals, stride);
     if (SumBlock* const sums = operands_.probe_sums) {
       const FloatVector limit = broadcast_value(operands_.probe_quantization.limit);
       const auto add_terms = [&](FloatVector terms, int32_t* values) {
@@ -90,22 +96,37 @@ class TermWriter {
   }
 
  private:
-  void add_object_terms(size_t row, const ComplexBlock* probe, const ComplexBlock* next_probe,
-                        const ComplexBlock* residuals, size_t stride) const {
+  void add_object_terms(size_t mode, size_t row, size_t next_row, const ComplexBlock* residuals,
+                        size_t stride) const {
     const FloatVector limit = broadcast_value(operands_.object_quantization.limit);
     const PlanarView<int32_t> sums = operands_.object_sums;
-    visit_row_vectors(plan_.horizontal.size, [&](RowVector vector) {
-      prefetch_block(next_probe + vector.block, vector.first_lane);
-      const ComplexVector terms =
-          multiply_conjugate(load_lanes(residuals[vector.block * stride], vector.first_lane),
-                             load_lanes(probe[vector.block], vector.first_lane));
+    const size_t first_block = get_probe_row_index(plan_, mode, row);
+    const size_t next_block = get_probe_row_index(plan_, mode, next_row);
+    const ComplexBlock* const probe = operands_.probe;
+    uint8_t* const is_in_beam = plan_.is_block_in_beam;
+    visit_row_blocks(plan_.horizontal.size, [&](size_t block, auto visit_vectors) {
+      ComplexVector terms[kBlockSize / kLaneCount];
+      visit_block_vectors([&](size_t lane) {
+        prefetch_block(probe + next_block + block, lane);
+        terms[lane / kLaneCount] = multiply_conjugate(load_lanes(residuals[block * stride], lane),
+                                                      load_lanes(probe[first_block + block], lane));
+      });
+      if (is_in_beam[next_block + block]) prefetch_pixel(sums, next_row, (block + 1) * kBlockSize - 1);
       // Outside the beam, the terms round to 0 and the sums need no access.
-      if (are_all_below(multiply_add(terms.real, terms.real, terms.imaginary * terms.imaginary), 0.25f))
-        return;
-      // The row below is probably in the beam too.
-      prefetch_pixel(sums, row + 1, vector.block * kBlockSize + vector.first_lane + kLaneCount - 1);
-      vector.add_terms(round_clamped(terms.real, limit), sums.get_real_row(row));
-      vector.add_terms(round_clamped(terms.imaginary, limit), sums.get_imaginary_row(row));
+      if (!is_in_beam[first_block + block]) {
+        FloatVector power{};
+        for (const ComplexVector& values : terms) power = add_power(values, power);
+        if (are_all_below(power, 0.25f)) return;
+        is_in_beam[first_block + block] = true;
+      }
+      visit_vectors([&](RowVector vector) {
+        vector.add_terms(round_clamped(terms[vector.first_lane / kLaneCount].real, limit),
+                         sums.get_real_row(row));
+      });
+      visit_vectors([&](RowVector vector) {
+        vector.add_terms(round_clamped(terms[vector.first_lane / kLaneCount].imaginary, limit),
+                         sums.get_imaginary_row(row));
+      });
     });
   }
 

@@ -33,6 +33,9 @@ struct SimdPlan {
   AxisPlan horizontal;
   size_t mode_count = 0;
   ComplexBlock* scratch = nullptr;  ///< Not initialized.
+  /// For each block of the probe, whether a recent frame had a nonzero object term there. No result depends
+  /// on it.
+  uint8_t* is_block_in_beam = nullptr;
 };
 
 /// The members of FrameKernel with the same names describe the functions.

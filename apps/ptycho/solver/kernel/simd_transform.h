@@ -11,28 +11,33 @@ namespace {
 /// The sign of the transform's exponent.
 enum Direction { kForward = -1, kBackward = 1 };
 
-/// Stores even + w * odd and even - w * odd for w = exp(kDirection 2 pi sqrt(-1) kIndex / kSize). With the
-/// cosine factored out of w, they take six fused multiply-adds.
+/// Returns `value` * exp(kDirection 2 pi sqrt(-1) kIndex / kSize).
+template <Direction kDirection, size_t kSize, size_t kIndex>
+ComplexVector rotate_value(const ComplexVector& value) {
+  constexpr double kAngle = int{kDirection} * 2 * std::numbers::pi * kIndex / kSize;
+  const auto cosine = static_cast<float>(__builtin_cos(kAngle));
+  const auto sine = static_cast<float>(__builtin_sin(kAngle));
+  const ComplexVector factor{broadcast_value(cosine), broadcast_value(sine)};
+  const auto [real, imaginary] = value;
+  if (sine == cosine) return ComplexVector{real - imaginary, imaginary + real} * factor.real;
+  if (sine == -cosine) return ComplexVector{real + imaginary, imaginary - real} * factor.real;
+  return value * factor;
+}
+
+/// Stores even + w * odd and even - w * odd for w = exp(kDirection 2 pi sqrt(-1) kIndex / kSize). Six fused
+/// multiply-adds would suffice, but Zen 3 executes none of them in a cycle in which it stores a vector.
 template <Direction kDirection, size_t kSize, size_t kIndex, typename Store>
 void compute_butterfly(const ComplexVector& even, const ComplexVector& odd, Store store) {
   constexpr size_t kUpperIndex = kIndex + kSize / 2;
-  if constexpr (kIndex == 0) {
-    store(kIndex, {even.real + odd.real, even.imaginary + odd.imaginary});
-    store(kUpperIndex, {even.real - odd.real, even.imaginary - odd.imaginary});
-  } else if constexpr (4 * kIndex == kSize) {
+  if constexpr (4 * kIndex == kSize) {
     store(kDirection == kForward ? kIndex : kUpperIndex,
           {even.real + odd.imaginary, even.imaginary - odd.real});
     store(kDirection == kForward ? kUpperIndex : kIndex,
           {even.real - odd.imaginary, even.imaginary + odd.real});
   } else {
-    constexpr double kAngle = int{kDirection} * 2 * std::numbers::pi * kIndex / kSize;
-    const FloatVector cosine = broadcast_value(static_cast<float>(__builtin_cos(kAngle)));
-    const FloatVector tangent = broadcast_value(static_cast<float>(__builtin_tan(kAngle)));
-    const FloatVector real = multiply_add(-odd.imaginary, tangent, odd.real);
-    const FloatVector imaginary = multiply_add(odd.real, tangent, odd.imaginary);
-    store(kIndex, {multiply_add(real, cosine, even.real), multiply_add(imaginary, cosine, even.imaginary)});
-    store(kUpperIndex,
-          {multiply_add(-real, cosine, even.real), multiply_add(-imaginary, cosine, even.imaginary)});
+    const ComplexVector product = kIndex == 0 ? odd : rotate_value<kDirection, kSize, kIndex>(odd);
+    store(kIndex, {even.real + product.real, even.imaginary + product.imaginary});
+    store(kUpperIndex, {even.real - product.real, even.imaginary - product.imaginary});
   }
 }
 
@@ -84,6 +89,12 @@ void transform_odd_size(Load load, Store store) {
 /// output kIndex + m * kSize / 4 of the whole transform. Its eight vectors fit the registers of AVX2.
 template <Direction kDirection, size_t kSize, size_t kIndex>
 void combine_quarters(ComplexVector (&values)[4]) {
+  if constexpr (8 * kIndex % kSize != 0) {  // Three rotations instead of the butterflies' four.
+    values[1] = rotate_value<kDirection, kSize, kIndex>(values[1]);
+    values[2] = rotate_value<kDirection, kSize, 2 * kIndex>(values[2]);
+    values[3] = rotate_value<kDirection, kSize, 3 * kIndex>(values[3]);
+    return combine_quarters<kDirection, 4, 0>(values);
+  }
   constexpr size_t kQuarter = kSize / 4;
   const auto make_store = [](ComplexVector* outputs) {
     return [=](size_t index, const ComplexVector& value) { ArrayStore{outputs}(index / kQuarter, value); };

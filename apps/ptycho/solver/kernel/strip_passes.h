@@ -161,7 +161,8 @@ inline float accumulate_gradients(const SimdPlan& plan, const FrameOperands& ope
   for (size_t mode = 0; mode < output_mode_count; ++mode) {
     transform_strips<kBackward>(plan, get_wave(plan, mode));
     for (size_t row = 0; row < height; ++row)
-      writer.write_row(mode, row, row + 1, get_wave(plan, mode) + row, get_strip_stride(plan));
+      writer.write_row(mode, row, row + 1 < height ? row + 1 : 0, get_wave(plan, mode) + row,
+                       get_strip_stride(plan));
   }
   return projection.get_error();
 }
