@@ -3,6 +3,7 @@
 Each check yields a message for each violation.
 """
 
+import re
 from collections import Counter, defaultdict
 from itertools import pairwise
 
@@ -252,7 +253,10 @@ def can_cause_abort(fault, abort):
     is_of_another_job = fault["scope"] in ("process", "job") and fault["job_id"] != abort["job_id"]
     deadline = fault["end_time"] + ABORT_LIMIT_SECONDS
     is_recent = fault["time"] - CLOCK_TOLERANCE_SECONDS <= abort["time"] <= deadline
-    return is_recent and fault["scope"] != "slowdown" and not is_of_another_job
+    # A fault of the control plane can make the leader lose any worker.
+    named_workers = {f"worker-{number}" for number in re.findall(r"\bworker (\d+)", abort["reason"])}
+    is_of_other_workers = fault["workers"] and named_workers and named_workers.isdisjoint(fault["workers"])
+    return is_recent and fault["scope"] != "slowdown" and not is_of_another_job and not is_of_other_workers
 
 
 def find_committed_attempt_number(history):

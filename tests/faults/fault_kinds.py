@@ -129,6 +129,11 @@ def partition_link_one_way(target):
     return partition_machine(target, target.worker, [target.peer_worker], drops_incoming=False)
 
 
+@register_fault("link")
+def block_link_tcp(target):
+    return target.cluster.network.block_tcp(target.worker, target.peer_worker)
+
+
 @register_fault("coordinator")
 def kill_leader(target):
     return target.cluster.kill_nodes(f"coordinator-{target.leader_number}")

@@ -2,7 +2,10 @@
 
 import contextlib
 import os
+import subprocess
+import sys
 
+from faults import packet_delay
 from support.cluster import list_tcp_sockets, run_program
 
 CLIENT_MACHINE = "client"
@@ -71,17 +74,31 @@ class Network:
         yield
         self._run_ip(ROUTER, [f"rule delete {rule} blackhole" for rule in rules])
 
-    @contextlib.contextmanager
     def lose_packets(self, machine, loss_percent):
         """Drop random packets in both directions of the machine's link."""
-        rules = [
-            f"{direction} {machine} numgen random mod 100 < {loss_percent} drop;"
-            for direction in ("iifname", "oifname")
-        ]
-        chain = f"chain forward {{ type filter hook forward priority 0; {' '.join(rules)} }}"
-        run_program(*self.get_command_prefix(ROUTER), "nft", f"table ip loss {{ {chain}; }}")
+        condition = f"{machine} numgen random mod 100 < {loss_percent}"
+        return self._filter_packets(f"loss-{machine}", [f"iifname {condition}", f"oifname {condition}"])
+
+    def block_tcp(self, machine, peer):
+        """Drop the TCP segments from `machine` to `peer`, but not its datagrams."""
+        condition = f"iifname {machine} oifname {peer} ip protocol tcp"
+        return self._filter_packets(f"tcp-{machine}-{peer}", [condition])
+
+    @contextlib.contextmanager
+    def delay_packets(self, machine, delay_seconds):
+        """Delay both directions of the machine's link. Only one machine can have a delay at a time."""
+        address = self.get_address(machine)
+        rules = ["priority 1000 iif delay lookup main"]
+        rules += [f"priority 1001 {direction} {address} lookup 1" for direction in ("from", "to")]
+        command = [sys.executable, packet_delay.__file__, "delay", str(delay_seconds)]
+        process = subprocess.Popen([*self.get_command_prefix(ROUTER), *command], stdout=subprocess.PIPE)
+        process.stdout.readline()
+        commands = ["link set delay up mtu 65535 txqueuelen 10000", "route add default dev delay table 1"]
+        self._run_ip(ROUTER, commands + [f"rule add {rule}" for rule in rules])
         yield
-        run_program(*self.get_command_prefix(ROUTER), "nft", "delete table ip loss")
+        self._run_ip(ROUTER, [f"rule delete {rule}" for rule in rules])
+        process.kill()
+        process.communicate()
 
     def limit_bandwidth(self, machine, megabits_per_second, queue_seconds=0.05):
         """Limit both directions of the machine's link."""
@@ -106,6 +123,14 @@ class Network:
         """Return the machines to which the process `pid` has a TCP connection."""
         hosts = {entry.remote_address[0] for entry in list_tcp_sockets(pid)}
         return [machine for machine in self.machines if self.get_address(machine) in hosts]
+
+    @contextlib.contextmanager
+    def _filter_packets(self, table_name, drop_conditions):
+        rules = " ".join(f"{condition} drop;" for condition in drop_conditions)
+        chain = f"chain forward {{ type filter hook forward priority 0; {rules} }}"
+        run_program(*self.get_command_prefix(ROUTER), "nft", f"table ip {table_name} {{ {chain}; }}")
+        yield
+        run_program(*self.get_command_prefix(ROUTER), "nft", f"delete table ip {table_name}")
 
     def _change_queues(self, machine, action, *options):
         for namespace, device in ((ROUTER, machine), (machine, "eth0")):

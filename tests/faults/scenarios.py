@@ -1,5 +1,6 @@
 """The scenarios of faults.campaign. Each takes a JobRunner and the command's options."""
 
+import contextlib
 import itertools
 import os
 import subprocess
@@ -153,6 +154,13 @@ def run_saturation_test(runner, options):
     )
 
 
+@contextlib.contextmanager
+def limit_link(network, worker, queue_seconds):
+    """Give the worker a link of 10 Mbit/s with 100 ms of delay in each direction."""
+    with network.limit_bandwidth_temporarily(worker, 10, queue_seconds), network.delay_packets(worker, 0.1):
+        yield
+
+
 def run_slow_link_test(runner, options):
     """A gang on all workers, one of which has a slow or lossy link. Nothing may abort."""
     cluster = runner.cluster
@@ -160,6 +168,8 @@ def run_slow_link_test(runner, options):
     for worker in cluster.workers:
         cluster.network.set_mtu(worker, LARGE_MTU_BYTES)
     slowdowns = [
+        lambda worker: limit_link(cluster.network, worker, queue_seconds=0.1),
+        lambda worker: limit_link(cluster.network, worker, queue_seconds=5),
         lambda worker: cluster.network.limit_bandwidth_temporarily(worker, 10, queue_seconds=0.1),
         lambda worker: cluster.network.limit_bandwidth_temporarily(worker, 10, queue_seconds=5),
         lambda worker: cluster.network.lose_packets(worker, loss_percent=5),

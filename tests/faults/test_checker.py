@@ -183,3 +183,10 @@ def test_requires_a_cause_for_each_abort_and_quarantine(change, expected_count):
     fault = dict(scope="worker", job_id=1, workers=["worker-3"], time=100, end_time=110) | change
     abort, quarantine = dict(time=115, job_id=1, reason=""), dict(time=115, worker_id=3, reason="")
     assert len(list(check_causes([fault], [abort], [quarantine]))) == expected_count
+
+
+@pytest.mark.parametrize("worker_id, expected_count", [(3, 0), (4, 1)])
+def test_requires_a_fault_of_a_worker_that_the_abort_names(worker_id, expected_count):
+    fault = dict(scope="worker", job_id=1, workers=["worker-3"], time=100, end_time=110)
+    abort = dict(time=105, job_id=1, reason=f"worker {worker_id} is unreachable from worker 5")
+    assert len(list(check_causes([fault], [abort], []))) == expected_count
