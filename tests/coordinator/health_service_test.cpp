@@ -1,4 +1,5 @@
 #include "coordinator/scripted_cluster.h"
+#include "proto/storage_control.pb.h"
 #include "support/status_matchers.h"
 
 namespace lockstep {
@@ -88,6 +89,30 @@ class HealthServiceTest : public testing::Test {
   proto::JobSpec spec_ = make_job({{.kind = proto::STAGE_KIND_GANG, .process_count = 6}});
   uint64_t job_id_ = 0;
 };
+
+TEST_F(HealthServiceTest, FullDiskDegradesAWorkerOnlyIfOthersHaveSpace) {
+  const auto set_free_bytes = [this](uint32_t worker_id, uint64_t free_bytes) {
+    storage::wire::WorkerStorageReport report;
+    report.mutable_disk_usage()->set_used_bytes(1000);
+    report.mutable_disk_usage()->set_free_bytes(free_bytes);
+    proto::WorkerEvent event;
+    event.mutable_storage()->set_body(report.SerializeAsString());
+    cluster_.send_event(worker_id, event);
+  };
+  const auto fail_task_and_get_health = [this] {
+    const RunningTask task = cluster_.list_tasks(0).at(0);
+    cluster_.fail_task(task, {ErrorCode::kResourceExhausted, "the disk is full"}, /*is_user_failure=*/false);
+    cluster_.advance_time(10s);
+    return get_worker_info(task.worker_id).health();
+  };
+  spec_ = make_job({{.process_count = 1}, {.process_count = 1, .input_stages = {0}}});
+  submit_job();
+  for (const uint32_t worker_id : {1, 2, 3, 4}) set_free_bytes(worker_id, 0);
+  for (int repetition = 0; repetition < 6; ++repetition) EXPECT_EQ(fail_task_and_get_health(), "healthy");
+  for (const uint32_t worker_id : {1, 2, 3, 4}) set_free_bytes(worker_id, 1000);
+  set_free_bytes(cluster_.list_tasks(0).at(0).worker_id, 0);
+  EXPECT_EQ(fail_task_and_get_health(), "degraded");
+}
 
 TEST_F(HealthServiceTest, ReservationIsTestedAndLeavesUnreachableWorker) {
   spec_ = make_job(

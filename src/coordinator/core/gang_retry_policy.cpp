@@ -22,11 +22,12 @@ void GangRetryPolicy::count_failure(const proto::Failure& failure, proto::GangHi
   history.set_infrastructure_failure_count(counts.infrastructure_count);
 
   const WorkerId reporter_id{failure.reporting_worker_id()};
+  has_lacked_space_ |= !failure.is_user_failure() && last_failure_code_ == ErrorCode::kResourceExhausted;
   if (failure.has_suspect_worker_id()) {
     context_.health_service.attribute_failure(failure, reporter_id);
   } else if (context_.membership.is_known(reporter_id)) {
     const bool is_repetition = !avoided_workers_.insert(reporter_id).second;
-    if (is_repetition && !failure.is_user_failure() && !failure.has_process_index())
+    if (is_repetition && !has_lacked_space_ && !failure.is_user_failure() && !failure.has_process_index())
       context_.health_service.record_worker_failure(reporter_id, failure.error().message());
   }
 }
@@ -43,6 +44,7 @@ void GangRetryPolicy::record_success(const std::vector<WorkerSlots>& nodes) {
     avoided_workers_.erase(node.worker_id);
     context_.health.record_program_success(node.worker_id);
   }
+  if (has_lacked_space_) return;
   for (const WorkerId worker_id : avoided_workers_)
     context_.health.record_program_failure(worker_id, job_id_, context_.clock.get_active_time());
 }

@@ -32,6 +32,7 @@ class GangRetryPolicy {
   uint32_t failure_count_ = 0;          ///< Since the last checkpoint or failover.
   std::set<WorkerId> avoided_workers_;  ///< A process of the gang has failed on each.
   std::map<uint32_t, uint32_t> kill_counts_by_rank_;
+  bool has_lacked_space_ = false;  ///< Its failures then say nothing about the workers that ran the ranks.
 };
 
 }  // namespace lockstep::coordinator

@@ -63,6 +63,16 @@ void HealthService::record_worker_failure(WorkerId worker_id, std::string_view r
   request_evaluation();
 }
 
+void HealthService::record_full_disk(WorkerId worker_id) {
+  constexpr double kMaximumFullFraction = 0.1;
+  const auto worker_count = static_cast<double>(context_.membership.list_live_workers().size());
+  const double full_count = context_.catalog->get_metrics().at("lockstep_storage_low_space_workers");
+  if (full_count > std::max(1.0, kMaximumFullFraction * worker_count)) return;
+  context_.health.record_finding({worker_id, proto::WORKER_DEFECT_FAILURE, "its disk is full"},
+                                 context_.clock.get_active_time());
+  request_evaluation();
+}
+
 void HealthService::request_evaluation() {
   evaluation_.start({}, [this] { evaluate_evidence(); });
 }

@@ -17,6 +17,8 @@ class HealthService {
   /// Records the worker or link that an infrastructure failure names, if any.
   void attribute_failure(const proto::Failure& failure, WorkerId reporter_id);
   void record_worker_failure(WorkerId worker_id, std::string_view reason);
+  /// The worker could not write to its own disk. Ignored if many workers lack space.
+  void record_full_disk(WorkerId worker_id);
   /// Applies all evidence before the next scheduling decision.
   void request_evaluation();
 

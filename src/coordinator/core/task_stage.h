@@ -108,7 +108,8 @@ class TaskStage final : public StageController {
   std::unordered_map<AllocationId, AttemptId> attempt_ids_by_allocation_;
   std::map<uint32_t, ScheduledCall> retry_calls_;
   std::map<uint32_t, std::set<WorkerId>> failed_workers_;  ///< By task index, until the task succeeds.
-  std::set<uint32_t> protected_tasks_;                     ///< As in TaskRetries::protected_task_count.
+  bool has_lacked_space_ = false;  ///< Its failures then say nothing about the workers that ran the tasks.
+  std::set<uint32_t> protected_tasks_;  ///< As in TaskRetries::protected_task_count.
   std::map<uint32_t, proto::Progress> progress_by_task_;
   std::vector<proto::TaskFinished> reported_results_;
   std::vector<uint32_t> diverged_tasks_;

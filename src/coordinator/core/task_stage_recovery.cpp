@@ -55,7 +55,7 @@ void TaskStage::handle_failure(const Attempt& attempt, const proto::Failure& fai
 }
 
 void TaskStage::record_success(const Attempt& attempt) {
-  if (const auto failures = failed_workers_.extract(attempt.task_index)) {
+  if (const auto failures = failed_workers_.extract(attempt.task_index); failures && !has_lacked_space_) {
     failures.mapped().erase(attempt.worker_id);
     for (const WorkerId worker_id : failures.mapped())
       context_.health.record_program_failure(worker_id, key_.job_id, context_.clock.get_active_time());
@@ -97,8 +97,11 @@ void TaskStage::handle_read_failure(const Attempt& attempt, const proto::Failure
   const ErrorCode code = to_status(failure.error()).code();
   const bool is_read_failure = code == ErrorCode::kDataLoss || code == ErrorCode::kUnavailable;
   context_.health_service.attribute_failure(failure, attempt.worker_id);
-  if (code == ErrorCode::kResourceExhausted)
-    context_.health_service.record_worker_failure(attempt.worker_id, failure.error().message());
+  if (code == ErrorCode::kResourceExhausted) {
+    has_lacked_space_ = true;
+    if (output_.get_policy().replication_factor == 0)
+      context_.health_service.record_full_disk(attempt.worker_id);
+  }
   if (!is_read_failure) return;
   const WorkerId suspect{failure.suspect_worker_id()};
   if (context_.membership.is_known(suspect)) owner_.discard_recomputable_output(suspect);
