@@ -5,6 +5,9 @@
 With equal shares, the mean machine of `facility` computed for 7.2 s and the slowest for 13.2 s. On 25 machines the times were
 7.0 s and 8.7 s. Once the rounds are pipelined, the slowest machine's total sets the time of the scan.
 
+The calibration and the second division of the next sections were built first, and are deleted; commit cec181f has them.
+[Borders](#borders-frames-that-two-nodes-hold) replaced both.
+
 ## Where the shares are applied
 
 | Option | Outcome |
@@ -72,3 +75,48 @@ in steps that were too coarse for the calibration.
 | One of three real workers, stopped for 80% of the time | | 34.5, without checkpoints | 30.3, 26.9 |
 
 The runs on real workers gave the same image hash. Moves have not been measured on separate machines.
+
+## Borders: frames that two nodes hold
+
+On 404 machines the second division cost 0.96 s, and the slowest machine still computed for 7.5 to 8.4 s against a mean of 5.8 s.
+The timeline of 100 machines shows why. The machines take 14 to 30 ms a round, and one of them moved from 1.0 to 1.5 times the mean and back to
+1.2 within the scan. No division that is made once or twice can follow that.
+
+| Option | Outcome |
+|---|---|
+| A cheaper second division | Not built. Every move changes the regions, and so needs a new plan, new weights and a transfer of the state |
+| Move frames in the background | Not built, for the same reason |
+| Let each node read the input partitions around its share | Not built. The partitions do not align with the object's tiles, so regions would grow by 20% by arithmetic, and the few holders would send 55% more |
+| Copy the frames near each edge to the neighbour during the first exchange | Chosen |
+
+A frame is twice as wide as a `facility` share, so the regions of neighbours already overlap almost wholly, and a copied frame adds few tiles. Either node can
+then process it. The sums are integers, so the image keeps its bits. All nodes get each other's times with the probe's sum, and compute the same new split of
+every border without a message. Nothing stops and no data moves.
+
+I replayed the timeline's busy times before building it, with ideal shares between two bounds. The table has the projected seconds of 296 rounds, whose mean is 6.26 s.
+The estimate is a moving average with a weight of 0.25 for each 4 rounds, and is used 8 rounds late.
+
+| Bounds of a share | Slowest node | Sum of the slowest node of every 4 rounds |
+|---|---|---|
+| Fixed, from the calibration | 9.00 | 10.01 |
+| 80% to 120% | 7.33 | 8.59 |
+| 66% to 134% | 6.39 | 8.36 |
+| Unbounded | 6.32 | 8.35 |
+
+Weights of 0.1 and 0.5 gave the same to 0.05 s, and 1 was 0.35 s worse. What remains is noise that no estimate predicts.
+
+A node borrows frames within a margin of its rectangle, which ends at a tile boundary where it can. Computed for the positions of `facility`, with 364 frames and 325 tiles in a mean share:
+
+| Margin, of the longer side | Tiles | Frames that a node can give away: minimum, 5th percentile, median |
+|---|---|---|
+| 1/6 (chosen) | 356 | 73, 136, 190 |
+| 1/7 | 350 | 48, 121, 173 |
+| 1/8 | 347 | 46, 102, 155 |
+
+I had expected the tile rounding to make the margin almost free. It costs 10% more tiles, and half as much memory again for pixels. The compressed frames are no longer kept.
+
+Limits:
+
+- A machine that is more than about twice as slow as its neighbours stays the slowest. [Straggler replacement](worker-health.md) handles it.
+- A refined position exists only on the node that processes its frame, so the splits are frozen when the refinement begins at round 20. An attempt that restores a later round has equal shares.
+- Nodes on one host and users' own solvers get no borders.
