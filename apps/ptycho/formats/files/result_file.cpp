@@ -157,6 +157,14 @@ void write_process_group(const SolverResult& result, const ResultProvenance& pro
   writer.write_text_list("/entry_1/process_1/warnings", provenance.warnings);
   writer.write_scalar("/entry_1/process_1/error", result.error);
   writer.write_vector("/entry_1/process_1/error_history", result.error_history);
+  if (const std::optional<ScheduleSummary>& schedule = result.schedule) {
+    const std::string group = "/entry_1/process_1/schedule";
+    writer.create_group(group, "NXcollection");
+    writer.write_text(group + "/update_mode", get_update_mode_name(schedule->get_mode()));
+    writer.write_scalar(group + "/object_delay", schedule->object_delay);
+    writer.write_scalar(group + "/probe_interval", schedule->probe_interval);
+    writer.write_scalar(group + "/probe_delay", schedule->probe_delay);
+  }
   writer.write_text_group("/entry_1/process_1/configuration", provenance.configuration);
 }
 
