@@ -102,6 +102,11 @@ class MpiCommunicator final : public Communicator {
       MPI_Wait(&request, MPI_STATUS_IGNORE);
       return {};
     }
+    bool is_complete() override {
+      int has_ended = 0;
+      MPI_Test(&request, &has_ended, MPI_STATUS_IGNORE);
+      return has_ended != 0;
+    }
 
     MPI_Request request = MPI_REQUEST_NULL;
   };

@@ -39,6 +39,7 @@ class [[nodiscard]] Request {
    public:
     virtual ~Completion() = default;
     virtual Status wait() = 0;
+    virtual bool is_complete() = 0;
   };
 
   Request() = default;
@@ -51,6 +52,9 @@ class [[nodiscard]] Request {
     return *this;
   }
   ~Request() { static_cast<void>(wait()); }
+
+  /// Returns whether the operation has ended, so that `wait` would not block. It advances no operation.
+  bool is_complete() const { return !completion_ || completion_->is_complete(); }
 
   /// Blocks until the operation has ended and returns its outcome, also on later calls.
   Status wait() {

@@ -238,6 +238,7 @@ class GangCommunicator final : public RuntimeCommunicator {
   struct PendingOperation final : Request::Completion {
     explicit PendingOperation(GangCommunicator& owner) : communicator(owner) {}
     Status wait() override { return communicator.wait_for_operation(*this); }
+    bool is_complete() override { return communicator.is_operation_complete(*this); }
 
     GangCommunicator& communicator;
     Operation operation;
@@ -381,7 +382,17 @@ class GangCommunicator final : public RuntimeCommunicator {
     node_calls_.complete_call(*pending.node_call_index);
   }
 
+  bool is_operation_complete(const PendingOperation& pending) {
+    const CallerScope scope(engine_);
+    if (!context_.executor.status().ok()) return true;
+    return pending.node_call_index ? node_calls_.is_complete(*pending.node_call_index)
+                                   : pending.task.is_done();
+  }
+
   Status wait_for_operation(PendingOperation& pending) {
+    // Spans without a duration would use up the timeline's limit.
+    if (is_point_to_point(pending.operation) && is_operation_complete(pending))
+      return wait_for_completion(pending);
     const OperationRecord& record = pending.operation.record;
     const ScopedSpan span{timeline_, SpanKind::kWait, &record};
     LOCKSTEP_RETURN_IF_ERROR(wait_for_completion(pending));

@@ -269,5 +269,24 @@ TEST(LargeBufferTest, DISABLED_TransfersMoreThanTwoGibibytes) {
   }
 }
 
+TEST(RequestTest, IsCompleteOnlyAfterItsMessageHasArrived) {
+  EXPECT_OK(run_gang({{1, 1}}, [](Communicator& communicator) -> Status {
+    std::array<std::byte, 4> first{}, second{};
+    if (communicator.rank() == 1) {
+      LOCKSTEP_RETURN_IF_ERROR(communicator.barrier());
+      LOCKSTEP_RETURN_IF_ERROR(communicator.send<std::byte>(first, 0, 1));
+      return communicator.send<std::byte>(second, 0, 2);
+    }
+    Request request =
+        communicator.start({.kind = CollectiveKind::kReceive, .output = first, .peer = 1, .tag = 1});
+    EXPECT_FALSE(request.is_complete());
+    LOCKSTEP_RETURN_IF_ERROR(communicator.barrier());
+    LOCKSTEP_RETURN_IF_ERROR(communicator.receive<std::byte>(second, 1, 2));
+    communicator.advance_requests();
+    EXPECT_TRUE(request.is_complete());
+    return request.wait();
+  }));
+}
+
 }  // namespace
 }  // namespace lockstep::collectives
