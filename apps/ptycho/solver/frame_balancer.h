@@ -25,6 +25,7 @@ class FrameBalancer {
 
   /// Indices in NodeFrames, in an order in which consecutive frames overlap.
   std::span<const uint32_t> get_active_frames() const { return active_frames_.first(*active_count_); }
+  std::span<const Border> get_borders() const { return borders_; }
 
   /// One rank of every node calls it with the same arguments, between the same two passes over the frames.
   /// Each frame is then again active on exactly one node. The arguments are those of update_frame_costs.

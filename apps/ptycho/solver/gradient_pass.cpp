@@ -8,6 +8,10 @@ namespace {
 /// How often the first rank advances the allreduces of earlier rounds between its frames. A thread would
 /// instead wake for each message.
 constexpr Duration kPollInterval = std::chrono::microseconds(300);
+/// The fraction of a pass after which a node offloads frames. Later, it knows more of its lag, but fewer
+/// frames remain and its neighbours wait longer. A synchronous round starts without a lag.
+constexpr double kPipelinedOffloadFraction = 0.25;
+constexpr double kSynchronousOffloadFraction = 0.5;
 
 LOCKSTEP_VECTOR_CLONES void move_sums(int32_t* __restrict source, int32_t* __restrict destination,
                                       size_t count) {
@@ -36,13 +40,73 @@ Result<GradientPass> GradientPass::create(Communicator& communicator, const Node
     allocator.add_array(accumulator.probe_sums, state.probe.size());
   }
   LOCKSTEP_ASSIGN_OR_RETURN(pass.buffer_, allocator.allocate_arrays(communicator));
+  LOCKSTEP_ASSIGN_OR_RETURN(pass.offloader_,
+                            FrameOffloader::create(communicator, state.frames, state.balancer));
   return pass;
 }
 
-void GradientPass::accumulate_frames(NodeTeam& team, const PassOptions& options, const PassSums& sums) {
+Result<PassWork> GradientPass::accumulate_frames(NodeTeam& team, const PassOptions& options,
+                                                 const PassSums& sums) {
+  const TimePoint start_time = Clock::now();
+  const std::span<const uint32_t> active_frames = state_->balancer.get_active_frames();
+  // Only the node that refines a frame's position has its correction.
+  const bool offloads = options.computes_object_gradient && !state_->balancer.get_borders().empty() &&
+                        state_->model.placement.position_mode != PositionMode::kRefined;
+  const bool is_first_rank = communicator_->local_rank() == 0;
+  work_ = {.frame_count = active_frames.size()};
+  poll_time_ = start_time;
+  if (offloads && is_first_rank) {
+    const double fraction =
+        state_->rule.object_delay > 0 ? kPipelinedOffloadFraction : kSynchronousOffloadFraction;
+    offload_countdown_ =
+        1 + static_cast<size_t>(fraction * static_cast<double>(work_.frame_count) / team.get_rank_count());
+  }
   frame_processor_->begin_pass(options);
-  process_frames(sums);
-  team.wait_for_ranks();
+  offloader_.begin_pass();
+  process_frames(active_frames, sums);
+  if (offloads) {
+    if (is_first_rank) LOCKSTEP_RETURN_IF_ERROR(wait_for_offloaded_frames());
+    // This wait depends on other nodes. Outside the engine, it would count toward the stall timeout.
+    LOCKSTEP_RETURN_IF_ERROR(communicator_->node_barrier());
+  } else {
+    team.wait_for_ranks();
+  }
+  if (offloads && !offloader_.get_received_frames().empty()) {
+    process_frames(offloader_.get_received_frames(), sums);
+    team.wait_for_ranks();
+  }
+  merge_accumulators(team, options, sums);
+  work_.busy_duration = Clock::now() - start_time - work_.wait_duration;
+  frame_duration_ = work_.busy_duration / std::max<int64_t>(1, static_cast<int64_t>(work_.frame_count));
+  return work_;
+}
+
+void GradientPass::advance_communication() {
+  const bool is_offload_due = offload_countdown_ > 0 && --offload_countdown_ == 0;
+  if (!is_offload_due && Clock::now() < poll_time_) return;
+  communicator_->advance_requests();
+  offloader_.poll_messages();
+  if (is_offload_due) offload_frames();
+  poll_time_ = Clock::now() + kPollInterval;
+}
+
+void GradientPass::offload_frames() {
+  offload_countdown_ = 0;
+  work_.frame_count -= offloader_.offload_frames(frame_duration_);
+}
+
+Status GradientPass::wait_for_offloaded_frames() {
+  if (offload_countdown_ > 0) offload_frames();
+  const TimelineSpan span(*communicator_, "wait offloaded frames");
+  const TimePoint start_time = Clock::now();
+  LOCKSTEP_RETURN_IF_ERROR(offloader_.receive_frames());
+  work_.wait_duration = Clock::now() - start_time;
+  work_.frame_count += offloader_.get_received_frames().size();
+  return {};
+}
+
+void GradientPass::merge_accumulators(NodeTeam& team, const PassOptions& options,
+                                      const PassSums& sums) const {
   if (accumulators_.empty()) return;
   const TimelineSpan span(*communicator_, "merge");
   team.process_items(options.computes_probe_gradient ? team.get_rank_count() : 0, [&](size_t index) {
@@ -59,28 +123,25 @@ void GradientPass::accumulate_frames(NodeTeam& team, const PassOptions& options,
   });
 }
 
-void GradientPass::process_frames(PassSums sums) {
+void GradientPass::process_frames(std::span<const uint32_t> frame_indices, PassSums sums) {
   const size_t local_rank = communicator_->local_rank();
   const Accumulator* accumulator = local_rank > 0 ? &accumulators_[local_rank - 1] : nullptr;
   if (accumulator) sums = {accumulator->object_sums, accumulator->probe_sums, sums.error};
   const NodeFrames& frames = state_->frames;
   const TimelineSpan span(*communicator_, "frames");
-  TimePoint poll_time = Clock::now() + kPollInterval;
   int64_t error_sum = 0;
-  const std::span<const uint32_t> active_frames = state_->balancer.get_active_frames();
   for (size_t offset = 0; offset < frame_counters_.size(); ++offset) {
     const size_t part_index = (local_rank + offset) % frame_counters_.size();
-    const IndexRange part = get_equal_part(active_frames.size(), part_index, frame_counters_.size());
+    const IndexRange part = get_equal_part(frame_indices.size(), part_index, frame_counters_.size());
     const uint64_t first_ticket = first_tickets_[part_index];
     first_tickets_[part_index] += part.size();
     while (const auto index = frame_counters_[part_index].claim_ticket(first_ticket, part.size())) {
-      const size_t frame_index = active_frames[part.begin + *index];
+      const uint32_t frame_index = frame_indices[part.begin + *index];
+      if (!offloader_.claim_frame(frame_index)) continue;
       if (accumulator) mark_changed(*accumulator, frame_index);
       const float error = frame_processor_->process_frame(frame_index, sums.object_sums, sums.probe_sums);
       error_sum += quantize_error(error / frames.scan.mean_frame_intensity);
-      if (local_rank > 0 || Clock::now() < poll_time) continue;
-      communicator_->advance_requests();
-      poll_time = Clock::now() + kPollInterval;
+      if (local_rank == 0) advance_communication();
     }
   }
   std::atomic_ref(*sums.error) += error_sum;

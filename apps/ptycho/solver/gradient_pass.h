@@ -1,6 +1,7 @@
 // Sums the gradient terms of a node's frames, with work stealing between its ranks.
 #pragma once
 
+#include "ptycho/solver/frame_offloader.h"
 #include "ptycho/solver/frame_processor.h"
 #include "ptycho/solver/node_team.h"
 
@@ -13,6 +14,13 @@ struct PassSums {
   int64_t* error = nullptr;  ///< A sum of results of quantize_error.
 };
 
+/// What a node did in a pass. Only its first rank gets exact values.
+struct PassWork {
+  size_t frame_count = 0;
+  Duration busy_duration{};
+  Duration wait_duration{};  ///< For the frames that neighbours offload.
+};
+
 /// The team's first rank adds to the node's sums, which it then sends from its cache. Each other rank has a
 /// private accumulator. See journal/solver-round.md.
 class GradientPass {
@@ -23,7 +31,9 @@ class GradientPass {
 
   /// Collective over `team`, whose ranks wait for each other after the frames. `sums.error` is complete when
   /// one rank returns, and the other sums when all have.
-  void accumulate_frames(NodeTeam& team, const PassOptions& options, const PassSums& sums);
+  Result<PassWork> accumulate_frames(NodeTeam& team, const PassOptions& options, const PassSums& sums);
+  /// Collective over the teams of all nodes. Follows the last pass, also after an error.
+  Status finish_passes() { return offloader_.finish_passes(); }
 
  private:
   struct Accumulator {
@@ -34,7 +44,13 @@ class GradientPass {
 
   GradientPass(Communicator& communicator, const NodeState& state);
 
-  void process_frames(PassSums sums);
+  void process_frames(std::span<const uint32_t> frame_indices, PassSums sums);
+  /// Runs on the first rank after each of its frames.
+  void advance_communication();
+  void offload_frames();
+  /// Runs on the first rank after its last active frame.
+  Status wait_for_offloaded_frames();
+  void merge_accumulators(NodeTeam& team, const PassOptions& options, const PassSums& sums) const;
   /// Returns the `changed_tiles` in row `row` of `tiles`.
   std::span<bool> get_changed_tiles(const Accumulator& accumulator, const Rectangle& tiles,
                                     int64_t row) const;
@@ -50,6 +66,14 @@ class GradientPass {
   Rectangle node_tiles_;  ///< The region's bounds, in tiles.
   SharedBuffer buffer_;
   std::vector<uint64_t> first_tickets_;  ///< Of the next pass, for each of `frame_counters_`.
+  FrameOffloader offloader_;
+
+  // The state of the first rank.
+  PassWork work_;
+  TimePoint poll_time_;
+  Duration frame_duration_{};  ///< The busy duration per frame of the previous pass.
+  /// The frames that the rank processes before it offloads. 0 if it has done so, or will not in this pass.
+  size_t offload_countdown_ = 0;
 };
 
 }  // namespace lockstep::ptycho

@@ -61,7 +61,9 @@ Status Reconstruction::run_on_team(const std::function<Status()>& run_rounds) {
     // A checkpoint does not store pending weights.
     if (scalars_.next_weight_round.value_or(round_) < round_)
       start_weight_allreduce(state_->next_illumination);
-    return run_rounds();
+    const Status outcome = run_rounds();
+    const Status final_status = gradient_pass_.finish_passes();
+    return outcome.ok() ? final_status : outcome;
   });
   communicator_->set_background_progress(true);
   return status;
@@ -95,7 +97,7 @@ Status Reconstruction::initialize_step_sizes() {
   return {};
 }
 
-void Reconstruction::compute_gradients() {
+Result<PassWork> Reconstruction::compute_gradients() {
   const UpdateRule& rule = state_->rule;
   const bool is_probe_round = rule.is_probe_round(round_);
   const ProbeSums& probe_sums = state_->get_probe_sums(round_);
@@ -105,7 +107,6 @@ void Reconstruction::compute_gradients() {
     accumulate_probe_weights(*state_, probe_sums.get_weights(), index, kWeightPartCount);
   });
 
-  const TimePoint start_time = Clock::now();
   // The probe may change as soon as this rank has processed its frames.
   scalars_.object_sum_scales[rule.get_object_slot(round_)] = state_->get_object_quantization().scale;
   if (is_probe_round) {
@@ -115,17 +116,18 @@ void Reconstruction::compute_gradients() {
       probe_sums.set_maximum_object_weight(communicator_->node_index(), state_->get_maximum_node_weight());
     }
   }
-  unreported_frame_count_ += state_->balancer.get_active_frames().size();
-  gradient_pass_.accumulate_frames(
-      team_,
-      {.computes_probe_gradient = is_probe_round,
-       .refines_positions = !state_->corrections.empty() && round_ >= kFirstPositionRefinementRound},
-      {state_->get_object_sums(round_), probe_sums.get_gradient(), &state_->node_errors[round_]});
-  unreported_frame_time_ += frame_time_ = Clock::now() - start_time;
-
+  const PassOptions options{
+      .computes_probe_gradient = is_probe_round,
+      .refines_positions = !state_->corrections.empty() && round_ >= kFirstPositionRefinementRound};
+  const PassSums sums{state_->get_object_sums(round_), probe_sums.get_gradient(),
+                      &state_->node_errors[round_]};
+  LOCKSTEP_ASSIGN_OR_RETURN(const PassWork work, gradient_pass_.accumulate_frames(team_, options, sums));
   object_requests_[rule.get_object_slot(round_)] =
-      state_->start_object_allreduce(*communicator_, state_->get_object_sums(round_));
-  if (!is_probe_round) return;
+      state_->start_object_allreduce(*communicator_, sums.object_sums);
+  unreported_frame_count_ += work.frame_count;
+  unreported_frame_time_ += work.busy_duration;
+  if (communicator_->local_rank() == 0) statistics_->offload_wait += work.wait_duration;
+  if (!is_probe_round) return work;
   if (communicator_->local_rank() == 0) {
     probe_sums.set_error(state_->node_errors[round_]);
     probe_sums.get_node_times()[communicator_->node_index()] = take_frame_microseconds();
@@ -134,6 +136,7 @@ void Reconstruction::compute_gradients() {
   }
   probe_requests_[rule.get_probe_slot(round_)] =
       communicator_->start_node_allreduce(probe_sums.get_values(computes_probe_weights));
+  return work;
 }
 
 int32_t Reconstruction::take_frame_microseconds() {
@@ -243,9 +246,12 @@ Status Reconstruction::finish_rounds() {
   }
   Request time_request = communicator_->start_node_reduce(final_node_times_);
   const std::span<int64_t> errors = state_->node_errors;
-  gradient_pass_.accumulate_frames(
-      team_, {.computes_object_gradient = false, .computes_probe_gradient = false},
-      {state_->get_object_sums(round_), state_->get_probe_sums(round_).get_gradient(), &errors[round_]});
+  LOCKSTEP_RETURN_IF_ERROR(
+      gradient_pass_
+          .accumulate_frames(team_, {.computes_object_gradient = false, .computes_probe_gradient = false},
+                             {state_->get_object_sums(round_), state_->get_probe_sums(round_).get_gradient(),
+                              &errors[round_]})
+          .status());
   LOCKSTEP_RETURN_IF_ERROR(communicator_->start_node_allreduce(errors).wait());
   LOCKSTEP_RETURN_IF_ERROR(time_request.wait());
   const auto compute_error = [&](int64_t sum) {

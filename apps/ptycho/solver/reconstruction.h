@@ -27,7 +27,7 @@ class Reconstruction {
   Status run_on_team(const std::function<Status()>& run_rounds);
 
   /// Processes the frames and starts the allreduces of this round's sums.
-  void compute_gradients();
+  Result<PassWork> compute_gradients();
   /// Waits for the sums whose delay ends with this round, and applies them.
   Status apply_gradients();
   /// Follows the last round. Applies the pending sums, and computes `error_history` and the final error.
@@ -41,8 +41,6 @@ class Reconstruction {
   uint32_t get_round() const { return round_; }
   double get_final_error() const { return *final_error_; }
   NodeTeam& get_team() { return team_; }
-  /// The time in which the node processed the latest round's frames.
-  Duration get_frame_time() const { return frame_time_; }
   /// Since the start or the restore.
   const RoundStatistics& get_statistics() const { return *statistics_; }
 
@@ -74,7 +72,6 @@ class Reconstruction {
   uint32_t round_ = 0;
   /// This rank's copy of the state's scalars, which one rank changes while the others update the object.
   ReplicatedScalars scalars_;
-  Duration frame_time_{};
   Duration unreported_frame_time_{};
   size_t unreported_frame_count_ = 0;
   Request initial_probe_request_;

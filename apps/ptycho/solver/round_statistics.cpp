@@ -24,6 +24,7 @@ void RoundStatistics::add_frame_times(const Communicator& communicator,
 std::map<std::string, double> RoundStatistics::get_seconds() const {
   return {{"object_wait", to_seconds(object_wait)},
           {"probe_wait", to_seconds(probe_wait)},
+          {"offload_wait", to_seconds(offload_wait)},
           {"mean_node_frames", to_seconds(mean_node_frames)},
           {"slowest_node_frames", to_seconds(slowest_node_frames)},
           {"round_maximum_frames", to_seconds(round_maximum_frames)}};

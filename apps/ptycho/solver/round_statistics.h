@@ -15,8 +15,9 @@ struct RoundStatistics {
   /// Returns the times by the names in docs/solver.md.
   std::map<std::string, double> get_seconds() const;
 
-  Duration object_wait{};  ///< Of this node's first rank, like `probe_wait`.
+  Duration object_wait{};  ///< Of this node's first rank, like the other waits.
   Duration probe_wait{};
+  Duration offload_wait{};
   Duration mean_node_frames{};
   Duration slowest_node_frames{};   ///< Of the node with the greatest total.
   Duration round_maximum_frames{};  ///< Of each probe interval's slowest node.

@@ -32,7 +32,8 @@ class PhaseTimer {
   /// Adds the times of the rounds of one reconstruction. Their waits are not part of "compute".
   void add_statistics(const RoundStatistics& statistics) {
     for (const auto& [name, seconds] : statistics.get_seconds()) seconds_[name] += seconds;
-    const double wait_seconds = to_seconds(statistics.object_wait + statistics.probe_wait);
+    const double wait_seconds =
+        to_seconds(statistics.object_wait + statistics.probe_wait + statistics.offload_wait);
     seconds_["collectives"] += wait_seconds;
     seconds_["compute"] -= wait_seconds;
   }
@@ -73,9 +74,8 @@ Status run_team_rounds(Gang& gang, const NodeState& state, Reconstruction& recon
     timer.end_phase("compute");
     LOCKSTEP_RETURN_IF_ERROR(checkpoints.advance_checkpoints());
     timer.end_phase("checkpoint");
-    const size_t frame_count = state.balancer.get_active_frames().size();
-    reconstruction.compute_gradients();
-    gang.report_work(static_cast<double>(frame_count), reconstruction.get_frame_time());
+    LOCKSTEP_ASSIGN_OR_RETURN(const PassWork work, reconstruction.compute_gradients());
+    gang.report_work(static_cast<double>(work.frame_count), work.busy_duration);
     LOCKSTEP_RETURN_IF_ERROR(checkpoints.copy_pending_sums());
     LOCKSTEP_RETURN_IF_ERROR(reconstruction.apply_gradients());
     stall_timeout =

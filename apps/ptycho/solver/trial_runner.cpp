@@ -64,7 +64,7 @@ Result<std::vector<TrialResult>> run_trials(Gang& gang, const TrialSample& sampl
     LOCKSTEP_RETURN_IF_ERROR(reconstruction.start_from_probe(gang.rank() == 0 ? make_probe(index) : Probe()));
     const auto run_rounds = [&]() -> Status {
       while (reconstruction.get_round() < options.round_count) {
-        reconstruction.compute_gradients();
+        LOCKSTEP_RETURN_IF_ERROR(reconstruction.compute_gradients().status());
         LOCKSTEP_RETURN_IF_ERROR(reconstruction.apply_gradients());
       }
       return reconstruction.finish_rounds();
