@@ -77,7 +77,9 @@ void LinkEvidence::record_report(WorkerId reporter_id, const proto::LinkReport& 
   Link& link = links_[std::minmax(reporter_id, WorkerId{report.peer().worker_id()})];
   if (link.state == proto::LINK_STATE_UNREACHABLE && report.state() == proto::LINK_STATE_REACHABLE)
     link.failure_time.reset();
-  link.state = report.state();
+  // The other end may already have found the link unreachable.
+  link.state =
+      report.state() == proto::LINK_STATE_REACHABLE ? report.state() : std::max(link.state, report.state());
   link.report_time = now;
 }
 

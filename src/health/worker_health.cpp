@@ -38,9 +38,11 @@ WorkerHealth::WorkerHealth(const HealthTimeouts& timeouts)
     : timeouts_(timeouts), links_([this](WorkerId worker_id) { return is_live(worker_id); }) {}
 
 void WorkerHealth::set_worker_live(WorkerId worker_id, bool is_live, Duration now) {
+  const bool was_silent = workers_.contains(worker_id) && !workers_.at(worker_id).is_live;
   Worker& worker = workers_[worker_id];
   worker.is_live = is_live;
-  if (is_live && std::exchange(worker.is_lost, false)) worker.return_time = now;
+  worker.is_lost &= !is_live;
+  if (is_live && was_silent) worker.return_time = now;
 }
 
 void WorkerHealth::record_worker_lost(WorkerId worker_id) {
@@ -55,7 +57,10 @@ bool WorkerHealth::is_live(WorkerId worker_id) const {
 
 void WorkerHealth::record_report(WorkerId worker_id, const proto::HealthReport& report, Duration now) {
   for (const proto::LinkReport& link : report.links()) {
-    if (!is_report_stale(worker_id, link, now)) links_.record_report(worker_id, link, now);
+    const WorkerId peer_id{link.peer().worker_id()};
+    if (peer_id != worker_id &&
+        (link.state() == proto::LINK_STATE_REACHABLE || !explains_bad_links(peer_id, now)))
+      links_.record_report(worker_id, link, now);
   }
   for (const proto::LinkMeasurement& measurement : report.link_measurements()) {
     if (is_live({measurement.peer_worker_id()})) links_.record_measurement(worker_id, measurement, now);
@@ -66,16 +71,12 @@ void WorkerHealth::record_report(WorkerId worker_id, const proto::HealthReport& 
     record_pause(worker_id, pause, now);
 }
 
-bool WorkerHealth::is_report_stale(WorkerId reporter_id, const proto::LinkReport& report,
-                                   Duration now) const {
-  const auto peer = workers_.find({report.peer().worker_id()});
-  if (peer == workers_.end() || peer->first == reporter_id || peer->second.is_lost) return true;
-  // The reporter may not have heard the peer since its return.
-  return peer->second.return_time > now - timeouts_.worker_timeout;
+bool WorkerHealth::explains_bad_links(WorkerId worker_id, Duration now) const {
+  return !is_live(worker_id) || workers_.at(worker_id).return_time > now - timeouts_.worker_timeout;
 }
 
 void WorkerHealth::record_link_failure(WorkerId reporter_id, WorkerId peer_id, Duration now) {
-  if (!workers_[reporter_id].is_lost && !workers_[peer_id].is_lost)
+  if (!explains_bad_links(reporter_id, now) && !explains_bad_links(peer_id, now))
     links_.record_failure(reporter_id, peer_id, now);
 }
 

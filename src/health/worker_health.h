@@ -52,7 +52,7 @@ class WorkerHealth {
   struct Worker {
     bool is_live = false;
     bool is_lost = false;
-    std::optional<Duration> return_time;  ///< Of its last registration after a loss.
+    std::optional<Duration> return_time;  ///< When the leader last heard it after a silence.
     std::optional<Duration> pause_time;
     std::optional<Duration> incident_time;  ///< Of the last counted failure or pause.
     std::optional<JobId> failed_job_id;     ///< The first since a program last succeeded on it.
@@ -70,7 +70,8 @@ class WorkerHealth {
   };
 
   bool is_live(WorkerId worker_id) const;
-  bool is_report_stale(WorkerId reporter_id, const proto::LinkReport& report, Duration now) const;
+  /// Whether the leader does not hear the worker, or did not until recently.
+  bool explains_bad_links(WorkerId worker_id, Duration now) const;
   void record_pause(WorkerId worker_id, Duration duration, Duration now);
   void count_incident(WorkerId worker_id, std::string_view reason, Duration now);
   void update_findings(Duration now);

@@ -116,6 +116,15 @@ TEST_F(WorkerHealthTest, SilentOrRestartedPeersDoNotImplicateAnyWorker) {
   EXPECT_EQ(list_workers(HealthState::kHealthy).size(), kWorkerCount);
 }
 
+TEST_F(WorkerHealthTest, FailuresOfLinksToPausedPeersDoNotImplicateTheReporter) {
+  for (const uint32_t worker_id : {7, 8}) {
+    health_.set_worker_live({worker_id}, false, now_);
+    health_.record_link_failure({1}, {worker_id}, now_);
+    health_.set_worker_live({worker_id}, true, now_);
+  }
+  EXPECT_EQ(list_workers(HealthState::kHealthy).size(), kWorkerCount);
+}
+
 TEST_F(WorkerHealthTest, QuarantinesAtMostOneTenth) {
   for (uint32_t worker_id = 1; worker_id <= 6; ++worker_id)
     report_links(worker_id, {10 + worker_id, 20 + worker_id});

@@ -111,9 +111,14 @@ void FaultInjector::add_network_faults() {
   });
   add_fault_type("fault: partial reachability", Scope::kWorker, [=, this](const Target& target) {
     for (const auto& [peer_id, peer] : cluster_.workers) {
-      if (kernel_.draw_boolean(0.5))
-        cut_random_directions(get_worker_machine(target.worker_id), get_worker_machine(peer_id),
-                              target.duration);
+      if (!kernel_.draw_boolean(0.5)) continue;
+      cut_random_directions(get_worker_machine(target.worker_id), get_worker_machine(peer_id),
+                            target.duration);
+      // Nothing distinguishes a worker that two others do not reach from one that does not reach them.
+      std::set<WorkerId>& cut_peer_ids = cut_peer_ids_[peer_id];
+      cut_peer_ids.insert(target.worker_id);
+      if (cut_peer_ids.size() > 1)
+        world_.causes.record_fault(CauseChecker::Severity::kSlowdown, {peer_id}, target.duration);
     }
   });
   add_fault_type("fault: cut between worker and coordinator", Scope::kWorker, [=](const Target& target) {

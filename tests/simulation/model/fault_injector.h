@@ -66,6 +66,7 @@ class FaultInjector {
   TimePoint last_effect_end_time_;
   Duration maximum_interval_;
   std::vector<FaultType> fault_types_;
+  std::map<WorkerId, std::set<WorkerId>> cut_peer_ids_;  ///< By partial reachability of those peers.
   /// Every replication factor is at least 2, so the loss of one disk must lose no durable data.
   bool has_lost_disk_ = false;
 };
