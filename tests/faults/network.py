@@ -61,7 +61,8 @@ class Network:
             self._run_ip(machine, [*commands, f"route add default via {self._get_gateway(machine)}"])
 
     def get_address(self, machine):
-        return f"10.213.{self.machines.index(machine)}.2"
+        index = self.machines.index(machine)
+        return f"10.{213 + index // 256}.{index % 256}.2"
 
     def get_command_prefix(self, machine):
         return [] if machine == CLIENT_MACHINE else ["nsenter", f"--net=/run/netns/{machine}"]
