@@ -9,8 +9,7 @@ namespace lockstep::ptycho {
 struct PassOptions {
   bool computes_object_gradient = true;
   bool computes_probe_gradient = true;
-  bool refines_positions = false;        ///< Computes NodeState::next_corrections.
-  std::optional<uint64_t> index_parity;  ///< Selects the frames with an even or an odd index in the scan.
+  bool refines_positions = false;  ///< Computes NodeState::next_corrections.
 };
 
 /// Not thread-safe: each rank has its own.

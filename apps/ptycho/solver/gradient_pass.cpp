@@ -63,7 +63,6 @@ Result<PassWork> GradientPass::accumulate_frames(NodeTeam& team, const PassOptio
   }
   frame_processor_->begin_pass(options);
   offloader_.begin_pass();
-  index_parity_ = options.index_parity;
   process_frames(active_frames, sums);
   if (offloads) {
     if (is_first_rank) LOCKSTEP_RETURN_IF_ERROR(wait_for_offloaded_frames());
@@ -138,7 +137,6 @@ void GradientPass::process_frames(std::span<const uint32_t> frame_indices, PassS
     first_tickets_[part_index] += part.size();
     while (const auto index = frame_counters_[part_index].claim_ticket(first_ticket, part.size())) {
       const uint32_t frame_index = frame_indices[part.begin + *index];
-      if (index_parity_ && frames.frame_indices[frame_index] % 2 != *index_parity_) continue;
       if (!offloader_.claim_frame(frame_index)) continue;
       if (accumulator) mark_changed(*accumulator, frame_index);
       const float error = frame_processor_->process_frame(frame_index, sums.object_sums, sums.probe_sums);

@@ -67,7 +67,6 @@ class GradientPass {
   SharedBuffer buffer_;
   std::vector<uint64_t> first_tickets_;  ///< Of the next pass, for each of `frame_counters_`.
   FrameOffloader offloader_;
-  std::optional<uint64_t> index_parity_;
 
   // The state of the first rank.
   PassWork work_;

@@ -97,29 +97,6 @@ Status Reconstruction::initialize_step_sizes() {
   return {};
 }
 
-Status Reconstruction::compute_even_gradients() {
-  const uint32_t half = round_ + UpdateRule::kEvenHalfOffset;
-  const size_t slot = state_->rule.get_object_slot(half);
-  scalars_.object_sum_scales[slot] = state_->get_object_quantization().scale;
-  const PassOptions options{
-      .computes_probe_gradient = state_->rule.is_probe_round(round_),
-      .refines_positions = !state_->corrections.empty() && round_ >= kFirstPositionRefinementRound,
-      .index_parity = 0};
-  const PassSums sums{state_->get_object_sums(half), state_->get_probe_sums(round_).get_gradient(),
-                      &state_->node_errors[round_]};
-  LOCKSTEP_ASSIGN_OR_RETURN(const PassWork work, gradient_pass_.accumulate_frames(team_, options, sums));
-  object_requests_[slot] = state_->start_object_allreduce(*communicator_, sums.object_sums);
-  unreported_frame_time_ += work.busy_duration;
-  if (communicator_->local_rank() == 0) statistics_->offload_wait += work.wait_duration;
-  return {};
-}
-
-Status Reconstruction::apply_odd_gradients() {
-  if (round_ > 0) LOCKSTEP_RETURN_IF_ERROR(apply_object_sums(round_ - 1));
-  team_.wait_for_items();
-  return {};
-}
-
 Result<PassWork> Reconstruction::compute_gradients() {
   const UpdateRule& rule = state_->rule;
   const bool is_probe_round = rule.is_probe_round(round_);
@@ -141,8 +118,7 @@ Result<PassWork> Reconstruction::compute_gradients() {
   }
   const PassOptions options{
       .computes_probe_gradient = is_probe_round,
-      .refines_positions = !state_->corrections.empty() && round_ >= kFirstPositionRefinementRound,
-      .index_parity = rule.is_interleaved() ? std::optional<uint64_t>(1) : std::nullopt};
+      .refines_positions = !state_->corrections.empty() && round_ >= kFirstPositionRefinementRound};
   const PassSums sums{state_->get_object_sums(round_), probe_sums.get_gradient(),
                       &state_->node_errors[round_]};
   LOCKSTEP_ASSIGN_OR_RETURN(const PassWork work, gradient_pass_.accumulate_frames(team_, options, sums));
@@ -190,11 +166,7 @@ Status Reconstruction::apply_gradients() {
     LOCKSTEP_RETURN_IF_ERROR(wait_for_probe_sums(round_ - rule.probe_delay));
   }
   team_.process_items(1, [&](size_t) { update_replicated_state(); });
-  if (rule.is_interleaved()) {
-    LOCKSTEP_RETURN_IF_ERROR(apply_object_sums(round_ + UpdateRule::kEvenHalfOffset));
-  } else if (round_ >= rule.object_delay) {
-    LOCKSTEP_RETURN_IF_ERROR(apply_object_sums(round_ - rule.object_delay));
-  }
+  if (round_ >= rule.object_delay) LOCKSTEP_RETURN_IF_ERROR(apply_object_sums(round_ - rule.object_delay));
   team_.wait_for_items();
   scalars_ = *state_->scalars;
   ++round_;

@@ -28,9 +28,6 @@ class Reconstruction {
 
   /// Processes the frames and starts the allreduces of this round's sums.
   Result<PassWork> compute_gradients();
-  /// In an interleaved round, these two precede compute_gradients, which then processes only the odd frames.
-  Status compute_even_gradients();
-  Status apply_odd_gradients();
   /// Waits for the sums whose delay ends with this round, and applies them.
   Status apply_gradients();
   /// Follows the last round. Applies the pending sums, and computes `error_history` and the final error.

@@ -74,14 +74,9 @@ Status run_team_rounds(Gang& gang, const NodeState& state, Reconstruction& recon
     timer.end_phase("compute");
     LOCKSTEP_RETURN_IF_ERROR(checkpoints.advance_checkpoints());
     timer.end_phase("checkpoint");
-    if (state.rule.is_interleaved()) {
-      LOCKSTEP_RETURN_IF_ERROR(reconstruction.compute_even_gradients());
-      LOCKSTEP_RETURN_IF_ERROR(checkpoints.copy_pending_sums());
-      LOCKSTEP_RETURN_IF_ERROR(reconstruction.apply_odd_gradients());
-    }
     LOCKSTEP_ASSIGN_OR_RETURN(const PassWork work, reconstruction.compute_gradients());
     gang.report_work(static_cast<double>(work.frame_count), work.busy_duration);
-    if (!state.rule.is_interleaved()) LOCKSTEP_RETURN_IF_ERROR(checkpoints.copy_pending_sums());
+    LOCKSTEP_RETURN_IF_ERROR(checkpoints.copy_pending_sums());
     LOCKSTEP_RETURN_IF_ERROR(reconstruction.apply_gradients());
     stall_timeout =
         std::max<Duration>(stall_timeout, kStallTimeoutFactor * (Clock::now() - round_start_time));

@@ -8,7 +8,7 @@ namespace {
 // A longer delay needs a shorter step, and momentum compensates for it. journal/pipelined-rounds.md has the
 // measurements. The index of these tables is the object's delay.
 using GainTable = std::array<StepGains, kMaximumObjectDelay + 1>;
-constexpr GainTable kObjectGains{{{1, 0.25f, 0}, {1, 0.25f, 0}, {0.3f, 0.17f, 0.96f}}};
+constexpr GainTable kObjectGains{{{1, 0.25f, 0}, {0.4f, 0.25f, 0.93f}, {0.3f, 0.17f, 0.96f}}};
 /// For a gradient that is applied before the next one is computed.
 constexpr GainTable kProbeGains{{{0.6f, 0.5f, 0.95f}, {0.6f, 0.5f, 0.95f}, {0.5f, 0.4f, 0.95f}}};
 /// For a gradient that is applied after the next one is computed.

@@ -36,31 +36,19 @@ struct UpdateRule {
            round + probe_delay < round_count;
   }
 
-  /// Added to a round, it denotes the sum of its even frames. The round itself denotes that of its odd
-  /// frames.
-  static constexpr uint32_t kEvenHalfOffset = kRoundingInterval * kMaximumRoundCount;
-  /// Whether each half of the frames is exchanged while the other is computed.
-  bool is_interleaved() const { return object_delay == 1; }
-
   // A sum occupies a slot of a ring from its round until it is applied.
   size_t get_object_slot_count() const { return object_delay + 1; }
-  size_t get_object_slot(uint32_t round) const {
-    return is_interleaved() ? round / kEvenHalfOffset : round % get_object_slot_count();
-  }
+  size_t get_object_slot(uint32_t round) const { return round % get_object_slot_count(); }
   size_t get_probe_slot_count() const { return probe_delay / probe_interval + 1; }
   size_t get_probe_slot(uint32_t round) const { return round / probe_interval % get_probe_slot_count(); }
 
   /// Returns whether the object and its velocity are rounded at the end of `round`.
   bool rounds_object(uint32_t round) const {
-    if (is_interleaved()) {
-      if (round <= kEvenHalfOffset) return false;
-      round -= kEvenHalfOffset + object_delay;
-    }
     return (round + 1) % kRoundingInterval == 0 && round + 1 < round_count;
   }
   /// Returns whether the object's sum of `round` is rounded, because it is pending when the object is.
   bool rounds_object_sum(uint32_t round) const {
-    return round < kEvenHalfOffset && round % kRoundingInterval + object_delay >= kRoundingInterval;
+    return round % kRoundingInterval + object_delay >= kRoundingInterval;
   }
 };
 
