@@ -54,6 +54,14 @@ class HealthServiceTest : public testing::Test {
     cluster_.send_event(worker_id, event);
   }
 
+  void report_slow_links_of_worker_2() {
+    for (const uint32_t peer_id : {1, 3}) {
+      report_link(peer_id, 2, 6e6);
+      report_link(2, peer_id, 6e6);
+      report_link(peer_id, 4 - peer_id, 1e8);
+    }
+  }
+
   /// Reports progress that slows down to a fifth while the links of worker 2 are slow.
   void run_with_straggler(const proto::LaunchGang& gang) {
     proto::WorkerEvent event;
@@ -65,11 +73,7 @@ class HealthServiceTest : public testing::Test {
       event.mutable_process_output()->mutable_progress()->set_completed_count(round);
       cluster_.send_event(1, event);
       if (round == 30) {
-        for (const uint32_t peer_id : {1, 3}) {
-          report_link(peer_id, 2, 6e6);
-          report_link(2, peer_id, 6e6);
-          report_link(peer_id, 4 - peer_id, 1e8);
-        }
+        report_slow_links_of_worker_2();
         ASSERT_OK(cluster_.send_commit(gang, cluster_.prepare_commit(gang, 1, round)));
       }
     }
@@ -175,6 +179,15 @@ TEST_F(HealthServiceTest, GangWithMinimumDropsStragglerWithoutSpare) {
   submit_job();
   run_with_straggler(wire_up_gang());
   EXPECT_THAT(list_gang_workers(), ElementsAre(1, 4, 3));
+}
+
+TEST_F(HealthServiceTest, GangWithMinimumOmitsAWorkerThatIsKnownToBeSlow) {
+  report_slow_links_of_worker_2();
+  cluster_.advance_time(500ms);
+  spec_.mutable_stages(0)->set_process_count(8);
+  spec_.mutable_stages(0)->set_minimum_rank_count(6);
+  submit_job();
+  EXPECT_THAT(list_gang_workers(), ElementsAre(1, 3, 4));
 }
 
 TEST_F(HealthServiceTest, CheckpointResetsFailureCountsButNotMaxAttempts) {

@@ -61,7 +61,8 @@ void GangStage::request_slots() {
                       .previous_nodes = attempts_.list_nodes(),
                       .avoided_workers = retry_policy_.get_avoided_workers(),
                       .minimum_rank_count = spec_.minimum_rank_count(),
-                      .shrink_severity = static_cast<uint32_t>(shrink_defect_),
+                      // This and every worse defect delays all ranks.
+                      .shrink_severity = proto::WORKER_DEFECT_SLOW_PROCESSOR,
                       .rank_resources = get_rank_resources(spec_)};
   health_monitor_.set_reservation_testing(request.reserves_slots && !is_readable);
   connection_preparer_.set_enabled(request.reserves_slots && !is_readable);
@@ -295,7 +296,6 @@ void GangStage::fail_attempt(const proto::Failure& failure) {
 
 void GangStage::replace_straggler(const Finding& straggler) {
   if (!retry_policy_.allows_replacement(attempts_.get_history())) return;
-  shrink_defect_ = std::min(shrink_defect_, straggler.defect);
   const Status reason = make_error(ErrorCode::kAborted, "restarted to replace the straggler worker {}: {}",
                                    straggler.worker_id, straggler.reason);
   attempts_.fence_attempt(make_worker_failure(straggler.worker_id, reason), /*is_replaced=*/true);

@@ -77,8 +77,6 @@ class GangStage final : public StageController {
   double ready_time_ = 0;
   proto::Progress progress_;
   std::string stall_description_;
-  /// The least defect that is worth fewer ranks: one that would abort the gang, or has measurably delayed it.
-  proto::WorkerDefect shrink_defect_ = proto::WORKER_DEFECT_SILENT_LINKS;
   /// A first commit that arrived during recovery, before its input could be verified.
   std::optional<std::pair<WorkerId, proto::CommitGang>> deferred_commit_;
 };
