@@ -144,6 +144,15 @@ TEST_F(SolverTest, GivesTheSameBitsWithManyFramesOnEachRank) {
   }
 }
 
+TEST_F(SolverTest, GivesTheSameBitsWhenSynchronousRoundsProcessInteriorFramesLast) {
+  simulate_scan(1200, 30, 320);
+  const SolverParameters parameters{.round_count = 25, .schedule = kSynchronousSchedule};
+  const SolverResult expected = run_gang({1}, parameters).value();
+  for (const Placement& placement : {Placement{3, 3}, {1, 2, 1}})
+    EXPECT_TRUE(are_identical(run_gang(placement, parameters).value(), expected))
+        << placement.size() << " nodes";
+}
+
 TEST_F(SolverTest, RestoresAnObjectThatNeedsLargerTiles) {
   add_uniform_frame({0, 0}, {1, 8}, 2);
   add_uniform_frame({0, 2'200'000}, {1, 8}, 3);

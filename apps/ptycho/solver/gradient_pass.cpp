@@ -12,6 +12,8 @@ constexpr Duration kPollInterval = std::chrono::microseconds(300);
 /// frames remain and its neighbours wait longer. A synchronous round starts without a lag.
 constexpr double kPipelinedOffloadFraction = 0.25;
 constexpr double kSynchronousOffloadFraction = 0.5;
+/// Fewer interior frames hide less time than their second merge costs.
+constexpr int64_t kMinimumInteriorFrameCount = 32;
 
 LOCKSTEP_VECTOR_CLONES void move_sums(int32_t* __restrict source, int32_t* __restrict destination,
                                       size_t count) {
@@ -42,15 +44,39 @@ Result<GradientPass> GradientPass::create(Communicator& communicator, const Node
   LOCKSTEP_ASSIGN_OR_RETURN(pass.buffer_, allocator.allocate_arrays(communicator));
   LOCKSTEP_ASSIGN_OR_RETURN(pass.offloader_,
                             FrameOffloader::create(communicator, state.frames, state.balancer));
+  if (state.rule.object_delay == 0 && state.parameters.allreduce_mode == AllreduceMode::kRegion &&
+      !state.region.shared_patches.empty())
+    pass.find_interior_frames();
   return pass;
 }
 
-Result<PassWork> GradientPass::accumulate_frames(NodeTeam& team, const PassOptions& options,
-                                                 const PassSums& sums) {
-  const TimePoint start_time = Clock::now();
+void GradientPass::find_interior_frames() {
+  for (const Position& position : state_->frames.get_held_positions()) {
+    const Rectangle area = get_reachable_area(position, position, state_->frames.scan);
+    is_interior_.push_back(std::ranges::all_of(state_->region.shared_patches, [&](const Rectangle& patch) {
+      return patch.intersect(area).is_empty();
+    }));
+  }
+  if (std::ranges::count(is_interior_, true) < kMinimumInteriorFrameCount) is_interior_.clear();
+}
+
+std::span<const uint32_t> GradientPass::select_frames(FrameSelection selection) {
   const std::span<const uint32_t> active_frames = state_->balancer.get_active_frames();
+  if (selection == FrameSelection::kAll) return active_frames;
+  selected_frames_.clear();
+  for (const uint32_t index : active_frames) {
+    if (is_interior_[index] == (selection == FrameSelection::kInterior)) selected_frames_.push_back(index);
+  }
+  return selected_frames_;
+}
+
+Result<PassWork> GradientPass::accumulate_frames(NodeTeam& team, const PassOptions& options,
+                                                 const PassSums& sums, FrameSelection selection) {
+  const TimePoint start_time = Clock::now();
+  const std::span<const uint32_t> active_frames = select_frames(selection);
   // Only the node that refines a frame's position has its correction.
-  const bool offloads = options.computes_object_gradient && !state_->balancer.get_borders().empty() &&
+  const bool offloads = options.computes_object_gradient && selection != FrameSelection::kInterior &&
+                        !state_->balancer.get_borders().empty() &&
                         state_->model.placement.position_mode != PositionMode::kRefined;
   const bool is_first_rank = communicator_->local_rank() == 0;
   work_ = {.frame_count = active_frames.size()};
@@ -167,16 +193,17 @@ void GradientPass::merge_patch(const Accumulator& accumulator, const Rectangle& 
   const ObjectRegion& region = state_->region;
   const Rectangle tiles = region.tiling.get_touched_tiles(patch);
   const std::span<bool> is_changed = get_changed_tiles(accumulator, tiles, 0);
-  const auto begin = std::ranges::find(is_changed, true);
-  if (begin == is_changed.end()) return;
-  const auto end = std::find(is_changed.rbegin(), is_changed.rend(), true).base();
-  std::fill(begin, end, false);
-  const Rectangle area = patch.intersect(region.tiling.get_tile_pixels(
-      {tiles.row, tiles.column + (begin - is_changed.begin()), 1, end - begin}));
-  int32_t* source = region.get_view(accumulator.object_sums, area).data;
-  int32_t* destination = region.get_view(sums, area).data;
-  for (int64_t row = 0; row < 2 * area.row_count; ++row) {
-    move_sums(source + row * region.stride, destination + row * region.stride, area.column_count);
+  // Only changed tiles are accessed, because the others may be in an allreduce.
+  for (auto begin = std::ranges::find(is_changed, true); begin != is_changed.end();) {
+    const auto end = std::find(begin, is_changed.end(), false);
+    std::fill(begin, end, false);
+    const Rectangle area = patch.intersect(region.tiling.get_tile_pixels(
+        {tiles.row, tiles.column + (begin - is_changed.begin()), 1, end - begin}));
+    int32_t* source = region.get_view(accumulator.object_sums, area).data;
+    int32_t* destination = region.get_view(sums, area).data;
+    for (int64_t row = 0; row < 2 * area.row_count; ++row)
+      move_sums(source + row * region.stride, destination + row * region.stride, area.column_count);
+    begin = std::find(end, is_changed.end(), true);
   }
 }
 

@@ -21,6 +21,9 @@ struct PassWork {
   Duration wait_duration{};  ///< For the frames that neighbours offload.
 };
 
+/// An interior frame cannot reach the region's shared patches. Every other frame is exterior.
+enum class FrameSelection { kAll, kExterior, kInterior };
+
 /// The team's first rank adds to the node's sums, which it then sends from its cache. Each other rank has a
 /// private accumulator. See journal/solver-round.md.
 class GradientPass {
@@ -31,7 +34,10 @@ class GradientPass {
 
   /// Collective over `team`, whose ranks wait for each other after the frames. `sums.error` is complete when
   /// one rank returns, and the other sums when all have.
-  Result<PassWork> accumulate_frames(NodeTeam& team, const PassOptions& options, const PassSums& sums);
+  Result<PassWork> accumulate_frames(NodeTeam& team, const PassOptions& options, const PassSums& sums,
+                                     FrameSelection selection = FrameSelection::kAll);
+  /// Whether a round should process its interior frames last, while it exchanges the shared patches.
+  bool defers_interior_frames() const { return !is_interior_.empty(); }
   /// Collective over the teams of all nodes. Follows the last pass, also after an error.
   Status finish_passes() { return offloader_.finish_passes(); }
 
@@ -44,6 +50,8 @@ class GradientPass {
 
   GradientPass(Communicator& communicator, const NodeState& state);
 
+  void find_interior_frames();
+  std::span<const uint32_t> select_frames(FrameSelection selection);
   void process_frames(std::span<const uint32_t> frame_indices, PassSums sums);
   /// Runs on the first rank after each of its frames.
   void advance_communication();
@@ -67,6 +75,8 @@ class GradientPass {
   SharedBuffer buffer_;
   std::vector<uint64_t> first_tickets_;  ///< Of the next pass, for each of `frame_counters_`.
   FrameOffloader offloader_;
+  std::vector<bool> is_interior_;  ///< For each held frame.
+  std::vector<uint32_t> selected_frames_;
 
   // The state of the first rank.
   PassWork work_;

@@ -43,8 +43,7 @@ Quantization NodeState::get_probe_quantization() const {
 Request NodeState::start_object_allreduce(Communicator& communicator, std::span<int32_t> sums) const {
   return parameters.allreduce_mode == AllreduceMode::kDense
              ? communicator.start_node_allreduce(sums)
-             : communicator.start_region_allreduce(object_plan,
-                                                   (sums.data() - object_weights.data()) * sizeof(int32_t));
+             : communicator.start_region_allreduce(object_plan, get_plan_offset_bytes(sums));
 }
 
 Result<NodeState> allocate_node_state(Communicator& communicator, const SolverParameters& parameters,

@@ -111,6 +111,10 @@ struct NodeState {
   Quantization get_object_quantization() const;
   Quantization get_probe_quantization() const;
 
+  /// Returns the offset that selects `sums` in `object_plan`.
+  size_t get_plan_offset_bytes(std::span<int32_t> sums) const {
+    return (sums.data() - object_weights.data()) * sizeof(int32_t);
+  }
   /// Collective. Adds `sums`, which is `object_weights` or one of `object_sums`, over the nodes.
   Request start_object_allreduce(Communicator& communicator, std::span<int32_t> sums) const;
 };

@@ -79,6 +79,7 @@ void RegionPlanner::add_node_frames(const Communicator& communicator, const Node
       for (int32_t& count : frame_counts_.subspan(first_index, tiles.column_count)) ++count;
     }
   }
+  std::ranges::copy(is_touched_, node_counts_.begin());
   std::ranges::transform(frame_counts_, claims_.begin(),
                          [&](int32_t count) { return count > 0 ? make_claim(count, communicator) : 0; });
 }
@@ -92,11 +93,14 @@ Status RegionPlanner::start_plan(Communicator& communicator, const NodeFrames& f
   const size_t tile_count = object_tiles.row_count * object_tiles.column_count;
   NodeArrayAllocator allocator;
   allocator.add_array(is_touched_, tile_count);
-  allocator.add_array(frame_counts_, tile_count);
+  std::span<int32_t> counts;
+  allocator.add_array(counts, 2 * tile_count);
   allocator.add_array(claims_, tile_count);
   LOCKSTEP_ASSIGN_OR_RETURN(buffer_, allocator.allocate_arrays(communicator));
+  frame_counts_ = counts.first(tile_count);
+  node_counts_ = counts.last(tile_count);
   if (communicator.local_rank() == 0) add_node_frames(communicator, frames, tiling);
-  count_request_ = communicator.start_node_allreduce(frame_counts_);
+  count_request_ = communicator.start_node_allreduce(counts);
   claim_request_ = communicator.start_node_allreduce(claims_, Reduction::kMaximum);
   LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
 
@@ -121,6 +125,11 @@ Status RegionPlanner::finish_plan(const Communicator& communicator, ObjectRegion
     return claim > 0 && claim % communicator.node_count() == communicator.node_index();
   };
   region.owned_patches = find_tile_runs(region.tiling, node_tiles_, object_, is_owned);
+  region.shared_patches =
+      find_tile_runs(region.tiling, node_tiles_, object_, [&](int64_t row, int64_t column) {
+        const size_t index = row * tile_column_count_ + column;
+        return is_touched_[index] && node_counts_[index] > 1;
+      });
   region.maximum_overlap = static_cast<uint32_t>(std::ranges::max(frame_counts_));
   return {};
 }

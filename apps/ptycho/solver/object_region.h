@@ -19,11 +19,12 @@ struct ObjectTiling {
 /// Rectangles are in object pixels. A patch is a run of tiles in one row of tiles, clipped to the object.
 struct ObjectRegion {
   ObjectTiling tiling;
-  Rectangle bounds;                      ///< What the node's arrays span.
-  size_t stride = 0;                     ///< PlanarView::stride of those arrays.
-  std::vector<Rectangle> patches;        ///< The tiles that the node's held frames touch.
-  std::vector<Rectangle> owned_patches;  ///< Those that this node stores. Each touched tile has one owner.
-  uint32_t maximum_overlap = 0;          ///< The most frames of the scan that touch one tile.
+  Rectangle bounds;                       ///< What the node's arrays span.
+  size_t stride = 0;                      ///< PlanarView::stride of those arrays.
+  std::vector<Rectangle> patches;         ///< The tiles that the node's held frames touch.
+  std::vector<Rectangle> owned_patches;   ///< Those that this node stores. Each touched tile has one owner.
+  std::vector<Rectangle> shared_patches;  ///< Those that other nodes also have.
+  uint32_t maximum_overlap = 0;           ///< The most frames of the scan that touch one tile.
 
   /// The size of one of the node's complex arrays.
   size_t get_element_count() const { return 2 * bounds.row_count * stride; }
@@ -59,8 +60,8 @@ Rectangle get_reachable_area(Position first, Position last, const ScanSummary& s
 /// Plans a region in two steps, between which other collectives may run. Both steps are collective.
 class RegionPlanner {
  public:
-  /// Sets all of `region` but `owned_patches` and `maximum_overlap`. In dense mode the bounds are the whole
-  /// object.
+  /// Sets all of `region` but `owned_patches`, `shared_patches` and `maximum_overlap`. In dense mode the
+  /// bounds are the whole object.
   Status start_plan(Communicator& communicator, const NodeFrames& frames, AllreduceMode mode,
                     ObjectRegion& region);
   /// Sets the remaining fields.
@@ -75,6 +76,7 @@ class RegionPlanner {
   // Row-major maps of all tiles of the object.
   std::span<bool> is_touched_;
   std::span<int32_t> frame_counts_;
+  std::span<int32_t> node_counts_;
   /// The greatest claim owns a tile: that of the node with the most own frames on it.
   std::span<int32_t> claims_;
   SharedBuffer buffer_;

@@ -121,9 +121,7 @@ Result<PassWork> Reconstruction::compute_gradients() {
       .refines_positions = !state_->corrections.empty() && round_ >= kFirstPositionRefinementRound};
   const PassSums sums{state_->get_object_sums(round_), probe_sums.get_gradient(),
                       &state_->node_errors[round_]};
-  LOCKSTEP_ASSIGN_OR_RETURN(const PassWork work, gradient_pass_.accumulate_frames(team_, options, sums));
-  object_requests_[rule.get_object_slot(round_)] =
-      state_->start_object_allreduce(*communicator_, sums.object_sums);
+  LOCKSTEP_ASSIGN_OR_RETURN(const PassWork work, sum_frames(options, sums));
   unreported_frame_count_ += work.frame_count;
   unreported_frame_time_ += work.busy_duration;
   if (communicator_->local_rank() == 0) statistics_->offload_wait += work.wait_duration;
@@ -137,6 +135,32 @@ Result<PassWork> Reconstruction::compute_gradients() {
   probe_requests_[rule.get_probe_slot(round_)] =
       communicator_->start_node_allreduce(probe_sums.get_values(computes_probe_weights));
   return work;
+}
+
+Result<PassWork> Reconstruction::sum_frames(const PassOptions& options, const PassSums& sums) {
+  Request& request = object_requests_[state_->rule.get_object_slot(round_)];
+  if (!gradient_pass_.defers_interior_frames()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const PassWork work, gradient_pass_.accumulate_frames(team_, options, sums));
+    request = state_->start_object_allreduce(*communicator_, sums.object_sums);
+    return work;
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const PassWork exterior, gradient_pass_.accumulate_frames(
+                                                         team_, options, sums, FrameSelection::kExterior));
+  const size_t offset_bytes = state_->get_plan_offset_bytes(sums.object_sums);
+  request = communicator_->start_incremental_region_allreduce(state_->object_plan, offset_bytes);
+  team_.wait_for_items();
+  if (communicator_->local_rank() == 0) {
+    for (const ArrayPatch& patch :
+         state_->region.make_array_patches(sums.object_sums, state_->region.shared_patches))
+      LOCKSTEP_RETURN_IF_ERROR(
+          communicator_->finish_region_tiles(state_->object_plan, offset_bytes, 0, patch.rectangle));
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const PassWork interior, gradient_pass_.accumulate_frames(
+                                                         team_, options, sums, FrameSelection::kInterior));
+  // Only the first rank has declared patches, so its wait for `request` finishes all tiles.
+  team_.wait_for_items();
+  return PassWork{exterior.frame_count + interior.frame_count,
+                  exterior.busy_duration + interior.busy_duration, exterior.wait_duration};
 }
 
 int32_t Reconstruction::take_frame_microseconds() {

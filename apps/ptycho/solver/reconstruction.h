@@ -51,6 +51,8 @@ class Reconstruction {
   void start_weight_allreduce(std::span<const int32_t> illumination);
   /// Computes the first `object_step_sizes` of an attempt, and waits for the other nodes to do so.
   Status initialize_step_sizes();
+  /// Processes the frames, and starts the allreduce of the object's sums.
+  Result<PassWork> sum_frames(const PassOptions& options, const PassSums& sums);
   Status wait_for_request(Request& request, Duration& total_wait);
   /// In dense mode, waits for the team's items and clears the sums outside the node's patches.
   void clear_dense_sums(std::span<int32_t> sums);
