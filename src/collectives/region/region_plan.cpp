@@ -119,7 +119,9 @@ class TileRouter {
     uint64_t tile_count = 0;
     uint64_t row_sum = 0;  ///< Of the contributed tiles' locations, like `column_sum`.
     uint64_t column_sum = 0;
-    uint64_t transfer_count = 0;  ///< For the tiles that it owns so far.
+    uint64_t transfer_count = 0;     ///< For the tiles that it owns so far.
+    uint64_t routed_tile_count = 0;  ///< Of its contributed tiles.
+    uint32_t first_owned_tile_index = UINT32_MAX;
 
     int64_t get_squared_distance(TileLocation location) const {
       const auto rows = static_cast<int64_t>(row_sum / tile_count - location.row);
@@ -138,14 +140,19 @@ class TileRouter {
     }
   }
 
-  /// The owner is a contributor. On one host it is the lowest, which needs the fewest messages. Between hosts
+  /// The owner is a contributor. On one host only the number of messages matters, so few nodes own large
+  /// areas: the earliest owner is preferred, and then the node with the most remaining tiles. Between hosts
   /// the busiest link matters too. There it is the one with the nearest centroid, so that a node has few
   /// peers, unless its transfers exceed its contributed tiles by a quarter. See journal/region-owners.md.
   std::optional<uint32_t> select_owner(uint32_t tile_index) const {
     const TileLocation location = plan_.regions.grid.locate_tile(tile_index);
     const auto get_cost = [&](uint32_t node) -> std::tuple<uint64_t, int64_t, uint32_t> {
-      if (topology_.is_single_host) return {0, 0, node};
       const Contributor& contributor = contributors_[node];
+      if (topology_.is_single_host) {
+        const auto remaining_count =
+            static_cast<int64_t>(contributor.tile_count - contributor.routed_tile_count);
+        return {contributor.first_owned_tile_index, -remaining_count, node};
+      }
       const bool is_overloaded = 4 * contributor.transfer_count > 5 * contributor.tile_count;
       return {is_overloaded ? contributor.transfer_count : 0, contributor.get_squared_distance(location),
               node};
@@ -161,9 +168,14 @@ class TileRouter {
     const uint32_t own_node = topology_.node_index;
     const bool is_used = std::ranges::find(users_, own_node, &TileRun::node) != users_.end();
     NodeTile* tile = is_used ? &plan_.tiles[next_tile_index_++] : nullptr;
+    for (const TileRun& user : users_) contributors_[user.node].routed_tile_count += user.is_contributed;
     if (std::ranges::none_of(users_, &TileRun::is_needed)) return;
     const std::optional<uint32_t> owner = select_owner(tile_index);
-    if (owner) contributors_[*owner].transfer_count += users_.size() - 1;
+    if (owner) {
+      Contributor& contributor = contributors_[*owner];
+      contributor.transfer_count += users_.size() - 1;
+      contributor.first_owned_tile_index = std::min(contributor.first_owned_tile_index, tile_index);
+    }
     if (!tile) return;
     if (owner && owner != own_node) {
       if (!tile->contributed.empty()) plan_.outgoing_terms[*owner].push_back(tile);
