@@ -23,6 +23,41 @@ size_t get_row_offset(size_t row, size_t stride_bytes) {
   return row / kRowsPerLine * stride_bytes + row % kRowsPerLine * sizeof(Row);
 }
 
+/// Calls `function(width)` for a `width` from 1 to kWordBits. Once inlined, each width has its own code with
+/// constant shifts.
+template <uint32_t kFirstWidth = 1, uint32_t kWidthCount = kWordBits>
+void dispatch_width(uint32_t width, auto function) {
+  if constexpr (kWidthCount == 1) {
+    function(kFirstWidth);
+  } else if (width < kFirstWidth + kWidthCount / 2) {
+    dispatch_width<kFirstWidth, kWidthCount / 2>(width, function);
+  } else {
+    dispatch_width<kFirstWidth + kWidthCount / 2, kWidthCount / 2>(width, function);
+  }
+}
+
+void join_codes(const Row* codes, uint32_t width, Row* output) {
+  Row word{};
+#pragma GCC unroll 32
+  for (uint32_t row = 0; row < kWordBits; ++row) {
+    const uint32_t shift = row * width % kWordBits;
+    word |= codes[row] << shift;
+    if (shift + width < kWordBits) continue;
+    *output++ = word;
+    word = shift + width == kWordBits ? Row{} : codes[row] >> (kWordBits - shift);
+  }
+}
+
+/// The bits of `codes` above `width` are unspecified.
+void split_codes(const Row* input, uint32_t width, Row* codes) {
+#pragma GCC unroll 32
+  for (uint32_t row = 0; row < kWordBits; ++row) {
+    const uint32_t shift = row * width % kWordBits;
+    const Row* const words = input + row * width / kWordBits;
+    codes[row] = words[0] >> shift | (shift + width > kWordBits ? words[1] << (kWordBits - shift) : Row{});
+  }
+}
+
 /// Returns the width.
 LOCKSTEP_VECTOR_CLONES uint32_t pack_codes(const std::byte* block, size_t stride_bytes, Row* output) {
   Row codes[kWordBits];
@@ -37,31 +72,24 @@ LOCKSTEP_VECTOR_CLONES uint32_t pack_codes(const std::byte* block, size_t stride
   for (size_t lane = 0; lane < kLaneCount; ++lane) all_bits |= used_bits[lane];
   const uint32_t width = std::bit_width(all_bits);
   if (width == 0) return 0;
-  Row word{};
-#pragma GCC unroll 32
-  for (uint32_t row = 0; row < kWordBits; ++row) {
-    const uint32_t shift = row * width % kWordBits;
-    word |= codes[row] << shift;
-    output[row * width / kWordBits] = word;
-    // Without a branch, because widths vary unpredictably. The carried bits are zero until the word is full.
-    const uint32_t keep_mask = (shift + width) / kWordBits - 1;
-    word = (word & keep_mask) | codes[row] >> 1 >> (kWordBits - 1 - shift);
-  }
+  dispatch_width(width, [&](uint32_t constant_width) { join_codes(codes, constant_width, output); });
   return width;
 }
 
+/// Requires a positive `width`.
 LOCKSTEP_VECTOR_CLONES void unpack_codes(const Row* input, uint32_t width, std::byte* block,
-                                         size_t stride_bytes, uint32_t keep_mask) {
+                                         size_t stride_bytes, UnpackMode mode) {
+  Row codes[kWordBits];
+  dispatch_width(width, [&](uint32_t constant_width) { split_codes(input, constant_width, codes); });
   const uint32_t code_mask = UINT32_MAX >> (kWordBits - width);
-#pragma GCC unroll 32
-  for (uint32_t row = 0; row < kWordBits; ++row) {
-    const uint32_t first_bit = row * width;
-    const uint32_t shift = first_bit % kWordBits;
-    const Row codes =
-        code_mask & (input[first_bit / kWordBits] >> shift | input[(first_bit + width - 1) / kWordBits]
-                                                                 << 1 << (kWordBits - 1 - shift));
-    Row& values = *reinterpret_cast<Row*>(block + get_row_offset(row, stride_bytes));
-    values = (values & keep_mask) + (codes >> 1 ^ -(codes & 1));
+  for (size_t line = 0; line < kPackingLineCount; ++line) {
+    Row* const values = reinterpret_cast<Row*>(block + line * stride_bytes);
+#pragma GCC unroll 4
+    for (size_t row = 0; row < kRowsPerLine; ++row) {
+      const Row code = codes[line * kRowsPerLine + row];
+      const Row terms = (code & code_mask) >> 1 ^ -(code & 1);
+      values[row] = mode == UnpackMode::kAdd ? values[row] + terms : terms;
+    }
   }
 }
 
@@ -82,8 +110,7 @@ bool unpack_block(ByteSpan& packed, std::byte* block, size_t stride_bytes, Unpac
   const auto width = static_cast<uint32_t>(packed[0]);
   if (width > kWordBits || packed.size() <= width * sizeof(Row)) return false;
   if (width > 0) {
-    unpack_codes(reinterpret_cast<const Row*>(&packed[1]), width, block, stride_bytes,
-                 mode == UnpackMode::kAdd ? UINT32_MAX : 0);
+    unpack_codes(reinterpret_cast<const Row*>(&packed[1]), width, block, stride_bytes, mode);
   } else if (mode == UnpackMode::kReplace) {
     clear_block(block, stride_bytes);
   }
