@@ -1,32 +1,46 @@
 #include "ptycho/solver/checkpoint_array.h"
 
+#include <array>
 #include <cstring>
 
 #include "ptycho/solver/short_float.h"
+#include "utilities/vector_clones.h"
 
 namespace lockstep::ptycho {
 namespace {
 
-/// The format that stores all 32 bits of a value.
-struct ExactFormat {};
-
-template <typename Format, typename Value>
-void copy_row(CopyDirection direction, std::span<Value> values, std::byte* field, size_t stride_bytes) {
-  for (Value& value : values) {
-    if constexpr (std::is_same_v<Format, ExactFormat>) {
-      if (direction == CopyDirection::kSave) {
-        std::memcpy(field, &value, sizeof(value));
-      } else {
-        std::memcpy(&value, field, sizeof(value));
-      }
-    } else if (typename Format::Code code = 0; direction == CopyDirection::kSave) {
-      code = static_cast<decltype(code)>(Format::encode_value(static_cast<float>(value)));
-      std::memcpy(field, &code, sizeof(code));
+/// Copies `values` to or from fields that are `stride_bytes` apart.
+template <typename Value>
+void copy_exact_row(CopyDirection direction, std::span<Value> values, std::byte* field, size_t stride_bytes) {
+  const size_t count = values.size();
+#pragma GCC unroll 8
+  for (size_t index = 0; index < count; ++index, field += stride_bytes) {
+    if (direction == CopyDirection::kSave) {
+      std::memcpy(field, &values[index], sizeof(Value));
     } else {
-      std::memcpy(&code, field, sizeof(code));
-      value = static_cast<Value>(Format::decode_value(code));
+      std::memcpy(&values[index], field, sizeof(Value));
     }
-    field += stride_bytes;
+  }
+}
+
+/// The conversions use a contiguous array of codes, so that they are vectorized.
+template <typename Format, typename Value>
+LOCKSTEP_VECTOR_CLONES void copy_compact_row(CopyDirection direction, std::span<Value> values,
+                                             std::byte* field, size_t stride_bytes) {
+  std::array<typename Format::Code, 256> buffer;
+  for (; !values.empty(); field += buffer.size() * stride_bytes) {
+    const std::span codes(buffer.data(), std::min(buffer.size(), values.size()));
+    if (direction == CopyDirection::kSave) {
+      for (size_t index = 0; index < codes.size(); ++index)
+        codes[index] =
+            static_cast<typename Format::Code>(Format::encode_value(static_cast<float>(values[index])));
+    }
+    copy_exact_row(direction, codes, field, stride_bytes);
+    if (direction == CopyDirection::kRestore) {
+      for (size_t index = 0; index < codes.size(); ++index)
+        values[index] = static_cast<Value>(Format::decode_value(codes[index]));
+    }
+    values = values.subspan(codes.size());
   }
 }
 
@@ -58,7 +72,7 @@ size_t CheckpointArray::get_element_index(const Rectangle& patch) const {
 template <typename Format, typename Value>
 void CheckpointArray::copy_field(CopyDirection direction, const Rectangle& patch, size_t field_index,
                                  std::span<Value> array) const {
-  const auto copy_values = is_compact_ ? copy_row<Format, Value> : copy_row<ExactFormat, Value>;
+  const auto copy_values = is_compact_ ? copy_compact_row<Format, Value> : copy_exact_row<Value>;
   for (int64_t row = 0; row < 2 * patch.row_count; ++row) {
     const size_t index = get_element_index(patch) + row * state_->region.stride;
     copy_values(direction, array.subspan(index, patch.column_count),

@@ -37,6 +37,12 @@ void add_steps_with_momentum(float* __restrict values, float* __restrict velocit
   }
 }
 
+/// The hardware prefetcher starts again on each page, and a row is only a part of one.
+template <typename Value>
+[[gnu::always_inline]] inline void prefetch_values(const Value* values, size_t count) {
+  for (size_t index = 0; index < count; index += kBlockSize) __builtin_prefetch(values + index);
+}
+
 template <typename Format, typename Value>
 void round_values(Value* values, size_t count) {
   for (size_t index = 0; index < count; ++index) {
@@ -146,6 +152,12 @@ LOCKSTEP_VECTOR_CLONES void update_object_patch(const NodeState& state, const Re
     const size_t index = first_index + row * state.region.stride;
     const float* step_sizes = state.get_object_step_sizes(patch, row / 2);
     int32_t* sums = &object_sums[index];
+    const size_t prefetch_offset = state.region.stride;
+    prefetch_values(&state.object[index] + 2 * prefetch_offset, patch.column_count);
+    prefetch_values(sums + 2 * prefetch_offset, patch.column_count);
+    if (!state.object_velocity.empty())
+      prefetch_values(&state.object_velocity[index] + 2 * prefetch_offset, patch.column_count);
+    if (row % 2 == 0) prefetch_values(step_sizes + prefetch_offset, patch.column_count);
     if (rule.rounds_object_sum(round)) round_values<SumFormat>(sums, patch.column_count);
     if (state.object_velocity.empty()) {
       add_steps(&state.object[index], sums, step_sizes, 1 / scale, patch.column_count);
