@@ -54,3 +54,16 @@ Tests on real processes found defects outside the model: a rollback of a single 
 needs, and replica holders that stay away for more than 30 s (simulated faults last 15 s). One was inside the model but hidden by a lenient
 check: a new leader discarded a gang's input when one of its two replicas was missing, and the checker accepts any failure that names a
 nondeterministic stage. The simulator has no CPU limit either, so it could not show the [collapse under overload](overload-collapse.md).
+
+## Real transfers, stragglers and smaller gangs
+
+Workers' reads and writes were instantaneous, so the simulator never ran the code that decides whom a failed transfer implicates.
+It now runs the production `range_fetch`, `replicated_write` and `peer_pool`. An interface for the event loop and the connections would have changed
+most of `src/net`; instead the simulator defines those few functions itself, and the linker takes them from there. A seed costs about three times as much as
+at first.
+
+- **A healthy reader was quarantined** when three holders were paused at once (1 of 6,000 seeds). The leader now ignores a failed link while it
+  does not hear one of its ends, or has only just heard it again.
+- **A healthy worker of a small cluster was quarantined** when two partly reachable workers both lacked the link to it (3 of about 3,000 seeds). It is then the
+  common end of two links that really are cut, which a defect of its own would produce too. The checker now accepts exactly this case.
+- Two defects of the network model: a frame could arrive sooner than the link's delay, and a connection kept delivering without acknowledgements.

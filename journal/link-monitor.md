@@ -70,3 +70,79 @@ Retransmissions now count only above 2.5% of 200 segments, so only probes can sh
   authenticated datagrams and connection progress are new. Neither count includes storage's or the leader's detectors.
 - The bytes in flight on ranks' connections are not bounded. A queue that grows by 2.5 s at once on a worker's outbound link looks like a cut.
 - The state machines were tested with 400 nodes, but real processes with only 8 workers. The overload of 1,400 workers was not repeated.
+
+# Second design: the leader confirms a cut
+
+## Problem
+
+The design above had 1,244 lines, and its safeguards defeated its goal. Any of five signs of overload, such as one lost probe, turned
+2.5 s into 6 s for all links of a worker. Eight machines that failed together counted as an overload at the leader. A block read from
+a new peer took 8 s to fail, against 3 s at 3e4afda.
+
+Witnesses needed so many rules because they know little: three workers that may never have heard of the peer. The leader exchanges
+heartbeats with every worker anyway.
+
+## Options
+
+Only the chosen options were built.
+
+| Question | Option | Judgement |
+|---|---|---|
+| Who shows that a silence is no delay? | Nobody: one timeout that grows with the link's round-trip time | The shortest code, but a queue can fill before any round trip has shown it |
+| | The leader lists slow workers, and all others get 2.5 s | The news takes about 2.3 s, and losing it causes an abort |
+| | The leader confirms that the peer completed a round trip that began after the first probe | Chosen. It needs no threshold, and without a confirmation the long timeout applies |
+| Link and connection timeouts | 6 s and 8 s, plus an allowance per node and a background mode | Replaced by 8 s from the last answer. Without a leader, a cut now takes 8 s instead of 2.5 s |
+| Overload or failed rack? | The number of silent workers | Cannot distinguish them |
+| | Also whether one has just returned, or half are silent | Chosen. A stall that stops 8 or more workers equally for over 2.5 s now loses them |
+| Clients | A monitor of their own | Deleted. A client has no heartbeat, so only its connection's timeout applied |
+| Registration timeout | 3 s, doubling | Deleted. The datagrams to all coordinators find the leader sooner |
+
+The round-trip time was measured and never read, so it is gone too.
+
+## Wrong guesses
+
+- A link that recovers from a cut first counted as "recently late". A second cut of it then took 7.6 s on real processes. Only a
+  silence that did not become a failure counts now.
+- A sudden inbound queue of 3 s made links fail in the simulator. We blamed a delayed confirmation of an earlier silence, and moved the
+  check for a late link into the worker, which excludes that race. The failure stayed: the simulator's connections let a frame
+  arrive directly after its predecessor, sooner than the link's delay. The rule does assume that heartbeats do not overtake probes by 2 s.
+- The leader first also confirmed the silence of a lost peer. That is redundant, because the loss aborts its gangs and the catalog fails its reads.
+
+## Results
+
+Single runs on 8 workers in network namespaces, on an 8-core machine with other load:
+
+| Fault | Abort, in seconds |
+|---|---|
+| Worker paused; cut off; cannot send; cannot receive | 2.4; 2.6; 2.6; 2.6 |
+| Worker cut from the other workers; one link cut | 2.1; 2.2 |
+| TCP blocked on one link while datagrams pass | 8.1 |
+
+The last time stays. By calculation, a connection with 5% loss each way is silent for 5 s once in 100,000 retransmission timeouts.
+
+`tests/faults/packet_delay.py` now adds real delay through a TUN device. `faults.campaign slow-links` ran 7 gangs without an abort: four at
+10 Mbit/s with 100 ms each way and queues of 0.1 s or 5 s, two without the delay, and one with 5% loss.
+
+## Lines of code
+
+| Job | 3e4afda | Lines | Now | First design | Now |
+|---|---|---|---|---|---|
+| Links | `peer_monitor`, `path_monitor` | 296 | `link_monitor`, `timeouts.h` | 553 | 220 |
+| A gang's use of them | `gang_machine_detection.cpp` | 144 | `gang_peers` | 134 | 88 |
+| Lease | `gang_lease` | 98 | `gang_lease` | 90 | 90 |
+| Connection to the leader | `coordinator_session` | 158 | `coordinator_session` | 183 | 185 |
+| Sending probes | `path_probe` | 51 | `datagram_socket`; earlier also `probe_socket`, `client_link_monitor` | 217 | 127 |
+| Blocked connections | | 0 | `connection_progress` | 67 | 38 |
+| Total | | 747 | | 1,244 | 748 |
+
+**The aim of less code than 3e4afda is not met.** These lists are equal, and they favour the present: about 95 of the old lines report stalled
+ranks, and about 100 present lines are in other files (`gang_machine`, `gang_network`, `health_reporter`, `endpoint` and the leader's
+confirmation). With those estimates it is about 650 against 850. Authenticated datagrams and the detection of blocked connections, which
+3e4afda lacked, are about 170 of the difference. Deciding which end is at fault and what is slow takes a further 1,950 lines and is new.
+
+## Review of replaced tests
+
+- `DetectsThatARequestedLinkIsAlreadyCut` had been relaxed from 2.25 s to 3 s. It requires 2.25 s again, now with a leader.
+- The check that a read of recomputable data fails after 3 s had been dropped, and the read took 8 s. The simulator now requires the
+  recomputation to start within 3 s, for a paused holder and for a cut one.
+- The unit tests of witnesses went with them. `tests/simulation/failure_detection_test.cpp` has their faults and slowdowns, with the real leader.

@@ -57,8 +57,24 @@ one attempt without that worker. A limit during the rounds gave one replacement 
 degraded. The host's load was 20 to 40, and the run without a fault was the slowest (38.9 s, against 36.9 and 19.4 s), so these
 runs say nothing about the added time.
 
+## Second revision: the remaining false findings
+
+| Observation | Cause | Change |
+|---|---|---|
+| On 28 machines, three healthy spares lost "0.8% to 4.0%" in their first test, and one was replaced | The sum covered only lossy links. We infer that each had lost its first probe | Loss is one sum over all of a worker's test probes, from each link's first answer on. TCP retransmissions no longer count |
+| A true loss of 1% cost that scan under 1 s | | The threshold is 1.5% of round trips instead of 0.7%. Counts decay in 1.5 s instead of 3 s, because an earlier clean test hid 1% each way in the simulator |
+| A link that is slow in one direction was not found | The rule needed three slow links of four | Each direction is compared by itself, with one factor of 8 instead of 10 and 5. The meter omits its longest wait, so that one pause is no slow link |
+| 40 workers on 8 cores at a load of 40: 33 of 36 were degraded, at up to 640 times the median time per unit | Under overload, many nodes exceed the factor twice by chance | No node is slow while more than a tenth are. The next run, of 32 workers at a load of 55, degraded none |
+| With all disks full, the writers were quarantined | Each failed write counted against its writer | Only a local write counts, only if few workers lack space, and it never quarantines |
+| A retry on 98 machines used one that was 4 to 6 times slower | A gang shrank only for a defect that had already delayed it | It omits every worker with a slow processor or a bad link |
+
+In the run with 40 workers, one healthy worker's links also measured 2.8 against a median of 31 MB/s. No rule was added for that.
+
+`tests/faults/partial_reachability_trial.py` runs a scan on real processes. Among 32 workers, the four partly reachable ones were quarantined
+6.4 to 6.9 s before the launch, and no other was degraded. The only abort was that of the fifth, destroyed worker, and the image had the same bits.
+
 ## Limits
 
 - A slow disk needs two tests, so it can take longer than 5 s to find.
-- A link that is slow in only one direction has two slow measurements of four, and is not found.
+- A processor that is slow only at times passes its release test. One of 106 machines was released twice, after 23 s and 43 s.
 - A worker that runs tasks during a test has no processor measurement.
