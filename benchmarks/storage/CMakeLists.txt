@@ -6,4 +6,4 @@ target_link_libraries(bench-storage PRIVATE lockstep_launcher lockstep_runtime C
 add_dependencies(bench-storage lockstep)
 
 add_executable(bench-catalog catalog_benchmark.cpp)
-target_link_libraries(bench-catalog PRIVATE lockstep_storage_catalog CLI11::CLI11)
+target_link_libraries(bench-catalog PRIVATE lockstep_coordinator_server CLI11::CLI11)

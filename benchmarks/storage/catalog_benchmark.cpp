@@ -3,8 +3,10 @@
 
 #include <CLI/CLI.hpp>
 #include <ctime>
+#include <future>
 #include <random>
 
+#include "coordinator/server/coordinator_server.h"
 #include "storage/catalog/catalog_records.h"
 #include "storage/catalog/storage_catalog.h"
 
@@ -33,7 +35,7 @@ struct StoredScans {
   std::vector<wire::WorkerStorageReport> inventories{kWorkerCount};
   std::mt19937_64 random_engine;
 
-  void add_part(proto::Part& part, uint64_t size_bytes, uint32_t first_key, uint32_t section_count) {
+  void add_part(proto::Part& part, uint64_t size_bytes, uint32_t section_key) {
     proto::BlockRef& block = *part.mutable_block();
     block.mutable_id()->set_writer_id(random_engine());
     block.mutable_id()->set_unique_id(random_engine());
@@ -48,12 +50,10 @@ struct StoredScans {
       replica.set_size_bytes(size_bytes);
       replica.set_state(wire::REPLICA_STATE_DURABLE);
     }
-    for (uint32_t index = 0; index < section_count; ++index) {
-      part.add_section_keys(first_key + index);
-      part.add_section_sizes_bytes(size_bytes / section_count);
-      part.add_section_record_counts(5);
-      part.add_section_crc32cs(1);
-    }
+    part.add_section_keys(section_key);
+    part.add_section_sizes_bytes(size_bytes);
+    part.add_section_record_counts(1000);
+    part.add_section_crc32cs(1);
   }
 
   void add_dataset(uint32_t scan_index, const DatasetShape& shape, bool is_compacted) {
@@ -66,9 +66,8 @@ struct StoredScans {
       record.add_attributes()->set_value(std::string(shape.attribute_size_bytes, 'x'));
     wire::PartsRecord parts;
     const uint32_t part_count = is_compacted ? shape.compacted_part_count : shape.part_count;
-    const uint32_t section_count = shape.is_stream ? 1 : shape.part_count / part_count;
     for (uint32_t index = 0; index < part_count; ++index)
-      add_part(*parts.add_parts(), shape.size_bytes / part_count, index * section_count, section_count);
+      add_part(*parts.add_parts(), shape.size_bytes / part_count, index);
     const uint64_t dataset_id = random_engine();
     for (const PutOperation& put :
          {make_dataset_put(dataset_id, record), make_parts_put(dataset_id, 0, parts)})
@@ -90,9 +89,35 @@ void report_inventories(const StoredScans& scans, StorageCatalog& catalog) {
     catalog.handle_report({worker_id}, report);
     catalog.take_effects();
   }
+  for (; !catalog.has_inventory({kWorkerCount}); catalog.take_effects()) catalog.advance_time({});
 }
 
-void measure_catalog(uint32_t scan_count, bool is_compacted) {
+void measure_etcd(const MetadataSnapshot& snapshot, const std::filesystem::path& coordinator_file) {
+  const EtcdOptions options = make_etcd_options(load_coordinator_configuration(coordinator_file).value());
+  const auto store =
+      open_etcd_store(options, [](const std::function<void()>& callback) { callback(); }).value();
+  Transaction transaction;
+  for (const MetadataEntry& entry : snapshot.entries) {
+    transaction.puts.push_back({entry.key, entry.value});
+    if (transaction.puts.size() < kMaxTransactionOperationCount && &entry != &snapshot.entries.back())
+      continue;
+    const auto outcome = std::make_shared<std::promise<TransactionOutcome>>();
+    store->execute_transaction(std::exchange(transaction, {}), [outcome](const TransactionResult& result) {
+      outcome->set_value(result.outcome);
+    });
+    const bool is_applied = outcome->get_future().get() == TransactionOutcome::kApplied;
+    LOCKSTEP_CHECK(is_applied);
+  }
+  const TimePoint start_time = Clock::now();
+  const auto key_count = std::make_shared<std::promise<size_t>>();
+  store->read_prefix(std::string(kStorageKeyPrefix), [key_count](const Result<MetadataSnapshot>& result) {
+    key_count->set_value(result.value().entries.size());
+  });
+  fmt::print("Reading {} keys from etcd: ", key_count->get_future().get());
+  fmt::print("{:.3f} s\n", to_seconds(Clock::now() - start_time));
+}
+
+void measure_catalog(uint32_t scan_count, bool is_compacted, const std::filesystem::path& coordinator_file) {
   StoredScans scans;
   for (uint32_t scan_index = 0; scan_index < scan_count; ++scan_index) {
     for (const DatasetShape& shape : kScanShapes) scans.add_dataset(scan_index, shape, is_compacted);
@@ -112,6 +137,7 @@ void measure_catalog(uint32_t scan_count, bool is_compacted) {
              (get_heap_bytes() - initial_heap_bytes) / scan_count);
   fmt::print("A new leader of {} scans: {:.3f} CPU-seconds for records, {:.3f} for inventories\n", scan_count,
              loaded_seconds - start_seconds, get_cpu_seconds() - loaded_seconds);
+  if (!coordinator_file.empty()) measure_etcd(scans.snapshot, coordinator_file);
 }
 
 }  // namespace
@@ -123,6 +149,10 @@ int main(int argument_count, char** arguments) {
   bool is_compacted = false;
   app.add_option("--scans", scan_count)->check(CLI::PositiveNumber);
   app.add_flag("--compacted", is_compacted);
+  std::string coordinator_file;
+  app.add_option("--store-in", coordinator_file,
+                 "The coordinator configuration of a disposable cluster, whose etcd keeps the records")
+      ->check(CLI::ExistingFile);
   CLI11_PARSE(app, argument_count, arguments);
-  lockstep::storage::measure_catalog(scan_count, is_compacted);
+  lockstep::storage::measure_catalog(scan_count, is_compacted, coordinator_file);
 }

@@ -52,8 +52,10 @@ class Client {
   /// Reads a saved dataset, or the sealed segments of a stream without duplicates.
   virtual Result<std::unique_ptr<RecordReader>> open_dataset(std::string_view name) = 0;
   virtual Result<DatasetInfo> get_dataset(std::string_view name) = 0;
-  /// Lists the datasets that the user may read, sorted by name.
-  virtual Result<std::vector<DatasetInfo>> list_datasets(std::string_view name_prefix = {}) = 0;
+  /// Lists the datasets that the user may read, sorted by name. A nonzero `newest_count` selects only
+  /// that many, by creation time.
+  virtual Result<std::vector<DatasetInfo>> list_datasets(std::string_view name_prefix = {},
+                                                         uint32_t newest_count = 0) = 0;
   /// Returns once a readable dataset with `name_prefix` has changed after `cursor`, or after `timeout`.
   virtual Result<DatasetChanges> wait_for_dataset_changes(std::string_view name_prefix, DatasetCursor cursor,
                                                           Duration timeout) = 0;

@@ -101,6 +101,9 @@ struct Stage {
   uint32_t minimum_rank_count = 0;
   /// Restarts a gang from its last checkpoint without a slow worker, if that is predicted to save time.
   bool replaces_stragglers = false;
+  /// Compaction may reorder the records of `saved_name` and move them between partitions, which saves
+  /// metadata.
+  bool permits_repartitioning = false;
   RankResources rank_resources;
 };
 

@@ -207,7 +207,7 @@ class Dataset(Generic[T]):
     def collect(self) -> list[T]:
         """Return all records, in partition order. The cluster keeps no copy of them."""
         job = self.submit()
-        records = job.collect()
+        records = list(job.read_output())
         self._client.delete_job_output(job.job_id)
         return records
 

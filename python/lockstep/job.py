@@ -105,6 +105,10 @@ class Job:
         self._raw_outputs = [output.operator.is_raw for output in outputs]
         self._shows_progress = options.shows_progress
         self._log_cursor = 0
+        self._uncollected_stages = {
+            index for index, output in zip(self._stage_indices, outputs) if not output.saved_name
+        }
+        self._collected_outputs: dict[int, list[bytes]] = {}
         self.job_id = client.submit_job(_build_job(plan, outputs, options))
 
     def get_info(self) -> _native.JobInfo:
@@ -132,12 +136,28 @@ class Job:
 
     def read_output(self, output_index: int = 0) -> Iterator[Any]:
         """Wait for the job, and iterate over one of its outputs with bounded memory."""
-        self.wait()
-        reader = self._client.open_output(self.job_id, self._stage_indices[output_index])
-        return reader if self._raw_outputs[output_index] else deserialize_records(reader)
+        records = self._open_output(output_index)
+        return records if self._raw_outputs[output_index] else deserialize_records(records)
 
     def collect(self, output_index: int = 0) -> list[Any]:
-        return list(self.read_output(output_index))
+        """Return one output, and keep its serialized form in this object for later calls.
+
+        The cluster deletes its copies once every output without a saved name has been collected.
+        """
+        stage_index = self._stage_indices[output_index]
+        self._collected_outputs[stage_index] = list(self._open_output(output_index))
+        records = list(self.read_output(output_index))
+        if self._uncollected_stages == {stage_index}:
+            self._client.delete_job_output(self.job_id)
+        self._uncollected_stages.discard(stage_index)
+        return records
+
+    def _open_output(self, output_index: int) -> Iterator[bytes]:
+        records = self._collected_outputs.get(self._stage_indices[output_index])
+        if records is not None:
+            return iter(records)
+        self.wait()
+        return self._client.open_output(self.job_id, self._stage_indices[output_index])
 
     def _poll_until_end(self, timeout_seconds: float | None) -> _native.JobInfo:
         start_time = time.monotonic()

@@ -196,8 +196,9 @@ class ClusterClient final : public Client {
 
   Result<DatasetInfo> get_dataset(std::string_view name) override { return storage_->get_dataset(name); }
 
-  Result<std::vector<DatasetInfo>> list_datasets(std::string_view name_prefix) override {
-    return storage_->list_datasets(name_prefix);
+  Result<std::vector<DatasetInfo>> list_datasets(std::string_view name_prefix,
+                                                 uint32_t newest_count) override {
+    return storage_->list_datasets(name_prefix, newest_count);
   }
 
   Result<DatasetChanges> wait_for_dataset_changes(std::string_view name_prefix, DatasetCursor cursor,

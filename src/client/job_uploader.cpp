@@ -81,6 +81,7 @@ Status JobUploader::add_stage(const Job& job, const Stage& stage, uint32_t progr
   message.set_output_partition_count(stage.output_partition_count);
   message.set_is_output(stage.is_output || !stage.saved_name.empty());
   message.set_saved_name(stage.saved_name);
+  message.set_permits_repartitioning(stage.permits_repartitioning);
   message.set_max_user_failures(stage.max_user_failures);
   message.set_max_infrastructure_failures(stage.max_infrastructure_failures);
   message.set_max_attempts(stage.max_attempts);

@@ -2,6 +2,7 @@
 
 #include <openssl/evp.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 namespace lockstep::etcd {
@@ -124,6 +125,19 @@ Result<RangePage> decode_range_page(const std::string& body) {
     return RangePage{decode_integer(json.at("header"), "revision"), decode_entries(json),
                      json.value("more", false)};
   });
+}
+
+bool advance_range_request(RangeRequest& request, const RangePage& page, std::string_view prefix) {
+  if (page.has_more) {
+    const std::string& last_key = page.entries.back().key;
+    request.prefix.assign(last_key.begin(), std::ranges::mismatch(last_key, page.entries.front().key).in1);
+    request.first_key = last_key + '\0';
+    return true;
+  }
+  request.first_key = compute_range_end(request.prefix);
+  if (request.first_key.size() <= prefix.size() || request.first_key == compute_range_end("")) return false;
+  request.prefix.assign(request.first_key, 0, request.first_key.size() - 1);
+  return true;
 }
 
 Result<MemberStatus> decode_member_status(const std::string& body) {

@@ -35,6 +35,9 @@ Result<TransactionResult> decode_transaction_result(const std::string& body, siz
 
 std::string encode_range_request(const RangeRequest& request);
 Result<RangePage> decode_range_page(const std::string& body);
+/// Changes `request` to the one that follows its `page`. Returns false if `prefix` has no further keys.
+/// etcd visits every key of a range, whatever the limit, so the new range is only slightly wider than a page.
+bool advance_range_request(RangeRequest& request, const RangePage& page, std::string_view prefix);
 
 Result<MemberStatus> decode_member_status(const std::string& body);
 

@@ -162,9 +162,9 @@ class EtcdStore final : public MetadataStore {
           send_request(channel, etcd::kRangePath, etcd::encode_range_request(request), deadline));
       LOCKSTEP_ASSIGN_OR_RETURN(etcd::RangePage page, etcd::decode_range_page(body));
       if (request.revision == 0) snapshot.revision = request.revision = page.current_revision;
-      std::move(page.entries.begin(), page.entries.end(), std::back_inserter(snapshot.entries));
-      if (!page.has_more) return snapshot;
-      request.first_key = snapshot.entries.back().key + '\0';
+      const bool has_next_page = etcd::advance_range_request(request, page, prefix);
+      std::ranges::move(page.entries, std::back_inserter(snapshot.entries));
+      if (!has_next_page) return snapshot;
     }
   }
 

@@ -296,7 +296,7 @@ def test_ended_job_keeps_only_its_output_until_that_is_deleted(storage):
 
     with storage.connect_client() as client:
         numbers = client.parallelize(range(100), 2).repartition(2)
-        assert numbers.map_gang(save_checkpoints, rank_count=4).submit().collect() == [b"result"]
+        assert list(numbers.map_gang(save_checkpoints, rank_count=4).submit().read_output()) == [b"result"]
     block, _ = storage.wait_for_only_block(DATASET_REPLICA_COUNT)
     assert b"result" in storage.read_replicas(block)[0]
 
@@ -304,6 +304,16 @@ def test_ended_job_keeps_only_its_output_until_that_is_deleted(storage):
     storage.cluster.run("job", "delete-output", job_id)
     result = storage.cluster.run("job", "export", job_id, "--output", storage.export_file, check=False)
     assert "was deleted" in result.stderr
+    wait_until(lambda: not storage.list_holders())
+
+
+def test_job_frees_its_outputs_once_all_are_collected(storage):
+    with storage.connect_client() as client:
+        job = client.submit(client.parallelize([bytearray(b"a")]), client.parallelize([2]))
+        job.collect(0)[0].clear()
+        assert job.collect(1) == [2]
+    assert job.collect(0) == list(job.read_output(0)) == [b"a"]
+    del job  # Its connection leases the blocks that it has read.
     wait_until(lambda: not storage.list_holders())
 
 

@@ -121,6 +121,24 @@ TEST_P(StoreContractTest, ReadsPagesThatExceedDefaultGrpcMessageSize) {
   EXPECT_TRUE(snapshot.entries.back().value == value);
 }
 
+TEST_P(StoreContractTest, ReadsEveryKeyOfAPrefixWhoseKeysAreNested) {
+  std::vector<std::string> keys{""};
+  for (size_t index = 0; keys[index].size() < 4; ++index) {
+    Transaction transaction;
+    for (const char byte : {'\0', 'a', 'b', '\xff'})
+      transaction.puts.push_back({keys.emplace_back(keys[index] + byte), ""});
+    ASSERT_EQ(execute_transaction(transaction).outcome, kApplied);
+  }
+  std::ranges::sort(keys);
+  for (const std::string prefix : {"a", "ab", "a\xff", "\xff", "\xff\xff"}) {
+    std::vector<std::string> expected_keys = keys;
+    std::erase_if(expected_keys, [&](const std::string& key) { return !key.starts_with(prefix); });
+    std::vector<std::string> read_keys;
+    for (const MetadataEntry& entry : read_prefix(prefix).entries) read_keys.push_back(entry.key);
+    EXPECT_EQ(read_keys, expected_keys);
+  }
+}
+
 TEST_P(StoreContractTest, ReadsAllPagesAtOneRevisionDuringWrites) {
   Transaction transaction;
   for (int index = 0; index < 100; ++index) transaction.puts.push_back({fmt::format("key/{:03}", index), ""});

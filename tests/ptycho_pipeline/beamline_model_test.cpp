@@ -217,8 +217,9 @@ void check_seed(uint32_t seed, std::map<char, int>& counts) {
 
 TEST(BeamlineModelTest, NoSeriesGetsOtherPositionsUnderRareCombinationsOfFaults) {
   std::map<char, int> counts;
-  for (const uint32_t seed : {8309,  11461, 13849, 19012, 22765, 27845, 36152, 37929,  39924,  49881,
-                              50239, 71957, 78607, 92129, 42629, 46219, 80542, 203136, 222282, 274708})
+  for (const uint32_t seed :
+       {8309,  11461, 13849, 19012, 22765, 27845, 36152,  37929,  39924,  49881,  50239,
+        71957, 78607, 92129, 42629, 46219, 80542, 203136, 222282, 274708, 400564, 428055})
     check_seed(seed, counts);
   EXPECT_EQ(counts['U'], 0);
 }

@@ -114,6 +114,9 @@ def test_ambiguous_positions_are_kept(start_beamline, publisher, reconstruct_aga
     scans = pipeline.wait_for_scans(2)
     name = f"{pipeline.name}/positions/1"
     assert all(f"kept as {name}" in scan["error"] for scan in scans)
+    for scan in scans:
+        datasets = pipeline.cluster.run_json("data", "list", scan["name"])["datasets"]
+        assert [dataset["is_sealed"] for dataset in datasets] == [True, True]  # Frames and description.
     pipeline.cluster.run("pipeline", "stop", pipeline.name)
     assert reconstruct_again(scans[1], "--positions", name) == expected_image
 

@@ -238,6 +238,8 @@ def test_scan_survives_the_leader_and_the_worker_of_its_gateway(
     cluster.kill_node(cluster.get_leader_name())
     detector.send_frames(1, range(30, 60))
     pipeline.wait_for_frames(60)
+    stages = cluster.get_job(pipeline.job_id)["stages"]
+    assert [task["pid"] > 0 for stage in stages for task in stage["running_tasks"]] == [True] * 3
     gateway = pipeline.get_status()["gateways"][0]
     cluster.kill_node(f"worker-{gateway['worker_id']}")
     detector.wait_for_connections(1)

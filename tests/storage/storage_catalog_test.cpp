@@ -338,6 +338,57 @@ TEST_F(StorageCatalogTest, SavesADatasetOfSeveralTransactionsOncePerSource) {
   EXPECT_EQ(catalog_->find_dataset("result")->manifest.parts_size(), 70'000);
 }
 
+TEST_F(StorageCatalogTest, ReportsWaitInOrderBehindALargeInventory) {
+  catalog_->save_dataset(11, "result", "alice", make_manifest(), {});
+  apply_effects();
+  fail_over_catalog();
+  wire::WorkerStorageReport report;
+  for (uint64_t index = 0; index < 100'000; ++index) {
+    wire::Replica& replica = *report.mutable_inventory()->add_replicas();
+    *replica.mutable_id() = to_block_id({kKey.writer_id, kKey.unique_id + index});
+    replica.set_size_bytes(kSizeBytes);
+    replica.set_state(index == 0 ? wire::REPLICA_STATE_DURABLE : wire::REPLICA_STATE_ABSENT);
+  }
+  for (uint32_t worker_id = 1; worker_id <= 4; ++worker_id) {
+    catalog_->connect_worker(make_worker_address(worker_id), {});
+    catalog_->handle_report({worker_id}, make_envelope<proto::StorageReport>(report));
+  }
+  report_replica(3, wire::REPLICA_STATE_ABSENT);
+  catalog_->disconnect_worker({4});
+  EXPECT_TRUE(catalog_->has_inventory({1}));
+  EXPECT_FALSE(catalog_->has_inventory({2}));
+  advance_time(1s);
+  proto::Manifest manifest = make_manifest();
+  catalog_->fill_locations(manifest);
+  EXPECT_THAT(manifest.parts(0).block().worker_ids(), ElementsAre(1, 2));
+  advance_time(9500ms);
+  EXPECT_THAT(copying_worker_ids_, ElementsAre(3));
+  EXPECT_THAT(deleting_worker_ids_, ElementsAre());
+}
+
+TEST_F(StorageCatalogTest, CompactionKeepsItsRateLimitAndMergesPartitionsOnlyIfPermitted) {
+  catalog_ = elect_catalog(
+      database_, transaction_writer_,
+      {.repair_delay = 0s, .compaction_block_count = 0, .compaction_bytes_per_second = kSizeBytes}, now_);
+  for (uint32_t worker_id = 1; worker_id <= 3; ++worker_id)
+    connect_empty_worker(make_worker_address(worker_id));
+  proto::Manifest manifest = make_manifest({1, 2, 3}, 2);
+  for (int index = 0; index < 2; ++index) manifest.mutable_parts(index)->add_section_keys(index);
+  catalog_->save_dataset(11, "first", "alice", manifest, {});
+  catalog_->save_dataset(12, "second", "alice", manifest, {}, /*permits_repartitioning=*/true);
+  apply_effects();
+  std::map<int, uint64_t> last_keys_by_tick;
+  for (int tick = 0; tick < 30; ++tick) {
+    catalog_->advance_time(now_ += 100ms);
+    for (const auto& [worker_id, envelope] : catalog_->take_effects().commands) {
+      const auto command = parse_envelope<wire::WorkerStorageCommand>(envelope);
+      for (const wire::MergeParts& merge : command.merges())
+        last_keys_by_tick[tick] = merge.sources().parts(1).section_keys(0);
+    }
+  }
+  EXPECT_THAT(last_keys_by_tick, ElementsAre(testing::Pair(0, 1), testing::Pair(20, 0)));
+}
+
 TEST_F(StorageCatalogTest, InterruptedSaveLeavesNothing) {
   catalog_->save_dataset(11, "result", "alice", make_manifest({}, 70'000), {});
   database_.execute_transaction(transaction_writer_.take_transaction().value());

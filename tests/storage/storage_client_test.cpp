@@ -259,6 +259,9 @@ TEST_F(StorageClientTest, ListingSpansSeveralPages) {
   ASSERT_EQ(datasets.size(), 20);
   for (int index = 0; index < 20; ++index)
     EXPECT_EQ(datasets[index].name, fmt::format("large/{}", index + 10));
+  EXPECT_THAT(client_->list_datasets("large/", 2).value(),
+              ElementsAre(testing::Field(&DatasetInfo::name, "large/28"),
+                          testing::Field(&DatasetInfo::name, "large/29")));
 }
 
 TEST_F(StorageClientTest, ListsStreamsByPrefixWithTheirAttributesAfterAFailover) {

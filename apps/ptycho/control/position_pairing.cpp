@@ -155,9 +155,20 @@ class ChainMatcher {
     const std::string cause =
         "an earlier series or acquisition of this length has no partner, so one source may be a scan late";
     // A backlog arrives at once, so two streams that were on time and still run together are both live.
-    if (!match.is_by_end_time && evidence_.history.source_timing == SourceTiming::kOnTime)
+    if (!match.is_by_end_time && !begins_in_earlier_series(match.chain->samples) &&
+        evidence_.history.source_timing == SourceTiming::kOnTime)
       return {match.chain, "the positions were paired by their arrival times, but " + cause};
     return {nullptr, cause + " (if none is, `lockstep pipeline update` restarts the pairing)"};
+  }
+
+  /// Lost messages can join the head of that series' acquisition with the tail of the next.
+  bool begins_in_earlier_series(const Extent& samples) const {
+    const auto overlaps = [&](double end_time) {
+      return samples.first_time <= end_time && end_time <= series_.get_frames().first_time;
+    };
+    return std::ranges::any_of(evidence_.history.unpaired_series, overlaps, &UnpairedSeries::end_time) ||
+           has_other_scan(
+               [&](const auto&, const auto& other) { return overlaps(other.get_frames().last_time); });
   }
 
   bool follows_unpaired_input(const Chain& candidate) const {

@@ -207,7 +207,8 @@ bool JobController::commit_results() {
     is_complete &= completed_saves_.contains(index);
     if (!stage.is_commit_durable() || !requested_saves_.insert(index).second) continue;
     context_.catalog->save_dataset(to_save_source_id({get_job_id(), index}), spec.saved_name(),
-                                   record_.user(), stage.make_output_manifest(), get_required_labels());
+                                   record_.user(), stage.make_output_manifest(), get_required_labels(),
+                                   spec.permits_repartitioning());
   }
   return is_complete;
 }

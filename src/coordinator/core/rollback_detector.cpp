@@ -63,8 +63,6 @@ proto::WritePosition RollbackDetector::get_durable_position() const {
   proto::WritePosition position;
   position.set_term_id(term_id_);
   position.set_job_revision(writer_.get_last_write_revision());
-  // A worker replaces its position only if neither revision decreases.
-  position.set_storage_revision(writer_.get_last_write_revision());
   return position;
 }
 

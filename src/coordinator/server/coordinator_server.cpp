@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <thread>
 
 #include "common/log.h"
 #include "common/random.h"
@@ -24,15 +25,6 @@ namespace {
 
 constexpr Duration kDriverInfoInterval = std::chrono::milliseconds(50);
 constexpr size_t kTokenKeySizeBytes = 32;
-
-EtcdOptions make_etcd_options(const CoordinatorConfiguration& configuration) {
-  EtcdOptions options{.authority_file = configuration.etcd_credentials.ca_file,
-                      .certificate_file = configuration.etcd_credentials.certificate_file,
-                      .key_file = configuration.etcd_credentials.private_key_file};
-  for (const Endpoint& endpoint : configuration.etcd_endpoints)
-    options.endpoints.push_back({endpoint.host, endpoint.port});
-  return options;
-}
 
 void add_process_metrics(proto::ClusterInfo& info) {
   rusage usage{};
@@ -65,7 +57,7 @@ class CoordinatorServer {
                 std::bind_front(&CoordinatorServer::handle_core_stopped, this)),
         directory_(loop, store, make_coordinator_info(configuration)),
         election_(loop, store, configuration.advertised_endpoint.to_string(),
-                  {.on_elected = std::bind_front(&CoordinatorServer::start_leading, this),
+                  {.on_elected = std::bind_front(&CoordinatorServer::load_core, this),
                    .on_deposed = std::bind_front(&CoordinatorServer::stop_leading, this)}),
         driver_info_timer_(loop) {}
 
@@ -94,7 +86,10 @@ class CoordinatorServer {
   }
 
  private:
-  void start_leading(Revision epoch, const MetadataSnapshot& snapshot) {
+  using LoadResult = Result<std::unique_ptr<CoordinatorCore>>;
+
+  /// Loading many records takes longer than a standby waits for a heartbeat, so it has its own thread.
+  void load_core(Revision epoch, MetadataSnapshot snapshot) {
     const CoordinatorOptions options{.epoch = epoch,
                                      .seed = generate_random_id(),
                                      .unix_time_seconds = get_unix_time(),
@@ -104,12 +99,21 @@ class CoordinatorServer {
                                      .initial_token_key = generate_random_bytes(kTokenKeySizeBytes),
                                      .dashboard_token_lifetime = configuration_.dashboard_token_lifetime,
                                      .timeouts = configuration_.timeouts};
-    Result<std::unique_ptr<CoordinatorCore>> core = CoordinatorCore::load(options, snapshot, Clock::now());
+    loading_epoch_ = epoch;
+    loading_thread_ = std::jthread([this, options, now = Clock::now(), snapshot = std::move(snapshot)] {
+      auto core = std::make_shared<LoadResult>(CoordinatorCore::load(options, snapshot, now));
+      loop_.post([this, core, epoch = options.epoch, record_count = snapshot.entries.size()] {
+        if (loading_epoch_ == epoch) start_leading(epoch, record_count, std::move(*core));
+      });
+    });
+  }
+
+  void start_leading(Revision epoch, size_t record_count, LoadResult core) {
     if (!core.ok()) {
       exit_with(core.status());
       return;
     }
-    log_info("leadership acquired: epoch={} record_count={}", epoch, snapshot.entries.size());
+    log_info("leadership acquired: epoch={} record_count={}", epoch, record_count);
     if (dashboard_) dashboard_->serve_as_leader((*core)->get_view(), (*core)->get_token_key());
     driver_.start_core(std::move(*core));
     update_driver_info();
@@ -117,6 +121,7 @@ class CoordinatorServer {
 
   void stop_leading(std::string_view reason) {
     log_warning("leadership lost: reason={:?}", reason);
+    loading_epoch_.reset();
     if (dashboard_) dashboard_->serve_as_standby("");
     driver_.stop_core();
   }
@@ -151,10 +156,21 @@ class CoordinatorServer {
   std::unique_ptr<dashboard::DashboardServer> dashboard_;
   Timer driver_info_timer_;
   Status exit_status_;
+  std::optional<Revision> loading_epoch_;
+  std::jthread loading_thread_;
 };
 
 }  // namespace
 }  // namespace coordinator
+
+EtcdOptions make_etcd_options(const CoordinatorConfiguration& configuration) {
+  EtcdOptions options{.authority_file = configuration.etcd_credentials.ca_file,
+                      .certificate_file = configuration.etcd_credentials.certificate_file,
+                      .key_file = configuration.etcd_credentials.private_key_file};
+  for (const Endpoint& endpoint : configuration.etcd_endpoints)
+    options.endpoints.push_back({endpoint.host, endpoint.port});
+  return options;
+}
 
 Status run_coordinator(const CoordinatorConfiguration& configuration) {
   std::signal(SIGPIPE, SIG_IGN);
@@ -166,7 +182,7 @@ Status run_coordinator(const CoordinatorConfiguration& configuration) {
     signalfd_siginfo signal_info{};
     if (read(signals.get(), &signal_info, sizeof(signal_info)) > 0) loop.stop();
   });
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto store, open_etcd_store(coordinator::make_etcd_options(configuration),
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto store, open_etcd_store(make_etcd_options(configuration),
                                                               std::bind_front(&EventLoop::post, &loop)));
   return coordinator::CoordinatorServer(configuration, loop, std::move(tls_context), *store).serve();
 }

@@ -71,7 +71,7 @@ void ElectionDriver::handle_result(const TransactionResult& result) {
 void ElectionDriver::read_snapshot(Revision epoch, size_t prefix_index, MetadataSnapshot snapshot) {
   if (election_.get_epoch() != epoch) return;
   if (prefix_index == kSnapshotPrefixes.size()) {
-    callbacks_.on_elected(epoch, snapshot);
+    callbacks_.on_elected(epoch, std::move(snapshot));
     return;
   }
   auto on_read = [this, epoch, prefix_index,

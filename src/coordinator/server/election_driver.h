@@ -9,7 +9,7 @@ namespace lockstep::coordinator {
 
 struct ElectionCallbacks {
   /// `snapshot` holds the keys that CoordinatorCore::load needs.
-  std::function<void(Revision epoch, const MetadataSnapshot& snapshot)> on_elected;
+  std::function<void(Revision epoch, MetadataSnapshot snapshot)> on_elected;
   /// May also be called without a preceding on_elected.
   std::function<void(std::string_view reason)> on_deposed;
 };

@@ -17,6 +17,11 @@ void record_holder(BlockEntry& block, uint32_t worker_id) {
   holder_ids.push_back(worker_id);
 }
 
+ReplicaEntry* find_replica(BlockEntry& block, WorkerId worker_id) {
+  const auto replica = std::ranges::find(block.replicas, worker_id, &ReplicaEntry::worker_id);
+  return replica == block.replicas.end() ? nullptr : &*replica;
+}
+
 /// Moves one block into or out of `count`. Returns whether `count` has become or ceased to be zero.
 bool update_count(int64_t& count, bool was_counted, bool is_counted) {
   const bool was_zero = count == 0;
@@ -43,8 +48,12 @@ RetentionId BlockTable::retain_block(const proto::BlockRef& block, const Replica
 
 void BlockTable::add_block(RetentionId retention_id, Retention& retention, const proto::BlockRef& reference) {
   const BlockKey key = to_block_key(reference.id());
-  BlockEntry& block = blocks_[key];
+  BlockEntry& block = get_or_add_block(key);
+  block.is_change_deferred = !context_.has_started;
+  if (block.is_change_deferred) restored_keys_.push_back(key);
   if (block.retention_ids.empty()) {
+    unretained_keys_.erase(key);
+    block.replicas.reserve(reference.worker_ids_size());
     block.size_bytes = reference.size_bytes();
     block.crc32c = reference.crc32c();
     // The table knows the locations of a block that is already retained better than the manifest does.
@@ -62,10 +71,13 @@ void BlockTable::add_block(RetentionId retention_id, Retention& retention, const
 
 void BlockTable::assume_replica(BlockKey key, BlockEntry& block, WorkerId worker_id) {
   if (context_.workers.find_worker(worker_id) == nullptr) return record_holder(block, worker_id.value);
-  const bool is_known = worker_blocks_[worker_id].keys.contains(key);
+  const bool is_known = find_replica(block, worker_id) != nullptr;
   ReplicaEntry& replica = get_or_add_replica(key, block, worker_id);
   if (replica.is_deleting || (is_known && block.is_complete(replica))) return;
-  replica = {.worker_id = worker_id, .size_bytes = block.size_bytes, .is_assumed = true};
+  replica = {.worker_id = worker_id,
+             .list_index = replica.list_index,
+             .size_bytes = block.size_bytes,
+             .is_assumed = true};
   *context_.workers.get_command(worker_id).add_probes() = to_block_id(key);
 }
 
@@ -74,8 +86,9 @@ void BlockTable::release_retention(RetentionId retention_id) {
   LOCKSTEP_CHECK(!node.empty());
   changed_retentions_.erase(retention_id);
   for (const BlockKey key : node.mapped().keys) {
-    BlockEntry& block = blocks_.at(key);
+    BlockEntry& block = get_block(key);
     std::erase(block.retention_ids, retention_id);
+    block.is_change_deferred = false;
     refresh_block(key, block);
   }
 }
@@ -90,7 +103,7 @@ bool BlockTable::is_durable(RetentionId retention_id) const {
 
 std::string BlockTable::describe_unreadable_block(RetentionId retention_id) const {
   for (const BlockKey key : retentions_.at(retention_id).keys) {
-    if (!blocks_.at(key).is_readable) return make_location_error(key).message();
+    if (!find_block(key)->is_readable) return make_location_error(key).message();
   }
   return {};
 }
@@ -110,9 +123,8 @@ Status BlockTable::make_location_error(BlockKey key) const {
     const WorkerEntry* worker = context_.workers.find_worker({worker_id});
     return worker != nullptr && worker->has_inventory;
   };
-  // A new leader does not know all holders yet.
-  const bool is_lost = context_.uptime >= context_.options.repair_delay && !holder_ids.empty() &&
-                       std::ranges::all_of(holder_ids, has_returned);
+  const bool is_lost =
+      context_.knows_replicas() && !holder_ids.empty() && std::ranges::all_of(holder_ids, has_returned);
   return make_error(is_lost ? ErrorCode::kDataLoss : ErrorCode::kUnavailable,
                     "block {} has no intact replica on a connected worker (last known workers: [{}])",
                     format_block_key(key), fmt::join(holder_ids, ", "));
@@ -137,51 +149,59 @@ void BlockTable::fill_locations(proto::Manifest& manifest) const {
 }
 
 void BlockTable::set_open_segment(BlockKey key, bool is_open) {
-  BlockEntry& block = blocks_[key];
+  BlockEntry& block = get_or_add_block(key);
   block.is_open_segment = is_open;
   refresh_block(key, block);
 }
 
 void BlockTable::set_first_sequence_number(BlockKey key, uint64_t sequence_number) {
-  blocks_.at(key).first_sequence_number = sequence_number;
+  get_block(key).first_sequence_number = sequence_number;
 }
 
 void BlockTable::begin_inventory(WorkerId worker_id) {
-  WorkerBlocks& worker = worker_blocks_[worker_id];
   // The probes and deletions of the previous connection may have been lost.
-  for (const BlockKey key : to_vector(worker.keys)) {
-    ReplicaEntry& replica = get_or_add_replica(key, blocks_.at(key), worker_id);
+  for (const BlockKey key : list_worker_blocks(worker_id)) {
+    ReplicaEntry& replica = *find_replica(get_block(key), worker_id);
     replica.is_assumed = false;
+    replica.is_unlisted = true;
     if (replica.is_deleting) remove_replica(key, worker_id);
   }
-  worker.unconfirmed_keys = worker.keys;
 }
 
 void BlockTable::apply_inventory_page(WorkerId worker_id, const wire::Inventory& page) {
-  WorkerBlocks& worker = worker_blocks_[worker_id];
   for (const wire::Replica& replica : page.replicas()) {
-    worker.unconfirmed_keys.erase(to_block_key(replica.id()));
-    apply_replica(worker_id, replica, /*answers_probe=*/false);
+    if (ReplicaEntry* entry = apply_replica(worker_id, replica, /*answers_probe=*/false))
+      entry->is_unlisted = false;
   }
   if (page.has_more()) return;
-  for (const BlockKey key : std::exchange(worker.unconfirmed_keys, {})) remove_replica(key, worker_id);
-  changed_blocks_.insert(worker.keys.begin(), worker.keys.end());
+  std::vector<BlockKey> unlisted_keys;
+  for (const Shard::pointer entry : worker_blocks_[worker_id]) {
+    auto& [key, block] = *entry;
+    if (find_replica(block, worker_id)->is_unlisted) unlisted_keys.push_back(key);
+    if (!block.is_change_deferred) changed_blocks_.insert(key);
+  }
+  for (const BlockKey key : unlisted_keys) remove_replica(key, worker_id);
   context_.workers.complete_inventory(worker_id, page);
 }
 
-void BlockTable::apply_replica(WorkerId worker_id, const wire::Replica& replica, bool answers_probe) {
+ReplicaEntry* BlockTable::apply_replica(WorkerId worker_id, const wire::Replica& replica,
+                                        bool answers_probe) {
   const BlockKey key = to_block_key(replica.id());
-  if (replica.state() == wire::REPLICA_STATE_ABSENT) return remove_replica(key, worker_id);
-  BlockEntry& block = blocks_[key];
+  if (replica.state() == wire::REPLICA_STATE_ABSENT) {
+    remove_replica(key, worker_id);
+    return nullptr;
+  }
+  BlockEntry& block = get_or_add_block(key);
   ReplicaEntry& entry = get_or_add_replica(key, block, worker_id);
   const bool is_short = replica.size_bytes() < block.size_bytes;
   // The report of a replica's creation can arrive after the manifest that names the complete block.
-  if (entry.is_assumed && is_short && !answers_probe) return;
+  if (entry.is_assumed && is_short && !answers_probe) return &entry;
   if (is_short) record_holder(block, worker_id.value);
   entry.is_assumed = false;
   entry.size_bytes = replica.size_bytes();
   entry.is_durable = replica.state() == wire::REPLICA_STATE_DURABLE;
   refresh_block(key, block);
+  return &entry;
 }
 
 void BlockTable::remove_worker(WorkerId worker_id) {
@@ -190,34 +210,42 @@ void BlockTable::remove_worker(WorkerId worker_id) {
 }
 
 void BlockTable::delete_replica(BlockKey key, WorkerId worker_id) {
-  BlockEntry& block = blocks_.at(key);
+  BlockEntry& block = get_block(key);
   if (std::exchange(get_or_add_replica(key, block, worker_id).is_deleting, true)) return;
   *context_.workers.get_command(worker_id).add_deletions() = to_block_id(key);
   refresh_block(key, block);
 }
 
 ReplicaEntry& BlockTable::get_or_add_replica(BlockKey key, BlockEntry& block, WorkerId worker_id) {
-  const auto replica = std::ranges::find(block.replicas, worker_id, &ReplicaEntry::worker_id);
-  if (replica != block.replicas.end()) return *replica;
-  worker_blocks_[worker_id].keys.insert(key);
-  return block.replicas.emplace_back(ReplicaEntry{.worker_id = worker_id});
+  if (ReplicaEntry* replica = find_replica(block, worker_id)) return *replica;
+  std::vector<Shard::pointer>& list = worker_blocks_[worker_id];
+  list.push_back(&*shards_[get_shard_index(key)].find(key));
+  return block.replicas.emplace_back(ReplicaEntry{worker_id, static_cast<uint32_t>(list.size() - 1)});
 }
 
 void BlockTable::remove_replica(BlockKey key, WorkerId worker_id) {
-  if (worker_blocks_[worker_id].keys.erase(key) == 0) return;
-  BlockEntry& block = blocks_.at(key);
+  if (find_block(key) == nullptr) return;
+  BlockEntry& block = get_block(key);
+  const ReplicaEntry* removed = find_replica(block, worker_id);
+  if (removed == nullptr) return;
+  std::vector<Shard::pointer>& list = worker_blocks_.at(worker_id);
+  find_replica(list.back()->second, worker_id)->list_index = removed->list_index;
+  list[removed->list_index] = list.back();
+  list.pop_back();
   std::erase_if(block.replicas, [&](const ReplicaEntry& replica) { return replica.worker_id == worker_id; });
   record_holder(block, worker_id.value);
   refresh_block(key, block);
 }
 
 void BlockTable::refresh_block(BlockKey key, BlockEntry& block) {
-  changed_blocks_.insert(key);
+  if (!block.is_change_deferred) changed_blocks_.insert(key);
   if (block.replicas.empty() && block.retention_ids.empty() && !block.is_open_segment) {
     update_totals(block);
-    blocks_.erase(key);
+    shards_[get_shard_index(key)].erase(key);
+    unretained_keys_.erase(key);
     return;
   }
+  if (block.retention_ids.empty()) unretained_keys_.insert(key);
   bool is_readable = false;
   std::set<std::string_view> durable_domains;
   for (const ReplicaEntry& replica : block.replicas) {
@@ -260,7 +288,20 @@ void BlockTable::update_totals(BlockEntry& block) {
   totals_.underreplicated_count += totals.underreplicated_count - previous.underreplicated_count;
 }
 
-const BlockEntry* BlockTable::find_block(BlockKey key) const { return find_value(blocks_, key); }
+const BlockEntry* BlockTable::find_block(BlockKey key) const {
+  return find_value(shards_[get_shard_index(key)], key);
+}
+
+void BlockTable::mark_restored_blocks_changed(size_t block_count) {
+  // The blocks of jobs were restored last, and are the most urgent.
+  for (; block_count > 0 && !restored_keys_.empty(); --block_count, restored_keys_.pop_back()) {
+    const BlockKey key = restored_keys_.back();
+    if (find_block(key) == nullptr) continue;
+    get_block(key).is_change_deferred = false;
+    changed_blocks_.insert(key);
+  }
+  if (restored_keys_.empty()) restored_keys_.shrink_to_fit();
+}
 
 BlockRequirement BlockTable::get_requirement(const BlockEntry& block) const {
   BlockRequirement requirement;
@@ -273,27 +314,25 @@ BlockRequirement BlockTable::get_requirement(const BlockEntry& block) const {
   return requirement;
 }
 
-std::vector<BlockKey> BlockTable::list_writer_blocks(uint64_t writer_id) const {
-  std::vector<BlockKey> keys;
-  for (auto entry = blocks_.lower_bound({writer_id, 0});
-       entry != blocks_.end() && entry->first.writer_id == writer_id; ++entry) {
-    keys.push_back(entry->first);
-  }
-  return keys;
+std::vector<BlockKey> BlockTable::list_unretained_blocks(uint64_t writer_id) const {
+  return {unretained_keys_.lower_bound({writer_id, 0}),
+          unretained_keys_.upper_bound({writer_id, UINT64_MAX})};
 }
 
 std::vector<BlockKey> BlockTable::list_worker_blocks(WorkerId worker_id) const {
-  const WorkerBlocks* worker = find_value(worker_blocks_, worker_id);
-  return worker == nullptr ? std::vector<BlockKey>() : to_vector(worker->keys);
+  std::vector<BlockKey> keys;
+  if (!has_replicas(worker_id)) return keys;
+  for (const Shard::pointer entry : worker_blocks_.at(worker_id)) keys.push_back(entry->first);
+  return keys;
 }
 
 bool BlockTable::has_replicas(WorkerId worker_id) const {
-  const WorkerBlocks* worker = find_value(worker_blocks_, worker_id);
-  return worker != nullptr && !worker->keys.empty();
+  const auto* list = find_value(worker_blocks_, worker_id);
+  return list != nullptr && !list->empty();
 }
 
 void BlockTable::add_metrics(std::map<std::string, double>& metrics) const {
-  metrics["lockstep_storage_blocks"] = static_cast<double>(blocks_.size());
+  for (const Shard& shard : shards_) metrics["lockstep_storage_blocks"] += static_cast<double>(shard.size());
   metrics["lockstep_storage_replicas"] = totals_.replica_count;
   metrics["lockstep_storage_replica_bytes"] = static_cast<double>(totals_.replica_bytes);
   metrics["lockstep_storage_unreadable_blocks"] = totals_.unreadable_count;

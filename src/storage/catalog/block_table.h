@@ -1,6 +1,7 @@
 // The catalog's blocks: where their replicas are, and which manifests retain them.
 #pragma once
 
+#include <array>
 #include <unordered_map>
 
 #include "storage/catalog/catalog_context.h"
@@ -11,10 +12,12 @@ namespace lockstep::storage {
 /// A replica on a connected worker.
 struct ReplicaEntry {
   WorkerId worker_id;
+  uint32_t list_index = 0;  ///< In the list of the worker's blocks.
   uint64_t size_bytes = 0;
   bool is_durable = false;
   bool is_assumed = false;   ///< A manifest names it, and the worker has not yet answered the probe.
   bool is_deleting = false;  ///< Its deletion is ordered and not yet confirmed.
+  bool is_unlisted = false;  ///< The inventory in progress has not listed it yet.
 };
 
 /// The contribution of one block to the metrics, or their sum.
@@ -35,6 +38,7 @@ struct BlockEntry {
   std::vector<uint32_t> last_holder_ids;  ///< For error messages.
   bool was_retained = false;
   bool is_open_segment = false;
+  bool is_change_deferred = false;  ///< Until mark_restored_blocks_changed, or a change of its retentions.
   // Derived from `replicas`, and reflected in the counts of the block's retentions.
   bool is_readable = false;
   uint32_t durable_domain_count = 0;
@@ -73,18 +77,22 @@ class BlockTable {
   /// The worker's known replicas remain until its new inventory is complete.
   void begin_inventory(WorkerId worker_id);
   void apply_inventory_page(WorkerId worker_id, const wire::Inventory& page);
-  void apply_replica(WorkerId worker_id, const wire::Replica& replica, bool answers_probe);
+  /// Returns the entry of the replica, or nullptr if it is absent.
+  ReplicaEntry* apply_replica(WorkerId worker_id, const wire::Replica& replica, bool answers_probe);
   void remove_worker(WorkerId worker_id);
   /// Orders the worker to delete its replica.
   void delete_replica(BlockKey key, WorkerId worker_id);
 
   const BlockEntry* find_block(BlockKey key) const;
   BlockRequirement get_requirement(const BlockEntry& block) const;
-  std::vector<BlockKey> list_writer_blocks(uint64_t writer_id) const;
+  std::vector<BlockKey> list_unretained_blocks(uint64_t writer_id) const;
   std::vector<BlockKey> list_worker_blocks(WorkerId worker_id) const;
   bool has_replicas(WorkerId worker_id) const;
   void add_metrics(std::map<std::string, double>& metrics) const;
 
+  /// The blocks that a new leader restores do not count as changed while their replicas are being reported.
+  /// This ends that state for up to `block_count` of them.
+  void mark_restored_blocks_changed(size_t block_count);
   /// Returns the blocks whose replicas or retentions have changed since the previous call.
   std::set<BlockKey> take_changed_blocks() { return std::exchange(changed_blocks_, {}); }
   std::set<RetentionId> take_changed_retentions() { return std::exchange(changed_retentions_, {}); }
@@ -98,11 +106,16 @@ class BlockTable {
     bool is_urgent = false;
   };
 
-  struct WorkerBlocks {
-    std::set<BlockKey> keys;
-    std::set<BlockKey> unconfirmed_keys;  ///< Not yet listed by the inventory in progress.
+  struct KeyHash {
+    size_t operator()(BlockKey key) const noexcept { return key.writer_id * 31 + key.unique_id; }
   };
+  using Shard = std::unordered_map<BlockKey, BlockEntry, KeyHash>;
+  /// Rehashing one table of ten million blocks would pause the leader for longer than its election permits.
+  static constexpr size_t kShardCount = 256;
 
+  static size_t get_shard_index(BlockKey key) { return KeyHash()(key) % kShardCount; }
+  BlockEntry& get_block(BlockKey key) { return shards_[get_shard_index(key)].at(key); }
+  BlockEntry& get_or_add_block(BlockKey key) { return shards_[get_shard_index(key)][key]; }
   Status make_location_error(BlockKey key) const;
   void add_block(RetentionId retention_id, Retention& retention, const proto::BlockRef& reference);
   void assume_replica(BlockKey key, BlockEntry& block, WorkerId worker_id);
@@ -113,9 +126,11 @@ class BlockTable {
   void update_totals(BlockEntry& block);
 
   CatalogContext& context_;
-  std::map<BlockKey, BlockEntry> blocks_;
+  std::array<Shard, kShardCount> shards_;
+  std::set<BlockKey> unretained_keys_;
+  std::vector<BlockKey> restored_keys_;
   std::unordered_map<RetentionId, Retention> retentions_;
-  std::unordered_map<WorkerId, WorkerBlocks> worker_blocks_;
+  std::unordered_map<WorkerId, std::vector<Shard::pointer>> worker_blocks_;
   BlockTotals totals_;
   uint64_t last_retention_id_ = 0;
   std::set<BlockKey> changed_blocks_;

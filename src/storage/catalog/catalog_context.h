@@ -4,6 +4,7 @@
 #include <random>
 
 #include "metadata/transaction_writer.h"
+#include "storage/catalog/inventory_queue.h"
 #include "storage/catalog/storage_catalog.h"
 #include "storage/catalog/worker_table.h"
 
@@ -15,11 +16,14 @@ struct CatalogContext {
 
   /// Returns a random nonzero identifier.
   uint64_t generate_id() { return std::max<uint64_t>(random_engine(), 1); }
+  /// A new leader does not know all replicas until the workers' inventories have arrived and are processed.
+  bool knows_replicas() const { return uptime >= options.repair_delay && inventory_queue.is_empty(); }
 
   CatalogOptions options;
   TransactionWriter& log;
   std::mt19937_64 random_engine;
   WorkerTable workers;
+  InventoryQueue inventory_queue;
   CatalogEffects effects;
   /// The catalog's clock: the time since it was loaded, without the pauses of its own process.
   Duration uptime{};

@@ -37,8 +37,7 @@ DatasetEntry* DatasetCompactor::find_dataset(const Candidate& candidate) {
 }
 
 void DatasetCompactor::advance_compactions() {
-  // A new leader does not know all replicas yet.
-  if (context_.uptime < context_.options.repair_delay) return;
+  if (!context_.knows_replicas()) return;
   while (queued_part_count_ > context_.options.compaction_block_count &&
          compactions_.size() < kMaximumCompactionCount &&
          queue_.begin()->first <= context_.unix_time_seconds) {
@@ -68,8 +67,10 @@ bool DatasetCompactor::advance_compaction(Compaction& compaction) {
                              context_.workers.find_worker(compaction.merge->worker_id) == nullptr;
   }
   while (!compaction.has_failed && !compaction.merge &&
-         compaction.next_part_index < view->manifest.parts_size())
+         compaction.next_part_index < view->manifest.parts_size()) {
+    if (context_.uptime < next_merge_time_) return false;
     compaction.has_failed = !start_next_merge(compaction, *dataset);
+  }
   if (compaction.has_failed) return true;
 
   if (compaction.merge ||
@@ -85,11 +86,15 @@ bool DatasetCompactor::start_next_merge(Compaction& compaction, const DatasetEnt
   wire::MergeParts command;
   proto::Manifest& sources = *command.mutable_sources();
   uint64_t record_count = 0;
-  for (uint64_t size_bytes = 0; compaction.next_part_index < parts.size(); ++compaction.next_part_index) {
-    size_bytes += parts[compaction.next_part_index].block().size_bytes();
-    if (size_bytes > kMergedBlockSizeBytes && !sources.parts().empty()) break;
+  uint64_t size_bytes = 0;
+  for (; compaction.next_part_index < parts.size(); ++compaction.next_part_index) {
+    const uint64_t part_size_bytes = parts[compaction.next_part_index].block().size_bytes();
+    if (size_bytes + part_size_bytes > kMergedBlockSizeBytes && !sources.parts().empty()) break;
+    size_bytes += part_size_bytes;
     proto::Part& source = *sources.add_parts() = parts[compaction.next_part_index];
     if (dataset.record.is_stream()) source.set_section_keys(0, compaction.new_parts.parts_size());
+    if (dataset.record.permits_repartitioning())
+      std::fill(source.mutable_section_keys()->begin(), source.mutable_section_keys()->end(), 0);
     record_count += count_distinct_records(source);
   }
   if (sources.parts_size() == 1) {
@@ -107,6 +112,8 @@ bool DatasetCompactor::start_next_merge(Compaction& compaction, const DatasetEnt
   if (std::ranges::count_if(targets, is_usable) < policy.replication_factor) return false;
   compaction.merge = {context_.generate_id(), targets[0]->get_id(), context_.uptime + kMergeTimeout,
                       record_count};
+  next_merge_time_ = context_.uptime + from_seconds(static_cast<double>(size_bytes) /
+                                                    context_.options.compaction_bytes_per_second);
   collector_.add_writer(compaction.merge->writer_id);
   blocks_.fill_locations(sources);
   command.set_writer_id(compaction.merge->writer_id);

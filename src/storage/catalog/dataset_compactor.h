@@ -62,6 +62,7 @@ class DatasetCompactor {
   std::multimap<double, Candidate> queue_;  ///< By the Unix time of creation, or of the next retry.
   uint64_t queued_part_count_ = 0;
   std::list<Compaction> compactions_;
+  Duration next_merge_time_{};  ///< Enforces CatalogOptions::compaction_bytes_per_second.
 };
 
 }  // namespace lockstep::storage

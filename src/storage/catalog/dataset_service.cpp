@@ -36,32 +36,31 @@ Result<wire::CatalogResponse> to_response(const Status& status) {
   return wire::CatalogResponse();
 }
 
-void DatasetService::restore_records(const std::vector<wire::CatalogRecord>& records) {
-  DatasetEntry* dataset = nullptr;
-  std::vector<const DatasetEntry*> sealed_datasets;
-  std::set<uint64_t> incomplete_dataset_ids;
-  for (const wire::CatalogRecord& record : records) {
-    if (record.has_dataset()) {
-      dataset = &datasets_.restore_dataset(record.dataset_id(), record.dataset());
-      if (dataset->record.state() == wire::DATASET_STATE_SEALED) {
-        sealed_datasets.push_back(dataset);
-      } else {
-        open_streams_.try_emplace(dataset->id, context_, blocks_, datasets_, *dataset);
-      }
-    } else if (dataset == nullptr || dataset->id != record.dataset_id()) {
-      incomplete_dataset_ids.insert(record.dataset_id());
-    } else if (record.has_parts()) {
-      datasets_.restore_parts(*dataset, record.parts());
-    } else if (OpenStream* stream = find_value(open_streams_, dataset->id)) {
-      stream->restore_writer(record.writer());
+void DatasetService::restore_record(const wire::CatalogRecord& record, Restoration& restoration) {
+  DatasetEntry*& dataset = restoration.last_dataset;
+  if (record.has_dataset()) {
+    dataset = &datasets_.restore_dataset(record.dataset_id(), record.dataset());
+    if (dataset->record.state() == wire::DATASET_STATE_SEALED) {
+      restoration.sealed_datasets.push_back(dataset);
     } else {
-      uncleaned_stream_ids_.insert(dataset->id);
+      open_streams_.try_emplace(dataset->id, context_, blocks_, datasets_, *dataset);
     }
+  } else if (dataset == nullptr || dataset->id != record.dataset_id()) {
+    restoration.incomplete_dataset_ids.insert(record.dataset_id());
+  } else if (record.has_parts()) {
+    datasets_.restore_parts(*dataset, record.parts());
+  } else if (OpenStream* stream = find_value(open_streams_, dataset->id)) {
+    stream->restore_writer(record.writer());
+  } else {
+    uncleaned_stream_ids_.insert(dataset->id);
   }
+}
+
+void DatasetService::finish_restoring(const Restoration& restoration) {
   datasets_.finish_restoring();
-  for (const DatasetEntry* sealed : sealed_datasets) compactor_.add_sealed_dataset(*sealed);
+  for (const DatasetEntry* sealed : restoration.sealed_datasets) compactor_.add_sealed_dataset(*sealed);
   // The previous leader failed while it was saving these.
-  for (const uint64_t dataset_id : incomplete_dataset_ids) {
+  for (const uint64_t dataset_id : restoration.incomplete_dataset_ids) {
     context_.log.submit_mutation(
         {.deletes = {{.key = get_dataset_key_prefix(dataset_id), .is_prefix = true}}});
   }

@@ -13,8 +13,15 @@ class DatasetService {
   DatasetService(CatalogContext& context, BlockTable& blocks, GarbageCollector& collector)
       : context_(context), blocks_(blocks), collector_(collector), datasets_(context, blocks) {}
 
-  /// `records` are those of all datasets, in key order.
-  void restore_records(const std::vector<wire::CatalogRecord>& records);
+  struct Restoration {
+    DatasetEntry* last_dataset = nullptr;
+    std::vector<const DatasetEntry*> sealed_datasets;
+    std::set<uint64_t> incomplete_dataset_ids;
+  };
+
+  /// Call it for each record, in the order of their keys.
+  void restore_record(const wire::CatalogRecord& record, Restoration& restoration);
+  void finish_restoring(const Restoration& restoration);
   const DatasetTable& get_table() const { return datasets_; }
 
   void handle_request(const StorageCaller& caller, const wire::CatalogRequest& request, Responder respond);

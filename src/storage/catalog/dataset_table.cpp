@@ -12,6 +12,8 @@ namespace {
 constexpr size_t kMaximumNameSizeBytes = 255;
 constexpr int kMaximumReaderCount = 1000;
 constexpr size_t kMaximumAttributesSizeBytes = size_t{256} << 10;
+/// Bounds the time for which one request occupies the leader.
+constexpr size_t kListingPageNameCount = 100'000;
 constexpr size_t kPartsRecordSizeBytes = size_t{256} << 10;
 
 }  // namespace
@@ -23,27 +25,48 @@ DatasetEntry& DatasetTable::restore_dataset(uint64_t dataset_id, const wire::Dat
 
 void DatasetTable::restore_parts(DatasetEntry& dataset, const wire::PartsRecord& parts) {
   retain_parts(dataset, parts);
-  publish_parts(dataset.record.name(), parts.parts());
+  publish_parts(dataset.record.name(), parts);
 }
 
 DatasetEntry* DatasetTable::find_entry(std::string_view name) { return find_value(entries_, name); }
 
-const DatasetView* DatasetTable::find_view(std::string_view name) const { return find_value(views_, name); }
+DatasetView& DatasetTable::LazyView::parse_parts() {
+  // PartsRecord and Manifest have their parts in the same field.
+  const bool is_parsed = view.manifest.MergeFromString(std::exchange(unparsed_parts, {}));
+  LOCKSTEP_CHECK(is_parsed);
+  if (view.is_stream) view.manifest.set_partition_count(view.manifest.parts_size());
+  return view;
+}
+
+const DatasetView* DatasetTable::find_view(std::string_view name) const {
+  LazyView* entry = find_value(views_, name);
+  return entry == nullptr ? nullptr : &entry->parse_parts();
+}
 
 wire::CatalogResponse DatasetTable::list_datasets(const Principal& principal,
                                                   const wire::CatalogRequest& request) const {
   const std::string& name_prefix = request.dataset_name();
   wire::CatalogResponse response;
+  const wire::ListingPage& page = request.listing_page();
+  std::vector<const DatasetEntry*> datasets;
   size_t size_bytes = 0;
-  for (auto entry = entries_.lower_bound(std::max(name_prefix, request.listing_page().first_name()));
-       entry != entries_.end() && entry->first.starts_with(name_prefix); ++entry) {
-    if (!get_dataset_access(entry->second.record).permits_reading(principal)) continue;
-    if (request.has_listing_page() && size_bytes >= kListingPageSizeBytes) {
+  size_t visited_count = 0;
+  for (auto entry = entries_.lower_bound(std::max(name_prefix, page.first_name()));
+       entry != entries_.end() && entry->first.starts_with(name_prefix); ++entry, ++visited_count) {
+    if (request.has_listing_page() &&
+        (size_bytes >= kListingPageSizeBytes || visited_count == kListingPageNameCount)) {
       response.set_next_name(entry->first);
       break;
     }
-    size_bytes += (*response.add_datasets() = summarize_dataset(entry->second)).ByteSizeLong();
+    if (!get_dataset_access(entry->second.record).permits_reading(principal)) continue;
+    datasets.push_back(&entry->second);
+    if (page.newest_count() == 0) size_bytes += entry->second.record.ByteSizeLong();
   }
+  if (page.newest_count() > 0) {
+    keep_greatest(datasets, page.newest_count(),
+                  [](const DatasetEntry* dataset) { return dataset->record.creation_time(); });
+  }
+  for (const DatasetEntry* dataset : datasets) *response.add_datasets() = summarize_dataset(*dataset);
   return response;
 }
 
@@ -82,10 +105,11 @@ DatasetEntry& DatasetTable::create_dataset(wire::DatasetRecord record, const pro
     retain_parts(dataset, std::exchange(parts, {}));
     size_bytes = 0;
   }
+  *parts.mutable_parts() = manifest.parts();
   context_.log.submit_mutation({.puts = {make_dataset_put(dataset.id, record)}},
-                               [this, dataset_id = dataset.id, record, manifest] {
+                               [this, dataset_id = dataset.id, record, parts = std::move(parts)] {
                                  publish_record(dataset_id, record);
-                                 publish_parts(record.name(), manifest.parts());
+                                 publish_parts(record.name(), parts);
                                });
   return dataset;
 }
@@ -95,7 +119,7 @@ void DatasetTable::delete_dataset(DatasetEntry& dataset) {
   context_.log.submit_mutation({.deletes = {{.key = get_dataset_key_prefix(dataset.id), .is_prefix = true}}},
                                [this, name, retention_ids = std::move(dataset.retention_ids)] {
                                  for (const RetentionId id : retention_ids) blocks_.release_retention(id);
-                                 announce_change(name, views_.at(name));
+                                 announce_change(name, views_.at(name).view);
                                  views_.erase(name);
                                });
   entries_.erase(name);
@@ -135,8 +159,8 @@ Status DatasetTable::set_shared(DatasetEntry& dataset, const wire::SetShared& re
 }
 
 void DatasetTable::set_wait_reason(const DatasetEntry& dataset, const std::string& wait_reason) {
-  DatasetView* view = find_value(views_, dataset.record.name());
-  if (view == nullptr || std::exchange(view->wait_reason, wait_reason) == wait_reason) return;
+  LazyView* entry = find_value(views_, dataset.record.name());
+  if (entry == nullptr || std::exchange(entry->view.wait_reason, wait_reason) == wait_reason) return;
   context_.effects.changed_datasets.push_back(dataset.record.name());
 }
 
@@ -152,7 +176,7 @@ void DatasetTable::append_parts(DatasetEntry& dataset, wire::PartsRecord parts, 
   retain_parts(dataset, parts);
   context_.log.submit_mutation(
       std::move(mutation),
-      [this, name = dataset.record.name(), parts = std::move(parts)] { publish_parts(name, parts.parts()); });
+      [this, name = dataset.record.name(), parts = std::move(parts)] { publish_parts(name, parts); });
 }
 
 void DatasetTable::replace_parts(DatasetEntry& dataset, const wire::PartsRecord& parts) {
@@ -162,10 +186,10 @@ void DatasetTable::replace_parts(DatasetEntry& dataset, const wire::PartsRecord&
   retain_parts(dataset, parts);
   LOCKSTEP_CHECK(dataset.record_count == old_record_count);
   // The view changes at once, because the record of a job that is submitted now follows this mutation.
-  DatasetView& view = views_.at(dataset.record.name());
+  DatasetView& view = views_.at(dataset.record.name()).parse_parts();
   view.manifest = proto::Manifest();
   view.manifest.set_partition_count(dataset.record.partition_count());
-  publish_parts(dataset.record.name(), parts.parts());
+  publish_parts(dataset.record.name(), parts);
   context_.log.submit_mutation(
       {.puts = {make_merged_parts_put(dataset.id, parts)}, .deletes = {make_parts_deletion(dataset.id)}},
       [this, old_retention_ids] {
@@ -204,7 +228,7 @@ void DatasetTable::announce_change(const std::string& name, const DatasetView& v
 }
 
 void DatasetTable::publish_record(uint64_t dataset_id, const wire::DatasetRecord& record) {
-  DatasetView& view = views_[record.name()];
+  DatasetView& view = views_[record.name()].view;
   view.dataset_id = dataset_id;
   view.source_id = record.source_id();
   view.is_stream = record.is_stream();
@@ -215,12 +239,10 @@ void DatasetTable::publish_record(uint64_t dataset_id, const wire::DatasetRecord
   announce_change(record.name(), view);
 }
 
-void DatasetTable::publish_parts(const std::string& name,
-                                 const google::protobuf::RepeatedPtrField<proto::Part>& parts) {
-  DatasetView& view = views_.at(name);
-  view.manifest.mutable_parts()->MergeFrom(parts);
-  if (view.is_stream) view.manifest.set_partition_count(view.manifest.parts_size());
-  announce_change(name, view);
+void DatasetTable::publish_parts(const std::string& name, const wire::PartsRecord& parts) {
+  LazyView& entry = views_.at(name);
+  parts.AppendToString(&entry.unparsed_parts);
+  announce_change(name, entry.view);
 }
 
 Status set_record_attribute(wire::DatasetRecord& record, const wire::Attribute& attribute) {

@@ -61,15 +61,23 @@ class DatasetTable {
   std::optional<JobId> find_pinning_job(const std::string& name) const;
 
  private:
+  /// A parsed part takes eight times the memory, and most old datasets are never read.
+  struct LazyView {
+    DatasetView view;
+    std::string unparsed_parts;  ///< A serialized PartsRecord that continues `view.manifest`.
+
+    DatasetView& parse_parts();
+  };
+
   void retain_parts(DatasetEntry& dataset, const wire::PartsRecord& parts);
   void announce_change(const std::string& name, const DatasetView& view);
   void publish_record(uint64_t dataset_id, const wire::DatasetRecord& record);
-  void publish_parts(const std::string& name, const google::protobuf::RepeatedPtrField<proto::Part>& parts);
+  void publish_parts(const std::string& name, const wire::PartsRecord& parts);
 
   CatalogContext& context_;
   BlockTable& blocks_;
   std::map<std::string, DatasetEntry, std::less<>> entries_;
-  std::map<std::string, DatasetView, std::less<>> views_;
+  mutable std::map<std::string, LazyView, std::less<>> views_;
   std::vector<DatasetChange> changes_;
   std::set<std::pair<std::string, JobId>> pins_;
   bool is_restoring_ = true;

@@ -15,7 +15,7 @@ constexpr size_t kMaximumCollectionBlockCount = 10'000;
 
 void GarbageCollector::remove_writer(uint64_t writer_id) {
   writer_ids_.erase(writer_id);
-  for (const BlockKey key : blocks_.list_writer_blocks(writer_id)) examine_block(key);
+  for (const BlockKey key : blocks_.list_unretained_blocks(writer_id)) examine_block(key);
 }
 
 Status GarbageCollector::renew_session(uint64_t session_id, const wire::SessionLeases& leases) {
@@ -48,7 +48,7 @@ void GarbageCollector::release_lease(const Lease& lease) {
   for (const uint64_t writer_id : lease.writer_ids) {
     if (--lease_counts_.at(writer_id) > 0) continue;
     lease_counts_.erase(writer_id);
-    for (const BlockKey key : blocks_.list_writer_blocks(writer_id)) examine_block(key);
+    for (const BlockKey key : blocks_.list_unretained_blocks(writer_id)) examine_block(key);
   }
 }
 

@@ -12,6 +12,7 @@ namespace {
 
 /// A longer interval between two calls of advance_time is a pause of this process.
 constexpr Duration kMaximumTimeStep = std::chrono::seconds(1);
+constexpr size_t kRestoredBlocksPerTick = 5000;
 /// A TargetList has this many workers beyond the replication factor, to replace targets that fail.
 constexpr size_t kSpareTargetCount = 3;
 /// Below the frame limit of client connections.
@@ -25,17 +26,17 @@ class Catalog final : public StorageCatalog {
       : context_(options, writer), last_time_(now) {}
 
   Status restore_snapshot(const MetadataSnapshot& snapshot) {
-    std::vector<wire::CatalogRecord> dataset_records;
+    DatasetService::Restoration restoration;
     for (const MetadataEntry& entry : snapshot.entries) {
       if (!entry.key.starts_with(kStorageKeyPrefix) || entry.key == kObsoleteSequenceKey) continue;
       LOCKSTEP_ASSIGN_OR_RETURN(wire::CatalogRecord record, parse_catalog_record(entry));
       if (record.has_draining_worker_id()) {
         context_.workers.set_draining({record.draining_worker_id()}, true);
       } else {
-        dataset_records.push_back(std::move(record));
+        datasets_.restore_record(record, restoration);
       }
     }
-    datasets_.restore_records(dataset_records);
+    datasets_.finish_restoring(restoration);
     return {};
   }
 
@@ -44,6 +45,8 @@ class Catalog final : public StorageCatalog {
     context_.uptime += std::min(elapsed, kMaximumTimeStep);
     context_.unix_time_seconds += to_seconds(elapsed);
     context_.has_started = true;
+    context_.inventory_queue.begin_tick(std::bind_front(&Catalog::apply_report, this));
+    if (context_.knows_replicas()) blocks_.mark_restored_blocks_changed(kRestoredBlocksPerTick);
     datasets_.advance_all_streams();
     examine_changed_blocks();
     collector_.collect_garbage();
@@ -94,6 +97,7 @@ class Catalog final : public StorageCatalog {
     const WorkerId worker_id{address.worker_id()};
     repair_.cancel_copies(worker_id);
     context_.workers.connect_worker(address, std::move(labels));
+    context_.inventory_queue.remove_worker(worker_id);
     blocks_.begin_inventory(worker_id);
     stopped_drained_worker_ids_.erase(worker_id);
   }
@@ -106,30 +110,17 @@ class Catalog final : public StorageCatalog {
     if (get_drain_state(worker_id) == DrainState::kDrained) stopped_drained_worker_ids_.insert(worker_id);
     repair_.cancel_copies(worker_id);
     repair_.delay_repairs(worker_id);
+    context_.inventory_queue.remove_worker(worker_id);
     blocks_.remove_worker(worker_id);
     space_.remove_worker(worker_id);
     context_.workers.disconnect_worker(worker_id);
   }
 
   void handle_report(WorkerId worker_id, const proto::StorageReport& envelope) override {
-    wire::WorkerStorageReport report;
-    if (context_.workers.find_worker(worker_id) == nullptr || !report.ParseFromString(envelope.body()))
-      return;
-    if (report.has_inventory()) blocks_.apply_inventory_page(worker_id, report.inventory());
-    if (report.has_inventory() && !report.inventory().has_more()) repair_.resume_repairs(worker_id);
-    for (const auto& replica : report.replicas()) blocks_.apply_replica(worker_id, replica, false);
-    for (const auto& replica : report.probed_replicas()) blocks_.apply_replica(worker_id, replica, true);
-    for (const auto& result : report.copy_results()) repair_.handle_copy_result(worker_id, result);
-    for (const auto& answer : report.fenced_segments()) datasets_.handle_fenced_segment(worker_id, answer);
-    for (const auto& result : report.merge_results()) datasets_.handle_merge_result(result);
-    for (const auto& lookup : report.lookups()) {
-      *context_.workers.get_command(worker_id).add_lookup_results() = answer_lookup(lookup, worker_id);
-    }
-    if (report.has_disk_usage()) {
-      space_.set_usage(worker_id, report.disk_usage(), context_.uptime);
-      context_.workers.set_full(worker_id, is_nearly_full(report.disk_usage()));
-    }
-    datasets_.advance_recovering_streams();
+    const WorkerEntry* worker = context_.workers.find_worker(worker_id);
+    if (worker != nullptr &&
+        !context_.inventory_queue.defer_report(worker_id, envelope.body(), !worker->has_inventory))
+      apply_report(worker_id, envelope.body());
   }
 
   bool has_inventory(WorkerId worker_id) const override {
@@ -186,11 +177,13 @@ class Catalog final : public StorageCatalog {
   }
 
   void save_dataset(uint64_t source_id, const std::string& name, const std::string& user,
-                    const proto::Manifest& manifest, std::vector<std::string> required_labels) override {
+                    const proto::Manifest& manifest, std::vector<std::string> required_labels,
+                    bool permits_repartitioning) override {
     wire::DatasetRecord record;
     record.set_name(name);
     record.set_user(user);
     record.set_source_id(source_id);
+    record.set_permits_repartitioning(permits_repartitioning);
     record.mutable_required_labels()->Add(required_labels.begin(), required_labels.end());
     datasets_.save_dataset(std::move(record), manifest);
   }
@@ -208,6 +201,26 @@ class Catalog final : public StorageCatalog {
   }
 
  private:
+  void apply_report(WorkerId worker_id, const std::string& body) {
+    wire::WorkerStorageReport report;
+    if (!report.ParseFromString(body)) return;
+    if (report.has_inventory()) blocks_.apply_inventory_page(worker_id, report.inventory());
+    if (report.has_inventory() && !report.inventory().has_more()) repair_.resume_repairs(worker_id);
+    for (const auto& replica : report.replicas()) blocks_.apply_replica(worker_id, replica, false);
+    for (const auto& replica : report.probed_replicas()) blocks_.apply_replica(worker_id, replica, true);
+    for (const auto& result : report.copy_results()) repair_.handle_copy_result(worker_id, result);
+    for (const auto& answer : report.fenced_segments()) datasets_.handle_fenced_segment(worker_id, answer);
+    for (const auto& result : report.merge_results()) datasets_.handle_merge_result(result);
+    for (const auto& lookup : report.lookups()) {
+      *context_.workers.get_command(worker_id).add_lookup_results() = answer_lookup(lookup, worker_id);
+    }
+    if (report.has_disk_usage()) {
+      space_.set_usage(worker_id, report.disk_usage(), context_.uptime);
+      context_.workers.set_full(worker_id, is_nearly_full(report.disk_usage()));
+    }
+    datasets_.advance_recovering_streams();
+  }
+
   void examine_changed_blocks() {
     for (const BlockKey key : blocks_.take_changed_blocks()) {
       repair_.examine_block(key);

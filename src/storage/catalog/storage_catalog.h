@@ -31,6 +31,7 @@ struct CatalogOptions {
   Duration deletion_delay = std::chrono::seconds(10);
   /// The oldest fragmented datasets are compacted while all of them together have more blocks than this.
   uint64_t compaction_block_count = 20'000;
+  double compaction_bytes_per_second = 100e6;  ///< Of the whole cluster, before replication.
 };
 
 struct ReplicationPolicy {
@@ -168,7 +169,8 @@ class StorageCatalog {
   /// Durably keeps `manifest` under `name`, and then emits a SaveResult. `source_id` identifies the job's
   /// stage; a repetition with the same value succeeds, also after a failover.
   virtual void save_dataset(uint64_t source_id, const std::string& name, const std::string& user,
-                            const proto::Manifest& manifest, std::vector<std::string> required_labels) = 0;
+                            const proto::Manifest& manifest, std::vector<std::string> required_labels,
+                            bool permits_repartitioning = false) = 0;
 
   /// Zero for a worker that is not connected.
   virtual StorageSpace get_worker_space(WorkerId worker_id) const = 0;

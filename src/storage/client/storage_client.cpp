@@ -110,15 +110,18 @@ class BlockingClient final : public StorageClient {
     return to_dataset_info(summary);
   }
 
-  Result<std::vector<DatasetInfo>> list_datasets(std::string_view name_prefix) override {
+  Result<std::vector<DatasetInfo>> list_datasets(std::string_view name_prefix,
+                                                 uint32_t newest_count) override {
     wire::CatalogRequest request = make_dataset_request(name_prefix);
     request.set_list_datasets(true);
+    request.mutable_listing_page()->set_newest_count(newest_count);
     std::string& first_name = *request.mutable_listing_page()->mutable_first_name();
     std::vector<DatasetInfo> datasets;
     do {
       LOCKSTEP_ASSIGN_OR_RETURN(const wire::CatalogResponse response, session_->execute_request(request));
       for (const wire::DatasetSummary& summary : response.datasets())
         datasets.push_back(to_dataset_info(summary));
+      if (newest_count > 0) keep_greatest(datasets, newest_count, &DatasetInfo::creation_time);
       first_name = response.next_name();
     } while (!first_name.empty());
     return datasets;
@@ -210,7 +213,7 @@ class BlockingClient final : public StorageClient {
     for (const wire::DatasetSummary& summary : response.datasets())
       changes.datasets.push_back(to_dataset_info(summary));
     if (changes.is_full_listing) {
-      LOCKSTEP_ASSIGN_OR_RETURN(changes.datasets, list_datasets(name_prefix));
+      LOCKSTEP_ASSIGN_OR_RETURN(changes.datasets, list_datasets(name_prefix, /*newest_count=*/0));
     }
     return changes;
   }

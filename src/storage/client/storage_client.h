@@ -48,7 +48,8 @@ class StorageClient {
 
   virtual Result<std::unique_ptr<RecordReader>> open_dataset(std::string_view name) = 0;
   virtual Result<DatasetInfo> get_dataset(std::string_view name) = 0;
-  virtual Result<std::vector<DatasetInfo>> list_datasets(std::string_view name_prefix) = 0;
+  virtual Result<std::vector<DatasetInfo>> list_datasets(std::string_view name_prefix,
+                                                         uint32_t newest_count = 0) = 0;
   virtual Result<DatasetChanges> wait_for_dataset_changes(std::string_view name_prefix, DatasetCursor cursor,
                                                           Duration timeout) = 0;
   virtual Status set_dataset_shared(std::string_view name, std::string_view user, bool is_shared) = 0;

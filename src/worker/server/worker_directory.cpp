@@ -51,22 +51,20 @@ Result<proto::WritePosition> load_write_position(const std::filesystem::path& da
   std::string version;
   uint64_t term_id = 0;
   uint64_t job_revision = 0;
-  uint64_t storage_revision = 0;
-  if (!(std::istringstream(*text) >> version >> term_id >> job_revision >> storage_revision) ||
+  if (!(std::istringstream(*text) >> version >> term_id >> job_revision) ||
       version != kPositionFormatVersion) {
     return make_error(ErrorCode::kDataLoss, "{} is corrupt; delete it to start the worker", path.native());
   }
   position.set_term_id(term_id);
   position.set_job_revision(job_revision);
-  position.set_storage_revision(storage_revision);
   return position;
 }
 
 Status store_write_position(const std::filesystem::path& data_directory,
                             const proto::WritePosition& position) {
-  return write_file_atomically(data_directory / kPositionFileName,
-                               fmt::format("{} {} {} {}\n", kPositionFormatVersion, position.term_id(),
-                                           position.job_revision(), position.storage_revision()));
+  return write_file_atomically(
+      data_directory / kPositionFileName,
+      fmt::format("{} {} {}\n", kPositionFormatVersion, position.term_id(), position.job_revision()));
 }
 
 }  // namespace lockstep
