@@ -37,3 +37,27 @@ partitions. The remaining step is a second tier that a new leader does not load:
 on demand, whose blocks are reported and checked in the background.
 
 The metrics used to visit every block on each `status` call. They are now running totals.
+
+## Second step: the cost of a failover
+
+The figures above omit etcd. With 50,000 synthetic scans in a real etcd, a coordinator of `3e4afda` needed 56 s and 1.29 GB until it led.
+Reading the code showed these causes. They were fixed together, so only the rows with a figure have a gain measured alone.
+
+| Cause | Fix |
+|---|---|
+| etcd 3.4 visits every key of a range whatever the limit, so I expected pages of 1,000 keys to take quadratic time | Each range is only slightly wider than a page |
+| A new leader scheduled a repair of every block, examined it again for each replica, and kept five ordered sets of keys | Restored blocks are examined once, 5,000 in each tick, after the inventories. Blocks are in hash tables, and a worker has a list. Inventories of 10,000 scans: 0.70 to 1.24 CPU-seconds instead of 6.0 to 7.1, in alternating runs |
+| The result's 400 partitions were 3.9 of the 6.1 KB | Compaction merges them if the stage permits it: 2.2 KB |
+| Every manifest was parsed and kept | It stays serialized until it is read. With the two rows above: 9.8 KB of memory instead of 28.8, and records in 0.40 to 0.65 CPU-seconds instead of 1.46 to 1.57 |
+| Loading and inventories ran on the thread that sends the election's heartbeats, and a standby takes over after 2 s | Loading has its own thread, and inventories get 2 MiB in each tick. The takeover was not reproduced |
+
+The same start then took 28 s and 0.63 GB. Both are single runs at a load average of 30 to 45 on 8 cores. I had expected the inventories to
+remain the largest part. Instead 22 s are the read of 300,000 keys through etcd's JSON gateway, one page at a time.
+
+| Not built | Reason |
+|---|---|
+| Read the ranges on several connections, or pack old datasets into large values | The next step |
+| Load old datasets in the background | It would make a failover independent of the scan count. But keys are by identifier, so a new scan cannot check its name, and every lookup by name would become asynchronous. Inventories would need two classes too |
+| Manifests in replicated blocks | Repair and deletion need every block in the leader, and a start would depend on workers' disks |
+
+Compaction is now limited to 100 MB/s, twice the rate of one `facility` scan every 15 s. Its effect on a running gang is still not measured.

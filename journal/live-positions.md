@@ -62,3 +62,39 @@ the leader, 44 had the right positions, 5 failed and 1 lost its start message.
 
 `pipeline stop` during a scan hung: the stopped receiver's last report named the scan, and the controller waited for the
 name to disappear. `reconstruct --name` with a used name would have picked up the earlier scan; it is now refused.
+
+## A source that is a scan late, after the move to gateways
+
+The gateway's rule only warned about such a source (promise-audit.md). Its messages equal those of a first scan whose source was not
+armed, followed by correct scans. So one of the two must fail.
+
+| Option | Assessment |
+|---|---|
+| Fail every scan after any unpaired input | One fault would fail all later scans of a continuous run |
+| Hold those scans until a pause shows whether an acquisition is left over | A continuous run has no pause |
+| Fail them until a pause, as `3e4afda` did | A script that publishes a stale buffer at each scan is late whatever the pause |
+| **Fail them until the source has once been on time** | A scan of another length proves that. Otherwise the operator states it with `pipeline update` |
+
+Positions that arrive before the scan still need `series_id`. Without it they equal the last message of a scan without frames, and I estimated that
+accepting them would give wrong positions in about 1 of 1,000 seeds.
+
+The model now also runs each seed that has a fault with a standby on a PUSH socket. Each row is 102,000 seeds, or 1.6 million series. A wrong pairing with a warning now fails the test.
+
+| Rule | First seed | Wrong | Undecidable | Errors |
+|---|---|---|---|---|
+| The warnings about a restart or another gateway's refusal are errors | 0 | 35 | 53 | 571,130 |
+| Concurrent streams must start together. Matching by end time needs nearly equal last indices, no other acquisition or series near the end, and a gateway without a backlog | 0 | 12 | 39 | 570,625 |
+| Paired series still compete for another gateway's copy; a later version checks the samples added since the claim | 0 | 3 | 40 | 573,497 |
+| The same competition for concurrent streams | 0 | 0 | 40 | 573,906 |
+| Unchanged | 200,000 | 4 | 47 | 578,574 |
+| No match by end time right after a takeover or before a gateway has reported; no tail from after a restart and the last frame | 400,000 | 7 | 43 | 575,895 |
+
+I had expected the seeds to be exhausted after the fourth row; each set of new seeds showed new combinations. From the third row on, "undecidable"
+is decided for each sample, and includes own samples that arrive after the decision.
+
+The last seven come from five seeds. 400564 and 428055 join the head of an unpaired series' acquisition with the next tail, which is now
+refused. **405905, 423133 and 479205 remain.** In each, the scan's own positions are absent or late, and a second fault makes a neighbour's arrive like them.
+On the deciding gateway, the messages until the decision could also come from correctly paired scans. Two have scans 0.62 s apart. A process test sends
+the positions of another raster direction on time, and the fit diagnosis names positions of another scan.
+
+Also found: an error offered an acquisition whose stream was still open, and `reconstruct --positions` right afterwards gave another image. The error now waits until it is stored.

@@ -68,8 +68,8 @@ class Pipeline:
         """
         seen_versions = set()
         deadline = time.monotonic() + timeout_seconds
+        status = _run_pipeline_command(self._client, "status", self.name, "--limit=0")
         while True:
-            status = self.get_status()
             for scan in status["scans"]:
                 version = (scan["name"], scan["version"])
                 if scan["state"] in ("succeeded", "failed", "stored") and version not in seen_versions:
@@ -83,6 +83,7 @@ class Pipeline:
             if time.monotonic() >= deadline:
                 raise DeadlineExceededError(f"no scan of {self.name} finished within {timeout_seconds} s")
             time.sleep(POLL_INTERVAL_SECONDS)
+            status = self.get_status()
 
     def stop(self) -> None:
         """Stop receiving, and return when the received scans have finished."""

@@ -60,7 +60,8 @@ void bind_client(py::module_& module) {
       .def("open_output", wrap_method(&Client::open_output), keeps_client)
       .def("open_dataset", wrap_method(&Client::open_dataset), keeps_client)
       .def("get_dataset", wrap_method(&Client::get_dataset))
-      .def("list_datasets", wrap_method(&Client::list_datasets))
+      .def("list_datasets", wrap_method(&Client::list_datasets), py::arg("name_prefix"),
+           py::arg("newest_count") = 0)
       .def("set_dataset_shared", wrap_method(&Client::set_dataset_shared))
       .def("delete_dataset", wrap_method(&Client::delete_dataset))
       .def("create_stream", create_stream)

@@ -199,6 +199,10 @@ def test_burst_of_series_is_stored_in_order(start_detector, shared_cluster, tmp_
     scans = shared_cluster.run_json("pipeline", "stop", pipeline.name)["scans"]
     assert [scan["name"] for scan in scans] == [f"{pipeline.name}/{number}-test" for number in range(50)]
     assert {scan["warning"] for scan in scans} == {"only 2 of 100 frames are stored"}
+    for limit, expected_count in [(1, 1), (7, 7), (50, 50), (0, 50)]:
+        status = shared_cluster.run_json("pipeline", "status", pipeline.name, "--limit", limit)
+        assert (len(status["scans"]), "omits_older_scans" in status) == (expected_count, expected_count < 50)
+        assert (scans[0] in status["scans"]) == (expected_count == 50)
 
 
 def test_retention_deletes_only_scans_that_succeeded(start_detector, start_pipeline, expected_image):

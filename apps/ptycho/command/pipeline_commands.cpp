@@ -121,7 +121,12 @@ Status run_pipeline_update_command(const GlobalOptions& global, const PipelineCo
 Status run_pipeline_status_command(const GlobalOptions& global, const PipelineCommandOptions& options) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto client, connect_client(global));
   LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, PipelineStore(*client, options.target).read_state());
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<ScanStatus> scans, list_scans(*client, options.target));
+  const uint32_t limit = options.scan_limit;
+  LOCKSTEP_ASSIGN_OR_RETURN(std::vector<ScanStatus> scans,
+                            limit == 0 ? list_scans(*client, options.target)
+                                       : list_newest_scans(*client, options.target, limit + 1));
+  const bool omits_older_scans = limit > 0 && scans.size() > limit;
+  if (omits_older_scans) scans.erase(scans.begin());
   if (state.job_id == JobId() && scans.empty()) return make_unknown_pipeline_error(options.target);
   LOCKSTEP_ASSIGN_OR_RETURN(const bool is_running, is_job_active(*client, state.job_id));
   std::string error = state.get_error();
@@ -136,6 +141,7 @@ Status run_pipeline_status_command(const GlobalOptions& global, const PipelineCo
                 {"warnings", state.list_warnings()},
                 {"gateways", make_gateway_entries(state)},
                 {"scans", Report::array()}};
+  if (omits_older_scans) report["omits_older_scans"] = true;
   for (const ScanStatus& scan : scans) report["scans"].push_back(make_scan_entry(scan));
   print_report(global, report);
   return {};

@@ -27,6 +27,12 @@ void add_pipeline_commands(CommandLine& command_line) {
     CLI::App& command = *pipeline.add_subcommand(name, description);
     auto& options = command_line.bind_command<PipelineCommandOptions>(command, function);
     command.add_option(target, options.target)->required();
+    if (function == run_pipeline_status_command) {
+      command
+          .add_option("--limit", options.scan_limit, "List only this many of the newest scans; 0 lists all")
+          ->capture_default_str()
+          ->check(CLI::Range(0, 10'000));
+    }
     if (function == run_pipeline_export_command) {
       command.add_option("--output", options.output_path)->required();
       command.add_flag("--frames", options.exports_frames,

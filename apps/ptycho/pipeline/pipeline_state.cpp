@@ -46,6 +46,21 @@ Result<ScanStatus> convert_to_scan_status(Client& client, const DatasetInfo& str
   return status;
 }
 
+Result<std::vector<ScanStatus>> convert_to_scan_statuses(Client& client, const std::string& pipeline_name,
+                                                         std::span<const DatasetInfo> datasets) {
+  std::vector<ScanStatus> scans;
+  for (const DatasetInfo& dataset : datasets) {
+    if (dataset.name.rfind('/') != pipeline_name.size()) continue;
+    LOCKSTEP_ASSIGN_OR_RETURN(scans.emplace_back(), convert_to_scan_status(client, dataset));
+  }
+  // The messages of one read from a socket have the same arrival time.
+  std::ranges::stable_sort(scans, {}, [](const ScanStatus& scan) {
+    return std::pair(scan.start_time,
+                     scan.sources.empty() ? 0 : scan.sources.begin()->second.first_sequence_number);
+  });
+  return scans;
+}
+
 }  // namespace
 
 Status PipelineState::check_messages() const {
@@ -191,17 +206,18 @@ Result<std::vector<ScanStatus>> list_scans(Client& client, const std::string& pi
                                            std::string_view series_prefix) {
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<DatasetInfo> datasets,
                             client.list_datasets(fmt::format("{}/{}", pipeline_name, series_prefix)));
-  std::vector<ScanStatus> scans;
-  for (const DatasetInfo& dataset : datasets) {
-    if (dataset.name.rfind('/') != pipeline_name.size()) continue;
-    LOCKSTEP_ASSIGN_OR_RETURN(scans.emplace_back(), convert_to_scan_status(client, dataset));
+  return convert_to_scan_statuses(client, pipeline_name, datasets);
+}
+
+Result<std::vector<ScanStatus>> list_newest_scans(Client& client, const std::string& pipeline_name,
+                                                  uint32_t scan_count) {
+  // A scan normally has three datasets.
+  for (uint32_t dataset_count = 4 * scan_count;; dataset_count *= 2) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto datasets, client.list_datasets(pipeline_name + "/", dataset_count));
+    LOCKSTEP_ASSIGN_OR_RETURN(auto scans, convert_to_scan_statuses(client, pipeline_name, datasets));
+    if (scans.size() > scan_count) scans.erase(scans.begin(), scans.end() - scan_count);
+    if (scans.size() == scan_count || datasets.size() < dataset_count) return scans;
   }
-  // The messages of one read from a socket have the same arrival time.
-  std::ranges::stable_sort(scans, {}, [](const ScanStatus& scan) {
-    return std::pair(scan.start_time,
-                     scan.sources.empty() ? 0 : scan.sources.begin()->second.first_sequence_number);
-  });
-  return scans;
 }
 
 Result<SubmittedScan> read_submitted_scan(Client& client, const ScanStatus& status) {

@@ -60,6 +60,9 @@ Status write_scan_status(Client& client, const ScanStatus& status, uint64_t cont
 /// Lists the scans whose name begins with "`pipeline_name`/`series_prefix`", oldest first.
 Result<std::vector<ScanStatus>> list_scans(Client& client, const std::string& pipeline_name,
                                            std::string_view series_prefix = {});
+/// Lists at most `scan_count` scans, which is positive, oldest first.
+Result<std::vector<ScanStatus>> list_newest_scans(Client& client, const std::string& pipeline_name,
+                                                  uint32_t scan_count);
 /// Requires a scan that has a job.
 Result<SubmittedScan> read_submitted_scan(Client& client, const ScanStatus& status);
 /// Returns whether a later version of the scan may replace `result`, and adds that to its warnings.

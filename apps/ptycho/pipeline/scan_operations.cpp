@@ -147,6 +147,7 @@ Status ScanOperations::submit_job(const Operation& operation, Outcome& outcome) 
   Stage& solver = reconstruction.job.stages.back();
   solver.reserves_slots = operation.reserves_slots;
   solver.saved_name = scan.get_result_name();
+  solver.permits_repartitioning = true;
   solver.inputs = {solver.inputs.front(),
                    {.source = StreamSource{scan.get_probe_name()}, .is_broadcast = true}};
   LOCKSTEP_ASSIGN_OR_RETURN(outcome.job_id, client_.submit_job(reconstruction.job));
