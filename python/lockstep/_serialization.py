@@ -1,7 +1,9 @@
 """Python records are stored in batches: each byte record of the engine is one pickled sequence."""
 import copy
+import gc
 import io
 import pickle
+import sys
 from collections.abc import Iterable, Iterator
 from itertools import chain
 from typing import Any
@@ -34,11 +36,17 @@ def serialize_value(value: object, reused_buffer: io.BytesIO | None = None) -> b
     return content.getvalue()
 
 
-def _copy_object(value: object) -> object:
+def _copy_object(value: object) -> tuple[object, int]:
+    """Return a copy and an estimate of its size in bytes."""
+    copies: dict[int, Any] = {}
     try:
-        return copy.deepcopy(value)
+        result = copy.deepcopy(value, copies)
     except (TypeError, RuntimeError):
-        return value  # An open file or a generator can still pass between the operators of one stage.
+        return value, 0  # An open file or a generator can still pass between the operators of one stage.
+    copies.pop(id(copies), None)  # This entry keeps the originals alive.
+    # Strings are not copied, so they are found as the referents of the objects that are.
+    strings = [item for item in gc.get_referents(*copies.values()) if isinstance(item, (str, bytes))]
+    return result, sum(map(sys.getsizeof, chain(copies.values(), strings)))
 
 
 # A producer may modify a record after yielding it, so whatever holds a record while it requests the next one

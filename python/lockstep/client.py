@@ -27,13 +27,17 @@ MAXIMUM_DEFAULT_PARTITION_COUNT = 256
 
 
 class Client:
-    """The result of `connect`. Thread-safe. `options` apply to each job that is given none."""
+    """The result of `connect`. Thread-safe. `options` apply to each job that is given none.
+
+    In a forked process it connects again. Jobs, streams and writers work only in the process that made them.
+    """
 
     def __init__(self, cluster: Path | _native.TemporaryCluster, options: JobOptions) -> None:
         self.options = options
         self._stream_writers: weakref.WeakSet[StreamWriter] = weakref.WeakSet()
         self.cluster_file = cluster if isinstance(cluster, Path) else cluster.get_client_file()
         self._open_connection: _native.Client | None = _native.Client(self.cluster_file)
+        self._connected_pid = os.getpid()
         self._temporary_cluster = None if isinstance(cluster, Path) else cluster
 
     def __enter__(self) -> "Client":
@@ -47,7 +51,7 @@ class Client:
         with ExitStack() as cleanup:
             cleanup.callback(self._disconnect)
             for writer in self._stream_writers:
-                if writer._needs_flush():
+                if self._connected_pid == os.getpid() and writer._needs_flush():
                     cleanup.callback(writer.flush)
 
     def parallelize(self, records: Iterable[T], partition_count: int | None = None) -> Dataset[T]:
@@ -137,6 +141,10 @@ class Client:
     def _connection(self) -> _native.Client:
         if self._open_connection is None:
             raise FailedPreconditionError("the client is closed")
+        if self._connected_pid != os.getpid():
+            self._open_connection = _native.Client(self.cluster_file)
+            self._stream_writers = weakref.WeakSet()
+            self._connected_pid = os.getpid()
         return self._open_connection
 
 
@@ -152,5 +160,5 @@ def connect(
     Without either, start a temporary local cluster of `worker_count` workers with `slot_count` slots each.
     """
     if path := cluster_file or os.environ.get("LOCKSTEP_CLUSTER"):
-        return Client(Path(path), options)
+        return Client(Path(path).absolute(), options)
     return Client(_native.TemporaryCluster(worker_count, slot_count, LOCKSTEP_PROGRAM.resolve()), options)

@@ -28,8 +28,8 @@ Enumeration parse_name(std::span<const std::string_view> names, std::string_view
 DataType convert_data_type(const py::dtype& dtype) {
   for (size_t index = 0; index < kDataTypeKinds.size(); ++index) {
     const auto type = static_cast<DataType>(index);
-    if (dtype.kind() == kDataTypeKinds[index] && std::cmp_equal(dtype.itemsize(), get_element_size(type)) &&
-        dtype.byteorder() != '>')
+    if (dtype.kind() == kDataTypeKinds[index] &&
+        std::cmp_equal(get_item_size(dtype), get_element_size(type)) && dtype.byteorder() != '>')
       return type;
   }
   throw py::type_error(
@@ -70,22 +70,22 @@ class ArrayCollective {
  private:
   static size_t get_size_bytes(const py::array& array) {
     if ((array.flags() & py::array::c_style) == 0) throw py::value_error("the array must be C-contiguous");
-    return array.nbytes();
+    return get_array_size_bytes(array);
   }
 
   void set_data_type(const py::dtype& dtype) {
     const bool is_reduction =
         collective_.kind >= CollectiveKind::kAllreduce && collective_.kind <= CollectiveKind::kReduceScatter;
     const bool is_numeric =
-        kDataTypeKinds.find(dtype.kind()) != std::string_view::npos && dtype.itemsize() >= 4;
+        kDataTypeKinds.find(dtype.kind()) != std::string_view::npos && get_item_size(dtype) >= 4;
     if (is_reduction || is_numeric || dtype.attr("hasobject").cast<bool>()) {
       collective_.type = convert_data_type(dtype);
       return;
     }
     // Other elements, such as uint16 pixels or structures, are moved as bytes.
     collective_.type_digest = compute_type_digest(dtype.attr("__str__")().cast<std::string>());
-    for (uint64_t& count : input_counts_) count *= dtype.itemsize();
-    for (uint64_t& count : output_counts_) count *= dtype.itemsize();
+    for (uint64_t& count : input_counts_) count *= get_item_size(dtype);
+    for (uint64_t& count : output_counts_) count *= get_item_size(dtype);
   }
 
   std::optional<py::array> values_;
@@ -108,7 +108,7 @@ std::vector<ArrayPatch> convert_patches(Patches patches, const py::dtype& dtype)
   std::vector<ArrayPatch> converted;
   for (auto& [row, column, values] : patches) {
     if (values.size() == 0) continue;
-    if (values.ndim() != 2 || values.strides(0) < 0 || values.strides(1) != dtype.itemsize() ||
+    if (values.ndim() != 2 || values.strides(0) < 0 || values.strides(1) != get_item_size(dtype) ||
         !values.dtype().equal(dtype)) {
       throw py::value_error(py::str("the patch at ({}, {}) must be a 2-D array of {} with contiguous rows")
                                 .format(row, column, dtype));

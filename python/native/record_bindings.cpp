@@ -31,7 +31,7 @@ class RecordCopier {
 
   py::object copy_record(py::handle record) {
     py::object copy = copy_value(record, 0);
-    return copy ? copy : copy_object_(record);
+    return copy ? copy : copy_object(record);
   }
 
   /// Appends copies of the next records to `batch`, and returns it. It stops after the record with which
@@ -50,6 +50,12 @@ class RecordCopier {
   }
 
  private:
+  py::object copy_object(py::handle value) {
+    auto [copy, size_bytes] = copy_object_(value).cast<std::pair<py::object, size_t>>();
+    payload_size_bytes_ += size_bytes;
+    return copy;
+  }
+
   /// These return a null object if `value` is nested too deeply.
   py::object copy_value(py::handle value, int depth) {
     PyObject* object = value.ptr();
@@ -60,10 +66,10 @@ class RecordCopier {
     if (PyList_CheckExact(object)) return copy_sequence(py::reinterpret_borrow<py::list>(value), depth);
     if (PyDict_CheckExact(object)) return copy_dictionary(py::reinterpret_borrow<py::dict>(value), depth);
     if (py::isinstance(value, numpy_number_type_)) return py::reinterpret_borrow<py::object>(value);
-    if (!py::type::handle_of(value).is(array_type_)) return copy_object_(value);
+    if (!py::type::handle_of(value).is(array_type_)) return copy_object(value);
     const auto array = py::reinterpret_borrow<py::array>(value);
-    payload_size_bytes_ += array.nbytes();
-    return array.dtype().attr("hasobject").cast<bool>() ? copy_object_(value) : array.attr("copy")("K");
+    payload_size_bytes_ += get_array_size_bytes(array);
+    return array.dtype().attr("hasobject").cast<bool>() ? copy_object(value) : array.attr("copy")("K");
   }
 
   template <typename Sequence>

@@ -6,6 +6,7 @@
 #include "cluster/limits.h"
 #include "coordinator/server/coordinator_server.h"
 #include "etcd_guard/guard.h"
+#include "etcd_guard/membership.h"
 #include "launcher/node_processes.h"
 #include "launcher/temporary_cluster.h"
 #include "utilities/resource_options.h"
@@ -200,6 +201,8 @@ class CommandLine {
     };
     add_member_command("bootstrap", "Permit the first start of a new cluster's member",
                        etcd_guard::bootstrap_member);
+    add_member_command("reclaim", "Free the unused space of all members and clear a NOSPACE alarm",
+                       etcd_guard::reclaim_space);
     add_member_command(
         "run", "Run a member in the foreground",
         [this](const auto& member) { return etcd_guard::run_member(member, forces_new_cluster_); })

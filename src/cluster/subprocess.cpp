@@ -13,6 +13,8 @@
 #include <cstring>
 #include <sstream>
 
+#include "common/system_compatibility.h"
+
 namespace lockstep {
 namespace {
 

@@ -15,14 +15,13 @@ std::string format_members(const std::vector<EtcdMember>& members) {
 
 }  // namespace
 
-std::vector<std::string> make_etcd_command(const std::filesystem::path& executable,
-                                           const EtcdConfiguration& configuration,
+std::vector<std::string> make_etcd_command(const EtcdProgram& program, const EtcdConfiguration& configuration,
                                            const std::optional<std::string>& joined_cluster) {
   const EtcdMember& member = configuration.get_own_member();
   // A single member has no leader to lose, and its start takes one election timeout.
   const bool is_single_member = configuration.members.size() == 1;
   std::vector<std::string> arguments = {
-      executable, "--name=" + member.name, "--data-dir=" + configuration.data_directory.string(),
+      program.path, "--name=" + member.name, "--data-dir=" + configuration.data_directory.string(),
       "--listen-client-urls=" + format_url({configuration.listen_host, member.client_endpoint.port}),
       "--listen-peer-urls=" + format_url({configuration.listen_host, member.peer_endpoint.port}),
       "--advertise-client-urls=" + format_url(member.client_endpoint),
@@ -37,7 +36,8 @@ std::vector<std::string> make_etcd_command(const std::filesystem::path& executab
       "--snapshot-count=10000", "--quota-backend-bytes=8589934592", "--logger=zap", "--log-level=warn",
       "--peer-client-cert-auth",
       // A machine with several interfaces may connect from an address that its certificate does not name.
-      "--experimental-peer-skip-client-san-verification"};
+      program.series >= ReleaseSeries(3, 6) ? "--peer-skip-client-san-verification"
+                                            : "--experimental-peer-skip-client-san-verification"};
   // A trusted-ca-file makes etcd require client certificates. --client-cert-auth would add only a warning in
   // the log for every gateway request.
   for (const std::string prefix : {"--", "--peer-"}) {

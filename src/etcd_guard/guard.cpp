@@ -59,10 +59,10 @@ Status archive_member_data(const fs::path& data_directory) {
 
 class Guard {
  public:
-  Guard(const EtcdConfiguration& configuration, fs::path executable, const TlsContext& context,
+  Guard(const EtcdConfiguration& configuration, EtcdProgram program, const TlsContext& context,
         LogPosition position)
       : configuration_(configuration),
-        executable_(std::move(executable)),
+        program_(std::move(program)),
         context_(context),
         status_{.is_bootstrapping = has_marker(configuration, kBootstrapMarkerName), .position = position},
         server_(context, status_) {
@@ -79,7 +79,7 @@ class Guard {
     while (true) {
       joined_cluster_.reset();
       if (!forces_new_cluster) LOCKSTEP_RETURN_IF_ERROR(wait_for_permission());
-      SubprocessOptions options{make_etcd_command(executable_, configuration_, joined_cluster_)};
+      SubprocessOptions options{make_etcd_command(program_, configuration_, joined_cluster_)};
       options.ends_with_parent = true;
       if (std::exchange(forces_new_cluster, false)) options.arguments.emplace_back("--force-new-cluster");
       set_state(MemberState::kStarting);
@@ -136,7 +136,7 @@ class Guard {
   }
 
   Status replace_member(const EtcdMember& server) {
-    LOCKSTEP_RETURN_IF_ERROR(check_version(executable_, configuration_, server));
+    LOCKSTEP_RETURN_IF_ERROR(check_version(program_, configuration_, server));
     log_warning("replacing etcd member: member={} peer={}", configuration_.get_own_member().name,
                 server.name);
     LOCKSTEP_RETURN_IF_ERROR(archive_member_data(configuration_.data_directory));
@@ -174,7 +174,7 @@ class Guard {
         status_.is_bootstrapping) {
       return make_error(ErrorCode::kInternal, "etcd exited with status {}", WEXITSTATUS(wait_status));
     }
-    if (const Status status = check_installation(executable_, configuration_); !status.ok()) {
+    if (const Status status = check_installation(program_, configuration_); !status.ok()) {
       return make_error(status.code(), "etcd exited with status {}, and the member's data is kept: {}",
                         WEXITSTATUS(wait_status), status.message());
     }
@@ -188,7 +188,7 @@ class Guard {
   }
 
   const EtcdConfiguration& configuration_;
-  fs::path executable_;
+  EtcdProgram program_;
   TlsContext context_;
   MemberStatus status_;
   StatusServer server_;
@@ -208,7 +208,6 @@ Status bootstrap_member(const EtcdConfiguration& configuration) {
 
 Status run_member(const EtcdConfiguration& configuration, bool forces_new_cluster) {
   clear_inherited_environment();
-  LOCKSTEP_ASSIGN_OR_RETURN(const fs::path executable, locate_executable("etcd"));
   LOCKSTEP_ASSIGN_OR_RETURN(const TlsContext context, TlsContext::load(configuration.credentials));
   LOCKSTEP_RETURN_IF_ERROR(wait_for_free_ports(configuration));
   LOCKSTEP_RETURN_IF_ERROR(create_private_directory(configuration.data_directory));
@@ -221,7 +220,11 @@ Status run_member(const EtcdConfiguration& configuration, bool forces_new_cluste
                       "{} holds no etcd data; restore it, or run `lockstep etcd bootstrap` for a new cluster",
                       configuration.data_directory.string());
   }
-  const Status status = Guard(configuration, executable, context, position).run(forces_new_cluster);
+  LOCKSTEP_ASSIGN_OR_RETURN(const EtcdProgram program, find_etcd_program(configuration));
+  // Any other member is compared with the version of its running peers.
+  if (configuration.members.size() == 1 || has_marker(configuration, kBootstrapMarkerName))
+    LOCKSTEP_RETURN_IF_ERROR(check_minimum_version(program));
+  const Status status = Guard(configuration, program, context, position).run(forces_new_cluster);
   return status.code() == ErrorCode::kCancelled ? Status() : status;
 }
 

@@ -43,7 +43,7 @@ Status wait_for_first_log_entry(const ProcessHandle& etcd, const fs::path& data_
 }
 
 /// The trial member is a cluster of its own on ephemeral loopback ports, so no client or peer reaches it.
-Status run_trial_member(const fs::path& executable, const EtcdConfiguration& configuration) {
+Status run_trial_member(const EtcdProgram& program, const EtcdConfiguration& configuration) {
   const Endpoint endpoint{"127.0.0.1", 0};
   const EtcdConfiguration trial{.cluster_id = "trial",
                                 .members = {{configuration.get_own_member().name, endpoint, endpoint}},
@@ -52,7 +52,7 @@ Status run_trial_member(const fs::path& executable, const EtcdConfiguration& con
                                 .data_directory = configuration.data_directory / "trial"};
   std::error_code ignored_error;
   fs::remove_all(trial.data_directory, ignored_error);
-  const SubprocessOptions options{.arguments = make_etcd_command(executable, trial, std::nullopt),
+  const SubprocessOptions options{.arguments = make_etcd_command(program, trial, std::nullopt),
                                   .ends_with_parent = true};
   LOCKSTEP_ASSIGN_OR_RETURN(const ProcessHandle etcd, ProcessHandle::spawn(options));
   Status status = wait_for_first_log_entry(etcd, trial.data_directory);
@@ -72,8 +72,8 @@ Result<std::string> read_version_output(const fs::path& executable, const fs::pa
 }
 
 /// Returns the major and minor number of the first version in `text`.
-std::pair<int, int> parse_release_series(const std::string& text) {
-  std::pair<int, int> series;
+ReleaseSeries parse_release_series(const std::string& text) {
+  ReleaseSeries series;
   char separator = 0;
   std::istringstream(text.substr(std::min(text.find_first_of("0123456789"), text.size()))) >> series.first >>
       separator >> series.second;
@@ -106,21 +106,32 @@ Status wait_for_free_ports(const EtcdConfiguration& configuration) {
   return {};
 }
 
-Status check_installation(const fs::path& executable, const EtcdConfiguration& configuration) {
+Status check_installation(const EtcdProgram& program, const EtcdConfiguration& configuration) {
   LOCKSTEP_RETURN_IF_ERROR(wait_for_free_ports(configuration));
   LOCKSTEP_RETURN_IF_ERROR(check_file_access(configuration.data_directory / "member"));
-  return run_trial_member(executable, configuration);
+  return run_trial_member(program, configuration);
 }
 
-Status check_version(const fs::path& executable, const EtcdConfiguration& configuration,
+Result<EtcdProgram> find_etcd_program(const EtcdConfiguration& configuration) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const fs::path path, locate_executable("etcd"));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string output,
+                            read_version_output(path, configuration.data_directory / "version-output"));
+  return EtcdProgram{path, parse_release_series(output)};
+}
+
+Status check_minimum_version(const EtcdProgram& program) {
+  if (program.series >= ReleaseSeries(3, 4)) return {};
+  return make_error(ErrorCode::kFailedPrecondition, "{} has version {}.{}, expected 3.4 or later",
+                    program.path.string(), program.series.first, program.series.second);
+}
+
+Status check_version(const EtcdProgram& program, const EtcdConfiguration& configuration,
                      const EtcdMember& server) {
   LOCKSTEP_ASSIGN_OR_RETURN(const std::string server_version, query_member_version(configuration, server));
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::string output,
-                            read_version_output(executable, configuration.data_directory / "version-output"));
-  const std::pair<int, int> own_series = parse_release_series(output);
-  if (own_series >= parse_release_series(server_version)) return {};
+  if (program.series >= parse_release_series(server_version)) return {};
   return make_error(ErrorCode::kFailedPrecondition, "{} has version {}.{}, but {} runs the later version {}",
-                    executable.string(), own_series.first, own_series.second, server.name, server_version);
+                    program.path.string(), program.series.first, program.series.second, server.name,
+                    server_version);
 }
 
 }  // namespace lockstep::etcd_guard

@@ -10,14 +10,16 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr Duration kRequestTimeout = std::chrono::seconds(3);
+constexpr Duration kMaintenanceTimeout = std::chrono::minutes(10);
 
 Result<std::unique_ptr<etcd::MemberConnection>> connect_to_member(const EtcdConfiguration& configuration,
-                                                                  const EtcdMember& server) {
+                                                                  const EtcdMember& server,
+                                                                  Duration timeout = kRequestTimeout) {
   const EtcdOptions options{.endpoints = {{server.client_endpoint.host, server.client_endpoint.port}},
                             .authority_file = configuration.credentials.ca_file,
                             .certificate_file = configuration.credentials.certificate_file,
                             .key_file = configuration.credentials.private_key_file};
-  return etcd::MemberConnection::create(options, 0, kRequestTimeout);
+  return etcd::MemberConnection::create(options, 0, timeout);
 }
 
 Result<std::string> replace_member(etcd::MemberConnection& connection, const EtcdMember& own_member) {
@@ -41,6 +43,25 @@ Result<std::string> replace_member(etcd::MemberConnection& connection, const Etc
     if (url != own_url) initial_cluster += fmt::format(",{}={}", member.value("name", "unstarted"), url);
   }
   return initial_cluster;
+}
+
+Status compact_revisions(etcd::MemberConnection& connection) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string status,
+                            connection.send_request("/v3/maintenance/status", "{}"));
+  const Json request{{"revision", Json::parse(status).at("header").at("revision")}, {"physical", true}};
+  const Status outcome = connection.send_request("/v3/kv/compaction", request.dump()).status();
+  return outcome.message().find("has been compacted") != std::string::npos ? Status() : outcome;
+}
+
+Status clear_space_alarms(etcd::MemberConnection& connection) {
+  constexpr char kAlarmPath[] = "/v3/maintenance/alarm";
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string listing,
+                            connection.send_request(kAlarmPath, R"({"alarm": "NOSPACE"})"));
+  for (Json& alarm : Json::parse(listing).value("alarms", Json::array())) {
+    alarm["action"] = "DEACTIVATE";
+    LOCKSTEP_RETURN_IF_ERROR(connection.send_request(kAlarmPath, alarm.dump()).status());
+  }
+  return {};
 }
 
 Status make_response_error(const EtcdMember& server, const Json::exception& error) {
@@ -72,6 +93,23 @@ Result<std::string> replace_own_member(const EtcdConfiguration& configuration, c
     return replace_member(*connection, configuration.get_own_member());
   } catch (const Json::exception& error) {
     return make_response_error(server, error);
+  }
+}
+
+Status reclaim_space(const EtcdConfiguration& configuration) {
+  const EtcdMember& own_member = configuration.get_own_member();
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto own_connection,
+                            connect_to_member(configuration, own_member, kMaintenanceTimeout));
+  try {
+    LOCKSTEP_RETURN_IF_ERROR(compact_revisions(*own_connection));
+    for (const EtcdMember& member : configuration.members) {
+      LOCKSTEP_ASSIGN_OR_RETURN(const auto connection,
+                                connect_to_member(configuration, member, kMaintenanceTimeout));
+      LOCKSTEP_RETURN_IF_ERROR(connection->send_request("/v3/maintenance/defragment", "{}").status());
+    }
+    return clear_space_alarms(*own_connection);
+  } catch (const Json::exception& error) {
+    return make_response_error(own_member, error);
   }
 }
 

@@ -15,6 +15,9 @@ Result<std::string> query_member_version(const EtcdConfiguration& configuration,
 /// Returns the value for its --initial-cluster. Can be repeated after a failure at any step.
 Result<std::string> replace_own_member(const EtcdConfiguration& configuration, const EtcdMember& server);
 
+/// Discards old revisions, defragments every member and clears their NOSPACE alarms.
+Status reclaim_space(const EtcdConfiguration& configuration);
+
 std::string format_url(const Endpoint& endpoint);
 
 }  // namespace lockstep::etcd_guard

@@ -25,6 +25,9 @@ class MetadataStore {
   /// Reads all keys that start with the nonempty `prefix`, at one revision that includes every transaction
   /// acknowledged before the call. After an error the caller repeats the call.
   virtual void read_prefix(std::string prefix, SnapshotCallback callback) = 0;
+
+  /// Returns kResourceExhausted while the store refuses writes because it is full. It does not block.
+  virtual Status check_free_space() const { return {}; }
 };
 
 }  // namespace lockstep

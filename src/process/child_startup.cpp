@@ -15,6 +15,8 @@
 #include <cstring>
 #include <ctime>
 
+#include "common/system_compatibility.h"
+
 namespace lockstep {
 namespace {
 

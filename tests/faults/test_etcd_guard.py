@@ -8,6 +8,7 @@ import pytest
 
 from faults.etcd_client import EtcdClient
 from support.cluster import is_process_running, make_environment, run_lockstep, run_program, wait_until
+from support.python_client import connect_test_module
 
 KEY = "test/acknowledged"
 
@@ -122,6 +123,55 @@ def test_etcd_inherits_no_proxy_variable(start_cluster, monkeypatch, tmp_path):
             monkeypatch.setenv(name, f"http://127.0.0.1:{proxy.getsockname()[1]}")
         start_cluster(worker_count=1).run("run", "--ranks", 1, "--", "true")
     assert "_proxy=" not in (tmp_path / "variables").read_text().lower()
+
+
+def test_etcd_version_selects_flags_or_is_refused(start_cluster, monkeypatch, tmp_path):
+    def report_version(version):
+        return f'[ "$1" = --version ] && exec echo etcd Version: {version}\n'
+
+    with monkeypatch.context() as patch:
+        script = 'case "$*" in *--experimental*) exit 1;; esac\n'
+        script += 'exec $etcd $(echo "$@" | sed s/--peer-skip/--experimental-peer-skip/)'
+        install_etcd_wrapper(patch, tmp_path / "later", report_version("3.7.0") + script)
+        cluster = start_cluster(worker_count=1)
+    cluster.kill_node("etcd-1")
+    install_etcd_wrapper(monkeypatch, tmp_path / "earlier", report_version("3.3.27"))
+    assert start_member(cluster, 1).wait(timeout=60) == 1
+    assert "has version 3.3, expected 3.4 or later" in cluster.read_log("etcd-1")
+
+
+def test_space_alarm_is_reported_to_clients_and_can_be_cleared(start_cluster):
+    cluster = start_cluster(worker_count=1)
+    etcd = EtcdClient(cluster.directory)
+    alarm = dict(action="ACTIVATE", alarm="NOSPACE", memberID=wait_until(lambda: etcd.get_member_id(1)))
+    wait_until(lambda: etcd.send_request(1, "maintenance/alarm", **alarm))
+    wait_until(lambda: "etcd is full" in cluster.read_log("coordinator-1"))
+    client = cluster.start_command("run", "--ranks", 1, "--", "true")
+    assert any("NOSPACE" in line for line in client.stderr)
+    run_lockstep("etcd", "reclaim", "--config", cluster.directory / "nodes/etcd-1.toml")
+    cluster.run("run", "--ranks", 1, "--", "true")
+
+
+def test_backup_of_one_member_restores_the_metadata(cluster):
+    with connect_test_module(cluster, __name__) as client:
+        client.parallelize(range(100), 2).save("before-backup")
+        wait_until(lambda: EtcdClient(cluster.directory).put_key(1, KEY))
+        save_disk(cluster, "etcd-1")
+        client.parallelize(range(5), 1).save("after-backup")
+
+    cluster.stop()
+    for number, disk in enumerate(["old", "empty", "empty"], 1):
+        replace_disk(cluster, f"etcd-{number}", disk)
+    (cluster.get_data_directory("worker-1") / "write-position").unlink()
+    survivor = start_member(cluster, 1, "--force-new-cluster")
+    wait_until(lambda: "etcd member is serving" in cluster.read_log("etcd-1"))
+    survivor.terminate()
+    survivor.wait(timeout=60)
+    cluster.start()
+
+    with connect_test_module(cluster, __name__) as client:
+        assert [dataset.name for dataset in client.list_datasets()] == ["before-backup"]
+        assert client.load_dataset("before-backup").collect() == list(range(100))
 
 
 def test_override_recovers_from_the_loss_of_two_disks(cluster):

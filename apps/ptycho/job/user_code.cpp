@@ -38,8 +38,10 @@ Result<Stage> apply_function(const UserCode& code, const UserFunction& function,
                             read_input_file(function.file_path, kMaximumSourceSizeBytes));
   program.executable.clear();
   const std::string script = fmt::format(
-      "import sys; sys.path += sys.argv[3:]; import lockstep._ptycho_stages as stages; stages.{}", call);
-  program.arguments = {code.interpreter, "-B", "-c", script, file_name, function.name};
+      "import sys; sys.path += sys.argv[3:]; import lockstep._ptycho_stages as stages; "
+      "sys.dont_write_bytecode = True; stages.{}",
+      call);
+  program.arguments = {code.interpreter, "-c", script, file_name, function.name};
   std::ranges::copy(code.module_directories, std::back_inserter(program.arguments));
   stage.name = std::exchange(stage.function, "python");
   return stage;

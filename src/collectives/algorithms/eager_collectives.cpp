@@ -49,7 +49,7 @@ Task execute_within_node(Context& context, const Operation& operation) {
   const bool is_root = operation.root == context.topology.rank;
   if (operation.kind == kBroadcast || operation.kind == kScatter) {
     if (!is_root) co_await ring.wait_for_rank(operation.root);
-    const bool is_node_output = NodeMemory::may_be_node_buffer(own.output_offset);
+    const bool is_node_output = context.memory->may_be_node_buffer(own.output_offset);
     if (operation.kind == kBroadcast &&
         (is_root ||
          (is_node_output && ring.get_announcement(operation.root).output_offset == own.output_offset))) {

@@ -57,14 +57,18 @@ struct NodeMemory::AllocationTable {
 };
 
 Result<std::shared_ptr<NodeMemory>> NodeMemory::map_file(int descriptor, uint32_t local_rank_count) {
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      MemoryMapping mapping,
-      MemoryMapping::map_range(descriptor, 0, kNodeMemorySizeBytes, MemoryMapping::Access::kReadWrite));
+  Result<MemoryMapping> mapping = MemoryMapping::map_file(descriptor, MemoryMapping::Access::kReadWrite);
+  if (!mapping.ok())
+    return mapping.status().with_context("no address space for shared memory; see ulimit -v");
   // A core dump would commit every page of the sparse file.
-  if (madvise(mapping.bytes().data(), kNodeMemorySizeBytes, MADV_DONTDUMP) != 0) {
+  if (madvise(mapping->bytes().data(), mapping->bytes().size(), MADV_DONTDUMP) != 0) {
     return make_errno_error("exclude shared memory from core dumps");
   }
-  return std::make_shared<NodeMemory>(std::move(mapping), local_rank_count);
+  auto memory = std::make_shared<NodeMemory>(std::move(*mapping), local_rank_count);
+  if (memory->heap_offset_ <= memory->get_size_bytes()) return memory;
+  return make_error(ErrorCode::kResourceExhausted,
+                    "{} ranks on one node need {} bytes of shared address space, but ulimit -v leaves {}",
+                    local_rank_count, memory->heap_offset_, memory->get_size_bytes());
 }
 
 NodeMemory::NodeMemory(MemoryMapping mapping, uint32_t local_rank_count)
@@ -92,10 +96,12 @@ Result<SharedBuffer> NodeMemory::allocate_from(uint64_t minimum_offset, size_t s
   for (; next != table_->end() && (next->offset < offset || next->offset - offset < size_bytes); ++next) {
     offset = std::max(offset, next->offset + round_up_to_pages(next->size_bytes));
   }
-  if (size_bytes > kNodeMemorySizeBytes - offset || table_->count == kMaximumAllocationCount) {
-    return make_error(ErrorCode::kResourceExhausted,
-                      "a shared buffer with size_bytes {} exceeds the node's limit of {} bytes in {} buffers",
-                      size_bytes, kNodeMemorySizeBytes - minimum_offset, kMaximumAllocationCount);
+  if (size_bytes > get_size_bytes() - offset || table_->count == kMaximumAllocationCount) {
+    return make_error(
+        ErrorCode::kResourceExhausted,
+        "a shared buffer with size_bytes {} exceeds the node's limit of {} bytes in {} buffers, "
+        "which a low ulimit -v reduces",
+        size_bytes, get_size_bytes() - minimum_offset, kMaximumAllocationCount);
   }
   std::copy_backward(next, table_->end(), table_->end() + 1);
   ++table_->count;
@@ -104,7 +110,7 @@ Result<SharedBuffer> NodeMemory::allocate_from(uint64_t minimum_offset, size_t s
 }
 
 std::optional<SharedBuffer> NodeMemory::retain_buffer(ByteSpan bytes) {
-  if (!contains(bytes.data()) || bytes.size() > kNodeMemorySizeBytes) return std::nullopt;
+  if (!contains(bytes.data()) || bytes.size() > get_size_bytes()) return std::nullopt;
   const uint64_t offset = get_offset(bytes.data());
   const std::lock_guard lock(table_->mutex);
   Allocation* allocation = table_->find_allocation(offset);

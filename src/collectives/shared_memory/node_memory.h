@@ -129,14 +129,14 @@ class NodeMemory : public std::enable_shared_from_this<NodeMemory> {
   Result<SharedBuffer> allocate_buffer(size_t size_bytes) { return allocate_from(heap_offset_, size_bytes); }
   /// The same, for memory that the user's code accesses from several ranks.
   Result<SharedBuffer> allocate_node_buffer(size_t size_bytes) {
-    return allocate_from(std::max(heap_offset_, kNodeBufferOffset), size_bytes);
+    return allocate_from(std::max(heap_offset_, get_node_buffer_offset()), size_bytes);
   }
   /// False if only one rank's user code has access to the memory at `offset`.
-  static bool may_be_node_buffer(uint64_t offset) { return offset >= kNodeBufferOffset; }
+  bool may_be_node_buffer(uint64_t offset) const { return offset >= get_node_buffer_offset(); }
   /// Returns another reference to the whole allocation that contains `bytes`, if there is one.
   std::optional<SharedBuffer> retain_buffer(ByteSpan bytes);
 
-  bool contains(const void* address) const { return get_offset(address) < kNodeMemorySizeBytes; }
+  bool contains(const void* address) const { return get_offset(address) < get_size_bytes(); }
   /// The offset of an address outside the file is meaningful only in this process.
   uint64_t get_offset(const void* address) const { return reinterpret_cast<uintptr_t>(address) - base_; }
   std::byte* get_address(uint64_t offset) const {
@@ -147,8 +147,8 @@ class NodeMemory : public std::enable_shared_from_this<NodeMemory> {
   struct Allocation;
   struct AllocationTable;
 
-  static constexpr uint64_t kNodeBufferOffset = kNodeMemorySizeBytes / 4;
-
+  size_t get_size_bytes() const { return mapping_.bytes().size(); }
+  uint64_t get_node_buffer_offset() const { return get_size_bytes() / 4; }
   Result<SharedBuffer> allocate_from(uint64_t minimum_offset, size_t size_bytes);
   SharedBuffer make_buffer(const Allocation& allocation);
   void release_buffer(uint64_t offset);

@@ -1,7 +1,11 @@
 #include "collectives/shared_memory/status_page.h"
 
+#include <sys/resource.h>
+
+#include <algorithm>
 #include <array>
 #include <atomic>
+#include <bit>
 
 #include "lockstep/data_type.h"
 
@@ -85,8 +89,13 @@ RankEntry& get_entry(const MemoryMapping& mapping, uint32_t local_rank) {
 }  // namespace
 
 Result<NodeFiles> create_node_files(uint32_t local_rank_count) {
+  // The ranks inherit this limit, and each maps the whole file.
+  rlimit address_space{};
+  if (getrlimit(RLIMIT_AS, &address_space) != 0) return make_errno_error("read RLIMIT_AS");
+  const size_t size_bytes =
+      std::min<size_t>(kNodeMemorySizeBytes, std::bit_floor(address_space.rlim_cur / 2));
   NodeFiles files;
-  LOCKSTEP_ASSIGN_OR_RETURN(files.memory, create_memory_file("lockstep-collectives", kNodeMemorySizeBytes));
+  LOCKSTEP_ASSIGN_OR_RETURN(files.memory, create_memory_file("lockstep-collectives", size_bytes));
   LOCKSTEP_ASSIGN_OR_RETURN(files.status_page,
                             create_memory_file("lockstep-status-page", local_rank_count * sizeof(RankEntry)));
   return files;

@@ -1,5 +1,6 @@
 #include "coordinator/server/core_driver.h"
 
+#include "common/error_message.h"
 #include "common/log.h"
 
 namespace lockstep::coordinator {
@@ -25,7 +26,7 @@ CoreDriver::CoreDriver(EventLoop& loop, TlsContext tls_context, MetadataStore& s
       tick_timer_(loop) {}
 
 void CoreDriver::accept_connection(FileDescriptor socket) {
-  if (!core_) return;
+  if (!core_ && store_.check_free_space().ok()) return;
   const ConnectionId connection_id{++last_connection_id_.value};
   peers_[connection_id].connection = Connection::create_tls_server(
       loop_, std::move(socket), tls_context_,
@@ -60,6 +61,13 @@ void CoreDriver::handle_frame(ConnectionId connection_id, const std::string& byt
   if (peer.protocol == Protocol::kUndetermined) {
     peer.protocol = is_worker_message(identity, bytes) ? Protocol::kWorker : Protocol::kClient;
   }
+  if (!core_) {
+    const Status status = store_.check_free_space();
+    if (status.ok() || peer.protocol == Protocol::kWorker) return close_connection(connection_id);
+    proto::ClientResponse response;
+    *response.mutable_error() = to_proto(status);
+    return peer.connection->send(response.SerializeAsString());
+  }
   const bool is_accepted = peer.protocol == Protocol::kWorker
                                ? handle_worker_frame(connection_id, bytes)
                                : handle_client_frame(connection_id, identity, bytes);
@@ -84,6 +92,7 @@ bool CoreDriver::handle_client_frame(ConnectionId connection_id, const PeerIdent
 
 void CoreDriver::close_connection(ConnectionId connection_id) {
   peers_.erase(connection_id);
+  if (!core_) return;
   core_->handle_connection_closed(connection_id, Clock::now());
   schedule_effects();
 }

@@ -10,7 +10,8 @@
 namespace lockstep::coordinator {
 
 /// Without a core, it closes each connection before the TLS handshake. During an election all workers
-/// try the standbys repeatedly, and their handshakes would delay it.
+/// try the standbys repeatedly, and their handshakes would delay it. Only while the store is full does it
+/// tell clients why no coordinator leads.
 class CoreDriver {
  public:
   /// `on_stopped` gets the core's CoordinatorEffects::stop_reason, and has to call stop_core.

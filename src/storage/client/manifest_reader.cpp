@@ -3,6 +3,7 @@
 #include <bit>
 #include <deque>
 
+#include "common/process_bound.h"
 #include "common/record_format.h"
 #include "storage/transfer/section_page.h"
 #include "utilities/huge_pages.h"
@@ -14,7 +15,7 @@ constexpr uint64_t kPageSizeBytes = uint64_t{16} << 20;
 /// The reader starts further pages while fewer bytes than this are ahead of the caller.
 constexpr uint64_t kReadAheadSizeBytes = uint64_t{72} << 20;
 
-class ManifestReader final : public RecordReader {
+class ManifestReader final : public RecordReader, public ProcessBound<ManifestReader> {
  public:
   ManifestReader(ClientSession& session, proto::Manifest manifest, std::string source_name)
       : session_(session),
@@ -33,6 +34,7 @@ class ManifestReader final : public RecordReader {
   }
 
   Result<std::optional<ByteSpan>> read_next() override {
+    LOCKSTEP_RETURN_IF_ERROR(check_process());
     while (status_.ok() && unread_bytes_.empty() && !pages_.empty()) status_ = advance_page();
     if (!status_.ok()) return status_.with_context("cannot read " + source_name_);
     if (unread_bytes_.empty()) return std::nullopt;

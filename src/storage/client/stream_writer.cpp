@@ -4,6 +4,7 @@
 #include <condition_variable>
 
 #include "common/log.h"
+#include "common/process_bound.h"
 #include "common/random.h"
 #include "common/record_format.h"
 #include "storage/client/segment_writer.h"
@@ -35,7 +36,7 @@ struct WriterProgress {
   Status status;
 };
 
-class BatchingWriter final : public StreamWriter {
+class BatchingWriter final : public StreamWriter, public ProcessBound<BatchingWriter> {
  public:
   BatchingWriter(ClientSession& session, std::shared_ptr<StreamWriterSet::Member> member,
                  const StreamWriterOptions& options)
@@ -74,6 +75,7 @@ class BatchingWriter final : public StreamWriter {
   }
 
   Result<uint64_t> append_record(ByteSpan record) override {
+    LOCKSTEP_RETURN_IF_ERROR(check_process());
     LOCKSTEP_RETURN_IF_ERROR(check_record_size(record.size()));
     const size_t size_bytes = kRecordHeaderSizeBytes + record.size();
     std::unique_lock lock(mutex_);
@@ -101,6 +103,7 @@ class BatchingWriter final : public StreamWriter {
   }
 
   Status flush() override {
+    LOCKSTEP_RETURN_IF_ERROR(check_process());
     std::unique_lock lock(mutex_);
     LOCKSTEP_RETURN_IF_ERROR(returned_error_);
     request_flush();
@@ -117,6 +120,7 @@ class BatchingWriter final : public StreamWriter {
   }
 
   Status close() override {
+    LOCKSTEP_RETURN_IF_ERROR(check_process());
     std::unique_lock lock(mutex_);
     LOCKSTEP_RETURN_IF_ERROR(returned_error_);
     request_close(make_error(ErrorCode::kFailedPrecondition, "the stream writer is closed"));

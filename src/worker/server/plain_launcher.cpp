@@ -46,6 +46,8 @@ Environment make_library_defaults(const proto::LaunchGang& launch, const std::st
   Environment environment{// With its other personalities, Open MPI 4 runs each rank as a singleton under a
                           // launcher it does not know.
                           {"OMPI_MCA_schizo", "ompi"},
+                          // MPICH 5 aborts if it finds the variables of both PMI-1 and PMIx.
+                          {"MPIR_CVAR_PMI_VERSION", "1"},
                           // In /dev/shm, the files of two workers on one host would collide, and those of
                           // killed ranks would remain.
                           {"OMPI_MCA_btl_vader_backing_directory", temporary_directory},

@@ -13,6 +13,23 @@ bool is_launcher_variable(std::string_view entry) {
          entry.starts_with("LOCKSTEP_CLUSTER=") || entry.starts_with("LOCKSTEP_RUNTIME_FD=");
 }
 
+bool is_uploaded(const proto::Program& program) {
+  return !program.arguments().empty() &&
+         std::ranges::count(program.files(), program.arguments(0), &proto::ProgramFile::name) > 0;
+}
+
+/// A copy of a program in the worker's cache cannot find the libraries of the relocatable archive by itself.
+void add_bundled_libraries(Environment& environment) {
+  static const std::filesystem::path directory = [] {
+    std::error_code error;
+    const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe", error);
+    return std::filesystem::canonical(program.parent_path() / "../lib/bundled", error);
+  }();
+  if (directory.empty()) return;
+  std::string& search_path = environment["LD_LIBRARY_PATH"];
+  search_path += (search_path.empty() ? "" : ":") + directory.native();
+}
+
 }  // namespace
 
 ProcessImage make_process_image(const WorkerConfiguration& configuration,
@@ -25,10 +42,7 @@ ProcessImage make_process_image(const WorkerConfiguration& configuration,
                      .nice_increment = definition.stage().kind() == proto::STAGE_KIND_SERVICE
                                            ? kServiceNiceIncrement
                                            : kSlotNiceIncrement};
-  if (!image.arguments.empty() &&
-      std::ranges::count(program.files(), image.arguments[0], &proto::ProgramFile::name) > 0) {
-    image.arguments[0] = program_directory / image.arguments[0];
-  }
+  if (is_uploaded(program)) image.arguments[0] = program_directory / image.arguments[0];
   return image;
 }
 
@@ -44,6 +58,8 @@ Environment make_stage_environment(const WorkerConfiguration& configuration,
       environment[name] = std::to_string(core_count);
   }
   for (const std::string& entry : definition.program().environment()) set_variable(environment, entry);
+  if (definition.program().uses_runtime() && is_uploaded(definition.program()))
+    add_bundled_libraries(environment);
   environment["LOCKSTEP_JOB_ID"] = std::to_string(definition.job_id());
   environment["LOCKSTEP_WORKER_ID"] = std::to_string(configuration.worker_id);
   environment["LOCKSTEP_PROGRAM_DIRECTORY"] = program_directory;
