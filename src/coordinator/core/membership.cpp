@@ -15,6 +15,8 @@ proto::WorkerRecord make_worker_record(const proto::RegisterWorker& registration
   proto::WorkerRecord record;
   *record.mutable_address() = registration.address();
   record.set_slot_count(registration.slot_count());
+  record.set_gpu_count(registration.gpu_count());
+  record.set_memory_bytes(registration.memory_bytes());
   *record.mutable_labels() = registration.labels();
   record.set_pid(registration.pid());
   record.set_data_directory(registration.data_directory());
@@ -240,6 +242,10 @@ void Membership::describe_workers(proto::ClusterInfo& info) const {
     worker_info.set_health_reason(health_.get_finding(worker_id).reason);
     if (worker.state == State::kLost) continue;
     worker_info.set_free_slot_count(scheduler_.get_free_slot_count(worker_id));
+    worker_info.set_gpu_count(worker.record.gpu_count());
+    worker_info.set_free_gpu_count(scheduler_.get_free_gpu_count(worker_id));
+    worker_info.set_memory_bytes(worker.record.memory_bytes());
+    worker_info.set_free_memory_bytes(scheduler_.get_free_memory_bytes(worker_id));
     const StorageSpace space = catalog_.get_worker_space(worker_id);
     worker_info.set_storage_used_bytes(space.used_bytes);
     worker_info.set_storage_free_bytes(space.free_bytes);
@@ -269,7 +275,7 @@ void Membership::set_state(WorkerId worker_id, Worker& worker, State state) {
 
 void Membership::update_resources(WorkerId worker_id, Worker& worker) {
   scheduler_.set_worker(worker_id,
-                        {.slot_count = worker.record.slot_count(), .labels = get_labels(worker.record)});
+                        {.slot_count = worker.record.slot_count(), .labels = get_labels(worker.record), .gpu_count = worker.record.gpu_count(), .memory_bytes = worker.record.memory_bytes()});
   update_draining(worker_id, worker);
 }
 

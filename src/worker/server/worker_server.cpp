@@ -24,6 +24,7 @@
 #include "worker/server/task_driver.h"
 #include "worker/server/throughput_meter.h"
 #include "worker/server/worker_directory.h"
+#include "common/rank_resources.h"
 
 namespace lockstep {
 namespace {
@@ -39,6 +40,8 @@ proto::RegisterWorker describe_worker(const WorkerConfiguration& configuration) 
   description.mutable_address()->set_failure_domain(configuration.failure_domain);
   description.mutable_address()->set_rack(configuration.rack);
   description.set_slot_count(configuration.slot_count);
+  description.set_gpu_count(configuration.gpus.size());
+  description.set_memory_bytes(configuration.memory_bytes);
   description.mutable_labels()->Assign(configuration.labels.begin(), configuration.labels.end());
   description.set_pid(getpid());
   description.set_data_directory(configuration.data_directory);
@@ -155,7 +158,9 @@ class WorkerServer final : public WorkerHost {
   std::unique_ptr<GangHost> create_gang_host(GangMachine& gang) override {
     // The prefetch may be waiting for the worker that failed the previous attempt.
     if (gang.launch().attempt_number() > 1) prefetches_.erase(JobId{gang.launch().job_id()});
-    executors_.free_slots(gang.topology().local_rank_count());
+    const RankResources resources = get_rank_resources(gang.definition().stage());
+    // An idle executor may hold memory on any GPU.
+    executors_.free_slots(resources.gpu_count > 0 ? configuration_.slot_count : gang.topology().local_rank_count() * resources.core_count);
     return create_gang_driver(*context_, gang_port_, gang);
   }
 
