@@ -93,6 +93,13 @@ def capture_failure(function: Callable[[], object]) -> bytes | None:
         sys.stderr.flush()
 
 
+def copy_rank_environment() -> None:
+    """Update os.environ with the variables, such as CUDA_VISIBLE_DEVICES, that a rank got after its fork."""
+    for name, _, value in (entry.partition(b"=") for entry in _native.list_environment()):
+        if name and os.environb.get(name) != value:
+            os.environb[name] = value
+
+
 def serve_stages() -> None:
     serve_function(load_stages)
 
@@ -115,6 +122,8 @@ def serve_function(load_function: Callable[[Path], StageFunction]) -> None:
     gc.set_threshold(50_000)  # Records are allocated in large batches and seldom form cycles.
 
     def run_stage(context: _native.StageContext) -> bytes | None:
+        if isinstance(context, _native.Gang):
+            copy_rank_environment()
         return load_failure or capture_failure(lambda: functions[0](context))
 
     _native.serve_functions(run_stage, os.fork)

@@ -1,4 +1,6 @@
 // lockstep/program.h, lockstep/gang.h and lockstep/shuffle.h.
+#include <unistd.h>
+
 #include "bindings.h"
 #include "lockstep/collectives.h"
 #include "lockstep/program.h"
@@ -96,6 +98,11 @@ void bind_runtime(py::module_& module) {
     return call_without_gil([&] { return GroupReader::group_pairs(inputs); });
   });
 
+  module.def("list_environment", [] {
+    py::list entries;
+    for (char** entry = environ; *entry != nullptr; ++entry) entries.append(py::bytes(*entry));
+    return entries;
+  });
   module.def("serve_functions", [](const py::function& function, const py::function& fork_process) {
     serve_functions({.task_functions = {{"python", adapt_function<Task>(function)}},
                      .gang_functions = {{"python", adapt_function<Gang>(function)}},

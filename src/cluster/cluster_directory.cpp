@@ -185,6 +185,13 @@ Result<fs::path> add_user(const fs::path& directory, const PeerIdentity& user) {
   return client_file;
 }
 
+Status delegate_user(const WorkerConfiguration& worker, const std::string& user_name,
+                     const fs::path& client_file) {
+  LOCKSTEP_RETURN_IF_ERROR(issue_proxy_credentials(worker.credentials.ca_file.parent_path(), user_name,
+                                                   client_file.parent_path()));
+  return make_client_file(worker.cluster_id, worker.coordinators, ".").write_to(client_file);
+}
+
 fs::path get_node_file(const fs::path& directory, std::string_view node_name) {
   return directory / "nodes" / fmt::format("{}.toml", node_name);
 }

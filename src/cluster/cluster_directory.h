@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "cluster/configuration.h"
 #include "net/endpoint.h"
 #include "net/tls.h"
 
@@ -27,6 +28,11 @@ Status initialize_cluster_directory(const std::filesystem::path& directory,
 
 /// Writes a relocatable directory with the credentials and the client.toml of `user`, and returns that file.
 Result<std::filesystem::path> add_user(const std::filesystem::path& directory, const PeerIdentity& user);
+
+/// Writes `client_file` and, beside it, credentials that `worker` has signed and that identify only
+/// `user_name`.
+Status delegate_user(const WorkerConfiguration& worker, const std::string& user_name,
+                     const std::filesystem::path& client_file);
 
 /// `node_name` is "coordinator-N", "etcd-N" or "worker".
 std::filesystem::path get_node_file(const std::filesystem::path& directory, std::string_view node_name);

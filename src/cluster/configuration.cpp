@@ -58,6 +58,14 @@ void read_worker_devices(TomlReader& reader, const WorkerOverrides& overrides, W
       "memory_bytes", 0, int64_t{1} << 50, ::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE)));
 }
 
+IsolationMode read_isolation_mode(TomlReader& reader) {
+  const std::string mode = reader.get_string("job_isolation", "automatic");
+  if (mode == "required") return IsolationMode::kRequired;
+  if (mode == "off") return IsolationMode::kOff;
+  if (mode != "automatic") reader.add_error("job_isolation", R"(must be "automatic", "required" or "off")");
+  return IsolationMode::kAutomatic;
+}
+
 HealthTimeouts read_timeouts(TomlReader& reader) {
   const auto read_timeout = [&](const std::string& key, Duration minimum, Duration default_value) {
     constexpr std::chrono::milliseconds kUnit(1);
@@ -127,9 +135,13 @@ Result<WorkerConfiguration> load_worker_configuration(const std::filesystem::pat
   read_worker_addresses(reader, overrides, worker);
   read_worker_devices(reader, overrides, worker);
   worker.storage_quota_bytes = reader.get_integer("storage_quota_bytes", 0, INT64_MAX, 0);
-  const std::filesystem::path data_key_file = reader.get_path("data_key_file");
+  worker.data_key_file = reader.get_path("data_key_file");
+  worker.job_isolation = read_isolation_mode(reader);
   LOCKSTEP_RETURN_IF_ERROR(reader.finish());
-  LOCKSTEP_ASSIGN_OR_RETURN(worker.data_key, read_data_key(data_key_file));
+  const std::filesystem::path node_directory =
+      std::filesystem::absolute(path).lexically_normal().parent_path();
+  if (node_directory.filename() == "nodes") worker.cluster_directory = node_directory.parent_path();
+  LOCKSTEP_ASSIGN_OR_RETURN(worker.data_key, read_data_key(worker.data_key_file));
   LOCKSTEP_RETURN_IF_ERROR(
       check_certificate_role(worker.credentials.ca_file.parent_path(), PeerRole::kWorker));
   return worker;

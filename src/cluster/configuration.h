@@ -27,12 +27,19 @@ struct CoordinatorConfiguration {
   HealthTimeouts timeouts;
 };
 
+enum class IsolationMode { kAutomatic, kRequired, kOff };
+
 struct WorkerConfiguration {
   std::string cluster_id;
   std::vector<Endpoint> coordinators;
   TlsCredentials credentials;
   std::string data_key;  ///< The key itself, for the HMAC challenge of data connections.
-  /// A client configuration with the worker's credentials: the LOCKSTEP_CLUSTER of services.
+  std::filesystem::path data_key_file;
+  std::filesystem::path
+      cluster_directory;  ///< Empty unless the file is in the layout of cluster_directory.h.
+  IsolationMode job_isolation = IsolationMode::kAutomatic;
+  /// A client configuration with the worker's credentials: the LOCKSTEP_CLUSTER of services without
+  /// isolation.
   std::filesystem::path client_file;
   uint32_t worker_id = 0;  ///< From 1.
   uint32_t slot_count = 0;

@@ -53,20 +53,24 @@ bool add_extension(X509* certificate, X509* issuer, const Extension& description
   return extension != nullptr && X509_add_ext(certificate, extension.get(), -1) == 1;
 }
 
-/// Without an `authority`, the certificate is self-signed.
+/// Without an `authority`, the certificate is self-signed. Without a `role_name`, its subject extends that of
+/// `authority`.
 Result<KeyPair> generate_key_pair(const std::string& name, std::string_view role_name,
                                   const std::vector<Extension>& extensions, const KeyPair* authority) {
   KeyPair pair{Certificate(X509_new()), PrivateKey(EVP_EC_gen("P-256"))};
   X509* certificate = pair.certificate.get();
   const KeyPair& issuer = authority != nullptr ? *authority : pair;
-  bool is_valid = certificate && pair.private_key && X509_set_version(certificate, X509_VERSION_3) &&
-                  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), generate_random_id()) &&
-                  X509_time_adj_ex(X509_getm_notBefore(certificate), -kClockSkewDays, 0, nullptr) &&
-                  X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDays, 0, nullptr) &&
-                  add_subject_field(certificate, NID_organizationalUnitName, role_name) &&
-                  (name.empty() || add_subject_field(certificate, NID_commonName, name)) &&
-                  X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificate.get())) &&
-                  X509_set_pubkey(certificate, pair.private_key.get());
+  bool is_valid =
+      certificate && pair.private_key && X509_set_version(certificate, X509_VERSION_3) &&
+      ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), generate_random_id()) &&
+      X509_time_adj_ex(X509_getm_notBefore(certificate), -kClockSkewDays, 0, nullptr) &&
+      X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDays, 0, nullptr) &&
+      (role_name.empty()
+           ? X509_set_subject_name(certificate, X509_get_subject_name(issuer.certificate.get())) == 1
+           : add_subject_field(certificate, NID_organizationalUnitName, role_name)) &&
+      (name.empty() || add_subject_field(certificate, NID_commonName, name)) &&
+      X509_set_issuer_name(certificate, X509_get_subject_name(issuer.certificate.get())) &&
+      X509_set_pubkey(certificate, pair.private_key.get());
   for (const Extension& extension : extensions) {
     is_valid = is_valid && add_extension(certificate, issuer.certificate.get(), extension);
   }
@@ -88,15 +92,19 @@ Status write_certificate(const std::filesystem::path& path, const KeyPair& pair)
   return write_pem_file(path, [&](BIO* bio) { return PEM_write_bio_X509(bio, pair.certificate.get()); });
 }
 
+Status write_private_key(const std::filesystem::path& path, const KeyPair& pair) {
+  return write_pem_file(path, [&](BIO* bio) {
+    return PEM_write_bio_PrivateKey(bio, pair.private_key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  });
+}
+
 Status write_credentials(const std::filesystem::path& directory, const KeyPair& pair,
                          const KeyPair& authority) {
   const TlsCredentials paths = get_credential_paths(directory);
   LOCKSTEP_RETURN_IF_ERROR(create_private_directory(directory));
   LOCKSTEP_RETURN_IF_ERROR(write_certificate(paths.ca_file, authority));
   LOCKSTEP_RETURN_IF_ERROR(write_certificate(paths.certificate_file, pair));
-  return write_pem_file(paths.private_key_file, [&](BIO* bio) {
-    return PEM_write_bio_PrivateKey(bio, pair.private_key.get(), nullptr, nullptr, 0, nullptr, nullptr);
-  });
+  return write_private_key(paths.private_key_file, pair);
 }
 
 Result<KeyPair> read_key_pair(const std::filesystem::path& directory) {
@@ -152,6 +160,28 @@ Status issue_credentials(const std::filesystem::path& authority_directory, const
   LOCKSTEP_ASSIGN_OR_RETURN(
       const KeyPair pair, generate_key_pair(identity.name, to_string(identity.role), extensions, &authority));
   return write_credentials(credentials_directory, pair, authority);
+}
+
+Status issue_proxy_credentials(const std::filesystem::path& issuer_directory, const std::string& user_name,
+                               const std::filesystem::path& credentials_directory) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const KeyPair issuer, read_key_pair(issuer_directory));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string authority,
+                            read_file(get_credential_paths(issuer_directory).ca_file, kMaximumPemSizeBytes));
+  // The encoding of "pathlen:0,language:id-ppl-inheritAll". OpenSSL parses that text only in a configuration
+  // file.
+  const std::vector<Extension> extensions = {
+      {NID_key_usage, "critical,digitalSignature"},
+      {NID_proxyCertInfo, "critical,DER:30:0F:02:01:00:30:0A:06:08:2B:06:01:05:05:07:15:01"}};
+  LOCKSTEP_ASSIGN_OR_RETURN(const KeyPair pair, generate_key_pair(user_name, "", extensions, &issuer));
+  const TlsCredentials paths = get_credential_paths(credentials_directory);
+  LOCKSTEP_RETURN_IF_ERROR(create_private_directory(credentials_directory));
+  LOCKSTEP_RETURN_IF_ERROR(write_file_atomically(paths.ca_file, authority));
+  LOCKSTEP_RETURN_IF_ERROR(write_private_key(paths.private_key_file, pair));
+  return write_pem_file(paths.certificate_file, [&](BIO* bio) {
+    return PEM_write_bio_X509(bio, pair.certificate.get()) == 1
+               ? PEM_write_bio_X509(bio, issuer.certificate.get())
+               : 0;
+  });
 }
 
 Status check_certificate_role(const std::filesystem::path& credentials_directory, PeerRole expected_role) {

@@ -17,6 +17,11 @@ Status issue_credentials(const std::filesystem::path& authority_directory, const
                          const std::vector<std::string>& hosts,
                          const std::filesystem::path& credentials_directory);
 
+/// Writes credentials with a proxy certificate (RFC 3820) for `user_name`, signed by those in
+/// `issuer_directory`.
+Status issue_proxy_credentials(const std::filesystem::path& issuer_directory, const std::string& user_name,
+                               const std::filesystem::path& credentials_directory);
+
 Status check_certificate_role(const std::filesystem::path& credentials_directory, PeerRole expected_role);
 
 Status create_data_key(const std::filesystem::path& path);

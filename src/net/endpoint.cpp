@@ -4,9 +4,12 @@
 #include <ifaddrs.h>
 #include <linux/if_link.h>
 #include <net/if.h>
+#include <netdb.h>
 
 #include <charconv>
 #include <memory>
+
+#include "common/file_descriptor.h"
 
 namespace lockstep {
 
@@ -50,6 +53,29 @@ Result<std::string> get_interface_address(const std::string& interface_name) {
   }
   return make_error(ErrorCode::kNotFound, "interface \"{}\" has no IPv4 address; these have one:{}",
                     interface_name, other_names);
+}
+
+std::string find_source_interface(const std::string& host) {
+  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
+  addrinfo* target = nullptr;
+  if (::getaddrinfo(host.c_str(), nullptr, &hints, &target) != 0) return {};
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> target_owner(target, ::freeaddrinfo);
+  const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  sockaddr_in source{};
+  socklen_t size_bytes = sizeof(source);
+  ifaddrs* first_entry = nullptr;
+  if (::connect(socket.get(), target->ai_addr, target->ai_addrlen) != 0 ||
+      ::getsockname(socket.get(), reinterpret_cast<sockaddr*>(&source), &size_bytes) != 0 ||
+      ::getifaddrs(&first_entry) != 0)
+    return {};
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first_entry, ::freeifaddrs);
+  for (const ifaddrs* entry = first_entry; entry != nullptr; entry = entry->ifa_next) {
+    const auto* address = reinterpret_cast<const sockaddr_in*>(entry->ifa_addr);
+    if (address != nullptr && address->sin_family == AF_INET &&
+        address->sin_addr.s_addr == source.sin_addr.s_addr)
+      return entry->ifa_name;
+  }
+  return {};
 }
 
 uint32_t count_received_bytes() {

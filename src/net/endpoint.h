@@ -22,6 +22,10 @@ Result<Endpoint> parse_endpoint(std::string_view text);
 /// Returns the first IPv4 address of the network interface `interface_name`.
 Result<std::string> get_interface_address(const std::string& interface_name);
 
+/// Returns the interface with the IPv4 address from which this machine reaches `host`, or an empty string. It
+/// sends no packet to `host`, but blocks to resolve a name.
+std::string find_source_interface(const std::string& host);
+
 /// Returns the bytes that all interfaces except the loopback have received, modulo 2^32.
 uint32_t count_received_bytes();
 

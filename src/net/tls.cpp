@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 #include <sys/socket.h>
 
 #include <cstring>
@@ -38,16 +39,25 @@ BIO_METHOD* create_socket_method() {
   return method;
 }
 
+/// Returns the last such field. A proxy certificate appends a common name to the subject of its issuer.
 std::string get_subject_field(const X509* certificate, int field_id) {
-  char text[256];
-  const int size_bytes =
-      X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), field_id, text, sizeof(text));
-  return {text, static_cast<size_t>(std::max(size_bytes, 0))};
+  const X509_NAME* subject = X509_get_subject_name(certificate);
+  std::string text;
+  for (int index = -1; (index = X509_NAME_get_index_by_NID(subject, field_id, index)) >= 0;) {
+    const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
+    text.assign(reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)), ASN1_STRING_length(value));
+  }
+  return text;
 }
 
-Result<PeerIdentity> read_identity(const X509* certificate) {
+Result<PeerIdentity> read_identity(X509* certificate) {
   std::string name = get_subject_field(certificate, NID_commonName);
   const std::string role_name = get_subject_field(certificate, NID_organizationalUnitName);
+  if ((X509_get_extension_flags(certificate) & EXFLAG_PROXY) != 0) {
+    if (role_name == to_string(PeerRole::kWorker)) return PeerIdentity{std::move(name), PeerRole::kUser};
+    return make_error(ErrorCode::kPermissionDenied, "the proxy certificate of \"{}\" is not from a worker",
+                      name);
+  }
   for (const PeerRole role :
        {PeerRole::kUser, PeerRole::kAdministrator, PeerRole::kWorker, PeerRole::kCoordinator}) {
     if (role_name == to_string(role)) return PeerIdentity{std::move(name), role};
@@ -149,6 +159,7 @@ Result<TlsContext> TlsContext::load(const TlsCredentials& credentials) {
   // performs one for every worker (journal/overload-collapse.md).
   SSL_CTX_set1_groups_list(handle, "X25519:P-256:P-384");
   SSL_CTX_set_verify(handle, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(handle), X509_V_FLAG_ALLOW_PROXY_CERTS);
   SSL_CTX_set_num_tickets(handle, 0);
   // Frames carry their own length, so a truncation is detected without close_notify.
   SSL_CTX_set_options(handle, SSL_OP_IGNORE_UNEXPECTED_EOF);
@@ -157,7 +168,7 @@ Result<TlsContext> TlsContext::load(const TlsCredentials& credentials) {
   if (SSL_CTX_load_verify_file(handle, credentials.ca_file.c_str()) != 1) {
     return make_load_error(credentials.ca_file);
   }
-  if (SSL_CTX_use_certificate_file(handle, credentials.certificate_file.c_str(), SSL_FILETYPE_PEM) != 1) {
+  if (SSL_CTX_use_certificate_chain_file(handle, credentials.certificate_file.c_str()) != 1) {
     return make_load_error(credentials.certificate_file);
   }
   if (SSL_CTX_use_PrivateKey_file(handle, credentials.private_key_file.c_str(), SSL_FILETYPE_PEM) != 1) {

@@ -83,6 +83,13 @@ void reset_signals() {
   invoke_system_call(SYS_rt_sigprocmask, SIG_SETMASK, kZeros, nullptr, kSignalSetSizeBytes);
 }
 
+int enter_namespaces(const ChildStartup& startup) {
+  if (startup.user_namespace < 0) return 0;
+  // Entering the user namespace drops the capability that the first call needs.
+  const int result = invoke_system_call(SYS_setns, startup.mount_namespace);
+  return result < 0 ? result : invoke_system_call(SYS_setns, startup.user_namespace);
+}
+
 int enter_first_directory(const char** paths) {
   int result = -ENOENT;
   for (; *paths != nullptr && result < 0; ++paths) result = invoke_system_call(SYS_chdir, *paths);
@@ -123,16 +130,26 @@ int execute_first_file(const ChildStartup& startup) {
 
 int run_child_startup(void* startup) {
   const ChildStartup& child = *static_cast<const ChildStartup*>(startup);
+  const int namespace_result = enter_namespaces(child);
   // Covers the time until the parent has created the ProcessGroupGuard.
   invoke_system_call(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
   if (invoke_system_call(SYS_getppid) != child.parent_pid) exit_child();
   exit_on_error(install_descriptors(child.descriptors, child.descriptor_count), "pass descriptors to", child);
+  exit_on_error(namespace_result, "isolate", child);
   reset_signals();
   exit_on_error(enter_first_directory(child.working_directories), "enter the working directory of", child);
   exit_on_error(wait_for_event(child.descriptor_count), "wait for the start of", child);
   exit_on_error(invoke_system_call(SYS_setpriority, PRIO_PROCESS, 0, child.nice_value),
                 "lower the priority of", child);
   exit_on_error(execute_first_file(child), "execute", child);
+  exit_child();
+}
+
+int run_idle_child(void* /*unused*/) {
+  // Unlike a pause, a sleep also ends if the parent dies before it can send the signal.
+  constexpr timespec kLifetime{.tv_sec = 60};
+  invoke_system_call(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
+  invoke_system_call(SYS_nanosleep, &kLifetime);
   exit_child();
 }
 

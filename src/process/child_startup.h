@@ -3,6 +3,10 @@
 
 #include <sys/types.h>
 
+// The other name of clone(2) in glibc. ThreadSanitizer intercepts `clone`, and treats it as a fork.
+extern "C" int clone_process(int (*function)(void*), void* stack_top, int flags, void* argument,
+                             ...) asm("__clone");
+
 namespace lockstep {
 
 /// The exit status of a process whose exec failed. It has written the reason to its standard error.
@@ -12,6 +16,8 @@ inline constexpr int kExecFailureExitStatus = 127;
 struct ChildStartup {
   pid_t parent_pid = 0;
   int nice_value = 0;
+  int user_namespace = -1;
+  int mount_namespace = -1;
   /// They become the descriptors from 1 on. The last is an eventfd, for which the child waits before exec.
   int* descriptors = nullptr;
   int descriptor_count = 0;
@@ -26,5 +32,8 @@ struct ChildStartup {
 
 /// The entry point for clone(2). `startup` points to a ChildStartup.
 [[noreturn]] int run_child_startup(void* startup);
+
+/// The entry point of a child that only waits to be killed.
+[[noreturn]] int run_idle_child(void* /*unused*/);
 
 }  // namespace lockstep

@@ -10,10 +10,6 @@
 #include <list>
 #include <sstream>
 
-// The other name of clone(2) in glibc. ThreadSanitizer intercepts `clone`, and treats it as a fork.
-extern "C" int clone_process(int (*function)(void*), void* stack_top, int flags, void* argument,
-                             ...) asm("__clone");
-
 namespace lockstep {
 namespace {
 
@@ -74,6 +70,8 @@ Result<ForkedProcess> ForkedProcess::fork_child(const ProcessImage& image,
   shell_arguments.emplace(shell_arguments.begin(), "/bin/sh");
   memory.startup = {.parent_pid = getpid(),
                     .nice_value = getpriority(PRIO_PROCESS, 0) + image.nice_increment,
+                    .user_namespace = image.user_namespace ? image.user_namespace->get() : -1,
+                    .mount_namespace = image.mount_namespace ? image.mount_namespace->get() : -1,
                     .descriptors = memory.descriptors.data(),
                     .descriptor_count = static_cast<int>(memory.descriptors.size()),
                     .working_directories = memory.store_strings(image.working_directories),

@@ -18,6 +18,9 @@ struct ProcessImage {
   std::vector<std::string> arguments;            ///< arguments[0] is looked up in the environment's PATH.
   std::vector<std::string> working_directories;  ///< The process uses the first that exists.
   int nice_increment = 0;
+  /// Both or neither, from process/namespaces.h.
+  std::shared_ptr<const FileDescriptor> user_namespace;
+  std::shared_ptr<const FileDescriptor> mount_namespace;
 };
 
 /// A child that leads a new process group, and that calls exec only when it is told to. No call waits for the

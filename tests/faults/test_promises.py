@@ -78,3 +78,9 @@ def test_only_an_interrupted_push_gateway_loses_frames_and_reports_them(tmp_path
 def test_image_of_each_source_equals_the_fault_free_image(run_plans):
     results = run_plans("images", "dense:kill_all_nodes dense:wipe_worker_disk ingest:kill_worker")
     assert all(result["frame_counts"]["used"] > 0 for result in results.values())
+
+
+def test_mpi_and_pytorch_programs_abort_and_retry_as_a_gang(tmp_path, require_namespaces):
+    plans = ["mpi4py:initialization:cut_machine", "torch:collective:kill_worker"]
+    command = [sys.executable, "-m", "faults.hosted_trial", tmp_path, *plans]
+    assert run_program(*command, cwd=REPOSITORY_DIRECTORY / "tests").stdout.count("\n") == len(plans)

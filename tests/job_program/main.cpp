@@ -58,6 +58,12 @@ Job make_job(Stage stage) {
     const StageIndex consumer =
         job.add_stage({.function = "square_numbers", .inputs = {{StreamSource{stage.parameters}}}});
     stage = make_summing_gang({consumer}, stage.process_count);
+  } else if (job.name == "run_command") {
+    job.add_stage({.kind = StageKind::kService,
+                   .function = job.name,
+                   .parameters = stage.parameters,
+                   .process_count = 1});
+    stage = {.function = "write_pid", .process_count = 1};
   } else if (job.name == "keep_state") {
     job.add_stage(
         {.kind = StageKind::kService,

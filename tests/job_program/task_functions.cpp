@@ -56,6 +56,12 @@ Status append_to_stream(Task& service) {
   return client->seal_stream(service.parameters());
 }
 
+/// Runs the parameters as a shell command.
+Status run_command(Task& task) {
+  const int wait_status = std::system(std::string(task.parameters()).c_str());
+  return wait_status == 0 ? Status() : make_error(ErrorCode::kInternal, "the wait status is {}", wait_status);
+}
+
 /// Marks its state directory, and returns when it is asked to stop or finds a file named "succeed" or "fail".
 Status keep_state(Task& service) {
   const std::filesystem::path directory = service.state_directory();
@@ -91,6 +97,7 @@ void register_task_functions(FunctionRegistry& registry) {
       {"append_to_stream", append_to_stream},
       {"keep_state", keep_state},
       {"write_pair_values", write_pair_values},
+      {"run_command", run_command},
       {"write_pid", [](Task& task) { return write_numbers(task, getpid()); }},
       {"throw_exception", [](Task&) -> Status { throw std::out_of_range("frame 7 is missing"); }}};
 }

@@ -274,8 +274,10 @@ void Membership::set_state(WorkerId worker_id, Worker& worker, State state) {
 }
 
 void Membership::update_resources(WorkerId worker_id, Worker& worker) {
-  scheduler_.set_worker(worker_id,
-                        {.slot_count = worker.record.slot_count(), .labels = get_labels(worker.record), .gpu_count = worker.record.gpu_count(), .memory_bytes = worker.record.memory_bytes()});
+  scheduler_.set_worker(worker_id, {.slot_count = worker.record.slot_count(),
+                                    .labels = get_labels(worker.record),
+                                    .gpu_count = worker.record.gpu_count(),
+                                    .memory_bytes = worker.record.memory_bytes()});
   update_draining(worker_id, worker);
 }
 

@@ -4,6 +4,7 @@
 #include "common/log.h"
 #include "worker/core/failure.h"
 #include "worker/server/gang_network.h"
+#include "worker/server/job_isolation.h"
 #include "worker/server/process_setup.h"
 #include "worker/server/program_cache.h"
 #include "worker/server/rank_launcher.h"
@@ -168,6 +169,7 @@ class GangDriver final : public GangHost {
         .image = make_process_image(context_.configuration, definition, program_directory),
         .environment = make_stage_environment(context_.configuration, definition, program_directory),
         .on_launched = [this] { report_launch(); }};
+    LOCKSTEP_RETURN_IF_ERROR(context_.isolation.isolate_process(definition, launch.image));
     scope_->mark_environment(launch.environment);
     launch.environment["LOCKSTEP_RANK_COUNT"] = std::to_string(machine_.topology().rank_count());
     launch.environment["LOCKSTEP_LOCAL_RANK_COUNT"] = std::to_string(ranks_.size());

@@ -42,7 +42,8 @@ bool has_placement_sensitive_devices() {
 }
 
 /// Returns the settings of MPI libraries and Gloo. The job's environment overrides them.
-Environment make_library_defaults(const proto::LaunchGang& launch, const std::string& temporary_directory) {
+Environment make_library_defaults(const proto::LaunchGang& launch, const std::string& temporary_directory,
+                                  const std::string& interface_name) {
   Environment environment{// With its other personalities, Open MPI 4 runs each rank as a singleton under a
                           // launcher it does not know.
                           {"OMPI_MCA_schizo", "ompi"},
@@ -59,11 +60,16 @@ Environment make_library_defaults(const proto::LaunchGang& launch, const std::st
     environment["HWLOC_COMPONENTS"] = "-x86,-linuxio,-pci";
     environment["HWLOC_PLUGINS_PATH"] = "/dev/null";
   }
+  // Gloo would listen on the address of the host name, even if that is a loopback address.
+  if (!interface_name.empty()) environment["GLOO_SOCKET_IFNAME"] = interface_name;
   const std::string& host = launch.nodes(static_cast<int>(launch.node_index())).address().host();
   if (host.starts_with("127.") || host == "::1" || host == "localhost") {
     environment["OMPI_MCA_btl_tcp_if_include"] = "lo";
     environment["GLOO_SOCKET_IFNAME"] = "lo";
   }
+  // These transports inspect the peer's process, which is in another user namespace if it has another worker.
+  if (count_host_ranks(launch) > launch.nodes(static_cast<int>(launch.node_index())).rank_count())
+    environment["UCX_TLS"] = "^posix,cma";
   if (count_host_ranks(launch) > count_usable_cores()) environment["OMPI_MCA_mpi_yield_when_idle"] = "1";
   return environment;
 }
@@ -95,8 +101,10 @@ class PlainLauncher final : public RankLauncher {
   }
 
   Status start_processes() override {
-    const Environment node_environment = merge_environments(
-        make_library_defaults(launch_.machine.launch(), pmix_.temporary_directory()), launch_.environment);
+    const Environment node_environment =
+        merge_environments(make_library_defaults(launch_.machine.launch(), pmix_.temporary_directory(),
+                                                 launch_.context.interface_name),
+                           launch_.environment);
     for (uint32_t local_rank = 0; local_rank < launch_.ranks.size(); ++local_rank) {
       const Environment environment = merge_environments(node_environment, make_rank_environment(local_rank));
       LOCKSTEP_RETURN_IF_ERROR(launch_.ranks[local_rank].process().execute_program(environment));

@@ -68,7 +68,6 @@ Environment make_stage_environment(const WorkerConfiguration& configuration,
     environment["LOCKSTEP_RUNTIME_FD"] = std::to_string(kRuntimeDescriptor);
   }
   if (kind == proto::STAGE_KIND_SERVICE) {
-    environment["LOCKSTEP_CLUSTER"] = configuration.client_file;
     environment["LOCKSTEP_USER"] = definition.user();
     environment["LOCKSTEP_WORKER_HOST"] = configuration.advertised_host;
   }

@@ -1,6 +1,7 @@
 #include "worker/server/task_driver.h"
 
 #include "worker/core/failure.h"
+#include "worker/server/job_isolation.h"
 #include "worker/server/process_setup.h"
 #include "worker/server/program_cache.h"
 
@@ -76,8 +77,14 @@ Status TaskDriver::start_process(const std::filesystem::path& program_directory)
     environment["LOCKSTEP_TASK_COUNT"] = std::to_string(launch_.task_count());
     environment["LOCKSTEP_ATTEMPT_NUMBER"] = std::to_string(launch_.attempt().attempt_number());
   }
-  LOCKSTEP_RETURN_IF_ERROR(executor_->process.fork_process(
-      make_process_image(context_.configuration, *definition_, program_directory)));
+  ProcessImage image = make_process_image(context_.configuration, *definition_, program_directory);
+  if (definition_->stage().kind() == proto::STAGE_KIND_SERVICE) {
+    LOCKSTEP_ASSIGN_OR_RETURN(environment["LOCKSTEP_CLUSTER"],
+                              context_.isolation.isolate_service(*definition_, state_directory_, image));
+  } else {
+    LOCKSTEP_RETURN_IF_ERROR(context_.isolation.isolate_process(*definition_, image));
+  }
+  LOCKSTEP_RETURN_IF_ERROR(executor_->process.fork_process(image));
   return executor_->process.execute_program(environment);
 }
 

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <string>
+
 namespace lockstep {
 
 class EventLoop;
+class JobIsolation;
 class OutputForwarder;
 class ProcessSupervisor;
 class ProgramCache;
@@ -21,6 +24,8 @@ struct WorkerContext {
   SlotTable& slots;
   OutputForwarder& output;
   RetainedInputs& retained_inputs;
+  JobIsolation& isolation;
+  std::string interface_name;  ///< Through which other machines reach this one. Empty if unknown.
 };
 
 }  // namespace lockstep

@@ -10,13 +10,16 @@
 #include "common/error_message.h"
 #include "common/log.h"
 #include "common/random.h"
+#include "common/rank_resources.h"
 #include "common/signal_file.h"
+#include "process/descendant_guard.h"
 #include "utilities/core_count.h"
 #include "worker/core/worker_machine.h"
 #include "worker/server/coordinator_link.h"
 #include "worker/server/gang_driver.h"
 #include "worker/server/gang_port.h"
 #include "worker/server/input_cache.h"
+#include "worker/server/job_isolation.h"
 #include "worker/server/machine_calibration.h"
 #include "worker/server/output_forwarder.h"
 #include "worker/server/program_cache.h"
@@ -24,7 +27,6 @@
 #include "worker/server/task_driver.h"
 #include "worker/server/throughput_meter.h"
 #include "worker/server/worker_directory.h"
-#include "common/rank_resources.h"
 
 namespace lockstep {
 namespace {
@@ -48,14 +50,21 @@ proto::RegisterWorker describe_worker(const WorkerConfiguration& configuration) 
   return description;
 }
 
+std::string find_cluster_interface(const WorkerConfiguration& configuration) {
+  const std::string name = find_source_interface(configuration.advertised_host);
+  // Many systems resolve their own host name to a loopback address.
+  return name.empty() || name == "lo" ? find_source_interface(configuration.coordinators[0].host) : name;
+}
+
 /// Connects a WorkerMachine to sockets, processes, storage and the clock.
 class WorkerServer final : public WorkerHost {
  public:
   WorkerServer(EventLoop& loop, const WorkerConfiguration& configuration, ProcessSupervisor& supervisor,
-               TlsContext tls_context)
+               JobIsolation& isolation, TlsContext tls_context)
       : loop_(loop),
         configuration_(configuration),
         supervisor_(supervisor),
+        isolation_(isolation),
         link_(loop, std::move(tls_context), make_link_callbacks()),
         link_monitor_(generate_random_id(), Clock::now()),
         gang_port_(loop, configuration.data_key,
@@ -91,7 +100,8 @@ class WorkerServer final : public WorkerHost {
                      Clock::now());
     output_.emplace(*machine_, link_);
     context_.emplace(WorkerContext{loop_, configuration_, *storage_, supervisor_, *programs_, slots_,
-                                   *output_, retained_inputs_});
+                                   *output_, retained_inputs_, isolation_,
+                                   find_cluster_interface(configuration_)});
     services_.emplace(*context_, executors_, *machine_);
     services_->restore_instances();
     machine_->start_connecting();
@@ -160,7 +170,9 @@ class WorkerServer final : public WorkerHost {
     if (gang.launch().attempt_number() > 1) prefetches_.erase(JobId{gang.launch().job_id()});
     const RankResources resources = get_rank_resources(gang.definition().stage());
     // An idle executor may hold memory on any GPU.
-    executors_.free_slots(resources.gpu_count > 0 ? configuration_.slot_count : gang.topology().local_rank_count() * resources.core_count);
+    executors_.free_slots(resources.gpu_count > 0
+                              ? configuration_.slot_count
+                              : gang.topology().local_rank_count() * resources.core_count);
     return create_gang_driver(*context_, gang_port_, gang);
   }
 
@@ -201,6 +213,7 @@ class WorkerServer final : public WorkerHost {
   void release_job(JobId job_id) override {
     prefetches_.erase(job_id);
     executors_.release_job(job_id);
+    isolation_.release_job(job_id);
     retained_inputs_.release_job(job_id);
   }
 
@@ -286,6 +299,7 @@ class WorkerServer final : public WorkerHost {
   EventLoop& loop_;
   const WorkerConfiguration& configuration_;
   ProcessSupervisor& supervisor_;
+  JobIsolation& isolation_;
   CoordinatorLink link_;
   size_t coordinator_index_ = 0;
   std::map<size_t, std::string> last_connection_errors_;
@@ -312,10 +326,10 @@ class WorkerServer final : public WorkerHost {
 };
 
 Status serve_until_stopped(EventLoop& loop, const WorkerConfiguration& configuration,
-                           ProcessSupervisor& supervisor) {
+                           ProcessSupervisor& supervisor, JobIsolation& isolation) {
   LOCKSTEP_ASSIGN_OR_RETURN(const FileDescriptor stop_signals, create_signal_file({SIGTERM, SIGINT}));
   LOCKSTEP_ASSIGN_OR_RETURN(TlsContext tls_context, TlsContext::load(configuration.credentials));
-  WorkerServer server(loop, configuration, supervisor, std::move(tls_context));
+  WorkerServer server(loop, configuration, supervisor, isolation, std::move(tls_context));
   LOCKSTEP_RETURN_IF_ERROR(server.start_serving());
   DescriptorWatcher stop_watcher(loop, stop_signals.get());
   stop_watcher.watch_readable([&] {
@@ -333,11 +347,18 @@ Status run_worker(const WorkerConfiguration& configuration) {
   std::signal(SIGPIPE, SIG_IGN);
   LOCKSTEP_ASSIGN_OR_RETURN(const FileDescriptor directory_lock,
                             open_data_directory(configuration.data_directory));
+  std::signal(SIGCHLD, SIG_DFL);
+  Result<DescendantGuard> descendant_guard = DescendantGuard::create();
+  if (!descendant_guard.ok())
+    log_warning("processes of jobs may outlive this worker: reason={:?}",
+                descendant_guard.status().message());
+  LOCKSTEP_ASSIGN_OR_RETURN(JobIsolation isolation, JobIsolation::create(configuration));
   EventLoop loop;
   LOCKSTEP_ASSIGN_OR_RETURN(const auto supervisor, ProcessSupervisor::create(loop));
-  LOCKSTEP_RETURN_IF_ERROR(serve_until_stopped(loop, configuration, *supervisor));
+  LOCKSTEP_RETURN_IF_ERROR(serve_until_stopped(loop, configuration, *supervisor, isolation));
   // Descendants that have left their process group are found and killed as their parents exit.
   loop.run_until([&] { return !supervisor->has_children(); }, kShutdownTimeout);
+  if (descendant_guard.ok() && !supervisor->has_children()) descendant_guard->cancel_cleanup();
   return {};
 }
 

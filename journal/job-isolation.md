@@ -1,0 +1,40 @@
+# Isolation of jobs
+
+## Problem
+
+A job ran as the worker's account with its view of the files. On a local cluster it could read the authority's key, and anywhere the
+worker's key and all blocks. A service was even given the worker's credentials, which act for any user. A descendant that called `setsid`
+survived a worker that was killed. Most installations have neither root nor a delegated cgroup.
+
+## Files
+
+| Option | Result |
+|---|---|
+| One account for each user | Needs root on every worker |
+| Landlock | It only grants. Hiding `/tmp/a/cluster` means that files created later in `/tmp` are unreadable too. RHEL 8 lacks it |
+| New namespaces for each launch | Copies the mount table under a global lock, on 400 workers of one host at once. Not built |
+| One mount namespace for each worker, entered with `setns` | Chosen. A launch costs two system calls |
+
+A job also enters a user namespace below the one that owns the mounts. It then cannot unmount them, or reach the worker's view through
+`/proc/PID/root`. The first version kept one for each user for the worker's lifetime, and the leak test found its descriptor. One for each job ends with the job.
+
+Unexpected: MPICH failed between two workers of one host. UCX sees one machine and opens `/proc/PID/fd` of the other worker's ranks.
+Such a gang now gets `UCX_TLS=^posix,cma`. Mounting only a service's own state directory also failed, because a service may delete it; the user's directory is mounted instead.
+
+## Credentials of services
+
+Neither a worker nor a coordinator has the authority's key. A token would need a further certificate without rights, which existing clusters
+lack, and a proxy in the worker would stop a gateway's forwarding whenever the worker is paused. The worker signs an RFC 3820 proxy certificate instead.
+OpenSSL enforces that its subject extends the worker's, and the coordinator takes the added name as a plain user.
+
+## Descendants
+
+| Option | Result |
+|---|---|
+| PID namespace | The kernel would kill everything, but a rank's `getpid` would differ from the process ID in `job show` and in debuggers |
+| `cgroup.kill` | Needs a delegated cgroup, and a process that outlives the worker to write it. The systemd unit already has this effect |
+| Make `setsid` and `setpgid` no-ops with seccomp | `timeout` and shells would then signal the whole rank |
+| A watcher that waits for the end of a pipe | Chosen |
+
+The watcher recognizes descendants by a random soft `RLIMIT_LOCKS`, which Linux ignores and every child inherits. Unlike an environment
+variable it survives `env -i`, and it needs no namespace. A job that wants to can change it, as it can kill the watcher.

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "cluster/configuration.h"
+#include "process/forked_process.h"
+#include "proto/worker.pb.h"
+
+namespace lockstep {
+
+/// Hides the cluster's keys and blocks, and other jobs' processes, from jobs (docs/operations.md).
+class JobIsolation {
+ public:
+  /// Call it while the process has one thread.
+  static Result<JobIsolation> create(const WorkerConfiguration& configuration);
+
+  /// Selects the namespaces of a task or rank.
+  Status isolate_process(const proto::DefineStage& definition, ProcessImage& image);
+  /// A service also sees its user's state directories, if it has one. Returns the client file with which it
+  /// acts as that user.
+  Result<std::filesystem::path> isolate_service(const proto::DefineStage& definition,
+                                                const std::filesystem::path& state_directory,
+                                                ProcessImage& image);
+  void release_job(JobId job_id) { user_namespaces_.erase(job_id); }
+
+ private:
+  using Namespace = std::shared_ptr<const FileDescriptor>;
+
+  explicit JobIsolation(const WorkerConfiguration& configuration) : configuration_(configuration) {}
+
+  /// Calls `add_files` in the new namespace, before the keys are hidden.
+  Result<Namespace> create_file_view(const std::filesystem::path& state_directory,
+                                     const std::function<Status()>& add_files) const;
+
+  const WorkerConfiguration& configuration_;
+  Namespace mount_namespace_;  ///< Null without isolation.
+  std::map<JobId, Namespace> user_namespaces_;
+};
+
+}  // namespace lockstep
