@@ -16,14 +16,19 @@ namespace {
 
 constexpr uint32_t kMaximumTemporaryWorkerCount = 64;
 
-/// A temporary cluster has a spare worker, and by default runs one rank per core.
+/// A temporary cluster has a spare worker, and by default uses all cores, or all GPUs if ranks need them.
 Result<ClusterSession> open_cluster(const GlobalOptions& global, ReconstructionOptions& options,
                                     const std::filesystem::path& temporary_parent_directory = {}) {
   uint32_t& rank_count = options.parameters.rank_count;
-  if (global.cluster_file.empty() && rank_count == 0) rank_count = count_usable_cores();
-  LocalClusterOptions cluster;
-  cluster.worker_count =
-      std::clamp(rank_count / cluster.slot_count + 2, cluster.worker_count, kMaximumTemporaryWorkerCount);
+  const RankResources& resources = options.parameters.rank_resources;
+  const uint32_t default_rank_count = std::max(count_usable_cores() / resources.core_count, 1u);
+  LocalClusterOptions cluster = size_local_cluster(rank_count > 0 ? rank_count : default_rank_count,
+                                                   resources, /*spare_worker_count=*/1);
+  cluster.worker_count = std::min(cluster.worker_count, kMaximumTemporaryWorkerCount);
+  if (global.cluster_file.empty() && rank_count == 0) {
+    rank_count =
+        resources.gpu_count > 0 ? cluster.worker_gpus[0].size() / resources.gpu_count : default_rank_count;
+  }
   return ClusterSession::open(global.cluster_file, cluster, temporary_parent_directory);
 }
 

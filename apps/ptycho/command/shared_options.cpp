@@ -1,6 +1,7 @@
 #include "ptycho/command/shared_options.h"
 
 #include "ptycho/formats/units.h"
+#include "utilities/resource_options.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -112,6 +113,7 @@ void add_solver_options(CLI::App& command, ReconstructionOptions& options) {
                   "Continue with as few ranks as this when healthy workers are short; the image is the same")
       ->check(CLI::Range(1, 1'000'000))
       ->default_str("");
+  add_resource_options(command, options.parameters.rank_resources);
   command.add_option("--rounds", solver.round_count, "The number of rounds")
       ->check(CLI::Range(1u, kMaximumRoundCount));
   command.add_option("--checkpoint-interval", solver.checkpoint_interval,

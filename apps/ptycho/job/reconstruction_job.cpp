@@ -18,12 +18,22 @@ namespace {
 
 constexpr uint64_t kDefaultFramesPerRank = 32;
 
-/// By default a gang takes at most half of the slots, so that it still fits after the loss of a worker.
+uint32_t count_fitting_ranks(const ClusterInfo& cluster, const ReconstructionOptions& options) {
+  uint32_t rank_count = 0;
+  for (const WorkerInfo& worker : cluster.workers) {
+    if (!is_usable_worker(worker, options.labels)) continue;
+    rank_count += options.parameters.rank_resources.count_fitting_ranks(worker.slot_count, worker.gpu_count,
+                                                                        worker.memory_bytes);
+  }
+  return rank_count;
+}
+
+/// By default a gang takes at most half of the resources, so that it still fits after the loss of a worker.
 Result<uint32_t> select_rank_count(Client& client, const ReconstructionOptions& options,
                                    uint64_t frame_count) {
   if (options.parameters.rank_count > 0) return options.parameters.rank_count;
   LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, client.get_cluster());
-  const uint32_t limit = std::max(1u, count_live_slots(cluster, options.labels) / 2);
+  const uint32_t limit = std::max(1u, count_fitting_ranks(cluster, options) / 2);
   if (frame_count == 0) return limit;
   return static_cast<uint32_t>(std::clamp<uint64_t>(frame_count / kDefaultFramesPerRank, 1, limit));
 }
@@ -112,6 +122,12 @@ Status check_rank_count(Client& client, const ReconstructionOptions& options) {
   const uint32_t required_count = parameters.minimum_rank_count > 0
                                       ? std::min(parameters.minimum_rank_count, parameters.rank_count)
                                       : parameters.rank_count;
+  const uint32_t fitting_count = count_fitting_ranks(cluster, options);
+  if (parameters.rank_resources != RankResources() && fitting_count < std::max(required_count, 1u)) {
+    return make_input_error(
+        "a gang of {} ranks with {} each exceeds the {} such ranks that fit on the usable workers",
+        std::max(required_count, 1u), to_string(parameters.rank_resources), fitting_count);
+  }
   if (required_count <= slot_count) return {};
   return make_input_error("a gang of {} ranks exceeds the {} slots of the usable workers", required_count,
                           slot_count);
@@ -160,7 +176,8 @@ Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredSc
                  .is_output = true,
                  .reserves_slots = true,
                  .minimum_rank_count = std::min(options.parameters.minimum_rank_count, rank_count),
-                 .replaces_stragglers = parameters.checkpoint_interval > 0});
+                 .replaces_stragglers = parameters.checkpoint_interval > 0,
+                 .rank_resources = options.parameters.rank_resources});
   Stage& solver = job.stages.back();
   if (!options.user_code.solver.file_path.empty())
     solver.program.files["scan_metadata.json"] =

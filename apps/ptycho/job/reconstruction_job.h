@@ -17,6 +17,7 @@ struct ReconstructionParameters {
   uint32_t rank_count = 0;          ///< 0 selects a count from the sizes of the scan and the cluster.
   uint32_t minimum_rank_count = 0;  ///< Stage::minimum_rank_count.
   int32_t priority = 0;
+  RankResources rank_resources;
 };
 
 struct ReconstructionOptions {
