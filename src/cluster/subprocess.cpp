@@ -37,7 +37,7 @@ constexpr int kExecFailureExitCode = 127;
     ::dup2(log_descriptor, STDERR_FILENO);
   }
   ::dup2(::open("/dev/null", O_RDONLY), STDIN_FILENO);
-  ::closefrom(STDERR_FILENO + 1);
+  ::syscall(SYS_close_range, STDERR_FILENO + 1, ~0U, 0);
   ::execv(arguments[0], arguments);
   const char* const message_parts[] = {"cannot execute ", arguments[0], ": ", ::strerrordesc_np(errno), "\n"};
   for (const char* part : message_parts) {
