@@ -13,7 +13,7 @@
 #include <cstring>
 #include <sstream>
 
-#include "common/system_compatibility.h"
+#include "utilities/system_compatibility.h"
 
 namespace lockstep {
 namespace {

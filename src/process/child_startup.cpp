@@ -15,7 +15,7 @@
 #include <cstring>
 #include <ctime>
 
-#include "common/system_compatibility.h"
+#include "utilities/system_compatibility.h"
 
 namespace lockstep {
 namespace {

@@ -9,7 +9,7 @@
 #include <cstring>
 
 #include "common/signal_file.h"
-#include "common/system_compatibility.h"
+#include "utilities/system_compatibility.h"
 
 namespace lockstep {
 namespace {

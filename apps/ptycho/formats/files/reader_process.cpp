@@ -12,6 +12,7 @@
 #include <span>
 
 #include "ptycho/formats/input_error.h"
+#include "utilities/system_compatibility.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -53,7 +54,7 @@ bool receive_bytes(int socket, void* data, size_t size) {
   is_reader_process = true;
   // A copy of another child's socket would hide the parent's exit from that child.
   dup2(socket, STDIN_FILENO);
-  closefrom(STDERR_FILENO + 1);
+  syscall(SYS_close_range, STDERR_FILENO + 1, ~0U, 0);
   const rlimit no_core_file{};
   setrlimit(RLIMIT_CORE, &no_core_file);
   std::signal(SIGPROF, SIG_DFL);
