@@ -37,7 +37,7 @@ struct ResultSummary {
   FrameCounts frame_counts;
   std::vector<std::string> warnings;  ///< Includes ScanStatus::warnings.
   std::string file;
-  double scan_to_result_seconds = 0;
+  double scan_to_result_seconds = 0;  ///< As in ScanResult.
 
   friend bool operator==(const ResultSummary&, const ResultSummary&) = default;
 };
