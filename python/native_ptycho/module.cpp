@@ -65,9 +65,11 @@ void publish_previews(const SolverSession& session, const Array<Complex>& sample
 
 void write_output(const SolverSession& session, const Array<double>& positions, const Array<Complex>& probe,
                   double error, std::vector<double> error_history) {
-  unwrap(session.write_output(
-      {reinterpret_cast<const Position*>(positions.data()), static_cast<size_t>(positions.size()) / 2},
-      {.probe = convert_probe(probe), .error = error, .error_history = std::move(error_history)}));
+  const std::span frame_positions(reinterpret_cast<const Position*>(positions.data()),
+                                  static_cast<size_t>(positions.size()) / 2);
+  const SolverResult summary{
+      .probe = convert_probe(probe), .error = error, .error_history = std::move(error_history)};
+  call_without_gil([&] { return session.write_output(frame_positions, summary); });
 }
 
 py::bytes encode_object_patch(std::pair<uint32_t, uint32_t> object_shape, int64_t row, int64_t column,

@@ -38,6 +38,32 @@ def test_reconstructs_the_siemens_star(shared_cluster, test_data_directory, resu
     assert read_image(result_path) == image
 
 
+def list_component_sizes(is_set):
+    """Return the pixel count of each 4-connected component of a boolean image."""
+    remaining = set(zip(*is_set.nonzero()))
+    sizes = []
+    while remaining:
+        component = [remaining.pop()]
+        for row, column in component:
+            neighbours = {(row - 1, column), (row + 1, column), (row, column - 1), (row, column + 1)}
+            component += neighbours & remaining
+            remaining -= neighbours
+        sizes.append(len(component))
+    return sizes
+
+
+def test_resolves_the_gold_balls(shared_cluster, test_data_directory, result_path):
+    scan_path = test_data_directory / "cxi/als-gold-balls.cxi"
+    arguments = ["reconstruct", scan_path, "--rounds", 50, "--ranks", 4, "--output", result_path]
+    report = shared_cluster.run_json(*arguments, timeout_seconds=900)
+    assert report["error"] < 0.0006 and report["warnings"] == []
+    assert report["model"]["phase_sign"] == "confirmed"
+    with h5py.File(result_path) as result:
+        amplitude = result["entry_1/object/amplitude"][56:-56, 56:-56]
+    sizes = list_component_sizes(amplitude < amplitude.mean() - amplitude.std())
+    assert sum(3 <= size <= 12 for size in sizes) > 50
+
+
 def test_estimates_the_probe_of_the_siemens_star(shared_cluster, test_data_directory, result_path):
     scan_path = test_data_directory / "siemens-star/scan.cxi"
     arguments = ["--ranks", 8, "--rounds", 50, "--output", result_path]

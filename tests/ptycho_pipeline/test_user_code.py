@@ -86,6 +86,14 @@ def test_numpy_solver_fits_the_frames(shared_cluster, small_scan, result_path):
     assert report["frame_counts"]["used"] == 100 and report["warnings"] == []
 
 
+@pytest.mark.parametrize("factors, expected", [((-1, 1), "axes -x,y fit"), ((0.8, 0.8), "multiplied by 1.2")])
+def test_wrong_geometry_is_named(shared_cluster, small_scan, result_path, factors, expected):
+    path = result_path.with_name("positions.csv")
+    np.savetxt(path, small_scan.read_translations() * factors, delimiter=",", header="x,y")
+    settings = dict(solver=NUMPY_SOLVER, positions=path, rounds=100, output=result_path)
+    assert expected in shared_cluster.run_json(*make_arguments(small_scan, **settings))["warnings"][-1]
+
+
 def test_solver_resumes_on_fewer_ranks_after_a_worker_is_killed(
     start_cluster, small_scan, user_file, single_rank_path, result_path
 ):

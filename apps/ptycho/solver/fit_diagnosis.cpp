@@ -34,11 +34,11 @@ std::string describe_scale(double scale) {
 
 std::string describe_axes(const ScanModel& model, const AxisConvention& convention) {
   const AxisMapping axes = convention.convert_to_position_axes(*model.validation->better_axes);
-  std::string text =
-      fmt::format("the position axes {} fit the frames much better than {}; {}", format_axis_mapping(axes),
-                  format_axis_mapping(convention.convert_to_position_axes({})),
-                  convention.position_axes ? "correct --position-axes"
-                                           : "the image uses them, and --position-axes avoids their search");
+  std::string text = fmt::format(
+      "the position axes {} fit the frames much better than {}; {}", format_axis_mapping(axes),
+      format_axis_mapping(convention.convert_to_position_axes({})),
+      model.placement.axes == AxisMapping{} ? "correct --position-axes"
+                                            : "the image uses them, and --position-axes avoids their search");
   if (classify_phase_sign(model.absorption_correlation) == PhaseSign::kConfirmed) return text;
   const std::string opposite = format_axis_mapping(negate_both_axes(axes));
   return text +
@@ -51,7 +51,7 @@ std::string describe_axes(const ScanModel& model, const AxisConvention& conventi
 std::string describe_cause(const FitQuality& fit, const ScanModel& model,
                            const SolverParameters& parameters) {
   if (!model.validation) return "The scan has too few distinct positions to find the cause";
-  if (model.validation->better_axes && parameters.axis_convention.position_axes)
+  if (model.validation->better_axes && model.placement.axes == AxisMapping{})
     return "The likely cause is --position-axes";
   const bool is_probe_estimated = model.normalized_defocus.has_value();
   if (model.validation->unexplained_fraction <= kMaximumHeldOutFraction) {
@@ -121,6 +121,12 @@ std::vector<std::string> diagnose_fit(const FitQuality& fit, const ScanModel& mo
   }
   if (validation.better_axes) warnings.push_back(describe_axes(model, parameters.axis_convention));
   if (model.placement.position_scale != 1) warnings.push_back(describe_scale(model.placement.position_scale));
+  if (validation.better_scale) {
+    warnings.push_back(
+        fmt::format("the image is unreliable: the positions fit the frames only if they are multiplied by "
+                    "{:.3f}; check them, the detector distance and the energy",
+                    *validation.better_scale));
+  }
   if (symptom.empty() && !parameters.axis_convention.position_axes &&
       classify_phase_sign(model.absorption_correlation) == PhaseSign::kContradicted)
     warnings.emplace_back(kTwinWarning);

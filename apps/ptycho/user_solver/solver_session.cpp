@@ -1,6 +1,9 @@
 #include "ptycho/user_solver/solver_session.h"
 
+#include <array>
+
 #include "ptycho/solver/initial_probe.h"
+#include "ptycho/solver/model_selection.h"
 #include "ptycho/solver/previews.h"
 #include "ptycho/solver/solver_output.h"
 #include "ptycho/solver/starting_point.h"
@@ -38,6 +41,17 @@ Result<Probe> broadcast_probe(Communicator& communicator, const StartingPoint& s
   return probe;
 }
 
+/// Collective. Like validate_model, but only names better axes or a better scale, because the image is final.
+Status validate_final_model(Gang& gang, const TrialSample& sample, SolverParameters parameters,
+                            const Probe& initial_probe, const Probe& final_probe, ScanModel& model) {
+  std::optional<AxisMapping>& axes = parameters.axis_convention.position_axes;
+  axes = axes.value_or(AxisMapping{});
+  LOCKSTEP_RETURN_IF_ERROR(validate_model(gang, sample, parameters, initial_probe, final_probe, model));
+  if (model.placement.position_scale != 1)
+    model.validation->better_scale = std::exchange(model.placement.position_scale, 1);
+  return {};
+}
+
 }  // namespace
 
 struct SolverSession::State {
@@ -45,6 +59,8 @@ struct SolverSession::State {
   ScanSummary scan;
   ScanModel model;
   FitQuality fit;  ///< Without the error and the coverage, which depend on the result.
+  GivenProbe given;
+  TrialSample sample;  ///< Only with a given probe. The other frames are released before the solver runs.
   FrameList unused_frames;
   TimePoint start_time = Clock::now();
   TimePoint input_end_time;
@@ -77,6 +93,10 @@ Result<SolverSession> SolverSession::create(Gang& gang) {
   share.used_frame_count = frames.scan.frame_count;
   share.rejected_frame_count = frames.scan.rejection_count;
   share.duplicate_frame_count = frames.scan.duplicate_count;
+  if (given.mode_count > 0) {
+    LOCKSTEP_ASSIGN_OR_RETURN(state.sample, select_trial_sample(communicator, input, statistics));
+  }
+  state.given = given;
   state.scan = frames.scan;
   state.model = start.model;
   state.fit = {.error_scale = statistics.error_scale, .given_coverage = given.coverage};
@@ -98,16 +118,31 @@ Status SolverSession::write_output(std::span<const Position> positions, SolverRe
   for (size_t index = 0; index < positions.size(); ++index)
     frames.used_frames.push_back({share_.frame_indices[index], positions[index]});
   LOCKSTEP_RETURN_IF_ERROR(state.gang->write_record(to_bytes(encode_frame_list_record(frames))));
-  if (state.gang->rank() != 0) return {};
 
+  Gang& gang = *state.gang;
+  std::array<double, 2> values{summary.error, compute_beam_area(compute_probe_intensity(summary.probe))};
+  LOCKSTEP_RETURN_IF_ERROR(gang.communicator().broadcast(std::span<double>(values), 0));
   FitQuality fit = state.fit;
-  fit.error = summary.error;
-  fit.coverage = compute_coverage(state.scan, compute_beam_area(compute_probe_intensity(summary.probe)));
+  fit.error = values[0];
+  fit.coverage = compute_coverage(state.scan, values[1]);
+  ScanModel model = state.model;
+  const SolverParameters& parameters = share_.parameters;
+  if (state.sample.supports_trials() && state.given.resembles_twin) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const ObjectFocus focus,
+                              measure_object_focus(gang, state.sample, model, summary.probe));
+    model.absorption_correlation = focus.absorption_correlation;
+  }
+  if (state.sample.supports_trials() && fit.needs_validation(parameters.round_count)) {
+    LOCKSTEP_RETURN_IF_ERROR(
+        validate_final_model(gang, state.sample, parameters, state.given.probe, summary.probe, model));
+  }
+  if (gang.rank() != 0) return {};
+
   summary.origin = state.scan.origin;
   summary.phase_seconds = {{"input", to_seconds(state.input_end_time - state.start_time)},
                            {"setup", to_seconds(state.setup_end_time - state.input_end_time)},
                            {"compute", to_seconds(Clock::now() - state.setup_end_time)}};
-  return write_summary_records(*state.gang, summary, state.model, fit, share_.parameters);
+  return write_summary_records(*state.gang, summary, model, fit, parameters);
 }
 
 }  // namespace lockstep::ptycho
