@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "collectives/algorithms/schedules.h"
+#include "collectives/test_gang.h"
 
 namespace lockstep::collectives {
 namespace {
@@ -19,6 +20,17 @@ TEST(RadixTest, BalancesTheFewestStepsBetweenMachines) {
 }
 
 TEST(RadixTest, IsTwoOnOneHost) { EXPECT_EQ(select_radix_for(400, /*host_rank_count=*/400), 2); }
+
+TEST(ForestTest, SumsSeveralSegmentsOverTreesOfTwoLevels) {
+  for (const Placement& placement : {Placement{{1, 1, 1, 1, 1, 1, 1}}, Placement{{2, 3, 2, 2, 2}}}) {
+    EXPECT_OK(run_gang(placement, [](Communicator& communicator) -> Status {
+      LOCKSTEP_RETURN_IF_ERROR(communicator.set_tuning({.segment_size_bytes = 1 << 16, .radix = 3}));
+      // The last segment has one value, so two of its trees are empty.
+      return CheckedCollective(communicator, CollectiveKind::kAllreduce, 81'921, BufferKind::kMixed, 1)
+          .run_and_check();
+    }));
+  }
+}
 
 }  // namespace
 }  // namespace lockstep::collectives

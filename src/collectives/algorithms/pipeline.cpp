@@ -18,6 +18,9 @@ constexpr size_t kMaximumRingBlockSizeBytes = 256 * kKibibyte;
 constexpr size_t kMinimumCirculantBlockSizeBytes = 16 * kKibibyte;
 constexpr size_t kMinimumTreeSegmentSizeBytes = 4 * kKibibyte;
 
+/// With less than this for each node, some nodes would be the root of no tree of a forest.
+constexpr size_t kMinimumForestBlockSizeBytes = 64 * kKibibyte;
+
 /// Returns whether a node allreduce between machines is divided among `radix` trees with consecutive roots. A
 /// node has children in only one of them, so it sends the bytes of the circulant schedule, in as many hops
 /// but half as many messages (journal/node-allreduce-messages.md).
@@ -63,6 +66,9 @@ Pipeline::Pipeline(const Topology& topology, const Operation& operation, Mutable
     segments_per_driver = 1;
     segment_size_bytes = select_ring_segment_size(topology, bytes.size(), driver_count);
   }
+  uses_forest = is_allreduce && schedule == AllreduceSchedule::kAutomatic && !topology.is_single_host &&
+                topology.node_count > (tuning.radix > 0 ? tuning.radix : select_radix(topology)) &&
+                bytes.size() >= kMinimumForestBlockSizeBytes * topology.node_count;
   if (operation.record.arguments.kind == OperationKind::kNodeAllreduce &&
       schedule == AllreduceSchedule::kAutomatic && uses_concurrent_trees(topology, bytes.size())) {
     schedule = AllreduceSchedule::kTree;

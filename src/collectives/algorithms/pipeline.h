@@ -16,6 +16,7 @@ struct Pipeline {
 
   MutableByteSpan bytes;
   AllreduceSchedule schedule;  ///< kAutomatic selects by the size of each segment.
+  bool uses_forest = false;    ///< Replaces `schedule` by allreduce_over_forest.
   uint32_t driver_count;
   size_t segments_per_driver;  ///< In the network at a time.
   size_t segment_size_bytes;

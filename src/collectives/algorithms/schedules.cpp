@@ -354,6 +354,17 @@ Task allreduce_between_nodes(Group group, Operands operands, ReductionKernel ker
   }
 }
 
+Task allreduce_over_forest(Group group, Operands operands, ReductionKernel kernel) {
+  std::vector<Task> trees;
+  group.tag *= group.radix;
+  for (uint32_t index = 0; index < group.radix; ++index, ++group.tag) {
+    const MutableByteSpan slice = get_slice(operands.output, index, group.radix);
+    trees.push_back(
+        allreduce_between_nodes(group, {operands.get_input(slice), slice}, kernel, AllreduceSchedule::kTree));
+  }
+  for (const Task& tree : trees) co_await tree;
+}
+
 Task reduce_between_nodes(Group group, Operands operands, ReductionKernel kernel, uint32_t root) {
   const MutableByteSpan values = operands.output;
   if (group.size == 2 || is_tree_faster(group, values.size())) {

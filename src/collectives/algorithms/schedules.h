@@ -91,6 +91,10 @@ Task reduce_scatter_blocks(Group group, ByteSpan input, Blocks blocks, Reduction
 /// Copies block i from member i to all members.
 Task allgather_blocks(Group group, Blocks blocks, AllreduceSchedule schedule = AllreduceSchedule::kCirculant);
 
+/// Divides the operands among `group.radix` trees, whose roots continue those of the previous `group.tag`.
+/// Over many tags, a member sends the bytes of the circulant schedule, but in messages of one size.
+Task allreduce_over_forest(Group group, Operands operands, ReductionKernel kernel);
+
 // These select a schedule by size and node count.
 
 Task allreduce_between_nodes(Group group, Operands operands, ReductionKernel kernel,

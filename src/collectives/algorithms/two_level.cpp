@@ -56,7 +56,7 @@ class TwoLevelCollective {
       co_await transfer;
       co_await local_.synchronize(std::exchange(barrier_count, 0));
       if (index < pipeline.segment_count && index % pipeline.driver_count == topology_.local_rank) {
-        transfer = transfer_segment(segment, index, pipeline.schedule);
+        transfer = transfer_segment(segment, index, pipeline);
       }
       if (index >= depth) copy_to_output(pipeline.get_segment(index - depth));
     }
@@ -120,7 +120,7 @@ class TwoLevelCollective {
     copy_bytes(segment, operation_.output.data() + (segment.data() - buffer_.data()));
   }
 
-  Task transfer_segment(MutableByteSpan segment, size_t index, AllreduceSchedule schedule) {
+  Task transfer_segment(MutableByteSpan segment, size_t index, const Pipeline& pipeline) {
     const Group group = context_.make_group(operation_, index);
     if (operation_.kind == kBroadcast) return broadcast_between_nodes(group, segment, root_node_);
     const Operands operands{is_input_reduced()
@@ -129,7 +129,8 @@ class TwoLevelCollective {
                             segment};
     if (operation_.kind == kReduce)
       return reduce_between_nodes(group, operands, operation_.kernel, root_node_);
-    return allreduce_between_nodes(group, operands, operation_.kernel, schedule);
+    if (pipeline.uses_forest) return allreduce_over_forest(group, operands, operation_.kernel);
+    return allreduce_between_nodes(group, operands, operation_.kernel, pipeline.schedule);
   }
 
   Task transfer_blocks(std::span<const size_t> node_offsets) {
