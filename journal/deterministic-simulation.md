@@ -67,3 +67,6 @@ at first.
 - **A healthy worker of a small cluster was quarantined** when two partly reachable workers both lacked the link to it (3 of about 3,000 seeds). It is then the
   common end of two links that really are cut, which a defect of its own would produce too. The checker now accepts exactly this case.
 - Two defects of the network model: a frame could arrive sooner than the link's delay, and a connection kept delivering without acknowledgements.
+
+The removal of "a commit waits for earlier output stages" had gone undetected in 1,500 seeds. That was too few: it crashes the leader in seed 3,780.
+The other removals were not repeated with the real transfers.

@@ -122,14 +122,11 @@ void Membership::answer_heartbeat(WorkerId worker_id, const proto::Heartbeat& he
 
 bool Membership::has_link_failed(const proto::LinkReport& link) const {
   if (link.state() != proto::LINK_STATE_SILENT || !is_known({link.peer().worker_id()})) return false;
-  const Worker& peer = workers_.at({link.peer().worker_id()});
-  if (peer.state == State::kLost) return true;
-  if (link.was_recently_late() ||
-      (link.is_first_contact() && workers_.size() > kMaximumFastContactWorkerCount))
-    return false;
+  if (link.is_first_contact() && workers_.size() > kMaximumFastContactWorkerCount) return false;
   // A round trip that began after the first probe has overtaken it, so no queue or pause of the peer holds
   // it.
-  return peer.acknowledged_answer_time > clock_.get_active_time() - from_seconds(link.unanswered_seconds());
+  return workers_.at({link.peer().worker_id()}).acknowledged_answer_time >
+         clock_.get_active_time() - from_seconds(link.unanswered_seconds());
 }
 
 void Membership::disconnect_worker(WorkerId worker_id) {
