@@ -22,6 +22,10 @@ class Request:
         self._pending = pending
         pending.add(self)
 
+    def is_complete(self) -> bool:
+        """Return whether the operation has ended, so that `wait` would not block."""
+        return self._request.is_complete()
+
     def wait(self) -> Array:
         """Return what the blocking form of the operation returns."""
         self._pending.discard(self)
@@ -54,15 +58,29 @@ class RegionArray:
 class RegionPlan:
     """A region allreduce that can be executed many times."""
 
-    def __init__(self, start_exchange: Callable[[int], Request]) -> None:
-        self._start_exchange = start_exchange
+    def __init__(self, communicator: _native.Communicator, plan_id: int, pending: set[Request]) -> None:
+        self._communicator = communicator
+        self._plan_id = plan_id
+        self._pending = pending
 
     def start(self, offset_bytes: int = 0) -> Request:
         """Start the sum of the patches that lie `offset_bytes` after the declared ones, in the same arrays.
 
         Sums with different offsets are concurrent, and their memory must not overlap.
         """
-        return self._start_exchange(offset_bytes)
+        request = self._communicator.start_region_allreduce(self._plan_id, offset_bytes)
+        return Request(request, np.empty(0), self._pending)
+
+    def start_incremental(self, offset_bytes: int = 0) -> Request:
+        """Like `start`, but each tile may be written until `finish_tiles` or `Request.wait` finishes it."""
+        request = self._communicator.start_incremental_region_allreduce(self._plan_id, offset_bytes)
+        return Request(request, np.empty(0), self._pending)
+
+    def finish_tiles(
+        self, row: int, column: int, shape: tuple[int, int], *, array_index: int = 0, offset_bytes: int = 0
+    ) -> None:
+        """Release the tiles that lie wholly inside a rectangle of the global array to the incremental sum."""
+        self._communicator.finish_region_tiles(self._plan_id, offset_bytes, array_index, row, column, *shape)
 
     def run(self) -> None:
         """Set the needed patches to the sum of all ranks' contributed patches."""

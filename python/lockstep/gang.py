@@ -125,12 +125,7 @@ class Gang(Collectives[Array]):
             declarations.append((array.shape, array.tile_size, np.dtype(array.dtype), contributed, needed))
         plan_id = self._communicator.plan_region_allreduce(declarations)
         self._planned_patches.append(declarations)  # The plan points into their memory.
-
-        def start_exchange(offset_bytes: int) -> Request:
-            request = self._communicator.start_region_allreduce(plan_id, offset_bytes)
-            return Request(request, np.empty(0), self._pending_requests)
-
-        return RegionPlan(start_exchange)
+        return RegionPlan(self._communicator, plan_id, self._pending_requests)
 
     def put(self, key: str, value: object) -> None:
         """Stage an entry of this attempt's key-value store, which the next fence publishes."""

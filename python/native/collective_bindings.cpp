@@ -168,7 +168,9 @@ void bind_collectives(py::module_& module) {
   using Counts = std::vector<uint64_t>;
 
   const py::class_<SharedBuffer> array_owner(module, "SharedBuffer");
-  py::class_<Request>(module, "Request").def("wait", wrap_method(&Request::wait));
+  py::class_<Request>(module, "Request")
+      .def("wait", wrap_method(&Request::wait))
+      .def("is_complete", &Request::is_complete);
   py::class_<ArrayCollective>(module, "Collective")
       .def(py::init<std::string_view, Array, Array, std::string_view, uint32_t, Counts, Counts, uint32_t,
                     uint32_t>(),
@@ -197,6 +199,14 @@ void bind_collectives(py::module_& module) {
       .def("plan_region_allreduce", plan_region_allreduce)
       .def("start_region_allreduce",
            py::overload_cast<RegionPlanId, size_t>(&Communicator::start_region_allreduce))
+      .def("start_incremental_region_allreduce", &Communicator::start_incremental_region_allreduce)
+      .def("finish_region_tiles",
+           [](Communicator& communicator, RegionPlanId plan, size_t offset_bytes, size_t array_index,
+              int64_t row, int64_t column, int64_t row_count, int64_t column_count) {
+             const Rectangle area{row, column, row_count, column_count};
+             call_without_gil(
+                 [&] { return communicator.finish_region_tiles(plan, offset_bytes, array_index, area); });
+           })
       .def("start_node_reduction", start_node_reduction, py::keep_alive<0, 2>())
       .def("run_on_first_ranks", run_on_first_ranks)
       .def("set_background_progress", &Communicator::set_background_progress)

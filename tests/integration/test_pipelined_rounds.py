@@ -88,3 +88,19 @@ def test_job_reports_the_exception_of_an_active_rank(client):
 
     with pytest.raises(lockstep.JobFailedError, match="ZeroDivisionError"):
         client.parallelize([0]).map_gang(fail_on_first_rank, 3).collect()
+
+
+def sum_rows_incrementally(gang, _):
+    sums = gang.allocate_array((96, 64), np.int32)
+    plan = gang.plan_region_allreduce(lockstep.RegionArray((96, 64), np.int32, [(0, 0, sums)]))
+    request = plan.start_incremental()
+    for row in range(0, 96, 32):
+        assert not request.is_complete()
+        sums[row:row + 32] = row
+        plan.finish_tiles(row, 0, (32, 64))
+    request.wait()
+    yield tuple(np.unique(sums).tolist())
+
+
+def test_sums_tiles_that_are_written_after_the_start(client):
+    assert set(client.parallelize([0]).map_gang(sum_rows_incrementally, 9).collect()) == {(0, 9 * 32, 9 * 64)}
