@@ -12,6 +12,7 @@
 #include "client/job_uploader.h"
 #include "client/trace_builder.h"
 #include "cluster/configuration.h"
+#include "common/process_bound.h"
 #include "common/random.h"
 
 namespace lockstep {
@@ -53,7 +54,7 @@ Status check_labels_exist(Client& client, const std::vector<std::string>& labels
 }
 
 /// Presents blocking calls over a CoordinatorChannel and a StorageClient that share a background thread.
-class ClusterClient final : public Client {
+class ClusterClient final : public Client, public ProcessBound<ClusterClient> {
  public:
   ClusterClient(const ClientConfiguration& configuration, const TlsContext& tls_context,
                 const proto::OpenSession& session, Duration request_timeout)
@@ -80,6 +81,7 @@ class ClusterClient final : public Client {
   }
 
   Result<JobId> submit_job(const Job& job) override {
+    LOCKSTEP_RETURN_IF_ERROR(check_process());
     LOCKSTEP_RETURN_IF_ERROR(check_labels_exist(*this, job.required_labels));
     LOCKSTEP_ASSIGN_OR_RETURN(UploadedJob uploaded, uploader_->upload_job(job));
     proto::ClientRequest request;
@@ -191,43 +193,60 @@ class ClusterClient final : public Client {
   }
 
   Result<std::unique_ptr<RecordReader>> open_dataset(std::string_view name) override {
+    LOCKSTEP_RETURN_IF_ERROR(check_process());
     return storage_->open_dataset(name);
   }
 
-  Result<DatasetInfo> get_dataset(std::string_view name) override { return storage_->get_dataset(name); }
+  Result<DatasetInfo> get_dataset(std::string_view name) override {
+    LOCKSTEP_RETURN_IF_ERROR(check_process());
+    return storage_->get_dataset(name);
+  }
 
   Result<std::vector<DatasetInfo>> list_datasets(std::string_view name_prefix,
                                                  uint32_t newest_count) override {
+    LOCKSTEP_RETURN_IF_ERROR(check_process());
     return storage_->list_datasets(name_prefix, newest_count);
   }
 
   Result<DatasetChanges> wait_for_dataset_changes(std::string_view name_prefix, DatasetCursor cursor,
                                                   Duration timeout) override {
+    LOCKSTEP_RETURN_IF_ERROR(check_process());
     return storage_->wait_for_dataset_changes(name_prefix, cursor, timeout);
   }
 
   Status set_dataset_shared(std::string_view name, std::string_view user, bool is_shared) override {
+    LOCKSTEP_RETURN_IF_ERROR(check_process());
     return storage_->set_dataset_shared(name, user, is_shared);
   }
 
-  Status delete_dataset(std::string_view name) override { return storage_->delete_dataset(name); }
+  Status delete_dataset(std::string_view name) override {
+    LOCKSTEP_RETURN_IF_ERROR(check_process());
+    return storage_->delete_dataset(name);
+  }
 
   Status create_stream(std::string_view name, const StreamOptions& options) override {
+    LOCKSTEP_RETURN_IF_ERROR(check_process());
     return storage_->create_stream(name, options);
   }
 
   Result<std::unique_ptr<StreamWriter>> open_stream_writer(std::string_view name,
                                                            const StreamWriterOptions& options) override {
+    LOCKSTEP_RETURN_IF_ERROR(check_process());
     return storage_->open_stream_writer(name, options);
   }
 
   Status set_stream_attribute(std::string_view name, std::string_view key, std::string_view value) override {
+    LOCKSTEP_RETURN_IF_ERROR(check_process());
     return storage_->set_stream_attribute(name, key, value);
   }
 
-  Status seal_stream(std::string_view name) override { return storage_->seal_stream(name); }
+  Status seal_stream(std::string_view name) override {
+    LOCKSTEP_RETURN_IF_ERROR(check_process());
+    return storage_->seal_stream(name);
+  }
 
   Status set_worker_draining(uint32_t worker_id, bool is_draining) override {
+    LOCKSTEP_RETURN_IF_ERROR(check_process());
     return storage_->set_worker_draining(worker_id, is_draining);
   }
 
@@ -235,6 +254,7 @@ class ClusterClient final : public Client {
   /// `wait_duration` is how long the request asks the coordinator to wait.
   Result<proto::ClientResponse> call_coordinator(const proto::ClientRequest& request,
                                                  Duration wait_duration = {}) {
+    LOCKSTEP_RETURN_IF_ERROR(check_process());
     if (request.ByteSizeLong() > kMaximumRequestSizeBytes) {
       return make_error(ErrorCode::kInvalidArgument,
                         "the request has {} bytes, which exceeds the limit of {}", request.ByteSizeLong(),

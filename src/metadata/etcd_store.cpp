@@ -3,11 +3,13 @@
 // and abandons a request as soon as the term changes or only other members answer.
 #include "metadata/etcd_store.h"
 
+#include <atomic>
 #include <condition_variable>
 #include <csignal>
 #include <deque>
 #include <thread>
 
+#include "common/log.h"
 #include "metadata/etcd_connection.h"
 #include "metadata/etcd_protocol.h"
 
@@ -114,6 +116,13 @@ class EtcdStore final : public MetadataStore {
     });
   }
 
+  Status check_free_space() const override {
+    if (!has_space_alarm_) return {};
+    return {ErrorCode::kResourceExhausted,
+            "etcd has raised its NOSPACE alarm and refuses writes; run `lockstep etcd reclaim` on a "
+            "coordinator machine"};
+  }
+
  private:
   void enqueue_request(bool is_urgent, Request request) {
     const std::scoped_lock lock(mutex_);
@@ -157,10 +166,15 @@ class EtcdStore final : public MetadataStore {
     MetadataSnapshot snapshot;
     etcd::RangeRequest request{.prefix = prefix, .first_key = prefix, .key_limit = options_.page_key_count};
     while (true) {
-      LOCKSTEP_ASSIGN_OR_RETURN(
-          const std::string body,
-          send_request(channel, etcd::kRangePath, etcd::encode_range_request(request), deadline));
-      LOCKSTEP_ASSIGN_OR_RETURN(etcd::RangePage page, etcd::decode_range_page(body));
+      const Result<std::string> body =
+          send_request(channel, etcd::kRangePath, etcd::encode_range_request(request), deadline);
+      // Before etcd 3.4.17, the JSON gateway limits a response to 4 MiB.
+      if (request.key_limit > 1 && body.status().message().find("larger than max") != std::string::npos) {
+        request.key_limit /= 2;
+        continue;
+      }
+      LOCKSTEP_RETURN_IF_ERROR(body.status());
+      LOCKSTEP_ASSIGN_OR_RETURN(etcd::RangePage page, etcd::decode_range_page(*body));
       if (request.revision == 0) snapshot.revision = request.revision = page.current_revision;
       const bool has_next_page = etcd::advance_range_request(request, page, prefix);
       std::ranges::move(page.entries, std::back_inserter(snapshot.entries));
@@ -199,6 +213,11 @@ class EtcdStore final : public MetadataStore {
       lock.lock();
       member.status = body.ok() ? etcd::decode_member_status(*body) : body.status();
       update_route();
+      if (member.status.ok() && member.status->is_leader) {
+        const bool has_alarm = body->find("alarm:NOSPACE") != std::string::npos;
+        if (!has_space_alarm_.exchange(has_alarm) && has_alarm)
+          log_warning("metadata store is full: reason={:?}", check_free_space().message());
+      }
       const Duration interval = route_ && route_->is_leader ? kStatusInterval : kStatusIntervalWithoutLeader;
       route_changed_.wait_for(lock, interval, [&] { return is_stopping_; });
     }
@@ -245,6 +264,7 @@ class EtcdStore final : public MetadataStore {
   std::deque<Request> requests_;
   std::optional<Route> route_;
   bool is_stopping_ = false;
+  std::atomic<bool> has_space_alarm_ = false;
   std::vector<std::thread> threads_;
 };
 

@@ -28,7 +28,7 @@ ElectionDriver::ElectionDriver(EventLoop& loop, MetadataStore& store, std::strin
   poll_timer_.start_periodic(kPollInterval, [this] {
     ++poll_count_without_answer_;
     if (election_.get_epoch() && poll_count_without_answer_ * kPollInterval > kStoreTimeout)
-      resign("etcd does not answer");
+      resign(store_.check_free_space().ok() ? "etcd does not answer" : "etcd is full");
     poll_election();
   });
   poll_election();
