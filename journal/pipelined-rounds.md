@@ -44,10 +44,30 @@ shrinks with the interval; the star was not run again with it. The gold balls en
 
 ### Interleaved halves
 
-Two halves of the frames, each exchanged while the other is computed, need no momentum. In a NumPy model with the same rare probe
-step they gave 0.01153 on the star, better than the delayed sum, and an `image_error` of 0.0417 against 0.041 for the old rule. But either half
-of a node's frames touches nearly all its tiles, so messages, merges and updates double, and a sum has half a round to arrive instead
-of a whole one. They were **not built or timed**.
+Two halves of the frames, each exchanged while the other is computed, need no momentum. But either half of a node's frames touches nearly all its
+tiles, so messages, merges and updates double, and a sum has half a round to arrive instead of a whole one. Commit d500296 builds them, with
+even and odd frame indices as the halves; the next commit removes them. They passed the tests of equal bits for all placements and for a restore at every round.
+
+| | Delayed sum | Interleaved halves |
+|---|---|---|
+| Star | 0.01164 | 0.01165; a NumPy model had given 0.01153 |
+| `image_error` of `small`, seed 1 (limit 0.0427) | 0.0361 | 0.0430, with an untuned step of 1 |
+| Checkpoint bytes per pixel | 8 | 6 |
+
+### Tuning an object delay of 2
+
+A delay of 2 absorbs more of the machines' variation, so I tried eight more sets of gains. A set is the step, velocity gain and momentum.
+
+| Object | Probe | Star | Presets' probe |
+|---|---|---|---|
+| 0.3, 0.17, 0.96 (kept) | 0.5, 0.4, 0.95 | 0.01194 | 0.0284 |
+| 0.3, 0.12, 0.96 | 0.5, 0.4, 0.95 | 0.01183 | 0.0342 |
+| 0.3, 0.12, 0.96 | 0.6, 0.5, 0.95 | 0.01233 | 0.0311 |
+| 0.25, 0.2, 0.93 | 0.6, 0.5, 0.95 | 0.01166 | 0.0367 |
+| 0.3, 0.17, 0.93 | 0.6, 0.5, 0.95 | Diverges | Diverges |
+
+The other four oscillated or diverged too. The one set that meets the star's limit has a worse simulated image than the old rule, and lies next to
+one that diverges. The roots of the object's recurrence alone had predicted stability for that neighbour; the coupling with the probe decides. The default stays 1.
 
 ## Checkpoints
 
@@ -61,6 +81,24 @@ The state is now the object, its velocity and a pending sum: 24 bytes per pixel,
 
 The saver copies each pending sum in the round that applies it, as a distributed snapshot records messages in flight. `max W` comes with the
 probe's sums and regularizes the next weights, so only the first weights need a barrier.
+
+### Their cost
+
+One pair of runs on 100 machines had suggested 1.2 s, but its slowest machine also differed by 0.6 s. I folded two later timelines of 100 machines by the
+round modulo 10, after subtracting the effect of probe rounds. Medians, in milliseconds above an ordinary round:
+
+| Busy time of | Round of the copy | Round of the save | Other rounds |
+|---|---|---|---|
+| The mean node | 0.3, 0.2 | 2.0, 2.0 | -0.4 to 0.3 |
+| The first node, which also stores 2.6 MB of probe state | 0.4, -0.3 | 6.8, 8.5 | -2.0 to 0.4 |
+
+The mean round is at most 1.1 ms longer at any phase, and the exchanges show no delay behind the replicas' bytes. That is 0.1 to 0.2 s a scan. Striping the probe's state over
+the nodes would remove the first node's 6 ms, which its neighbours already absorb. It was not built.
+
+## Independent review
+
+A model that had not written this code read the rounds, their checkpoints and the asynchronous allreduces for overflows, missing scales and buffers in use, and ran 60 random
+schedules with 284 restores on random placements. All gave the same bits. Its one finding was known: reports named the requested update mode. The solver now records the schedule that ran.
 
 ## Time
 
@@ -85,4 +123,4 @@ Idle ranks sleep through all rounds, the first rank polls between frames instead
 arrays, and three checkpoints may await their commit. These came after 380e831 and were **not timed separately**.
 
 The overlap with interior frames (`solver-round.md`) is deleted. The delay covers its cases, and nodes of `host` and `facility` have no
-interior frames. Synchronous rounds on a few large nodes lose its gain of about a fifth.
+interior frames. It returned for synchronous rounds with the engine's incremental allreduce (`pipelining-interface.md`).

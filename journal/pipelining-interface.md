@@ -23,6 +23,13 @@ Idle ranks save 36% of the collectives' CPU time (`node-allreduce-messages.md`).
 
 ## Tiles sent as they are finished
 
-This was not built. With a delayed sum, the whole exchange already overlaps the next round. In a synchronous round of `facility`, a
-frame is twice as wide as its node's range of positions, so most tiles receive terms until late in the round. Sending the
-others early would split messages, whose number is the larger cost.
+| Choice | Alternative | Reason |
+|---|---|---|
+| Start first, then finish rectangles | One plan for each stage of the computation | The order in which tiles finish differs between nodes, and may differ between rounds |
+| A message leaves when all its tiles are finished | A message for each call | The number of messages is a large part of the cost |
+| Each rank reports tile indices to the first rank through the node's message rings | Flags in shared memory | Their size would depend on the plan and on the executions in flight |
+| Each node chooses the form | One form for the gang | The messages between nodes are the same, and only some nodes have work to overlap |
+
+The solver uses it in synchronous rounds. It processes the frames that can reach a shared tile, merges, finishes those tiles, and processes the interior frames
+during the exchange. That needs at least 32 interior frames. A node of `facility` has none, because a frame is twice as wide as the node's range of
+positions, so the gain is for scans on a few large nodes. Several modes and refined positions are such a case, and are always synchronous.

@@ -27,6 +27,20 @@ greedy pass in tile order cannot correct its early choices. On one host only the
 Nodes with equal regions have equal centroids, and one of them would own everything. A contributor is therefore passed
 over once its transfers exceed 1.25 times its tile count. That bound never applies in the two scans above.
 
+## With rectangular shares and border frames
+
+Borrowed frames widen a region to 3.3 times its share. I expected a node to meet 24 owners, and 15 if the owners' cells were shifted by half a share. The same kind of model refuted
+that, because the bisection's rectangles do not form a regular grid:
+
+| Owner | Messages, mean (maximum) | Transfers of the busiest owner (mean 351) |
+|---|---|---|
+| **Nearest centroid** | 31 (41) | 608 |
+| Nearest shifted centroid | 32 (42) | 666 |
+| Fewest new pairs of nodes, up to 1.25 times the tile count | 28 (49) | 552 |
+| Only every second node | 20 (40) | 935 |
+
+The first row omits the bound on transfers. Fewer messages cost a busier owner, so nothing was changed.
+
 ## One hop instead of two
 
 Every contributor could send its terms straight to every node that needs them. A tile of `facility` has about 9 users, so this

@@ -23,3 +23,6 @@ Two readings of the precise clock would be a large part of a barrier within a no
 the second, its collectives read only `CLOCK_MONOTONIC_COARSE`.
 
 The log store was not reused. At its limit it shortens the largest log, which would be the newest scan's timeline.
+
+The exported files have been analysed with scripts (`frame-offloading.md`), but not opened in Perfetto: neither Debian nor conda-forge offered its trace
+processor. The test machines' clocks differ by more than a round, so those analyses align the nodes by round instead of by time.
