@@ -69,7 +69,7 @@ void transform_odd_size(Load load, Store store) {
     constexpr size_t kIndex = decltype(output_pair)::value + 1;
     constexpr double kAngle = int{kDirection} * 2 * std::numbers::pi * kIndex / kSize;
     ComplexVector cosines = first;
-    ComplexVector sines{};
+    ComplexVector sines = differences[0] * broadcast_value(static_cast<float>(__builtin_sin(kAngle)));
     unroll_loop<kPairCount>([&](size_t pair) {
       const auto add_term = [](const ComplexVector& value, double factor, ComplexVector& sum) {
         const FloatVector factors = broadcast_value(static_cast<float>(factor));
@@ -78,7 +78,7 @@ void transform_odd_size(Load load, Store store) {
       };
       const double angle = kAngle * static_cast<double>(pair + 1);
       add_term(sums[pair], __builtin_cos(angle), cosines);
-      add_term(differences[pair], __builtin_sin(angle), sines);
+      if (pair > 0) add_term(differences[pair], __builtin_sin(angle), sines);
     });
     store(kIndex, {cosines.real - sines.imaginary, cosines.imaginary + sines.real});
     store(kSize - kIndex, {cosines.real + sines.imaginary, cosines.imaginary - sines.real});
@@ -107,6 +107,13 @@ void combine_quarters(ComplexVector (&values)[4]) {
   compute_butterfly<kDirection, kSize, kIndex + kQuarter>(even[1], odd[1], make_store(values));
 }
 
+/// Returns the least multiple of `factor` that equals 1 modulo the coprime `modulus`.
+constexpr size_t find_unit_multiple(size_t factor, size_t modulus) {
+  size_t multiple = factor;
+  while (multiple % modulus != 1) multiple += factor;
+  return multiple;
+}
+
 /// Transforms the values `load(index)` and calls `store(index, value)`, after the last load.
 template <Direction kDirection, size_t kSize, size_t kStride = 1, typename Load, typename Store>
 void transform_values(Load load, Store store, size_t first_index = 0) {
@@ -115,7 +122,27 @@ void transform_values(Load load, Store store, size_t first_index = 0) {
   } else if constexpr (kSize % 2 == 1) {
     transform_odd_size<kDirection, kSize>([&](size_t index) { return load(first_index + index * kStride); },
                                           store);
-  } else if constexpr (kSize % 4 == 0 && kSize > 8) {
+  } else if constexpr (constexpr size_t kEvenSize = kSize & -kSize; kEvenSize < kSize) {
+    // The prime-factor algorithm: transforms of coprime sizes combine without twiddle factors.
+    constexpr size_t kOddSize = kSize / kEvenSize;
+    ComplexVector rows[kEvenSize][kOddSize];
+    unroll_loop<kOddSize>([&](size_t column) {
+      transform_values<kDirection, kEvenSize>(
+          [&](size_t row) {
+            return load(first_index + (row * kOddSize + column * kEvenSize) % kSize * kStride);
+          },
+          [&](size_t row, const ComplexVector& value) { ArrayStore{rows[row]}(column, value); });
+    });
+    unroll_loop<kEvenSize>([&](size_t row) {
+      transform_odd_size<kDirection, kOddSize>(
+          [&](size_t column) { return rows[row][column]; },
+          [&](size_t column, const ComplexVector& value) {
+            constexpr size_t kRowStep = find_unit_multiple(kOddSize, kEvenSize);
+            constexpr size_t kColumnStep = find_unit_multiple(kEvenSize, kOddSize);
+            store((row * kRowStep + column * kColumnStep) % kSize, value);
+          });
+    });
+  } else if constexpr (kSize > 8) {
     ComplexVector quarters[4][kSize / 4];
     unroll_loop<4>([&](size_t quarter) {
       transform_values<kDirection, kSize / 4, 4 * kStride>(load, ArrayStore{quarters[quarter]},

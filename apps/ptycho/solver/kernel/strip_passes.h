@@ -128,8 +128,11 @@ const Pixel* get_band_pixels(const SimdPlan& plan, const Pixel* frame, size_t ba
 [[gnu::flatten, gnu::noinline]] inline void compute_exit_wave(const SimdPlan plan,
                                                               PlanarView<const float> object,
                                                               const ComplexBlock* probe, ComplexBlock* wave) {
+  constexpr size_t kPrefetchRowCount = 4;
   for (size_t row = 0; row < plan.vertical.size; ++row, probe += plan.horizontal.block_count) {
     visit_row_vectors(plan.horizontal.size, [&](RowVector vector) {
+      prefetch_parts(object.get_real_row(row + kPrefetchRowCount) + vector.block * kBlockSize, object.stride,
+                     vector.first_lane);
       store_lanes(vector.load_pixels(object, row) * load_lanes(probe[vector.block], vector.first_lane),
                   wave[vector.block * get_strip_stride(plan) + row], vector.first_lane);
     });
