@@ -19,6 +19,7 @@ using Telemetry = std::map<uint32_t, StageTelemetry>;
 
 constexpr size_t kThreadCount = 6;
 constexpr size_t kListedEndedJobCount = 100;
+constexpr uint32_t kListedDatasetCount = 200;
 constexpr size_t kLogTailSizeBytes = size_t{128} << 10;
 constexpr std::string_view kBearerPrefix = "Bearer ";
 // With exactly "application/json", the library would compress each response at the slowest Brotli level.
@@ -56,7 +57,8 @@ class HttpServer final : public DashboardServer {
       setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
     });
     server_.set_default_headers(
-        {{"Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"},
+        {{"Content-Security-Policy",
+          "default-src 'self'; connect-src 'self' http://*:*/leader; img-src data:; frame-ancestors 'none'"},
          {"X-Content-Type-Options", "nosniff"},
          {"Cache-Control", "no-store"}});
     // Runs before the library reads a request body.
@@ -66,10 +68,13 @@ class HttpServer final : public DashboardServer {
       return httplib::Server::HandlerResponse::Handled;
     });
     add_api_route("/api/overview", &HttpServer::serve_overview);
+    add_api_route("/api/coordinators", &HttpServer::serve_coordinators);
+    add_api_route("/api/streams", &HttpServer::serve_streams);
     add_api_route(R"(/api/jobs/(\d{1,18}))", &HttpServer::serve_job);
     add_api_route(R"(/api/jobs/(\d{1,18})/logs)", &HttpServer::serve_logs);
     add_api_route(R"(/api/jobs/(\d{1,18})/stages/(\d{1,9})/preview)", &HttpServer::serve_preview);
     add_api_route("/metrics", &HttpServer::serve_metrics);
+    server_.Get("/leader", std::bind_front(&HttpServer::serve_role, this));
     server_.Get(R"(/([a-z_.]{0,64}))", std::bind_front(&HttpServer::serve_asset, this));
   }
 
@@ -144,6 +149,12 @@ class HttpServer final : public DashboardServer {
     if (!status.ok()) set_error(response, get_http_status(status.code()), status.message());
   }
 
+  /// The page of a failed leader polls this, without a token, to find its successor.
+  void serve_role(const Request& /*request*/, Response& response) {
+    response.set_header("Access-Control-Allow-Origin", "*");
+    response.status = get_role().token_key ? 204 : 503;
+  }
+
   void serve_asset(const Request& request, Response& response) {
     const bool is_page = request.path == "/";
     if (const Role role = get_role(); is_page && !role.leader_address.empty()) {
@@ -171,6 +182,23 @@ class HttpServer final : public DashboardServer {
     const auto list_jobs = [](const ClusterView& view) { return view.list_jobs(kListedEndedJobCount); };
     LOCKSTEP_ASSIGN_OR_RETURN(const proto::JobList jobs, reader_.read_view<proto::JobList>(list_jobs));
     response.set_content(format_overview(cluster, jobs), kJsonType);
+    return {};
+  }
+
+  Status serve_coordinators(const Principal& /*viewer*/, const Request& /*request*/, Response& response) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const proto::ClusterInfo cluster, read_cluster());
+    response.set_content(format_coordinators(cluster), kJsonType);
+    return {};
+  }
+
+  Status serve_streams(const Principal& viewer, const Request& request, Response& response) {
+    const auto list_streams = [viewer, prefix = request.get_param_value("prefix"),
+                               first_name = request.get_param_value("first")](const ClusterView& view) {
+      return view.get_catalog().list_attributed_streams(viewer, prefix, first_name, kListedDatasetCount);
+    };
+    LOCKSTEP_ASSIGN_OR_RETURN(const AttributedStreamPage page,
+                              reader_.read_view<AttributedStreamPage>(list_streams));
+    response.set_content(format_streams(page), kJsonType);
     return {};
   }
 

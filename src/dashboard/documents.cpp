@@ -1,6 +1,7 @@
 #include "dashboard/documents.h"
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "utilities/unix_time.h"
 
@@ -105,6 +106,13 @@ Json convert_log_chunk(const proto::LogChunk& chunk) {
           {"text", chunk.text()}};
 }
 
+Json convert_stream(const AttributedStream& stream) {
+  return {{"name", stream.name},
+          {"creation_time", stream.creation_time},
+          {"record_count", stream.record_count},
+          {"attributes", stream.attributes}};
+}
+
 }  // namespace
 
 std::string format_overview(const proto::ClusterInfo& cluster, const proto::JobList& jobs) {
@@ -124,6 +132,23 @@ std::string format_job(const proto::JobInfo& job, const std::map<uint32_t, Stage
     stages[stage_index]["previews"] = convert_each(stage_telemetry.previews, convert_preview);
   }
   return serialize_document(std::move(document));
+}
+
+std::string format_coordinators(const proto::ClusterInfo& cluster) {
+  std::set<std::string> addresses;
+  for (const proto::CoordinatorInfo& coordinator : cluster.coordinators())
+    addresses.insert(coordinator.dashboard_address());
+  // Coordinators on different machines can have the same loopback address.
+  for (const proto::CoordinatorInfo& coordinator : cluster.coordinators()) {
+    if (coordinator.is_leader()) addresses.erase(coordinator.dashboard_address());
+  }
+  addresses.erase("");
+  return serialize_document({{"standby_addresses", addresses}});
+}
+
+std::string format_streams(const AttributedStreamPage& page) {
+  return serialize_document(
+      {{"streams", convert_each(page.streams, convert_stream)}, {"next_name", page.next_name}});
 }
 
 std::string format_logs(const proto::Logs& logs) {

@@ -1,5 +1,7 @@
 """The dashboard in headless Chromium, and its HTTP interface."""
 
+import contextlib
+import json
 import os
 import re
 import signal
@@ -11,12 +13,21 @@ from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
 from support.cluster import ClusterClient, run_lockstep, wait_until
-from support.scans import SMALL_FRAME_COUNT, SmallScan
+from support.scans import SMALL_FRAME_COUNT, ScriptedDetector, SmallScan
+from support.standing_pipeline import Pipeline
 
 MARKUP = "<b id=markup>text</b>"
 COUNT_PREVIEW_LEVELS = """
     return [...document.querySelectorAll("canvas")].map((canvas) =>
         new Set(canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height).data).size);
+"""
+READ_TABLE_ROWS = """
+    return [...document.querySelectorAll("tr")].slice(1).map((row) =>
+        Object.fromEntries([...row.cells].map((cell) => [cell.dataset.label, cell.innerText])));
+"""
+COUNT_OVERFLOWING_ELEMENTS = """
+    return [...document.querySelectorAll("main *")].filter((element) =>
+        element.getBoundingClientRect().right > 390).length;
 """
 
 
@@ -87,6 +98,77 @@ def test_page_requires_a_token_and_shows_markup_as_text(cluster, browser):
     browser.find_element("css selector", ".slots a").click()
     wait_for_texts(browser, f"Job {job_id}: {MARKUP}", f"printed {MARKUP}")
     assert browser.find_elements("id", "markup") == []
+
+
+def test_pipeline_page_shows_every_scan(cluster, browser, tmp_path):
+    scan = SmallScan.write_files(tmp_path)
+    (tmp_path / "1.csv").write_text(scan.positions_path.read_text())
+    (tmp_path / "2.csv").write_text("x,y\n" + "0,0\n" * SMALL_FRAME_COUNT)
+    with contextlib.closing(ScriptedDetector(scan.read_frames())) as detector:
+        settings = scan.get_settings(detector=detector.address, positions="{series}.csv")
+        pipeline = Pipeline(cluster, tmp_path, settings)
+        detector.send_series(1, range(3, SMALL_FRAME_COUNT))
+        detector.send_series(2)
+        statuses = pipeline.wait_for_scans(2)
+    browser.get(cluster.get_status()["dashboard_url"])
+    wait_for_texts(browser, f"Scans of {pipeline.name}")
+    link = browser.find_element("partial link text", "Scans of").get_attribute("href")
+    browser.switch_to.new_window("tab")
+    browser.get(link)
+    wait_for_texts(browser, "Newest scans")
+    failed, succeeded = browser.execute_script(READ_TABLE_ROWS)
+    assert (failed["State"], failed["Problems"]) == ("failed", statuses[1]["error"])
+    assert (succeeded["State"], succeeded["Frames"], succeeded["Missing"]) == ("succeeded", "97", "3")
+    assert re.fullmatch(r"[0-9.]+ m?s", succeeded["Time to result"])
+    assert browser.execute_script(COUNT_PREVIEW_LEVELS)[0] > 10
+
+    run_lockstep("cluster", "add-user", "--directory", cluster.directory, "other")
+    other_url = ClusterClient(cluster.directory / "users/other/client.toml").get_status()["dashboard_url"]
+    assert json.loads(fetch_resource(other_url, f"api/streams?prefix={pipeline.name}/")[1])["streams"] == []
+
+
+@pytest.mark.parametrize("fault", ["kill_node", "pause_node"])
+def test_page_marks_old_data_and_follows_the_new_leader(fault, start_cluster, browser):
+    cluster = start_cluster(coordinator_count=3, worker_count=1)
+    job_id = cluster.submit_program("--ranks", 1, "--name", "watched", "--", "sleep", 600)
+    browser.get(f"{cluster.get_status()['dashboard_url']}&job={job_id}")
+    wait_for_texts(browser, f"Job {job_id}: watched")
+    leader_name = cluster.get_leader_name()
+    standby_names = {f"coordinator-{number}" for number in (1, 2, 3)} - {leader_name}
+    for name in standby_names:
+        cluster.pause_node(name)
+    getattr(cluster, fault)(leader_name)
+    wait_for_texts(browser, "Not live: this data is", "does not respond")
+    for name in standby_names:
+        cluster.resume_node(name)
+    wait_until(lambda: "Not live" not in (text := get_page_text(browser)) and "watched" in text)
+    if fault == "pause_node":
+        cluster.kill_node(leader_name)
+    assert browser.current_url == f"{cluster.get_status()['dashboard_url'].partition('#')[0]}#job={job_id}"
+
+
+def test_wait_reason_and_failure_fit_a_phone(cluster, browser):
+    command = ["sh", "-c", f"echo {'x' * 200} >&2; exit 3"]
+    job = cluster.wait_for_job(cluster.submit_program("--ranks", 1, "--max-attempts", 1, "--", *command))
+    cluster.submit_program("--ranks", 1, "--", "sleep", 600)
+    cluster.submit_program("--ranks", 32, "--name", "long_name_" * 8, "--", "true")
+    metrics = dict(width=390, height=844, deviceScaleFactor=1, mobile=True)
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    for fragment, text in [("", "has accumulated 31 of 32 slots"), (f"&job={job['job_id']}", "Attempts of")]:
+        browser.get(cluster.get_status()["dashboard_url"] + fragment)
+        wait_for_texts(browser, text)
+        assert browser.execute_script(COUNT_OVERFLOWING_ELEMENTS) == 0
+
+
+def test_long_job_stays_listed_when_it_ends_after_many_newer_ones(cluster):
+    job_id = cluster.submit_program("--ranks", 1, "--", "sleep", 600)
+    for _ in range(100):
+        cluster.submit_program("--ranks", 1, "--", "true")
+    wait_until(lambda: sum(job["state"] == "succeeded" for job in cluster.list_jobs()) == 100)
+    cluster.run("job", "cancel", job_id)
+    cluster.wait_for_job(job_id)
+    jobs = json.loads(fetch_resource(cluster.get_status()["dashboard_url"], "api/overview")[1])["jobs"]
+    assert (len(jobs), jobs[0]["job_id"], jobs[0]["state"]) == (100, job_id, "cancelled")
 
 
 def test_token_gives_access_only_to_its_users_logs(cluster):

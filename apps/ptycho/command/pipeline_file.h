@@ -1,4 +1,4 @@
-// The TOML file that defines a pipeline (docs/beamline.md).
+// The TOML file that defines a pipeline (docs/pipelines.md).
 #pragma once
 
 #include "ptycho/pipeline/pipeline_options.h"

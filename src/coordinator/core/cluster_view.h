@@ -12,6 +12,8 @@
 
 namespace lockstep {
 
+class StorageCatalog;
+
 /// What a stage's processes have reported to this leader.
 struct StageTelemetry {
   struct VersionedPreview {
@@ -29,7 +31,7 @@ class ClusterView {
   virtual ~ClusterView() = default;
 
   virtual proto::ClusterInfo describe_cluster() const = 0;
-  /// Returns all active jobs and the newest `maximum_ended_job_count` ended ones, oldest first.
+  /// Returns all active jobs and the `maximum_ended_job_count` that ended last, in the order of submission.
   virtual proto::JobList list_jobs(size_t maximum_ended_job_count) const = 0;
   /// Returns kNotFound for an unknown or expired job, and kPermissionDenied for another user's.
   virtual Status check_access(const Principal& principal, JobId job_id) const = 0;
@@ -39,6 +41,7 @@ class ClusterView {
   virtual proto::Logs read_log_tail(JobId job_id, size_t size_bytes) const = 0;
   /// Returns the telemetry by stage index.
   virtual std::map<uint32_t, StageTelemetry> get_telemetry(JobId job_id) const = 0;
+  virtual const StorageCatalog& get_catalog() const = 0;
 };
 
 }  // namespace lockstep

@@ -1,5 +1,7 @@
 #include "coordinator/core/job_archive.h"
 
+#include <algorithm>
+
 #include "coordinator/core/record_keys.h"
 
 namespace lockstep::coordinator {
@@ -65,6 +67,18 @@ proto::EndedJobRecord JobArchive::extract_job(JobId job_id) {
 const JobArchive::EndedJob* JobArchive::find_job(JobId job_id) const {
   const auto entry = jobs_.find(job_id);
   return entry == jobs_.end() ? nullptr : &entry->second;
+}
+
+std::vector<JobId> JobArchive::list_last_ended_jobs(size_t maximum_count) const {
+  std::vector<std::pair<double, JobId>> candidates;
+  for (const RetentionQueue& queue : queues_) {
+    std::copy_n(queue.jobs_by_end_time.rbegin(), std::min(maximum_count, queue.jobs_by_end_time.size()),
+                std::back_inserter(candidates));
+  }
+  std::sort(candidates.rbegin(), candidates.rend());
+  std::vector<JobId> job_ids(std::min(maximum_count, candidates.size()));
+  for (size_t index = 0; index < job_ids.size(); ++index) job_ids[index] = candidates[index].second;
+  return job_ids;
 }
 
 uint64_t JobArchive::get_commit_count(AttemptId attempt_id) const {

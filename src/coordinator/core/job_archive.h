@@ -30,6 +30,8 @@ class JobArchive {
   /// Returns nullptr for an unknown job.
   const EndedJob* find_job(JobId job_id) const;
   const std::map<JobId, EndedJob>& get_jobs() const { return jobs_; }
+  /// Returns at most `maximum_count` jobs, the one that ended last first.
+  std::vector<JobId> list_last_ended_jobs(size_t maximum_count) const;
   /// Returns how many commits of the attempt have applied; 0 for an unknown attempt.
   uint64_t get_commit_count(AttemptId attempt_id) const;
 

@@ -309,10 +309,8 @@ proto::ClusterInfo JobTable::describe_cluster() const {
 proto::JobList JobTable::list_jobs(size_t maximum_ended_job_count) const {
   std::map<JobId, proto::JobInfo> jobs;
   const auto& ended_jobs = archive_.get_jobs();
-  for (auto job = ended_jobs.rbegin(); job != ended_jobs.rend() && jobs.size() < maximum_ended_job_count;
-       ++job) {
-    jobs.emplace(job->first, job->second.summary);
-  }
+  for (const JobId job_id : archive_.list_last_ended_jobs(maximum_ended_job_count))
+    jobs.emplace(job_id, ended_jobs.at(job_id).summary);
   for (const auto& [job_id, job] : controllers_) {
     if (job->is_started() && !ended_jobs.contains(job_id)) jobs.emplace(job_id, job->summarize_job());
   }

@@ -52,6 +52,7 @@ class JobTable final : public ClusterView {
   std::map<uint32_t, StageTelemetry> get_telemetry(JobId job_id) const override {
     return telemetry_.get_job_telemetry(job_id);
   }
+  const StorageCatalog& get_catalog() const override { return *context_.catalog; }
 
  private:
   using SubmissionKey = std::pair<std::string, std::string>;  ///< The user and the submission_key.

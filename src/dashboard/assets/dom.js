@@ -45,8 +45,10 @@ export function createSection(title, ...children) {
 
 export function createTable(headings, rows, emptyText) {
   if (rows.length === 0) return createElement("span", {class: "muted"}, emptyText);
-  const createRow = (tag, cells) => createElement("tr", {}, cells.map((cell) => createElement(tag, {}, cell)));
-  return createElement("table", {}, createRow("th", headings), rows.map((cells) => createRow("td", cells)));
+  const createCell = (content, index) => createElement("td", {"data-label": headings[index]}, content);
+  return createElement("table", {},
+    createElement("tr", {}, headings.map((heading) => createElement("th", {}, heading))),
+    rows.map((cells) => createElement("tr", {}, cells.map(createCell))));
 }
 
 /** `entries` are [label, value] pairs. */

@@ -5,8 +5,8 @@ import {createElement, formatNumber} from "./dom.js";
 
 const PLOT = {width: 380, height: 240, left: 62, right: 366, top: 14, bottom: 216};
 
-// The latest image of each preview of the displayed job, by path.
-const imageCache = {jobId: null, entries: new Map()};
+// The latest image of each preview of the displayed page, by path.
+const imageCache = {fragment: null, entries: new Map()};
 
 async function fetchImage(path) {
   const response = await fetchResource(path);
@@ -24,15 +24,19 @@ function createFigure(content, caption) {
   return createElement("figure", {}, content, createElement("figcaption", {}, caption));
 }
 
-export async function loadPreview(jobId, stageIndex, {name, version}) {
-  if (imageCache.jobId !== jobId) Object.assign(imageCache, {jobId, entries: new Map()});
+export async function loadPreviewCanvas(jobId, stageIndex, {name, version}) {
+  if (imageCache.fragment !== location.hash) Object.assign(imageCache, {fragment: location.hash, entries: new Map()});
   const {entries} = imageCache;
   const path = `jobs/${jobId}/stages/${stageIndex}/preview?name=${encodeURIComponent(name)}`;
   if (entries.get(path)?.version !== version) entries.set(path, {version, image: await fetchImage(path)});
   const {image} = entries.get(path);
   const canvas = createElement("canvas", {"width": image.width, "height": image.height, "data-version": version});
   canvas.getContext("2d").putImageData(image, 0, 0);
-  return createFigure(canvas, name);
+  return canvas;
+}
+
+export async function loadPreview(jobId, stageIndex, preview) {
+  return createFigure(await loadPreviewCanvas(jobId, stageIndex, preview), preview.name);
 }
 
 /** Returns null if `history` has fewer than two finite values of the metric. */

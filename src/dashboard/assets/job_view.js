@@ -6,6 +6,7 @@ import {
   formatDuration, formatNumber, formatPercentage,
 } from "./dom.js";
 import {createMetricPlot, loadPreview} from "./figures.js";
+import {createPipelineLink} from "./pipeline_view.js";
 
 const PLOTTED_METRIC_PATTERN = /(error|loss)$/;
 const MAXIMUM_LOG_LINE_COUNT = 1000;
@@ -20,6 +21,7 @@ function createSummary(job) {
       ["Slots", formatNumber(job.used_slot_count)],
       ["Duration", formatDuration((job.end_time || job.time) - job.submit_time)],
     ]),
+    createPipelineLink(job),
     job.wait_reason && createElement("p", {}, job.wait_reason),
     job.error && createElement("pre", {class: "failure"}, job.error));
 }

@@ -1,24 +1,47 @@
 // Selects the view from the URL's fragment, and refreshes it.
 
-import {storeAccessToken} from "./api.js";
-import {updateChildren} from "./dom.js";
+import {openNewLeader, storeAccessToken, updateCoordinatorAddresses} from "./api.js";
+import {formatDuration, updateChildren} from "./dom.js";
 import {loadJobView} from "./job_view.js";
 import {loadOverview} from "./overview.js";
+import {loadPipelineView} from "./pipeline_view.js";
 
 const REFRESH_INTERVAL_MILLISECONDS = 1000;
+
+const displayedView = {fragment: null, updateTime: 0};
+
+function loadView(parameters) {
+  if (parameters.has("job")) return loadJobView(Number(parameters.get("job")));
+  return parameters.has("pipeline") ? loadPipelineView(parameters.get("pipeline")) : loadOverview();
+}
+
+function showError(text) {
+  Object.assign(document.getElementById("error"), {textContent: text, hidden: text === ""});
+  document.getElementById("view").classList.toggle("stale", text !== "");
+}
 
 async function refreshView() {
   storeAccessToken();
   const fragment = location.hash;
-  const jobId = new URLSearchParams(fragment.slice(1)).get("job");
-  const errorElement = document.getElementById("error");
+  const viewElement = document.getElementById("view");
   try {
-    const sections = await (jobId ? loadJobView(Number(jobId)) : loadOverview());
-    if (fragment === location.hash) updateChildren(document.getElementById("view"), sections);
-    errorElement.hidden = true;
+    await updateCoordinatorAddresses();
+    const sections = await loadView(new URLSearchParams(fragment.slice(1)));
+    if (fragment !== location.hash) return;
+    updateChildren(viewElement, sections);
+    Object.assign(displayedView, {fragment, updateTime: Date.now()});
+    showError("");
   } catch (error) {
-    errorElement.textContent = `Cannot update the page: ${error.message}`;
-    errorElement.hidden = false;
+    if (error.status === 503) openNewLeader();
+    if (fragment !== location.hash) return;
+    if (fragment === displayedView.fragment) {
+      const age = formatDuration((Date.now() - displayedView.updateTime) / 1000);
+      showError(`Not live: this data is ${age} old. Cause: ${error.message}`);
+    } else {
+      updateChildren(viewElement, []);
+      displayedView.fragment = null;
+      showError(`Cannot load the page: ${error.message}`);
+    }
   }
 }
 

@@ -5,6 +5,7 @@ import {
   createDefinitionList, createElement, createLegend, createSection, createStateLabel, createTable,
   formatDuration, formatNumber, formatPercentage,
 } from "./dom.js";
+import {createPipelineLink} from "./pipeline_view.js";
 
 // Consecutive multiples of the golden angle are distant hues.
 const HUE_STEP_DEGREES = 137.5;
@@ -31,6 +32,12 @@ function createSummary({metrics, coordinator_count, replication_factor}) {
     ["Stored", `${(metrics.lockstep_storage_replica_bytes / 1e9).toFixed(2)} GB`],
     ["Unreadable blocks", formatNumber(metrics.lockstep_storage_unreadable_blocks)],
   ]));
+}
+
+function createPipelineList({jobs}) {
+  const latestJobs = new Map(jobs.filter(createPipelineLink).map((job) => [job.name, job]));
+  const rows = [...latestJobs.values()].map((job) => [createPipelineLink(job), job.user, createStateLabel(job.state)]);
+  return createSection("Pipelines", createTable(["Pipeline", "User", "Job state"], rows, "No pipeline runs."));
 }
 
 function createSlotBar({jobs, metrics}) {
@@ -98,6 +105,6 @@ function createJobList({jobs, time}) {
 
 export async function loadOverview() {
   const overview = await fetchJson("overview");
-  return [createSummary, createSlotBar, createWorkerGrid, createQueue, createJobList]
+  return [createSummary, createPipelineList, createSlotBar, createWorkerGrid, createQueue, createJobList]
     .map((createPart) => createPart(overview));
 }

@@ -163,6 +163,24 @@ class Catalog final : public StorageCatalog {
     return datasets_.get_table().find_view(name);
   }
 
+  AttributedStreamPage list_attributed_streams(const Principal& principal, const std::string& name_prefix,
+                                               const std::string& first_name,
+                                               uint32_t newest_count) const override {
+    wire::CatalogRequest request;
+    request.set_dataset_name(name_prefix);
+    request.mutable_listing_page()->set_first_name(first_name);
+    request.mutable_listing_page()->set_newest_count(newest_count);
+    const wire::CatalogResponse response = datasets_.get_table().list_datasets(principal, request);
+    AttributedStreamPage page{.next_name = response.next_name()};
+    for (const wire::DatasetSummary& dataset : response.datasets()) {
+      if (dataset.attributes().empty()) continue;
+      page.streams.push_back({dataset.name(), dataset.creation_time(), dataset.record_count()});
+      for (const auto& attribute : dataset.attributes())
+        page.streams.back().attributes[attribute.key()] = attribute.value();
+    }
+    return page;
+  }
+
   Status check_dataset_readable(const Principal& principal, std::string_view name) const override {
     const DatasetView* view = find_dataset(name);
     return view == nullptr ? Status() : check_read_permission(principal, name, view->access);

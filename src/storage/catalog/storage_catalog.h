@@ -79,6 +79,18 @@ struct DatasetView {
   std::string wait_reason;  ///< Set while the segments of a failed writer cannot be recovered. Not durable.
 };
 
+struct AttributedStream {
+  std::string name;
+  double creation_time = 0;
+  uint64_t record_count = 0;
+  std::map<std::string, std::string> attributes;
+};
+
+struct AttributedStreamPage {
+  std::vector<AttributedStream> streams;
+  std::string next_name;  ///< The first name of the next page, or empty.
+};
+
 struct CatalogEffects {
   struct Command {
     WorkerId worker_id;
@@ -160,6 +172,11 @@ class StorageCatalog {
   /// Returns nullptr for an unknown name. Valid until the next non-const call. A user may delete an
   /// unpinned dataset at any time, so a job retains the parts that it reads.
   virtual const DatasetView* find_dataset(std::string_view name) const = 0;
+  /// Returns the streams with attributes among the `newest_count` readable datasets of one page of names.
+  virtual AttributedStreamPage list_attributed_streams(const Principal& principal,
+                                                       const std::string& name_prefix,
+                                                       const std::string& first_name,
+                                                       uint32_t newest_count) const = 0;
   /// Returns kPermissionDenied if the dataset exists and is neither owned by nor shared with `principal`.
   virtual Status check_dataset_readable(const Principal& principal, std::string_view name) const = 0;
   /// A sealed dataset cannot be deleted while a job, which a new leader would resume from it, pins its name.
