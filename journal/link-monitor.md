@@ -121,7 +121,8 @@ Single runs on 8 workers in network namespaces, on an 8-core machine with other 
 The last time stays. By calculation, a connection with 5% loss each way is silent for 5 s once in 100,000 retransmission timeouts.
 
 `tests/faults/packet_delay.py` now adds real delay through a TUN device. `faults.campaign slow-links` ran 7 gangs without an abort: four at
-10 Mbit/s with 100 ms each way and queues of 0.1 s or 5 s, two without the delay, and one with 5% loss.
+10 Mbit/s with 100 ms each way and queues of 0.1 s or 5 s, two without the delay, and one with 5% loss. On 32 cores, 40 more had none, nor
+had 90 s of `saturation`. `docs/performance/faults.md` has the abort times of 339 faults.
 
 ## Lines of code
 

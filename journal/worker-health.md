@@ -68,10 +68,15 @@ runs say nothing about the added time.
 | With all disks full, the writers were quarantined | Each failed write counted against its writer | Only a local write counts, only if few workers lack space, and it never quarantines |
 | A retry on 98 machines used one that was 4 to 6 times slower | A gang shrank only for a defect that had already delayed it | It omits every worker with a slow processor or a bad link |
 
-In the run with 40 workers, one healthy worker's links also measured 2.8 against a median of 31 MB/s. No rule was added for that.
+The first rule for one direction acted on a single test. With 404 workers on 32 cores it gave 309 false findings in 80 s, at medians of 7 to
+40 MB/s. A finding now needs three consecutive slow samples, which a link that is slow both ways gives in one test. While more than a tenth of
+the rates are 2 to 8 times below the median, it needs eight. A retest before every finding was rejected: by our estimate it adds 1.5 s to a
+replacement that already costs 3 to 3.6 s of the allowed 5. With independent log-normal rates, the rule degrades nobody at a sigma of 1.3,
+which gives about twice as many slow directions as that run. With 2.5 instead of 2 it missed the overload by chance, also at 1.8.
 
 `tests/faults/partial_reachability_trial.py` runs a scan on real processes. Among 32 workers, the four partly reachable ones were quarantined
 6.4 to 6.9 s before the launch, and no other was degraded. The only abort was that of the fifth, destroyed worker, and the image had the same bits.
+It also passed with 404 workers on 32 cores (95e551c), with the quarantines 3.4 to 3.7 s before the launch.
 
 ## Limits
 

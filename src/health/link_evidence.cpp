@@ -19,6 +19,12 @@ constexpr double kLossDecaySeconds = 1.5;
 constexpr double kMinimumLostPacketCount = 8;
 constexpr double kMinimumLossFraction = 0.015;
 constexpr double kSlowLinkFactor = 8;
+/// A test gives a worker two samples in each direction.
+constexpr size_t kRequiredSlowSampleCount = 3;
+constexpr size_t kOverloadedSlowSampleCount = 8;
+/// Under an overload, more than this fraction of the rates are below the median by kScatterFactor.
+constexpr double kOverloadedScatterFraction = 0.1;
+constexpr double kScatterFactor = 2;
 /// One bad link does not show which end is at fault.
 constexpr size_t kMinimumBadLinkCount = 2;
 /// Randomly scattered bad links exceed this multiple of their mean at fewer than 1 in 1,000 workers.
@@ -91,8 +97,11 @@ void LinkEvidence::record_measurement(WorkerId reporter_id, const proto::LinkMea
       std::exp(-to_seconds(now - std::exchange(link.measurement_time, now)) / kLossDecaySeconds);
   link.packet_count = weight * link.packet_count + measurement.packet_count();
   link.lost_packet_count = weight * link.lost_packet_count + measurement.lost_packet_count();
-  if (measurement.delivery_bytes_per_second() > 0)
-    link.rates[reporter_id < peer_id ? 0 : 1] = {measurement.delivery_bytes_per_second(), now};
+  if (measurement.delivery_bytes_per_second() <= 0) return;
+  Rate& rate = link.rates[reporter_id < peer_id ? 0 : 1];
+  if (rate.samples.size() == kOverloadedSlowSampleCount) rate.samples.pop_back();
+  rate.samples.insert(rate.samples.begin(), measurement.delivery_bytes_per_second());
+  rate.time = now;
 }
 
 void LinkEvidence::record_failure(WorkerId reporter_id, WorkerId peer_id, Duration now) {
@@ -224,12 +233,14 @@ void LinkEvidence::find_slow_links(std::vector<Finding>& findings) const {
   struct Direction {
     double best_bytes_per_second = 0;
     std::set<WorkerId> peer_ids;
+    std::vector<const Rate*> rates;
   };
   std::map<std::pair<WorkerId, std::string_view>, Direction> directions;
   const auto add_rate = [&](WorkerId worker_id, std::string_view name, WorkerId peer_id, const Rate& rate) {
-    if (rate.bytes_per_second == 0) return;
+    if (rate.samples.empty()) return;
     Direction& direction = directions[{worker_id, name}];
-    direction.best_bytes_per_second = std::max(direction.best_bytes_per_second, rate.bytes_per_second);
+    direction.best_bytes_per_second = std::max(direction.best_bytes_per_second, rate.samples.front());
+    direction.rates.push_back(&rate);
     direction.peer_ids.insert(peer_id);
   };
   for (const auto& [ends, link] : links_) {
@@ -241,20 +252,32 @@ void LinkEvidence::find_slow_links(std::vector<Finding>& findings) const {
   if (directions.empty()) return;
   std::vector<double> best_rates;
   for (const auto& [key, direction] : directions) best_rates.push_back(direction.best_bytes_per_second);
-  const double median_rate = compute_median(std::move(best_rates));
-  const auto is_slow = [&](double rate) { return rate > 0 && rate * kSlowLinkFactor < median_rate; };
-  LinkGraph graph = select_links(
-      [&](const Link& link) { return std::ranges::any_of(link.rates, is_slow, &Rate::bytes_per_second); });
+  const double median_rate = compute_median(best_rates);
+  const auto is_slow = [&](double rate) { return rate * kSlowLinkFactor < median_rate; };
+  const auto scattered_count = static_cast<double>(std::ranges::count_if(
+      best_rates, [&](double rate) { return !is_slow(rate) && rate * kScatterFactor < median_rate; }));
+  const bool is_overloaded =
+      scattered_count > kOverloadedScatterFraction * static_cast<double>(best_rates.size());
+  const auto count_slow_samples = [&](const Rate& rate) -> size_t {
+    return std::ranges::find_if_not(rate.samples, is_slow) - rate.samples.begin();
+  };
+  LinkGraph graph =
+      select_links([&](const Link& link) { return std::ranges::any_of(link.rates, count_slow_samples); });
   for (const CommonEnd& end : extract_common_ends(graph)) {
-    for (const std::string_view name : {"to", "from"}) {
+    size_t sample_count = 0;
+    std::string reason;
+    for (const std::string_view name : {"from", "to"}) {
       const Direction& direction = directions[{end.worker_id, name}];
-      if (direction.peer_ids.size() < kMinimumBadLinkCount || !is_slow(direction.best_bytes_per_second))
-        continue;
-      findings.push_back({end.worker_id, proto::WORKER_DEFECT_SLOW_LINK,
-                          fmt::format("its links {} {} carry at most {:.1f} MB/s; the median is {:.1f} MB/s",
-                                      name, describe_peers(direction.peer_ids),
-                                      direction.best_bytes_per_second / 1e6, median_rate / 1e6)});
+      if (!is_slow(direction.best_bytes_per_second)) continue;
+      for (const Rate* rate : direction.rates) sample_count += count_slow_samples(*rate);
+      if (direction.peer_ids.size() < kMinimumBadLinkCount) continue;
+      reason = fmt::format("its links {} {} carry at most {:.1f} MB/s; the median is {:.1f} MB/s", name,
+                           describe_peers(direction.peer_ids), direction.best_bytes_per_second / 1e6,
+                           median_rate / 1e6);
     }
+    if (!reason.empty() &&
+        sample_count >= (is_overloaded ? kOverloadedSlowSampleCount : kRequiredSlowSampleCount))
+      findings.push_back({end.worker_id, proto::WORKER_DEFECT_SLOW_LINK, std::move(reason)});
   }
 }
 

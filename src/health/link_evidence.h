@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "health/finding.h"
 #include "proto/health.pb.h"
@@ -34,7 +35,7 @@ class LinkEvidence {
 
  private:
   struct Rate {
-    double bytes_per_second = 0;  ///< 0: not measured.
+    std::vector<double> samples;  ///< In bytes per second, the latest first.
     Duration time{};
   };
 

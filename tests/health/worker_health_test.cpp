@@ -146,10 +146,13 @@ TEST_F(WorkerHealthTest, DegradesWorkerThatLosesOnePercentInEachDirection) {
 }
 
 TEST_F(WorkerHealthTest, DegradesWorkersWhoseLinksAreSlowInOneDirection) {
-  report_ring(2, [](bool touches_worker_7, auto& link) {
-    const bool is_from_worker_7 = touches_worker_7 && link.peer_worker_id() != 7;
-    link.set_delivery_bytes_per_second(is_from_worker_7 || link.peer_worker_id() == 20 ? 6e6 : 1e8);
-  });
+  for (int test_index = 0; test_index < 2; ++test_index) {
+    EXPECT_THAT(list_degraded(), IsEmpty());
+    report_ring(2, [](bool touches_worker_7, auto& link) {
+      const bool is_from_worker_7 = touches_worker_7 && link.peer_worker_id() != 7;
+      link.set_delivery_bytes_per_second(is_from_worker_7 || link.peer_worker_id() == 20 ? 6e6 : 1e8);
+    });
+  }
   EXPECT_THAT(list_degraded(), ElementsAre(7, 20));
   EXPECT_THAT(health_.get_finding({7}).reason, HasSubstr("its links to workers 8, 9 carry"));
   EXPECT_THAT(health_.get_finding({20}).reason, HasSubstr("its links from workers 18, 19 carry"));
@@ -200,8 +203,9 @@ TEST_F(WorkerHealthTest, ComparesCpuSharesOnlyIfMostWorkersAreIdle) {
 
 TEST_F(WorkerHealthTest, WidelyScatteredRatesDegradeNobody) {
   std::mt19937 random(1);
-  std::lognormal_distribution<float> distribution(18, 0.7F);
-  for (int test_index = 0; test_index < 50; ++test_index) {
+  for (int test_index = 0; test_index < 100; ++test_index) {
+    // With the second sigma, one direction of about 4% of the workers is slow in each test.
+    std::lognormal_distribution<float> distribution(18, test_index < 50 ? 0.7F : 1.3F);
     report_ring(2, [&](bool, auto& link) { link.set_delivery_bytes_per_second(distribution(random)); });
     ASSERT_THAT(list_degraded(), IsEmpty());
   }
