@@ -66,6 +66,9 @@ at first.
   does not hear one of its ends, or has only just heard it again.
 - **A healthy worker of a small cluster was quarantined** when two partly reachable workers both lacked the link to it (3 of about 3,000 seeds). It is then the
   common end of two links that really are cut, which a defect of its own would produce too. The checker now accepts exactly this case.
+- The next 11,000 seeds gave three violations. In one, the leader confirmed links to paused workers as cut. It compared their silence with its own
+  active time, which omits its pauses and starts at its election; it now uses the real time. In one, a closed connection counted toward a
+  quarantine just before the peer's crash was known. In the third, injected slow transactions caused a failover, which the checker did not count as a cause.
 - Two defects of the network model: a frame could arrive sooner than the link's delay, and a connection kept delivering without acknowledgements.
 
 The removal of "a commit waits for earlier output stages" had gone undetected in 1,500 seeds. That was too few: it crashes the leader in seed 3,780.

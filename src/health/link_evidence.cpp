@@ -5,6 +5,7 @@
 #include <cmath>
 #include <unordered_set>
 
+#include "health/timeouts.h"
 #include "utilities/statistics.h"
 
 namespace lockstep {
@@ -176,7 +177,12 @@ void LinkEvidence::find_unanswered_links(size_t worker_count, Duration now, std:
     std::erase_if(end.peer_ids,
                   [&](WorkerId peer_id) { return !get_link(end.worker_id, peer_id).has_failed(); });
     if (end.peer_ids.empty()) continue;
-    if (end.peer_ids.size() < kMinimumBadLinkCount) {
+    // The report of a closed connection can arrive just before the leader learns of the peer's crash.
+    const size_t established_count = std::ranges::count_if(end.peer_ids, [&](WorkerId peer_id) {
+      const Link& link = get_link(end.worker_id, peer_id);
+      return link.state == proto::LINK_STATE_UNREACHABLE || now - *link.failure_time >= kProbeInterval;
+    });
+    if (established_count < kMinimumBadLinkCount) {
       findings.push_back({end.worker_id, proto::WORKER_DEFECT_FAILED_LINK,
                           fmt::format("its link to worker {} has failed", *end.peer_ids.begin())});
       continue;

@@ -44,6 +44,24 @@ TEST(MembershipTest, ExtendsTimeoutWhenSomeOfTheSilentWorkersReturn) {
   EXPECT_EQ(count_worker_losses(cluster), 0);
 }
 
+TEST(MembershipTest, NewLeaderConfirmsNoSilenceWithoutARoundTripOfThePeer) {
+  ScriptedCluster cluster(3);
+  ASSERT_OK(cluster.fail_over());
+  proto::WorkerEvent event;
+  proto::LinkReport& link = *event.mutable_heartbeat()->mutable_report()->add_links();
+  *link.mutable_peer() = ScriptedCluster::get_address(2);
+  link.set_state(proto::LINK_STATE_SILENT);
+  link.set_unanswered_seconds(6);
+  cluster.send_event(1, event);
+  EXPECT_EQ(cluster.get_worker(1).confirmed_link_count, 0);
+
+  proto::WorkerEvent peer_event;
+  peer_event.mutable_heartbeat()->set_leader_seconds(1e9);  // The start of the cluster.
+  cluster.send_event(2, peer_event);
+  cluster.send_event(1, event);
+  EXPECT_EQ(cluster.get_worker(1).confirmed_link_count, 1);
+}
+
 TEST(MembershipTest, LeaderThatWasCutOffLetsWorkersReconnect) {
   ScriptedCluster cluster(3);
   set_silent(cluster, 3, true);

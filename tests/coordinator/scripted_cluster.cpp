@@ -121,6 +121,7 @@ void ScriptedCluster::deliver_frame(const CoordinatorEffects::OutgoingFrame& fra
 }
 
 void ScriptedCluster::execute_command(uint32_t worker_id, const proto::Command& command) {
+  get_worker(worker_id).confirmed_link_count += command.heartbeat().unreachable_worker_ids_size();
   ScriptedWorker& worker = get_worker(worker_id);
   if (!command.has_heartbeat()) worker.commands.push_back(command);
   if (command.has_worker_accepted()) queue_event(worker_id, make_inventory_event(worker));

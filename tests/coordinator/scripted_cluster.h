@@ -14,6 +14,7 @@ namespace lockstep {
 struct ScriptedWorker {
   bool is_silent = false;
   uint64_t incarnation = 1;
+  int confirmed_link_count = 0;  ///< Of the silent links that it has reported.
   proto::WritePosition write_position;
   std::optional<ConnectionId> connection_id;
   std::map<uint64_t, proto::LaunchTask> tasks;  ///< By attempt_id, like `gangs`.

@@ -125,6 +125,15 @@ TEST_F(WorkerHealthTest, FailuresOfLinksToPausedPeersDoNotImplicateTheReporter) 
   EXPECT_EQ(list_workers(HealthState::kHealthy).size(), kWorkerCount);
 }
 
+TEST_F(WorkerHealthTest, FailuresThatPrecedeTheLossOfThePeersQuarantineNobody) {
+  for (const uint32_t peer_id : {7, 8}) health_.record_link_failure({1}, {peer_id}, now_);
+  for (const uint32_t peer_id : {3, 4}) health_.record_link_failure({2}, {peer_id}, now_);
+  health_.update_conditions(now_);
+  for (const uint32_t peer_id : {7, 8}) health_.record_worker_lost({peer_id});
+  now_ += kProbeInterval;
+  EXPECT_THAT(list_quarantined(), ElementsAre(2));
+}
+
 TEST_F(WorkerHealthTest, QuarantinesAtMostOneTenth) {
   for (uint32_t worker_id = 1; worker_id <= 6; ++worker_id)
     report_links(worker_id, {10 + worker_id, 20 + worker_id});

@@ -106,7 +106,7 @@ bool Membership::record_probe(const proto::Datagram::LeaderProbe& probe) {
 
 void Membership::answer_heartbeat(WorkerId worker_id, const proto::Heartbeat& heartbeat) {
   Worker& worker = workers_.at(worker_id);
-  worker.acknowledged_answer_time = from_seconds(heartbeat.leader_seconds());
+  worker.acknowledged_unix_time = heartbeat.leader_seconds();
   const Duration now = clock_.get_active_time();
   proto::Command command;
   proto::Heartbeat& answer = *command.mutable_heartbeat();
@@ -116,7 +116,7 @@ void Membership::answer_heartbeat(WorkerId worker_id, const proto::Heartbeat& he
   if (answer.unreachable_worker_ids().empty() && now - worker.last_answer_time < kMinimumAnswerInterval)
     return;
   worker.last_answer_time = now;
-  answer.set_leader_seconds(to_seconds(now));
+  answer.set_leader_seconds(clock_.get_unix_time());
   send_command(worker_id, command);
 }
 
@@ -124,9 +124,9 @@ bool Membership::has_link_failed(const proto::LinkReport& link) const {
   if (link.state() != proto::LINK_STATE_SILENT || !is_known({link.peer().worker_id()})) return false;
   if (link.is_first_contact() && workers_.size() > kMaximumFastContactWorkerCount) return false;
   // A round trip that began after the first probe has overtaken it, so no queue or pause of the peer holds
-  // it.
-  return workers_.at({link.peer().worker_id()}).acknowledged_answer_time >
-         clock_.get_active_time() - from_seconds(link.unanswered_seconds());
+  // it. The active time would omit a pause of the leader, during which the silence has continued.
+  return workers_.at({link.peer().worker_id()}).acknowledged_unix_time >
+         clock_.get_unix_time() - link.unanswered_seconds();
 }
 
 void Membership::disconnect_worker(WorkerId worker_id) {

@@ -80,8 +80,8 @@ class Membership {
     std::optional<WorkerConnection> connection;
     Duration last_activity_time{};
     Duration last_answer_time{};
-    Duration acknowledged_answer_time{};  ///< The worker has received the answer that was sent then.
-    Duration congestion_end_time{};       ///< Until then, its latest probe shows that it is only slow.
+    double acknowledged_unix_time = 0;  ///< The worker has received the answer that was sent then.
+    Duration congestion_end_time{};     ///< Until then, its latest probe shows that it is only slow.
     bool is_draining = false;
   };
 

@@ -71,6 +71,9 @@ void SimulatedCoordinator::load_core(const MetadataSnapshot& snapshot) {
   Kernel& kernel = world_.kernel;
   kernel.print_trace("coordinator {} leads epoch {}", machine_, *epoch_);
   kernel.count_branch("leader elected");
+  // Slow transactions can depose a leader, and its successor fences the attempts that were launching.
+  if (world_.metadata_fault_probability > 0)
+    world_.causes.record_fault(CauseChecker::Severity::kFailure, {}, {});
   const CoordinatorOptions options{.epoch = *epoch_,
                                    .seed = kernel.draw_identifier(),
                                    .unix_time_seconds = kernel.get_seconds(),
