@@ -218,10 +218,9 @@ Status validate_totals(const ScanSummary& scan) {
 
 }  // namespace
 
-Result<NodeFrames> load_node_frames(Gang& gang, bool has_borders) {
+Result<NodeFrames> load_node_frames(Gang& gang, RankInput input, bool has_borders) {
   Communicator& communicator = gang.communicator();
   LOCKSTEP_ASSIGN_OR_RETURN(const float node_speed, estimate_node_speed(communicator));
-  LOCKSTEP_ASSIGN_OR_RETURN(RankInput input, read_rank_input(gang));
   LOCKSTEP_ASSIGN_OR_RETURN(FrameExtents extents,
                             reduce_extents(communicator, measure_extents(input.frames), input));
   LOCKSTEP_RETURN_IF_ERROR(screen_frames(gang, extents.get_frame_shape(), input));

@@ -59,9 +59,9 @@ struct NodeFrames {
   std::byte* get_pixels(size_t index) const { return &pixels[index * get_frame_size_bytes()]; }
 };
 
-/// Collective. Gives each node a compact share of the frames of input 0, in proportion to its cores. With
+/// Collective. Gives each node a compact share of the frames of `input`, in proportion to its cores. With
 /// `has_borders`, nodes on separate machines also borrow frames for a FrameBalancer.
 /// Returns kInvalidArgument if there is no frame, if frames differ in shape, or if the scan exceeds a limit.
-Result<NodeFrames> load_node_frames(Gang& gang, bool has_borders);
+Result<NodeFrames> load_node_frames(Gang& gang, RankInput input, bool has_borders);
 
 }  // namespace lockstep::ptycho

@@ -36,18 +36,19 @@ Result<Reconstruction> Reconstruction::create(Communicator& communicator, const 
   return reconstruction;
 }
 
-Status Reconstruction::start_from_probe(Probe probe) {
+Status Reconstruction::start_from_probe(Probe probe, bool is_on_all_nodes) {
   round_ = 0;
   if (communicator_->local_rank() == 0) {
     std::ranges::fill(state_->replicated_buffer.as_span<int32_t>(), 0);
     std::ranges::fill(state_->node_errors, 0);
     for (const Rectangle& patch : state_->region.patches) reset_object_patch(*state_, patch);
   }
-  if (communicator_->rank() == 0) {
+  if ((is_on_all_nodes ? communicator_->local_rank() : communicator_->rank()) == 0) {
     LOCKSTEP_ASSIGN_OR_RETURN(probe, prepare_probe(std::move(probe), state_->model.mode_count,
                                                    state_->frames.scan.mean_frame_intensity));
     set_initial_probe(*state_, probe);
   }
+  if (is_on_all_nodes) return communicator_->node_barrier();
   // The other nodes' copies are zero, so this sum is a broadcast.
   initial_probe_request_ = communicator_->start_node_allreduce(state_->replicated_buffer.as_span<int32_t>());
   return {};

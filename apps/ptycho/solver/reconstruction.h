@@ -18,7 +18,8 @@ class Reconstruction {
 
   /// Starts at round 0 with a uniform object and rank 0's `probe`, after prepare_probe. Other ranks' `probe`
   /// is ignored. The probe's broadcast overlaps the collectives before run_on_team.
-  Status start_from_probe(Probe probe);
+  /// With `is_on_all_nodes`, each node's first rank passes the same `probe`, which needs no broadcast.
+  Status start_from_probe(Probe probe, bool is_on_all_nodes = false);
   /// Continues from the state and the pending sums that a checkpoint has restored.
   void resume_from_round(uint32_t round) { round_ = round; }
 

@@ -64,8 +64,19 @@ Result<LoadedScan> load_scan(Gang& gang, bool has_borders) {
   // As the first collective, this also opens the connections between the nodes while they read frames.
   using SummarySum = PendingSum<uint64_t, ProbeSummary>;
   LOCKSTEP_ASSIGN_OR_RETURN(SummarySum sum, SummarySum::start(gang.communicator(), summary));
-  LOCKSTEP_ASSIGN_OR_RETURN(loaded.frames, load_node_frames(gang, has_borders));
+  LOCKSTEP_ASSIGN_OR_RETURN(RankInput input, read_rank_input(gang));
   LOCKSTEP_ASSIGN_OR_RETURN(summary, sum.wait());
+
+  // The other nodes' values are zero, so this sum is a broadcast. It overlaps the slowest node's read.
+  LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer,
+                            gang.communicator().allocate_node_buffer(
+                                summary.mode_count * summary.shape.pixel_count() * sizeof(Complex)));
+  const std::span<Complex> values = buffer.as_span<Complex>();
+  std::ranges::copy(given.probe.values, values.begin());
+  Request request;
+  if (!values.empty()) request = gang.communicator().start_node_allreduce(buffer.as_span<int32_t>());
+  LOCKSTEP_ASSIGN_OR_RETURN(loaded.frames, load_node_frames(gang, std::move(input), has_borders));
+  LOCKSTEP_RETURN_IF_ERROR(request.wait());
   if (summary.mode_count == 0) return loaded;
   const ScanSummary& scan = loaded.frames.scan;
   if (summary.shape != scan.frame_shape) {
@@ -73,6 +84,8 @@ Result<LoadedScan> load_scan(Gang& gang, bool has_borders) {
                       summary.shape.height, summary.shape.width, scan.frame_shape.height,
                       scan.frame_shape.width);
   }
+  if (gang.communicator().local_rank() == 0)
+    given.probe = {summary.mode_count, summary.shape, {values.begin(), values.end()}};
   given.mode_count = summary.mode_count;
   given.coverage = compute_coverage(scan, summary.beam_area);
   given.resembles_twin = summary.resembles_twin != 0;

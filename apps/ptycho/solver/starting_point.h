@@ -9,7 +9,7 @@ namespace lockstep::ptycho {
 struct GivenProbe {
   uint32_t mode_count = 0;         ///< Equal on all ranks; 0 if no probe is given.
   std::optional<double> coverage;  ///< From compute_coverage. Equal on all ranks.
-  Probe probe;                     ///< Only on rank 0.
+  Probe probe;                     ///< Only on each node's first rank.
   bool resembles_twin = false;     ///< From resembles_twin_probe. Equal on all ranks.
 };
 
@@ -24,7 +24,7 @@ Result<LoadedScan> load_scan(Gang& gang, bool has_borders);
 
 struct StartingPoint {
   ScanModel model;
-  Probe probe;  ///< Only on rank 0, and only without a checkpoint.
+  Probe probe;  ///< At least on rank 0, but only without a checkpoint.
   /// Set if the rounds resume from a checkpoint. Only local rank 0 has the bytes.
   std::optional<std::string> shared_state;
 };
