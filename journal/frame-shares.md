@@ -115,6 +115,17 @@ A node borrows frames within a margin of its rectangle, which ends at a tile bou
 
 I had expected the tile rounding to make the margin almost free. It costs 10% more tiles, and half as much memory again for pixels. The compressed frames are no longer kept.
 
+Measured in seconds on one cluster of 100 machines, with seed 404 and two runs each. The later commit also has other changes, including one to the kernel.
+
+| Commit | Mean node's frames | Slowest node's | Sum of each interval's slowest | Rounds | Second division |
+|---|---|---|---|---|---|
+| e464229 | 5.74, 5.74 | 7.64, 7.71 | 8.84, 8.61 | 9.82, 10.05 | 0.77, none |
+| 95e551c | 5.64, 5.64 | 6.19, 6.11 | 7.58, 7.78 | 8.75, 8.33 | |
+
+The slowest node fell from 1.34 to 1.09 times the mean. The old run that divided again was no better balanced than the one that did not.
+
+Every node computes the whole division. For 150,000 frames and 400 nodes that takes 10 ms of CPU time, or 17 ms with `std::nth_element`, and the borders 6 ms.
+
 Limits:
 
 - A machine that is more than about twice as slow as its neighbours stays the slowest. [Straggler replacement](worker-health.md) handles it.

@@ -44,7 +44,8 @@ Radix 8 also gives 40 messages, but takes six hops and other connections. It was
 
 The first timeline of a scan on 100 machines showed three collectives in its first 2.2 s that some nodes finished 195 to 233 ms after
 the median node, and a fourth stall later. That is Linux's minimum retransmission timeout, so I infer a lost last segment; no TCP
-counter was read. Rank connections now set that minimum to 50 ms. The projected gain is 0.6 s in that scan, and has not been measured.
+counter was read. Rank connections now set that minimum to 50 ms. I projected a gain of 0.6 s, but the stalls
+remained: they [happen below our connections](scan-tail.md#stalls-of-200-ms).
 
 In the same scan, still with the circulant schedule, a node allreduce ended a median of 17 ms after its last node had started it, and the
 starts were 80 ms apart. The wait for the probe is thus mostly a wait for the slowest node.
