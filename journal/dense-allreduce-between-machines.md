@@ -59,3 +59,20 @@ The median machine finishes the plain exchange in 0.61 s. Giving slow machines s
 
 An earlier comparison with 8 ranks on each of 25 eight-core machines had one pass of the peers: 0.74 to 0.80 s, against 2.95 s for
 Open MPI and 3.75 s for Gloo.
+
+## A forest of trees
+
+The allreduce reached 87% to 96% of the plain exchange with one step (25 machines), and about 72% with two (100 and 400). The second step sends as many messages as the
+first, but of 2.4 kB instead of 48 kB at 400 machines. A node thus sends 5,100 messages where 2,700 would carry the bytes, and in this network every packet costs CPU time.
+
+Larger segments would enlarge those messages, but caused the losses above. Instead each segment is now divided among `radix` trees, whose roots rotate through all nodes. Every message has
+the full size, and the bytes, the four hops and the peers stay the same. It applies from 64 KiB per node, so that the roots cover the gang.
+
+`lockstep bench allreduce --bytes 64000000` on 42 machines, alternating with `--schedule circulant`, gave these medians:
+
+| Schedule | Seconds |
+|---|---|
+| Circulant | 0.89, 1.20, 1.03 |
+| **Forest** | 0.78, 0.93, 0.79 |
+
+That is 12% to 23% less time in each pair. The same ratio would turn 72% into 82% to 94%, which is a projection: neither 400 machines nor the plain exchange was measured with it.

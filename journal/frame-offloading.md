@@ -44,3 +44,25 @@ would otherwise process, so crossing messages are harmless, and integer sums kee
   a commit would have caused a stall timeout. I found this by reading; they now wait in `node_barrier`.
 - Refined positions are not offloaded, because a frame's correction would have to travel with it.
 
+## Measurement
+
+`facility` on 40 machines, pipelined, in three alternating runs with equal bits. The two commits also differ in other ways. Seconds:
+
+| | Rounds | First node's waits | Mean node's frames |
+|---|---|---|---|
+| Without (95e551c) | 7.12, 7.60, 8.05 | 1.18, 1.49, 2.15 | 5.63, 5.64, 5.57 |
+| With (0f1d105) | 7.59, 7.08, 7.84 | 1.32, 0.91, 1.63 | 5.91, 5.71, 5.78 |
+
+The waits fall by 0.3 s and the frames take 0.2 s longer, so **the net gain of 0.1 s is within the noise**, and far below the projection. The model omits exactly that
+cost. It also describes 400 machines, whose rounds lose 2 s to waits; these 40 lost about 1.6 s, and no run compares the two at a larger size or with synchronous rounds. It stays
+because its worst run is the better one and the waits grow with the gang. If a comparison on 100 or more machines shows no gain, delete it.
+
+## What remains
+
+Two timelines of 100 machines, without offloading, had these losses besides the ordinary variation. Offloading cannot remove them.
+
+- Three stalls of 200 to 370 ms in which no node was busy, 0.8 s in all. I suspect the network's tunnel; no counter was read.
+- Periods of 5 to 20 rounds in which a few machines were two or more times as slow, about 0.9 s. A node can give away only about 40% of its frames.
+
+In synchronous rounds on 20 machines, the shortest exchange of a round took a median of 7.5 ms, against 2.5 ms for its two hops. That alone is 2.3 s a scan.
+BBR's pacing may be a part of it; CUBIC was not tried.

@@ -53,6 +53,11 @@ even and odd frame indices as the halves; the next commit removes them. They pas
 | Star | 0.01164 | 0.01165; a NumPy model had given 0.01153 |
 | `image_error` of `small`, seed 1 (limit 0.0427) | 0.0361 | 0.0430, with an untuned step of 1 |
 | Checkpoint bytes per pixel | 8 | 6 |
+| `facility` on 40 machines, three alternating runs | 8.70, 7.89, 8.70 s | 12.56, 11.99, 15.91 s |
+| Its mean node's frames | 5.9, 5.7, 5.8 s | 6.5, 6.3, 6.3 s |
+| Its `image_error` | 0.0300 | 0.0394 |
+
+Both also offload frames (`frame-offloading.md`), the halves twice a round. Two machines were slow in the halves' third run. The delayed sum is faster and gives the better image, so it stays the default.
 
 ### Tuning an object delay of 2
 
