@@ -13,12 +13,14 @@ SOLVER_PHASES = ("setup", "compute", "collectives", "checkpoint")
 VARIANTS = (
     "--probe PROBE",
     "",
-    "--probe PROBE --momentum 0.9",
+    "--probe PROBE --update-mode synchronous",
+    "--probe PROBE --update-mode synchronous --probe-interval 1",
+    "--probe PROBE --object-delay 2",
+    "--probe PROBE --rounds 100",
     "--probe PROBE --position-mode subpixel",
     "--probe PROBE --position-mode refined",
     "--probe PROBE --probe-modes 3 --position-mode whole",
     "--probe PROBE --probe-modes 3",
-    "--probe PROBE --probe-modes 4",
 )
 
 

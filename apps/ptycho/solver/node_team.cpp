@@ -34,7 +34,6 @@ Result<NodeTeam> NodeTeam::create(Communicator& communicator, size_t frame_count
   team.rank_count_ = std::clamp<size_t>(frame_count / kMinimumFramesPerRank, 1,
                                         std::min<size_t>(communicator.local_rank_count(), core_count));
   team.is_member_ = communicator.local_rank() < team.rank_count_;
-  if (communicator.host_rank_count() == communicator.local_rank_count()) team.spin_duration_ = kSpinDuration;
   NodeArrayAllocator allocator;
   allocator.add_value(team.counters_);
   LOCKSTEP_ASSIGN_OR_RETURN(team.buffer_, allocator.allocate_arrays(communicator));
@@ -49,7 +48,7 @@ void NodeTeam::wait_for_items() {
   if (observed == expected_count_ && counters_->sleeping_rank_count > 0) {
     syscall(SYS_futex, &finished_count, FUTEX_WAKE, INT_MAX);
   }
-  const TimePoint spin_deadline = Clock::now() + spin_duration_;
+  const TimePoint spin_deadline = Clock::now() + kSpinDuration;
   // Other ranks may have finished later items before this rank wakes.
   for (; static_cast<int32_t>(observed - expected_count_) < 0; observed = finished_count) {
     if (Clock::now() < spin_deadline) continue;

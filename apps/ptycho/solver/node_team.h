@@ -56,7 +56,6 @@ class NodeTeam {
 
   uint32_t rank_count_ = 1;
   bool is_member_ = false;
-  Duration spin_duration_{};
   SharedBuffer buffer_;
   Counters* counters_ = nullptr;
   uint64_t ticket_count_ = 0;
