@@ -45,3 +45,17 @@ The first row omits the bound on transfers. Fewer messages cost a busier owner, 
 
 Every contributor could send its terms straight to every node that needs them. A tile of `facility` has about 9 users, so this
 sends about 4.5 times the tiles to save one hop of 3 to 5 ms, and at 165 MB/s the extra bytes take as long. It was not built.
+
+## Fewer messages on one host
+
+The lowest index leaves every node a part to own. A model of `host` with 400 rectangular shares gives these counts:
+
+| Owner | Messages sent per node and round | Nodes that own tiles |
+|---|---|---|
+| Lowest index | 11.2 | 400 |
+| **The contributor that became an owner first, otherwise the one with the most remaining tiles** | 7.9 | 203 |
+| Greedy set cover | 7.6 | 218 |
+| One of each 8 consecutive nodes, even if it does not use the tile | 5.8 | 50 |
+
+The chosen rule needs only the existing pass over the tiles. The last one transfers more tiles, and its owners need memory for tiles outside their
+patches. `solver-round.md` has the measured gain.

@@ -158,3 +158,66 @@ a side of 4,096, 16 modes, frame totals of 0.001 and 10^12, the greatest count a
 fills the scratch memory with NaN, and no sum outside the frame may change. The tests select each kernel explicitly, so a CPU with AVX-512
 also runs the AVX2 code. Once, Valgrind found no invalid access in the AVX2 kernel, and the general kernel passed on an emulated CPU
 without AVX (`qemu-x86_64 -cpu Nehalem`). The whole solver does not run there, because the emulator cannot map the node's sparse memory file.
+
+## Third design: Zen 3
+
+The second design was tuned on Zen 5, but `host` runs on Zen 3 (family 25, 3.24 GHz). There a frame of 128 x 128 took 52 us on a core of its own,
+which is 0.82 times FFTW and 80 cycles per vector, and 92 to 99 us with all 32 virtual CPUs busy. I expected the 512 kB L2 cache, which two threads
+share, to be the limit. It is not: a side of 64 cost as much per pixel, cold data cost 1%, and pages of 2 MiB gained nothing.
+Loops of independent 256-bit instructions showed the real limit:
+
+| Cycles per iteration | Zen 3 | Zen 5 |
+|---|---|---|
+| 10 fused multiply-adds, 10 additions | 5.0 | 5.4 |
+| The same with 4 loads and 4 stores | 8.3 | 6.1 |
+| 10 fused multiply-adds, 4 stores | 8.7 | |
+| 10 multiplications, 10 additions, 4 stores | 5.0 | |
+| The same with 4 loads | 6.4 | |
+| A division and a square root | 8.5 | 7.0 |
+
+So Zen 3 executes no fused multiply-add in a cycle in which it stores a vector, and it completes about 4.25 loads and operations a cycle.
+Butterflies of six fused multiply-adds minimize the instruction count, and were the wrong choice.
+
+| Limit in cycles per vector at 128 x 128, from approximate instruction counts | Before | After |
+|---|---|---|
+| Fused multiply-adds / 2 + stores | 46 | 38 |
+| (Operations + loads) / 4.25 | 40 | 43 |
+| Traffic between L1 and L2, at 32 bytes a cycle | 19 | 19 |
+| Divider | 8.5 | 8.5 |
+| Measured with one thread on a core | 87 | 75 |
+| Measured with 32 threads, assuming two on each core | 76 | 64 |
+
+The measured rows compute the probe's gradient for a quarter of the frames, as do the following tables. At 43 cycles, the 5.5 million frames
+of `host` would take 9.4 s on 16 cores. At the measured 80 us a thread they take 13.8 s.
+
+The variants were shared libraries in one process. With 32 threads, all threads ran the same variant in each time slot. Two copies of one variant
+differed by up to 2%. Each row is the time relative to the same code without that change.
+
+| Change | 128, 1 thread | 128, 32 threads | 256, 32 threads |
+|---|---|---|---|
+| **Butterflies of a rotation and four additions** | 0.89 | 0.86 | 0.83 |
+| **A flag for each block that was recently in the beam, and a prefetch of the next row's flagged sums** | 0.97 | 0.97 | 0.97 |
+| Both, in microseconds | 55.1 to 47.6 | 96.0 to 80.4 | 417 to 335 |
+| No fused multiply-add at all | 1.05 | 1.06 | 1.07 |
+| The next tile's divisions and square roots spread over the backward transform | 0.99 | 1.05 | 1.06 |
+| The division in the last forward step and the square root in the first backward step | 0.99 | 1.02 | 1.04 |
+| Two Newton steps instead of the divider; for half of the vectors | 1.14; 1.05 | 1.17; 1.08 | 1.13; 1.10 |
+| No test for terms that round to 0 | 1.01 | 0.99 | 1.07 |
+| Slabs transformed in place, without the buffer of rows | 1.04 | 1.03 | 1.04 |
+| Object terms fused into the backward horizontal pass | 1.00 | 1.01 | 0.99 |
+| The horizontal passes inlined into the loop over rows | 1.03 | 1.02 | 1.01 |
+| The tile's loops over quarters unrolled | 1.09 | 1.10 | 1.13 |
+
+Spreading the divider's work was my main guess: the tile took 37 cycles per vector in the L1 cache, and its projection is a chain of about 70 cycles.
+But the spread version stores the spectrum, and stores were the scarce resource.
+
+The flag exists because the test for zero terms ends a long chain of dependent operations, so a mispredicted branch on it is resolved late. A flagged
+block is added without a test. Any other block is still tested, so the sums do not depend on the flags or on the probe's shape.
+With AVX-512 on Zen 5 both changes together gained 1% to 5%. A quiet core there takes 25 us at a side of 128 and 103 us at 256.
+
+Radices 6, 10, 12, 20 and 24 now use the prime-factor algorithm, which has no twiddle factors, and the strip algorithm prefetches the object.
+Together, by the minimum of 21 passes on Zen 5, a side of 100 went from 40.6 to 37.2 us with AVX2 and from 24.0 to 22.7 us with AVX-512. A side of 96,
+which has only the first change, went from 22.4 to 21.2 us and from 15.5 to 15.1 us.
+
+A subpixel frame needs 3.5 transforms on average instead of 2, so the strip algorithm's 0.86 times FFTW becomes 1.5. Three modes cost 2.9 to 3.1 times one mode.
+Neither has any other cost left to remove.

@@ -113,3 +113,60 @@ allreduce, with its wait for the slowest node, often outlasts a whole round. Two
 - Apply the probe's step two rounds late. That could save up to 7.8 s, but it needs a shorter step and a second pending sum in checkpoints.
 - Give slow machines fewer frames, for up to 4.4 s. Shares that follow measured speeds would change between attempts, and
   surviving workers could then no longer reuse their input.
+
+## Where the CPU time of `host` goes
+
+These are milliseconds per round on each of 32 virtual CPUs (Zen 3), after the kernel's third design and the changes below. The ranks' parts are
+their threads' CPU time, from timers in an experimental build. The rest comes from `/proc/stat`. The goal of 20 s allows 62 ms.
+
+| Work | Milliseconds | Seconds in 300 rounds |
+|---|---|---|
+| Frames; the kernel's benchmark predicts 44 | 47 | 14.1 |
+| Allreduces: packing, TCP and wake-ups; Linux has 5.5 of the ranks' time | 10 | 2.9 |
+| Updates of the object and the probe | 3 | 0.9 |
+| Checkpoints, previews and reports in the computing ranks | 2 | 0.6 |
+| All other processes | 15 | 4.5 |
+| Idle | 5 | 1.5 |
+| Total | 82 | 24.5 |
+
+A `perf` profile at 9% of the size, scaled by the worker count, divides the other processes into the workers' control threads (44%), their storage
+threads (23%), the background tasks (21%), the coordinator and etcd (9%) and the 2,800 idle ranks (3%). An idle worker uses 1 ms of CPU time a second and a worker of the
+gang 2.8 ms, with a flat profile. Without background load and checkpoints, the rounds took 24.6 s instead of 28.0 before these changes.
+
+Each gain is the `perf` samples of the affected functions, in one pair of runs at 9% of the size in which the ranks had 4,500 samples. The image has the same bits.
+
+| Change | Before | After |
+|---|---|---|
+| Few nodes own large areas (`region-owners.md`): `sendmsg` and `recvmsg` | 394 | 308 |
+| Packing compiled for each bit width; that file's code is now 0.15 MB | 298 | 176 |
+| The object's update prefetches its next row | 170 | 145 |
+| The checkpoint's conversions are vectorized: the slowest of three formats | 20 | under 11 |
+
+The following changes gained nothing. One scan switched between them every 40 rounds, and each figure is the milliseconds of one period's mean round.
+
+| Change | Without | With |
+|---|---|---|
+| `SCHED_BATCH` with slices of 20 ms | 87, 85, 83 | 89, 80, 87 |
+| No polling between frames | 87, 85, 83 | 87, 92, 88 |
+| A tree of radix 20 instead of 2 for the probe, and a fifth of the polls | 83, 83, 84 | 81, 84, 81 |
+| The same with `SCHED_BATCH` | 83, 83, 84 | 81, 85, 82 |
+| Pages of 2 MiB for frames and state; CPU time of the frames | 48.0, 48.1, 47.4 | 47.9, 47.6, 48.0 |
+
+Rank 0 waits 4 to 5 s for the probe's sums, so I had expected the flatter tree to remove the idle time. But other nodes use the core during that wait.
+
+Giving frames to only one node per core would remove most of the allreduces and updates, and probably reach the goal. It was not built, because `host`
+stands in for 400 machines and would then measure 32.
+
+## Spinning on a shared host
+
+The two computing ranks of a node of `small` slept at once when one waited for the other, several times a round. One scan switched between four
+variants every 40 rounds. Its virtual CPUs waited for their host for 15% of the time, which probably exaggerates the cost of a wake-up.
+
+| Variant | Median of 8 periods, ms a round |
+|---|---|
+| Sleep at once | 27.8 |
+| **Spin for 0.2 ms first, as on a node with its own machine** | 26.2 |
+| Bind each computing rank to one core | 26.1 |
+| Both | 24.5 |
+
+Binding was not kept. It would apply to every reconstruction on a workstation, where a rank could then not leave a core that another program uses.
