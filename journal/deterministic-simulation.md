@@ -71,5 +71,6 @@ at first.
   quarantine just before the peer's crash was known. In the third, injected slow transactions caused a failover, which the checker did not count as a cause.
 - Two defects of the network model: a frame could arrive sooner than the link's delay, and a connection kept delivering without acknowledgements.
 
-The removal of "a commit waits for earlier output stages" had gone undetected in 1,500 seeds. That was too few: it crashes the leader in seed 3,780.
-The other removals were not repeated with the real transfers.
+The removal of "a commit waits for earlier output stages" had gone undetected in 1,500 seeds. With the real transfers, it crashed the leader in seed 3,780.
+The seeds change with the code, however: on the final build, 5,000 seeds missed it, and a longer run found nothing before we stopped it after 7 minutes.
+Random seeds reach that state too rarely, so it needs a directed scenario. The other 12 removals were each detected within 200 seeds.
