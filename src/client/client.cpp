@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <csignal>
 #include <future>
 #include <set>
 #include <thread>
@@ -14,6 +13,7 @@
 #include "cluster/configuration.h"
 #include "common/process_bound.h"
 #include "common/random.h"
+#include "common/thread.h"
 
 namespace lockstep {
 namespace {
@@ -27,17 +27,6 @@ constexpr size_t kMaximumPreparedConnectionCount = 512;
 std::string get_environment_variable(const char* name) {
   const char* value = std::getenv(name);
   return value == nullptr ? "" : value;
-}
-
-/// Starts a thread that receives no signals, so that the application's threads handle them.
-std::thread start_loop_thread(EventLoop& loop) {
-  sigset_t all_signals;
-  sigset_t previous_signals;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  std::thread thread([&loop] { loop.run(); });
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
-  return thread;
 }
 
 /// Without this check, the upload of a job with a mistyped label would wait for its timeout.
@@ -60,7 +49,7 @@ class ClusterClient final : public Client, public ProcessBound<ClusterClient> {
                 const proto::OpenSession& session, Duration request_timeout)
       : request_timeout_(request_timeout),
         channel_(loop_, configuration.coordinators, tls_context, session),
-        loop_thread_(start_loop_thread(loop_)) {}
+        loop_thread_(start_thread_without_signals([this] { loop_.run(); })) {}
 
   ~ClusterClient() override {
     uploader_.reset();

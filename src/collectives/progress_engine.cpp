@@ -2,9 +2,8 @@
 
 #include <sched.h>
 
-#include <csignal>
-
 #include "collectives/cores.h"
+#include "common/thread.h"
 #include "utilities/core_count.h"
 
 namespace lockstep::collectives {
@@ -56,7 +55,8 @@ void ProgressEngine::leave_caller() {
   poller_.announce_sleep(SleepState::kEpoll);
   messenger_.advance_transfers();
   if (executor_.has_ready_task()) poller_.wake_rank(topology_.local_rank);
-  if (!background_thread_.joinable()) background_thread_ = std::thread([this] { run_background_thread(); });
+  if (!background_thread_.joinable())
+    background_thread_ = start_thread_without_signals([this] { run_background_thread(); });
   mutex_.unlock();
   background_condition_.notify_one();
 }
@@ -131,9 +131,6 @@ bool ProgressEngine::sleep_until_progress(const std::function<bool()>& is_done, 
 }
 
 void ProgressEngine::run_background_thread() {
-  sigset_t signals;
-  sigfillset(&signals);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   std::unique_lock lock(mutex_);
   while (true) {
     background_condition_.wait(

@@ -5,11 +5,11 @@
 
 #include <atomic>
 #include <condition_variable>
-#include <csignal>
 #include <deque>
 #include <thread>
 
 #include "common/log.h"
+#include "common/thread.h"
 #include "metadata/etcd_connection.h"
 #include "metadata/etcd_protocol.h"
 
@@ -42,17 +42,6 @@ struct Channel {
 
 /// Executes a request on a channel, and returns the function that delivers its result.
 using Request = std::function<std::function<void()>(Channel&)>;
-
-/// The thread receives no signal, so a write to a closed connection fails instead of raising SIGPIPE.
-std::thread start_thread_without_signals(std::function<void()> function) {
-  sigset_t all_signals;
-  sigset_t previous_signals;
-  sigfillset(&all_signals);
-  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  std::thread thread(std::move(function));
-  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
-  return thread;
-}
 
 class EtcdStore final : public MetadataStore {
  public:

@@ -54,8 +54,7 @@ void add_pipeline_commands(CommandLine& command_line) {
 
 int main(int argument_count, char** arguments) {
   using namespace lockstep::ptycho;
-  lockstep::serve_functions(
-      {.task_functions = {{kGatewayFunctionName, run_gateway}, {kControllerFunctionName, run_controller}}});
+  lockstep::serve_functions(make_service_registry());
   CommandLine command_line;
   add_scan_commands(command_line);
   add_pipeline_commands(command_line);

@@ -1,6 +1,7 @@
 // The service stages of a pipeline's job: one for each detector socket, and then the controller's.
 #pragma once
 
+#include "lockstep/program.h"
 #include "lockstep/stage_context.h"
 
 namespace lockstep::ptycho {
@@ -15,5 +16,10 @@ Status run_gateway(Task& task);
 /// Submits a job for each series, seals its streams and writes its result file. The parameters are
 /// encode_pipeline_options.
 Status run_controller(Task& task);
+
+/// Returns the functions that a program must serve if it starts a pipeline.
+inline FunctionRegistry make_service_registry() {
+  return {.task_functions = {{kGatewayFunctionName, run_gateway}, {kControllerFunctionName, run_controller}}};
+}
 
 }  // namespace lockstep::ptycho

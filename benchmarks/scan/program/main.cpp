@@ -32,8 +32,7 @@ void add_benchmark_commands(CommandLine& command_line) {
 
 int main(int argument_count, char** arguments) {
   using namespace lockstep::ptycho;
-  lockstep::serve_functions(
-      {.task_functions = {{kGatewayFunctionName, run_gateway}, {kControllerFunctionName, run_controller}}});
+  lockstep::serve_functions(make_service_registry());
   CommandLine command_line;
   add_benchmark_commands(command_line);
   return command_line.run_command(argument_count, arguments);

@@ -1,6 +1,5 @@
 #include "coordinator/core/stage_controller.h"
 
-#include "common/error_message.h"
 #include "coordinator/core/record_keys.h"
 
 namespace lockstep::coordinator {
@@ -76,12 +75,6 @@ void accumulate_progress(const proto::Progress& progress, proto::Progress& total
   total.set_completed_count(total.completed_count() + progress.completed_count());
   total.set_total_count(total.total_count() + progress.total_count());
   for (const auto& [name, value] : progress.metrics()) (*total.mutable_metrics())[name] += value;
-}
-
-proto::Failure make_infrastructure_failure(const Status& error) {
-  proto::Failure failure;
-  *failure.mutable_error() = to_proto(error);
-  return failure;
 }
 
 proto::Failure truncate_failure(proto::Failure failure) {

@@ -124,7 +124,6 @@ class StageController {
 };
 
 void accumulate_progress(const proto::Progress& progress, proto::Progress& total);
-proto::Failure make_infrastructure_failure(const Status& error);
 /// Limits the texts of a failure that a worker reported, keeping the ends of the message and of the log.
 proto::Failure truncate_failure(proto::Failure failure);
 

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "common/error_message.h"
+#include "common/failure_message.h"
 #include "coordinator/core/task_stage.h"
 
 namespace lockstep::coordinator {

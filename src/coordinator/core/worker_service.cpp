@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error_message.h"
+#include "common/failure_message.h"
 
 namespace lockstep::coordinator {
 namespace {

@@ -1,16 +1,10 @@
 #pragma once
 
 #include "common/error_message.h"
+#include "common/failure_message.h"
 #include "proto/worker.pb.h"
 
 namespace lockstep {
-
-/// Returns a failure that counts against Stage.max_infrastructure_failures.
-inline proto::Failure make_infrastructure_failure(const Status& status) {
-  proto::Failure failure;
-  *failure.mutable_error() = to_proto(status);
-  return failure;
-}
 
 /// Returns a failure of one rank or task that counts against Stage.max_user_failures.
 inline proto::Failure make_user_failure(const Status& status, uint32_t process_index) {
