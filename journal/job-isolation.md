@@ -38,3 +38,8 @@ OpenSSL enforces that its subject extends the worker's, and the coordinator take
 
 The watcher recognizes descendants by a random soft `RLIMIT_LOCKS`, which Linux ignores and every child inherits. Unlike an environment
 variable it survives `env -i`, and it needs no namespace. A job that wants to can change it, as it can kill the watcher.
+
+## Cost
+
+`bench wire-up --ranks 200 --repeats 9` on 25 workers of one 8-core host, alternating, at a load average of 30 to 50. Medians without
+isolation: 0.56, 0.66, 0.41, 0.62 s. With it: 0.60, 0.49, 0.46, 0.65 s. Both have the watcher. This noise would hide a cost below about 20%.
