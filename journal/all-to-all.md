@@ -53,3 +53,6 @@ against 0.86 s for 3.2 GB spread evenly.
 ## Not measured
 
 The grid was not measured between separate machines. [Collectives within a node](collectives-within-a-node.md) has the local part.
+
+The large heap all-to-all within a node remains at 0.7 times Open MPI. Both make the same system calls, and [the variants tried](collective-profiles.md#heap-all-to-all-within-a-node)
+gained nothing. A further comparison with 3 ranks gave ratios from 0.75 to 6 on an overloaded machine, which shows nothing. The next attempt needs 8 idle cores.

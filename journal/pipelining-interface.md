@@ -33,3 +33,11 @@ Idle ranks save 36% of the collectives' CPU time (`node-allreduce-messages.md`).
 The solver uses it in synchronous rounds. It processes the frames that can reach a shared tile, merges, finishes those tiles, and processes the interior frames
 during the exchange. That needs at least 32 interior frames. A node of `facility` has none, because a frame is twice as wide as the node's range of
 positions, so the gain is for scans on a few large nodes. Several modes and refined positions are such a case, and are always synchronous.
+
+**Its gain is not shown.** I alternated builds with and without it on two nodes, with 800 frames and 2 ms added to each hop. All runs gave the same bits. The machine's
+load was 8 to 52 on 8 cores, and the frames alone took from 3 to 10 s. Only the first pair was fairly quiet: there the wait for the object fell from 3.1 to 1.9 s.
+
+| Seconds of the rounds | 8 ranks | 5 ranks |
+|---|---|---|
+| Without | 7.6, 10.7, 12.3 | 13.4, 14.2, 16.9 |
+| With | 6.7, 11.8, 16.9 | 13.2, 12.4, 18.2 |
