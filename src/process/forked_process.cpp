@@ -27,7 +27,24 @@ std::vector<std::string> list_executable_paths(const std::string& command, const
   return paths;
 }
 
+/// Linux ignores RLIMIT_LOCKS but passes it to every descendant, also through `env -i`. The hard limit of a
+/// scope's processes is `scope_id` below this process's. DescendantGuard uses the soft limit.
+Status set_scope_id(pid_t pid, uint64_t scope_id) {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_LOCKS, &limit) != 0) return make_errno_error("read RLIMIT_LOCKS");
+  limit.rlim_max -= scope_id;
+  limit.rlim_cur = std::min(limit.rlim_cur, limit.rlim_max);
+  return prlimit(pid, RLIMIT_LOCKS, &limit, nullptr) == 0 ? Status() : make_errno_error("set RLIMIT_LOCKS");
+}
+
 }  // namespace
+
+uint64_t find_scope_id(pid_t pid) {
+  rlimit own_limit{};
+  rlimit limit{};
+  if (getrlimit(RLIMIT_LOCKS, &own_limit) != 0 || prlimit(pid, RLIMIT_LOCKS, nullptr, &limit) != 0) return 0;
+  return own_limit.rlim_max - limit.rlim_max;
+}
 
 /// Everything that a child accesses before exec.
 struct ForkedProcess::ChildMemory {
@@ -87,6 +104,10 @@ Result<ForkedProcess> ForkedProcess::fork_child(const ProcessImage& image,
   }
   // This cannot fail, because the child has neither called exec nor been reaped.
   LOCKSTEP_CHECK(setpgid(process.pid_, process.pid_) == 0);
+  if (Status status = set_scope_id(process.pid_, image.scope_id); !status.ok()) {
+    kill(process.pid_, SIGKILL);
+    return status;
+  }
   return process;
 }
 

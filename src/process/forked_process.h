@@ -21,7 +21,11 @@ struct ProcessImage {
   /// Both or neither, from process/namespaces.h.
   std::shared_ptr<const FileDescriptor> user_namespace;
   std::shared_ptr<const FileDescriptor> mount_namespace;
+  uint64_t scope_id = 0;  ///< Set by ProcessScope::mark_image.
 };
+
+/// Returns the `scope_id` with which this process started `pid` or its ancestor, or 0 if that is unknown.
+uint64_t find_scope_id(pid_t pid);
 
 /// A child that leads a new process group, and that calls exec only when it is told to. No call waits for the
 /// child, so a slow disk does not block the caller. Until exec, the child shares this process's memory

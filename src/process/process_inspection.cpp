@@ -51,10 +51,6 @@ std::vector<pid_t> list_children(pid_t pid) {
   return children;
 }
 
-std::optional<std::string> find_initial_variable(pid_t pid, std::string_view name) {
-  return find_entry(read_proc_file(pid, "environ"), '\0', fmt::format("{}=", name));
-}
-
 std::optional<ThreadUsage> read_main_thread_usage(pid_t pid) {
   // In proc(5), the state is field 3, after the parenthesized name, and the CPU times are fields 14 and 15.
   const std::string text = read_proc_file(pid, fmt::format("task/{}/stat", pid));

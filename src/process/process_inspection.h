@@ -13,10 +13,6 @@ namespace lockstep {
 /// Returns the children of the main thread of `pid`, which include the orphans that it has inherited.
 std::vector<pid_t> list_children(pid_t pid);
 
-/// Returns the value that the variable `name` had when `pid`, or the process from which it forked, called
-/// exec.
-std::optional<std::string> find_initial_variable(pid_t pid, std::string_view name);
-
 struct ThreadUsage {
   bool is_runnable = false;  ///< The thread runs, or waits for a CPU.
   std::chrono::milliseconds cpu_time{};

@@ -14,7 +14,6 @@
 namespace lockstep {
 namespace {
 
-constexpr char kScopeVariable[] = "LOCKSTEP_PROCESS_SCOPE";
 constexpr Duration kMaximumTickInterval = std::chrono::milliseconds(600);
 
 }  // namespace
@@ -33,10 +32,6 @@ ProcessScope::ProcessScope(ProcessSupervisor& supervisor)
 ProcessScope::~ProcessScope() {
   supervisor_.scope_ids_.erase(scope_id_);
   supervisor_.kill_unowned_orphans();
-}
-
-void ProcessScope::mark_environment(Environment& environment) const {
-  environment[kScopeVariable] = std::to_string(scope_id_);
 }
 
 bool ProcessScope::has_orphans() const {
@@ -139,9 +134,7 @@ void ProcessSupervisor::kill_unowned_orphans() {
     if (children_.contains(pid)) continue;
     const auto [orphan, is_new] = orphans_.try_emplace(pid, ScopeRange{1, last_scope_id_});
     ScopeRange& scopes = orphan->second;
-    if (const auto value = is_new ? find_initial_variable(pid, kScopeVariable) : std::nullopt) {
-      scopes.first_id = scopes.last_id = std::strtoull(value->c_str(), nullptr, 10);
-    }
+    if (const uint64_t scope_id = is_new ? find_scope_id(pid) : 0) scopes = {scope_id, scope_id};
     const auto owner = scope_ids_.lower_bound(scopes.first_id);
     if (owner == scope_ids_.end() || *owner > scopes.last_id) kill(pid, SIGKILL);
   }

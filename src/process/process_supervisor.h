@@ -32,8 +32,8 @@ class ProcessScope {
   ProcessScope(const ProcessScope&) = delete;
   ~ProcessScope();
 
-  /// Adds the variable by which the supervisor recognizes this scope's processes.
-  void mark_environment(Environment& environment) const;
+  /// Makes the processes of `image` and their descendants members of this scope.
+  void mark_image(ProcessImage& image) const { image.scope_id = scope_id_; }
   /// Whether a process of this scope has outlived its parent.
   bool has_orphans() const;
 

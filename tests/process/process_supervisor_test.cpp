@@ -17,8 +17,9 @@ class ProcessSupervisorTest : public testing::Test {
   void fork_program(std::vector<std::string> arguments) {
     DescriptorPair pipe = create_pipe().value();
     const std::array descriptors{pipe.child_end.duplicate().value(), std::move(pipe.child_end)};
-    process_ =
-        ForkedProcess::fork_child({std::move(arguments), {"/nonexistent", "/usr"}}, descriptors).value();
+    ProcessImage image{std::move(arguments), {"/nonexistent", "/usr"}};
+    scope_->mark_image(image);
+    process_ = ForkedProcess::fork_child(image, descriptors).value();
     child_ =
         supervisor_
             ->supervise_process(process_.pid(), {.inspection_interval = 500ms,
@@ -31,8 +32,7 @@ class ProcessSupervisorTest : public testing::Test {
   }
 
   void execute_program() {
-    Environment environment{{"PATH", "/usr/bin:/bin"}, {"NAME", "value"}};
-    scope_->mark_environment(environment);
+    const Environment environment{{"PATH", "/usr/bin:/bin"}, {"NAME", "value"}};
     ASSERT_OK(std::move(process_).execute_program(environment));
   }
 
@@ -123,11 +123,13 @@ TEST_F(ProcessSupervisorTest, KillsTheGroupWhenItsLeaderExits) {
 }
 
 TEST_F(ProcessSupervisorTest, KillsADaemonWhenItsScopeEnds) {
+  const ProcessScope other_scope(*supervisor_);
   run_script("setsid env -i /bin/sh -c 'echo $$; exec /bin/sleep 1000' & wait");
   const pid_t daemon_pid = read_printed_pid();
   child_->kill_group();
   wait_for_exit();
   EXPECT_TRUE(scope_->has_orphans());
+  EXPECT_FALSE(other_scope.has_orphans());
   scope_.reset();
   EXPECT_TRUE(wait_until_reaped(daemon_pid));
 }

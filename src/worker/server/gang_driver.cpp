@@ -170,7 +170,7 @@ class GangDriver final : public GangHost {
         .environment = make_stage_environment(context_.configuration, definition, program_directory),
         .on_launched = [this] { report_launch(); }};
     LOCKSTEP_RETURN_IF_ERROR(context_.isolation.isolate_process(definition, launch.image));
-    scope_->mark_environment(launch.environment);
+    scope_->mark_image(launch.image);
     launch.environment["LOCKSTEP_RANK_COUNT"] = std::to_string(machine_.topology().rank_count());
     launch.environment["LOCKSTEP_LOCAL_RANK_COUNT"] = std::to_string(ranks_.size());
     launch.environment["LOCKSTEP_ATTEMPT_NUMBER"] = std::to_string(machine_.launch().attempt_number());

@@ -66,7 +66,6 @@ ProcessAssignment TaskDriver::make_assignment() {
 
 Status TaskDriver::start_process(const std::filesystem::path& program_directory) {
   Environment environment = make_stage_environment(context_.configuration, *definition_, program_directory);
-  executor_->scope.mark_environment(environment);
   if (definition_->stage().kind() == proto::STAGE_KIND_TASK) {
     pool_.free_slots(1);
     if (const auto gpus = executor_->slot.emplace(context_.slots).get_visible_gpus())
@@ -78,6 +77,7 @@ Status TaskDriver::start_process(const std::filesystem::path& program_directory)
     environment["LOCKSTEP_ATTEMPT_NUMBER"] = std::to_string(launch_.attempt().attempt_number());
   }
   ProcessImage image = make_process_image(context_.configuration, *definition_, program_directory);
+  executor_->scope.mark_image(image);
   if (definition_->stage().kind() == proto::STAGE_KIND_SERVICE) {
     LOCKSTEP_ASSIGN_OR_RETURN(environment["LOCKSTEP_CLUSTER"],
                               context_.isolation.isolate_service(*definition_, state_directory_, image));
