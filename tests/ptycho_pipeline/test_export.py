@@ -1,9 +1,18 @@
 """`lockstep pipeline export`, and the short names of stored scans."""
 
+import struct
+
+import cbor2
 import h5py
 import numpy as np
 
 from support.scans import SMALL_FRAME_COUNT, read_image
+
+
+def encode_as_lz4(frame):
+    """In HDF5's LZ4 format, a block of the original size is uncompressed."""
+    header = struct.pack(">QII", frame.nbytes, frame.nbytes, frame.nbytes)
+    return cbor2.CBORTag(56500, ["lz4", 0, header + frame.tobytes()])
 
 
 def test_exported_frames_give_the_same_result(
@@ -14,6 +23,7 @@ def test_exported_frames_give_the_same_result(
     sent_indices = [index for index in range(SMALL_FRAME_COUNT) if index not in (40, 99)]
     detector.send_start(1, detector_translation=[0.0, 0.0, 0.0], user_data={"angle": 30.0})
     detector.send_frames(1, [*reversed(sent_indices), 3])
+    detector.send_frames(1, [4], encode_as_lz4)
     detector.send_end(1)
     (scan,) = pipeline.wait_for_scans(1)
     export_path = tmp_path / "raw.nxs"

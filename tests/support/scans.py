@@ -124,10 +124,10 @@ class ScriptedDetector:
         lengths = dict(pixel_size_x=75e-6, pixel_size_y=75e-6, detector_translation=[0.0, 0.0, -2.0])
         self._send_message("start", series_number, incident_energy=10_000.0, **(sizes | lengths | fields))
 
-    def send_frames(self, series_number, frame_indices):
+    def send_frames(self, series_number, frame_indices, encode_pixels=np.ndarray.tobytes):
         for index in frame_indices:
             frame = self.frames[index]
-            array = cbor2.CBORTag(40, [frame.shape, cbor2.CBORTag(69, frame.tobytes())])
+            array = cbor2.CBORTag(40, [frame.shape, cbor2.CBORTag(69, encode_pixels(frame))])
             self._send_message("image", series_number, image_id=index, data={"threshold_1": array})
 
     def send_end(self, series_number):

@@ -33,7 +33,9 @@ class FrameCopier {
  public:
   Status copy_frame(ByteSpan record, const FrameSink& add_frame) {
     LOCKSTEP_ASSIGN_OR_RETURN(const StoredFrame stored, parse_stored_frame(record));
-    const size_t hash = std::hash<std::string_view>()(to_string_view(record));
+    // A gateway selects a frame's encoding by its load, so only the pixels of two copies are equal.
+    LOCKSTEP_ASSIGN_OR_RETURN(const FrameView pixels, decompress_frame(stored.frame, pixel_buffer_));
+    const size_t hash = std::hash<std::string_view>()(to_string_view(pixels.bytes));
     if (const auto copy = hashes_.find(stored.frame_index); copy != hashes_.end()) {
       if (copy->second == hash) return {};
       return make_input_error("two different frames have the index {}", stored.frame_index);
@@ -48,6 +50,7 @@ class FrameCopier {
 
  private:
   FrameCropper cropper_;
+  std::vector<std::byte> pixel_buffer_;
   std::unordered_map<uint64_t, uint64_t> hashes_;  ///< By frame index.
 };
 
