@@ -93,7 +93,7 @@ I had expected the seeds to be exhausted after the fourth row; each set of new s
 is decided for each sample, and includes own samples that arrive after the decision.
 
 The last seven come from five seeds. 400564 and 428055 join the head of an unpaired series' acquisition with the next tail, which is now
-refused. **405905, 423133 and 479205 remain.** In each, the scan's own positions are absent or late, and a second fault makes a neighbour's arrive like them.
+refused. **405905, 423133 and 479205 remained** until the [sixth audit](promise-audit.md#sixth-audit). In each, the scan's own positions are absent or late, and a second fault makes a neighbour's arrive like them.
 On the deciding gateway, the messages until the decision could also come from correctly paired scans. Two have scans 0.62 s apart. A process test sends
 the positions of another raster direction on time, and the fit diagnosis names positions of another scan.
 

@@ -272,16 +272,39 @@ class Simulation {
         frame_spools_, [&](const ModelSpool& spool) { return !spool.compute_extent(scan_index).is_empty(); });
   }
 
+  /// Implements the rule for 'U' in beamline_model.h.
   bool is_undecidable(size_t scan_index, size_t other_index, uint64_t frame_index) const {
-    if (model_.sends_series_id || has_frames(other_index)) return false;
+    if (model_.sends_series_id) return false;
     for (size_t index = 0; index < frame_spools_.size(); ++index) {
       const Extent frames = frame_spools_[index].compute_extent(scan_index);
       const double tolerance = 1 + (frames.last_time - frames.first_time) / (kModelFrameCount - 1);
-      const ModelSpool& positions = position_spools_[index];
-      if (!frames.is_empty() &&
-          positions.compute_extent(scan_index, frames.last_time + 2 * tolerance).end_index <= frame_index &&
-          std::abs(positions.compute_extent(other_index).last_time - frames.last_time) <= tolerance) {
+      const double other_end_time = position_spools_[index].compute_extent(other_index).last_time;
+      if (frames.is_empty() || std::abs(other_end_time - frames.last_time) > tolerance) continue;
+      const double decision_time = frames.last_time + 2 * tolerance - model_.gateways[index].clock_error;
+      if (count_arrived_entries(position_spools_, scan_index, decision_time) <= frame_index &&
+          (count_arrived_entries(frame_spools_, other_index, decision_time) == 0 ||
+           is_paired_elsewhere(other_index, scan_index))) {
         return true;
+      }
+    }
+    return false;
+  }
+
+  /// Returns the greatest end index that any gateway has of the scan at `time`, which has no clock error.
+  uint64_t count_arrived_entries(std::span<const ModelSpool> spools, size_t scan_index, double time) const {
+    Extent extent;
+    for (size_t index = 0; index < spools.size(); ++index)
+      extent.merge_extent(
+          spools[index].compute_extent(scan_index, time + model_.gateways[index].clock_error));
+    return extent.end_index;
+  }
+
+  /// Returns whether scan `other_index` has its positions from a gateway with no frame of scan `scan_index`.
+  bool is_paired_elsewhere(size_t other_index, size_t scan_index) const {
+    for (size_t index = 0; index < frame_spools_.size(); ++index) {
+      if (frame_spools_[index].compute_extent(scan_index).is_empty() &&
+          !position_spools_[index].compute_extent(other_index).is_empty()) {
+        return outcomes_[other_index] == '+';
       }
     }
     return false;

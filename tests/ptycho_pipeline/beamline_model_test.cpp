@@ -218,10 +218,21 @@ void check_seed(uint32_t seed, std::map<char, int>& counts) {
 TEST(BeamlineModelTest, NoSeriesGetsOtherPositionsUnderRareCombinationsOfFaults) {
   std::map<char, int> counts;
   for (const uint32_t seed :
-       {8309,  11461, 13849, 19012, 22765, 27845, 36152,  37929,  39924,  49881,  50239,
-        71957, 78607, 92129, 42629, 46219, 80542, 203136, 222282, 274708, 400564, 428055})
+       {8309,  11461, 13849, 19012, 22765, 27845,  36152,  37929,  39924,  49881,  50239, 71957,
+        78607, 92129, 42629, 46219, 80542, 203136, 222282, 274708, 400564, 428055, 479205})
     check_seed(seed, counts);
   EXPECT_EQ(counts['U'], 0);
+}
+
+TEST(BeamlineModelTest, SeriesIdResolvesTheUndecidableCombinations) {
+  for (const uint32_t seed : {405905, 423133}) {
+    BeamlineModel model = ModelGenerator(seed).generate_model();
+    model.has_standby = true;
+    model.gateways.emplace_back();
+    EXPECT_EQ(std::ranges::count(run_beamline_model(model), 'U'), 1) << seed;
+    model.sends_series_id = true;
+    EXPECT_EQ(run_beamline_model(model).find_first_not_of("+E"), std::string::npos) << seed;
+  }
 }
 
 // LOCKSTEP_FIRST_SEED and LOCKSTEP_SEED_COUNT select a longer run.

@@ -142,12 +142,23 @@ class ChainMatcher {
         }))
       return {nullptr, "another series ended together with the same acquisition"};
     if (chains[0]->spans_restart()) return {nullptr, kRestartError};
+    if (is_followed_by_backlog(*chains[0]))
+      return {nullptr, "several delayed acquisitions arrived at once just after the series"};
     // A gateway knows of no competing series from before its takeover, and may not have reported a later
     // acquisition.
     if (coverage_.takeover_time > chains[0]->samples.last_time - kBufferingSeconds)
       return {.is_absent = true};
     if (coverage_.unreachable_time < series_.get_decision_time()) return {};
     return check_earlier_input({.chain = chains[0], .is_by_end_time = true});
+  }
+
+  /// The first acquisition of a backlog may have ended together with the series too.
+  bool is_followed_by_backlog(const Chain& candidate) const {
+    const auto later = select_chains([&](const Chain& chain) {
+      return !chain.names_series() && chain.samples.last_time > candidate.samples.last_time &&
+             chain.samples.last_time <= series_.get_decision_time();
+    });
+    return later.size() > 1 && later[1]->samples.last_time - later[0]->samples.last_time <= kBacklogSeconds;
   }
 
   Match check_earlier_input(Match match) const {
