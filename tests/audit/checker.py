@@ -15,7 +15,9 @@ def check_history(history, faults):
     if history.select_events("ended"):
         for check in (check_starts, check_collectives, check_checkpoints, check_outputs, check_versions):
             violations += check(history)
+        violations += check_round_records(history)
         violations += check_aborts(history, faults)
+        violations += check_descendants(history, faults)
     return violations
 
 
@@ -79,6 +81,19 @@ def check_outputs(history):
             yield f"P4: the output is not the complete output of attempt {number}"
 
 
+def check_round_records(history):
+    """A round's record is that of the last attempt that ran it. Round 0 precedes the restore."""
+    parameters, restores = history.get_parameters(), history.select_events("restored")
+    for output in history.select_events("round_output"):
+        expected = [
+            [rank, number, max(event["attempt"] for event in restores if event["round"] < max(number, 1))]
+            for rank in range(parameters["rank_count"])
+            for number in range(parameters["round_count"] + 1)
+        ]
+        if output["records"] != expected:
+            yield f"P4: the (rank, round, attempt) of the output's records are {output['records']}"
+
+
 def check_versions(history):
     """The outputs, and the input of each attempt that committed anything, are of one execution of a task."""
     committing_attempts = {event["attempt"] for event in history.select_events("acknowledged")}
@@ -118,6 +133,17 @@ def check_aborts(history, faults):
                 yield f"P3: attempt {number} ran for more than {ABORT_LIMIT_SECONDS} s during {fault}"
         if attempt["state"] == "fenced" and not any(may_abort(history, attempt, fault) for fault in faults):
             yield f"false abort: no fault explains the end of attempt {number}: {attempt['abort_reason']}"
+
+
+def check_descendants(history, faults):
+    """A paused worker can kill its processes only when the fault ends."""
+    for attempt in history.get_attempts():
+        number, end_time = attempt["attempt_number"], attempt["end_time"]
+        pauses = [fault for fault in faults if "pause" in fault["kind"] and fault["time"] <= end_time + 1]
+        deadline = max([end_time, *(fault["end_time"] for fault in pauses)]) + ABORT_LIMIT_SECONDS
+        heartbeats = history.select_events("daemon_heartbeat", attempt=number)
+        if any(event["time"] > deadline for event in heartbeats):
+            yield f"P3: a descendant of a rank outlived attempt {number}"
 
 
 def may_abort(history, attempt, fault):

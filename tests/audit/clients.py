@@ -43,18 +43,23 @@ def run_gang_job(runner, maximum_rank_count, generator):
             round_count=generator.randint(10, 30),
             state_bytes=generator.choice([100, 30_000, 700_000]),
         )
+        parameters["core_count"] = generator.randint(1, 2) if parameters["rank_count"] <= 6 else 1
         record_event("started", parameters=parameters)
         indices = client.parallelize(range(RECORD_COUNT), generator.randint(1, 4))
         records = indices.map_partitions(job_functions.tag_records).repartition(generator.randint(2, 12))
-        gang = records.map_gang(partial(job_functions.run_rank, parameters), parameters["rank_count"])
+        run_rank = partial(job_functions.run_rank, parameters)
+        gang = records.map_gang(run_rank, parameters["rank_count"], cores_per_rank=parameters["core_count"])
         job = client.submit(gang, records.map(lambda record: record[:2]))
         try:
             job.wait(JOB_TIMEOUT_SECONDS)
         finally:
             record_event("ended", job=runner.cluster.get_job(job.job_id))
         record_event("listed", job_count=sum(entry.name == name for entry in client.list_jobs()))
-        for _ in range(2):
-            record_event("output", gang=job.collect(0), tasks=job.collect(1))
+        for read_output in (job.read_output, job.collect, job.collect):  # The last reads the client's copy.
+            output = list(read_output(0))
+            record_event("round_output", records=[record[:3] for record in output if len(record) == 4])
+            results = [record for record in output if len(record) != 4]
+            record_event("output", gang=results, tasks=list(read_output(1)))
 
 
 def run_stream(runner, generator):

@@ -55,7 +55,7 @@ def list_cut_links(kind, target):
     """Return the pairs of worker IDs that cannot communicate while the fault lasts."""
     if kind.scope not in ("worker", "link") or kind.loses_worker_disk or kind.name.endswith("from_heads"):
         return []
-    peers = [target.peer_worker] if kind.name.startswith("partition_link") else target.cluster.workers
+    peers = [target.peer_worker] if "_link" in kind.name else target.cluster.workers
     links = [(target.worker, peer) for peer in peers if peer != target.worker]
     return [[int(worker.removeprefix("worker-")) for worker in link] for link in links]
 

@@ -3,6 +3,7 @@
 import hashlib
 import os
 import random
+import subprocess
 import threading
 import time
 from functools import partial
@@ -13,6 +14,8 @@ from audit.collective_calls import ELEMENT_COUNTS, KINDS, CollectiveCaller
 from faults.history import append_event
 
 HEARTBEAT_INTERVAL_SECONDS = 0.5
+# The largest exceeds the output that a checkpoint copies from a rank's buffer.
+PADDING_SIZES_BYTES = (0, 0, 0, 0, 1000, 70_000, 300_000)
 
 
 def compute_digest(content):
@@ -36,6 +39,13 @@ def record_heartbeats(record_event):
     while True:
         record_event("heartbeat")
         time.sleep(HEARTBEAT_INTERVAL_SECONDS)
+
+
+def start_daemon(history_file, attempt_number):
+    """Start a descendant that leaves the rank's session, environment and parent, and records heartbeats."""
+    line = f'{{"event": "daemon_heartbeat", "attempt": {attempt_number}, "time": %s}}'
+    script = f"""while printf '\\n{line}' $(date +%s.%N) >>{history_file}; do sleep 1; done &"""
+    subprocess.run(["/bin/sh", "-c", script], env={}, start_new_session=True, check=True)
 
 
 def run_round(gang, caller, generator, rank_generator):
@@ -64,6 +74,9 @@ def run_rank(parameters, gang, records):
     threading.Thread(target=record_heartbeats, args=[record_event], daemon=True).start()
     tags = [record[:2] for record in records]
     record_event("input", tags=tags)
+    if gang.rank in (0, gang.rank_count - 1):
+        start_daemon(parameters["history_file"], gang.attempt_number)
+    yield gang.rank, 0, gang.attempt_number, b""
     restored_round, *states = gang.restore_checkpoint(b"", b"")
     record_event("restored", round=restored_round, digests=list(map(compute_digest, states)))
 
@@ -81,6 +94,7 @@ def run_rank(parameters, gang, records):
         seeds = (sum(nonces), nonce)  # Of the shared state and of this rank's.
         states = [make_state([seed, round_number], parameters["state_bytes"]) for seed in seeds]
         record_event("saved", round=round_number, digests=list(map(compute_digest, states)))
+        yield gang.rank, round_number, gang.attempt_number, bytes(rank_generator.choice(PADDING_SIZES_BYTES))
         gang.save_checkpoint(round_number, *states)
         if generator.random() < 0.5:
             gang.wait_for_checkpoint()

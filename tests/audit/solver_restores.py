@@ -16,6 +16,7 @@ from support.cluster import LocalCluster, get_gang_stage, run_lockstep, wait_unt
 # Large enough that nodes have interior frames, which overlap the allreduce.
 SCAN_ARGUMENTS = "--frames 1200 --object-size 320 --probe-size 32 --detector-height 32 --detector-width 32"
 SOLVER_OPTIONS = ("", "--momentum 0.6", "--probe-modes 2 --momentum 0.5", "--position-mode subpixel")
+SOLVER_OPTIONS += ("--update-mode synchronous", "--object-delay 2")
 MAXIMUM_KILL_COUNT = 12
 
 

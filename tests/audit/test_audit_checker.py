@@ -10,8 +10,8 @@ TAGS = [[[0, [0, "first"]]], [[1, [0, "first"]]]]  # By rank.
 
 def generate_events():
     """Attempt 1 acknowledges round 1 and is fenced during a partition. Attempt 2 restores it and commits."""
-    yield "started", dict(parameters=dict(rank_count=2, record_count=2))
-    yield "fault", dict(time=20, end_time=40, scope="link", pid=None, cut_links=[[1, 2]])
+    yield "started", dict(parameters=dict(rank_count=2, record_count=2, round_count=2))
+    yield "fault", dict(time=20, end_time=40, kind="partition", scope="link", pid=None, cut_links=[[1, 2]])
     attempts = []
     for number, state in ((1, "fenced"), (2, "committed")):
         for rank in range(2):
@@ -31,6 +31,9 @@ def generate_events():
     yield "ended", dict(job=dict(stages=[dict(kind="gang", attempts=attempts)]))
     yield "listed", dict(job_count=1)
     yield "output", dict(gang=[[20, TAGS[0]], [21, TAGS[1]]], tasks=TAGS[0] + TAGS[1])
+    origins = [(0, 1), (1, 1), (2, 2)]
+    yield "round_output", dict(records=[[rank, *origin] for rank in range(2) for origin in origins])
+    yield "daemon_heartbeat", dict(attempt=1, time=24)
     yield "created", dict(digests=["a", "b", "c"])
     yield "appended", dict(acknowledged_count=2)
     yield "stream_read", dict(digests=["a", "b"])
@@ -55,6 +58,8 @@ def test_accepts_a_correct_history():
         ("P2", "round", dict(wrong_calls=["allreduce"])),
         ("P3", "heartbeat", dict(time=31)),
         ("P3", "fault", dict(time=12)),
+        ("P3", "daemon_heartbeat", dict(time=34)),
+        ("P4", "round_output", dict(records=[[0, 0, 2], [0, 2, 2], [1, 0, 2], [1, 2, 2]])),
         ("P4", "acknowledged", dict(round=2)),
         ("P4", "saved", dict(digests=[])),
         ("P4", "saved", dict(attempt=0)),

@@ -75,6 +75,16 @@ TEST_F(LinkMonitorTest, IgnoresConfirmationsForTwentySecondsAfterALateAnswer) {
   }
 }
 
+TEST_F(LinkMonitorTest, AnHourOfHeavyLossIsNoFailureEvenIfTheLeaderConfirmsEachSilence) {
+  std::minstd_rand random(1);
+  for (Duration elapsed{}; elapsed < 1h; elapsed += kProbeInterval) {
+    ASSERT_NE(monitor_.watch_peer(make_address(), elapsed), proto::LINK_STATE_UNREACHABLE);
+    monitor_.confirm_failure({2});
+    is_cut_ = random() % 100 < 28;  // 15% in each direction.
+    advance_time(kProbeInterval);
+  }
+}
+
 TEST_F(LinkMonitorTest, DiscountsItsOwnPause) {
   is_cut_ = true;
   watch_peer_for(2s);

@@ -127,6 +127,17 @@ def read_warnings(result_path):
         return "; ".join(result["entry_1/process_1/warnings"].asstr())
 
 
+def test_frame_without_a_finite_position_is_rejected(tmp_path, reconstruct):
+    translations = TRANSLATIONS.copy()
+    translations[-1, 0] = np.nan
+    result_path = reconstruct(scan.write_cxi(tmp_path, {TRANSLATION: translations}))
+    others = {DETECTOR + "data": FRAMES[:-1], TRANSLATION: TRANSLATIONS[:-1]}
+    expected_path = reconstruct(scan.write_cxi(tmp_path, others))
+    with h5py.File(result_path) as result, h5py.File(expected_path) as expected:
+        assert list(result["entry_1/frames/rejected/no_position"]) == [scan.FRAME_COUNT - 1]
+        np.testing.assert_array_equal(result["entry_1/object/data"], expected["entry_1/object/data"])
+
+
 @pytest.mark.parametrize("cause", IGNORED_METADATA)
 def test_unreadable_optional_metadata_gives_a_warning(cause, tmp_path, reconstruct, assert_reference_image):
     result_path = reconstruct(scan.write_cxi(tmp_path, IGNORED_METADATA[cause]))

@@ -58,11 +58,11 @@ class DetectorCaptureTest : public testing::Test {
     EXPECT_EQ(message.series, series_);
     EXPECT_EQ(message.frame_index, frame_index);
     const FrameView frame = parse_stored_frame(message.body)->frame;
-    EXPECT_NE(frame.encoding, FrameEncoding::kRaw);
-    if (shape_ == kSmallShape) {  // A larger frame may be recompressed.
-      EXPECT_EQ(frame.encoding,
-                frame_index % 3 == 1 ? FrameEncoding::kBitshuffleLz4 : FrameEncoding::kSparse);
-    }
+    std::vector encodings{frame_index % 3 == 1 ? FrameEncoding::kBitshuffleLz4 : FrameEncoding::kSparse};
+    // Subscribers must store equal bytes, so only a large frame of a PUSH socket may be recompressed.
+    if (shape_ != kSmallShape && !options_.subscribes)
+      encodings.insert(encodings.end(), {FrameEncoding::kSparse, FrameEncoding::kSparseZstd});
+    EXPECT_THAT(frame.encoding, testing::AnyOfArray(encodings));
     std::vector<std::byte> buffer;
     EXPECT_TRUE(to_string_view(decompress_frame(frame, buffer)->bytes) ==
                 to_string_view(make_frame_view(shape_, make_counts(frame_index)).bytes));
@@ -116,6 +116,19 @@ TEST_F(DetectorCaptureTest, SpoolsAPublishedSeriesInOrder) {
   zmq::message_t subscription;
   ASSERT_TRUE(detector_.recv(subscription));
   check_series_arrives();
+}
+
+TEST_F(DetectorCaptureTest, SubscriberKeepsTheEncodingOfLargeFrames) {
+  bind_detector(zmq::socket_type::xpub);
+  options_.subscribes = true;
+  shape_ = {2162, 2068};
+  const auto capture = DetectorCapture::connect(options_, *spool_).value();
+  zmq::message_t subscription;
+  ASSERT_TRUE(detector_.recv(subscription));
+  for (uint64_t index = 0; index < 4; ++index) {
+    send_frame(index);
+    check_frame(copy_records(*spool_, index + 1).at(index), index);
+  }
 }
 
 TEST_F(DetectorCaptureTest, SpoolsFramesLargerThanAChunkAndThanTheQueue) {

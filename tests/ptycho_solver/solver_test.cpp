@@ -1,4 +1,6 @@
+#include <array>
 #include <numeric>
+#include <set>
 
 #include "ptycho/simulation/image_error.h"
 #include "ptycho/solver/node_state.h"
@@ -264,8 +266,11 @@ TEST_P(ReproducibilityTest, GivesTheSameBitsWhenFramesMoveDuringTheRounds) {
        {std::pair(7u, AllreduceMode::kDense), {kRoundingInterval, AllreduceMode::kRegion}}) {
     parameters_.checkpoint_interval = interval;
     parameters_.allreduce_mode = mode;
+    std::array<std::set<double>, 3> frame_counts;
+    stage_.on_work_reported = [&](uint32_t node, double count) { frame_counts.at(node).insert(count); };
     // The second node has too few frames to compute on all of its ranks, so it is slow and gives frames away.
     const SolverResult result = run_gang({1, 8, 1}, parameters_).value();
+    EXPECT_GT(frame_counts[1].size(), 1) << "no frame has moved";
     EXPECT_TRUE(are_identical(result, expected)) << "interval " << interval;
   }
 }

@@ -115,6 +115,11 @@ class StandaloneGang final : public Gang {
     LOCKSTEP_CHECK(progress.completed_count <= progress.total_count);
   }
 
+  void report_work(double work_amount, Duration /*busy_duration*/) override {
+    if (stage_.on_work_reported && communicator_.local_rank() == 0)
+      stage_.on_work_reported(communicator_.node_index(), work_amount);
+  }
+
   Status publish_preview(std::string_view, uint32_t height, uint32_t width,
                          std::span<const uint8_t> pixels) override {
     LOCKSTEP_CHECK(pixels.size() == size_t{height} * width);
