@@ -19,6 +19,14 @@ export function createPipelineLink(job) {
   return createElement("a", {href: `#${new URLSearchParams({pipeline})}`}, `Scans of ${pipeline}`);
 }
 
+/** Gives the order of `pipeline status`. Streams are created concurrently, so their creation_time does not. */
+function compareArrival(first, second) {
+  const getStartTime = (scan) => scan.start_time || scan.creation_time;
+  // `sources` is a list of [gateway ID, source]. The messages of one read from a socket have the same time.
+  const getSequenceNumber = (scan) => scan.sources?.[0]?.[1].first_sequence_number ?? 0;
+  return getStartTime(first) - getStartTime(second) || getSequenceNumber(first) - getSequenceNumber(second);
+}
+
 async function listScans(pipelineName) {
   const streams = [];
   let firstName = "";
@@ -31,7 +39,7 @@ async function listScans(pipelineName) {
     const key = Object.keys(attributes).filter((name) => name.startsWith("status/")).sort().at(-1);
     return key ? [{...JSON.parse(attributes[key]), ...stream}] : [];
   });
-  return scans.sort((first, second) => second.creation_time - first.creation_time).slice(0, MAXIMUM_SCAN_COUNT);
+  return scans.sort((first, second) => compareArrival(second, first)).slice(0, MAXIMUM_SCAN_COUNT);
 }
 
 function getScanState(scan) {
