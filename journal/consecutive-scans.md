@@ -57,4 +57,19 @@ scans must exceed the first one's solver time, by less than the second one's dur
 | **Gaps between ends of period x (1 + size) / 2** | Chosen. The measured solver times follow this within 4% |
 
 Periods of 12.0 s and 11.6 s were too long: the benchmark failed them because scan 6 arrived after the previous gang had
-ended. The time of one scan alone plus 0.4 s, 10.7 s, passed [three runs of three](../docs/performance/scan.md#consecutive-scans).
+ended. The time of one scan alone plus 0.4 s, 10.7 s, passed [three runs of three](#the-runs-of-release-010).
+
+## The runs of release 0.1.0
+
+On 32 cores, a scan of size 1 was sent in 2.5 s and took 10.3 to 10.5 s by itself.
+
+| Scan | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | Trend per scan |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Size | 1 | 0.7 | 1.3 | 0.8 | 1.2 | 0.6 | 1.4 | 0.9 | 1.1 | 1.05 | |
+| Start, s | 0 | 11.45 | 19.04 | 32.60 | 41.23 | 54.50 | 61.06 | 75.15 | 84.81 | 96.17 | |
+| Seconds to the image, run 1 | 11.0 | 9.7 | 12.9 | 9.9 | 11.8 | 8.8 | 13.2 | 10.3 | 11.3 | 10.4 | -0.08 s |
+| Run 2 | 10.7 | 9.0 | 11.9 | 9.3 | 11.3 | 8.3 | 12.8 | 9.6 | 11.0 | 10.2 | -0.04 s |
+| Run 3 | 10.5 | 10.1 | 12.8 | 9.7 | 11.3 | 8.3 | 13.0 | 9.8 | 11.0 | 10.3 | -0.10 s |
+
+The trend is the command's least-squares fit of latency to size and index. No frame was lost or more than 11 ms late, the
+shortest overlap was 0.95 s, and the background load held 69% to 70% of the slots.

@@ -55,3 +55,5 @@ The first run did not gain. It also competes with the start of the background ta
   cores for 1,400. The profile is flat and mostly its two heartbeats a second, which run with cold caches. Reading `/proc` to find
   frozen tasks was about a sixth, so that interval went from 6 s to 30 s. Halving the heartbeat rate would save a projected
   0.4 cores, but would take 0.5 s from the margin against false losses of workers. Not done.
+
+At release 0.1.0, the wire-up of 3,200 ranks took a median of 0.310 s, and 0.940 s in the first run. Shortly before commit 453eb69 it took 0.307 and 1.029 s.

@@ -90,3 +90,17 @@ because a pipelined checkpoint has twice the size, and `setup` by 0.15 s in two 
 
 With a socket for every 0.7 GB/s and two replicas, ingest had reached 4.18 GB/s in three runs of 60 s, and 2.08 of 2.1 GB/s at a background
 of 0.1. [One socket](detector-capture.md#one-socket-on-32-cores) reaches about 3 GB/s.
+
+## One host, after the work on CPU time
+
+| Commit | `host`, s | `small`, s | Conditions |
+|---|---|---|---|
+| `3e4afda` | 36.3, 34.8, 36.9 | 8.1, 7.2, 6.6 | Seeds 411 to 413, alternating with the next row |
+| `453eb69` | 29.1, 26.1, 27.0 | 5.5, 4.6, 4.4 | The virtual CPUs waited for their host for 40, 8 and 2 s during the runs of each seed |
+
+The median of `host` is 0.74 times that of `3e4afda`, and was 0.75 at `dc8e426` on another machine. For `small` the ratios are 0.63 and 0.69. The kernel's
+benchmark had predicted 2.7 s less for `host` (`solver-kernel.md`), and the profile about 1 s more (`solver-round.md`). The medians differ by 1.6 s, and machines differ by
+as much. The two commits never alternated on one machine, so **the gain of those changes for the whole scan is not established**.
+
+At `dc8e426`, `host` took 32.5 and 31.5 s with a destroyed worker. Before gateways recompressed frames, ingest was limited by the disk at 610 to 680 MB/s: 3.62 of 4 GB/s at a
+background of 0.1, with 2.2% of the frames dropped and a compression of 17.7:1, and 6.34 of 8 GB/s as bitshuffle-LZ4, at 27.9:1.

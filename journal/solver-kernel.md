@@ -219,5 +219,5 @@ Radices 6, 10, 12, 20 and 24 now use the prime-factor algorithm, which has no tw
 Together, by the minimum of 21 passes on Zen 5, a side of 100 went from 40.6 to 37.2 us with AVX2 and from 24.0 to 22.7 us with AVX-512. A side of 96,
 which has only the first change, went from 22.4 to 21.2 us and from 15.5 to 15.1 us.
 
-A subpixel frame needs 3.5 transforms on average instead of 2, so the strip algorithm's 0.86 times FFTW becomes 1.5. Three modes cost 2.9 to 3.1 times one mode.
-Neither has any other cost left to remove.
+A subpixel frame needs 3.5 transforms on average instead of 2, so the strip algorithm's 0.86 times FFTW becomes 1.5. Three modes cost 2.9 to 3.2 times one mode.
+Summing the probe's terms as spectra remains the one known saving, of about 7%.
