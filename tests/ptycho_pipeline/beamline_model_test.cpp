@@ -224,11 +224,21 @@ TEST(BeamlineModelTest, NoSeriesGetsOtherPositionsUnderRareCombinationsOfFaults)
   EXPECT_EQ(counts['U'], 0);
 }
 
+BeamlineModel generate_model_with_standby(uint32_t seed) {
+  BeamlineModel model = ModelGenerator(seed).generate_model();
+  model.has_standby = true;
+  model.gateways.emplace_back();
+  return model;
+}
+
+TEST(BeamlineModelTest, RefusesAnEarlierAcquisitionIfOnlyTheStandbyHasTheRightOne) {
+  for (const uint32_t seed : {619753, 689516})
+    EXPECT_EQ(run_beamline_model(generate_model_with_standby(seed)).at(1), 'E') << seed;
+}
+
 TEST(BeamlineModelTest, SeriesIdResolvesTheUndecidableCombinations) {
   for (const uint32_t seed : {405905, 423133}) {
-    BeamlineModel model = ModelGenerator(seed).generate_model();
-    model.has_standby = true;
-    model.gateways.emplace_back();
+    BeamlineModel model = generate_model_with_standby(seed);
     EXPECT_EQ(std::ranges::count(run_beamline_model(model), 'U'), 1) << seed;
     model.sends_series_id = true;
     EXPECT_EQ(run_beamline_model(model).find_first_not_of("+E"), std::string::npos) << seed;

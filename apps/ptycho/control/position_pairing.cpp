@@ -234,6 +234,17 @@ bool has_gateway_without_samples(const ScanStatus& scan, std::span<const Acquisi
   });
 }
 
+/// Returns whether a gateway without frames of the series has an acquisition that also ends with it, and that
+/// is no copy of `samples`.
+bool has_competing_acquisition(const ScanStatus& scan, const Extent& samples,
+                               std::span<const Acquisition> acquisitions) {
+  return std::ranges::any_of(acquisitions, [&](const Acquisition& other) {
+    return !has_frames(scan, other.gateway_id) &&
+           SeriesInterval(scan, other.gateway_id).ends_with(other.part.data) &&
+           std::abs(other.part.data.last_time - samples.last_time) > kBacklogSeconds;
+  });
+}
+
 Pairing make_failure(std::string error, const Extent& frames, std::span<const Acquisition> acquisitions) {
   std::multimap<double, std::string> names_by_distance;
   for (const Acquisition& acquisition : acquisitions)
@@ -272,6 +283,11 @@ std::optional<Pairing> pair_positions(const ScanStatus& scan, const PairingEvide
     if (match->chain == nullptr) continue;
     if (match->is_by_end_time && has_gateway_without_samples(scan, evidence.acquisitions)) {
       error = "only one of the gateways that received the series received an acquisition with it";
+      continue;
+    }
+    if (match->is_by_end_time &&
+        has_competing_acquisition(scan, match->chain->samples, evidence.acquisitions)) {
+      error = "another gateway received a second acquisition that ended together with the series";
       continue;
     }
     for (const Acquisition* part : match->chain->parts) pairing.stream_names.push_back(part->stream_name);
