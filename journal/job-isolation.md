@@ -38,6 +38,7 @@ OpenSSL enforces that its subject extends the worker's, and the coordinator take
 
 The watcher recognizes descendants by a random soft `RLIMIT_LOCKS`, which Linux ignores and every child inherits. Unlike an environment
 variable it survives `env -i`, and it needs no namespace. A job that wants to can change it, as it can kill the watcher.
+The worker itself still found an orphan's attempt by an environment variable, until the [sixth audit](promise-audit.md#sixth-audit) moved that mark to the hard limit.
 
 ## Cost
 

@@ -5,7 +5,7 @@ separate recorder and checker, written by someone who had written none of the en
 which three gave a wrong result and two destroyed data. All nine are fixed. A [final audit](#final-audit) fixed five more,
 and a [third audit](#third-audit) of the changes after it found three, of which one remains.
 A [fourth audit](#fourth-audit) covers the detector gateways and the new failure detection, and a
-[recheck](#recheck) closes its findings about the pipeline.
+[recheck](#recheck) closes its findings about the pipeline. The [sixth audit](#sixth-audit) is the latest.
 
 ## Promises
 
@@ -373,3 +373,73 @@ The model passed, but `audit.pipeline_faults` then failed with live positions an
 Each trial then passed once. In the second, two later scans still had a false pairing warning; the fix for claimed positions
 followed that run and has only a unit test. The final rule has 2 unreported and 6 reported wrong pairings in 30,000 seeds
 (seeds 13849 and 22765). The model should get takeovers next.
+
+## Sixth audit
+
+A sixth auditor, who had written none of the product, audited the changes from `d7e0ec8` to `b1aed03`. That auditor wrote the fixes
+below, so their only independent check is the test suite.
+
+| Source | Promise | Checked by |
+|---|---|---|
+| P4 | A gang's output has each round's record once, from the attempt that committed that round | `audit.campaign`: a record before the restore and one in each round, of up to 300 kB |
+| P3, isolation | No descendant of a rank outlives its attempt or its worker | The same: two ranks start a daemon with its own session and no environment |
+| P1 | A gang with several cores for each rank starts whole | The same. GPUs and memory were not requested |
+| P3 | The new failure detection aborts within 10 s, and only after a fault | The same, with its checks unchanged |
+| `Job.collect` | Freeing the output changes no later read and no saved dataset | The same; saved and unsaved outputs, collected in both orders |
+| Gateways | An outage, a restart or an update loses no frame | `audit.pipeline_faults`. The restore without a coordinator was only read |
+| Solver | Balanced and offloaded frames give the same bits | `audit.solver_restores`, now also synchronous and with a delay of 2 |
+| P2 | The forest allreduce is exact, and its floating-point bits survive a retry | 35 nodes in network namespaces, sums of 2.8 to 4.6 MB, one retry: 140 right pairs of results |
+| Compatibility | Data of `3e4afda` opens whole | Its scan, dataset, and sealed and open streams, read after two starts of the new programs |
+
+### Runs
+
+All ran on 3 cores of one host with a load average of 12 to 64.
+
+| Run | Faults | Record | Violations |
+|---|---|---|---|
+| Campaign at `8c16974`, seed 61 | 30 | 8 gang jobs, 7 fenced attempts, 43,718 collective results, 39,379 stream records, 4 images | Finding 25 in 5 attempts; finding 28 |
+| Campaign at `b1aed03`, seed 62, with faults of workers, links, ranks and the whole cluster | 31 | 16 gang jobs, 13 fenced attempts, 52,952 results, 53,658 stream records, 10 images | 0 |
+| Pipeline at `b1aed03` | 5 trials | 26 series, all with the right image | 0 |
+| Solver at `b1aed03` | 164 restores | 15 images | 0 |
+| Pairing model, 100,000 new seeds, with the fix for seed 479205 | | 880,079 right pairings, 54 undecidable | 4 wrong: finding 27 |
+
+The slowest aborts of the second campaign took 8.0 s for blocked TCP and 7.7 s for a worker that could not receive.
+Directed cases for a full disk, 100,000 datasets and a lost start message passed. The first run with a full disk was stopped after 7 minutes,
+in which its sender had sent six of seven series. The second, in which the sender compressed on one thread, took 4 minutes.
+
+### Findings
+
+| | Violation | Cause | Fix |
+|---|---|---|---|
+| 25 | A rank's daemon ran for up to 127 s after its attempt | Without its environment, an orphan lived as long as any attempt, executor or service that the worker had when it found the orphan | The hard `RLIMIT_LOCKS` names the attempt |
+| 26 | `pipeline export --frames` refused a scan with a duplicate frame | It compared encoded bytes, and a gateway recompresses only without a backlog | It compares pixels |
+| 27 | Wrong positions without a warning, for a source without `series_id` | See below | Three seeds are refused, two are undecidable, and **two remain** |
+| 28 | The ranks of a worker ran for 11.8 s while only the worker's own process was stopped. The fence and all other ranks took 2.5 s | Only the worker kills its ranks | **Not fixed.** They can commit nothing. The guarantees now state it, and the checker still reports it |
+
+Findings 25 and 26 were predicted from the code. The Python guide also promised each record once, although a record that follows its
+round's `save_checkpoint` is not repeated by a retry; it now gives the order. Reading the offloader, the forest, the commit manifests
+and the lazy catalog showed no defect.
+
+| Seed | Faults | Judgement |
+|---|---|---|
+| 423133 | The scan's positions are absent, and the next scan's frames stall beyond the decision | Undecidable: it equals one scan with a latency of 0.7 s |
+| 405905 | The scan's positions are absent, and its only gateway gets a late copy of an acquisition that the standby has paired | Undecidable: it equals one lost acquisition on that gateway. Refusing both would need each gateway's history |
+| 479205 | A pause delays the scan's own acquisition, which arrives in a backlog before the decision | Decidable, and now refused |
+| 619753, 689516 | Only the standby, which has no frames, receives the scan's own acquisition | Decidable, and now refused. It costs 27 of 26,561 right pairings |
+| 620140, 640261 | A clock error of 2.9 s, a pause and an absent series; a pause, a restart, a stall and an absent acquisition | **Still wrong**, and outside the rule for undecidable cases |
+
+### Changes to tests since `d7e0ec8`
+
+| Change | Judgement |
+|---|---|
+| The model called a pairing undecidable if one gateway lacked the scan's own sample | **Weaker**: it hid the case of 619753. Now every gateway must lack it. The rule also has the first two rows above |
+| `check_frame` accepted any compressed encoding of a large frame | **Weaker.** It lists the allowed ones, and a new test requires exact encodings from a subscriber |
+| The test of moving frames no longer required a move | **Weaker.** A node's frame count must change again |
+| Heavy loss lasted 2 minutes instead of an hour | **Weaker.** The monitor has an hour again, with every silence confirmed |
+| Only a file without any finite position is refused | New behavior, which now has a test for one such position |
+| A missing last EIGER file and a malformed `corner_position` give a warning; the geometry test exempts `user_metadata` | As strict for the new behavior |
+| The storage test reads with `read_output` | As strict, and a new test covers `collect`. The campaign's second `collect` had become a read of the client's copy, so it now reads the cluster twice |
+| A first contact is tolerated for 2.0 s or 7.75 s instead of 2.5 s or 8 s; a recently late link aborts after 8 s instead of 6 s | Limits of the new design, within P3 |
+| A lossy worker loses 2% of round trips instead of 1% | **Weaker, not restored.** The threshold is 1.5%, so 1% in one direction degrades no worker. That costs only time |
+| The simulator accepts the quarantine of a worker that was cut from two partly reachable ones | Slightly weaker, because the two cuts need not overlap. Not restored |
+| The simulator accepts straggler replacements and smaller gangs; an abort must name a worker with a fault | Each needs a cause or the minimum; stricter |
