@@ -129,6 +129,14 @@ LOCKSTEP_TARGET_SSSE3 bool expand_with_ssse3(Compaction<Word> compaction, const 
   return true;
 }
 
+/// g++ 12 merges a comparison with the widening of its mask, and then omits the zero bits if it spills the
+/// result to the stack. The empty statement keeps the two operations apart.
+template <typename Mask>
+LOCKSTEP_TARGET_VBMI2 uint64_t widen_mask(Mask mask) {
+  asm("" : "+k"(mask));
+  return mask;
+}
+
 /// Moves the words that differ from `common` to the front of `vector` and returns their mask.
 template <typename Word>
 LOCKSTEP_TARGET_VBMI2 uint64_t compress_vector(__m512i& vector, __m512i common) {
@@ -137,10 +145,10 @@ LOCKSTEP_TARGET_VBMI2 uint64_t compress_vector(__m512i& vector, __m512i common) 
     mask = _mm512_cmpneq_epi8_mask(vector, common);
     vector = _mm512_mask_compress_epi8(vector, mask, vector);
   } else if constexpr (sizeof(Word) == 2) {
-    mask = _mm512_cmpneq_epi16_mask(vector, common);
+    mask = widen_mask(_mm512_cmpneq_epi16_mask(vector, common));
     vector = _mm512_mask_compress_epi16(vector, mask, vector);
   } else {
-    mask = _mm512_cmpneq_epi32_mask(vector, common);
+    mask = widen_mask(_mm512_cmpneq_epi32_mask(vector, common));
     vector = _mm512_mask_compress_epi32(vector, mask, vector);
   }
   return mask;
