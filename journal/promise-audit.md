@@ -403,7 +403,7 @@ All ran on 3 cores of one host with a load average of 12 to 64.
 | Solver at `b1aed03` | 164 restores | 15 images | 0 |
 | Pairing model, 100,000 new seeds, with the fix for seed 479205 | | 880,079 right pairings, 54 undecidable | 4 wrong: finding 27 |
 
-The slowest aborts of the second campaign took 8.0 s for blocked TCP and 7.7 s for a worker that could not receive.
+In the second campaign, the slowest fences followed blocked TCP, after 8.0 s and 9.6 s. A worker that could not receive was fenced after 2.5 s, and ended its own ranks after 7.7 s.
 Directed cases for a full disk, 100,000 datasets and a lost start message passed. The first run with a full disk was stopped after 7 minutes,
 in which its sender had sent six of seven series. The second, in which the sender compressed on one thread, took 4 minutes.
 
