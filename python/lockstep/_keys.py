@@ -20,7 +20,7 @@ _OTHER_KEY_TYPES = (
     float, numbers.Number, str, bytes, np.generic, enum.Enum, uuid.UUID, pathlib.PurePath,
     datetime.date, datetime.time, datetime.timedelta,
 )
-_CANONICAL_NAT_BY_TYPE = {np.datetime64: np.datetime64("NaT"), np.timedelta64: np.timedelta64("NaT")}
+_CANONICAL_NAT_BY_TYPE = {np.datetime64: np.datetime64("NaT", "s"), np.timedelta64: np.timedelta64("NaT", "s")}
 
 
 def _list_compared_fields(key: Any) -> list[Any]:

@@ -1,6 +1,7 @@
 """Runs the `lockstep` program and controls local clusters. Uses only the standard library."""
 
 import contextlib
+import ctypes
 import json
 import os
 import select
@@ -18,6 +19,7 @@ BUILD_DIRECTORY = Path(os.environ.get("LOCKSTEP_BUILD_DIRECTORY", REPOSITORY_DIR
 LOCKSTEP = BUILD_DIRECTORY / "bin/lockstep"
 DEFAULT_TIMEOUT_SECONDS = 120
 LOG_TAIL_LINE_COUNT = 40
+SYS_PIDFD_OPEN = 434
 
 
 def wait_until(condition, timeout_seconds=DEFAULT_TIMEOUT_SECONDS, description=None, interval_seconds=0.05):
@@ -57,9 +59,8 @@ def run_lockstep(*arguments, **options):
 
 def is_process_running(pid):
     """Return whether `pid` exists and has not exited. A stopped process is running."""
-    try:
-        descriptor = os.pidfd_open(pid)
-    except OSError:
+    descriptor = ctypes.CDLL(None).syscall(SYS_PIDFD_OPEN, pid, 0)  # conda's Python lacks os.pidfd_open.
+    if descriptor < 0:
         return False
     try:
         poller = select.poll()
