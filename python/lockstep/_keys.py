@@ -20,7 +20,7 @@ _OTHER_KEY_TYPES = (
     float, numbers.Number, str, bytes, np.generic, enum.Enum, uuid.UUID, pathlib.PurePath,
     datetime.date, datetime.time, datetime.timedelta,
 )
-_CANONICAL_NAT_BY_TYPE = {np.datetime64: np.datetime64("NaT", "s"), np.timedelta64: np.timedelta64("NaT", "s")}
+_CANONICAL_NAT_BY_TYPE = {time_type: time_type("NaT", "s") for time_type in (np.datetime64, np.timedelta64)}
 
 
 def _list_compared_fields(key: Any) -> list[Any]:
