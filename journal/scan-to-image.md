@@ -100,7 +100,16 @@ of 0.1. [One socket](detector-capture.md#one-socket-on-32-cores) reaches about 3
 
 The median of `host` is 0.74 times that of `3e4afda`, and was 0.75 at `dc8e426` on another machine. For `small` the ratios are 0.63 and 0.69. The kernel's
 benchmark had predicted 2.7 s less for `host` (`solver-kernel.md`), and the profile about 1 s more (`solver-round.md`). The medians differ by 1.6 s, and machines differ by
-as much. The two commits never alternated on one machine, so **the gain of those changes for the whole scan is not established**.
+as much. So **the gain of those changes for the whole scan is uncertain**. A direct comparison with `00b0881`, which precedes them, ran on a machine that
+was starved of CPU time for two of its three pairs:
+
+| Seed | `host` before; after | `small` before; after | Seconds that the virtual CPUs waited |
+|---|---|---|---|
+| 421 | 46.3 s; no result 90 s after the command started | 7.8 s; not run | 216; 615 |
+| 422 | Both failed: the senders dropped 1,457; 5,853 frames | 8.4; 5.3 s | 311; 260 |
+| 423 | 29.0; 26.9 s | 5.8; 6.2 s | 6; 1 |
+
+The logs of the run without a result were not kept, so a hang is not excluded. The cause of the 6.2 s is unknown; all of its excess is in the rounds.
 
 At `dc8e426`, `host` took 32.5 and 31.5 s with a destroyed worker. Before gateways recompressed frames, ingest was limited by the disk at 610 to 680 MB/s: 3.62 of 4 GB/s at a
 background of 0.1, with 2.2% of the frames dropped and a compression of 17.7:1, and 6.34 of 8 GB/s as bitshuffle-LZ4, at 27.9:1.
