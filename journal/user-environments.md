@@ -18,6 +18,11 @@ pass explicit strides, so the Debian build needs no other pybind11.
 | All bundled libraries on `LD_LIBRARY_PATH`, as before | Every program of the shell, `ssh` included, would load the archive's OpenSSL. They now have private names and an rpath |
 | A private name for libstdc++ too | Not tried: two copies in one process share their unique symbols. It is the one library that stays on the path |
 
+The portable archive was built once, and needs no symbol later than `GLIBC_2.28`. It ran only on Debian 12. The tomography series passed
+from it in a conda environment with Python 3.12 and NumPy 2.5. The tests of Python gangs and values also passed with 3.10 and NumPy 1.26, 3.11 and
+NumPy 2.4, and a virtual environment of 3.13 with NumPy 2.5. The last found a wrong result: 3.13 compares a dataclass's fields without
+testing their identity, so keys with a NaN field formed separate groups. Such keys are now interned.
+
 ## etcd
 
 3.4.16 limits a response of its JSON gateway to 4 MiB. Refusing it would refuse conda's only etcd, so a read halves its page instead.

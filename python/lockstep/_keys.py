@@ -21,6 +21,8 @@ _OTHER_KEY_TYPES = (
     datetime.date, datetime.time, datetime.timedelta,
 )
 _CANONICAL_NAT_BY_TYPE = {time_type: time_type("NaT", "s") for time_type in (np.datetime64, np.timedelta64)}
+# From Python 3.13 on, a dataclass with a NaN field equals only itself.
+_canonical_dataclass_keys: dict[tuple[Any, ...], Any] = {}
 
 
 def _list_compared_fields(key: Any) -> list[Any]:
@@ -39,11 +41,17 @@ def normalize_key(key: Any) -> Any:
         elements = [normalize_key(element) for element in key]
         is_unchanged = all(new is old for new, old in zip(elements, key))
         return key if is_unchanged else getattr(key, "_make", type(key))(elements)
-    for field in _list_compared_fields(key) if dataclasses.is_dataclass(key) else ():
-        value = normalize_key(getattr(key, field.name))
-        if value is not getattr(key, field.name):
+    return _normalize_dataclass(key) if dataclasses.is_dataclass(key) else key
+
+
+def _normalize_dataclass(key: Any) -> Any:
+    values = {field.name: normalize_key(getattr(key, field.name)) for field in _list_compared_fields(key)}
+    for name, value in values.items():
+        if value is not getattr(key, name):
             key = copy.copy(key)
-            object.__setattr__(key, field.name, value)
+            object.__setattr__(key, name, value)
+    if any(isinstance(value, _OTHER_KEY_TYPES) and value != value for value in values.values()):
+        return _canonical_dataclass_keys.setdefault((type(key), *values.values()), key)
     return key
 
 
