@@ -113,3 +113,90 @@ cluster) gave 1.2 to 1.35, and cost 0.6 to 0.9 s. No run compares it alone, and 
 The miss is almost wholly outside the rounds. Not yet tried: merging the roughly 14 serial collectives of the set-up, fetching frames during the
 scan, a higher threshold for dividing the frames again, and a smaller result (its read takes 0.9 s). Within the rounds, the first node still waits
 2.4 s for the probe's sum. A destroyed machine added 6.6 s: 2.5 s to detect it, and 3 s to repeat the launch, the input and the set-up.
+
+### The runs of commit 3549735
+
+    benchmarks/scan/facility scan DIRECTORY --seed 304 --host-cores 4 --host-network 165
+
+The script also starts the nodes and senders from lists of hosts. 404 four-core machines hold the gang and the replicas; 24 eight-core
+machines hold 3 coordinators, 8 senders with their gateways, and 996 background workers. [Scan to image](../docs/performance/scan.md) defines the
+metric and the checks, and has the phases. These are all runs of commit 3549735 at full size, in order, on one cluster. 1,600 of the
+3,200 ranks, one per core, process frames.
+
+| Run | Seconds | Goal | `image_error` |
+|---|---|---|---|
+| Pipelined rounds, first scan of the cluster | 15.1 | 12 | 0.0303 |
+| The next two | 14.6, 15.2 | 12 | The same bits |
+| `--update-mode synchronous` | 24.7 | 18 | 0.0364 |
+| A machine destroyed as the scan began; it may have been a spare | 15.9 | 1 more | The same bits as the first |
+| A machine of the gang destroyed after round 110 | 21.7 | 5 more | The same bits as the first |
+
+No run lost a frame or aborted an attempt without a fault. The mean machine processes frames for 5.8 s and the slowest for 7.5 to 8.4 s;
+4.5 to 6.0 s are outside the rounds.
+Machines that reach only some of their peers were not measured at this size.
+
+At 4585b54, `lockstep bench wire-up --ranks 3200 --repeats 5` gave a median of 0.19 s on the 404 machines without background
+load, and 0.77 s for the first run, which distributes the program.
+
+### Its variants and faults on 100 machines
+
+`--scale 0.25 --background-load 0.69` on 106 gang machines. Each figure is one run. The runs with a fault add `--external-fault
+--minimum-ranks 720`; each lost no frame and gave the bits of the run without.
+
+| Commit, seed | Case | Seconds |
+|---|---|---|
+| 3549735, 303 | No fault | 13.5 (first scan), 11.6, 11.7 |
+| | `--variant spiral`; `--variant wide-probe` | 11.4; 11.6 |
+| 380e831, 302 | No fault | 13.5 (first scan), 13.1 |
+| | One link limited to 50 Mbit/s about 6 s before the scan's end | 11.9, in one attempt |
+| | The same during the rounds | 14.2; the machine was replaced |
+| | 5% packet loss on one machine during the rounds | 17.1; the machine was degraded but not replaced |
+| | Eight machines with consecutive IDs cut off during the rounds | 18.7, which misses the goal of 5 s more |
+
+## Border frames, a shorter set-up, and a noisy cluster
+
+`docs/performance/machines.md` has the figures of commit 5868be3.
+
+### What gained
+
+| Comparison, on one cluster each | Before, s | After, s |
+|---|---|---|
+| 100 machines: border frames, overlapped set-up and the kernel's change together (e464229, 95e551c) | 13.3, 12.7 | 10.6, 10.0 |
+| 40 machines, alternating: offloading alone | 8.2, 8.5, 9.0 | 8.7, 7.9, 8.7 |
+| 40 machines, alternating: interleaved halves instead of the delayed sum | 8.7, 7.9, 8.7 | 12.6, 12.0, 15.9 |
+
+From the 10.0 s on 100 machines we expected about 12 to 13 s on 400. That was wrong: the runs took 14.4, 18.9 and 16.4 s, and 3549735 had taken
+14.6 to 15.2 s. The two commits ran on different clusters, so we cannot separate the code from the machines. Synchronous rounds fell from 24.7 to 15.0 s.
+
+### Why 404 machines still miss 12 s
+
+| Seconds | First scan | Synchronous scan | Budget |
+|---|---|---|---|
+| Frames of the mean machine | 6.1 | 5.5 | 6.5 |
+| Excess of each round's slowest machine | 3.1 | 2.4 | 1.5 |
+| The rest of the rounds | 1.3 | 4.5 | 2.5 |
+| Outside the rounds | 4.0 | 2.6 | 1.5 |
+
+- **Intermittently slow machines.** The leader degraded 12 machines for their processors in five minutes. Other programs left them 38% to 56% of
+  their CPU time, or their ranks took 2.5 to 5.4 times the median. We infer contention on their hosts. Border frames can move about 40% of a node's work, which covers a
+  factor of 1.7. The synchronous scan fell into a quiet period: its slowest machine computed for 6.0 s, against 7.1 to 7.8 s in the others without a fault.
+- **A slow machine was released after 25 s and used again.** Worker 10 caused the restart of the second scan, passed its test, and caused that of the third.
+- **Replacing it did not pay.** A restart repeats 1.6 to 1.8 s of wire-up, input and set-up, and the new attempts had other slow machines. The two scans that
+  kept a machine at 2.9 and 3.8 times the median took 14.4 and 14.5 s. Two runs of each kind are weak evidence.
+- **Leaving out every known slow machine may pay.** The last scan had `--minimum-ranks` and ran on 393 machines. It took 17.1 s including a destroyed machine,
+  against 21.7 s for the scan before it, whose retry contained slow machines.
+- **Outside the rounds,** the read takes 0.8 s, and input and set-up 1.3 to 2.1 s. On 100 machines, half of the latter were stalls of 200 ms in the network's
+  tunnel (`scan-tail.md`).
+
+To try next: a longer exclusion for a machine that was slow during the rounds, a replacement rule that knows how many other machines are slow, a smaller result, and frames
+fetched during the scan. The reports and the timeline of this cluster exceeded the limit of the copy from it and were lost; only their printed summaries remain.
+
+### Faults on 25 machines before the second failure detection
+
+At d7e0ec8, 15 scans with a fault took 8.6 to 9.5 s if it began early and 8.6 to 12.5 s if it began late. Three healthy spares were degraded for 0.8% to 4% of "loss" when their
+links were first tested, and one was then replaced as a straggler. A later experiment showed that nearly all TCP retransmissions on this network are spurious. Loss is now counted only on probes.
+
+### Gateways
+
+The first run on the gateway's own machine dropped 64% of the frames without any fault. Plain TCP between the sender's machine and a gateway machine carried only 36 MB/s, so the published runs send
+bitshuffle-LZ4. With all disks full, workers were quarantined because their tasks could not store output on other workers; a shared lack of space now blames no worker.

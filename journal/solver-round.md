@@ -170,3 +170,19 @@ variants every 40 rounds. Its virtual CPUs waited for their host for 15% of the 
 | Both | 24.5 |
 
 Binding was not kept. It would apply to every reconstruction on a workstation, where a rank could then not leave a core that another program uses.
+
+## 300 rounds of `small` beside Open MPI, at release 0.1.0
+
+`taskset -c 0-7 benchmarks/solver/compare_mpi.py`, reduced to these variants: three alternating runs each. Open MPI 4.1 runs
+the same solver code with a dense allreduce, a copy of the state in each rank and no checkpoints. Rabenseifner's algorithm
+had been the fastest of three in an earlier comparison. Lockstep's times include checkpoints. Every run checks its image.
+
+| Variant | Placement | Median (s) | Maximum (s) |
+|---|---|---|---|
+| Lockstep, region allreduce | 4 nodes of 4 ranks | 6.62 | 6.67 |
+| Open MPI, default algorithm | 4 nodes of 4 ranks | 13.77 | 13.97 |
+| Open MPI, Rabenseifner | 4 nodes of 4 ranks | 13.44 | 17.53 |
+| Open MPI, Rabenseifner | 1 node of 8 ranks, no TCP | 8.53 | 11.82 |
+
+With the same placement Lockstep is 2.03 times as fast as tuned Open MPI. That meets the goal of 2 by less than the
+variation between runs. Against Open MPI on one node the ratio is 1.3.

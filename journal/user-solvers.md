@@ -25,7 +25,9 @@ Only the chosen options were built. The others were rejected by reasoning, witho
 - Without a given probe, a retry repeats the trials, because a user's checkpoint does not contain the selected model.
 - An error in the input reaches the engine as a Python exception, so it is retried three times instead of failing at once.
 - Every rank writes its own output partition. The built-in solver writes one for each node.
-- Nothing was measured between machines, against mpi4py or on a GPU.
+- Nothing was measured on a GPU.
+- On 25 machines, 2.4 s are outside the NumPy solver, against a goal of 2 s: Python's start 0.70, reading the result 0.63, filtering after
+  the scan's end 0.42, input 0.33, commit 0.19, drain and set-up 0.13. Nothing has been tried against these in that setting.
 
 ## Checks
 
