@@ -413,7 +413,7 @@ in which its sender had sent six of seven series. The second, in which the sende
 |---|---|---|---|
 | 25 | A rank's daemon ran for up to 127 s after its attempt | Without its environment, an orphan lived as long as any attempt, executor or service that the worker had when it found the orphan | The hard `RLIMIT_LOCKS` names the attempt |
 | 26 | `pipeline export --frames` refused a scan with a duplicate frame | It compared encoded bytes, and a gateway recompresses only without a backlog | It compares pixels |
-| 27 | Wrong positions without a warning, for a source without `series_id` | See below | Three seeds are refused, two are undecidable, and **two remain** |
+| 27 | Wrong positions without a warning, for a source without `series_id` | See below | Five seeds are refused, and two are undecidable |
 | 28 | The ranks of a worker ran for 11.8 s while only the worker's own process was stopped. The fence and all other ranks took 2.5 s | Only the worker kills its ranks | **Not fixed.** They can commit nothing. The guarantees now state it, and the checker still reports it |
 
 Findings 25 and 26 were predicted from the code. The Python guide also promised each record once, although a record that follows its
@@ -426,7 +426,12 @@ and the lazy catalog showed no defect.
 | 405905 | The scan's positions are absent, and its only gateway gets a late copy of an acquisition that the standby has paired | Undecidable: it equals one lost acquisition on that gateway. Refusing both would need each gateway's history |
 | 479205 | A pause delays the scan's own acquisition, which arrives in a backlog before the decision | Decidable, and now refused |
 | 619753, 689516 | Only the standby, which has no frames, receives the scan's own acquisition | Decidable, and now refused. It costs 27 of 26,561 right pairings |
-| 620140, 640261 | A clock error of 2.9 s, a pause and an absent series; a pause, a restart, a stall and an absent acquisition | **Still wrong**, and outside the rule for undecidable cases |
+| 620140 | A pause delays the frames by 1.8 s, to just before the acquisition of an absent series. The other gateway's clock is 2.9 s ahead | Decidable, and now refused. The scan's own acquisition had no partner, but `last_paired_time` came from the other clock and hid it. The gateway's own end time of the last paired series now limits that time |
+| 640261 | The scan's acquisition is absent, and a stall delays the primary's copy of the previous one. The standby has alternate frames and no samples | Decidable, and now refused. The check for a gateway without samples required the start and the end message, which a PUSH socket can send to different gateways. Frames that span the series now suffice |
+
+Of 26,534 right pairings in seeds 0 to 2,999, the fix for 620140 costs 18 and the fix for 640261 another 4. The scans of the fault-free test are all still paired.
+With both fixes, the 50,000 new seeds from 800,000 gave 437,420 right pairings, 20 undecidable ones and no wrong one. The rule for undecidable cases is unchanged.
+This is weak evidence that none is left: the previous rate was 4 in 100,000 seeds.
 
 ### Changes to tests since `d7e0ec8`
 

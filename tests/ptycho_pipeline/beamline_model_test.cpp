@@ -237,6 +237,18 @@ TEST(BeamlineModelTest, RefusesAnEarlierAcquisitionIfOnlyTheStandbyHasTheRightOn
     EXPECT_EQ(run_beamline_model(generate_model_with_standby(seed)).at(1), 'E') << seed;
 }
 
+TEST(BeamlineModelTest, ClockErrorDoesNotHideAnUnpairedAcquisition) {
+  const std::string outcomes = run_beamline_model(ModelGenerator(620140).generate_model());
+  EXPECT_EQ(outcomes.substr(0, 5), "+++E.");
+  EXPECT_EQ(outcomes.find_first_of("WwU?"), std::string::npos) << outcomes;
+}
+
+TEST(BeamlineModelTest, RefusesADelayedCopyIfTheStandbyHasTheSeriesWithoutSamples) {
+  const std::string outcomes = run_beamline_model(generate_model_with_standby(640261));
+  EXPECT_EQ(outcomes.substr(0, 3), "++E");
+  EXPECT_EQ(outcomes.find_first_of("WwU?"), std::string::npos) << outcomes;
+}
+
 TEST(BeamlineModelTest, SeriesIdResolvesTheUndecidableCombinations) {
   for (const uint32_t seed : {405905, 423133}) {
     BeamlineModel model = generate_model_with_standby(seed);

@@ -182,6 +182,17 @@ class ChainMatcher {
                [&](const auto&, const auto& other) { return overlaps(other.get_frames().last_time); });
   }
 
+  /// Limits `last_paired_time`, which may be from a clock that is ahead, by this gateway's end time of the
+  /// last paired series.
+  double get_last_paired_time() const {
+    const PairingHistory& history = evidence_.history;
+    for (const SeriesEnd& end : history.series_ends) {
+      if (end.gateway_id == gateway_id_ && end.scan_name == history.series_ends.front().scan_name)
+        return std::min(history.last_paired_time, end.time + kBufferingSeconds);
+    }
+    return history.last_paired_time;
+  }
+
   bool follows_unpaired_input(const Chain& candidate) const {
     const Extent& frames = series_.get_frames();
     const auto is_recent = [&](double time) {
@@ -189,11 +200,11 @@ class ChainMatcher {
     };
     const auto is_unpaired_chain = [&](const Chain& chain) {
       // A gateway that was cut off reports its copies of acquisitions whose series are already paired.
-      return chain.samples.first_time > evidence_.history.last_paired_time &&
-             is_recent(chain.samples.last_time) && chain.fits_length(summarize_series(scan_)) &&
-             !series_.is_concurrent_with(chain) && !series_.ends_with(chain.samples) &&
-             !has_other_scan(
-                 [&](const auto&, const auto& interval) { return interval.contains(chain.samples); });
+      return chain.samples.first_time > get_last_paired_time() && is_recent(chain.samples.last_time) &&
+             chain.fits_length(summarize_series(scan_)) && !series_.is_concurrent_with(chain) &&
+             !series_.ends_with(chain.samples) && !has_other_scan([&](const auto&, const auto& interval) {
+               return interval.contains(chain.samples);
+             });
     };
     const auto is_unpaired_series = [&](const ScanStatus& other, const SeriesInterval& interval) {
       if (!other.position_stream_names.empty()) return false;  // An earlier version has claimed them.
@@ -221,13 +232,18 @@ class ChainMatcher {
   const GatewayCoverage coverage_;
 };
 
-/// Returns whether a gateway has the whole series but no samples from that time. Those of another subscriber
+/// Returns whether a gateway has the whole series but no samples from that time. Those of another gateway
 /// may then be its delayed copy of an earlier acquisition.
 bool has_gateway_without_samples(const ScanStatus& scan, std::span<const Acquisition> acquisitions) {
+  const Extent frames = merge_frame_extents(scan);
   return std::ranges::any_of(scan.sources, [&](const auto& entry) {
     const ScanSource& source = entry.second;
     const SeriesInterval series(scan, entry.first);
-    return source.socket_index == 0 && source.has_start && source.has_ended &&
+    // The gateways of a PUSH socket get alternate messages, so only one of them has the start message.
+    const bool spans_series = !source.frames.is_empty() &&
+                              source.frames.first_index <= frames.first_index + 1 &&
+                              source.frames.end_index + 1 >= frames.end_index;
+    return source.socket_index == 0 && (spans_series || (source.has_start && source.has_ended)) &&
            std::ranges::none_of(acquisitions, [&](const Acquisition& acquisition) {
              return acquisition.gateway_id == entry.first && series.contains(acquisition.part.data);
            });
