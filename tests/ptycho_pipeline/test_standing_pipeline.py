@@ -266,3 +266,31 @@ def test_invalid_definition_names_the_cause(tmp_path, text, expected_error):
     (tmp_path / "pipeline.toml").write_text(text)
     result = run_lockstep("pipeline", "start", tmp_path / "pipeline.toml", check=False)
     assert result.returncode == 1 and expected_error in result.stderr
+
+
+def test_reconstruct_and_pipeline_reserve_rank_resources(
+    start_cluster, start_detector, small_scan, tmp_path, result_path
+):
+    cluster = start_cluster(worker_count=3, start_arguments=["--gpus", "a", "b", "c"])
+    options = dict(ranks=2, cores_per_rank=2, gpus_per_rank=1, memory_per_rank="500MB", rounds=100_000)
+
+    def check_reservation_and_cancel_job():
+        def get_used_resources():
+            workers = cluster.get_status()["workers"]
+            names = ["gpu_count", "memory_bytes", "slot_count"]
+            used = [[worker[name] - worker[f"free_{name}"] for name in names] for worker in workers]
+            return [resources for resources in used if resources[0] > 0]
+
+        wait_until(lambda: get_used_resources() == [[1, 500_000_000, 2]] * 2)
+        cluster.run("job", "cancel", cluster.list_jobs()[-1]["job_id"])
+        wait_until(lambda: not get_used_resources())
+
+    arguments = small_scan.get_arguments(output=result_path, **options)
+    command = cluster.start_command("reconstruct", small_scan.scan_path, *arguments)
+    check_reservation_and_cancel_job()
+    command.communicate(timeout=60)
+
+    detector = start_detector()
+    Pipeline(cluster, tmp_path, small_scan.get_settings(detector=detector.address, **options))
+    detector.send_series(1)
+    check_reservation_and_cancel_job()
