@@ -200,3 +200,12 @@ links were first tested, and one was then replaced as a straggler. A later exper
 
 The first run on the gateway's own machine dropped 64% of the frames without any fault. Plain TCP between the sender's machine and a gateway machine carried only 36 MB/s, so the published runs send
 bitshuffle-LZ4. With all disks full, workers were quarantined because their tasks could not store output on other workers; a shared lack of space now blames no worker.
+
+### Continuous operation
+
+1. At equal priority, the first scan had 768 of its 800 slots 100 s after its end, and we stopped it. The background load shared the gang's 106 machines, and a
+   reservation waits for running tasks of its own priority. `facility scan` does not show this, because its background load has separate workers.
+2. With `--priority 1` at eea20d1, 29 scans took 9.7 to 18.5 s, through packet loss, a destroyed machine, busy loops, a link of 50 Mbit/s, and cuts of the controller, one machine and eight
+   neighbours. We stopped the cluster before the last scan and the report, so the frames and images of that run were not checked.
+3. The published run had other faults. Its worst scan lost 16.2 s in an attempt that never reached a checkpoint: a link fell to 20 Mbit/s about 2 s before the scan's end,
+   too late for the reservation's tests. We have not found out why its replacement took so long. The single-fault runs began 6 s before the end or at least 4 s after it, and so missed this interval.
