@@ -393,12 +393,13 @@ below, so their only independent check is the test suite.
 
 ### Runs
 
-All ran on 3 cores of one host with a load average of 12 to 64.
+Unless stated, they ran on 3 cores of one host with a load average of 12 to 64.
 
 | Run | Faults | Record | Violations |
 |---|---|---|---|
 | Campaign at `8c16974`, seed 61 | 30 | 8 gang jobs, 7 fenced attempts, 43,718 collective results, 39,379 stream records, 4 images | Finding 25 in 5 attempts; finding 28 |
 | Campaign at `b1aed03`, seed 62, with faults of workers, links, ranks and the whole cluster | 31 | 16 gang jobs, 13 fenced attempts, 52,952 results, 53,658 stream records, 10 images | 0 |
+| Campaign at `1c9506d` on 12 separate machines | 7: power loss of one worker and of all 11 servers, two pauses, two partitions, a slow link | 63 gang jobs, 5 fenced attempts, 228,855 results, 55,298 stream records, 30 images. The record has no abort time for the partitions, so it does not check P3 for them | 0 |
 | Pipeline at `b1aed03` | 5 trials | 26 series, all with the right image | 0 |
 | Solver at `b1aed03` | 164 restores | 15 images | 0 |
 | Pairing model, 100,000 new seeds, with the fix for seed 479205 | | 880,079 right pairings, 54 undecidable | 4 wrong: finding 27 |
