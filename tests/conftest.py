@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from support.cluster import run_cluster
+from support.report_hook import pytest_runtest_makereport  # noqa: F401
 
 
 @pytest.fixture

@@ -5,7 +5,7 @@ import time
 
 from faults.fault_kinds import FAULT_KINDS, Target
 from faults.namespace_cluster import HEAD_NUMBERS
-from support.cluster import wait_until
+from support.cluster import is_process_running, wait_until
 
 
 def list_affected_workers(scope, target):
@@ -57,6 +57,8 @@ class FaultInjector:
                     time.sleep(self._plan.interval_seconds)
                 start_time = time.time()
                 scope = FAULT_KINDS[name].scope
+                if scope == "process" and not (target.pid and is_process_running(target.pid)):
+                    continue  # A signal that reaches no process is no fault, and must explain no abort.
                 workers = list_affected_workers(scope, target)
                 faults.enter_context(self._cluster.record_fault(scope, workers, target.job_id))
                 faults.enter_context(FAULT_KINDS[name].inject(target))

@@ -4,6 +4,7 @@ import contextlib
 import os
 import select
 import socket
+import struct
 import threading
 import time
 
@@ -19,7 +20,8 @@ def run_job_with_faults(job, plan, generator):
         job.wait_for_client()
         return
     history = job.read_history()
-    trigger = history.select_events("phase", is_trigger=True)[0]
+    # Every node's template reaches a trigger in the launch phase, but only the accepted one is held there.
+    trigger = history.select_events("phase", is_trigger=True, pid=get_peer_pid(connection))[0]
     if trigger["stage"] == "client":
         used_machines = job.cluster.network.list_connected_machines(trigger["pid"])
     else:
@@ -60,6 +62,12 @@ def start_job_until_trigger(job):
         os.close(client_descriptor)
         job.socket_file.unlink()
         return listener.accept()[0] if listener in readable else None
+
+
+def get_peer_pid(connection):
+    credentials = struct.Struct("3i")
+    content = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, credentials.size)
+    return credentials.unpack(content)[0]
 
 
 def start_exit_recorder(job, rank_starts):
