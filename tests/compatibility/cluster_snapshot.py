@@ -41,7 +41,8 @@ def kill_all_but_etcd(cluster):
 
 def list_durable_files(cluster):
     data_directory = cluster.directory / "data"
-    return sorted([*data_directory.glob("worker-*/storage/*"), *data_directory.glob("*/write-position")])
+    patterns = ["worker-*/storage/*", "*/write-position", "worker-*/state/**/*"]
+    return sorted(path for pattern in patterns for path in data_directory.glob(pattern) if path.is_file())
 
 
 def capture_snapshot(cluster):
@@ -80,6 +81,7 @@ def restore_snapshot(cluster, snapshot):
     for path in list_durable_files(cluster):
         path.unlink()
     for name, content in snapshot["files"].items():
+        (cluster.directory / name).parent.mkdir(parents=True, exist_ok=True)
         (cluster.directory / name).write_bytes(decode_bytes(content))
     cluster_id = read_cluster_id(cluster)
     for path in [cluster.client_file, *cluster.directory.glob("nodes/*.toml")]:

@@ -4,6 +4,8 @@
     cd tests
     LOCKSTEP_BUILD_DIRECTORY=/tmp/release/build/release \\
         /usr/bin/python3 -m compatibility.write_snapshot compatibility/release-0.1.0.json
+
+Later releases have gateways, so add `--spool` after their file name, as for release-9997787.json.
 """
 
 import hashlib
@@ -13,6 +15,7 @@ import shutil
 import socket
 import sys
 import tempfile
+import time
 from pathlib import Path
 
 import h5py
@@ -28,8 +31,9 @@ SIMULATION_OPTIONS = (
 ).split()
 SOLVER_OPTIONS = "--crop 32 --rounds 10 --ranks 2 --probe probe.npy".split()
 RESULT_ARRAYS = ["object/data", "probe/data", "frames/frame_index", "frames/position"]
+INPUT_FILE_NAMES = ["scan.cxi", "probe.npy", "positions.csv"]
 PIPELINE_FILE = """
-name = "hutch"
+name = "{name}"
 detector = "{address}"
 positions = "positions.csv"
 probe = "probe.npy"
@@ -52,6 +56,24 @@ def sum_rounds(gang, records):
             time.sleep(3600)
     yield json.dumps([first_round, total, label]).encode()
 
+def yield_rounds(gang, _, last_yielded_round):
+    for round_number in range(gang.restore_checkpoint()[0] + 1, 11):
+        if round_number <= last_yielded_round:
+            yield round_number
+        gang.save_checkpoint(round_number)
+        if round_number == 7 and gang.attempt_number == 1:
+            time.sleep(3600)
+
+def submit_until_checkpoint(client, output):
+    job = client.submit(output)
+    while all(stage.acknowledged_round < 7 for stage in job.get_info().stages):
+        time.sleep(0.05)
+    return job.job_id
+
+def submit_rounds(client, name, last_yielded_round):
+    function = lambda gang, records: yield_rounds(gang, records, last_yielded_round)
+    return submit_until_checkpoint(client, client.parallelize([0], 1).map_gang(function, 1).to_output(name))
+
 with lockstep.connect(options=lockstep.JobOptions(interpreter=sys.argv[1])) as client:
     squares = client.parallelize(range(100), 3).map(lambda number: b"%d" % number**2)
     squares.save("squares", is_raw=True)
@@ -63,10 +85,13 @@ with lockstep.connect(options=lockstep.JobOptions(interpreter=sys.argv[1])) as c
         writer.append(b"%d" % number**2)
     writer.flush()
     terms = client.parallelize(range(100), 3).repartition(2)
-    unfinished = client.submit(terms.map_gang(sum_rounds, 3).to_output(is_raw=True))
-    while all(stage.acknowledged_round < 7 for stage in unfinished.get_info().stages):
-        time.sleep(0.05)
-    print(json.dumps({"finished_job_id": finished.job_id, "unfinished_job_id": unfinished.job_id}))
+    print(json.dumps({
+        "finished_job_id": finished.job_id,
+        "unfinished_job_id": submit_until_checkpoint(
+            client, terms.map_gang(sum_rounds, 3).to_output(is_raw=True)),
+        "all_rounds_job_id": submit_rounds(client, "all_rounds", 10),
+        "first_rounds_job_id": submit_rounds(client, "first_rounds", 3),
+    }))
 """
 
 
@@ -76,10 +101,16 @@ def hash_result(path):
         return {name: hashlib.sha256(entry[name][()].tobytes()).hexdigest() for name in RESULT_ARRAYS}
 
 
-def run_pipeline(cluster):
+def write_pipeline_file(name):
+    """Return the detector's address."""
     with socket.create_server(("127.0.0.1", 0)) as listener:
         address = f"tcp://127.0.0.1:{listener.getsockname()[1]}"
-    Path("pipeline.toml").write_text(PIPELINE_FILE.format(address=address))
+    Path("pipeline.toml").write_text(PIPELINE_FILE.format(name=name, address=address))
+    return address
+
+
+def run_pipeline(cluster):
+    address = write_pipeline_file("hutch")
     cluster.run("simulate", *SIMULATION_OPTIONS, "--write-positions=positions.csv", "--write-probe=probe.npy")
     cluster.run("simulate", *SIMULATION_OPTIONS, "--write-scan=scan.cxi")
     cluster.run("pipeline", "start", "pipeline.toml")
@@ -87,8 +118,18 @@ def run_pipeline(cluster):
     [scan] = wait_until(lambda: cluster.run_json("pipeline", "status", "hutch")["scans"])
     cluster.run("pipeline", "stop", "hutch")
     cluster.run("pipeline", "export", scan["name"], "--output=1.h5")
-    inputs = {name: encode_bytes(Path(name).read_bytes()) for name in ("scan.cxi", "probe.npy")}
+    inputs = {name: encode_bytes(Path(name).read_bytes()) for name in INPUT_FILE_NAMES}
     return {"scan_name": scan["name"], "result_hashes": hash_result("1.h5"), "scan_files": inputs}
+
+
+def spool_series(cluster):
+    """Leave a series only in a gateway's spool, by sending it while no coordinator runs."""
+    address = write_pipeline_file("spooled")
+    job_id = cluster.run_json("pipeline", "start", "pipeline.toml")["job_id"]
+    cluster.pause_node("coordinator-1")
+    cluster.run("simulate", *SIMULATION_OPTIONS, "--bind", address)
+    time.sleep(3)
+    return {"spooling_job_id": job_id}
 
 
 def populate_cluster(cluster):
@@ -105,10 +146,12 @@ def main():
         shutil.copytree(BUILD_DIRECTORY / "python/lockstep", "package/lockstep")
         install_interpreter(Path(directory), Path(directory) / "package")
         os.environ["PATH"] += os.pathsep + directory
-        cluster = LocalCluster(Path(directory) / "cluster", len(WORKER_NAMES), slot_count=2)
+        cluster = LocalCluster(Path(directory) / "cluster", len(WORKER_NAMES), slot_count=3)
         try:
             cluster.start()
             expected = populate_cluster(cluster)
+            if "--spool" in sys.argv:
+                expected |= spool_series(cluster)
             output_file.write_text(json.dumps(expected | capture_snapshot(cluster), indent=1) + "\n")
         finally:
             cluster.close()
