@@ -51,6 +51,10 @@ class Client {
   virtual Status prepare_output(JobId job_id, StageIndex stage_index) = 0;
   /// Reads a saved dataset, or the sealed segments of a stream without duplicates.
   virtual Result<std::unique_ptr<RecordReader>> open_dataset(std::string_view name) = 0;
+  /// Like open_dataset, but omits the records that have no intact replica, and passes each such kDataLoss
+  /// error to `handle_loss`.
+  virtual Result<std::unique_ptr<RecordReader>> open_intact_records(
+      std::string_view name, std::function<void(const Status&)> handle_loss) = 0;
   virtual Result<DatasetInfo> get_dataset(std::string_view name) = 0;
   /// Lists the datasets that the user may read, sorted by name. A nonzero `newest_count` selects only
   /// that many, by creation time.
@@ -63,6 +67,8 @@ class Client {
   /// The user "*" stands for all users.
   virtual Status set_dataset_shared(std::string_view name, std::string_view user, bool is_shared) = 0;
   virtual Status delete_dataset(std::string_view name) = 0;
+  /// Deletes those of at most 100 `names` that exist. If one of them cannot be deleted, none is.
+  virtual Status delete_datasets(const std::vector<std::string>& names) = 0;
 
   /// Also succeeds if the user already has a stream of this name, so that several writers can call it.
   virtual Status create_stream(std::string_view name, const StreamOptions& options = {}) = 0;

@@ -2,6 +2,7 @@
 #include "common/file.h"
 #include "common/file_descriptor.h"
 #include "common/record_format.h"
+#include "utilities/exclusive_file.h"
 
 namespace lockstep::cli {
 namespace {
@@ -54,8 +55,11 @@ Status export_records(RecordReader& reader, const ExportOptions& options) {
     return make_error(ErrorCode::kAlreadyExists,
                       "--output {} already exists; delete it or choose another path", path.string());
   }
-  return produce_file_atomically(
-      path, 0666, [&](int descriptor) { return write_records(reader, options.format, descriptor); });
+  return create_file_exclusively(path, [&](const std::filesystem::path& temporary_path) {
+    return produce_file_atomically(temporary_path, 0666, [&](int descriptor) {
+      return write_records(reader, options.format, descriptor);
+    });
+  });
 }
 
 Status export_job_output(Client& client, JobId job_id, const std::string& stage_name,

@@ -186,6 +186,12 @@ class ClusterClient final : public Client, public ProcessBound<ClusterClient> {
     return storage_->open_dataset(name);
   }
 
+  Result<std::unique_ptr<RecordReader>> open_intact_records(
+      std::string_view name, std::function<void(const Status&)> handle_loss) override {
+    LOCKSTEP_RETURN_IF_ERROR(check_process());
+    return storage_->open_intact_records(name, std::move(handle_loss));
+  }
+
   Result<DatasetInfo> get_dataset(std::string_view name) override {
     LOCKSTEP_RETURN_IF_ERROR(check_process());
     return storage_->get_dataset(name);
@@ -211,6 +217,11 @@ class ClusterClient final : public Client, public ProcessBound<ClusterClient> {
   Status delete_dataset(std::string_view name) override {
     LOCKSTEP_RETURN_IF_ERROR(check_process());
     return storage_->delete_dataset(name);
+  }
+
+  Status delete_datasets(const std::vector<std::string>& names) override {
+    LOCKSTEP_RETURN_IF_ERROR(check_process());
+    return storage_->delete_datasets(names);
   }
 
   Status create_stream(std::string_view name, const StreamOptions& options) override {

@@ -1,5 +1,6 @@
 #include "storage/catalog/dataset_service.h"
 
+#include "common/error_message.h"
 #include "storage/catalog/catalog_records.h"
 #include "storage/format/containers.h"
 
@@ -14,9 +15,16 @@ constexpr double kMaximumIdleTimeoutSeconds = 365.0 * 24 * 3600;
 constexpr size_t kMaximumPartSizeBytes = 1'000'000;
 /// For each call of advance_all_streams.
 constexpr size_t kMaximumCleanupCount = 100;
+/// Their deletion must fit into a metadata transaction.
+constexpr int kMaximumDeletedDatasetCount = 100;
 
 Status make_missing_dataset_error(std::string_view name) {
   return make_error(ErrorCode::kNotFound, "dataset '{}' does not exist", name);
+}
+
+Status make_foreign_dataset_error(const wire::DatasetRecord& record, std::string_view user) {
+  return make_error(ErrorCode::kPermissionDenied, "dataset '{}' belongs to user '{}', not to '{}'",
+                    record.name(), record.user(), user);
 }
 
 Status check_part_sizes(const proto::Manifest& manifest) {
@@ -72,6 +80,8 @@ void DatasetService::handle_request(const StorageCaller& caller, const Request& 
   const Principal principal{caller.user, caller.is_administrator};
   if (request.has_watch_datasets()) return watches_.add_watch(principal, request, std::move(respond));
   if (request.has_list_datasets()) return respond(datasets_.list_datasets(principal, request));
+  if (request.has_delete_datasets())
+    return respond(to_response(delete_requested_datasets(principal, request.delete_datasets())));
 
   DatasetEntry* dataset = datasets_.find_entry(name);
   if (dataset == nullptr || (request.dataset_id() != 0 && request.dataset_id() != dataset->id)) {
@@ -80,7 +90,7 @@ void DatasetService::handle_request(const StorageCaller& caller, const Request& 
   if (Status status = check_read_permission(principal, name, get_dataset_access(dataset->record));
       !status.ok())
     return respond(std::move(status));
-  if (request.has_open_dataset()) return open_dataset(name, std::move(respond));
+  if (request.has_open_dataset()) return open_dataset(name, request.accepts_data_loss(), std::move(respond));
   if (request.has_get_dataset()) {
     wire::CatalogResponse response;
     *response.add_datasets() = summarize_dataset(*dataset);
@@ -88,13 +98,12 @@ void DatasetService::handle_request(const StorageCaller& caller, const Request& 
   }
 
   if (!principal.has_access_to(dataset->record.user())) {
-    return respond(make_error(ErrorCode::kPermissionDenied, "dataset '{}' belongs to user '{}', not to '{}'",
-                              name, dataset->record.user(), caller.user));
+    return respond(make_foreign_dataset_error(dataset->record, caller.user));
   }
   if (request.has_set_shared())
     return respond(to_response(datasets_.set_shared(*dataset, request.set_shared())));
   if (!request.has_delete_dataset()) return handle_stream_request(*dataset, request, std::move(respond));
-  respond(to_response(delete_dataset(*dataset)));
+  respond(to_response(delete_datasets({dataset})));
 }
 
 void DatasetService::handle_stream_request(DatasetEntry& dataset, const Request& request, Responder respond) {
@@ -166,30 +175,57 @@ void DatasetService::save_dataset(wire::DatasetRecord record, const proto::Manif
   context_.log.submit_barrier([this, result] { context_.effects.save_results.push_back(result); });
 }
 
-void DatasetService::open_dataset(const std::string& name, Responder respond) {
+void DatasetService::open_dataset(const std::string& name, bool accepts_data_loss, Responder respond) {
   // After the barrier, the view includes everything that preceded the request.
-  context_.log.submit_barrier([this, name, respond = std::move(respond)] {
+  context_.log.submit_barrier([this, name, accepts_data_loss, respond = std::move(respond)] {
     const DatasetView* view = datasets_.find_view(name);
     if (view == nullptr) return respond(make_missing_dataset_error(name));
-    if (!view->error.ok()) return respond(view->error);
+    if (!view->error.ok() && !accepts_data_loss) return respond(view->error);
     wire::CatalogResponse response;
+    if (!view->error.ok()) *response.mutable_data_loss() = to_proto(view->error);
     blocks_.fill_locations(*response.mutable_manifest() = view->manifest);
     collector_.lease_manifest(response.manifest());
     respond(std::move(response));
   });
 }
 
-Status DatasetService::delete_dataset(DatasetEntry& dataset) {
-  const std::optional<JobId> job_id = datasets_.find_pinning_job(dataset.record.name());
-  if (job_id && dataset.record.state() == wire::DATASET_STATE_SEALED) {
-    return make_error(ErrorCode::kFailedPrecondition, "dataset '{}' cannot be deleted until job {} has ended",
-                      dataset.record.name(), *job_id);
+Status DatasetService::delete_requested_datasets(const Principal& principal,
+                                                 const wire::DeleteDatasets& request) {
+  if (request.datasets_size() > kMaximumDeletedDatasetCount) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot delete {} datasets at once; the limit is {}",
+                      request.datasets_size(), kMaximumDeletedDatasetCount);
   }
-  const Status error = make_missing_dataset_error(dataset.record.name());
-  const auto stream = open_streams_.extract(dataset.id);
-  recovering_stream_ids_.erase(dataset.id);
-  datasets_.delete_dataset(dataset);
-  if (stream) stream.mapped().abandon_stream(error);
+  std::vector<DatasetEntry*> datasets;
+  for (const wire::DatasetSummary& summary : request.datasets()) {
+    DatasetEntry* dataset = datasets_.find_entry(summary.name());
+    if (dataset == nullptr || dataset->id != summary.dataset_id() || contains_value(datasets, dataset))
+      continue;
+    if (!principal.has_access_to(dataset->record.user()))
+      return make_foreign_dataset_error(dataset->record, principal.user);
+    datasets.push_back(dataset);
+  }
+  return datasets.empty() ? Status() : delete_datasets(datasets);
+}
+
+Status DatasetService::delete_datasets(const std::vector<DatasetEntry*>& datasets) {
+  for (const DatasetEntry* dataset : datasets) {
+    const std::optional<JobId> job_id = datasets_.find_pinning_job(dataset->record.name());
+    if (job_id && dataset->record.state() == wire::DATASET_STATE_SEALED) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "dataset '{}' cannot be deleted until job {} has ended", dataset->record.name(),
+                        *job_id);
+    }
+  }
+  std::vector<std::pair<decltype(open_streams_)::node_type, Status>> streams;
+  for (const DatasetEntry* dataset : datasets) {
+    streams.emplace_back(open_streams_.extract(dataset->id),
+                         make_missing_dataset_error(dataset->record.name()));
+    recovering_stream_ids_.erase(dataset->id);
+  }
+  datasets_.delete_datasets(datasets);
+  for (const auto& [stream, error] : streams) {
+    if (stream) stream.mapped().abandon_stream(error);
+  }
   return {};
 }
 

@@ -40,8 +40,9 @@ class DatasetService {
  private:
   void handle_stream_request(DatasetEntry& dataset, const wire::CatalogRequest& request, Responder respond);
   Status create_stream(const StorageCaller& caller, const wire::CatalogRequest& request);
-  void open_dataset(const std::string& name, Responder respond);
-  Status delete_dataset(DatasetEntry& dataset);
+  void open_dataset(const std::string& name, bool accepts_data_loss, Responder respond);
+  Status delete_requested_datasets(const Principal& principal, const wire::DeleteDatasets& request);
+  Status delete_datasets(const std::vector<DatasetEntry*>& datasets);
   void advance_stream(uint64_t dataset_id);
 
   CatalogContext& context_;

@@ -114,15 +114,23 @@ DatasetEntry& DatasetTable::create_dataset(wire::DatasetRecord record, const pro
   return dataset;
 }
 
-void DatasetTable::delete_dataset(DatasetEntry& dataset) {
-  const std::string name = dataset.record.name();
-  context_.log.submit_mutation({.deletes = {{.key = get_dataset_key_prefix(dataset.id), .is_prefix = true}}},
-                               [this, name, retention_ids = std::move(dataset.retention_ids)] {
+void DatasetTable::delete_datasets(const std::vector<DatasetEntry*>& datasets) {
+  Mutation mutation;
+  std::vector<std::string> names;
+  std::vector<RetentionId> retention_ids;
+  for (const DatasetEntry* dataset : datasets) {
+    mutation.deletes.push_back({.key = get_dataset_key_prefix(dataset->id), .is_prefix = true});
+    std::ranges::copy(dataset->retention_ids, std::back_inserter(retention_ids));
+    entries_.erase(names.emplace_back(dataset->record.name()));
+  }
+  context_.log.submit_mutation(std::move(mutation),
+                               [this, names = std::move(names), retention_ids = std::move(retention_ids)] {
                                  for (const RetentionId id : retention_ids) blocks_.release_retention(id);
-                                 announce_change(name, views_.at(name).view);
-                                 views_.erase(name);
+                                 for (const std::string& name : names) {
+                                   announce_change(name, views_.at(name).view);
+                                   views_.erase(name);
+                                 }
                                });
-  entries_.erase(name);
 }
 
 Status DatasetTable::set_attribute(DatasetEntry& dataset, const wire::Attribute& attribute) {

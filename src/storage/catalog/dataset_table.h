@@ -45,7 +45,8 @@ class DatasetTable {
 
   /// Adds a dataset whose name has passed check_new_name.
   DatasetEntry& create_dataset(wire::DatasetRecord record, const proto::Manifest& manifest = {});
-  void delete_dataset(DatasetEntry& dataset);
+  /// Deletes them in one metadata transaction.
+  void delete_datasets(const std::vector<DatasetEntry*>& datasets);
   Status set_attribute(DatasetEntry& dataset, const wire::Attribute& attribute);
   Status set_shared(DatasetEntry& dataset, const wire::SetShared& request);
   void set_wait_reason(const DatasetEntry& dataset, const std::string& wait_reason);

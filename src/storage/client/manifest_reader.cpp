@@ -17,9 +17,11 @@ constexpr uint64_t kReadAheadSizeBytes = uint64_t{72} << 20;
 
 class ManifestReader final : public RecordReader, public ProcessBound<ManifestReader> {
  public:
-  ManifestReader(ClientSession& session, proto::Manifest manifest, std::string source_name)
+  ManifestReader(ClientSession& session, proto::Manifest manifest, std::string source_name,
+                 std::function<void(const Status&)> handle_loss)
       : session_(session),
         source_name_(std::move(source_name)),
+        handle_loss_(std::move(handle_loss)),
         manifest_(std::move(manifest)),
         sections_(select_sections(manifest_, {})) {
     std::set<uint64_t> writer_ids;
@@ -61,7 +63,9 @@ class ManifestReader final : public RecordReader, public ProcessBound<ManifestRe
   /// Reuses `free_buffer`, which saves its page faults.
   void start_pages(Buffer free_buffer) {
     while (next_section_index_ < sections_->size() && read_ahead_bytes_ < kReadAheadSizeBytes) {
-      PagePlan plan(manifest_, std::span(*sections_).subspan(next_section_index_), kPageSizeBytes, 0);
+      // A page that may be omitted has a single section.
+      PagePlan plan(manifest_, std::span(*sections_).subspan(next_section_index_),
+                    handle_loss_ ? 0 : kPageSizeBytes, 0);
       next_section_index_ += plan.get_sections().size();
       read_ahead_bytes_ += plan.get_size_bytes();
       if (plan.get_size_bytes() > free_buffer.capacity_bytes) {
@@ -86,10 +90,15 @@ class ManifestReader final : public RecordReader, public ProcessBound<ManifestRe
 
   Status advance_page() {
     Page& page = pages_.front();
-    LOCKSTEP_RETURN_IF_ERROR(page.status.get());
+    const Status status = page.status.get();
     read_ahead_bytes_ -= page.plan.get_size_bytes();
-    LOCKSTEP_RETURN_IF_ERROR(page.plan.remove_duplicates(page.get_bytes()));
-    unread_bytes_ = page.get_bytes();
+    if (handle_loss_ && status.code() == ErrorCode::kDataLoss) {
+      handle_loss_(status);
+    } else {
+      LOCKSTEP_RETURN_IF_ERROR(status);
+      LOCKSTEP_RETURN_IF_ERROR(page.plan.remove_duplicates(page.get_bytes()));
+      unread_bytes_ = page.get_bytes();
+    }
     Buffer free_buffer = std::exchange(current_buffer_, std::move(page.buffer));
     pages_.pop_front();
     start_pages(std::move(free_buffer));
@@ -99,6 +108,7 @@ class ManifestReader final : public RecordReader, public ProcessBound<ManifestRe
 
   ClientSession& session_;
   const std::string source_name_;
+  const std::function<void(const Status&)> handle_loss_;
   const proto::Manifest manifest_;
   const Result<std::vector<SelectedSection>> sections_;
   std::shared_ptr<const void> lease_;
@@ -113,8 +123,10 @@ class ManifestReader final : public RecordReader, public ProcessBound<ManifestRe
 }  // namespace
 
 std::unique_ptr<RecordReader> open_manifest_reader(ClientSession& session, proto::Manifest manifest,
-                                                   std::string source_name) {
-  return std::make_unique<ManifestReader>(session, std::move(manifest), std::move(source_name));
+                                                   std::string source_name,
+                                                   std::function<void(const Status&)> handle_loss) {
+  return std::make_unique<ManifestReader>(session, std::move(manifest), std::move(source_name),
+                                          std::move(handle_loss));
 }
 
 }  // namespace lockstep::storage

@@ -105,6 +105,17 @@ class BlockingClient final : public StorageClient {
                                 fmt::format("dataset '{}'", name));
   }
 
+  Result<std::unique_ptr<RecordReader>> open_intact_records(
+      std::string_view name, std::function<void(const Status&)> handle_loss) override {
+    wire::CatalogRequest request = make_dataset_request(name);
+    request.set_open_dataset(true);
+    request.set_accepts_data_loss(true);
+    LOCKSTEP_ASSIGN_OR_RETURN(wire::CatalogResponse response, session_->execute_request(request));
+    if (response.has_data_loss()) handle_loss(to_status(response.data_loss()));
+    return open_manifest_reader(*session_, std::move(*response.mutable_manifest()),
+                                fmt::format("dataset '{}'", name), std::move(handle_loss));
+  }
+
   Result<DatasetInfo> get_dataset(std::string_view name) override {
     LOCKSTEP_ASSIGN_OR_RETURN(const wire::DatasetSummary summary, get_summary(name));
     return to_dataset_info(summary);
@@ -157,6 +168,20 @@ class BlockingClient final : public StorageClient {
     request.set_delete_dataset(true);
     const Status status = session_->execute_request(request).status();
     return status.code() == ErrorCode::kNotFound ? Status() : status;
+  }
+
+  Status delete_datasets(const std::vector<std::string>& names) override {
+    wire::CatalogRequest request;
+    wire::DeleteDatasets& deletion = *request.mutable_delete_datasets();
+    for (const std::string& name : names) {
+      const Result<wire::DatasetSummary> summary = get_summary(name);
+      if (summary.status().code() == ErrorCode::kNotFound) continue;
+      LOCKSTEP_RETURN_IF_ERROR(summary.status());
+      wire::DatasetSummary& dataset = *deletion.add_datasets();
+      dataset.set_name(name);
+      dataset.set_dataset_id(summary->dataset_id());
+    }
+    return session_->execute_request(request).status();
   }
 
   Status create_stream(std::string_view name, const StreamOptions& options) override {

@@ -47,6 +47,8 @@ class StorageClient {
   virtual void prepare_connections(std::vector<proto::WorkerAddress> workers) = 0;
 
   virtual Result<std::unique_ptr<RecordReader>> open_dataset(std::string_view name) = 0;
+  virtual Result<std::unique_ptr<RecordReader>> open_intact_records(
+      std::string_view name, std::function<void(const Status&)> handle_loss) = 0;
   virtual Result<DatasetInfo> get_dataset(std::string_view name) = 0;
   virtual Result<std::vector<DatasetInfo>> list_datasets(std::string_view name_prefix,
                                                          uint32_t newest_count = 0) = 0;
@@ -54,6 +56,7 @@ class StorageClient {
                                                           Duration timeout) = 0;
   virtual Status set_dataset_shared(std::string_view name, std::string_view user, bool is_shared) = 0;
   virtual Status delete_dataset(std::string_view name) = 0;
+  virtual Status delete_datasets(const std::vector<std::string>& names) = 0;
 
   virtual Status create_stream(std::string_view name, const StreamOptions& options) = 0;
   virtual Result<std::unique_ptr<StreamWriter>> open_stream_writer(std::string_view name,
