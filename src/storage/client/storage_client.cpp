@@ -1,5 +1,6 @@
 #include "storage/client/storage_client.h"
 
+#include "common/error_message.h"
 #include "common/random.h"
 #include "storage/client/manifest_reader.h"
 #include "storage/client/stream_writer.h"
