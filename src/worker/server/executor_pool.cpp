@@ -26,6 +26,8 @@ std::unique_ptr<Executor> ExecutorPool::take_executor(const proto::DefineStage& 
 void ExecutorPool::return_executor(const proto::DefineStage& definition, std::unique_ptr<Executor> executor) {
   UserProcess& process = executor->process;
   if (!process.is_running() || !list_children(process.pid()).empty() || executor->scope.has_orphans()) return;
+  // The next task must see the files as they were uploaded.
+  if (list_modification_times(executor->program_directory) != executor->program_modification_times) return;
   idle_executors_.push_front({{definition.job_id()},
                               definition.stage().program_index(),
                               Clock::now() + kIdleExecutorTimeout,

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "worker/server/program_copy.h"
 #include "worker/server/slot_table.h"
 #include "worker/server/user_process.h"
 
@@ -12,6 +13,8 @@ struct Executor {
   Executor(WorkerContext& context, ProcessAssignment assignment);
 
   PendingOperation program_lease;
+  std::filesystem::path program_directory;
+  ModificationTimes program_modification_times;
   std::optional<SlotTable::Lease> slot;
   ProcessScope scope;
   UserProcess process;

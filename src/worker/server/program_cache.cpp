@@ -3,8 +3,11 @@
 #include <unistd.h>
 
 #include "common/file.h"
+#include "common/log.h"
+#include "net/lifetime.h"
 #include "storage/node/storage_service.h"
 #include "worker/server/deferred_calls.h"
+#include "worker/server/program_copy.h"
 
 namespace lockstep {
 namespace {
@@ -63,29 +66,66 @@ struct ProgramCache::Entry {
 
 class ProgramCache::Lease final : public Operation {
  public:
-  Lease(ProgramCache& cache, Entry& entry, ReadyCallback on_ready)
-      : cache_(cache), entry_(entry), on_ready_(std::move(on_ready)), deferred_(cache.loop_) {
-    entry_.leases.push_back(this);
-    notify_if_complete();
+  Lease(ProgramCache& cache, const proto::DefineStage& definition, Entry& entry, ReadyCallback on_ready)
+      : cache_(cache),
+        directory_(cache.allocate_directory()),
+        on_ready_(std::move(on_ready)),
+        deferred_(cache.loop_) {
+    *definition_.mutable_program() = definition.program();
+    *definition_.mutable_program_holders() = definition.program_holders();
+    attach_entry(entry);
   }
 
   ~Lease() override {
-    std::erase(entry_.leases, this);
+    if (!entry_->files.empty()) cache_.delete_directory(directory_);
+    std::erase(entry_->leases, this);
     cache_.evict_unused_programs();
   }
 
   void notify_if_complete() {
-    if (!on_ready_ || (entry_.status.ok() && !entry_.is_ready())) return;
-    deferred_.post([on_ready = std::exchange(on_ready_, nullptr), &entry = entry_] {
-      on_ready(entry.status.ok() ? Result<std::filesystem::path>(entry.directory) : entry.status);
+    if (!on_ready_ || is_notified_ || (entry_->status.ok() && !entry_->is_ready())) return;
+    is_notified_ = true;
+    if (!entry_->status.ok() || entry_->files.empty())
+      return deferred_.post([this, status = entry_->status] { report_outcome(status); });
+    cache_.storage_.run_on_disk_thread([this, &loop = cache_.loop_, lifetime = lifetime_.observe(),
+                                        program = definition_.program(), source = entry_->directory,
+                                        destination = directory_] {
+      loop.post([this, lifetime, status = copy_program_files(program, source, destination)] {
+        if (!lifetime.expired()) handle_files_copied(status);
+      });
     });
   }
 
  private:
+  void attach_entry(Entry& entry) {
+    entry_ = &entry;
+    entry.leases.push_back(this);
+    is_notified_ = false;
+    notify_if_complete();
+  }
+
+  void handle_files_copied(const Status& status) {
+    if (status.code() != ErrorCode::kDataLoss) return report_outcome(status);
+    log_warning("discarding a cached program: reason={:?}", status.message());
+    entry_->status = status;
+    if (std::exchange(has_fetched_again_, true)) return report_outcome(status);
+    std::erase(entry_->leases, this);
+    attach_entry(cache_.find_or_fetch_program(definition_, nullptr));
+  }
+
+  void report_outcome(const Status& status) {
+    std::exchange(on_ready_, nullptr)(status.ok() ? Result<std::filesystem::path>(directory_) : status);
+  }
+
   ProgramCache& cache_;
-  Entry& entry_;
+  proto::DefineStage definition_;  ///< Only the program and its holders.
+  std::filesystem::path directory_;
+  Entry* entry_ = nullptr;
+  bool is_notified_ = false;
+  bool has_fetched_again_ = false;
   ReadyCallback on_ready_;
   DeferredCalls deferred_;
+  Lifetime lifetime_;
 };
 
 ProgramCache::ProgramCache(EventLoop& loop, StorageService& storage, ProgramCacheOptions options)
@@ -96,6 +136,12 @@ ProgramCache::~ProgramCache() = default;
 PendingOperation ProgramCache::acquire_program(const proto::DefineStage& definition,
                                                const proto::WorkerAddress* preferred_holder,
                                                ReadyCallback on_ready) {
+  return std::make_unique<Lease>(*this, definition, find_or_fetch_program(definition, preferred_holder),
+                                 std::move(on_ready));
+}
+
+ProgramCache::Entry& ProgramCache::find_or_fetch_program(const proto::DefineStage& definition,
+                                                         const proto::WorkerAddress* preferred_holder) {
   const ProgramFiles& files = definition.program().files();
   const auto entry = std::ranges::find_if(entries_, [&](const Entry& candidate) {
     return candidate.status.ok() && std::ranges::equal(candidate.files, files, are_files_equal);
@@ -103,16 +149,26 @@ PendingOperation ProgramCache::acquire_program(const proto::DefineStage& definit
   if (entry != entries_.end()) {
     entries_.splice(entries_.begin(), entries_, entry);
   } else {
-    entries_.push_front({.files = files,
-                         .directory = options_.directory / std::to_string(++directory_count_),
-                         .missing_file_count = files.size()});
+    entries_.push_front(
+        {.files = files, .directory = allocate_directory(), .missing_file_count = files.size()});
     start_fetches(entries_.front(), definition, preferred_holder);
   }
-  return std::make_unique<Lease>(*this, entries_.front(), std::move(on_ready));
+  return entries_.front();
+}
+
+std::filesystem::path ProgramCache::allocate_directory() {
+  return options_.directory / std::to_string(++directory_count_);
+}
+
+void ProgramCache::delete_directory(std::filesystem::path directory) {
+  storage_.run_on_disk_thread([directory = std::move(directory)] {
+    std::error_code ignored_error;
+    std::filesystem::remove_all(directory, ignored_error);
+  });
 }
 
 Status ProgramCache::import_program(const proto::Program& program, const std::filesystem::path& directory) {
-  Entry entry{.files = program.files(), .directory = options_.directory / std::to_string(++directory_count_)};
+  Entry entry{.files = program.files(), .directory = allocate_directory()};
   LOCKSTEP_RETURN_IF_ERROR(link_program_files(program, directory, entry.directory));
   for (const proto::ProgramFile& file : entry.files) {
     entry.size_bytes += file.block().size_bytes();
@@ -163,10 +219,7 @@ void ProgramCache::evict_unused_programs() {
     }
     // An unfinished fetch is cancelled, so that a retry does not wait for the holders of a failed attempt.
     entry.fetches.clear();
-    storage_.run_on_disk_thread([directory = entry.directory] {
-      std::error_code ignored_error;
-      std::filesystem::remove_all(directory, ignored_error);
-    });
+    delete_directory(entry.directory);
     return true;
   });
 }

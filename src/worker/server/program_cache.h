@@ -23,7 +23,8 @@ struct ProgramCacheOptions {
 Status link_program_files(const proto::Program& program, const std::filesystem::path& source,
                           const std::filesystem::path& destination);
 
-/// Keeps one directory for each distinct set of program files, and fetches them from other workers.
+/// Keeps one directory for each distinct set of program files, and fetches them from other workers. User
+/// code never gets that directory, only a verified copy of its own.
 class ProgramCache {
  public:
   using ReadyCallback = std::function<void(Result<std::filesystem::path> program_directory)>;
@@ -31,8 +32,9 @@ class ProgramCache {
   ProgramCache(EventLoop& loop, StorageService& storage, ProgramCacheOptions options);
   ~ProgramCache();
 
-  /// Calls `on_ready` when the stage's program is on this worker. It stays there until the returned operation
+  /// Calls `on_ready` with a new copy of the stage's program, which exists until the returned operation
   /// is destroyed. `preferred_holder` may be nullptr, or a worker that is still fetching the program.
+  /// Without `on_ready`, it only keeps the program in the cache.
   [[nodiscard]] PendingOperation acquire_program(const proto::DefineStage& definition,
                                                  const proto::WorkerAddress* preferred_holder,
                                                  ReadyCallback on_ready);
@@ -44,6 +46,10 @@ class ProgramCache {
   struct Entry;
   class Lease;
 
+  Entry& find_or_fetch_program(const proto::DefineStage& definition,
+                               const proto::WorkerAddress* preferred_holder);
+  std::filesystem::path allocate_directory();
+  void delete_directory(std::filesystem::path directory);
   void start_fetches(Entry& entry, const proto::DefineStage& definition,
                      const proto::WorkerAddress* preferred_holder);
   void handle_file_fetched(Entry& entry, const Status& status);

@@ -65,6 +65,8 @@ ProcessAssignment TaskDriver::make_assignment() {
 }
 
 Status TaskDriver::start_process(const std::filesystem::path& program_directory) {
+  executor_->program_directory = program_directory;
+  executor_->program_modification_times = list_modification_times(program_directory);
   Environment environment = make_stage_environment(context_.configuration, *definition_, program_directory);
   if (definition_->stage().kind() == proto::STAGE_KIND_TASK) {
     pool_.free_slots(1);

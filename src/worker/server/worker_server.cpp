@@ -206,8 +206,7 @@ class WorkerServer final : public WorkerHost {
 
   void prefetch_program(const proto::DefineStage& definition) override {
     // After an error, the launch fetches the program again.
-    prefetches_.emplace(JobId{definition.job_id()},
-                        programs_->acquire_program(definition, nullptr, [](const auto&) {}));
+    prefetches_.emplace(JobId{definition.job_id()}, programs_->acquire_program(definition, nullptr, nullptr));
   }
 
   void release_job(JobId job_id) override {

@@ -1,11 +1,17 @@
 #include "worker/server/program_cache.h"
 
+#include <fstream>
+
+#include "common/checksum.h"
+#include "common/file.h"
 #include "support/status_matchers.h"
 #include "support/temporary_directory.h"
 #include "worker/server/fake_storage_service.h"
 
 namespace lockstep {
 namespace {
+
+constexpr std::string_view kContent = "energy=10";
 
 class ProgramCacheTest : public testing::Test {
  protected:
@@ -15,6 +21,8 @@ class ProgramCacheTest : public testing::Test {
     proto::ProgramFile& file = *definition.mutable_program()->add_files();
     file.set_name(name);
     file.set_sha256(name);
+    file.mutable_block()->set_size_bytes(kContent.size());
+    file.mutable_block()->set_crc32c(compute_crc32c(to_bytes(kContent)));
     definition.add_program_holders()->set_worker_id(9);
     return cache_.acquire_program(definition, preferred_holder,
                                   [this](auto directory) { outcomes_.push_back(directory); });
@@ -22,6 +30,7 @@ class ProgramCacheTest : public testing::Test {
 
   void complete_last_fetch(const Status& status = {}) {
     std::filesystem::create_directories(storage_.fetches.back().path.parent_path());
+    std::ofstream(storage_.fetches.back().path) << kContent;
     storage_.fetches.back().on_fetched(status);
   }
 
@@ -46,7 +55,29 @@ TEST_F(ProgramCacheTest, FetchesAProgramOnceAndFromThePreferredHolderFirst) {
   EXPECT_EQ(storage_.fetches[0].holders.at(0).worker_id(), 4);
   EXPECT_EQ(storage_.fetches[0].holders.at(1).worker_id(), 9);
   complete_last_fetch();
-  EXPECT_EQ(*wait_for_outcome(1) / "solver", storage_.fetches[0].path);
+  EXPECT_EQ(*read_file(*wait_for_outcome(1) / "solver", 100), kContent);
+}
+
+TEST_F(ProgramCacheTest, ModificationOfOneCopyDoesNotReachTheNext) {
+  const PendingOperation first_lease = acquire_program("settings");
+  complete_last_fetch();
+  std::ofstream(*wait_for_outcome(0) / "settings") << "energy=99";
+  const PendingOperation second_lease = acquire_program("settings");
+  EXPECT_EQ(*read_file(*wait_for_outcome(1) / "settings", 100), kContent);
+  EXPECT_EQ(storage_.fetches.size(), 1);
+}
+
+TEST_F(ProgramCacheTest, FetchesACorruptFileAgain) {
+  PendingOperation lease = acquire_program("settings");
+  complete_last_fetch();
+  ASSERT_TRUE(wait_for_outcome(0).ok());
+  std::ofstream(storage_.fetches[0].path) << "energy=11";
+  lease = acquire_program("settings");
+  ASSERT_TRUE(loop_.run_until([&] { return storage_.fetches.size() + outcomes_.size() > 2; },
+                              std::chrono::minutes(1)));
+  ASSERT_EQ(storage_.fetches.size(), 2);
+  complete_last_fetch();
+  EXPECT_EQ(*read_file(*wait_for_outcome(1) / "settings", 100), kContent);
 }
 
 TEST_F(ProgramCacheTest, EvictsOnlyTheLeastRecentlyUsedOfTheUnusedPrograms) {
