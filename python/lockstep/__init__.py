@@ -1,5 +1,6 @@
 """Dataflow jobs whose stages can run as gangs. See docs/python.md."""
 from ._executor import run_gang_function
+from ._local_modules import record_imports
 from ._native import ClusterInfo, DatasetInfo, JobInfo
 from ._representation import install_representations
 from .client import Client, connect
@@ -25,6 +26,7 @@ from .job import Job, JobOptions, Output
 from .stream import Stream, StreamWriter
 
 install_representations()
+record_imports()
 
 __all__ = [
     "AbortedError",

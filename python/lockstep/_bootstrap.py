@@ -16,6 +16,8 @@ def start_executor(client_version: str, cloudpickle_directory: str, lockstep_dir
     version = "{}.{}".format(*sys.version_info)
     if version != client_version:
         sys.exit(f"the interpreter {sys.executable} is Python {version}, but the client is {client_version}")
+    if sys.path[0] == "":
+        del sys.path[0]  # PYTHONPATH has the working directory if the client imports from it.
     # A pickled function refers to private names of the cloudpickle version that wrote it.
     import_package("cloudpickle", cloudpickle_directory)
     installed = importlib.util.find_spec("lockstep")

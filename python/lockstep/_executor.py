@@ -3,13 +3,12 @@ import gc
 import inspect
 import io
 import os
-import pickle
+import secrets
 import site
 import sys
 import sysconfig
 import traceback
-import zipfile
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -17,38 +16,20 @@ import cloudpickle
 import numpy as np
 
 from . import _bootstrap, _native
+from ._job_code import JobCode, serialize_stages
+from ._local_modules import archive_local_modules, install_archive
 from ._plan import StageCode
-from ._serialization import serialize_value
-from .errors import LockstepError
+from ._random_generators import seed_global_generators
+from .errors import InvalidArgumentError, LockstepError
 from .gang import Gang
 
 T = TypeVar("T")
 StageFunction = Callable[[Any], None]  # Receives a _native.Task or a _native.Gang.
+Failure = tuple[bytes, bool]  # The end of a traceback, and whether the engine rejected an argument.
 
 CODE_FILE_NAME = "stages.pickle"
 MODULES_FILE_NAME = "modules.zip"
 MAXIMUM_TRACEBACK_SIZE_BYTES = 3500
-
-
-def archive_local_modules() -> bytes:
-    """Return a zip file of the pure-Python modules and packages imported from the script's directory."""
-    script_directory = Path(sys.path[0]).absolute()
-    content = io.BytesIO()
-    with zipfile.ZipFile(content, "w") as archive:
-        for name, module in sorted(sys.modules.items()):
-            if "." in name or name in ("__main__", __package__):
-                continue
-            path = Path(getattr(module, "__file__", None) or "")
-            if path == script_directory / f"{name}.py":
-                sources = [path]
-            elif path == script_directory / name / "__init__.py" and not any(path.parent.rglob("*.so")):
-                sources = sorted(path.parent.rglob("*.py"))
-            else:
-                continue
-            for source in sources:
-                entry = zipfile.ZipInfo(str(source.relative_to(script_directory)))
-                archive.writestr(entry, source.read_bytes())
-    return content.getvalue()
 
 
 def build_environment(executable: str, variables: dict[str, str]) -> dict[str, str]:
@@ -61,13 +42,16 @@ def build_environment(executable: str, variables: dict[str, str]) -> dict[str, s
     return {"PYTHONPATH": python_path, **variables, "PYTHONHASHSEED": "0"}
 
 
-def build_program(stages: list[StageCode], interpreter: str, environment: dict[str, str]) -> _native.Program:
+def build_program(
+    stages: list[StageCode], input_classes: Iterable[type], interpreter: str, environment: dict[str, str]
+) -> _native.Program:
     directories = [str(Path(module_file).parents[1]) for module_file in (cloudpickle.__file__, __file__)]
     arguments = (sysconfig.get_python_version(), *directories)
     program = _native.Program()
     program.executable = ""
     program.arguments = [interpreter, "-c", f"{inspect.getsource(_bootstrap)}\nstart_executor{arguments!r}"]
-    program.files = {CODE_FILE_NAME: serialize_value(stages), MODULES_FILE_NAME: archive_local_modules()}
+    code = serialize_stages(stages, input_classes)
+    program.files = {CODE_FILE_NAME: code, MODULES_FILE_NAME: archive_local_modules()}
     program.environment = build_environment(interpreter, environment)
     program.working_directory = os.getcwd()
     return program
@@ -81,13 +65,13 @@ def format_user_traceback(error: BaseException) -> str:
     return "".join(report.format())
 
 
-def capture_failure(function: Callable[[], object]) -> bytes | None:
-    """Call `function`, and return the end of its traceback if it raises."""
+def capture_failure(function: Callable[[], object]) -> Failure | None:
     try:
         function()
         return None
     except BaseException as error:
-        return format_user_traceback(error).encode(errors="replace")[-MAXIMUM_TRACEBACK_SIZE_BYTES:]
+        text = format_user_traceback(error).encode(errors="replace")[-MAXIMUM_TRACEBACK_SIZE_BYTES:]
+        return text.decode(errors="ignore").encode(), isinstance(error, InvalidArgumentError)
     finally:
         sys.stdout.flush()
         sys.stderr.flush()
@@ -105,9 +89,8 @@ def serve_stages() -> None:
 
 
 def load_stages(program_directory: Path) -> StageFunction:
-    sys.path.insert(0, str(program_directory / MODULES_FILE_NAME))
-    stages: list[StageCode] = pickle.loads((program_directory / CODE_FILE_NAME).read_bytes())
-    return lambda context: stages[int(context.parameters)].run(context)
+    install_archive(program_directory / MODULES_FILE_NAME)
+    return JobCode((program_directory / CODE_FILE_NAME).read_bytes()).run_stage
 
 
 def serve_function(load_function: Callable[[Path], StageFunction]) -> None:
@@ -117,13 +100,15 @@ def serve_function(load_function: Callable[[Path], StageFunction]) -> None:
     sys.stdout.reconfigure(line_buffering=True)
     functions: list[StageFunction] = []
     load_failure = capture_failure(lambda: functions.append(load_function(program_directory)))
-    os.register_at_fork(after_in_child=np.random.seed)  # Ranks must not share one random sequence.
+    os.register_at_fork(after_in_child=np.random.seed)  # A process that a task forks gets its own sequence.
     gc.freeze()  # A collection would otherwise copy the template's pages into every rank.
     gc.set_threshold(50_000)  # Records are allocated in large batches and seldom form cycles.
 
-    def run_stage(context: _native.StageContext) -> bytes | None:
+    def run_stage(context: _native.StageContext) -> Failure | None:
         if isinstance(context, _native.Gang):
             copy_rank_environment()
+            # A rank that resumes from a checkpoint must not repeat the numbers of its first rounds.
+            seed_global_generators(secrets.randbits(128), ())
         return load_failure or capture_failure(lambda: functions[0](context))
 
     _native.serve_functions(run_stage, os.fork)

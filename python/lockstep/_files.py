@@ -2,6 +2,7 @@
 import glob
 import os
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple
 
 import numpy as np
@@ -15,17 +16,26 @@ class FileSplit(NamedTuple):
     file_size_bytes: int
     begin: int
     end: int
+    inode_number: int | None = None
+    modification_time_ns: int = 0
+
+
+def describe_file(path: str | os.PathLike[str]) -> FileSplit:
+    status = os.stat(path)
+    # os.path.abspath would remove a ".." that follows a symbolic link.
+    absolute_path = str(Path(path).absolute())
+    return FileSplit(absolute_path, status.st_size, 0, status.st_size, status.st_ino, status.st_mtime_ns)
 
 
 def list_files(pattern: str | os.PathLike[str]) -> list[FileSplit]:
     """Return the files that a path, a directory or a glob pattern names, in name order."""
-    path = os.path.abspath(os.path.expanduser(pattern))
+    path = os.path.expanduser(pattern) or os.curdir
     if os.path.exists(path):
         path = os.path.join(glob.escape(path), "*") if os.path.isdir(path) else glob.escape(path)
     paths = sorted(filter(os.path.isfile, glob.glob(path, recursive=True)))
     if not paths:
         raise FileNotFoundError(f"no file matches {os.fspath(pattern)!r}")
-    return [FileSplit(path, size, 0, size) for path, size in zip(paths, map(os.path.getsize, paths))]
+    return [describe_file(path) for path in paths]
 
 
 def split_files(files: list[FileSplit], partition_count: int) -> list[FileSplit]:
@@ -38,9 +48,17 @@ def split_files(files: list[FileSplit], partition_count: int) -> list[FileSplit]
     ]
 
 
-def open_split(split: FileSplit) -> BinaryIO:
-    if (size_bytes := os.path.getsize(split.path)) != split.file_size_bytes:
+def check_unchanged(split: FileSplit) -> None:
+    file = describe_file(split.path)
+    if (size_bytes := file.file_size_bytes) != split.file_size_bytes:
         raise OSError(f"{split.path} has {size_bytes} bytes, but had {split.file_size_bytes} at submission")
+    # A worker's own copy of the file has another inode and another time.
+    if file.inode_number == split.inode_number and file.modification_time_ns != split.modification_time_ns:
+        raise OSError(f"{split.path} was modified after the dataset was defined")
+
+
+def open_split(split: FileSplit) -> BinaryIO:
+    check_unchanged(split)
     return open(split.path, "rb")
 
 
@@ -65,3 +83,9 @@ def read_lines(split: FileSplit) -> list[str]:
 def read_array_rows(path: str, indices: Iterator[int]) -> Iterator[Any]:
     array = np.asarray(np.load(path, mmap_mode="r"))
     return (array[index].copy() for index in indices)
+
+
+def read_unchanged_rows(file: FileSplit, indices: Iterator[int]) -> Iterator[Any]:
+    check_unchanged(file)
+    yield from read_array_rows(file.path, indices)
+    check_unchanged(file)

@@ -26,7 +26,7 @@ _canonical_dataclass_keys: dict[tuple[Any, ...], Any] = {}
 
 
 def _list_compared_fields(key: Any) -> list[Any]:
-    # dataclasses.fields finds none in a class that cloudpickle 2.2.0, in Debian 12, has sent by value.
+    # dataclasses.fields finds none in a class that cloudpickle 2.2.0 has stored in format version 1.
     fields = key.__dataclass_fields__.values()
     return [field for field in fields if field.compare and field._field_type.name == "_FIELD"]
 
@@ -59,10 +59,24 @@ def normalize_keys(keys: Sequence[Any]) -> Sequence[Any]:
     return keys if _native.is_plain_key(tuple(keys)) else [normalize_key(key) for key in keys]
 
 
+def _has_custom_equality(key: Any) -> bool:
+    equality: Any = type(key).__eq__
+    if dataclasses.is_dataclass(key):
+        # The method that the decorator generates has no source file, and reads exactly the compared fields.
+        code = getattr(equality, "__code__", None)
+        names = {"__class__", "NotImplemented", *(field.name for field in _list_compared_fields(key))}
+        return code is None or code.co_filename != "<string>" or set(code.co_names) != names
+    return isinstance(key, (tuple, frozenset)) and equality not in (tuple.__eq__, frozenset.__eq__)
+
+
 def hash_key(key: Any) -> int:
     """Return a hash that is equal for equal keys in every process, which hash(None) and hash(NaN) are not."""
     if type(key) in PRIMITIVE_KEY_TYPES:
         return hash(key)
+    if isinstance(key, enum.Flag):
+        return hash(key.value)
+    if type(key) is not tuple and _has_custom_equality(key):
+        return 0  # Its own hash may differ between processes, and its fields may differ between equal keys.
     if isinstance(key, tuple):
         return hash(tuple(map(hash_key, key)))
     if key is None:

@@ -17,6 +17,7 @@ class Source:
 
     location: _native.SavedDataset | _native.StreamSource | _native.UploadedDataset
     is_raw: bool = False
+    record_classes: Sequence[type] | None = None  # The script's classes among the records, if they are known.
 
 
 @dataclass(frozen=True, eq=False)
@@ -76,6 +77,9 @@ class Plan:
         for output in outputs:
             self._count_consumer(output)
         self.output_stage_indices = [self._add_operator(output) for output in outputs]
+
+    def list_sources(self) -> list[Source]:
+        return [node for node in self._consumer_counts if isinstance(node, Source)]
 
     def _count_consumer(self, node: Node) -> None:
         self._consumer_counts[node] += 1

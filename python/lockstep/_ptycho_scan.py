@@ -1,5 +1,4 @@
 """What a user's solver and filter receive and return (docs/own-solver.md)."""
-import pickle
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, NamedTuple
@@ -8,7 +7,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from . import _ptycho
-from ._serialization import serialize_value
+from ._serialization import deserialize_value, serialize_value
 from .collectives import Array, Patch, RegionArray, RegionPlan
 from .gang import Gang
 
@@ -44,6 +43,27 @@ class Solution:
     positions: ArrayLike | None = None  # Of this rank's frames, if the solver has changed them.
 
 
+class SolverState(NamedTuple):
+    """The shared state of a solver's checkpoint."""
+
+    shared_state: Any
+    dtypes: list[np.dtype[Any]]  # Of the checkpoint's arrays.
+
+
+def convert_restored_array(index: int, restored: Array, values: Array) -> None:
+    """Copy `restored` to `values`. Only a floating-point destination may round, and it may not overflow."""
+    if np.can_cast(restored.dtype, values.dtype, "same_kind"):
+        with np.errstate(over="ignore"):
+            values[...] = restored
+        is_inexact = np.issubdtype(values.dtype, np.inexact)
+        if np.all(np.isfinite(values) == np.isfinite(restored) if is_inexact else values == restored):
+            return
+    raise TypeError(
+        f"array {index} of the checkpoint has dtype {restored.dtype}, and its values do not fit in "
+        f"{values.dtype}; pass restore_checkpoint an array of the dtype that save_checkpoint gets"
+    )
+
+
 def extract_mask(intensities: Array) -> Array:
     """Return which of `intensities` are invalid, and set those to zero."""
     mask: Array = intensities < 0
@@ -75,6 +95,7 @@ class Scan:
         self.checkpoint_interval: int = share["checkpoint_interval"]
         self._frame_counts: dict[str, int] = share["frame_counts"]
         self._frames_shape = self.frames.shape  # The solver may replace the public attributes.
+        self._initial_positions = self.positions.copy()
         self._plan_region()
 
     def plan_region_allreduce(self, *arrays: Array) -> RegionPlan:
@@ -98,9 +119,12 @@ class Scan:
         entries = []
         for index, values in enumerate((image, *arrays)):
             check_shape("the checkpoint's array", values, self.region_shape)
+            if values.dtype.hasobject:
+                raise TypeError(f"array {index} of the checkpoint holds Python objects; use shared_state")
             fill_value = np.array(1 if index == 0 else 0, values.dtype)
             entries.append((np.ascontiguousarray(values), fill_value.tobytes()))
-        content = serialize_value(shared_state) if self._gang.rank == 0 else b""
+        state = SolverState(shared_state, [values.dtype for values, _ in entries])
+        content = serialize_value(state, is_job_local=True) if self._gang.rank == 0 else b""
         row, column = self.region_origin
         _ptycho.save_checkpoint(
             self._gang._context, round_number, content, self.object_shape, TILE_SIZE, row, column, entries
@@ -112,15 +136,21 @@ class Scan:
         Without a checkpoint, leave the arrays unchanged and return 0 and `shared_state`.
         """
         context = self._gang._context
-        for index, values in enumerate((image, *arrays)):
+        arrays = (image, *arrays)
+        for values in arrays:
             check_shape("the checkpoint's array", values, self.region_shape)
-            if not values.flags.c_contiguous:
-                raise ValueError("the checkpoint's array is not C-contiguous")
-            if context.restored_round > 0:
-                _ptycho.restore_array(context, index, *self.region_origin, values)
-        if context.restored_round > 0:
-            shared_state = pickle.loads(context.restore_shared_state())
-        return context.restored_round, shared_state
+        if context.restored_round == 0:
+            return 0, shared_state
+        state = deserialize_value(context.restore_shared_state())
+        if not isinstance(state, SolverState):  # An earlier release saved it without the dtypes.
+            state = SolverState(state, [values.dtype for values in arrays])
+        if len(arrays) > len(state.dtypes):
+            raise ValueError(f"the checkpoint has {len(state.dtypes)} arrays, but {len(arrays)} were given")
+        for index, (values, dtype) in enumerate(zip(arrays, state.dtypes)):
+            restored = np.empty(values.shape, dtype)
+            _ptycho.restore_array(context, index, *self.region_origin, restored)
+            convert_restored_array(index, restored, values)
+        return context.restored_round, state.shared_state
 
     def report_round(self, round_number: int, error: float, image: Array, probe: Array) -> None:
         """Update the job's progress, and its previews every PREVIEW_INTERVAL rounds. Collective."""
@@ -170,7 +200,8 @@ class Scan:
 
     def _write_solution(self, solution: Solution) -> None:
         image, probe = self._convert_object(solution.object), self._convert_probe(solution.probe)
-        positions = np.asarray(self.positions if solution.positions is None else solution.positions, float)
+        has_positions = solution.positions is not None
+        positions = np.asarray(solution.positions if has_positions else self._initial_positions, float)
         check_shape("positions", positions, (self._frames_shape[0], 2))
         error = float(solution.error)
         fields = dict(object=image, probe=probe, positions=positions, error=np.array(error))

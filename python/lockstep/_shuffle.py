@@ -5,12 +5,13 @@ batches by bucket, so a reducer holds one bucket in memory and no key is seriali
 """
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from itertools import chain, count, islice
+from itertools import count
 from typing import Any
 
 from . import _native
 from ._keys import PRIMITIVE_KEY_TYPES, hash_key, normalize_key, normalize_keys
-from ._serialization import BATCH_SIZE_BYTES, copy_batch, deserialize_batch, serialize_value
+from ._record_copies import copy_batch
+from ._serialization import BATCH_SIZE_BYTES, copy_records, deserialize_batch, serialize_value
 
 Pair = tuple[Any, Any]
 Combiner = Callable[[Any, Any], Any]
@@ -28,24 +29,28 @@ def adapt_buffer_length(buffer_length: int, size_bytes: int) -> int:
     return min(fitting_length, 16 * buffer_length, MAXIMUM_BUFFER_LENGTH)
 
 
-def copy_pair_batches(pairs: Iterator[Pair]) -> Iterator[Iterable[Pair]]:
-    """Yield batches of copied pairs with normalized keys."""
-    while batch := copy_batch(pairs, COPY_BATCH_LENGTH, BATCH_SIZE_BYTES):
-        keys, values = zip(*batch, strict=True)
-        yield zip(normalize_keys(keys), values)
-
-
-def combine_pairs(pairs: Iterable[Pair], combiner: Combiner, key_limit: int | None = None) -> dict[Any, Any]:
-    """Combine the values of each key, and stop reading `pairs` at `key_limit` distinct keys."""
-    combined: dict[Any, Any] = {}
+def combine_pairs(pairs: Iterable[Pair], combiner: Combiner, combined: dict[Any, Any]) -> dict[Any, Any]:
     for key, value in pairs:
-        if key in combined:
-            combined[key] = combiner(combined[key], value)
-        else:
-            combined[key] = value
-            if len(combined) == key_limit:
-                break
+        combined[key] = combiner(combined[key], value) if key in combined else value
     return combined
+
+
+def buffer_pairs(pairs: Iterator[Pair], combiner: Combiner | None, buffer_length: int) -> Iterable[Pair]:
+    """Copy the next pairs, with normalized keys, up to about `buffer_length` or BUFFER_SIZE_BYTES."""
+    buffered: list[Pair] = []
+    combined: dict[Any, Any] = {}
+    size_bytes = 0
+    while (length := len(buffered) + len(combined)) < buffer_length and size_bytes < BUFFER_SIZE_BYTES:
+        batch, batch_size_bytes = copy_batch(pairs, COPY_BATCH_LENGTH, BATCH_SIZE_BYTES, [])
+        if not batch:
+            break
+        keys, values = zip(*batch, strict=True)
+        if combiner is None:
+            buffered += zip(normalize_keys(keys), values)
+        else:
+            combine_pairs(zip(normalize_keys(keys), values), combiner, combined)
+        size_bytes += batch_size_bytes * (len(buffered) + len(combined) - length) // len(batch)
+    return buffered or combined.items()
 
 
 def bucket_pairs(
@@ -53,14 +58,11 @@ def bucket_pairs(
 ) -> Iterator[tuple[bytes, bytes]]:
     """Yield (bucket, batch). A batch records the consumer's `input_index`, to tell a join's sides apart."""
     bucket_count = BUCKETS_PER_PARTITION * partition_count + 1  # Odd, because integers hash to themselves.
-    iterator = chain.from_iterable(copy_pair_batches(iter(pairs)))
+    iterator = iter(pairs)
     buffer_length = INITIAL_BUFFER_LENGTH
     while True:
-        buffered: Iterable[Pair] = islice(iterator, buffer_length)
-        if combiner is not None:
-            buffered = combine_pairs(iterator, combiner, buffer_length).items()
         buckets: defaultdict[int, tuple[list[Any], list[Any]]] = defaultdict(lambda: ([], []))
-        for key, value in buffered:
+        for key, value in buffer_pairs(iterator, combiner, buffer_length):
             key_hash = hash(key) if type(key) in PRIMITIVE_KEY_TYPES else hash_key(key)
             keys, values = buckets[key_hash % bucket_count]
             keys.append(key)
@@ -69,10 +71,10 @@ def bucket_pairs(
             return
         size_bytes = 0
         for bucket_index, (keys, values) in buckets.items():
-            batch = serialize_value((input_index, keys, values))
+            batch = serialize_value((input_index, keys, values), is_job_local=True)
             size_bytes += len(batch)
             yield bucket_index.to_bytes(4, "big"), batch
-        buffer_length = adapt_buffer_length(buffer_length, size_bytes)
+        buffer_length = adapt_buffer_length(sum(len(keys) for keys, _ in buckets.values()), size_bytes)
 
 
 def read_buckets(*readers: _native.RecordReader) -> Iterator[Iterator[tuple[int, Sequence[Any], list[Any]]]]:
@@ -85,7 +87,7 @@ def read_buckets(*readers: _native.RecordReader) -> Iterator[Iterator[tuple[int,
 def reduce_buckets(reader: _native.RecordReader, combiner: Combiner) -> Iterator[Pair]:
     for batches in read_buckets(reader):
         pairs = (pair for _, keys, values in batches for pair in zip(keys, values))
-        yield from combine_pairs(pairs, combiner).items()
+        yield from combine_pairs(pairs, combiner, {}).items()
 
 
 def extend_groups(groups: dict[Any, list[Any]], keys: Sequence[Any], values: list[Any]) -> None:
@@ -102,7 +104,9 @@ def group_buckets(reader: _native.RecordReader) -> Iterator[Pair]:
 
 
 def match_pairs(left_pairs: Iterable[Pair], right_groups: dict[Any, list[Any]]) -> Iterator[Pair]:
-    return ((key, (left, right)) for key, left in left_pairs for right in right_groups.get(key, ()))
+    """Each result has its own copy of the values, which the next operator may modify."""
+    matches = ((key, (left, right)) for key, left in left_pairs for right in right_groups.get(key, ()))
+    return copy_records(matches)
 
 
 def join_buckets(left_reader: _native.RecordReader, right_reader: _native.RecordReader) -> Iterator[Pair]:
@@ -132,7 +136,7 @@ def write_partitions(
     buffer_length = INITIAL_BUFFER_LENGTH
     while True:
         partitions = defaultdict(list)
-        batch = copy_batch(iterator, buffer_length, BUFFER_SIZE_BYTES)
+        batch, _ = copy_batch(iterator, buffer_length, BUFFER_SIZE_BYTES, [])
         for record, index in zip(batch, indices):
             partitions[partitioner(record) if partitioner else index % partition_count].append(record)
         if not partitions:

@@ -61,8 +61,13 @@ class Client:
             partition_count = max(1, min(len(sequence), self.get_default_partition_count()))
         check_positive("partition_count", partition_count)
         bounds = (len(sequence) * index // partition_count for index in range(partition_count + 1))
-        partitions = [list(serialize_records(sequence[begin:end])) for begin, end in pairwise(bounds)]
-        return Dataset(self, Source(_native.UploadedDataset(partitions)), partition_count)
+        classes: dict[type, None] = {}
+        partitions = [
+            list(serialize_records(sequence[begin:end], used_classes=classes))
+            for begin, end in pairwise(bounds)
+        ]
+        source = Source(_native.UploadedDataset(partitions), record_classes=list(classes))
+        return Dataset(self, source, partition_count)
 
     def read_text(self, pattern: PathLike, partition_count: int | None = None) -> Dataset[str]:
         """Read the lines of UTF-8 files. `pattern` is a file, a directory or a glob pattern."""
@@ -76,8 +81,9 @@ class Client:
 
     def read_npy(self, path: PathLike, partition_count: int | None = None) -> Dataset[Any]:
         """Read a .npy file with one record for each index of its first axis."""
+        file = _files.describe_file(path)
         indices = self.parallelize(range(len(np.load(path, mmap_mode="r"))), partition_count)
-        return indices.map_partitions(partial(_files.read_array_rows, os.path.abspath(path)))
+        return indices.map_partitions(partial(_files.read_unchanged_rows, file))
 
     def load_dataset(self, name: str, *, is_raw: bool = False) -> Dataset[Any]:
         """Refer to a saved dataset or a stream. With `is_raw`, the records are bytes, as C++ writes them."""

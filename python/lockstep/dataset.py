@@ -280,4 +280,5 @@ def _open_assigned_partitions(
     for index, rank in enumerate(ranks):
         if rank not in range(gang.rank_count):
             raise ValueError(f"partitioner({index}) returned {rank!r} for rank_count {gang.rank_count}")
-    return context.open_partitions(0, [index for index, rank in enumerate(ranks) if rank == gang.rank])
+    gang._assigned_partitions = [index for index, rank in enumerate(ranks) if rank == gang.rank]
+    return context.open_partitions(0, gang._assigned_partitions)

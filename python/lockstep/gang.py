@@ -1,6 +1,5 @@
 """One rank's view of a gang attempt."""
 import io
-import pickle
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
@@ -11,7 +10,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from . import _native
-from ._serialization import deserialize_records, serialize_records, serialize_value
+from ._serialization import deserialize_records, deserialize_value, serialize_records, serialize_value
 from .collectives import Array, Collectives, Reduction, RegionArray, RegionPlan, Request
 from .errors import FailedPreconditionError
 
@@ -48,6 +47,7 @@ class Gang(Collectives[Array]):
         self._shared_state_buffer = io.BytesIO()
         self._rank_state_buffer = io.BytesIO()
         self._output_batch: list[Any] = []
+        self._assigned_partitions: list[int] | None = None  # By map_gang's partitioner.
 
     def __enter__(self) -> "Gang":
         return self
@@ -129,14 +129,14 @@ class Gang(Collectives[Array]):
 
     def put(self, key: str, value: object) -> None:
         """Stage an entry of this attempt's key-value store, which the next fence publishes."""
-        self._context.put(key, serialize_value(value))
+        self._context.put(key, serialize_value(value, is_job_local=True))
 
     def fence(self) -> None:
         self._context.fence()
 
     def get(self, key: str) -> Any:
         """Return a value that a fence has published, or raise NotFoundError."""
-        return pickle.loads(self._context.get(key))
+        return deserialize_value(self._context.get(key))
 
     def save_checkpoint(
         self,
@@ -153,12 +153,12 @@ class Gang(Collectives[Array]):
         The checkpoint includes the records that the ranks have yielded or written so far.
         """
         self._flush_output()
-        self._context.save_checkpoint(
-            round_number,
-            serialize_value(shared_state, self._shared_state_buffer) if self.rank == 0 else b"",
-            b"" if rank_state is None else serialize_value(rank_state, self._rank_state_buffer),
-            maximum_pending_count,
-        )
+        shared_content = rank_content = b""
+        if self.rank == 0:
+            shared_content = serialize_value(shared_state, self._shared_state_buffer, is_job_local=True)
+        if rank_state is not None:
+            rank_content = serialize_value(rank_state, self._rank_state_buffer, is_job_local=True)
+        self._context.save_checkpoint(round_number, shared_content, rank_content, maximum_pending_count)
 
     def wait_for_checkpoint(self) -> None:
         """Return when the latest save_checkpoint is acknowledged."""
@@ -179,13 +179,16 @@ class Gang(Collectives[Array]):
         rank_content = self._context.restore_rank_state()
         return Checkpoint(
             self._context.restored_round,
-            pickle.loads(self._context.restore_shared_state()),
-            pickle.loads(rank_content) if rank_content else None,
+            deserialize_value(self._context.restore_shared_state()),
+            deserialize_value(rank_content) if rank_content else None,
         )
 
     def read_input(self, input_index: int = 0, *, is_raw: bool = False) -> Iterator[Any]:
         """Iterate over this rank's share of a stage input; with `is_raw`, over its byte records."""
-        reader = self._context.open_input(input_index)
+        if input_index == 0 and self._assigned_partitions is not None:
+            reader = self._context.open_partitions(0, self._assigned_partitions)
+        else:
+            reader = self._context.open_input(input_index)
 
         def read_record() -> bytes | None:
             self._get_handles()

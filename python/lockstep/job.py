@@ -1,5 +1,6 @@
 """Submission of jobs, and waiting for their results."""
 import sys
+import threading
 import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
@@ -9,6 +10,7 @@ from typing import Any
 
 from . import _native
 from ._executor import build_environment, build_program
+from ._job_code import list_script_classes
 from ._plan import Operator, Plan, PlannedStage
 from ._progress import ProgressDisplay
 from ._serialization import deserialize_records
@@ -75,6 +77,15 @@ def _build_stage(planned: PlannedStage, python: _native.Program, options: JobOpt
     return stage
 
 
+def _list_input_classes(plan: Plan) -> list[type]:
+    """Return the script's classes that the job's input may use, whether or not its functions name them."""
+    class_lists = [source.record_classes for source in plan.list_sources() if not source.is_raw]
+    classes = [value for record_classes in class_lists for value in record_classes or ()]
+    if None in class_lists or any(stage.operators[-1].command for stage in plan.stages):
+        classes += list_script_classes()
+    return list(dict.fromkeys(classes))
+
+
 def _build_job(plan: Plan, outputs: Sequence[Output], options: JobOptions) -> _native.Job:
     job = _native.Job()
     job.name = options.name or Path(sys.argv[0]).name or "python"
@@ -85,7 +96,8 @@ def _build_job(plan: Plan, outputs: Sequence[Output], options: JobOptions) -> _n
     saved_names = {index: output.saved_name for index, output in zip(plan.output_stage_indices, outputs)}
     if len(saved_names) != len(outputs):
         raise ValueError("a dataset appears more than once among the outputs")
-    python = build_program([stage.code for stage in plan.stages], options.interpreter, options.environment)
+    stage_codes = [stage.code for stage in plan.stages]
+    python = build_program(stage_codes, _list_input_classes(plan), options.interpreter, options.environment)
     for stage_index, planned in enumerate(plan.stages):
         stage = _build_stage(planned, python, options)
         stage.parameters = str(stage_index)
@@ -93,6 +105,16 @@ def _build_job(plan: Plan, outputs: Sequence[Output], options: JobOptions) -> _n
         stage.saved_name = saved_names.get(stage_index, "")
         job.add_stage(stage)
     return job
+
+
+class _SynchronizedIterator(Iterator[Any]):
+    def __init__(self, records: Iterator[Any]) -> None:
+        self._records = records
+        self._lock = threading.Lock()
+
+    def __next__(self) -> Any:
+        with self._lock:
+            return next(self._records)
 
 
 class Job:
@@ -109,7 +131,15 @@ class Job:
             index for index, output in zip(self._stage_indices, outputs) if not output.saved_name
         }
         self._collected_outputs: dict[int, list[bytes]] = {}
-        self.job_id = client.submit_job(_build_job(plan, outputs, options))
+        job_ids: list[int] = []
+        try:
+            # A pending KeyboardInterrupt would discard the result of a direct call before its assignment.
+            job_ids.extend(map(client.submit_job, [_build_job(plan, outputs, options)]))
+            self.job_id = job_ids[0]
+        except KeyboardInterrupt:
+            for job_id in job_ids:
+                client.cancel_job(job_id)
+            raise
 
     def get_info(self) -> _native.JobInfo:
         return self._client.get_job(self.job_id)
@@ -137,7 +167,8 @@ class Job:
     def read_output(self, output_index: int = 0) -> Iterator[Any]:
         """Wait for the job, and iterate over one of its outputs with bounded memory."""
         records = self._open_output(output_index)
-        return records if self._raw_outputs[output_index] else deserialize_records(records)
+        is_raw = self._raw_outputs[output_index]
+        return _SynchronizedIterator(records if is_raw else deserialize_records(records))
 
     def collect(self, output_index: int = 0) -> list[Any]:
         """Return one output, and keep its serialized form in this object for later calls.

@@ -5,6 +5,7 @@
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
 #include <pybind11/stl/filesystem.h>
+#include <unistd.h>
 
 #include "lockstep/records.h"
 
@@ -31,11 +32,31 @@ T unwrap(Result<T> result) {
   return std::move(result).value();
 }
 
+/// Like py::gil_scoped_release, but a daemon thread that outlives the interpreter does not abort the process.
+class ScopedGilRelease {
+ public:
+  ScopedGilRelease() : state_(PyEval_SaveThread()) {}
+  ScopedGilRelease(const ScopedGilRelease&) = delete;
+  ScopedGilRelease& operator=(const ScopedGilRelease&) = delete;
+
+  ~ScopedGilRelease() {
+    try {
+      PyEval_RestoreThread(state_);
+    } catch (...) {
+      // The finalizing interpreter called pthread_exit. Unwinding would release objects without the GIL.
+      while (true) pause();
+    }
+  }
+
+ private:
+  PyThreadState* state_;
+};
+
 /// Calls `function` without the GIL, and returns its value or raises its error.
 template <typename Function>
 auto call_without_gil(const Function& function) {
   return unwrap([&] {
-    const py::gil_scoped_release release;
+    const ScopedGilRelease release;
     return function();
   }());
 }

@@ -150,7 +150,9 @@ void run_on_first_ranks(Communicator& communicator, uint32_t active_rank_count, 
       return {};
     } catch (const py::error_already_set& error) {
       exception = std::current_exception();
-      return {ErrorCode::kInternal, error.what()};
+      const bool is_invalid_argument =
+          error.matches(py::module_::import("lockstep.errors").attr("InvalidArgumentError"));
+      return {is_invalid_argument ? ErrorCode::kInvalidArgument : ErrorCode::kInternal, error.what()};
     }
   };
   call_without_gil([&] {
@@ -210,7 +212,7 @@ void bind_collectives(py::module_& module) {
       .def("start_node_reduction", start_node_reduction, py::keep_alive<0, 2>())
       .def("run_on_first_ranks", run_on_first_ranks)
       .def("set_background_progress", &Communicator::set_background_progress)
-      .def("advance_requests", &Communicator::advance_requests, py::call_guard<py::gil_scoped_release>())
+      .def("advance_requests", &Communicator::advance_requests, py::call_guard<ScopedGilRelease>())
       .def("record_span", [](Communicator& communicator, std::string_view name, int64_t start_time_ns) {
         // time.monotonic_ns and Clock both read CLOCK_MONOTONIC.
         communicator.record_span(name, TimePoint(std::chrono::nanoseconds(start_time_ns)), Clock::now());

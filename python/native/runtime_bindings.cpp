@@ -9,12 +9,14 @@
 namespace lockstep::python {
 namespace {
 
-/// `function` returns None, or the traceback of its failure.
+/// `function` returns None, or the traceback of its failure and whether the engine rejected an argument.
 template <typename Context>
 std::function<Status(Context&)> adapt_function(const py::function& function) {
   return [&function](Context& context) {
-    const py::object traceback = function(py::cast(&context, py::return_value_policy::reference));
-    return traceback.is_none() ? Status() : Status(ErrorCode::kInternal, traceback.cast<std::string>());
+    const py::object failure = function(py::cast(&context, py::return_value_policy::reference));
+    if (failure.is_none()) return Status();
+    const auto [traceback, is_invalid_argument] = failure.cast<std::pair<std::string, bool>>();
+    return Status(is_invalid_argument ? ErrorCode::kInvalidArgument : ErrorCode::kInternal, traceback);
   };
 }
 

@@ -37,11 +37,15 @@ Result<Stage> apply_function(const UserCode& code, const UserFunction& function,
   LOCKSTEP_ASSIGN_OR_RETURN(program.files[file_name],
                             read_input_file(function.file_path, kMaximumSourceSizeBytes));
   program.executable.clear();
+  // As for a script, the file's directory replaces the working directory at the start of the search path.
   const std::string script = fmt::format(
-      "import sys; sys.path += sys.argv[3:]; import lockstep._ptycho_stages as stages; "
+      "import sys; sys.path[:] = [*filter(None, sys.path), *sys.argv[4:]]; "
+      "import lockstep._ptycho_stages as stages; sys.path.insert(0, sys.argv[3]); "
       "sys.dont_write_bytecode = True; stages.{}",
       call);
-  program.arguments = {code.interpreter, "-c", script, file_name, function.name};
+  const size_t directory_index = &function == &code.filter && !code.solver.file_path.empty() ? 1 : 0;
+  program.arguments = {code.interpreter, "-c",          script,
+                       file_name,        function.name, code.module_directories.at(directory_index)};
   std::ranges::copy(code.module_directories, std::back_inserter(program.arguments));
   stage.name = std::exchange(stage.function, "python");
   return stage;

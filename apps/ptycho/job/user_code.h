@@ -15,7 +15,7 @@ struct UserCode {
   UserFunction solver;
   UserFunction filter;
   std::string interpreter = "/usr/bin/python3";  ///< A path or command on the workers.
-  std::vector<std::string> module_directories;   ///< Appended to the interpreter's sys.path.
+  std::vector<std::string> module_directories;   ///< The solver's, the filter's, and then this package's.
 };
 
 /// Splits "FILE.py:FUNCTION". Without a colon, the name is empty.

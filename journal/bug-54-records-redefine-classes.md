@@ -1,0 +1,32 @@
+# Records and checkpoints redefined the script's classes
+
+The client and storage testers found seven forms. A sweep gave 6, 6, 6 instead of 6, 60, 600; a join on a saved enum had no rows; `asdict` gave `{}`;
+after a restore every rank read rank 0's globals; deterministic stages failed as nondeterministic.
+
+## Cause
+
+cloudpickle stores a class of `__main__` by value, under a random tracking ID. In a process that knew the ID, loading a record overwrote the class,
+with a snapshot of its methods' globals. In any other process it created a second class. The bytes also depended on the process's history.
+
+## Fix
+
+A record holds a reference, which the reader resolves to its own class (docs/formats/python-records.md). A job also carries the classes that only its
+input uses, each in a separate pickle that is loaded on demand, so that an unrelated class cannot fail it. All copies of a script's functions share one
+dictionary of globals in each process. The sentinels of `dataclasses` are pickled by reference.
+
+| Rejected | Why |
+|---|---|
+| Names only, as in plain pickle | Another script could no longer read a saved dataset, and classes defined in functions have no name |
+| Resolve by name first | A loop that defines `Model` twice would give all instances the last class. A digest comes first |
+| A deterministic tracking ID | cloudpickle still overwrites the class that has it |
+
+The fallback definition is a nested pickle with interned strings. Pickle writes a string again or refers to it depending on its identity,
+which differs between a process's first and later copies of the code.
+
+## Cost
+
+Stored datasets still hold one definition per batch, including the globals of its methods; only a reader without the class loads it.
+
+## Test
+
+tests/integration/test_python_classes.py, which includes seeded random programs against plain Python.

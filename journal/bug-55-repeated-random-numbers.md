@@ -1,0 +1,27 @@
+# All ranks drew the same random numbers, and a retried task drew another task's
+
+The client tester found it. After `from numpy.random import normal`, four ranks drew one number. With a captured `default_rng(1)`, a killed task's retry
+repeated the first task's numbers.
+
+## Cause
+
+Those functions are methods of the global generators, which were pickled as copies. An executor loaded the job's functions once, so tasks inherited their state.
+
+## Fix
+
+The global generators are pickled by reference, and seeded from a job's seed, the stage and the task. Ranks get new entropy, because a resumed rank must not
+repeat the numbers of its first rounds. Each task loads the functions again. That alone would give all tasks the same captured sequence, so a captured generator
+is seeded from its state, the stage and the task or rank. The same mistake affected generators in the script's own modules, and PyTorch's global generator.
+
+Seeding every captured generator would have changed a correct program: `generators[index]` with one generator for each record. Collections of several
+generators keep their states. Forking for each task would also reset imported modules, but breaks threads and CUDA contexts that tasks create at import;
+importing the modules again would repeat their registrations.
+
+## Cost
+
+Each task unpickles the job's functions and runs one garbage collection. A cache in the script's globals lasts for one task. Ranks that relied on equal
+numbers from one captured generator must create it in the gang function.
+
+## Test
+
+tests/integration/test_python_random_numbers.py.

@@ -1,0 +1,21 @@
+# A record got a later value, lost its internal references or shared a value
+
+The client tester found it. A record with a module as an attribute gave 1, 5, 5, 5; `(model, optimizer)` trained a separate copy; an in-place `map`
+after a join depended on the partition count.
+
+## Cause
+
+The copier returned the original if `deepcopy` raised, and copied each element with a new memo. A join put one object into many records.
+
+## Fix
+
+The native copier handles only trees of built-in containers and arrays, and passes any other record to `deepcopy` as a whole. If that raises, a pickle
+round trip copies everything except the parts that have no value to copy. Joins copy each result.
+
+## Cost
+
+A join copies its values once for each result, also a large broadcast value.
+
+## Test
+
+tests/integration/test_python_record_copies.py.

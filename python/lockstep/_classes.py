@@ -1,0 +1,160 @@
+"""Finds this process's class for a reference in a record (docs/formats/python-records.md)."""
+import enum
+import functools
+import sys
+import weakref
+from collections.abc import Callable, Iterator
+from typing import Any, NamedTuple
+
+from ._namespaces import ORIGIN
+from ._pickler import compute_class_digest
+
+
+class ClassReference(NamedTuple):
+    module_name: str
+    qualified_name: str
+    digest: bytes
+    is_top_level: bool
+    field_names: tuple[str, ...]
+    origin: str  # Empty for a class of keys, whose instances must be equal whoever wrote them.
+
+
+ClassIdentity = tuple[str, str, bytes]  # The first three fields of a reference.
+
+_references: weakref.WeakKeyDictionary[type, ClassReference] = weakref.WeakKeyDictionary()
+_known_classes: weakref.WeakValueDictionary[ClassIdentity, type] = weakref.WeakValueDictionary()
+# The classes that this process lacked, and rebuilt from the definitions in records.
+_rebuilt_classes: weakref.WeakValueDictionary[ClassReference, type] = weakref.WeakValueDictionary()
+_incomplete_classes: weakref.WeakSet[type] = weakref.WeakSet()
+_job_classes: dict[int, type] = {}
+# On a worker, a function that returns each of the job's classes. With an empty digest, it returns the class
+# that had this name in the script at the submission.
+job_class_loaders: dict[ClassIdentity, Callable[[], type]] = {}
+
+
+def clear_classes() -> None:
+    _known_classes.clear()
+    _rebuilt_classes.clear()
+    _job_classes.clear()
+    job_class_loaders.clear()
+
+
+def find_top_level_class(module_name: str, qualified_name: str) -> type | None:
+    if load_class := job_class_loaders.get((module_name, qualified_name, b"")):
+        return load_class()
+    module: object = sys.modules.get(module_name)
+    found = functools.reduce(
+        lambda owner, name: getattr(owner, name, None), qualified_name.split("."), module
+    )
+    return found if isinstance(found, type) else None
+
+
+def list_field_names(attributes: Any) -> tuple[str, ...]:
+    """Return the members of an enum, or the fields of a named tuple or dataclass."""
+    names = ("_member_names_", "_fields", "__dataclass_fields__")
+    containers = (getattr(attributes, name, None) for name in names)
+    return next(
+        (tuple(map(str, found)) for found in containers if isinstance(found, (list, tuple, dict))), ()
+    )
+
+
+def accepts_fields(candidate: type, field_names: tuple[str, ...]) -> bool:
+    """Whether instances that were written with `field_names` keep their meaning in `candidate`."""
+    own_names = list_field_names(candidate)
+    if not own_names or not field_names:
+        return own_names == field_names
+    if issubclass(candidate, enum.Flag) or issubclass(candidate, tuple):
+        return own_names[: len(field_names)] == field_names
+    if issubclass(candidate, enum.Enum):
+        return not set(own_names).isdisjoint(field_names)
+    return set(own_names).issuperset(field_names)
+
+
+def register_class(value: type) -> ClassReference:
+    """Return the reference to `value`, which from now on resolves to it."""
+    if value not in _references:
+        name = value.__module__, value.__qualname__
+        is_frozen = getattr(getattr(value, "__dataclass_params__", None), "frozen", False)
+        origin = "" if is_frozen or issubclass(value, enum.Enum) else ORIGIN
+        _references[value] = ClassReference(
+            *name,
+            compute_class_digest(value),
+            find_top_level_class(*name) is value,
+            list_field_names(value),
+            origin,
+        )
+    reference = _references[value]
+    if _rebuilt_classes.get(reference) is not value:
+        _known_classes[reference[:3]] = value
+    return reference
+
+
+def is_defined_by_job(value: type) -> bool:
+    """Whether every attempt of this job finds the class `value` without its definition."""
+    reference = _references[value]
+    return reference[:3] in job_class_loaders or (
+        reference.is_top_level and not job_class_loaders and find_top_level_class(*reference[:2]) is value
+    )
+
+
+def _list_classes(base: type = object) -> Iterator[type]:
+    """Yield all classes of this process. Among those with one base, the newest comes first."""
+    subclass: type
+    for subclass in reversed(type.__subclasses__(base)):
+        yield subclass
+        yield from _list_classes(subclass)
+
+
+def _find_local_class(reference: ClassReference) -> type | None:
+    """Find an equal class that a function has defined, and that no record has used yet."""
+    for candidate in _list_classes():
+        if candidate.__qualname__ == reference.qualified_name and candidate not in _references:
+            if compute_class_digest(candidate) == reference.digest:
+                register_class(candidate)
+                return candidate
+    return None
+
+
+def find_class(reference: ClassReference) -> type | None:
+    if (found := _known_classes.get(reference[:3])) is not None:
+        return found
+    if load_class := job_class_loaders.get(reference[:3]):
+        return load_class()
+    if reference.is_top_level:
+        found = find_top_level_class(*reference[:2])
+        if found is not None and accepts_fields(found, reference.field_names):
+            return found
+    found = _rebuilt_classes.get(reference)
+    return _find_local_class(reference) if found is None else found
+
+
+def is_class_complete(value: type) -> bool:
+    return value not in _incomplete_classes
+
+
+def define_job_class(
+    class_id: int, reference: ClassReference, factory: Callable[..., type], *arguments: Any
+) -> type:
+    """`class_id` identifies a class that several pickles of one job contain."""
+    if class_id not in _job_classes:
+        defined = _job_classes[class_id] = _known_classes[reference[:3]] = factory(*arguments)
+        _references[defined] = reference._replace(origin=reference.origin and ORIGIN)
+        _incomplete_classes.add(defined)
+    return _job_classes[class_id]
+
+
+def define_absent_class(reference: ClassReference, factory: Callable[..., type], *arguments: Any) -> type:
+    found = find_class(reference)
+    if found is None:
+        found = _rebuilt_classes[reference] = factory(*arguments)
+        _references[found] = reference
+        _incomplete_classes.add(found)
+    return found
+
+
+def complete_class(value: type, arguments: tuple[Callable[..., None], Any]) -> None:
+    """Apply cloudpickle's state, unless `value` existed before."""
+    if not is_class_complete(value):
+        set_state, state = arguments
+        set_state(value, state)
+        _incomplete_classes.discard(value)

@@ -1,0 +1,100 @@
+"""Copies a record with the references between its parts."""
+import copy
+import copyreg
+import gc
+import io
+import pickle
+import sys
+import weakref
+from itertools import chain
+from types import BuiltinFunctionType, CodeType, FunctionType, MappingProxyType, ModuleType
+from typing import Any
+
+import cloudpickle
+import numpy as np
+
+from . import _native
+
+_SHARED_TYPES = (type, FunctionType, BuiltinFunctionType, CodeType, ModuleType, weakref.ref)
+_VIEW_TYPES: tuple[type, ...] = (MappingProxyType, type({}.keys()), type({}.values()), type({}.items()))
+_PRIMITIVE_TYPES = frozenset(
+    {
+        type(None),
+        bool,
+        int,
+        float,
+        str,
+        bytes,
+        bytearray,
+        tuple,
+        list,
+        dict,
+        set,
+        frozenset,
+        pickle.PickleBuffer,
+    }
+)
+
+
+class _CopyPickler(pickle.Pickler):
+    """Omits the parts that have no value to copy, such as modules, open files and generators."""
+
+    def __init__(self, file: io.BytesIO) -> None:
+        super().__init__(file, pickle.HIGHEST_PROTOCOL)
+        self.shared_objects: dict[int, object] = {}
+
+    def persistent_id(self, value: object) -> int | None:
+        value_type = type(value)
+        if value_type in _PRIMITIVE_TYPES or value_type in copyreg.dispatch_table:
+            return None
+        if isinstance(value, (memoryview, *_VIEW_TYPES)):
+            return None
+        if not isinstance(value, _SHARED_TYPES):
+            try:
+                value.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+                return None
+            except (TypeError, RuntimeError, ValueError, pickle.PicklingError):
+                pass
+        self.shared_objects[id(value)] = value
+        return id(value)
+
+    def reducer_override(self, value: object) -> Any:
+        if isinstance(value, _VIEW_TYPES):
+            return cloudpickle.CloudPickler.dispatch_table[type(value)](value)
+        return (memoryview, (np.array(value),)) if isinstance(value, memoryview) else NotImplemented
+
+
+class _CopyUnpickler(pickle.Unpickler):
+    shared_objects: dict[int, object]
+
+    def persistent_load(self, identifier: int) -> object:
+        return self.shared_objects[identifier]
+
+
+def _copy_by_pickling(value: object) -> tuple[object, int]:
+    content = io.BytesIO()
+    pickler = _CopyPickler(content)
+    pickler.dump(value)
+    content.seek(0)
+    unpickler = _CopyUnpickler(content)
+    unpickler.shared_objects = pickler.shared_objects
+    return unpickler.load(), content.tell()
+
+
+def _copy_object(value: object) -> tuple[object, int]:
+    """Return a copy and an estimate of its size in bytes."""
+    copies: dict[int, Any] = {}
+    try:
+        result = copy.deepcopy(value, copies)
+    except (TypeError, RuntimeError, ValueError, pickle.PicklingError):
+        return _copy_by_pickling(value)
+    copies.pop(id(copies), None)  # This entry keeps the originals alive.
+    copies[id(value)] = result
+    # Strings are not copied, so they are found as the referents of the objects that are.
+    strings = [item for item in gc.get_referents(*copies.values()) if isinstance(item, (str, bytes))]
+    return result, sum(map(sys.getsizeof, chain(copies.values(), strings)))
+
+
+_copier = _native.RecordCopier(_copy_object)
+copy_record = _copier.copy_record
+copy_batch = _copier.copy_batch

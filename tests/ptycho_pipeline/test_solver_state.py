@@ -1,0 +1,74 @@
+"""What a Python solver or filter imports, restores and leaves in the result."""
+
+import sys
+
+import h5py
+import numpy as np
+import pytest
+
+from lockstep import _ptycho_scan
+
+SOLVERS = """
+import numpy as np
+from lockstep.ptycho import Solution
+
+def change_dtype(gang, scan):
+    image = np.ones(scan.region_shape, complex)
+    restored_round, _ = scan.restore_checkpoint(None, image)
+    if restored_round == 0:
+        scan.save_checkpoint(1, None, np.full(scan.region_shape, 0.125, np.complex64))
+        gang.wait_for_checkpoint()
+        raise RuntimeError("injected failure")
+    assert (image == 0.125).all()
+    return Solution(image, scan.probe, 0)
+
+def keep_positions(gang, scan):
+    return Solution(np.ones(scan.region_shape), scan.probe, 0)
+
+def offset_positions(gang, scan):
+    scan.positions += 1
+    return keep_positions(gang, scan)
+"""
+
+
+@pytest.fixture
+def reconstruct(shared_cluster, small_scan, tmp_path):
+    (tmp_path / "solvers.py").write_text(SOLVERS)
+
+    def run(name, **options):
+        solver, output = f"{tmp_path}/solvers.py:{name}", tmp_path / f"{name}.h5"
+        arguments = small_scan.get_arguments(
+            python=sys.executable, solver=solver, ranks=1, output=output, **options
+        )
+        return shared_cluster.run_json("reconstruct", small_scan.scan_path, *arguments)
+
+    return run
+
+
+def test_restore_converts_the_saved_dtype(reconstruct, tmp_path):
+    reconstruct("change_dtype")
+    assert (tmp_path / "change_dtype.h5").exists()
+
+
+@pytest.mark.parametrize("saved, dtype", [(1j, float), (300, np.int8), (1e300, np.float32), (0.5, int)])
+def test_restore_refuses_values_that_do_not_fit(saved, dtype):
+    with pytest.raises(TypeError, match="array 1 of the checkpoint has dtype"):
+        _ptycho_scan.convert_restored_array(1, np.array([saved]), np.zeros(1, dtype))
+
+
+def test_offset_of_the_positions_does_not_reach_the_result(reconstruct, tmp_path):
+    def read_positions(name):
+        reconstruct(name)
+        with h5py.File(tmp_path / f"{name}.h5") as result:
+            return result["entry_1/frames/position"][()]
+
+    np.testing.assert_array_equal(read_positions("offset_positions"), read_positions("keep_positions"))
+
+
+def test_filter_imports_from_its_own_directory(reconstruct, tmp_path):
+    (tmp_path / "filter").mkdir()
+    (tmp_path / "settings.py").write_text("first_index = 0")
+    (tmp_path / "filter/settings.py").write_text("first_index = 10")
+    path = tmp_path / "filter/select_frames.py"
+    path.write_text("import settings\ndef is_kept(frame): return frame.index >= settings.first_index")
+    assert reconstruct("keep_positions", filter=f"{path}:is_kept")["frame_counts"]["used"] == 90
