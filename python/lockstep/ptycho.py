@@ -13,7 +13,7 @@ from .__main__ import make_command_environment
 from ._ptycho_scan import Frame, Geometry, Scan, Solution
 from .client import LOCKSTEP_PROGRAM, Client, PathLike
 from .collectives import Array
-from .errors import DeadlineExceededError, LockstepError, NotFoundError
+from .errors import DeadlineExceededError, InvalidArgumentError, LockstepError, NotFoundError
 
 __all__ = ["Frame", "Geometry", "Pipeline", "Scan", "Solution", "StoredScan", "start_pipeline"]
 
@@ -34,13 +34,23 @@ class StoredScan:
         self.metadata: dict[str, Any] = json.loads(metadata or "{}")
 
     def read_frames(self) -> Iterator[tuple[int, Array]]:
-        """Yield the index and the pixels of each frame once, in the order of storage."""
+        """Yield the index and the pixels of each frame once, in the order of storage.
+
+        If any frame is corrupt, raise InvalidArgumentError after the last intact one.
+        """
         seen_indices = set()
+        causes = []
         for record in self._client._connection.open_dataset(self._stream_name):
-            frame_index, pixels = _ptycho.decode_stored_frame(record)
+            try:
+                frame_index, pixels = _ptycho.decode_stored_frame(record)
+            except InvalidArgumentError as error:
+                causes.append(str(error))
+                continue
             if frame_index not in seen_indices:
                 seen_indices.add(frame_index)
                 yield frame_index, pixels
+        if causes:
+            raise InvalidArgumentError(f"{len(causes)} frames of {self.name} are corrupt: {causes[0]}")
 
     def export_frames(self, path: PathLike) -> dict[str, Any]:
         """Write the raw scan as NeXus, and return the JSON document of `lockstep pipeline export`."""
@@ -63,7 +73,8 @@ class Pipeline:
         """Yield the status of each scan that has finished, also of earlier ones, until the pipeline stops.
 
         The key "metadata" has StoredScan.metadata.
-        A scan that is solved again with late frames is yielded again, with a higher "version".
+        A scan that is solved again with late input is yielded again, with a higher "version".
+        So is a failed scan that succeeds when the pipeline retries it.
         Raise DeadlineExceededError if no scan finishes for `timeout_seconds`.
         """
         seen_versions = set()
@@ -71,7 +82,8 @@ class Pipeline:
         status = _run_pipeline_command(self._client, "status", self.name, "--limit=0")
         while True:
             for scan in status["scans"]:
-                version = (scan["name"], scan["version"])
+                # A new scan can have the name of a deleted one.
+                version = (scan["name"], scan["creation_time"], scan["version"], scan["state"])
                 if scan["state"] in ("succeeded", "failed", "stored") and version not in seen_versions:
                     seen_versions.add(version)
                     yield scan | {"metadata": self._read_metadata(scan["name"])}

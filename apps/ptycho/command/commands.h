@@ -41,6 +41,7 @@ struct PipelineCommandOptions {
   std::string target;  ///< A TOML file, a pipeline's name or a scan's name.
   std::filesystem::path output_path;
   bool exports_frames = false;
+  bool omits_lost_frames = false;
   uint32_t scan_limit = 1000;  ///< 0 lists all scans.
 };
 

@@ -35,6 +35,7 @@ Report make_scan_entry(const ScanStatus& scan) {
   return {{"name", scan.name},
           {"state", get_state_name(scan)},
           {"version", scan.version},
+          {"creation_time", scan.creation_time},
           {"is_provisional", scan.is_provisional},
           {"frame_count", scan.frame_count},
           {"size_bytes", scan.size_bytes},
@@ -95,9 +96,19 @@ Result<ScanStatus> read_sealed_scan(Client& client, const std::string& name) {
   return make_error(ErrorCode::kFailedPrecondition, "{} is still being written", status.name);
 }
 
-Result<Report> export_frames(Client& client, const ScanStatus& status, const std::filesystem::path& path) {
+Result<Report> export_frames(Client& client, const ScanStatus& status,
+                             const PipelineCommandOptions& options) {
+  const std::filesystem::path& path = options.output_path;
   ProgressLine progress;
-  LOCKSTEP_ASSIGN_OR_RETURN(ExportSummary summary, export_stored_frames(client, status.name, path, progress));
+  Result<ExportSummary> exported =
+      export_stored_frames(client, status.name, path, options.omits_lost_frames, progress);
+  if (exported.status().code() == ErrorCode::kDataLoss && !options.omits_lost_frames)
+    return Status(ErrorCode::kDataLoss,
+                  exported.status().message() + "; --omit-lost-frames exports the intact frames");
+  LOCKSTEP_ASSIGN_OR_RETURN(ExportSummary summary, std::move(exported));
+  if (!status.sources.empty() && !status.has_metadata)
+    summary.warnings.emplace_back(
+        "the start message did not arrive, so the file lacks the detector's geometry and metadata");
   if (status.is_provisional && summary.missing_count > 0)
     summary.warnings.emplace_back(
         "a gateway may hold the missing frames; export the scan again when it is reachable");
@@ -168,7 +179,7 @@ Status run_pipeline_export_command(const GlobalOptions& global, const PipelineCo
   LOCKSTEP_ASSIGN_OR_RETURN(const auto client, connect_client(global));
   LOCKSTEP_ASSIGN_OR_RETURN(const ScanStatus status, read_sealed_scan(*client, options.target));
   if (options.exports_frames) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const Report report, export_frames(*client, status, options.output_path));
+    LOCKSTEP_ASSIGN_OR_RETURN(const Report report, export_frames(*client, status, options));
     print_report(global, report);
     return {};
   }

@@ -4,6 +4,7 @@
 #include "ptycho/formats/files/position_file.h"
 #include "ptycho/formats/input_error.h"
 #include "ptycho/job/cluster_session.h"
+#include "ptycho/job/scan_settings.h"
 #include "ptycho/job/scan_submission.h"
 #include "ptycho/pipeline/live_scan.h"
 #include "ptycho/pipeline/stored_acquisition.h"
@@ -64,22 +65,29 @@ Result<ScanResult> reconstruct_file(const GlobalOptions& global, const std::stri
   LOCKSTEP_ASSIGN_OR_RETURN(const ClusterSession session, open_cluster(global, options.reconstruction));
   Client& client = *session.client;
   const StoredScan scan(client, options.name.empty() ? generate_unique_name("file") : options.name);
-  if (client.get_dataset(scan.get_name()).ok()) {
-    return make_error(ErrorCode::kAlreadyExists, "a dataset named {} already exists", scan.get_name());
-  }
   ProgressLine progress;
   const Result<SubmittedScan> submitted =
       submit_scan_file(client, file, scan, options.reconstruction, progress);
   Result<ScanResult> result =
       submitted.ok() ? wait_for_result(client, *submitted, progress) : submitted.status();
   if (result.ok()) result->scan.source = path;
-  if (options.name.empty() || !submitted.ok()) delete_temporary_scan(scan, result.status(), progress);
+  if (options.name.empty() && submitted.ok()) delete_temporary_scan(scan, result.status(), progress);
   return result;
+}
+
+/// The options that described the experiment when the scan was stored override its metadata.
+void add_recorded_geometry(const GeometryOptions& recorded, GeometryOptions& options) {
+  if (!options.photon_energy_ev) options.photon_energy_ev = recorded.photon_energy_ev;
+  if (!options.detector_distance) options.detector_distance = recorded.detector_distance;
+  if (!options.pixel_size) options.pixel_size = recorded.pixel_size;
+  if (!options.beam_center) options.beam_center = recorded.beam_center;
+  if (!options.detector_orientation) options.detector_orientation = recorded.detector_orientation;
+  if (!options.position_axes) options.position_axes = recorded.position_axes;
 }
 
 /// Further `names` add their frames to the first scan.
 Result<ScanResult> reconstruct_stored_scan(const GlobalOptions& global, std::vector<std::string> names,
-                                           const PipelineOptions& options) {
+                                           PipelineOptions& options) {
   const auto make_not_found_error = [](const std::string& name) {
     return make_error(ErrorCode::kNotFound, "{}: no such file or stored scan", name);
   };
@@ -97,6 +105,11 @@ Result<ScanResult> reconstruct_stored_scan(const GlobalOptions& global, std::vec
                             is_stored_acquisition_name(options.positions)
                                 ? read_stored_acquisition(*client, options.positions, versions.front())
                                 : read_given_translations(options));
+  LOCKSTEP_ASSIGN_OR_RETURN(const Settings recorded, read_recorded_settings(*client, names.front()));
+  add_recorded_geometry(parse_geometry_options(recorded), options.reconstruction.parameters.geometry);
+  for (const char* key : kGeometrySettingKeys) {
+    if (recorded.contains(key)) options.reconstruction.settings.try_emplace(key, recorded.at(key));
+  }
   const bool is_combined = names.size() > 1;
   const StoredScan scan(*client, is_combined ? generate_unique_name("combined") : versions.front());
   ProgressLine progress;

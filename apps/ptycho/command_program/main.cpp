@@ -37,6 +37,10 @@ void add_pipeline_commands(CommandLine& command_line) {
       command.add_option("--output", options.output_path)->required();
       command.add_flag("--frames", options.exports_frames,
                        "Write the raw scan as NeXus instead of the result");
+      command
+          .add_flag("--omit-lost-frames", options.omits_lost_frames,
+                    "Write the intact frames of a scan that has lost blocks")
+          ->needs("--frames");
     }
   };
   add_command("start", "file", run_pipeline_start_command, "Start the pipeline that a TOML file defines");

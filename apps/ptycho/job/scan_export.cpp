@@ -5,26 +5,28 @@
 #include "ptycho/formats/files/file_io.h"
 #include "ptycho/formats/files/scan_writer.h"
 #include "ptycho/formats/input_error.h"
+#include "ptycho/job/scan_settings.h"
 #include "ptycho/stages/frame_cropper.h"
+#include "utilities/exclusive_file.h"
 
 namespace lockstep::ptycho {
 namespace {
 
 /// A detector often reports no distance or beam centre, which the pipeline's options then supply.
-ScanMetadata make_effective_metadata(const ScanDescription& description) {
+ScanMetadata make_effective_metadata(const ScanDescription& description, const Settings& settings) {
   ScanMetadata metadata = description.metadata;
   if (metadata.is_beam_center_inferred) metadata.beam_center.reset();
-  if (!description.geometry) return metadata;
-  const ScanGeometry& geometry = *description.geometry;
-  const Settings& settings = description.settings;
-  const auto read_setting = [&](const char* key) { return std::strtod(settings.at(key).c_str(), nullptr); };
-  metadata.wavelength = geometry.wavelength;
-  if (settings.contains("distance")) metadata.detector_distance = read_setting("distance");
-  if (settings.contains("pixel_size"))
-    metadata.pixel_height = metadata.pixel_width = read_setting("pixel_size");
-  if (settings.contains("beam_center"))
-    metadata.beam_center = {static_cast<double>(geometry.beam_row),
-                            static_cast<double>(geometry.beam_column)};
+  const GeometryOptions options = parse_geometry_options(settings);
+  if (options.photon_energy_ev)
+    metadata.wavelength = kPhotonEnergyTimesWavelength / *options.photon_energy_ev;
+  // This value has no rounding error from the conversion to an energy.
+  if (description.geometry && metadata.series && !description.settings.contains("assumed_energy"))
+    metadata.wavelength = description.geometry->wavelength;
+  if (options.detector_distance) metadata.detector_distance = options.detector_distance;
+  if (options.pixel_size) metadata.pixel_height = metadata.pixel_width = options.pixel_size;
+  if (options.beam_center) metadata.beam_center = options.beam_center;
+  // The file has the frames as the detector sent them, so it maps the translations instead.
+  if (options.detector_orientation) metadata.detector_axes = options.detector_orientation->get_inverse();
   return metadata;
 }
 
@@ -57,14 +59,25 @@ class FrameCopier {
 }  // namespace
 
 Result<ExportSummary> export_stored_frames(Client& client, const std::string& name,
-                                           const std::filesystem::path& path, ProgressLine& progress) {
+                                           const std::filesystem::path& path, bool omits_lost_frames,
+                                           ProgressLine& progress) {
   if (has_content(path))
     return make_error(ErrorCode::kAlreadyExists, "{} already exists; delete it or choose another path",
                       path.native());
+  LOCKSTEP_RETURN_IF_ERROR(check_output_path(path));
+  ExportSummary summary;
+  StoredScan::LossHandler handle_loss;
+  if (omits_lost_frames) {
+    handle_loss = [&](const Status& loss) {
+      if (summary.warnings.empty())
+        summary.warnings.push_back("the cluster has lost a part of the scan: " + loss.message());
+    };
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(const std::string version, StoredScan(client, name).find_latest_version());
-  LOCKSTEP_ASSIGN_OR_RETURN(const ScanDescription description,
-                            StoredScan(client, version).read_description());
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto reader, client.open_dataset(version));
+  const StoredScan scan(client, version);
+  LOCKSTEP_ASSIGN_OR_RETURN(const ScanDescription description, scan.read_description(handle_loss));
+  LOCKSTEP_ASSIGN_OR_RETURN(const Settings settings, read_own_settings(client, name, description));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto reader, scan.open_frames(handle_loss));
   FrameCopier copier;
   uint64_t omitted_count = 0;
   Status first_omission;
@@ -79,11 +92,17 @@ Result<ExportSummary> export_stored_frames(Client& client, const std::string& na
       return {};
     });
   };
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      const std::vector<uint64_t> missing_indices,
-      write_scan_file(path, {make_effective_metadata(description), description.translations, name,
-                             description.settings, visit_frames}));
-  ExportSummary summary{copier.get_frame_count(), missing_indices.size()};
+  std::vector<uint64_t> missing_indices;
+  const auto write_file = [&](const std::filesystem::path& temporary_path) -> Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        missing_indices,
+        write_scan_file(temporary_path, {make_effective_metadata(description, settings),
+                                         description.translations, name, settings, visit_frames}));
+    return {};
+  };
+  LOCKSTEP_RETURN_IF_ERROR(create_file_exclusively(path, write_file));
+  summary.frame_count = copier.get_frame_count();
+  summary.missing_count = missing_indices.size();
   if (!missing_indices.empty()) {
     summary.warnings.push_back(fmt::format("{} frames are missing; the first missing index is {}",
                                            missing_indices.size(), missing_indices.front()));

@@ -13,7 +13,9 @@ struct ExportSummary {
 };
 
 /// Writes the latest version of the sealed scan `name`. Returns kAlreadyExists instead of replacing a file.
+/// Without `omits_lost_frames`, it returns kDataLoss if the cluster has lost a part of the scan.
 Result<ExportSummary> export_stored_frames(Client& client, const std::string& name,
-                                           const std::filesystem::path& path, ProgressLine& progress);
+                                           const std::filesystem::path& path, bool omits_lost_frames,
+                                           ProgressLine& progress);
 
 }  // namespace lockstep::ptycho

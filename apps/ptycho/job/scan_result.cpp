@@ -1,5 +1,7 @@
 #include "ptycho/job/scan_result.h"
 
+#include <fmt/format.h>
+
 #include "ptycho/formats/files/result_file.h"
 #include "ptycho/formats/files/result_picture.h"
 #include "ptycho/job/stored_scan.h"
@@ -31,6 +33,21 @@ PhaseSeconds compute_phase_seconds(const ScanResult& result, const StageInfo& so
   return phases;
 }
 
+void add_rejection_warning(const FrameAccounting& frames, std::vector<std::string>& warnings) {
+  constexpr uint64_t kMaximumRejectedPercentage = 10;
+  uint64_t rejected_count = 0;
+  std::vector<std::string> counts;
+  for (const auto& [reason, indices] : frames.rejected_indices) {
+    // The first has its own warning, and the user has asked for the second.
+    if (reason == "no_position" || reason == "skipped") continue;
+    rejected_count += indices.size();
+    counts.push_back(fmt::format("{} {}", indices.size(), reason));
+  }
+  if (100 * rejected_count <= kMaximumRejectedPercentage * frames.expected_count) return;
+  warnings.push_back(fmt::format("{} of {} frames were rejected: {}", rejected_count, frames.expected_count,
+                                 fmt::join(counts, ", ")));
+}
+
 }  // namespace
 
 std::vector<std::string> collect_warnings(const SubmittedScan& scan, const SolverResult& solution) {
@@ -41,6 +58,12 @@ std::vector<std::string> collect_warnings(const SubmittedScan& scan, const Solve
                                    frames.missing_indices.size(), frames.expected_count,
                                    frames.missing_indices.front()));
   }
+  if (const auto entry = frames.rejected_indices.find("no_position");
+      entry != frames.rejected_indices.end()) {
+    warnings.push_back(fmt::format("{} of {} frames have no position; the first such index is {}",
+                                   entry->second.size(), frames.expected_count, entry->second.front()));
+  }
+  add_rejection_warning(frames, warnings);
   warnings.insert(warnings.end(), solution.warnings.begin(), solution.warnings.end());
   return warnings;
 }

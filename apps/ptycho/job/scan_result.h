@@ -30,7 +30,7 @@ struct ScanResult {
   uint32_t attempt_count = 0;
   double scan_to_result_seconds = 0;  ///< From the scan's end until the image had been read.
   PhaseSeconds phase_seconds;         ///< In order. They add up to scan_to_result_seconds.
-  /// The warnings of `scan`, one for missing frames, and those of `solution`.
+  /// The warnings of `scan`, those for missing frames and positions, and those of `solution`.
   std::vector<std::string> warnings;
 };
 

@@ -69,16 +69,26 @@ Result<SubmittedScan> submit_scan_file(Client& client, const ScanFile& file, con
   if (!options.labels.empty()) LOCKSTEP_RETURN_IF_ERROR(check_rank_count(client, options));
   LOCKSTEP_ASSIGN_OR_RETURN(const ReconstructionJob reconstruction,
                             make_reconstruction_job(client, scan, file.description, options));
-  LOCKSTEP_RETURN_IF_ERROR(client.create_stream(scan.get_name(), {.required_labels = options.labels}));
-  for (const std::string& record : {encode_metadata_record(file.description.metadata),
-                                    encode_translations_record(0, file.description.translations)}) {
-    LOCKSTEP_RETURN_IF_ERROR(scan.append_description_record(record, options.labels));
-  }
-  LOCKSTEP_ASSIGN_OR_RETURN(const double end_time, upload_frames(client, file, scan, progress));
-  LOCKSTEP_ASSIGN_OR_RETURN(SubmittedScan submitted,
-                            submit_job(client, scan, file.description, reconstruction));
-  submitted.seal_time = std::exchange(submitted.end_time, end_time);
-  submitted.warnings = file.reader->get_warnings();
+  const std::string creator_id = generate_unique_name("upload");
+  const auto upload_and_submit = [&]() -> Result<SubmittedScan> {
+    LOCKSTEP_RETURN_IF_ERROR(scan.create_exclusively(creator_id, options.settings, options.labels));
+    for (const std::string& record : {encode_metadata_record(file.description.metadata),
+                                      encode_translations_record(0, file.description.translations)}) {
+      LOCKSTEP_RETURN_IF_ERROR(scan.append_description_record(record, options.labels));
+    }
+    LOCKSTEP_ASSIGN_OR_RETURN(const double end_time, upload_frames(client, file, scan, progress));
+    LOCKSTEP_ASSIGN_OR_RETURN(SubmittedScan submitted,
+                              submit_job(client, scan, file.description, reconstruction));
+    submitted.seal_time = std::exchange(submitted.end_time, end_time);
+    submitted.warnings = file.reader->get_warnings();
+    return submitted;
+  };
+  Result<SubmittedScan> submitted = upload_and_submit();
+  // After a timeout the cluster is unreachable, and it may have a job that needs the scan.
+  if (submitted.ok() || submitted.status().code() == ErrorCode::kDeadlineExceeded) return submitted;
+  const Status deleted = scan.delete_created_streams(creator_id);
+  if (!deleted.ok())
+    progress.print_message(deleted.with_context("cannot delete " + scan.get_name()).message());
   return submitted;
 }
 

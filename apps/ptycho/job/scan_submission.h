@@ -18,7 +18,8 @@ Result<ScanFile> open_scan_file(const std::filesystem::path& path, std::vector<T
                                 const GeometryOptions& geometry, std::optional<double> metres_per_unit);
 
 /// Copies `file` to `scan` and seals it, and only then submits the job, so that a killed client leaves no job
-/// that waits for frames.
+/// that waits for frames. Returns kAlreadyExists if `scan` exists. After an error, it deletes what it
+/// created.
 Result<SubmittedScan> submit_scan_file(Client& client, const ScanFile& file, const StoredScan& scan,
                                        const ReconstructionOptions& options, ProgressLine& progress);
 

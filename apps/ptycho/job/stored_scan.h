@@ -11,6 +11,9 @@ namespace lockstep::ptycho {
 /// A handle, which must not outlive its Client. Every method can be repeated, also by other processes.
 class StoredScan {
  public:
+  /// As for Client::open_intact_records. Without a handler, a loss is an error.
+  using LossHandler = std::function<void(const Status&)>;
+
   StoredScan(Client& client, std::string name) : client_(&client), name_(std::move(name)) {}
 
   /// Also the name of the stream of frames.
@@ -21,10 +24,18 @@ class StoredScan {
   /// The dataset in which a pipeline saves the solver's output.
   std::string get_result_name() const { return name_ + "/result"; }
 
+  /// Creates the streams of the frames and the description, and marks them with `creator_id`. Returns
+  /// kAlreadyExists if another creator has one of them, or if a dataset has the name of a later version.
+  Status create_exclusively(const std::string& creator_id, const Settings& settings,
+                            const std::vector<std::string>& labels) const;
+  /// Deletes only what create_exclusively has created for `creator_id`.
+  Status delete_created_streams(const std::string& creator_id) const;
+
   /// Creates the description if necessary, and returns once read_description finds `record`.
   Status append_description_record(std::string_view record, const std::vector<std::string>& labels) const;
   /// If no record states the detector's shape, it is that of the first stored frame.
-  Result<ScanDescription> read_description() const;
+  Result<ScanDescription> read_description(const LossHandler& handle_loss = {}) const;
+  Result<std::unique_ptr<RecordReader>> open_frames(const LossHandler& handle_loss = {}) const;
 
   /// Creates the probe's stream if necessary, also if there is no `probe` to append.
   Status store_initial_probe(const std::optional<Probe>& probe, const std::vector<std::string>& labels) const;
@@ -32,7 +43,8 @@ class StoredScan {
   /// Adds the records of the sealed scan `source`, and creates the stream if necessary.
   Status copy_frames(const std::string& source, const std::vector<std::string>& labels) const;
   Status copy_description(const std::string& source, const std::vector<std::string>& labels) const;
-  /// Creates and seals this scan, with the frames of all `sources` and the description of the first.
+  /// Creates and seals this scan, with the frames and positions of all `sources` and the metadata of the
+  /// first.
   Status copy_scans(std::span<const std::string> sources, const std::vector<std::string>& labels) const;
 
   /// Returns the name of the latest sealed version, which also has the frames that arrived late.
@@ -40,7 +52,7 @@ class StoredScan {
 
   /// Seals the frames and the description.
   Status seal_streams() const;
-  /// Also deletes the later versions.
+  /// Also deletes the later versions. After an error, the scan is intact.
   Status delete_datasets() const;
 
  private:

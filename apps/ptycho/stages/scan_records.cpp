@@ -13,6 +13,7 @@ enum class RecordKind : char {
   kFrame = 'F',
   kCroppedFrame = 'C',
   kMetadata = 'M',
+  kAssumedMetadata = 'A',
   kTranslations = 'T',
   kGeometry = 'G',
   kFrameIndices = 'I'
@@ -56,6 +57,9 @@ Status merge_description_record(ByteSpan record, ScanDescription& description) {
   reader.read_values(kind);
   if (kind == RecordKind::kMetadata) {
     LOCKSTEP_ASSIGN_OR_RETURN(description.metadata, decode_scan_metadata(reader.get_remaining_bytes()));
+  } else if (kind == RecordKind::kAssumedMetadata) {
+    LOCKSTEP_ASSIGN_OR_RETURN(description.assumed_metadata,
+                              decode_scan_metadata(reader.get_remaining_bytes()));
   } else if (kind == RecordKind::kTranslations) {
     LOCKSTEP_RETURN_IF_ERROR(merge_translations(reader, description.translations));
   } else if (kind == RecordKind::kGeometry) {
@@ -97,6 +101,12 @@ std::string encode_metadata_record(const ScanMetadata& metadata) {
   return record + encode_scan_metadata(metadata);
 }
 
+std::string encode_assumed_metadata_record(const ScanMetadata& metadata) {
+  std::string record;
+  FieldWriter(record).write_values(RecordKind::kAssumedMetadata);
+  return record + encode_scan_metadata(metadata);
+}
+
 std::string encode_translations_record(uint64_t first_frame_index,
                                        std::span<const Translation> translations) {
   std::string record;
@@ -129,6 +139,8 @@ Result<ScanDescription> read_scan_description(RecordReader& reader) {
   ScanDescription description;
   LOCKSTEP_RETURN_IF_ERROR(
       reader.visit_records([&](ByteSpan record) { return merge_description_record(record, description); }));
+  const auto is_unknown = [](Translation translation) { return std::isnan(translation.x); };
+  if (std::ranges::all_of(description.translations, is_unknown)) description.translations.clear();
   return description;
 }
 

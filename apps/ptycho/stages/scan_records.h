@@ -34,6 +34,8 @@ struct ScanDescription {
   Settings settings;                      ///< Of the same reconstruction.
   /// By socket index, in any order. Receivers store them only if a connection is overdue.
   std::map<uint32_t, std::vector<uint64_t>> received_frame_indices;
+  /// Of the previous series, with which a pipeline solves a scan whose start message was lost.
+  std::optional<ScanMetadata> assumed_metadata;
 
   /// The number of frames that the scan should have, or 0 if that is unknown.
   uint64_t get_frame_count() const {
@@ -42,11 +44,12 @@ struct ScanDescription {
 };
 
 std::string encode_metadata_record(const ScanMetadata& metadata);
+std::string encode_assumed_metadata_record(const ScanMetadata& metadata);
 std::string encode_translations_record(uint64_t first_frame_index, std::span<const Translation> translations);
 std::string encode_geometry_record(const ScanGeometry& geometry, const Settings& settings);
 std::string encode_frame_indices_record(uint32_t socket_index, std::span<const uint64_t> frame_indices);
 
-/// Merges the results of the four functions above, in any order and with any repetitions.
+/// Merges the results of the five functions above. A record overrides the earlier ones of its kind.
 Result<ScanDescription> read_scan_description(RecordReader& reader);
 
 /// Returns the position of each translation. An unknown position is NaN.

@@ -233,6 +233,12 @@ Result<std::optional<Hdf5Dataset>> find_array(const Hdf5Reader& file, const Scan
   return dataset;
 }
 
+/// Returns the `position_axes` option of an exported scan, whose translations are the measured ones.
+Result<AxisMapping> read_exported_position_axes(const Hdf5Reader& file) {
+  const Result<Hdf5Dataset> dataset = file.open_dataset("/entry_1/process_1/configuration/position_axes");
+  return dataset.ok() ? parse_axis_mapping(dataset->read_first_text()) : AxisMapping{};
+}
+
 }  // namespace
 
 Result<double> read_length_unit(const Hdf5Dataset& dataset) {
@@ -258,6 +264,10 @@ Status read_scan_metadata(const Hdf5Reader& file, const ScanLayout& layout, cons
   }
   const std::vector<double> corner = ignore_optional_error(read_corner_position(file, layout), warnings);
   if (!corner.empty()) apply_corner_position(corner, select_pixel_size(metadata, options), metadata);
+  if (!options.position_axes) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const AxisMapping position_axes, read_exported_position_axes(file));
+    metadata.detector_axes = compose_axis_mappings(position_axes, metadata.detector_axes);
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto dark_frames, find_array(file, layout.dark_frames));
   if (dark_frames) {
     LOCKSTEP_ASSIGN_OR_RETURN(metadata.mean_dark_frame,

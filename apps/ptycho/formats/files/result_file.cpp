@@ -177,6 +177,15 @@ Status check_result_path(const std::filesystem::path& path) {
                           path.string());
 }
 
+Result<std::string> read_result_configuration(const std::filesystem::path& path, const std::string& key) {
+  return ReaderProcess::run_function([&]() -> Result<std::string> {
+    LOCKSTEP_ASSIGN_OR_RETURN(const Hdf5Reader file, Hdf5Reader::open(path));
+    LOCKSTEP_ASSIGN_OR_RETURN(const Hdf5Dataset dataset,
+                              file.open_dataset("/entry_1/process_1/configuration/" + key));
+    return dataset.read_first_text();
+  });
+}
+
 Status write_result_file(const std::filesystem::path& path, const SolverResult& result,
                          const ScanGeometry& geometry, const ResultProvenance& provenance) {
   LOCKSTEP_RETURN_IF_ERROR(check_result_path(path));
@@ -189,7 +198,9 @@ Status write_result_file(const std::filesystem::path& path, const SolverResult& 
     writer.create_group("/entry_1", "NXentry");
     writer.set_attribute("/entry_1", "default", "object");
     writer.write_scalar("/entry_1/format_version", kResultFormatVersion);
-    writer.write_quantity("/entry_1/wavelength", geometry.wavelength, "m");
+    const bool is_assumed = provenance.configuration.contains("assumed_energy");
+    writer.write_quantity(is_assumed ? "/entry_1/assumed_wavelength" : "/entry_1/wavelength",
+                          geometry.wavelength, "m");
     write_image_group(
         {"/entry_1/result_1", "object", {object.height, object.width}, object.values.data(), result.origin},
         geometry, writer);

@@ -21,6 +21,9 @@ struct ResultProvenance {
 /// Fails if `path` is not writable, or if it holds detector frames, which cannot be measured again.
 Status check_result_path(const std::filesystem::path& path);
 
+/// Returns an entry of the ResultProvenance::configuration of a result file.
+Result<std::string> read_result_configuration(const std::filesystem::path& path, const std::string& key);
+
 /// Replaces the file at `path` atomically and durably, provided that it passes check_result_path.
 Status write_result_file(const std::filesystem::path& path, const SolverResult& result,
                          const ScanGeometry& geometry, const ResultProvenance& provenance);
