@@ -5,6 +5,7 @@
 #include "cli/external_commands.h"
 #include "cluster/limits.h"
 #include "coordinator/server/coordinator_server.h"
+#include "etcd_guard/backup.h"
 #include "etcd_guard/guard.h"
 #include "etcd_guard/membership.h"
 #include "launcher/node_processes.h"
@@ -207,7 +208,12 @@ class CommandLine {
         "run", "Run a member in the foreground",
         [this](const auto& member) { return etcd_guard::run_member(member, forces_new_cluster_); })
         .add_flag("--force-new-cluster", forces_new_cluster_,
-                  "Continue alone after the loss of two members; can lose acknowledged commits");
+                  "Continue with only this member's data, and accept the loss of the commits that it lacks");
+    add_member_command(
+        "backup", "Copy a stopped member's data to a directory, replacing an earlier backup",
+        [this](const auto& member) { return etcd_guard::back_up_member(member, backup_directory_); })
+        .add_option("directory", backup_directory_, "The directory of the backup")
+        ->required();
     add_member_command(
         "replace", "Discard a running member's data and copy it from the others",
         [](const auto& member) { return etcd_guard::request_replacement(member, kReplacementTimeout); });
@@ -321,6 +327,7 @@ class CommandLine {
   pid_t owner_pid_ = 0;
   bool is_administrator_ = false;
   bool cancels_drain_ = false;
+  std::string backup_directory_;
   bool forces_new_cluster_ = false;
   bool follows_logs_ = false;
 };

@@ -7,6 +7,7 @@
 #include "cluster/subprocess.h"
 #include "common/file.h"
 #include "common/log.h"
+#include "etcd_guard/backup.h"
 #include "etcd_guard/etcd_command.h"
 #include "etcd_guard/installation_check.h"
 #include "etcd_guard/membership.h"
@@ -21,6 +22,8 @@ using std::chrono::milliseconds;
 
 constexpr const char* kBootstrapMarkerName = "bootstrap-requested";
 constexpr const char* kReplacementMarkerName = "replacement-requested";
+constexpr const char* kOwnerFileName = "member/owner";
+constexpr size_t kMaximumOwnerFileSizeBytes = 256;
 constexpr milliseconds kWaitingPollInterval{50};
 constexpr milliseconds kStartingPollInterval{10};
 constexpr milliseconds kServingPollInterval{250};
@@ -43,6 +46,15 @@ Status remove_marker(const EtcdConfiguration& configuration, const char* name) {
 
 bool is_serving(const std::optional<MemberStatus>& status) {
   return status && status->state == MemberState::kServing;
+}
+
+/// Returns the other member whose data is in the own member's directory, or nullptr.
+const EtcdMember* find_foreign_owner(const EtcdConfiguration& configuration) {
+  const Result<std::string> name =
+      read_file(configuration.data_directory / kOwnerFileName, kMaximumOwnerFileSizeBytes);
+  if (!name.ok() || *name == configuration.get_own_member().name) return nullptr;
+  const auto owner = std::ranges::find(configuration.members, *name, &EtcdMember::name);
+  return owner == configuration.members.end() ? nullptr : &*owner;
 }
 
 /// Renames the member's data to the first unused `replaced-member-N`, so that no saved copy is overwritten.
@@ -81,7 +93,11 @@ class Guard {
       if (!forces_new_cluster) LOCKSTEP_RETURN_IF_ERROR(wait_for_permission());
       SubprocessOptions options{make_etcd_command(program_, configuration_, joined_cluster_)};
       options.ends_with_parent = true;
-      if (std::exchange(forces_new_cluster, false)) options.arguments.emplace_back("--force-new-cluster");
+      needs_recovery_request_ = std::exchange(forces_new_cluster, false);
+      if (needs_recovery_request_) {
+        LOCKSTEP_RETURN_IF_ERROR(commit_all_entries(configuration_.data_directory));
+        options.arguments.emplace_back("--force-new-cluster");
+      }
       set_state(MemberState::kStarting);
       LOCKSTEP_ASSIGN_OR_RETURN(const ProcessHandle etcd, ProcessHandle::spawn(options));
       const Status status = supervise(etcd);
@@ -129,7 +145,9 @@ class Guard {
     for (size_t index = 0; index < statuses.size() && !status.ok(); ++index) {
       const EtcdMember& server = configuration_.members[index];
       if (is_serving(statuses[index]) && commit_empty_write(configuration_, server).ok()) {
-        status = status_.position.is_empty() ? replace_member(server) : Status();
+        const bool needs_replacement =
+            status_.position.is_empty() || has_marker(configuration_, kReplacementMarkerName);
+        status = needs_replacement ? replace_member(server) : Status();
       }
     }
     return status;
@@ -140,17 +158,30 @@ class Guard {
     log_warning("replacing etcd member: member={} peer={}", configuration_.get_own_member().name,
                 server.name);
     LOCKSTEP_RETURN_IF_ERROR(archive_member_data(configuration_.data_directory));
+    status_.position = {};
+    server_.set_status(status_);
     LOCKSTEP_ASSIGN_OR_RETURN(joined_cluster_, replace_own_member(configuration_, server));
     return remove_marker(configuration_, kReplacementMarkerName);
   }
 
-  /// Returns success when etcd has exited or the operator has requested a replacement.
+  /// Returns success when etcd has exited or a requested replacement can begin.
   Status supervise(const ProcessHandle& etcd) {
-    while (!etcd.wait_for_exit({}) && !has_marker(configuration_, kReplacementMarkerName)) {
+    bool is_ready = false;
+    while (!etcd.wait_for_exit({})) {
+      has_stopped_for_replacement_ =
+          has_marker(configuration_, kReplacementMarkerName) && are_peers_serving();
+      if (has_stopped_for_replacement_) break;
       if (!is_serving(status_) && commit_empty_write(configuration_, configuration_.get_own_member()).ok()) {
         LOCKSTEP_RETURN_IF_ERROR(remove_marker(configuration_, kBootstrapMarkerName));
+        if (!has_marker(configuration_, kOwnerFileName)) {
+          LOCKSTEP_RETURN_IF_ERROR(write_file_atomically(configuration_.data_directory / kOwnerFileName,
+                                                         configuration_.get_own_member().name));
+        }
         status_.is_bootstrapping = false;
         set_state(MemberState::kServing);
+      }
+      if (is_serving(status_) && !is_ready && complete_recovery_request()) {
+        is_ready = true;
         log_info("etcd member is serving: member={}", configuration_.get_own_member().name);
       }
       LOCKSTEP_RETURN_IF_ERROR(
@@ -159,10 +190,27 @@ class Guard {
     return {};
   }
 
+  bool are_peers_serving() const {
+    return std::ranges::all_of(configuration_.members, [this](const EtcdMember& member) {
+      return &member == &configuration_.get_own_member() || is_serving(query_member_status(context_, member));
+    });
+  }
+
+  /// Returns whether no request is outstanding. During a NOSPACE alarm, it fails until `etcd reclaim` has
+  /// run.
+  bool complete_recovery_request() {
+    if (!needs_recovery_request_) return true;
+    const Status status = request_recovery(configuration_);
+    if (!status.ok()) log_warning("recovery request failed: reason={:?}", status.message());
+    needs_recovery_request_ = !status.ok();
+    return status.ok();
+  }
+
   /// Returns success if the guard starts etcd again, and clears the log position if the data is unusable.
   Status handle_exit(int wait_status) {
-    if (has_marker(configuration_, kReplacementMarkerName)) {
-      status_.position = {};
+    if (std::exchange(has_stopped_for_replacement_, false)) {
+      // If another member has stopped at the same time, the quorum needs this member's data once more.
+      LOCKSTEP_ASSIGN_OR_RETURN(status_.position, read_log_position(configuration_.data_directory));
       return {};
     }
     if (WIFSIGNALED(wait_status)) {
@@ -195,6 +243,8 @@ class Guard {
   sigset_t signals_;
   std::optional<std::string> joined_cluster_;
   bool has_failed_to_start_ = false;
+  bool has_stopped_for_replacement_ = false;
+  bool needs_recovery_request_ = false;
 };
 
 }  // namespace
@@ -212,7 +262,16 @@ Status run_member(const EtcdConfiguration& configuration, bool forces_new_cluste
   LOCKSTEP_RETURN_IF_ERROR(wait_for_free_ports(configuration));
   LOCKSTEP_RETURN_IF_ERROR(create_private_directory(configuration.data_directory));
   LOCKSTEP_RETURN_IF_ERROR(remove_marker(configuration, kReplacementMarkerName));
-  LOCKSTEP_ASSIGN_OR_RETURN(const LogPosition position, read_log_position(configuration.data_directory));
+  LOCKSTEP_ASSIGN_OR_RETURN(LogPosition position, read_log_position(configuration.data_directory));
+  if (const EtcdMember* owner = find_foreign_owner(configuration)) {
+    Status error =
+        make_error(ErrorCode::kFailedPrecondition, "{} holds the data of {}, not of {}",
+                   configuration.data_directory.string(), owner->name, configuration.get_own_member().name);
+    if (forces_new_cluster) return error;
+    log_warning("etcd data is unusable: reason={:?}", error.message());
+    position = {};
+  }
+  if (forces_new_cluster) LOCKSTEP_RETURN_IF_ERROR(check_no_nested_backup(configuration));
   const bool needs_own_data = forces_new_cluster || (configuration.members.size() == 1 &&
                                                      !has_marker(configuration, kBootstrapMarkerName));
   if (needs_own_data && position.is_empty()) {

@@ -12,7 +12,7 @@ Status bootstrap_member(const EtcdConfiguration& configuration);
 
 /// Runs the member as a child process until SIGTERM or SIGINT. Call it while the process has one thread.
 /// `forces_new_cluster` is the operator's override after the loss of two members: this member continues
-/// alone with its own data, which may lack acknowledged writes.
+/// alone with its own data, and the coordinators accept that it may lack acknowledged writes.
 Status run_member(const EtcdConfiguration& configuration, bool forces_new_cluster);
 
 /// Makes the running guard on this machine discard the member's data and rejoin, and waits until it serves.

@@ -3,6 +3,10 @@
 #include <nlohmann/json.hpp>
 
 #include "metadata/etcd_connection.h"
+#include "metadata/etcd_protocol.h"
+#include "metadata/leader_election.h"
+#include "metadata/recovery_request.h"
+#include "utilities/unix_time.h"
 
 namespace lockstep::etcd_guard {
 namespace {
@@ -74,6 +78,15 @@ Status commit_empty_write(const EtcdConfiguration& configuration, const EtcdMemb
   LOCKSTEP_ASSIGN_OR_RETURN(const auto connection, connect_to_member(configuration, server));
   // Deletes the key "unused". Unlike a put, this also succeeds when etcd's quota is exhausted.
   return connection->send_request("/v3/kv/deleterange", R"({"key": "dW51c2Vk"})").status();
+}
+
+Status request_recovery(const EtcdConfiguration& configuration) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto connection,
+                            connect_to_member(configuration, configuration.get_own_member()));
+  Transaction transaction{.puts = make_resignation(/*epoch=*/0).puts};
+  transaction.puts.push_back(
+      {std::string(kRecoveryRequestKey), fmt::format("{:.0f}", get_unix_time() * 1000)});
+  return connection->send_request(etcd::kTransactionPath, etcd::encode_transaction(transaction)).status();
 }
 
 Result<std::string> query_member_version(const EtcdConfiguration& configuration, const EtcdMember& server) {

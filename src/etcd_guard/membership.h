@@ -8,6 +8,9 @@ namespace lockstep::etcd_guard {
 /// Returns once `server` has applied a new log entry, which changes no key.
 Status commit_empty_write(const EtcdConfiguration& configuration, const EtcdMember& server);
 
+/// Writes kRecoveryRequestKey through the configuration's own member, and deposes the leading coordinator.
+Status request_recovery(const EtcdConfiguration& configuration);
+
 /// Returns the etcd version that `server` runs, such as "3.4.23".
 Result<std::string> query_member_version(const EtcdConfiguration& configuration, const EtcdMember& server);
 

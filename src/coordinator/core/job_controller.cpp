@@ -9,6 +9,7 @@ namespace lockstep::coordinator {
 namespace {
 
 constexpr Duration kReleaseTimeout = std::chrono::seconds(15);
+constexpr Duration kRestoredDataCheckInterval = std::chrono::seconds(5);
 constexpr int kStageIndexBitCount = 16;
 
 std::set<uint32_t> list_gang_input_stages(const proto::JobSpec& spec) {
@@ -190,8 +191,21 @@ void JobController::check_lost_data() {
     lost_data_timeout_.cancel();
     return;
   }
+  if (record_.job_id() <= context_.rollback_detector.get_generation()) check_restored_data();
   lost_data_timeout_.start(from_seconds(record_.spec().queue_timeout_seconds()), [this] {
     fail_job({ErrorCode::kDataLoss, lost_data_description_});
+  });
+}
+
+void JobController::check_restored_data() {
+  const bool had_inventories = context_.rollback_detector.have_restored_workers_reported();
+  restored_data_check_.start(kRestoredDataCheckInterval, [this, had_inventories] {
+    if (!is_running() || !is_waiting_for_lost_data()) return;
+    if (!had_inventories || !context_.rollback_detector.have_restored_workers_reported())
+      return check_restored_data();
+    fail_job(make_error(ErrorCode::kDataLoss,
+                        "the job was restored from earlier metadata, and no worker still has its data: {}",
+                        lost_data_description_));
   });
 }
 

@@ -72,6 +72,8 @@ class JobController final : private StageOwner {
 
   void plan_stages();
   void check_lost_data();
+  /// Fails a job of an earlier generation whose blocks were deleted by the writes that the recovery lost.
+  void check_restored_data();
   /// Returns whether every required stage is committed and every dataset is saved.
   bool commit_results();
   void end_job();
@@ -95,6 +97,7 @@ class JobController final : private StageOwner {
   std::string lost_data_description_;
   ScheduledCall lost_data_timeout_;
   ScheduledCall release_timeout_;
+  ScheduledCall restored_data_check_{context_.clock};
 };
 
 /// Converts between a stage and the `source_id` of StorageCatalog::save_dataset.

@@ -62,7 +62,8 @@ Status JobTable::load_records(const RecordSnapshot& snapshot) {
   proto::JobCounterRecord counter;
   if (snapshot.bodies.contains(kJobCounterKey))
     LOCKSTEP_RETURN_IF_ERROR(snapshot.parse_record(kJobCounterKey, counter));
-  last_job_id_ = {counter.last_job_id()};
+  // Spools, stored services and clients still know the IDs of the jobs that a recovery has lost.
+  last_job_id_ = {std::max(counter.last_job_id(), context_.rollback_detector.get_generation())};
   for (const std::string& key : snapshot.list_keys(kEndedJobKeyPrefix)) {
     proto::EndedJobRecord record;
     LOCKSTEP_RETURN_IF_ERROR(snapshot.parse_record(key, record));
@@ -289,7 +290,7 @@ proto::ClusterInfo JobTable::describe_cluster() const {
       {"lockstep_leader_epoch", context_.options.epoch},
       {"lockstep_leader_recovering", context_.is_recovering ? 1 : 0},
       {"lockstep_active_jobs", controllers_.size()},
-      {"lockstep_job_submissions_total", last_job_id_.value},
+      {"lockstep_job_submissions_total", last_job_id_.value - context_.rollback_detector.get_generation()},
       {"lockstep_task_starts_total", counters.task_start_count},
       {"lockstep_task_failures_total", counters.task_failure_count},
       {"lockstep_task_evictions_total", counters.task_eviction_count},

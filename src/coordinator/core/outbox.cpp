@@ -25,6 +25,7 @@ void Outbox::send_command(WorkerConnection connection, const proto::Command& com
       worker_frame_indices_.try_emplace(connection.connection_id, effects_.frames.size());
   if (is_new) {
     proto::CoordinatorMessage header;
+    header.set_generation(generation_);
     header.set_epoch(epoch_);
     header.set_incarnation(connection.incarnation);
     effects_.frames.push_back({connection.connection_id, header.SerializeAsString()});

@@ -18,6 +18,7 @@ struct WorkerConnection {
 class Outbox {
  public:
   explicit Outbox(Revision epoch) : epoch_(epoch) {}
+  void set_generation(uint64_t generation) { generation_ = generation; }
 
   /// `shared_fields` is a serialized Command of the same kind, which the receiver's parser merges into
   /// `command`. Fields that many workers receive are thus serialized once.
@@ -31,6 +32,7 @@ class Outbox {
 
  private:
   const Revision epoch_;
+  uint64_t generation_ = 0;
   CoordinatorEffects effects_;
   std::unordered_map<ConnectionId, size_t> worker_frame_indices_;
 };

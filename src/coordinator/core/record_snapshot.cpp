@@ -2,6 +2,7 @@
 
 #include "coordinator/core/coordinator_types.h"
 #include "coordinator/core/record_keys.h"
+#include "metadata/recovery_request.h"
 #include "metadata/transaction_writer.h"
 #include "proto/records.pb.h"
 
@@ -44,6 +45,7 @@ Result<RecordSnapshot> RecordSnapshot::decode(const MetadataSnapshot& snapshot) 
   ChunkMap chunks;
   std::vector<const MetadataEntry*> envelopes;
   for (const MetadataEntry& entry : snapshot.entries) {
+    if (entry.key == kRecoveryRequestKey) records.recovery_request = entry.value;
     if (!entry.key.starts_with(kCoordinatorKeyPrefix)) continue;
     if (entry.key == kSequenceKey) {
       records.last_write_revision = entry.revision;

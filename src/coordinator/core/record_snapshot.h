@@ -20,6 +20,7 @@ struct RecordSnapshot {
   Status parse_record(const std::string& key, google::protobuf::MessageLite& record) const;
 
   Revision last_write_revision = 0;
+  std::optional<std::string> recovery_request;        ///< The value of kRecoveryRequestKey.
   std::map<std::string, std::string> bodies;          ///< By key.
   std::map<std::string, std::string> chunk_prefixes;  ///< By key, for the records that have chunks.
   std::set<std::string> orphan_chunk_keys;            ///< Left by a leader that stopped during a write.

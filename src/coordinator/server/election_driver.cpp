@@ -5,6 +5,7 @@
 
 #include "common/log.h"
 #include "coordinator/core/coordinator_types.h"
+#include "metadata/recovery_request.h"
 #include "storage/catalog/storage_catalog.h"
 
 namespace lockstep::coordinator {
@@ -13,7 +14,7 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(25);
 // A leader that is cut off from the store releases its workers and clients, so that they find its successor.
 constexpr Duration kStoreTimeout = std::chrono::seconds(4);
-constexpr std::array kSnapshotPrefixes = {kCoordinatorKeyPrefix, kStorageKeyPrefix};
+constexpr std::array kSnapshotPrefixes = {kCoordinatorKeyPrefix, kStorageKeyPrefix, kRecoveryKeyPrefix};
 
 }  // namespace
 

@@ -32,12 +32,13 @@ void CoordinatorSession::send_registration(proto::RegisterWorker registration) {
 
 bool CoordinatorSession::admit_message(const proto::CoordinatorMessage& message) {
   if (state_ == State::kConnecting) return false;
-  if (message.epoch() < highest_epoch_ ||
+  if (std::pair(message.generation(), message.epoch()) < std::pair(generation_, highest_epoch_) ||
       std::ranges::any_of(message.commands(), &proto::Command::has_worker_rejected)) {
     connect_to_next_coordinator();
     return false;
   }
   if (message.incarnation() != incarnation_) return false;
+  generation_ = message.generation();
   highest_epoch_ = message.epoch();
   silence_start_time_ = clock_.get_active_time();
   return true;

@@ -47,7 +47,8 @@ class CoordinatorSession {
   HealthTimeouts timeouts_;
   State state_ = State::kConnecting;
   size_t coordinator_index_ = 0;
-  uint64_t highest_epoch_ = 0;
+  uint64_t generation_ = 0;
+  uint64_t highest_epoch_ = 0;  ///< In `generation_`.
   Duration reconnect_delay_;
   uint64_t connection_number_ = 0;
   Duration silence_start_time_{};

@@ -196,7 +196,9 @@ void WorkerMachine::report_gang_released(AttemptId attempt_id) {
 
 void WorkerMachine::record_position(const proto::WritePosition& position, bool is_persisted) {
   proto::WritePosition& latest = *description_.mutable_write_position();
-  if (position.job_revision() < latest.job_revision()) return;
+  if (!latest.is_unverified() && std::pair(position.generation(), position.job_revision()) <
+                                     std::pair(latest.generation(), latest.job_revision()))
+    return;
   latest = position;
   if (is_persisted) host_.persist_write_position(position);
 }

@@ -5,15 +5,16 @@
 
 #include <sstream>
 
+#include "common/checksum.h"
 #include "common/file.h"
+#include "common/log.h"
 
 namespace lockstep {
 namespace {
 
 constexpr char kLockFileName[] = "worker.lock";
 constexpr char kPositionFileName[] = "write-position";
-constexpr std::string_view kPositionFormatVersion = "v1";
-constexpr size_t kMaximumPositionFileSizeBytes = 128;
+constexpr size_t kMaximumPositionFileSizeBytes = 4096;
 
 Status create_directory_tree(const std::filesystem::path& directory, bool deletes_content) {
   std::error_code error;
@@ -23,9 +24,31 @@ Status create_directory_tree(const std::filesystem::path& directory, bool delete
                : Status();
 }
 
+/// A worker deletes files in these subdirectories, so it refuses them if no worker has used `data_directory`.
+Status check_no_foreign_files(const std::filesystem::path& data_directory) {
+  std::error_code error;
+  if (std::filesystem::exists(data_directory / kLockFileName, error)) return {};
+  for (const char* name : {kProgramDirectoryName, kAttemptDirectoryName, kServiceDirectoryName}) {
+    const std::filesystem::path path = data_directory / name;
+    if (!std::filesystem::exists(path, error) || std::filesystem::is_empty(path, error)) continue;
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "a worker would delete the files in {}, but no worker has created {}; use an empty data_directory",
+        path.native(), (data_directory / kLockFileName).native());
+  }
+  return {};
+}
+
+std::string format_position_file(const proto::WritePosition& position, std::string_view cluster_id) {
+  const std::string fields = fmt::format("v2 {} {} {} {}\n", position.term_id(), position.job_revision(),
+                                         position.generation(), cluster_id);
+  return fmt::format("{}{:08x}\n", fields, compute_crc32c(to_bytes(fields)));
+}
+
 }  // namespace
 
 Result<FileDescriptor> open_data_directory(const std::filesystem::path& data_directory) {
+  LOCKSTEP_RETURN_IF_ERROR(check_no_foreign_files(data_directory));
   LOCKSTEP_RETURN_IF_ERROR(
       create_directory_tree(data_directory / kWorkingDirectoryName, /*deletes_content=*/false));
   const std::filesystem::path lock_path = data_directory / kLockFileName;
@@ -42,29 +65,39 @@ Result<FileDescriptor> open_data_directory(const std::filesystem::path& data_dir
   return lock;
 }
 
-Result<proto::WritePosition> load_write_position(const std::filesystem::path& data_directory) {
+Result<proto::WritePosition> load_write_position(const std::filesystem::path& data_directory,
+                                                 std::string_view cluster_id) {
   const std::filesystem::path path = data_directory / kPositionFileName;
   const Result<std::string> text = read_file(path, kMaximumPositionFileSizeBytes);
   proto::WritePosition position;
   if (text.status().code() == ErrorCode::kNotFound) return position;
   LOCKSTEP_RETURN_IF_ERROR(text.status());
+
+  std::istringstream fields(*text);
   std::string version;
   uint64_t term_id = 0;
   uint64_t job_revision = 0;
-  if (!(std::istringstream(*text) >> version >> term_id >> job_revision) ||
-      version != kPositionFormatVersion) {
-    return make_error(ErrorCode::kDataLoss, "{} is corrupt; delete it to start the worker", path.native());
-  }
+  uint64_t generation = 0;
+  std::string stored_cluster_id;
+  position.set_is_unverified(fields >> version >> term_id >> job_revision && version == "v1");
   position.set_term_id(term_id);
   position.set_job_revision(job_revision);
-  return position;
+  if (position.is_unverified()) return position;
+  std::getline(fields >> generation >> std::ws, stored_cluster_id);
+  position.set_generation(generation);
+  if (*text != format_position_file(position, stored_cluster_id)) {
+    log_warning("ignoring a corrupt write position: path={:?}", path.native());
+    return proto::WritePosition();
+  }
+  if (stored_cluster_id == cluster_id) return position;
+  return make_error(ErrorCode::kFailedPrecondition, "{} holds the data of cluster '{}', not of cluster '{}'",
+                    data_directory.native(), stored_cluster_id, cluster_id);
 }
 
-Status store_write_position(const std::filesystem::path& data_directory,
+Status store_write_position(const std::filesystem::path& data_directory, std::string_view cluster_id,
                             const proto::WritePosition& position) {
-  return write_file_atomically(
-      data_directory / kPositionFileName,
-      fmt::format("{} {} {}\n", kPositionFormatVersion, position.term_id(), position.job_revision()));
+  return write_file_atomically(data_directory / kPositionFileName,
+                               format_position_file(position, cluster_id));
 }
 
 }  // namespace lockstep

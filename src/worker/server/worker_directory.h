@@ -20,13 +20,16 @@ inline constexpr char kStateDirectoryName[] = "state";
 inline constexpr char kServiceDirectoryName[] = "services";
 
 /// Locks `data_directory` until the result is closed, creates its subdirectories, and deletes the temporary
-/// files of earlier incarnations. Fails with kFailedPrecondition if another worker holds the lock.
+/// files of earlier incarnations. Fails with kFailedPrecondition if another worker holds the lock, or if
+/// those subdirectories have files that no worker has created.
 Result<FileDescriptor> open_data_directory(const std::filesystem::path& data_directory);
 
-/// Returns an empty position if none has been stored.
-Result<proto::WritePosition> load_write_position(const std::filesystem::path& data_directory);
+/// Returns an empty position if the file is absent or corrupt, and kFailedPrecondition if it is another
+/// cluster's.
+Result<proto::WritePosition> load_write_position(const std::filesystem::path& data_directory,
+                                                 std::string_view cluster_id);
 /// Blocks until `position` is durable.
-Status store_write_position(const std::filesystem::path& data_directory,
+Status store_write_position(const std::filesystem::path& data_directory, std::string_view cluster_id,
                             const proto::WritePosition& position);
 
 }  // namespace lockstep

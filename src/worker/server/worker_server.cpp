@@ -79,7 +79,7 @@ class WorkerServer final : public WorkerHost {
   Status start_serving() {
     proto::RegisterWorker description = describe_worker(configuration_);
     LOCKSTEP_ASSIGN_OR_RETURN(*description.mutable_write_position(),
-                              load_write_position(configuration_.data_directory));
+                              load_write_position(configuration_.data_directory, configuration_.cluster_id));
     LOCKSTEP_RETURN_IF_ERROR(start_storage());
     description.mutable_address()->set_storage_port(storage_->get_port());
     LOCKSTEP_ASSIGN_OR_RETURN(
@@ -219,12 +219,13 @@ class WorkerServer final : public WorkerHost {
  private:
   std::future<void> start_position_write() {
     auto completion = std::make_shared<std::promise<void>>();
-    storage_->run_on_disk_thread(
-        [directory = configuration_.data_directory, position = write_position_, completion] {
-          const Status status = store_write_position(directory, position);
-          if (!status.ok()) log_warning("write position update failed: reason={:?}", status.message());
-          completion->set_value();
-        });
+    storage_->run_on_disk_thread([directory = configuration_.data_directory,
+                                  cluster_id = configuration_.cluster_id, position = write_position_,
+                                  completion] {
+      const Status status = store_write_position(directory, cluster_id, position);
+      if (!status.ok()) log_warning("write position update failed: reason={:?}", status.message());
+      completion->set_value();
+    });
     return completion->get_future();
   }
 
