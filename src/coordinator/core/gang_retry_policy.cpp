@@ -52,10 +52,10 @@ void GangRetryPolicy::record_success(const std::vector<WorkerSlots>& nodes) {
 Status GangRetryPolicy::check_limits(const proto::GangHistory& history) const {
   if (history.attempts().empty()) return {};
   const proto::AttemptInfo& info = history.attempts().rbegin()->info();
-  const int64_t failed_attempt_count =
-      info.attempt_number() - std::ranges::count_if(history.attempts(), [](const auto& attempt) {
-        return attempt.info().is_replaced();
-      });
+  const int64_t failed_attempt_count = int64_t{info.attempt_number()} - history.uncounted_attempt_count() -
+                                       std::ranges::count_if(history.attempts(), [](const auto& attempt) {
+                                         return attempt.info().is_replaced();
+                                       });
   const FailureCounts counts{history.user_failure_count(), history.infrastructure_failure_count()};
   if (counts.allows_retry(spec_) &&
       (spec_.max_attempts() == 0 || failed_attempt_count < spec_.max_attempts()))

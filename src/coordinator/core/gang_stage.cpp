@@ -256,6 +256,16 @@ void GangStage::handle_attempt_lost(AttemptId attempt_id, WorkerId worker_id, co
   handle_released(attempt_id, worker_id);
 }
 
+void GangStage::handle_planned_stop(AttemptId attempt_id, WorkerId worker_id, const Status& cause) {
+  if (is_active_attempt(attempt_id)) {
+    proto::GangHistory& history = attempts_.get_history();
+    history.set_uncounted_attempt_count(history.uncounted_attempt_count() + 1);
+    attempts_.fence_attempt(make_worker_failure(worker_id, cause));
+    request_plan();
+  }
+  handle_released(attempt_id, worker_id);
+}
+
 void GangStage::handle_launch_timeout() {
   const double timeout_seconds = to_seconds(context_.options.launch_timeout);
   if (const std::optional<WorkerId> worker_id = attempts_.find_unlaunched_worker()) {

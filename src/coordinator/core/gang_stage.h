@@ -43,6 +43,7 @@ class GangStage final : public StageController {
   void finish_recovery() override;
   void discard_stale_work() override;
   void plan_work() override;
+  void handle_planned_stop(AttemptId attempt_id, WorkerId worker_id, const Status& cause) override;
   void handle_attempt_lost(AttemptId attempt_id, WorkerId worker_id, const Status& cause) override;
   void stop_processes(const Status& cause) override;
   std::string describe_lost_data() const override;

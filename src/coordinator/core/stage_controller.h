@@ -59,6 +59,10 @@ class StageController {
   virtual void handle_partition_ready(uint32_t /*partition_index*/) {}
   /// The worker no longer has processes of the attempt, or is lost.
   virtual void handle_attempt_lost(AttemptId attempt_id, WorkerId worker_id, const Status& cause) = 0;
+  /// Like handle_attempt_lost, but the worker was stopped on request, which uses no retry.
+  virtual void handle_planned_stop(AttemptId attempt_id, WorkerId worker_id, const Status& cause) {
+    handle_attempt_lost(attempt_id, worker_id, cause);
+  }
   /// Kills the stage's processes because the job has ended.
   virtual void stop_processes(const Status& cause) = 0;
   /// Describes needed data that is unreadable and cannot be computed again. Empty if there is none.

@@ -34,6 +34,7 @@ class TaskStage final : public StageController {
   void plan_work() override;
   void commit_output() override;
   void handle_partition_ready(uint32_t partition_index) override;
+  void handle_planned_stop(AttemptId attempt_id, WorkerId worker_id, const Status& cause) override;
   void handle_attempt_lost(AttemptId attempt_id, WorkerId worker_id, const Status& cause) override;
   void stop_processes(const Status& cause) override;
   std::string describe_lost_data() const override;

@@ -30,6 +30,12 @@ void TaskStage::handle_attempt_lost(AttemptId attempt_id, WorkerId /*worker_id*/
   handle_failure(attempt, make_infrastructure_failure(cause));
 }
 
+void TaskStage::handle_planned_stop(AttemptId attempt_id, WorkerId /*worker_id*/, const Status& /*cause*/) {
+  const uint32_t task_index = attempts_.at(attempt_id).task_index;
+  kill_attempt(attempt_id);
+  retry_task_after(task_index, compute_retry_delay(1));
+}
+
 void TaskStage::handle_failure(const Attempt& attempt, const proto::Failure& failure) {
   ++context_.counters.task_failure_count;
   Task& task = tasks_[attempt.task_index];

@@ -11,6 +11,10 @@ namespace {
 // Recovery continues while awaited workers report at shorter intervals than this.
 constexpr Duration kRecoveryIdleTimeout = std::chrono::milliseconds(1500);
 
+Status make_planned_stop_cause(WorkerId worker_id) {
+  return make_error(ErrorCode::kUnavailable, "worker {} was stopped on request", worker_id);
+}
+
 }  // namespace
 
 WorkerService::WorkerService(CoreContext& context, JobTable& jobs) : context_(context), jobs_(jobs) {}
@@ -32,6 +36,8 @@ void WorkerService::handle_message(ConnectionId connection_id, const proto::Work
   const WorkerId worker_id = context_.membership.find_worker(connection_id).value();
   context_.membership.record_activity(worker_id);
   for (const proto::WorkerEvent& event : message.events()) handle_event(worker_id, event);
+  if (std::ranges::any_of(message.events(), &proto::WorkerEvent::planned_stop))
+    return handle_planned_stop(worker_id);
 
   if (!awaited_workers_.contains(worker_id)) return;
   last_report_time_ = context_.clock.get_active_time();
@@ -119,7 +125,12 @@ void WorkerService::fail_unreported_attempts(WorkerId worker_id, const proto::Re
       make_error(ErrorCode::kUnavailable, "worker {} reconnected without the attempt's processes", worker_id);
   for (const AttemptId attempt_id : context_.attempts.list_attempts(worker_id)) {
     if (reported.contains(attempt_id)) continue;
-    context_.attempts.find_stage(attempt_id)->handle_attempt_lost(attempt_id, worker_id, cause);
+    StageController& stage = *context_.attempts.find_stage(attempt_id);
+    if (registration.follows_planned_stop()) {
+      stage.handle_planned_stop(attempt_id, worker_id, make_planned_stop_cause(worker_id));
+    } else {
+      stage.handle_attempt_lost(attempt_id, worker_id, cause);
+    }
   }
 }
 
@@ -188,6 +199,7 @@ void WorkerService::handle_event(WorkerId worker_id, const proto::WorkerEvent& e
     case proto::WorkerEvent::kStorage:
       context_.catalog->handle_report(worker_id, event.storage());
       break;
+    case proto::WorkerEvent::kPlannedStop:
     case proto::WorkerEvent::kRegisterWorker:
     case proto::WorkerEvent::EVENT_NOT_SET:
       break;
@@ -257,6 +269,17 @@ void WorkerService::report_log_gaps(WorkerId worker_id) {
     jobs_.get_log_store().append_gap_notice(job_id, fmt::format("worker {} was disconnected", worker_id));
     context_.updated_jobs.insert(job_id);
   }
+}
+
+void WorkerService::handle_planned_stop(WorkerId worker_id) {
+  context_.outbox.add_log_line(fmt::format("worker stopped: worker_id={}", worker_id));
+  context_.membership.mark_worker_lost(worker_id);
+  awaited_workers_.erase(worker_id);
+  context_.health_service.request_evaluation();
+  report_log_gaps(worker_id);
+  for (const AttemptId attempt_id : context_.attempts.list_attempts(worker_id))
+    context_.attempts.find_stage(attempt_id)
+        ->handle_planned_stop(attempt_id, worker_id, make_planned_stop_cause(worker_id));
 }
 
 void WorkerService::handle_worker_lost(WorkerId worker_id, std::string_view reason) {

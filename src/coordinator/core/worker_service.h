@@ -33,6 +33,7 @@ class WorkerService {
   void handle_process_output(WorkerId worker_id, const proto::ProcessOutput& output);
   /// Output that was in transit on a worker's connection is not sent again.
   void report_log_gaps(WorkerId worker_id);
+  void handle_planned_stop(WorkerId worker_id);
   void handle_worker_lost(WorkerId worker_id, std::string_view reason);
   void finish_recovery();
 

@@ -78,6 +78,7 @@ void WorkerMachine::handle_accepted(const proto::WorkerAccepted& acceptance) {
                 .link_timeout = from_seconds(acceptance.link_timeout_seconds())};
   }
   if (!session_.complete_registration(timeouts)) return;
+  description_.clear_follows_planned_stop();
   monitor_.set_timeouts(timeouts);
   for (proto::WorkerEvent& event : std::exchange(events_since_registration_, {}))
     send_event(std::move(event));

@@ -13,6 +13,7 @@ namespace lockstep {
 namespace {
 
 constexpr char kLockFileName[] = "worker.lock";
+constexpr char kPlannedStopFileName[] = "planned-stop";
 constexpr char kPositionFileName[] = "write-position";
 constexpr size_t kMaximumPositionFileSizeBytes = 4096;
 
@@ -98,6 +99,17 @@ Status store_write_position(const std::filesystem::path& data_directory, std::st
                             const proto::WritePosition& position) {
   return write_file_atomically(data_directory / kPositionFileName,
                                format_position_file(position, cluster_id));
+}
+
+Status create_planned_stop_marker(const std::filesystem::path& data_directory) {
+  // It is not fsynced, so that a hung disk does not prevent the stop. Its loss only costs a gang one retry.
+  const std::filesystem::path path = data_directory / kPlannedStopFileName;
+  const FileDescriptor marker(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  return marker.is_valid() ? Status() : make_errno_error(path.native());
+}
+
+bool remove_planned_stop_marker(const std::filesystem::path& data_directory) {
+  return unlink((data_directory / kPlannedStopFileName).c_str()) == 0;
 }
 
 }  // namespace lockstep

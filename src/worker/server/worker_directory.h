@@ -32,4 +32,10 @@ Result<proto::WritePosition> load_write_position(const std::filesystem::path& da
 Status store_write_position(const std::filesystem::path& data_directory, std::string_view cluster_id,
                             const proto::WritePosition& position);
 
+/// Records that the worker stops on request.
+Status create_planned_stop_marker(const std::filesystem::path& data_directory);
+
+/// Returns whether the marker existed.
+bool remove_planned_stop_marker(const std::filesystem::path& data_directory);
+
 }  // namespace lockstep

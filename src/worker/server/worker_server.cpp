@@ -88,6 +88,7 @@ class WorkerServer final : public WorkerHost {
             {configuration_.listen_host, configuration_.gang_port},
             [this](const proto::Datagram& datagram) { return machine_->handle_datagram(datagram); }));
     description.mutable_address()->set_gang_port(gang_port);
+    description.set_follows_planned_stop(remove_planned_stop_marker(configuration_.data_directory));
     log_info("worker started: worker_id={} slot_count={} gang_port={} storage_port={}",
              configuration_.worker_id, configuration_.slot_count, gang_port, storage_->get_port());
 
@@ -201,7 +202,7 @@ class WorkerServer final : public WorkerHost {
 
   /// Stops the loop once the instances of stateful services have returned. A second call stops it at once.
   void shut_down() {
-    services_->shut_down([this] { loop_.stop(); });
+    services_->shut_down([this] { announce_planned_stop(); });
   }
 
   void prefetch_program(const proto::DefineStage& definition) override {
@@ -217,6 +218,17 @@ class WorkerServer final : public WorkerHost {
   }
 
  private:
+  /// The leader must learn of the stop before a peer reports this worker's closed connections as a failure.
+  void announce_planned_stop() {
+    if (const Status status = create_planned_stop_marker(configuration_.data_directory); !status.ok())
+      log_warning("the planned stop is not recorded: reason={:?}", status.message());
+    if (!machine_->is_registered() || stop_timer_.is_pending()) return loop_.stop();
+    proto::WorkerEvent event;
+    event.set_planned_stop(true);
+    machine_->send_event(std::move(event));
+    stop_timer_.start(kShutdownTimeout, [this] { loop_.stop(); });
+  }
+
   std::future<void> start_position_write() {
     auto completion = std::make_shared<std::promise<void>>();
     storage_->run_on_disk_thread([directory = configuration_.data_directory,
@@ -239,6 +251,7 @@ class WorkerServer final : public WorkerHost {
       machine_->handle_message(std::move(message), Clock::now());
     };
     callbacks.on_disconnected = [this](const Status& reason) {
+      if (stop_timer_.is_pending()) return loop_.stop();
       log_connection_error(reason);
       machine_->handle_disconnected();
     };
@@ -322,6 +335,7 @@ class WorkerServer final : public WorkerHost {
   Duration tick_interval_{};
   Timer tick_timer_;
   Timer position_timer_;
+  Timer stop_timer_{loop_};
   std::jthread calibration_thread_;
 };
 
