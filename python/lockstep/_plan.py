@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from . import _native
+from ._early_release import add_record_order_check
 from ._serialization import deserialize_records, serialize_records
 
 # Receives the stage's context and one iterator for each parent. It returns None if it writes a shuffle.
@@ -53,7 +54,7 @@ class StageCode:
             reader if is_raw else deserialize_records(reader)
             for reader, is_raw in zip(readers, self.raw_inputs)
         ]
-        for function in self.functions:
+        for function in map(add_record_order_check, self.functions):
             records = function(context, *iterators)
             iterators = [iter(() if records is None else records)]
         for record in iterators[0] if self.has_raw_output else serialize_records(iterators[0]):
