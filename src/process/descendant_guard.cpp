@@ -1,7 +1,10 @@
 #include "process/descendant_guard.h"
 
 #include <fcntl.h>
+#include <poll.h>
+#include <sched.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -16,32 +19,46 @@ constexpr char kWatcherScript[] = R"(
 exec >/dev/null 2>&1
 PATH=/usr/bin:/bin
 read -r line && exit
-while pids=$(printf '%s\n' /proc/[0-9]*/limits | xargs grep -l "^Max file locks  *$1 " | cut -d/ -f3)
+while pids=$(printf '%s\n' /proc/[0-9]*/limits /proc/[0-9]*/mounts |
+  xargs grep -l -e "^Max file locks  *$1 " -e "^lockstep-$1 " | cut -d/ -f3)
   [ "$pids" != "$killed_pids" ]
 do
   kill -KILL $pids
   killed_pids=$pids
 done)";
 
+[[noreturn]] void execute_watcher(int input_descriptor, const std::string& marker_text) {
+  // Without the marker, the watcher does not find itself.
+  if (rlimit limit{}; getrlimit(RLIMIT_LOCKS, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    if (setrlimit(RLIMIT_LOCKS, &limit) == 0 && setsid() >= 0 &&
+        dup2(input_descriptor, STDIN_FILENO) == STDIN_FILENO)
+      execl("/bin/sh", "sh", "-c", kWatcherScript, "descendant-guard", marker_text.c_str(), nullptr);
+  }
+  _exit(EXIT_FAILURE);
+}
+
 }  // namespace
+
+std::string get_marked_mount_source() {
+  rlimit marker{};
+  getrlimit(RLIMIT_LOCKS, &marker);
+  return fmt::format("lockstep-{}", marker.rlim_cur);
+}
 
 Result<DescendantGuard> DescendantGuard::create() {
   // Linux ignores RLIMIT_LOCKS but passes it to every descendant, so its value can mark them.
   rlimit marker{};
-  int ends[2] = {};
-  if (getrlimit(RLIMIT_LOCKS, &marker) != 0 || pipe2(ends, O_CLOEXEC) != 0)
-    return make_errno_error("create pipe");
-  const FileDescriptor read_end(ends[0]);
+  if (getrlimit(RLIMIT_LOCKS, &marker) != 0) return make_errno_error("read RLIMIT_LOCKS");
   DescendantGuard guard;
-  guard.pipe_.reset(ends[1]);
+  LOCKSTEP_ASSIGN_OR_RETURN(const FileDescriptor read_end, guard.open_pipe());
   marker.rlim_cur = generate_random_id() >> 1;
-  const std::string marker_text = std::to_string(marker.rlim_cur);
+  guard.marker_text_ = std::to_string(marker.rlim_cur);
 
   const pid_t pid = fork();
   if (pid == 0) {
-    const pid_t watcher_pid = setsid() < 0 ? -1 : fork();
-    if (watcher_pid == 0 && dup2(read_end.get(), STDIN_FILENO) == STDIN_FILENO)
-      execl("/bin/sh", "sh", "-c", kWatcherScript, "descendant-guard", marker_text.c_str(), nullptr);
+    const pid_t watcher_pid = fork();
+    if (watcher_pid == 0) execute_watcher(read_end.get(), guard.marker_text_);
     _exit(watcher_pid > 0 ? EXIT_SUCCESS : EXIT_FAILURE);
   }
   if (int wait_status = 0; pid < 0 || waitpid(pid, &wait_status, 0) != pid || wait_status != 0)
@@ -49,6 +66,23 @@ Result<DescendantGuard> DescendantGuard::create() {
   if (setrlimit(RLIMIT_LOCKS, &marker) != 0)
     return make_errno_error("set RLIMIT_LOCKS, whose hard limit must be unlimited");
   return guard;
+}
+
+Result<FileDescriptor> DescendantGuard::open_pipe() {
+  int ends[2] = {};
+  if (pipe2(ends, O_CLOEXEC) != 0) return make_errno_error("create pipe");
+  pipe_.reset(ends[1]);
+  return FileDescriptor(ends[0]);
+}
+
+Status DescendantGuard::replace_killed_watcher() {
+  // Without a reader, the write end of a pipe reports POLLERR.
+  if (pollfd entry{.fd = pipe_.get()}; poll(&entry, 1, 0) <= 0) return {};
+  LOCKSTEP_ASSIGN_OR_RETURN(const FileDescriptor read_end, open_pipe());
+  // This process may be a subreaper by now, so only a sibling stays outside its descendants.
+  const auto pid = syscall(SYS_clone, CLONE_PARENT | SIGCHLD, nullptr, nullptr, nullptr, nullptr);
+  if (pid == 0) execute_watcher(read_end.get(), marker_text_);
+  return pid > 0 ? Status() : make_errno_error("create the process that watches descendants");
 }
 
 void DescendantGuard::cancel_cleanup() {

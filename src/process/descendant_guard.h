@@ -11,11 +11,22 @@ class DescendantGuard {
   /// Call it while the process has one thread and is not a subreaper.
   static Result<DescendantGuard> create();
 
+  /// Starts another watcher process if the last one has ended. Call it periodically.
+  Status replace_killed_watcher();
+
   /// Saves the search through all processes when no descendant is left.
   void cancel_cleanup();
 
  private:
+  /// Returns the read end, for a new watcher.
+  Result<FileDescriptor> open_pipe();
+
   FileDescriptor pipe_;
+  std::string marker_text_;
 };
+
+/// The guard of this process also kills the processes that see a mount with this source. Unlike the resource
+/// limit that marks all descendants, a job cannot change it.
+std::string get_marked_mount_source();
 
 }  // namespace lockstep

@@ -1,8 +1,11 @@
 #include "process/namespaces.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sched.h>
 #include <sys/mount.h>
+#include <sys/statfs.h>
+#include <sys/statvfs.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -12,6 +15,7 @@
 
 #include "common/file.h"
 #include "process/child_startup.h"
+#include "process/descendant_guard.h"
 
 namespace lockstep {
 namespace {
@@ -19,6 +23,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaximumIdMapSizeBytes = 65'536;
+constexpr size_t kHiddenDirectoryInodeCount = 64;
 constexpr size_t kIdleChildStackSizeBytes = 4096;
 
 Result<FileDescriptor> open_path(const fs::path& path, int flags) {
@@ -51,6 +56,23 @@ Status acquire_capabilities() {
   LOCKSTEP_RETURN_IF_ERROR(write_process_file("/proc/self/setgroups", "deny"));
   LOCKSTEP_RETURN_IF_ERROR(write_process_file("/proc/self/uid_map", fmt::format("{0} {0} 1", user_id)));
   return write_process_file("/proc/self/gid_map", fmt::format("{0} {0} 1", group_id));
+}
+
+/// A mount namespace belongs to a thread.
+Status run_on_new_thread(const std::function<Status()>& function) {
+  try {
+    return std::async(std::launch::async, function).get();
+  } catch (const std::system_error& error) {
+    return make_error(ErrorCode::kResourceExhausted, "create a thread: {}", error.what());
+  }
+}
+
+/// Returns whether hide_path has covered `path` or a directory above it.
+bool is_hidden(const fs::path& path, fs::file_status file_status) {
+  struct statfs file_system {};
+  return fs::is_character_file(file_status) ||
+         (statfs(path.c_str(), &file_system) == 0 && file_system.f_type == TMPFS_MAGIC &&
+          file_system.f_files == kHiddenDirectoryInodeCount && (file_system.f_flags & ST_RDONLY) != 0);
 }
 
 Status try_namespaces() {
@@ -102,36 +124,53 @@ Result<FileDescriptor> create_user_namespace() {
 }
 
 Result<FileDescriptor> create_mount_namespace(const std::function<Status()>& prepare_mounts) {
-  // A mount namespace belongs to a thread.
-  return std::async(
-             std::launch::async,
-             [&]() -> Result<FileDescriptor> {
-               if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) != 0)
-                 return make_errno_error("create a mount namespace");
-               LOCKSTEP_RETURN_IF_ERROR(prepare_mounts());
-               return open_path("/proc/thread-self/ns/mnt", O_RDONLY);
-             })
-      .get();
+  FileDescriptor mount_namespace;
+  LOCKSTEP_RETURN_IF_ERROR(run_on_new_thread([&]() -> Status {
+    if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) != 0)
+      return make_errno_error("create a mount namespace");
+    LOCKSTEP_ASSIGN_OR_RETURN(mount_namespace, open_path("/proc/thread-self/ns/mnt", O_RDONLY));
+    return prepare_mounts();
+  }));
+  return mount_namespace;
 }
 
-Status hide_path(const fs::path& path, const fs::path& visible_directory) {
+Status update_mount_namespace(const FileDescriptor& mount_namespace,
+                              const std::function<Status()>& prepare_mounts) {
+  return run_on_new_thread([&]() -> Status {
+    if (unshare(CLONE_FS) != 0 || setns(mount_namespace.get(), CLONE_NEWNS) != 0)
+      return make_errno_error("enter a mount namespace");
+    return prepare_mounts();
+  });
+}
+
+Status hide_path(const fs::path& path, const fs::path& visible_directory,
+                 const std::function<Status()>& add_files) {
   std::error_code error;
   const fs::file_status file_status = fs::status(path, error);
-  if (!fs::exists(file_status)) return {};
+  if (!fs::exists(file_status) || is_hidden(path, file_status)) return {};
+  if (!fs::is_directory(file_status)) {
+    if (mount("/dev/null", path.c_str(), nullptr, MS_BIND, nullptr) == 0) return {};
+    return make_errno_error("hide " + path.native());
+  }
   FileDescriptor visible_content;
   if (!visible_directory.empty()) {
     LOCKSTEP_ASSIGN_OR_RETURN(visible_content, open_path(visible_directory, O_PATH));
   }
-  const int result =
-      fs::is_directory(file_status)
-          ? mount("lockstep", path.c_str(), "tmpfs", MS_NOSUID | MS_NODEV, "size=64k,nr_inodes=64,mode=0700")
-          : mount("/dev/null", path.c_str(), nullptr, MS_BIND, nullptr);
-  if (result != 0) return make_errno_error("hide " + path.native());
-  if (visible_directory.empty()) return {};
-  fs::create_directories(visible_directory, error);
-  const std::string source = fmt::format("/proc/self/fd/{}", visible_content.get());
-  if (mount(source.c_str(), visible_directory.c_str(), nullptr, MS_BIND | MS_REC, nullptr) == 0) return {};
-  return make_errno_error("mount " + visible_directory.native());
+  constexpr int kFlags = MS_NOSUID | MS_NODEV;
+  const std::string options = fmt::format("size=64k,nr_inodes={},mode=0700", kHiddenDirectoryInodeCount);
+  if (mount(get_marked_mount_source().c_str(), path.c_str(), "tmpfs", kFlags, options.c_str()) != 0)
+    return make_errno_error("hide " + path.native());
+  if (!visible_directory.empty()) {
+    fs::create_directories(visible_directory, error);
+    const std::string source = fmt::format("/proc/self/fd/{}", visible_content.get());
+    if (mount(source.c_str(), visible_directory.c_str(), nullptr, MS_BIND | MS_REC, nullptr) != 0)
+      return make_errno_error("mount " + visible_directory.native());
+  }
+  if (add_files) LOCKSTEP_RETURN_IF_ERROR(add_files());
+  // A file that a job wrote here would exist only in memory.
+  if (mount(nullptr, path.c_str(), nullptr, MS_REMOUNT | MS_BIND | MS_RDONLY | kFlags, nullptr) == 0)
+    return {};
+  return make_errno_error("make " + path.native() + " read-only");
 }
 
 }  // namespace lockstep

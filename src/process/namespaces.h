@@ -20,8 +20,14 @@ Result<FileDescriptor> create_user_namespace();
 /// it.
 Result<FileDescriptor> create_mount_namespace(const std::function<Status()>& prepare_mounts);
 
-/// For `prepare_mounts`: makes the file or directory `path` appear empty, if it exists. `visible_directory`,
-/// which may lie below `path`, keeps its content.
-Status hide_path(const std::filesystem::path& path, const std::filesystem::path& visible_directory = {});
+/// Applies `prepare_mounts` to a result of create_mount_namespace, including the processes that run in it.
+Status update_mount_namespace(const FileDescriptor& mount_namespace,
+                              const std::function<Status()>& prepare_mounts);
+
+/// For `prepare_mounts`: makes the file or directory `path` appear empty, unless it is absent or hidden. A
+/// directory becomes read-only after `add_files`. `visible_directory`, which may lie below `path`, keeps its
+/// content and stays writable.
+Status hide_path(const std::filesystem::path& path, const std::filesystem::path& visible_directory = {},
+                 const std::function<Status()>& add_files = nullptr);
 
 }  // namespace lockstep

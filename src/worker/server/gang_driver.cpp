@@ -147,7 +147,10 @@ class GangDriver final : public GangHost {
   }
 
   void abort_on_error(const Status& status, std::string_view operation) {
-    if (!status.ok()) machine_.handle_failure(make_infrastructure_failure(status.with_context(operation)));
+    if (status.ok()) return;
+    proto::Failure failure = make_infrastructure_failure(status.with_context(operation));
+    failure.set_is_user_failure(!context_.isolation.check_user(machine_.definition()).ok());
+    machine_.handle_failure(std::move(failure));
   }
 
   void end_phase(const std::string& name) {

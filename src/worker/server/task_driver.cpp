@@ -35,9 +35,10 @@ TaskDriver::TaskDriver(WorkerContext& context, ExecutorPool& pool, proto::Launch
   executor_->program_lease = context_.programs.acquire_program(
       *definition_, nullptr, [this](const Result<std::filesystem::path>& directory) {
         const Status status = directory.ok() ? start_process(*directory) : directory.status();
-        if (!status.ok())
-          return fail_task(make_infrastructure_failure(status.with_context("start the task")));
-        run_task();
+        if (status.ok()) return run_task();
+        proto::Failure failure = make_infrastructure_failure(status.with_context("start the task"));
+        failure.set_is_user_failure(!context_.isolation.check_user(*definition_).ok());
+        fail_task(std::move(failure));
       });
 }
 

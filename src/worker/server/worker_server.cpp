@@ -302,6 +302,9 @@ class WorkerServer final : public WorkerHost {
   void handle_tick() {
     const TimePoint now = Clock::now();
     report_disk_speed();
+    if (const Status status = isolation_.has_jobs() ? isolation_.hide_replaced_paths() : Status();
+        !status.ok())
+      log_warning("replaced keys are not hidden from jobs: reason={:?}", status.message());
     machine_->handle_tick(now);
     supervisor_.handle_tick(now);
     executors_.kill_expired_executors(now);
@@ -369,6 +372,11 @@ Status run_worker(const WorkerConfiguration& configuration) {
   LOCKSTEP_ASSIGN_OR_RETURN(JobIsolation isolation, JobIsolation::create(configuration));
   EventLoop loop;
   LOCKSTEP_ASSIGN_OR_RETURN(const auto supervisor, ProcessSupervisor::create(loop));
+  Timer watcher_timer(loop);
+  watcher_timer.start_periodic(kHeartbeatInterval, [&] {
+    const Status status = descendant_guard.ok() ? descendant_guard->replace_killed_watcher() : Status();
+    if (!status.ok()) log_warning("processes of jobs may outlive this worker: reason={:?}", status.message());
+  });
   LOCKSTEP_RETURN_IF_ERROR(serve_until_stopped(loop, configuration, *supervisor, isolation));
   // Descendants that have left their process group are found and killed as their parents exit.
   loop.run_until([&] { return !supervisor->has_children(); }, kShutdownTimeout);
