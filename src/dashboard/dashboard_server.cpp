@@ -177,9 +177,11 @@ class HttpServer final : public DashboardServer {
     });
   }
 
-  Status serve_overview(const Principal& /*viewer*/, const Request& /*request*/, Response& response) {
+  Status serve_overview(const Principal& viewer, const Request& /*request*/, Response& response) {
     LOCKSTEP_ASSIGN_OR_RETURN(const proto::ClusterInfo cluster, read_cluster());
-    const auto list_jobs = [](const ClusterView& view) { return view.list_jobs(kListedEndedJobCount); };
+    const auto list_jobs = [viewer](const ClusterView& view) {
+      return view.list_jobs(viewer, kListedEndedJobCount);
+    };
     LOCKSTEP_ASSIGN_OR_RETURN(const proto::JobList jobs, reader_.read_view<proto::JobList>(list_jobs));
     response.set_content(format_overview(cluster, jobs), kJsonType);
     return {};

@@ -68,4 +68,6 @@ bool is_metrics_token(std::string_view key, std::string_view token) {
   return are_tokens_equal(issue_metrics_token(key), token);
 }
 
+std::string compute_key_fingerprint(std::string_view key) { return sign_claim(key, "fingerprint"); }
+
 }  // namespace lockstep

@@ -17,4 +17,7 @@ Result<Principal> verify_access_token(std::string_view key, const std::string& t
 std::string issue_metrics_token(std::string_view key);
 bool is_metrics_token(std::string_view key, std::string_view token);
 
+/// Identifies `key` without revealing it.
+std::string compute_key_fingerprint(std::string_view key);
+
 }  // namespace lockstep

@@ -18,8 +18,13 @@ constexpr double kMaximumWaitSeconds = 30.0 * 24 * 3600;
 
 Status ClientService::load_token_key(const RecordSnapshot& snapshot) {
   if (snapshot.bodies.contains(kTokenKeyRecordKey))
-    return snapshot.parse_record(kTokenKeyRecordKey, token_key_);
-  token_key_.set_key(context_.options.initial_token_key);
+    LOCKSTEP_RETURN_IF_ERROR(snapshot.parse_record(kTokenKeyRecordKey, token_key_));
+  const std::string fingerprint = compute_key_fingerprint(context_.options.data_key);
+  if (token_key_.data_key_fingerprint() == fingerprint) return {};
+  // The record of an earlier release has no fingerprint, and keeps its key.
+  if (token_key_.key().empty() || !token_key_.data_key_fingerprint().empty())
+    token_key_.set_key(context_.options.initial_token_key);
+  token_key_.set_data_key_fingerprint(fingerprint);
   context_.writer.put_record(kTokenKeyRecordKey, token_key_);
   return {};
 }
@@ -96,7 +101,7 @@ Status ClientService::dispatch_request(Caller caller, const proto::ClientRequest
       break;
     }
     case proto::ClientRequest::kListJobs:
-      *response.mutable_jobs() = jobs_.list_jobs(std::numeric_limits<size_t>::max());
+      *response.mutable_jobs() = jobs_.list_jobs(session.principal, std::numeric_limits<size_t>::max());
       break;
     case proto::ClientRequest::kGetCluster:
       *response.mutable_cluster() = describe_cluster(session.principal);
@@ -118,7 +123,7 @@ Status ClientService::submit_job(Caller caller, const Session& session, const pr
       LOCKSTEP_RETURN_IF_ERROR(context_.catalog->check_dataset_readable(session.principal, name));
     }
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const JobId job_id, jobs_.submit_job(session.principal.user, request));
+  LOCKSTEP_ASSIGN_OR_RETURN(const JobId job_id, jobs_.submit_job(session.principal, request));
   proto::ClientResponse response;
   response.set_job_id(job_id.value);
   context_.writer.call_when_durable([this, caller, response] { send_response(caller, response); });

@@ -11,7 +11,8 @@ class ClientService {
  public:
   ClientService(CoreContext& context, JobTable& jobs) : context_(context), jobs_(jobs) {}
 
-  /// Loads the key of the dashboard's access tokens, or stores CoordinatorOptions::initial_token_key.
+  /// Loads the key of the dashboard's access tokens, or stores CoordinatorOptions::initial_token_key if
+  /// there is none or the credentials were replaced.
   Status load_token_key(const RecordSnapshot& snapshot);
   const std::string& get_token_key() const { return token_key_.key(); }
 

@@ -32,10 +32,11 @@ class ClusterView {
 
   virtual proto::ClusterInfo describe_cluster() const = 0;
   /// Returns all active jobs and the `maximum_ended_job_count` that ended last, in the order of submission.
-  virtual proto::JobList list_jobs(size_t maximum_ended_job_count) const = 0;
+  virtual proto::JobList list_jobs(const Principal& principal, size_t maximum_ended_job_count) const = 0;
   /// Returns kNotFound for an unknown or expired job, and kPermissionDenied for another user's.
   virtual Status check_access(const Principal& principal, JobId job_id) const = 0;
-  /// Omits the log tails unless `principal` has access to the job.
+  /// This and list_jobs omit the log tails and the texts of failures unless `principal` has access to the
+  /// job.
   virtual Result<proto::JobInfo> describe_job(const Principal& principal, JobId job_id,
                                               bool includes_processes) const = 0;
   virtual proto::Logs read_log_tail(JobId job_id, size_t size_bytes) const = 0;

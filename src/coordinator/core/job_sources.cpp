@@ -34,6 +34,8 @@ Result<bool> JobSources::update_streams() {
     if (view == nullptr || view->dataset_id != stream.dataset_id()) {
       return make_error(ErrorCode::kNotFound, "input {} was deleted", dataset.get_description());
     }
+    LOCKSTEP_RETURN_IF_ERROR(
+        context_.catalog->check_dataset_readable({record_.user(), !record_.needs_sharing()}, stream.name()));
     LOCKSTEP_RETURN_IF_ERROR(view->error.with_context(dataset.get_description()));
     const uint32_t first_new_index = dataset.get_fragment_count();
     dataset.set_fragment_count(view->manifest.parts_size(), view->is_sealed);

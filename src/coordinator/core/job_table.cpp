@@ -23,6 +23,24 @@ void clear_large_rank_tables(proto::JobInfo& info) {
   }
 }
 
+/// The text of a failure can quote the job's log, its records or the names of its datasets.
+void remove_private_text(const Principal& principal, proto::JobInfo& info) {
+  if (principal.has_access_to(info.user())) return;
+  const std::string notice =
+      fmt::format("the cause is visible only to user {} and administrators", info.user());
+  if (info.state() == proto::JOB_STATE_FAILED) info.mutable_error()->set_message(notice);
+  if (info.wait_reason().starts_with(kRetryWaitReasonPrefix))
+    info.set_wait_reason(kRetryWaitReasonPrefix + notice);
+  for (proto::StageInfo& stage : *info.mutable_stages()) {
+    if (stage.wait_reason().starts_with(kRetryWaitReasonPrefix))
+      stage.set_wait_reason(kRetryWaitReasonPrefix + notice);
+    for (proto::AttemptInfo& attempt : *stage.mutable_attempts()) {
+      attempt.clear_log_tail();
+      if (!attempt.abort_reason().empty()) attempt.set_abort_reason(notice);
+    }
+  }
+}
+
 proto::JobRecord copy_without_locations(proto::JobRecord record) {
   for (proto::Program& program : *record.mutable_spec()->mutable_programs()) {
     for (proto::ProgramFile& file : *program.mutable_files()) file.mutable_block()->clear_worker_ids();
@@ -90,7 +108,8 @@ void JobTable::finish_recovery() {
   for (const auto& [job_id, job] : controllers_) job->finish_recovery();
 }
 
-Result<JobId> JobTable::submit_job(const std::string& user, const proto::SubmitJob& submission) {
+Result<JobId> JobTable::submit_job(const Principal& principal, const proto::SubmitJob& submission) {
+  const std::string& user = principal.user;
   if (!submission.submission_key().empty()) {
     const auto existing = job_ids_by_submission_key_.find({user, submission.submission_key()});
     if (existing != job_ids_by_submission_key_.end()) return existing->second;
@@ -104,6 +123,7 @@ Result<JobId> JobTable::submit_job(const std::string& user, const proto::SubmitJ
   const JobId job_id{++last_job_id_.value};
   record.set_job_id(job_id.value);
   record.set_user(user);
+  record.set_needs_sharing(!principal.is_administrator);
   record.set_submit_time(context_.clock.get_unix_time());
 
   proto::JobCounterRecord counter;
@@ -307,7 +327,7 @@ proto::ClusterInfo JobTable::describe_cluster() const {
   return info;
 }
 
-proto::JobList JobTable::list_jobs(size_t maximum_ended_job_count) const {
+proto::JobList JobTable::list_jobs(const Principal& principal, size_t maximum_ended_job_count) const {
   std::map<JobId, proto::JobInfo> jobs;
   const auto& ended_jobs = archive_.get_jobs();
   for (const JobId job_id : archive_.list_last_ended_jobs(maximum_ended_job_count))
@@ -316,7 +336,7 @@ proto::JobList JobTable::list_jobs(size_t maximum_ended_job_count) const {
     if (job->is_started() && !ended_jobs.contains(job_id)) jobs.emplace(job_id, job->summarize_job());
   }
   proto::JobList list;
-  for (auto& [job_id, info] : jobs) *list.add_jobs() = std::move(info);
+  for (auto& [job_id, info] : jobs) remove_private_text(principal, *list.add_jobs() = std::move(info));
   return list;
 }
 
@@ -330,9 +350,9 @@ Result<proto::JobInfo> JobTable::describe_job(const Principal& principal, JobId 
   for (proto::StageInfo& stage : *info.mutable_stages()) {
     for (proto::AttemptInfo& attempt : *stage.mutable_attempts()) {
       if (!includes_processes) attempt.clear_ranks();
-      if (!principal.has_access_to(info.user())) attempt.clear_log_tail();
     }
   }
+  remove_private_text(principal, info);
   return info;
 }
 

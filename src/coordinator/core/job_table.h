@@ -21,7 +21,7 @@ class JobTable final : public ClusterView {
   void finish_recovery();
 
   /// Queues the job's record, or finds the user's job with the same submission_key.
-  Result<JobId> submit_job(const std::string& user, const proto::SubmitJob& submission);
+  Result<JobId> submit_job(const Principal& principal, const proto::SubmitJob& submission);
   /// Plans the jobs in CoreContext::jobs_to_plan, and archives those that have ended.
   void update_plans();
   void apply_decisions(const SchedulingDecisions& decisions);
@@ -42,7 +42,7 @@ class JobTable final : public ClusterView {
   void set_driver_info(proto::ClusterInfo info) { driver_info_ = std::move(info); }
 
   proto::ClusterInfo describe_cluster() const override;
-  proto::JobList list_jobs(size_t maximum_ended_job_count) const override;
+  proto::JobList list_jobs(const Principal& principal, size_t maximum_ended_job_count) const override;
   Status check_access(const Principal& principal, JobId job_id) const override;
   Result<proto::JobInfo> describe_job(const Principal& principal, JobId job_id,
                                       bool includes_processes) const override;

@@ -8,6 +8,9 @@ namespace lockstep::coordinator {
 /// How often a service stage compares the placement of its instances with the workers' states.
 inline constexpr Duration kServicePlacementInterval = std::chrono::milliseconds(100);
 
+/// Precedes the text of a failure in a wait reason.
+inline constexpr char kRetryWaitReasonPrefix[] = "retrying: ";
+
 /// The operations of a job that its stages use.
 class StageOwner {
  public:

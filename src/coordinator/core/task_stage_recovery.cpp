@@ -83,7 +83,7 @@ void TaskStage::evict_drained_instances() {
 
 std::string TaskStage::describe_retry() const {
   if (!last_retried_failure_ || !tasks_[last_retried_failure_->first].is_needed) return {};
-  return "retrying: " + last_retried_failure_->second;
+  return kRetryWaitReasonPrefix + last_retried_failure_->second;
 }
 
 void TaskStage::retry_task_after(uint32_t task_index, Duration delay) {
