@@ -1,4 +1,5 @@
 #include "coordinator/scripted_cluster.h"
+#include "metadata/recovery_request.h"
 #include "support/status_matchers.h"
 
 namespace lockstep {
@@ -55,6 +56,30 @@ TEST_F(RollbackDetectorTest, AcceptsWorkerThatMissedTerms) {
     EXPECT_OK(cluster_.get_stop_reason());
     EXPECT_TRUE(cluster_.get_worker(1).connection_id.has_value());
   }
+}
+
+TEST(RecoveryTest, RestoredJobFailsOnceAllWorkersHaveReportedWithoutItsCheckpoint) {
+  ScriptedCluster cluster;
+  const uint64_t job_id =
+      cluster.submit_job(make_job({{.kind = proto::STAGE_KIND_GANG, .process_count = 2}})).value();
+  const proto::LaunchGang gang = cluster.find_gang().value();
+  cluster.pass_start_fence(gang);
+  ASSERT_OK(cluster.send_commit(gang, cluster.prepare_commit(gang, 1, /*round=*/5)));
+  for (uint32_t worker_id = 1; worker_id <= 4; ++worker_id) {
+    cluster.get_worker(worker_id).gangs.clear();
+    cluster.get_worker(worker_id).blocks.clear();
+  }
+  cluster.get_worker(4).is_silent = true;
+  cluster.get_database().execute_transaction({.puts = {{std::string(kRecoveryRequestKey), "1000"}}});
+  ASSERT_OK(cluster.fail_over());
+  cluster.advance_time(std::chrono::minutes(1));
+  EXPECT_EQ(cluster.get_job(job_id).state(), proto::JOB_STATE_RUNNING);
+
+  cluster.get_worker(4).is_silent = false;
+  cluster.connect_worker(4);
+  cluster.advance_time(std::chrono::seconds(15));
+  EXPECT_EQ(cluster.get_job(job_id).state(), proto::JOB_STATE_FAILED);
+  EXPECT_THAT(cluster.get_job(job_id).error().message(), testing::HasSubstr("the checkpoint of round 5"));
 }
 
 /// The witnesses are workers 1, 3 and 5. Worker 2 has a block that the store does not refer to.

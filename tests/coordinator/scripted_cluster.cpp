@@ -59,7 +59,8 @@ Status ScriptedCluster::fail_over() {
   options_.epoch = elect_successor();
   options_.unix_time_seconds = 1e9 + to_seconds(now_.time_since_epoch());
   MetadataSnapshot snapshot = database_.read_prefix(kCoordinatorKeyPrefix);
-  std::ranges::copy(database_.read_prefix("storage/").entries, std::back_inserter(snapshot.entries));
+  for (const char* prefix : {"storage/", "recovery/"})
+    std::ranges::copy(database_.read_prefix(prefix).entries, std::back_inserter(snapshot.entries));
   LOCKSTEP_ASSIGN_OR_RETURN(core_, CoordinatorCore::load(options_, snapshot, now_));
   for (auto& [worker_id, worker] : workers_) worker.connection_id.reset();
   for (const auto& [worker_id, worker] : workers_) {

@@ -79,6 +79,30 @@ def test_member_is_replaced_on_request_and_after_corruption(cluster):
     assert {wait_until(lambda: etcd.get_member_id(number)) for number in (1, 2)}.isdisjoint(old_ids)
 
 
+def test_simultaneous_replacements_run_one_after_the_other(cluster):
+    etcd = EtcdClient(cluster.directory)
+    wait_until(lambda: etcd.put_key(1, KEY))
+    old_ids = [wait_until(lambda: etcd.get_member_id(number)) for number in (2, 3)]
+    files = [cluster.directory / f"nodes/etcd-{number}.toml" for number in (2, 3)]
+    commands = [cluster.start_command("etcd", "replace", "--config", path) for path in files]
+    errors = [command.communicate()[1] for command in commands]
+    assert "" in errors and all(error == "" or "cannot replace" in error for error in errors), errors
+    assert_all_members_have_the_key(etcd)
+    for number, old_id, error in zip((2, 3), old_ids, errors):
+        assert (wait_until(lambda: etcd.get_member_id(number)) != old_id) == (error == "")
+
+
+def test_member_with_a_copy_of_another_members_directory_is_replaced(cluster):
+    etcd = EtcdClient(cluster.directory)
+    cluster.kill_node("etcd-3")
+    wait_until(lambda: etcd.put_key(1, KEY))
+    cluster.stop()
+    replace_disk(cluster, "etcd-2", "empty")
+    run_program("cp", "--archive", cluster.get_data_directory("etcd-1"), cluster.get_data_directory("etcd-2"))
+    cluster.start()
+    assert_all_members_have_the_key(etcd)
+
+
 def install_etcd_wrapper(monkeypatch, directory, script):
     """Put a shell script in front of etcd, which it can call as $etcd."""
     directory.mkdir()
@@ -162,7 +186,6 @@ def test_backup_of_one_member_restores_the_metadata(cluster):
     cluster.stop()
     for number, disk in enumerate(["old", "empty", "empty"], 1):
         replace_disk(cluster, f"etcd-{number}", disk)
-    (cluster.get_data_directory("worker-1") / "write-position").unlink()
     survivor = start_member(cluster, 1, "--force-new-cluster")
     wait_until(lambda: "etcd member is serving" in cluster.read_log("etcd-1"))
     survivor.terminate()
@@ -176,9 +199,10 @@ def test_backup_of_one_member_restores_the_metadata(cluster):
 
 def test_override_recovers_from_the_loss_of_two_disks(cluster):
     etcd = EtcdClient(cluster.directory)
+    # Without a later write, such as a coordinator's heartbeat, the commit index on disk stays before the key.
+    for number in (1, 2, 3):
+        cluster.kill_node(f"coordinator-{number}")
     wait_until(lambda: etcd.put_key(1, KEY))
-    # The override discards the entries after the commit index on disk, which lags by one write.
-    wait_until(lambda: etcd.put_key(1, "test/latest"))
     for number in (3, 2, 1):
         cluster.kill_node(f"etcd-{number}")
     for number in (2, 3):

@@ -1,17 +1,23 @@
 """What a job can read on its worker, and what remains of it when the worker is killed."""
 
+import contextlib
 import os
+import resource
 import shutil
+import signal
 import tempfile
 from pathlib import Path
 
 import pytest
 
-from support.cluster import LOCKSTEP, ClusterClient, is_process_running, run_program, wait_until
+from support.cluster import (
+    LOCKSTEP, ClusterClient, is_process_running, kill_process, read_parent_pids, run_program, wait_until
+)
 from support.job_program import JOB_PROGRAM
 from support.python_client import connect_test_module
 
 NOBODY_ID = 65534
+RLIMIT_LOCKS = 10
 
 
 @pytest.fixture
@@ -83,3 +89,81 @@ def test_daemon_of_a_rank_ends_with_the_killed_worker(cluster):
     wait_until(lambda: os.getsid(pid) == pid)
     cluster.kill_node("worker-1")
     wait_until(lambda: not is_process_running(pid))
+
+
+def test_replaced_users_directory_is_hidden_from_new_and_running_jobs(cluster, require_namespaces):
+    bob = add_user(cluster, "bob")
+    attempt = bob.wait_for_running_attempt(bob.submit_program("--ranks", 1, "--", "sleep", "600"))
+    shutil.rmtree(cluster.directory / "users")
+    add_user(cluster, "alice")
+    command = make_search_command(cluster.directory)
+    assert add_user(cluster, "bob").run("run", "--ranks", 1, "--", "sh", "-c", command).stdout == ""
+    assert os.listdir(f"/proc/{attempt['ranks'][0]['pid']}/root{cluster.directory}/users") == []
+
+
+def test_write_to_a_hidden_directory_fails(cluster, require_namespaces):
+    command = ["run", "--ranks", 1, "--max-attempts", 1, "--", "touch", cluster.directory / "data/result"]
+    result = cluster.run(*command, check=False)
+    assert result.returncode == 1 and "Read-only file system" in result.stderr
+
+
+def test_worker_without_namespaces_admits_other_users_only_on_request(cluster, require_namespaces, tmp_path):
+    def restart_without_namespaces():
+        cluster.stop()
+        prefix = "unshare --map-root-user setpriv --bounding-set=-sys_admin --inh-caps=-sys_admin".split()
+        run_program(*prefix, LOCKSTEP, "cluster", "start", "--directory", cluster.directory)
+
+    restart_without_namespaces()
+    bob = add_user(cluster, "bob")
+    cluster.run("run", "--ranks", 1, "--", "true")
+    result = bob.run("run", "--ranks", 1, "--", "touch", tmp_path / "has-run", check=False)
+    assert "cannot create namespaces" in result.stderr and not (tmp_path / "has-run").exists()
+    with connect_test_module(bob, __name__) as client, pytest.raises(Exception, match="create namespaces"):
+        client.parallelize([1]).map(str).collect()
+    with open(cluster.directory / "nodes/worker.toml", "a") as file:
+        file.write('\njob_isolation = "off"\n')
+    restart_without_namespaces()
+    bob.run("run", "--ranks", 1, "--", "true")
+
+
+def find_watcher_pid(cluster):
+    marker = resource.prlimit(cluster.get_node_pid("worker-1"), RLIMIT_LOCKS)[0]
+    for pid in read_parent_pids():
+        with contextlib.suppress(OSError):
+            if Path(f"/proc/{pid}/cmdline").read_bytes().endswith(b"descendant-guard\0%d\0" % marker):
+                return pid
+
+
+def start_daemon(cluster, prefix=""):
+    """Return the pid of a process of a job that has left its rank's session."""
+    script = f"(setsid {prefix} sh -c 'echo $$; exec sleep 600' &); exec sleep 600"
+    job_id = cluster.submit_program("--ranks", 1, "--", "sh", "-c", script)
+    return int(wait_until(lambda: cluster.run("job", "logs", job_id).stdout).split()[-1])
+
+
+def assert_process_ends_with_worker(cluster, pid, timeout_seconds=60):
+    cluster.kill_node("worker-1")
+    try:
+        wait_until(lambda: not is_process_running(pid), timeout_seconds)
+    except TimeoutError:
+        kill_process(pid)
+        raise AssertionError(f"process {pid} has outlived its worker") from None
+
+
+def test_daemon_that_changes_its_limit_ends_with_the_killed_worker(cluster, require_namespaces):
+    assert_process_ends_with_worker(cluster, start_daemon(cluster, "prlimit --locks=5"))
+
+
+def test_daemon_ends_with_the_killed_worker_after_its_watcher_was_killed(cluster):
+    pid = start_daemon(cluster)
+    kill_process(find_watcher_pid(cluster))
+    wait_until(lambda: find_watcher_pid(cluster), timeout_seconds=60)
+    assert_process_ends_with_worker(cluster, pid)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing remains that could kill the daemon")
+def test_daemon_ends_if_the_worker_and_its_watcher_are_killed_together(cluster):
+    pid = start_daemon(cluster)
+    os.kill(cluster.get_node_pid("worker-1"), signal.SIGSTOP)
+    kill_process(find_watcher_pid(cluster))
+    assert_process_ends_with_worker(cluster, pid, timeout_seconds=1)

@@ -16,10 +16,10 @@ bool is_at_or_before(const proto::WritePosition& position, const proto::WritePos
 }
 
 Status make_rollback_error(const proto::RollbackRecord& record) {
-  return make_error(
-      ErrorCode::kDataLoss,
-      "{}. Restore etcd's latest disk, or accept the loss with `lockstep etcd run --force-new-cluster`",
-      record.description());
+  return make_error(ErrorCode::kDataLoss,
+                    "{} (recorded in the etcd key {}). Restore etcd's latest disk, or accept the loss with "
+                    "`lockstep etcd run --force-new-cluster`",
+                    record.description(), kRollbackKey);
 }
 
 }  // namespace
