@@ -100,6 +100,7 @@ TEST_F(PositionSourceTest, SubscribesToJsonWithATopic) {
 
 TEST_F(PositionSourceTest, PullsJsonAfterAMalformedMessage) {
   start_server(zmq::socket_type::push, "pull+tcp");
+  wait_for_connection();
   send_parts({"{"});
   send_parts({R"({"message_type":"data","frame_number":4,"x":[0.001],"y":[0.002]})"});
   expect_error("not a JSON object");

@@ -46,6 +46,10 @@ class SpoolTest : public testing::Test {
   std::string read_letters(uint64_t first_sequence_number = 0) {
     std::string letters;
     for (const CopiedRecord& record : copy_records(*spool_, 0, first_sequence_number)) {
+      if (record.kind == SpoolRecordKind::kCorrupt) {
+        letters += '?';
+        continue;
+      }
       letters += static_cast<char>(record.arrival_time);
       EXPECT_EQ(record.payload, std::string(kPayloadSizeBytes, letters.back()));
       EXPECT_EQ(record.kind, SpoolRecordKind::kPosition);
@@ -126,7 +130,47 @@ TEST_F(SpoolTest, CorruptionLosesOnlyTheAffectedRecords) {
   overwrite_bytes(get_file_path(3), sizeof(SpoolHeader) + 2 * kRecordSizeBytes - 1, "!");
   fs::resize_file(get_file_path(6), fs::file_size(get_file_path(6)) - 1);
   reopen_spool();
-  EXPECT_EQ(read_letters(), "bcdfgh");
+  EXPECT_EQ(read_letters(), "?bcd?fgh");
+}
+
+TEST_F(SpoolTest, ReadsBeyondTornFilesThatAreNotTheLast) {
+  append_letters("abcdefghi");
+  simulate_kill();
+  fs::resize_file(get_file_path(0), fs::file_size(get_file_path(0)) - 1);
+  fs::resize_file(get_file_path(3), 0);
+  reopen_spool();
+  EXPECT_EQ(read_letters(), "ab????ghi");
+  EXPECT_EQ(read_letters(2), "????ghi");
+}
+
+TEST_F(SpoolTest, OlderCopyReusesNoSequenceNumber) {
+  append_letters("a");
+  const fs::path copy_path = directory_.path() / "older";
+  fs::copy(path_, copy_path);
+  reopen_spool();
+  const uint64_t used_number = append_letter('b').value();
+  path_ = copy_path;
+  reopen_spool();
+  EXPECT_GT(append_letter('c').value(), used_number);
+  EXPECT_EQ(read_letters(), "ac");
+}
+
+TEST_F(SpoolTest, OpensRangesThatStartAtMultiplesOfTwoToThe40) {
+  spool_.reset();
+  fs::create_directory(path_);
+  for (uint64_t index = 0; index < 3; ++index) {
+    const SpoolHeader header = add_checksum({.identity = 7, .range_start = index << 40});
+    const std::string payload(kPayloadSizeBytes, static_cast<char>('a' + index));
+    const SpoolRecord record{header.range_start, SpoolRecordKind::kPosition, static_cast<double>(payload[0]),
+                             to_bytes(payload)};
+    std::ofstream(path_ / "state") << to_string_view(encode_value(header));
+    std::ofstream(get_file_path(header.range_start))
+        << to_string_view(encode_value(header))
+        << to_string_view(encode_value(make_record_header(record, header.identity))) << payload;
+  }
+  reopen_spool();
+  append_letters("d");
+  EXPECT_EQ(read_letters(), "abcd");
 }
 
 TEST_F(SpoolTest, RefusesAnotherVersionAndKeepsItsFiles) {

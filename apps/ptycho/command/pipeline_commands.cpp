@@ -12,6 +12,16 @@ Result<std::unique_ptr<Client>> connect_client(const GlobalOptions& global) {
   return Client::connect({.cluster_file = global.cluster_file});
 }
 
+/// A pipeline's services see only the records and spools of their own user, so an administrator acts as its
+/// owner.
+Result<std::unique_ptr<Client>> connect_as_owner(const GlobalOptions& global, const std::string& name) {
+  LOCKSTEP_ASSIGN_OR_RETURN(auto client, connect_client(global));
+  const Result<std::string> owner = PipelineStore(*client, name).read_owner();
+  if (owner.status().code() == ErrorCode::kNotFound) return client;
+  LOCKSTEP_RETURN_IF_ERROR(owner.status().with_context("pipeline " + name));
+  return Client::connect({.cluster_file = global.cluster_file, .acting_user = *owner});
+}
+
 Status make_unknown_pipeline_error(const std::string& name) {
   return make_error(ErrorCode::kNotFound, "no pipeline is named {}", name);
 }
@@ -76,12 +86,16 @@ Report make_gateway_entries(const PipelineState& state) {
 Status submit_pipeline_file(const GlobalOptions& global, const std::string& path, bool is_update) {
   LOCKSTEP_ASSIGN_OR_RETURN(const PipelineOptions pipeline, read_pipeline_file(path));
   LOCKSTEP_RETURN_IF_ERROR(validate_pipeline_options(pipeline).with_context(path));
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto client, connect_client(global));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto client, connect_as_owner(global, pipeline.name));
   LOCKSTEP_ASSIGN_OR_RETURN(const JobId job_id, is_update ? update_pipeline(*client, pipeline)
                                                           : submit_pipeline(*client, pipeline));
   {
     ProgressLine progress;
-    LOCKSTEP_RETURN_IF_ERROR(wait_for_pipeline_start(*client, pipeline, job_id, progress));
+    const Status status = wait_for_pipeline_start(*client, pipeline, job_id, progress);
+    if (!status.ok() && (is_update || !PipelineStore(*client, pipeline.name).request_stop().ok()))
+      return status.with_context(
+          fmt::format("job {} was submitted; check `lockstep pipeline status`", job_id));
+    LOCKSTEP_RETURN_IF_ERROR(status);
   }
   print_report(global, {{"name", pipeline.name}, {"job_id", job_id.value}});
   return {};
@@ -159,7 +173,7 @@ Status run_pipeline_status_command(const GlobalOptions& global, const PipelineCo
 }
 
 Status run_pipeline_stop_command(const GlobalOptions& global, const PipelineCommandOptions& options) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto client, connect_client(global));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto client, connect_as_owner(global, options.target));
   const PipelineStore store(*client, options.target);
   LOCKSTEP_ASSIGN_OR_RETURN(PipelineState state, store.read_state());
   if (state.job_id == JobId()) return make_unknown_pipeline_error(options.target);

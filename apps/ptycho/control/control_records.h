@@ -59,11 +59,13 @@ struct Part {
   FrameHashes frame_hashes{};
   PartEnd end = PartEnd::kOpen;
   bool is_start_stored = false;
-  bool is_stored = false;  ///< It has ended, and the cluster has acknowledged all its records.
+  bool is_stored = false;         ///< It has ended, and the cluster has acknowledged all its intact records.
+  bool has_lost_records = false;  ///< The fields above include a record that the spool has lost since.
 
   bool is_open() const { return end == PartEnd::kOpen; }
   bool has_all_frames() const {
-    return rising_count > 0 && rising_count == announced_frame_count && rising_count == data.end_index;
+    return !has_lost_records && rising_count > 0 && rising_count == announced_frame_count &&
+           rising_count == data.end_index;
   }
 
   friend bool operator==(const Part&, const Part&) = default;
@@ -95,7 +97,8 @@ struct GatewayReport {
   bool is_capturing = false;  ///< It may have or receive messages that this report omits.
   bool is_connected = false;
   bool is_position_source_connected = false;
-  bool is_leaving = false;       ///< It stops once another gateway reads its socket.
+  bool is_blocked = false;  ///< Messages wait for its failed spool, and another gateway reads its socket.
+  bool is_leaving = false;  ///< It stops once another gateway reads its socket.
   bool follows_failure = false;  ///< It was restarted, or has taken over from a silent gateway.
   bool has_stopped = false;
   uint64_t answered_query_number = 0;

@@ -12,7 +12,8 @@ struct GatewayEntry {
   double takeover_time = 0;    ///< When it last began to capture as a standby, on its own clock.
 
   /// A gateway reports every second while the controller needs it, and otherwise every 10 s.
-  bool is_reachable() const { return overdue_seconds < 3 && silent_seconds < 30; }
+  /// A blocked one delivers its messages no sooner than a silent one.
+  bool is_reachable() const { return !report.is_blocked && overdue_seconds < 3 && silent_seconds < 30; }
 };
 
 using GatewayTable = std::map<GatewayId, GatewayEntry>;

@@ -9,6 +9,8 @@ using Kind = RecordSummary::Kind;
 constexpr double kCompletePauseSeconds = 0.05;
 /// A relay may reorder frames, so the last index does not show at once that the missing ones are lost.
 constexpr double kIncompletePauseSeconds = 1;
+/// A detector takes at least this long to restart.
+constexpr double kRestartPauseSeconds = 5;
 /// Short series are uploaded concurrently, which hides their round trips. Long ones are uploaded in order.
 constexpr uint64_t kMaximumRecordsBeforeUpload = 1024;
 
@@ -32,6 +34,19 @@ Part* PartTable::find_open_part() {
 
 void PartTable::end_part(PartEnd end) {
   if (Part* part = find_open_part()) part->end = end;
+  if (end != PartEnd::kOpen && end != PartEnd::kInterrupted) open_series_.reset();
+}
+
+void PartTable::extend_open_series(const Part& part) {
+  const bool continues_series = open_series_ && !part.has_start && open_series_->series == part.series;
+  open_series_ = {part.series, part.id, continues_series ? open_series_->start_time : part.start_time,
+                  part.end_time};
+}
+
+bool PartTable::is_series_in_progress(double time, double idle_timeout_seconds) const {
+  return report_.indexed_until_time < time ||
+         (open_series_ && open_series_->start_time <= time &&
+          report_.indexed_until_time < open_series_->end_time + idle_timeout_seconds);
 }
 
 PartEnd PartTable::find_boundary(const Part& part, const RecordSummary& record) const {
@@ -40,10 +55,21 @@ PartEnd PartTable::find_boundary(const Part& part, const RecordSummary& record) 
     return PartEnd::kInterrupted;
   if (record.kind == Kind::kStart) return PartEnd::kNextStart;
   const bool changes_series = part.has_series && record.series && *record.series != part.series;
-  if (content_ == SpoolContent::kFrames) return changes_series ? PartEnd::kInterrupted : PartEnd::kOpen;
-  // A position source need not send start messages.
   const bool repeats_index = record.kind == Kind::kData && record.first_index < part.data.end_index;
+  if (content_ == SpoolContent::kFrames) {
+    if (changes_series) return PartEnd::kInterrupted;
+    // A restarted detector repeats the series number, and its start message may be lost.
+    const bool follows_restart = repeats_index && part.series.unique_id.empty() &&
+                                 record.arrival_time > part.end_time + kRestartPauseSeconds;
+    return follows_restart ? PartEnd::kNextStart : PartEnd::kOpen;
+  }
+  // A position source need not send start messages.
   return changes_series || repeats_index ? PartEnd::kNextStart : PartEnd::kOpen;
+}
+
+bool PartTable::needs_frame_bytes(const RecordSummary& record) {
+  const Part* part = find_open_part();
+  return part == nullptr || part->frame_hashes.back() == 0 || find_boundary(*part, record) != PartEnd::kOpen;
 }
 
 bool PartTable::add_record(const RecordSummary& record) {
@@ -56,14 +82,15 @@ bool PartTable::add_record(const RecordSummary& record) {
                              .start_time = record.arrival_time});
   }
   report_.end_sequence_number = record.sequence_number + 1;
-  report_.indexed_until_time = record.arrival_time;
   if (record.kind == Kind::kOther) return true;
+  report_.indexed_until_time = record.arrival_time;
 
   Part& part = report_.parts.back();
   part.end_sequence_number = report_.end_sequence_number;
   part.end_time = record.arrival_time;
   if (record.series && !std::exchange(part.has_series, true)) part.series = *record.series;
-  if (record.kind == Kind::kEnd) part.end = PartEnd::kEndMessage;
+  extend_open_series(part);
+  if (record.kind == Kind::kEnd) end_part(PartEnd::kEndMessage);
   if (record.kind != Kind::kData) return true;
   if (record.first_index >= part.data.end_index) part.rising_count += record.end_index - record.first_index;
   if (const auto hash = std::ranges::find(part.frame_hashes, 0u);
@@ -86,13 +113,18 @@ void PartTable::advance_time(double time) {
     return end_part(PartEnd::kLastFrame);
   }
   const auto route = routes_.find(part->id);
-  if (route != routes_.end() && route->second.has_ended && pause_seconds >= kTransitSeconds) interrupt_part();
+  if (route != routes_.end() && route->second.has_ended && pause_seconds >= kTransitSeconds) {
+    interrupt_part();
+    open_series_.reset();
+  }
 }
 
 void PartTable::set_routes(Routes routes) {
   routes_ = std::move(routes);
   for (const auto& [id, route] : routes_) {
     if (!route.is_released) continue;
+    if (route.has_ended && open_series_ && open_series_->part_id == id) open_series_.reset();
+    unpublished_losses_.erase(id);
     std::erase_if(report_.parts, [id = id](const Part& part) { return part.id == id; });
     acknowledged_sequence_numbers_.erase(id);
   }
@@ -118,12 +150,22 @@ void PartTable::handle_acknowledgement(PartId id, uint64_t end_sequence_number) 
   if (find_part(id) != nullptr) acknowledged_sequence_numbers_[id] = end_sequence_number;
 }
 
+void PartTable::handle_record_lost(PartId id) {
+  for (Part& part : report_.parts) {
+    if (part.id == id && !std::exchange(part.has_lost_records, true))
+      unpublished_losses_[id] = get_acknowledged_sequence_number(id);
+  }
+}
+
 void PartTable::handle_part_stored(PartId id) {
   for (Part& part : report_.parts) part.is_stored |= part.id == id;
 }
 
 void PartTable::handle_report_published(const SpoolReport& report) {
   published_sequence_number_ = report.end_sequence_number;
+  for (const Part& part : report.parts) {
+    if (part.has_lost_records) unpublished_losses_.erase(part.id);
+  }
 }
 
 uint64_t PartTable::get_acknowledged_sequence_number(PartId id) const {
@@ -134,9 +176,10 @@ uint64_t PartTable::get_acknowledged_sequence_number(PartId id) const {
 uint64_t PartTable::get_release_sequence_number() const {
   // After a restart, the table is rebuilt from the published report and the records that follow it.
   const auto part = std::ranges::find(report_.parts, false, &Part::is_stored);
-  return part == report_.parts.end()
-             ? published_sequence_number_
-             : std::min(published_sequence_number_, get_acknowledged_sequence_number(part->id));
+  uint64_t number = published_sequence_number_;
+  if (part != report_.parts.end()) number = std::min(number, get_acknowledged_sequence_number(part->id));
+  for (const auto& [id, loss_number] : unpublished_losses_) number = std::min(number, loss_number);
+  return number;
 }
 
 }  // namespace lockstep::ptycho

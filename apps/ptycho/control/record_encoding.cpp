@@ -10,7 +10,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartId, spool_id, first_sequence
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Part, id, end_sequence_number, has_series, series, has_start,
                                                 announced_frame_count, start_time, end_time, data,
                                                 first_batch_size, rising_count, index_digest, frame_hashes,
-                                                end, is_start_stored, is_stored)
+                                                end, is_start_stored, is_stored, has_lost_records)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SpoolReport, spool_id, end_sequence_number,
                                                 indexed_until_time, parts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
@@ -18,7 +18,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     heartbeat_host, heartbeat_port, is_capturing, is_connected, is_position_source_connected, is_leaving,
     follows_failure, has_stopped, answered_query_number, frames, positions, message_count,
     malformed_message_count, malformed_message_error, forwarding_error, position_error, spool_bytes,
-    spool_free_bytes, spool_capacity_seconds, warnings)
+    spool_free_bytes, spool_capacity_seconds, warnings, is_blocked)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Route, scan_name, stream_name, has_ended, is_released)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Acquisition, stream_name, gateway_id, part)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UnpairedSeries, end_index, announced_frame_count, end_time)

@@ -66,8 +66,11 @@ Completeness ScanInput::query_gateways(const ScanStatus& status, const GatewayTa
   for (const auto& [id, gateway] : gateways) {
     // A connection is ordered, so a gateway that has seen the end of the series has all of its share.
     const auto source = status.sources.find(id);
-    if (!gateway.report.is_capturing || (source != status.sources.end() && source->second.has_ended))
-      continue;
+    // A standby that is cut off from the cluster captures without a report.
+    const bool may_capture =
+        gateway.report.is_capturing ||
+        (gateway.report.is_standby && !gateway.report.is_leaving && !has_announced_frames(status));
+    if (!may_capture || (source != status.sources.end() && source->second.has_ended)) continue;
     if (query_number_ == 0) query_number_ = ++record.query_number;
     if (gateway.report.answered_query_number >= query_number_) continue;
     if (gateway.is_reachable()) return Completeness::kIncomplete;

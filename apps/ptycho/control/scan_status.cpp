@@ -29,7 +29,8 @@ void ScanStatus::merge_part(GatewayId gateway_id, uint32_t socket_index, const P
   source.end_time = std::max(source.end_time, part.end_time);
   source.frames.merge_extent(part.data);
   source.rising_count = std::max(source.rising_count, part.rising_count);
-  if (part.is_stored && part.id.first_sequence_number == source.first_sequence_number)
+  if (part.is_stored && !part.has_lost_records &&
+      part.id.first_sequence_number == source.first_sequence_number)
     source.stored_digest = part.index_digest;
 }
 

@@ -61,6 +61,7 @@ bool CompressionQueue::wait_until_empty(Duration timeout) {
 CaptureStatistics CompressionQueue::get_statistics() const {
   const std::lock_guard lock(mutex_);
   CaptureStatistics statistics = statistics_;
+  statistics.is_queue_full = size_bytes_ > options_.queue_size_bytes;
   statistics.spooled_until_time = entries_.empty() ? get_unix_time() : entries_.front().arrival_time;
   return statistics;
 }

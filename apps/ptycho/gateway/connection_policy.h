@@ -18,6 +18,9 @@ class ConnectionPolicy {
   ConnectionPolicy(bool subscribes, bool supports_heartbeats, TimePoint now)
       : subscribes_(subscribes), sends_heartbeats_(supports_heartbeats && !subscribes), message_time_(now) {}
 
+  bool sends_heartbeats() const { return sends_heartbeats_; }
+  /// Returns whether the latest PING has started the sender's time to live.
+  bool has_time_to_live() const { return ping_time_.has_value(); }
   void record_message(TimePoint now);
   /// Returns the time to live of a PING that is due now.
   std::optional<Duration> take_due_ping(bool is_caught_up, TimePoint now);

@@ -22,6 +22,8 @@ class ThreadedCapture final : public DetectorCapture {
     stop_deadline_ = std::min(stop_deadline_.load(), Clock::now() + std::min(timeout, kMaximumTimeout));
   }
 
+  void cancel_stop() override { stop_deadline_ = TimePoint::max(); }
+
   bool wait_until_stopped(Duration timeout) override {
     std::unique_lock lock(mutex_);
     return stopped_.wait_for(lock, std::min(timeout, kMaximumTimeout), [this] { return has_stopped_; });
@@ -30,9 +32,11 @@ class ThreadedCapture final : public DetectorCapture {
   CaptureStatistics get_statistics() const override {
     CaptureStatistics statistics = queue_.get_statistics();
     const std::lock_guard lock(mutex_);
-    statistics.is_connected = connection_count_ > 0 && connection_status_.ok();
+    statistics.is_connected = link_health_.is_connected();
+    statistics.is_sender_closed = link_health_.is_sender_closed(Clock::now());
+    statistics.has_link_failed = link_health_.has_failed();
     statistics.connection_count = connection_count_;
-    statistics.connection_error = connection_status_.message();
+    statistics.connection_error = link_health_.get_status().with_context(options_.address).message();
     return statistics;
   }
 
@@ -46,6 +50,7 @@ class ThreadedCapture final : public DetectorCapture {
       if (Result<DetectorConnection> connection =
               DetectorConnection::open(address_, options_.subscribes, is_cancelled);
           connection.ok()) {
+        ++connection_count_;
         set_connection_status({});
         set_connection_status(read_connection(*connection, destruction));
       } else {
@@ -64,21 +69,25 @@ class ThreadedCapture final : public DetectorCapture {
   /// Returns why the connection has ended.
   Status read_connection(DetectorConnection& connection, const std::stop_token& destruction) {
     while (!destruction.stop_requested()) {
-      if (is_stop_requested()) connection.request_close(stop_deadline_);
+      if (const TimePoint deadline = stop_deadline_; deadline != TimePoint::max()) {
+        connection.request_close(deadline);
+      } else {
+        connection.cancel_close();
+      }
       if (!queue_.wait_for_space(kQueueWaitTimeout)) {
         connection.keep_alive();
         continue;
       }
       LOCKSTEP_ASSIGN_OR_RETURN(MessageBatch batch, connection.receive_messages());
       queue_.push_messages(std::move(batch));
+      set_connection_status(connection.check_responsiveness());
     }
     return {ErrorCode::kCancelled, "the capture has stopped"};
   }
 
   void set_connection_status(const Status& status) {
     const std::lock_guard lock(mutex_);
-    connection_status_ = status.with_context(options_.address);
-    if (status.ok()) ++connection_count_;
+    link_health_.record_status(status, Clock::now());
   }
 
   const CaptureOptions options_;
@@ -89,8 +98,8 @@ class ThreadedCapture final : public DetectorCapture {
   mutable std::mutex mutex_;
   std::condition_variable stopped_;
   bool has_stopped_ = false;
-  Status connection_status_;
-  uint32_t connection_count_ = 0;
+  LinkHealth link_health_;
+  std::atomic<uint32_t> connection_count_ = 0;
   std::jthread thread_;
 };
 

@@ -17,12 +17,15 @@ struct CaptureOptions {
 };
 
 struct CaptureStatistics {
-  bool is_connected = false;
+  bool is_connected = false;      ///< It has a connection on which the detector answers.
+  bool is_sender_closed = false;  ///< See LinkHealth for this and the next.
+  bool has_link_failed = false;
   uint32_t connection_count = 0;  ///< Completed handshakes. Messages can be lost between two connections.
   std::string connection_error;   ///< Why the latest connection failed or ended. Empty while connected.
   uint64_t message_count = 0;     ///< Received messages, including the queued ones.
   uint64_t received_bytes = 0;
   uint64_t queued_message_count = 0;  ///< Received, but not yet in the spool.
+  bool is_queue_full = false;
   /// Every message with an earlier SpoolRecord::arrival_time is in the spool.
   double spooled_until_time = 0;
 };
@@ -39,6 +42,8 @@ class DetectorCapture {
   /// Begins to disconnect, and returns at once. A PUSH socket discards the messages that it has queued for a
   /// closed connection, so the capture continues until the detector pauses, but for at most `timeout`.
   virtual void request_stop(Duration timeout) = 0;
+  /// Withdraws request_stop, unless the connection has closed.
+  virtual void cancel_stop() = 0;
   /// Returns whether, within `timeout`, the connection has closed and all its messages are in the spool.
   virtual bool wait_until_stopped(Duration timeout) = 0;
 

@@ -48,8 +48,8 @@ class Handshake {
       const Result<size_t> received_bytes =
           socket_.receive_bytes(std::as_writable_bytes(std::span(bytes)).subspan(offset), kConnectTimeout);
       if (!received_bytes.ok())
-        return received_bytes.status().with_context(subscribes_ ? "expected a PUB socket"
-                                                                : "expected a PUSH socket");
+        return make_error(ErrorCode::kUnavailable, "expected a {} socket: {}", subscribes_ ? "PUB" : "PUSH",
+                          received_bytes.status().message());
       offset += *received_bytes;
       // A detector that answers may already have queued a message for this connection.
       if (*received_bytes == 0 && is_cancelled_()) return {ErrorCode::kCancelled, "the capture has stopped"};
@@ -88,11 +88,24 @@ Result<MessageBatch> DetectorConnection::receive_messages() {
   MessageBatch batch{.memory = buffer_.share_chunk()};
   protocol_error_ = take_messages(batch);  // The messages before an error are delivered first.
   if (!batch.messages.empty()) policy_.record_message(Clock::now());
+  LOCKSTEP_RETURN_IF_ERROR(measure_silence(received_bytes > 0));
   if (peer_close_deadline_ && received_bytes > 0) peer_close_deadline_ = Clock::now() + kPeerCloseTimeout;
   if (peer_close_deadline_ && received_bytes == 0 && Clock::now() > *peer_close_deadline_)
     return make_error(ErrorCode::kUnavailable, "the detector did not close its end of the connection");
   send_due_bytes(received_bytes < space.size() && buffer_.get_pending_bytes().empty());
   return batch;
+}
+
+Status DetectorConnection::measure_silence(bool has_received_bytes) {
+  // A detector with heartbeats owes a PONG, or else the rest of a message.
+  silence_meter_.record_read(
+      !has_received_bytes && (policy_.sends_heartbeats() || socket_.has_unanswered_probe()), kReceiveTimeout);
+  if (has_received_bytes) had_time_to_live_ = policy_.has_time_to_live();
+  // TCP's backoff would delay the detector's reset for up to 25 s after the link is restored.
+  if (had_time_to_live_ && silence_meter_.get_silence() > 2 * kHeartbeatTimeToLive &&
+      socket_.is_retransmitting())
+    return make_error(ErrorCode::kUnavailable, "the sender acknowledges no heartbeat");
+  return {};
 }
 
 Status DetectorConnection::take_messages(MessageBatch& batch) {

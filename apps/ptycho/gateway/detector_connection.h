@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "ptycho/gateway/connection_policy.h"
+#include "ptycho/gateway/link_health.h"
 #include "ptycho/gateway/receive_buffer.h"
 #include "ptycho/gateway/tcp_socket.h"
 #include "ptycho/gateway/zmtp_codec.h"
@@ -32,6 +33,10 @@ class DetectorConnection {
   void keep_alive() { send_due_bytes(/*is_caught_up=*/false); }
   /// Makes receive_messages close the connection when that loses no message, or else at about `deadline`.
   void request_close(TimePoint deadline) { close_deadline_ = deadline; }
+  /// Has no effect once the close has begun.
+  void cancel_close() { close_deadline_.reset(); }
+  /// Returns an error while the detector owes an answer. The connection may still recover.
+  Status check_responsiveness() const { return silence_meter_.check_responsiveness(); }
 
  private:
   DetectorConnection(TcpSocket socket, ConnectionPolicy policy)
@@ -40,10 +45,14 @@ class DetectorConnection {
   /// Moves the complete messages from the buffer to `batch`, and answers commands.
   Status take_messages(MessageBatch& batch);
   void send_due_bytes(bool is_caught_up);
+  /// Returns an error if the detector must have closed the connection during a failure of the link.
+  Status measure_silence(bool has_received_bytes);
 
   TcpSocket socket_;
   ReceiveBuffer buffer_;
   ConnectionPolicy policy_;
+  SilenceMeter silence_meter_;
+  bool had_time_to_live_ = true;   ///< When the latest bytes arrived.
   size_t message_size_bytes_ = 1;  ///< A lower bound for the incomplete message in the buffer.
   Status protocol_error_;
   std::optional<TimePoint> close_deadline_;

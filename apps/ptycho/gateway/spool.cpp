@@ -81,10 +81,17 @@ class FileSpool final : public Spool {
     LOCKSTEP_ASSIGN_OR_RETURN(const ByteSpan bytes, directory_.read_file(file, offset, buffer));
     Status status;
     std::pair next_read{first_number, offset};
-    for (ByteSpan remainder = bytes; const auto record = take_spool_record(remainder, identity_);) {
-      if (record->sequence_number >= first_number) status = visitor(*record);
-      if (!status.ok()) break;
-      next_read = {record->sequence_number + 1, offset + bytes.size() - remainder.size()};
+    for (ByteSpan remainder = bytes; status.ok() && next_read.first < file.end_sequence_number;) {
+      const std::optional<SpoolRecord> record = take_spool_record(remainder, identity_);
+      const uint64_t intact_number =
+          std::min(record ? record->sequence_number : UINT64_MAX, file.end_sequence_number);
+      while (status.ok() && next_read.first < intact_number) {
+        status = visitor({.sequence_number = next_read.first, .kind = SpoolRecordKind::kCorrupt});
+        if (status.ok()) ++next_read.first;
+      }
+      if (!record || record->sequence_number != next_read.first) continue;
+      status = visitor(*record);
+      if (status.ok()) next_read = {record->sequence_number + 1, offset + bytes.size() - remainder.size()};
     }
 
     lock.lock();
@@ -121,6 +128,7 @@ class FileSpool final : public Spool {
     const std::lock_guard lock(mutex_);
     SpoolStatistics statistics{.first_sequence_number = end_sequence_number_,
                                .end_sequence_number = end_sequence_number_,
+                               .released_sequence_number = header_.released_sequence_number,
                                .synced_sequence_number = synced_sequence_number_,
                                .size_bytes = estimate_size_bytes(),
                                .free_bytes = get_free_bytes(),

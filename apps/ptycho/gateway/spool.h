@@ -17,11 +17,13 @@ enum class SpoolRecordKind : uint8_t {
   kSeriesEnd = 3,         ///< The end message.
   kMalformedMessage = 4,  ///< The payload is the text of the parser's error.
   kPosition = 5,          ///< The position recorder defines the payload.
+  kInterruption = 6,      ///< The connection to the position source was lost. It has no payload.
+  kCorrupt = 255,  ///< Never stored. It replaces a corrupt or unreadable record, and has only a number.
 };
 
 struct SpoolRecord {
   /// Increases by 1 with each record, and by more when the spool is opened again. A number that read_records
-  /// has returned is never given to another record, even after a power loss.
+  /// has returned is never given to another record, even after a power loss or on an older copy of the disk.
   uint64_t sequence_number = 0;
   SpoolRecordKind kind = SpoolRecordKind::kFrame;
   double arrival_time = 0;  ///< Seconds since the Unix epoch, on the gateway's clock.
@@ -38,13 +40,14 @@ struct SpoolOptions {
 };
 
 struct SpoolStatistics {
-  uint64_t first_sequence_number = 0;   ///< Every lower number is released or unused.
-  uint64_t end_sequence_number = 0;     ///< The number of the next appended record.
-  uint64_t synced_sequence_number = 0;  ///< Every unreleased record with a lower number is durable.
-  uint64_t record_count = 0;            ///< Of unreleased records.
-  uint64_t size_bytes = 0;              ///< Of unreleased records, approximately.
-  uint64_t free_bytes = 0;              ///< What can still be appended.
-  double bytes_per_second = 0;          ///< Appended during the latest second with appends; 0 before any.
+  uint64_t first_sequence_number = 0;     ///< Every lower number is released or unused.
+  uint64_t end_sequence_number = 0;       ///< The number of the next appended record.
+  uint64_t released_sequence_number = 0;  ///< Every lower number is released.
+  uint64_t synced_sequence_number = 0;    ///< Every unreleased record with a lower number is durable.
+  uint64_t record_count = 0;              ///< Of unreleased records.
+  uint64_t size_bytes = 0;                ///< Of unreleased records, approximately.
+  uint64_t free_bytes = 0;                ///< What can still be appended.
+  double bytes_per_second = 0;            ///< Appended during the latest second with appends; 0 before any.
   /// Why append_record or fsync fails, such as a full spool or a disk error. Otherwise empty.
   std::string alarm;
 
@@ -78,7 +81,7 @@ class Spool {
   using RecordVisitor = std::function<Status(const SpoolRecord&)>;
   /// Visits, in order, a batch of the unreleased records from `first_sequence_number` on. Waits for at most
   /// `timeout` if there is none. Returns the number to pass to the next call, or the visitor's first error.
-  /// A corrupt record is skipped, which leaves a gap in the sequence numbers.
+  /// It visits at least one record if the spool has any from that number on; see SpoolRecordKind::kCorrupt.
   /// A payload is valid during its visit. The visitor may block and may call the spool's other methods.
   virtual Result<uint64_t> read_records(uint64_t first_sequence_number, Duration timeout,
                                         const RecordVisitor& visitor) = 0;

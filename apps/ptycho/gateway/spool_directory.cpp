@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <charconv>
 #include <random>
+#include <thread>
 
 #include "lockstep/records.h"
 
@@ -17,6 +18,12 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kStateFileName[] = "state";
+constexpr size_t kPageSizeBytes = 4096;
+/// More unreadable pages in one file show a failure of the whole disk, which may be temporary.
+constexpr size_t kMaximumUnreadablePageCount = 256;
+/// The first unreadable page of a read is retried for this time.
+constexpr Duration kReadRetryTimeout = std::chrono::seconds(2);
+constexpr Duration kReadRetryInterval = std::chrono::milliseconds(100);
 
 /// Writes `header` and then `body` at `offset`.
 Status write_bytes(const FileDescriptor& descriptor, uint64_t offset, ByteSpan header, ByteSpan body,
@@ -34,15 +41,26 @@ Status write_bytes(const FileDescriptor& descriptor, uint64_t offset, ByteSpan h
   return {};
 }
 
-/// Returns the filled part of `buffer`.
+/// Returns the filled part of `buffer`, which ends before an unreadable page. Returns kDataLoss if the first
+/// page is unreadable.
 Result<ByteSpan> read_bytes(const fs::path& path, uint64_t offset, MutableByteSpan buffer) {
   const FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!descriptor.is_valid() && errno == ENOENT) return ByteSpan();
-  const ssize_t size_bytes = descriptor.is_valid() ? ::pread(descriptor.get(), buffer.data(), buffer.size(),
-                                                             static_cast<off_t>(offset))
-                                                   : -1;
-  if (size_bytes < 0) return make_errno_error("cannot read " + path.native());
-  return ByteSpan(buffer.first(size_bytes));
+  if (!descriptor.is_valid()) {
+    if (errno == ENOENT && ::access(path.parent_path().c_str(), F_OK) == 0) return ByteSpan();
+    return make_errno_error("cannot open " + path.native());
+  }
+  const ssize_t size_bytes =
+      ::pread(descriptor.get(), buffer.data(), buffer.size(), static_cast<off_t>(offset));
+  if (size_bytes >= 0) return ByteSpan(buffer.first(size_bytes));
+  if (errno != EIO) return make_errno_error("cannot read " + path.native());
+  return make_error(ErrorCode::kDataLoss, "I/O error at offset {} of {}", offset, path.native());
+}
+
+/// No spool appends a record each nanosecond, so the result exceeds the numbers of every earlier opening,
+/// even of one that an older copy of the disk does not show.
+uint64_t select_range_start(uint64_t used_number) {
+  const std::chrono::nanoseconds unix_time = std::chrono::system_clock::now().time_since_epoch();
+  return std::max<uint64_t>(used_number + kMinimumSequenceGap, unix_time.count());
 }
 
 Status sync_path(const fs::path& path) {
@@ -96,14 +114,20 @@ Result<std::deque<SpoolFile>> SpoolDirectory::list_files() const {
 
 Result<std::optional<SpoolHeader>> SpoolDirectory::read_latest_header(
     const std::deque<SpoolFile>& files) const {
+  Status read_status;
   for (size_t index = 0; index <= files.size(); ++index) {
     const fs::path path = index == 0 ? path_ / kStateFileName : get_file_path(files[files.size() - index]);
     std::array<std::byte, sizeof(SpoolHeader)> buffer{};
-    LOCKSTEP_ASSIGN_OR_RETURN(const ByteSpan bytes, read_bytes(path, 0, buffer));
-    const Result<SpoolHeader> header = parse_spool_header(bytes);
+    const Result<ByteSpan> bytes = read_bytes(path, 0, buffer);
+    if (!bytes.ok()) {
+      read_status = bytes.status();
+      continue;
+    }
+    const Result<SpoolHeader> header = parse_spool_header(*bytes);
     if (header.ok()) return std::optional(*header);
     if (header.status().code() != ErrorCode::kDataLoss) return header.status().with_context(path.native());
   }
+  LOCKSTEP_RETURN_IF_ERROR(read_status);
   return std::optional<SpoolHeader>();
 }
 
@@ -111,23 +135,22 @@ Result<RecoveredSpool> SpoolDirectory::recover_spool() const {
   LOCKSTEP_ASSIGN_OR_RETURN(std::deque<SpoolFile> files, list_files());
   LOCKSTEP_ASSIGN_OR_RETURN(const std::optional<SpoolHeader> latest_header, read_latest_header(files));
   RecoveredSpool spool{latest_header.value_or(SpoolHeader{.identity = generate_identity()})};
-  const uint64_t used_number =
-      std::max(spool.header.range_start, files.empty() ? 0 : files.back().first_sequence_number);
-  if (latest_header) spool.header.range_start = (used_number / kSequenceRangeSize + 1) * kSequenceRangeSize;
+  const uint64_t used_number = std::max({spool.header.range_start, spool.header.released_sequence_number,
+                                         files.empty() ? 0 : files.back().first_sequence_number});
+  if (latest_header) spool.header.range_start = select_range_start(used_number);
   std::vector<std::byte> buffer;
   for (size_t index = 0; index < files.size(); ++index) {
     SpoolFile& file = files[index];
     const uint64_t next_number =
         index + 1 < files.size() ? files[index + 1].first_sequence_number : UINT64_MAX;
-    if (next_number / kSequenceRangeSize == file.first_sequence_number / kSequenceRangeSize) {
+    if (next_number - file.first_sequence_number < kMinimumSequenceGap) {
       file.end_sequence_number = next_number;
     } else {
       LOCKSTEP_ASSIGN_OR_RETURN(ByteSpan bytes, read_file(file, 0, buffer));
       while (const std::optional<SpoolRecord> record = take_spool_record(bytes, spool.header.identity))
         file.end_sequence_number = record->sequence_number + 1;
     }
-    if (latest_header && file.size_bytes > sizeof(SpoolHeader) &&
-        file.end_sequence_number > spool.header.released_sequence_number) {
+    if (latest_header && file.end_sequence_number > spool.header.released_sequence_number) {
       spool.files.push_back(file);
     } else {
       delete_file(file);
@@ -170,9 +193,32 @@ Result<size_t> SpoolDirectory::write_record(const FileDescriptor& descriptor, co
 
 Result<ByteSpan> SpoolDirectory::read_file(const SpoolFile& file, uint64_t offset,
                                            std::vector<std::byte>& buffer) const {
-  const size_t size_bytes = file.size_bytes - offset;
+  const size_t size_bytes = file.size_bytes - std::min(offset, file.size_bytes);
   buffer.resize(std::max(buffer.size(), size_bytes));
-  return read_bytes(get_file_path(file), offset, std::span(buffer).first(size_bytes));
+  const MutableByteSpan content = std::span(buffer).first(size_bytes);
+  const TimePoint retry_deadline = Clock::now() + kReadRetryTimeout;
+  size_t unreadable_page_count = 0;
+  for (MutableByteSpan remainder = content; !remainder.empty();) {
+    const size_t filled_bytes = content.size() - remainder.size();
+    const Result<ByteSpan> bytes = read_bytes(get_file_path(file), offset + filled_bytes, remainder);
+    if (bytes.ok()) {
+      if (bytes->empty()) return ByteSpan(content.first(filled_bytes));
+      remainder = remainder.subspan(bytes->size());
+    } else if (bytes.status().code() != ErrorCode::kDataLoss) {
+      return bytes.status();
+    } else if (Clock::now() < retry_deadline) {
+      std::this_thread::sleep_for(kReadRetryInterval);
+    } else {
+      if (++unreadable_page_count > kMaximumUnreadablePageCount) return bytes.status();
+      const MutableByteSpan page = remainder.first(
+          std::min(remainder.size(), kPageSizeBytes - (offset + filled_bytes) % kPageSizeBytes));
+      std::ranges::fill(page, std::byte());
+      remainder = remainder.subspan(page.size());
+    }
+  }
+  // A disk that also fails an fsync may be only disconnected.
+  if (unreadable_page_count > 0) LOCKSTEP_RETURN_IF_ERROR(sync_state());
+  return ByteSpan(content);
 }
 
 Status SpoolDirectory::sync_files(std::span<const SpoolFile> files) const {

@@ -38,6 +38,7 @@ class SpoolDirectory {
   Result<size_t> write_record(const FileDescriptor& descriptor, const SpoolFile& file,
                               const SpoolRecord& record, uint64_t identity) const;
   /// Returns the content from `offset` on, which refers to `buffer`. A deleted file has no content.
+  /// A few pages that stay unreadable on a working disk are returned as zeros.
   Result<ByteSpan> read_file(const SpoolFile& file, uint64_t offset, std::vector<std::byte>& buffer) const;
   /// Makes the content and the names of `files` durable. Skips deleted files.
   Status sync_files(std::span<const SpoolFile> files) const;

@@ -7,8 +7,8 @@ namespace lockstep::ptycho {
 
 inline constexpr uint32_t kSpoolMagic = 0x5053'4B4C;  // "LKSP"
 inline constexpr uint32_t kSpoolVersion = 1;
-/// Each opening of a spool takes its sequence numbers from a new range of this size.
-inline constexpr uint64_t kSequenceRangeSize = uint64_t{1} << 40;
+/// An opening of a spool skips at least this many sequence numbers, which no file can hold.
+inline constexpr uint64_t kMinimumSequenceGap = uint64_t{1} << 28;
 
 /// The content of the state file, and the first bytes of each record file.
 struct SpoolHeader {

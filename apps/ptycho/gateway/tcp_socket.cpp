@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cstring>
 #include <memory>
 #include <system_error>
 
@@ -16,8 +17,8 @@ namespace lockstep::ptycho {
 namespace {
 
 constexpr std::string_view kScheme = "tcp://";
-// Unanswered keepalive probes or heartbeats reveal a detector that has lost power.
-constexpr int kKeepaliveIntervalSeconds = 5;
+// Unanswered keepalive probes or heartbeats reveal a failed link, or a peer that has lost power.
+constexpr int kKeepaliveIntervalSeconds = 1;
 constexpr int kUnacknowledgedTimeoutMilliseconds = 50'000;
 constexpr size_t kMaximumLowWatermarkBytes = size_t{512} << 10;
 
@@ -53,7 +54,47 @@ int connect_socket(const FileDescriptor& descriptor, const addrinfo& address, Du
   return error_number;
 }
 
+tcp_info read_tcp_info(const FileDescriptor& descriptor) {
+  tcp_info info{};
+  socklen_t size_bytes = sizeof(info);
+  ::getsockopt(descriptor.get(), IPPROTO_TCP, TCP_INFO, &info, &size_bytes);
+  return info;
+}
+
+using AddressList = std::unique_ptr<addrinfo, void (*)(addrinfo*)>;
+
+Result<AddressList> resolve_address(const TcpAddress& address) {
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  addrinfo* entries = nullptr;
+  if (const int code = ::getaddrinfo(address.host.c_str(), address.port.c_str(), &hints, &entries); code != 0)
+    return make_error(ErrorCode::kUnavailable, "cannot resolve {}: {}", address.host, ::gai_strerror(code));
+  return AddressList(entries, ::freeaddrinfo);
+}
+
+/// An attempt to connect to a closed local port can get that port as its own.
+bool is_connected_to_itself(const FileDescriptor& descriptor, const addrinfo& peer) {
+  sockaddr_storage local{};
+  socklen_t size_bytes = sizeof(local);
+  return ::getsockname(descriptor.get(), reinterpret_cast<sockaddr*>(&local), &size_bytes) == 0 &&
+         size_bytes == peer.ai_addrlen && std::memcmp(&local, peer.ai_addr, size_bytes) == 0;
+}
+
 }  // namespace
+
+bool is_same_endpoint(const TcpAddress& first, const TcpAddress& second) {
+  if (first.host == second.host && first.port == second.port) return true;
+  const Result<AddressList> first_list = resolve_address(first);
+  const Result<AddressList> second_list = resolve_address(second);
+  if (!first_list.ok() || !second_list.ok()) return false;
+  for (const addrinfo* left = first_list->get(); left != nullptr; left = left->ai_next) {
+    for (const addrinfo* right = second_list->get(); right != nullptr; right = right->ai_next) {
+      if (left->ai_addrlen == right->ai_addrlen &&
+          std::memcmp(left->ai_addr, right->ai_addr, left->ai_addrlen) == 0)
+        return true;
+    }
+  }
+  return false;
+}
 
 Result<TcpAddress> parse_tcp_address(std::string_view url) {
   const size_t colon = url.rfind(':');
@@ -69,19 +110,17 @@ Result<TcpAddress> parse_tcp_address(std::string_view url) {
 }
 
 Result<TcpSocket> TcpSocket::connect(const TcpAddress& address, Duration timeout) {
-  const addrinfo hints{.ai_socktype = SOCK_STREAM};
-  addrinfo* candidate = nullptr;
-  if (const int code = ::getaddrinfo(address.host.c_str(), address.port.c_str(), &hints, &candidate);
-      code != 0)
-    return make_error(ErrorCode::kUnavailable, "cannot resolve {}: {}", address.host, ::gai_strerror(code));
-  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> candidates(candidate, ::freeaddrinfo);
+  LOCKSTEP_ASSIGN_OR_RETURN(const AddressList candidates, resolve_address(address));
   int error_number = 0;
-  for (; candidate != nullptr; candidate = candidate->ai_next) {
+  bool is_refused = false;
+  for (const addrinfo* candidate = candidates.get(); candidate != nullptr; candidate = candidate->ai_next) {
     FileDescriptor descriptor(::socket(candidate->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
     error_number = descriptor.is_valid() ? connect_socket(descriptor, *candidate, timeout) : errno;
+    if (error_number == 0 && is_connected_to_itself(descriptor, *candidate)) error_number = ECONNREFUSED;
     if (error_number == 0) return TcpSocket(std::move(descriptor));
+    is_refused |= error_number == ECONNREFUSED;
   }
-  return make_error(ErrorCode::kUnavailable, "cannot connect: {}",
+  return make_error(is_refused ? ErrorCode::kNotFound : ErrorCode::kUnavailable, "cannot connect: {}",
                     std::generic_category().message(error_number));
 }
 
@@ -96,7 +135,7 @@ Result<size_t> TcpSocket::receive_bytes(MutableByteSpan buffer, Duration timeout
     size_bytes = ::recv(descriptor_.get(), buffer.data(), buffer.size(), 0);
   }
   if (size_bytes > 0) return size_bytes;
-  if (size_bytes == 0) return make_error(ErrorCode::kUnavailable, "the detector closed the connection");
+  if (size_bytes == 0) return make_error(ErrorCode::kNotFound, "the sender closed the connection");
   if (errno == EAGAIN) return 0;
   return make_error(ErrorCode::kUnavailable, "cannot receive: {}", std::generic_category().message(errno));
 }
@@ -106,5 +145,9 @@ void TcpSocket::send_bytes(std::string_view bytes) const {
 }
 
 void TcpSocket::shut_down_sending() const { ::shutdown(descriptor_.get(), SHUT_WR); }
+
+bool TcpSocket::has_unanswered_probe() const { return read_tcp_info(descriptor_).tcpi_probes > 0; }
+
+bool TcpSocket::is_retransmitting() const { return read_tcp_info(descriptor_).tcpi_retransmits > 0; }
 
 }  // namespace lockstep::ptycho

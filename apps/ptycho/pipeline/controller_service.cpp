@@ -4,6 +4,7 @@
 #include "ptycho/pipeline/scan_operations.h"
 #include "ptycho/pipeline/scan_retention.h"
 #include "ptycho/pipeline/services.h"
+#include "ptycho/pipeline/storage_probe.h"
 #include "ptycho/positions/position_source.h"
 #include "ptycho/stages/filter_stage.h"
 
@@ -88,16 +89,27 @@ class ControllerDriver : public std::enable_shared_from_this<ControllerDriver> {
       if (state.controller.has_stopped) return {};
       task.report_progress(make_progress(state));
       start_retention_if_due();
+      // A failure moves the controller to another worker. The job of a single scan tolerates only a few.
+      if (!options_.stops_after_first_scan || task.attempt_number() < Stage().max_user_failures)
+        LOCKSTEP_RETURN_IF_ERROR(storage_probe_.check_storage());
       const std::lock_guard lock(mutex_);
       start_operations(controller_.handle_reports(state.gateways, state.is_stopping, get_unix_time()));
     }
+  }
+
+  Outcome run_operation(const Operation& operation) {
+    if (operation.step == Step::kWaitForJob) return operations_.run_operation(operation);
+    const TimePoint start_time = storage_probe_.handle_operation_started();
+    Outcome outcome = operations_.run_operation(operation);
+    storage_probe_.handle_operation_ended(start_time, outcome.status);
+    return outcome;
   }
 
   /// An operation may wait for a job indefinitely, so its thread shares the driver and is never joined.
   void start_operations(std::vector<Operation> operations) {
     for (Operation& operation : operations) {
       std::thread([driver = shared_from_this(), operation = std::move(operation)] {
-        const Outcome outcome = driver->operations_.run_operation(operation);
+        const Outcome outcome = driver->run_operation(operation);
         const std::lock_guard lock(driver->mutex_);
         if (!driver->has_ended_)
           driver->start_operations(driver->controller_.handle_outcome(operation, outcome, get_unix_time()));
@@ -120,6 +132,7 @@ class ControllerDriver : public std::enable_shared_from_this<ControllerDriver> {
   const PipelineOptions options_;
   const uint64_t epoch_;
   ScanOperations operations_;
+  StorageProbe storage_probe_{*client_, options_};
   std::atomic<TimePoint> next_retention_time_;
   std::mutex mutex_;  ///< Guards the next two.
   Controller controller_;

@@ -14,7 +14,17 @@ struct Heartbeat {
   GatewayId receiver_id = 0;  ///< A random number that only readers of the pipeline's state know.
   JobId job_id;
   uint32_t is_standby = 0;
-  uint32_t is_connected = 0;
+  uint32_t is_connected = 0;        ///< The detector answers it, and its spools accept messages.
+  uint32_t is_staying = 0;          ///< It captures, and is not about to stop.
+  uint32_t is_detector_closed = 0;  ///< It could capture, but the detector has no open socket.
+  uint32_t reaches_positions = 0;   ///< Its link to the position source, if any, has not failed.
+  uint32_t is_position_source_connected = 0;
+  uint32_t is_receiving_positions = 0;  ///< An acquisition is in progress on its connection.
+  uint32_t is_shutting_down = 0;
+
+  bool can_capture() const {
+    return (is_connected != 0 || is_detector_closed != 0) && reaches_positions != 0;
+  }
 };
 
 struct HeartbeatAddress {

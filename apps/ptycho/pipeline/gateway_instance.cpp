@@ -2,6 +2,8 @@
 
 #include <fstream>
 
+#include "ptycho/gateway/connection_policy.h"
+
 namespace lockstep::ptycho {
 namespace {
 
@@ -10,12 +12,29 @@ using namespace std::chrono_literals;
 constexpr Duration kHeartbeatInterval = 100ms;
 /// A new primary connects without a coordinator after this time.
 constexpr Duration kAnnouncementTimeout = 1s;
-/// A worker's shutdown waits this long for the standby to connect.
-constexpr Duration kShutdownHandoverTimeout = 2s;
+/// A standby that takes over does so after this time.
+constexpr Duration kTakeoverAnnouncementTimeout = 250ms;
+/// What a heartbeat says holds for this time.
+constexpr Duration kHeartbeatLifetime = 500ms;
+/// During a worker's shutdown, this time without a coordinator shows that the whole cluster stops. It exceeds
+/// a failover.
+constexpr Duration kClusterStopSilence = 4s;
+/// The same, if no handover can save a message.
+constexpr Duration kShortClusterStopSilence = 1s;
+/// A spool that is full accepts a few records after each release, so its alarm holds for this time.
+constexpr Duration kSpoolAlarmLifetime = 1s;
+/// A spool does not keep up if a message has waited this long for it, or a quarter of that in a full queue.
+constexpr double kSpoolDelaySeconds = 2;
+/// Scans do not wait for the messages that a failed spool has refused for this time.
+constexpr double kBlockedSeconds = 5;
+/// An acquisition without an end message can be handed over after this time without a position.
+constexpr Duration kAcquisitionPause = 1s;
+/// A new subscriber that is the standby leaves a pushed position source to its primary for this time.
+constexpr Duration kPrimaryStartTimeout = 3s;
 /// A subscriber that hands over keeps reading for this time, to get what was published before its successor
 /// subscribed.
 constexpr Duration kSubscriberOverlap = 1s;
-/// `pipeline stop` waits this long for a pause of the detector.
+/// After the series in progress, `pipeline stop` waits this long for a pause of the detector.
 constexpr Duration kPipelineStopPauseTimeout = 1s;
 /// A longer wait for a pause of the detector is reported.
 constexpr Duration kPauseWarningDelay = 2s;
@@ -26,6 +45,10 @@ constexpr char kTakeoverFileName[] = "takeover";
 bool has_file(const std::filesystem::path& path) {
   std::error_code error;
   return std::filesystem::exists(path, error);
+}
+
+bool is_recent(TimePoint time, Duration lifetime = kHeartbeatLifetime) {
+  return time != TimePoint() && Clock::now() < time + lifetime;
 }
 
 }  // namespace
@@ -59,20 +82,65 @@ bool GatewayInstance::is_finished() const {
                                  view->pipeline.controller.job_id >= report_.job_id);
 }
 
+bool GatewayInstance::has_position_source() const {
+  return report_.socket_index == 0 && is_position_url(options_.positions);
+}
+
+bool GatewayInstance::has_spool_failed() const { return is_recent(spool_alarm_time_, kSpoolAlarmLifetime); }
+
+bool GatewayInstance::is_spool_slow() const {
+  return frame_state_.queued_message_count > 0 &&
+         get_unix_time() - frame_state_.spooled_until_time >
+             kSpoolDelaySeconds / (frame_state_.is_queue_full ? 4 : 1);
+}
+
+void GatewayInstance::inspect_captures() {
+  const double now = get_unix_time();
+  frame_state_ = detector_ ? detector_->get_statistics() : CaptureStatistics{.spooled_until_time = now};
+  position_state_ = positions_ ? positions_->get_state() : PositionCaptureState{.spooled_until_time = now};
+  if (!frame_spool_->get_statistics().alarm.empty() || !position_spool_->get_statistics().alarm.empty())
+    spool_alarm_time_ = Clock::now();
+  const bool keeps_messages = !has_spool_failed() && !is_spool_slow();
+  const LinkHealth& positions = position_state_.link_health;
+  const bool keeps_positions = positions.is_connected() && !has_spool_failed();
+  heartbeat_ = {.job_id = report_.job_id,
+                .is_standby = report_.is_standby,
+                .is_connected = frame_state_.is_connected && keeps_messages,
+                .is_staying = detector_ && !stop_time_ && !report_.is_leaving,
+                .is_detector_closed = frame_state_.is_sender_closed && keeps_messages,
+                .reaches_positions =
+                    !positions_ || positions.is_connected() || positions.is_sender_closed(Clock::now()),
+                .is_position_source_connected = keeps_positions,
+                .is_receiving_positions = keeps_positions && position_state_.is_acquisition_open &&
+                                          is_recent(position_state_.event_time, kAcquisitionPause),
+                .is_shutting_down = shutdown_time_.has_value()};
+}
+
+void GatewayInstance::handle_heartbeat(const Heartbeat& peer, JobId current_job_id,
+                                       CaptureEvidence& evidence) {
+  const TimePoint now = Clock::now();
+  if (peer.is_receiving_positions != 0) peer_times_.receiving_positions = now;
+  if (peer.is_shutting_down != 0) peer_times_.shutting_down = now;
+  if (peer.is_staying == 0 || peer.job_id < current_job_id) return;
+  if (peer.is_position_source_connected != 0) peer_times_.positions_connected = now;
+  // A peer replaces this gateway only if it gets all the messages that this one does.
+  if ((frame_state_.is_connected && peer.is_connected == 0) ||
+      (position_state_.link_health.is_connected() && peer.reaches_positions == 0))
+    return;
+  evidence.has_heard_successor = true;
+  if (!peer.can_capture()) return;
+  evidence.has_heard_primary |= peer.is_standby == 0;
+  if (report_.is_leaving || !heartbeat_.can_capture() || (report_.is_standby && peer.is_standby == 0))
+    peer_times_.preferred = now;
+}
+
 void GatewayInstance::inspect_peers(const ClusterView& view, CaptureEvidence& evidence) {
   const GatewayId own_id = frame_spool_->get_identity();
-  const auto is_successor = [&](JobId job_id, bool is_connected) {
-    return job_id >= view.pipeline.controller.job_id && (is_connected || !report_.is_connected);
-  };
+  const JobId current_job_id = view.pipeline.controller.job_id;
   if (view.heartbeat_socket) {
-    for (const Heartbeat& heartbeat : view.heartbeat_socket->receive_heartbeats(own_id)) {
-      if (!is_successor(heartbeat.job_id, heartbeat.is_connected != 0)) continue;
-      evidence.has_heard_successor = true;
-      evidence.has_heard_primary |= heartbeat.is_standby == 0;
-    }
+    for (const Heartbeat& heartbeat : view.heartbeat_socket->receive_heartbeats(own_id))
+      handle_heartbeat(heartbeat, current_job_id, evidence);
   }
-  if (evidence.has_heard_primary)
-    has_heard_primary_during_outage_ = Clock::now() > view.receive_time + kAnnouncementTimeout;
   has_staying_peer_ = false;
   std::map<GatewayId, uint64_t> revisions;
   for (const auto& [id, peer] : view.pipeline.gateways) {
@@ -82,67 +150,136 @@ void GatewayInstance::inspect_peers(const ClusterView& view, CaptureEvidence& ev
     // A new report also shows that its gateway runs, so a handover ends even if a firewall drops datagrams.
     revisions[id] = peer.revision;
     const bool is_new_report = peer_revisions_.contains(id) && peer_revisions_[id] != peer.revision;
-    evidence.has_heard_successor |=
-        is_new_report && peer.is_capturing && is_successor(peer.job_id, peer.is_connected);
+    if (!is_new_report || !peer.is_capturing || peer.job_id < current_job_id) continue;
+    evidence.has_heard_successor |= peer.is_connected || !frame_state_.is_connected;
+    if (peer.is_position_source_connected) peer_times_.positions_connected = Clock::now();
   }
   peer_revisions_ = std::move(revisions);
 }
 
+bool GatewayInstance::is_cluster_stopping(const ClusterView* view) const {
+  if (view != nullptr && view->is_cluster_stopping) return true;
+  const bool needs_handover =
+      frame_state_.is_connected && !is_recent(peer_times_.shutting_down, kShortClusterStopSilence);
+  return !is_recent(view != nullptr ? view->receive_time : start_time_,
+                    needs_handover ? kClusterStopSilence : kShortClusterStopSilence);
+}
+
 CaptureEvidence GatewayInstance::collect_evidence(const ClusterView* view, StopRequest stop_request) {
   const TimePoint now = Clock::now();
-  CaptureEvidence evidence{.elapsed_seconds = to_seconds(now - std::exchange(evidence_time_, now))};
+  const Duration elapsed_time = now - std::exchange(evidence_time_, now);
+  CaptureEvidence evidence{.elapsed_seconds = to_seconds(elapsed_time)};
+  // A peer may have been paused together with this gateway.
+  for (TimePoint* time : {&peer_times_.preferred, &peer_times_.receiving_positions}) {
+    if (*time != TimePoint() && elapsed_time > kHeartbeatInterval) *time += elapsed_time;
+  }
   report_.is_leaving |= stop_request != StopRequest::kNone;
   if (view != nullptr) {
     const ControllerRecord& controller = view->pipeline.controller;
     const bool is_outdated = controller.job_id > report_.job_id;
-    evidence.must_stop =
-        view->pipeline.is_stopping || (is_outdated && report_.socket_index >= controller.socket_count);
+    // A pipeline for one scan is stopped after that scan, or because its command has given up.
+    const bool awaits_series = view->pipeline.is_stopping && policy_.should_capture() &&
+                               !options_.stops_after_first_scan &&
+                               link_.is_series_in_progress(view->stop_request_time);
+    evidence.must_stop = (view->pipeline.is_stopping && !awaits_series) ||
+                         (is_outdated && report_.socket_index >= controller.socket_count);
     report_.is_leaving |= is_outdated || evidence.must_stop;
     inspect_peers(*view, evidence);
   }
   if (stop_request == StopRequest::kWorkerShutdown) {
     if (!shutdown_time_) shutdown_time_ = now;
-    evidence.must_stop |= !has_staying_peer_ || now > *shutdown_time_ + kShutdownHandoverTimeout;
+    evidence.must_stop |= !policy_.has_successor() && is_cluster_stopping(view) &&
+                          !is_recent(*shutdown_time_, kShortClusterStopSilence);
   }
+  // After a restart without a coordinator, no primary can learn this standby's address.
+  evidence.is_registered |= view == nullptr && report_.follows_failure;
   evidence.is_leaving = report_.is_leaving;
+  evidence.has_connection = detector_ != nullptr;
+  evidence.has_spool_failed = has_spool_failed() && !options_.subscribes();
   return evidence;
-}
-
-Status GatewayInstance::start_captures() {
-  CaptureOptions capture{.address = options_.detector_addresses.at(report_.socket_index),
-                         .subscribes = options_.subscribes()};
-  if (options_.gateway.retains_only_crop) capture.retained_crop = options_.reconstruction.parameters.geometry;
-  // The forwarder must not take the first messages for those of a stopped capture.
-  link_.set_local_state({report_});
-  LOCKSTEP_ASSIGN_OR_RETURN(detector_, DetectorCapture::connect(capture, *frame_spool_));
-  stop_time_.reset();
-  if (report_.is_standby && !options_.subscribes()) {
-    fmt::print("the standby connects to {}\n", capture.address);
-    report_.follows_failure |= has_staying_peer_;
-  }
-  if (report_.socket_index != 0 || !is_position_url(options_.positions)) return {};
-  LOCKSTEP_ASSIGN_OR_RETURN(auto source,
-                            PositionSource::connect(options_.positions, options_.position_stream));
-  positions_.emplace(std::move(source), *position_spool_);
-  return {};
 }
 
 bool GatewayInstance::may_connect() const {
   if (report_.is_capturing && link_.is_capture_announced()) return true;
   if (!report_.is_standby || options_.subscribes())
     return report_.follows_failure || Clock::now() > start_time_ + kAnnouncementTimeout;
-  // A standby that lost the cluster and the primary together is probably cut off, and would keep half of the
-  // frames from a healthy primary.
-  return has_taken_over_ || has_heard_primary_during_outage_;
+  return has_taken_over_ || !is_recent(idle_time_, kTakeoverAnnouncementTimeout);
 }
 
-void GatewayInstance::stop_captures(const ClusterView* view, bool has_successor) {
+Status GatewayInstance::start_detector_capture() {
+  CaptureOptions capture{.address = options_.detector_addresses.at(report_.socket_index),
+                         .subscribes = options_.subscribes()};
+  if (options_.gateway.retains_only_crop) capture.retained_crop = options_.reconstruction.parameters.geometry;
+  report_.is_capturing = true;
+  // The forwarder must not take the first messages for those of a stopped capture.
+  link_.set_local_state({report_});
+  LOCKSTEP_ASSIGN_OR_RETURN(detector_, DetectorCapture::connect(capture, *frame_spool_));
+  if (report_.is_standby && !options_.subscribes()) {
+    fmt::print("the standby connects to {}\n", capture.address);
+    report_.follows_failure |= has_staying_peer_;
+  }
+  return {};
+}
+
+Status GatewayInstance::update_detector_capture(const ClusterView* view, bool must_stop) {
+  if (detector_ && detector_->wait_until_stopped({})) {
+    detector_.reset();
+    detector_close_time_ = Clock::now();
+  }
+  if (policy_.should_capture()) {
+    stop_time_.reset();
+    if (detector_) detector_->cancel_stop();
+    return !detector_ && may_connect() ? start_detector_capture() : Status();
+  }
+  idle_time_ = Clock::now();
+  if (!detector_) return {};
   if (!stop_time_) stop_time_ = Clock::now();
-  if (view != nullptr && view->pipeline.is_stopping) {
+  if (must_stop && view != nullptr && view->pipeline.is_stopping) {
     detector_->request_stop(options_.subscribes() ? Duration() : kPipelineStopPauseTimeout);
   } else {
-    detector_->request_stop(options_.subscribes() && has_successor ? kSubscriberOverlap : Duration::max());
+    detector_->request_stop(options_.subscribes() && policy_.has_successor() ? kSubscriberOverlap
+                                                                             : Duration::max());
   }
+  return {};
+}
+
+bool GatewayInstance::may_connect_positions(const ClusterView* view) const {
+  if (!is_pushed_position_url(options_.positions)) return true;
+  if (is_recent(peer_times_.receiving_positions)) return false;
+  // A new process has not yet heard its peers.
+  if (report_.is_standby && options_.subscribes()) return !is_recent(start_time_, kPrimaryStartTimeout);
+  const auto is_connected_peer = [this](const auto& entry) {
+    return entry.first != frame_spool_->get_identity() && entry.second.is_position_source_connected;
+  };
+  return view == nullptr || !is_recent(start_time_, kAnnouncementTimeout) ||
+         std::ranges::none_of(view->pipeline.gateways, is_connected_peer);
+}
+
+Status GatewayInstance::update_position_capture(const ClusterView* view, bool must_stop) {
+  if (positions_ && position_state_.has_stopped) positions_.reset();
+  // Two connections to a PUSH socket would divide the samples of a frame.
+  const bool has_preferred_peer =
+      is_recent(peer_times_.preferred, options_.subscribes() ? kHeartbeatTimeToLive : kHeartbeatLifetime);
+  const bool is_responsible = detector_ && has_position_source() &&
+                              !(is_pushed_position_url(options_.positions) && has_preferred_peer);
+  if (is_responsible && !positions_ && may_connect_positions(view)) {
+    LOCKSTEP_ASSIGN_OR_RETURN(auto source,
+                              PositionSource::connect(options_.positions, options_.position_stream));
+    link_.set_local_state({report_});
+    positions_.emplace(std::move(source), *position_spool_);
+  }
+  if (is_responsible || !positions_) return {};
+  const TimePoint message_time = std::max(detector_close_time_, position_state_.event_time);
+  const bool awaits_positions = view != nullptr && view->awaits_positions && !shutdown_time_ &&
+                                !options_.stops_after_first_scan &&
+                                is_recent(message_time, options_.gateway.idle_timeout);
+  // A successor connects to a PUSH socket between two acquisitions, unless its job has another source.
+  const bool awaits_successor = is_pushed_position_url(options_.positions) &&
+                                position_state_.link_health.is_connected() &&
+                                !is_recent(peer_times_.positions_connected) &&
+                                (detector_ || is_recent(message_time, 2 * kAcquisitionPause));
+  if (!(must_stop ? awaits_positions : awaits_successor)) positions_->request_stop();
+  return {};
 }
 
 void GatewayInstance::update_takeover_file() {
@@ -158,19 +295,16 @@ void GatewayInstance::update_takeover_file() {
   }
 }
 
-void GatewayInstance::update_report() {
-  const double now = get_unix_time();
-  const CaptureStatistics frames =
-      detector_ ? detector_->get_statistics() : CaptureStatistics{.spooled_until_time = now};
-  const PositionCaptureState positions =
-      positions_ ? positions_->get_state() : PositionCaptureState{.spooled_until_time = now};
-  report_.is_capturing = policy_.should_capture() || is_capturing();
-  report_.has_stopped = report_.is_leaving && !report_.is_capturing;
-  report_.is_connected = frames.is_connected;
-  report_.is_position_source_connected = positions.is_connected;
-  report_.position_error = positions.error;
-  if (detector_) report_.message_count = frames.message_count;
+void GatewayInstance::update_warnings() {
   report_.warnings.clear();
+  if (frame_state_.has_link_failed && !stop_time_)
+    report_.warnings.push_back("it cannot receive from the detector " + frame_state_.connection_error);
+  if (position_state_.link_health.has_failed()) {
+    report_.warnings.push_back(fmt::format("it cannot receive positions from {}: {}", options_.positions,
+                                           position_state_.link_health.get_status().message()));
+  }
+  if (is_spool_slow() && !has_spool_failed())
+    report_.warnings.emplace_back("its spool does not keep up with the detector");
   if (report_.is_leaving && policy_.should_capture() && !has_staying_peer_)
     report_.warnings.emplace_back("it cannot leave its worker until another worker runs a gateway");
   if (report_.is_leaving && detector_ && stop_time_ && Clock::now() > *stop_time_ + kPauseWarningDelay) {
@@ -178,16 +312,32 @@ void GatewayInstance::update_report() {
         "it leaves when the detector pauses for 0.25 s, because closing its connection earlier would lose "
         "frames");
   }
-  link_.set_local_state(
-      {report_, {is_capturing(), frames.spooled_until_time}, {is_capturing(), positions.spooled_until_time}});
+}
+
+void GatewayInstance::update_report() {
+  report_.is_capturing = policy_.should_capture() || is_capturing();
+  report_.has_stopped = report_.is_leaving && !report_.is_capturing;
+  report_.is_connected = heartbeat_.is_connected != 0;
+  report_.is_position_source_connected = heartbeat_.is_position_source_connected != 0;
+  const double spooled_until_time =
+      std::min(frame_state_.spooled_until_time, position_state_.spooled_until_time);
+  report_.is_blocked =
+      has_spool_failed() && policy_.has_successor() && get_unix_time() > spooled_until_time + kBlockedSeconds;
+  report_.position_error = position_state_.error;
+  if (detector_) report_.message_count = frame_state_.message_count;
+  update_warnings();
+  link_.set_local_state({report_,
+                         {detector_ != nullptr, frame_state_.spooled_until_time},
+                         {positions_.has_value(), position_state_.spooled_until_time},
+                         shutdown_time_.has_value()});
 }
 
 void GatewayInstance::send_heartbeats(const ClusterView& view) {
   if (!view.heartbeat_socket || Clock::now() < next_heartbeat_time_) return;
   next_heartbeat_time_ = Clock::now() + kHeartbeatInterval;
   for (const auto& [id, address] : view.peer_addresses) {
-    view.heartbeat_socket->send_heartbeat(
-        address, {id, report_.job_id, uint32_t{report_.is_standby}, uint32_t{report_.is_connected}});
+    heartbeat_.receiver_id = id;
+    view.heartbeat_socket->send_heartbeat(address, heartbeat_);
   }
 }
 
@@ -195,18 +345,12 @@ Status GatewayInstance::advance_state(StopRequest stop_request) {
   const std::shared_ptr<const ClusterView> view = link_.get_view();
   const CaptureEvidence evidence = collect_evidence(view.get(), stop_request);
   policy_.handle_evidence(evidence);
-  if (!detector_ && policy_.should_capture() && may_connect()) {
-    report_.is_capturing = true;
-    LOCKSTEP_RETURN_IF_ERROR(start_captures());
-  }
-  if (detector_ && !policy_.should_capture()) stop_captures(view.get(), evidence.has_heard_successor);
-  if (detector_ && stop_time_ && detector_->wait_until_stopped({})) {
-    detector_.reset();
-    positions_.reset();
-  }
+  LOCKSTEP_RETURN_IF_ERROR(update_detector_capture(view.get(), evidence.must_stop));
+  LOCKSTEP_RETURN_IF_ERROR(update_position_capture(view.get(), evidence.must_stop));
+  inspect_captures();
   update_takeover_file();
   update_report();
-  if (view && detector_ && !stop_time_ && !report_.is_leaving) send_heartbeats(*view);
+  if (view && (is_capturing() || shutdown_time_)) send_heartbeats(*view);
   return {};
 }
 

@@ -23,19 +23,38 @@ class GatewayInstance {
   /// Exchanges heartbeats, and starts or stops the captures. Call it every few milliseconds.
   Status advance_state(StopRequest stop_request);
 
-  bool is_capturing() const { return detector_ != nullptr; }
+  bool is_capturing() const { return detector_ != nullptr || positions_.has_value(); }
   /// Returns whether it has stopped, and its spools are empty or no controller will route them.
   bool is_finished() const;
   uint64_t get_spool_bytes() const { return frame_spool_->get_statistics().size_bytes; }
 
  private:
+  /// When the latest heartbeat arrived from a peer that:
+  struct PeerTimes {
+    TimePoint preferred;            ///< Should read a pushed position source instead of this gateway.
+    TimePoint positions_connected;  ///< Stays, and is connected to the position source.
+    TimePoint receiving_positions;
+    TimePoint shutting_down;
+  };
+
+  /// Updates `frame_state_`, `position_state_` and `heartbeat_`.
+  void inspect_captures();
+  bool has_spool_failed() const;
+  bool is_spool_slow() const;
   CaptureEvidence collect_evidence(const ClusterView* view, StopRequest stop_request);
+  void handle_heartbeat(const Heartbeat& peer, JobId current_job_id, CaptureEvidence& evidence);
   void inspect_peers(const ClusterView& view, CaptureEvidence& evidence);
-  Status start_captures();
+  /// Returns whether no successor can be expected during a worker's shutdown.
+  bool is_cluster_stopping(const ClusterView* view) const;
   /// The controller should know each gateway that may hold frames, so a capture is normally announced first.
   bool may_connect() const;
-  void stop_captures(const ClusterView* view, bool has_successor);
+  Status start_detector_capture();
+  Status update_detector_capture(const ClusterView* view, bool must_stop);
+  bool has_position_source() const;
+  bool may_connect_positions(const ClusterView* view) const;
+  Status update_position_capture(const ClusterView* view, bool must_stop);
   void update_takeover_file();
+  void update_warnings();
   void update_report();
   void send_heartbeats(const ClusterView& view);
 
@@ -52,10 +71,15 @@ class GatewayInstance {
   std::optional<TimePoint> stop_time_;  ///< When `detector_` was first asked to stop.
   std::map<GatewayId, uint64_t> peer_revisions_;
   bool has_staying_peer_ = false;
-  /// At the primary's latest heartbeat, no coordinator had answered for some time.
-  bool has_heard_primary_during_outage_ = false;
+  CaptureStatistics frame_state_;
+  PositionCaptureState position_state_;
+  Heartbeat heartbeat_;  ///< What this gateway tells its peers.
+  PeerTimes peer_times_;
+  TimePoint spool_alarm_time_;
+  TimePoint detector_close_time_;
   const TimePoint start_time_ = Clock::now();
   TimePoint evidence_time_ = start_time_;
+  TimePoint idle_time_ = start_time_;  ///< When the policy last needed no capture.
   TimePoint next_heartbeat_time_;
   std::optional<TimePoint> shutdown_time_;
 };

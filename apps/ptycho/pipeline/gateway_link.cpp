@@ -1,6 +1,7 @@
 #include "ptycho/pipeline/gateway_link.h"
 
 #include "ptycho/control/gateway_table.h"
+#include "ptycho/positions/position_source.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -67,6 +68,34 @@ void GatewayLink::watch_pipeline(const std::stop_token& stop_token) {
   }
 }
 
+bool GatewayLink::is_series_in_progress(double time) {
+  return frame_forwarder_->is_series_in_progress(time, to_seconds(options_.gateway.idle_timeout));
+}
+
+bool GatewayLink::awaits_positions(const ClusterView& view) {
+  if (options_.socket_index != 0 || !is_position_url(options_.positions)) return false;
+  if (is_series_in_progress(view.stop_request_time)) return true;
+  GatewayReport report;
+  frame_forwarder_->fill_report(report);
+  if (report.has_parts() && report.frames.parts.front().start_time <= view.stop_request_time) return true;
+  return std::ranges::any_of(view.pipeline.controller.active_scan_names, [&](const std::string& name) {
+    const Result<ScanStatus> scan = read_scan_status(*client_, name);
+    return !scan.ok() ||
+           (scan->start_time <= view.stop_request_time && !scan->is_paired && !scan->is_finished);
+  });
+}
+
+bool GatewayLink::is_cluster_stopping(const PipelineState& state) const {
+  if (const std::lock_guard lock(mutex_); !local_state_.is_shutting_down) return false;
+  const Result<ClusterInfo> cluster = client_->get_cluster();
+  return cluster.ok() && std::ranges::all_of(cluster->workers, [&](const WorkerInfo& worker) {
+           return worker.state == "lost" || std::ranges::any_of(state.gateways, [&](const auto& entry) {
+                    return entry.second.worker_id == worker.worker_id && entry.second.is_leaving &&
+                           entry.second.is_capturing;
+                  });
+         });
+}
+
 void GatewayLink::apply_state(PipelineState state) {
   frame_forwarder_->set_routes(state.controller.routes);
   position_forwarder_->set_routes(state.controller.routes);
@@ -84,6 +113,12 @@ void GatewayLink::apply_state(PipelineState state) {
       view.peer_addresses[id] = *address;
     }
   }
+  if (view.pipeline.is_stopping) {
+    view.stop_request_time =
+        previous && previous->pipeline.is_stopping ? previous->stop_request_time : get_unix_time();
+    view.awaits_positions = awaits_positions(view);
+  }
+  view.is_cluster_stopping = is_cluster_stopping(view.pipeline);
   const std::lock_guard lock(mutex_);
   view_ = std::make_shared<const ClusterView>(std::move(view));
   report_signal_.notify_waiters();

@@ -14,6 +14,7 @@ struct LocalGatewayState {
   GatewayReport report;  ///< Without the fields of the spools, the heartbeat port and the query.
   CaptureProgress frames;
   CaptureProgress positions;
+  bool is_shutting_down = false;
 };
 
 /// What a gateway has last learned from the cluster.
@@ -22,6 +23,10 @@ struct ClusterView {
   std::shared_ptr<const HeartbeatSocket> heartbeat_socket;  ///< Null if it cannot be bound.
   std::map<GatewayId, HeartbeatAddress> peer_addresses;     ///< Of the other gateways of the socket.
   TimePoint receive_time = Clock::now();
+  double stop_request_time = 0;   ///< The Unix time of the first view with PipelineState::is_stopping.
+  bool awaits_positions = false;  ///< A series that began before that time may still get live positions.
+  bool is_cluster_stopping =
+      false;  ///< It is shutting down, and every live worker has a gateway that leaves.
 };
 
 /// Works in threads of its own, which retry through any outage. Only the destructor can block.
@@ -34,6 +39,8 @@ class GatewayLink {
   void set_local_state(LocalGatewayState state);
   /// Returns null until a coordinator has answered.
   std::shared_ptr<const ClusterView> get_view() const;
+  /// Returns whether a series that began by `time` may still get messages. Requires a view.
+  bool is_series_in_progress(double time);
   /// Returns whether the latest report is published and has GatewayReport::is_capturing.
   bool is_capture_announced() const { return is_capture_announced_; }
   /// Returns whether the spools are empty and a report has said so, after GatewayReport::has_stopped was set.
@@ -43,6 +50,8 @@ class GatewayLink {
   void watch_pipeline(const std::stop_token& stop_token);
   Status start_forwarding();
   void apply_state(PipelineState state);
+  bool awaits_positions(const ClusterView& view);
+  bool is_cluster_stopping(const PipelineState& state) const;
   void publish_reports(const std::stop_token& stop_token);
   GatewayReport make_report();
 

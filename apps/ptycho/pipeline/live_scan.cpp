@@ -50,13 +50,15 @@ class LiveScanMonitor {
     }
     LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, store_.read_state());
     scan.message_status = state.check_messages();
+    // An unreachable gateway may still deliver the start message or the frames.
+    const bool is_provisional = std::ranges::any_of(scans, &ScanStatus::is_provisional);
+    if (!is_provisional) provisional_time_ = Clock::now();
+    const bool awaits_gateway = is_provisional && Clock::now() <= provisional_time_ + kNextVersionTimeout;
     // A failed scan is reported only once its positions are stored, so that it can be reconstructed again.
-    if (scan.status.error.empty() ? scan.status.is_submitted() : scan.status.is_finished) return true;
-    // An unreachable gateway may still deliver the start message.
-    if (std::ranges::none_of(scans, &ScanStatus::is_provisional)) provisional_time_ = Clock::now();
-    if (std::ranges::none_of(scans, &ScanStatus::is_provisional) ||
-        Clock::now() > provisional_time_ + kNextVersionTimeout)
-      LOCKSTEP_RETURN_IF_ERROR(check_start_messages(scans));
+    if (scan.status.error.empty() ? scan.status.is_submitted() : scan.status.is_finished && !awaits_gateway)
+      return true;
+    if (!awaits_gateway) LOCKSTEP_RETURN_IF_ERROR(check_start_messages(scans));
+    LOCKSTEP_RETURN_IF_ERROR(check_unreachable_gateways(state, scans));
     if (job.has_ended()) {
       return scan.message_status.ok() ? Status(ErrorCode::kCancelled, "the pipeline was stopped")
                                       : scan.message_status;
@@ -72,6 +74,27 @@ class LiveScanMonitor {
   }
 
  private:
+  /// Nobody can tell a series in an unreachable spool from one that has not begun. kDeadlineExceeded ends the
+  /// command, and leaves the pipeline running for the second case.
+  Status check_unreachable_gateways(const PipelineState& state, const std::vector<ScanStatus>& scans) {
+    const bool has_active_scan = !std::ranges::all_of(scans, &ScanStatus::is_finished);
+    for (const auto& [id, gateway] : state.gateways) {
+      auto& [revision, change_time] = report_changes_[id];
+      if (std::exchange(revision, gateway.revision) != gateway.revision || has_active_scan)
+        change_time = Clock::now();
+      if (state.is_reachable(id) || !gateway.may_hold_messages() ||
+          Clock::now() <= change_time + kNextVersionTimeout)
+        continue;
+      return make_error(
+          ErrorCode::kDeadlineExceeded,
+          "the gateway on worker {0} is unreachable, and its spool may hold the series; job {1} "
+          "still stores and solves a series that arrives: see `lockstep pipeline status {2}`, or end it with "
+          "`lockstep pipeline stop {2}`",
+          gateway.worker_id, job_id_, options_.name);
+    }
+    return {};
+  }
+
   void show_progress(const ScanStatus& status, const PipelineState& state) {
     if (!status.error.empty() && !std::exchange(has_printed_error_, true)) {
       progress_.print_message("the scan is being stored, but cannot be reconstructed: " + status.error);
@@ -92,6 +115,7 @@ class LiveScanMonitor {
   uint64_t message_count_ = 0;
   TimePoint stop_time_ = Clock::now() + kMalformedStreamTimeout;
   TimePoint provisional_time_ = Clock::now();  ///< Since when a scan has been provisional.
+  std::map<GatewayId, std::pair<uint64_t, TimePoint>> report_changes_;  ///< The latest revision and its time.
   bool has_printed_error_ = false;
   std::set<std::string> skipped_scan_names_;
 };

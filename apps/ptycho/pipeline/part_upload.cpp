@@ -67,6 +67,7 @@ class PartUpload {
       const uint64_t first_number = next_number;
       const Result<uint64_t> read =
           context_.spool.read_records(first_number, {}, [&](const SpoolRecord& record) {
+            check_skipped_records(next_number, std::min(record.sequence_number, part.end_sequence_number));
             next_number = record.sequence_number + 1;
             if (next_number > part.end_sequence_number)
               return Status(ErrorCode::kCancelled, "end of the part");
@@ -74,14 +75,27 @@ class PartUpload {
           });
       if (next_number > part.end_sequence_number) break;
       LOCKSTEP_RETURN_IF_ERROR(read.status());
-      // The remaining records were released before a restart, or lost with the power.
-      if (next_number == first_number) break;
+      if (next_number == first_number) break;  // The spool has no later record.
       record_acknowledgement();
     }
+    check_skipped_records(next_number, part.end_sequence_number);
     return {};
   }
 
+  /// The spool lacks these records. They were released before a restart, or else they are lost.
+  void check_skipped_records(uint64_t first_number, uint64_t end_number) {
+    if (first_number >= end_number || context_.spool.get_statistics().released_sequence_number >= end_number)
+      return;
+    const std::lock_guard lock(context_.mutex);
+    context_.table.handle_record_lost(id_);
+    context_.loss_warning = fmt::format("its spool has lost messages of {} to a disk fault", stream_name_);
+  }
+
   Status copy_record(const Part& part, const SpoolRecord& record) {
+    if (record.kind == SpoolRecordKind::kCorrupt) {
+      check_skipped_records(record.sequence_number, record.sequence_number + 1);
+      return {};
+    }
     if (record.kind == SpoolRecordKind::kPosition)
       return append_record(record.sequence_number, record.payload);
     if (context_.content == SpoolContent::kPositions || record.kind == SpoolRecordKind::kSeriesEnd) return {};

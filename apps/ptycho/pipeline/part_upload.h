@@ -20,6 +20,7 @@ struct ForwardingContext {
   std::condition_variable changed;
   PartTable table;
   std::map<PartId, std::string> upload_errors;
+  std::string loss_warning;  ///< About the latest record that was corrupt or absent.
   bool is_closing = false;
 };
 

@@ -11,6 +11,7 @@
 #include "ptycho/formats/files/probe_file.h"
 #include "ptycho/formats/input_error.h"
 #include "ptycho/pipeline/services.h"
+#include "ptycho/pipeline/socket_claims.h"
 #include "ptycho/positions/position_source.h"
 #include "ptycho/stages/filter_stage.h"
 
@@ -103,20 +104,22 @@ Status attach_files(Program& program, PipelineOptions& options) {
 }
 
 Result<Job> make_pipeline_job(PipelineOptions options, std::map<std::string, std::string> further_files) {
-  Job job{.name = "pipeline " + options.name, .required_labels = options.reconstruction.labels};
+  Job job{.name = std::string(kPipelineJobNamePrefix) + options.name,
+          .required_labels = options.reconstruction.labels};
   Stage stage{.kind = StageKind::kService, .program = {.files = std::move(further_files)}};
   LOCKSTEP_RETURN_IF_ERROR(attach_files(stage.program, options));
   stage.max_infrastructure_failures = kStandingPipelineFailureLimit;
   if (!options.stops_after_first_scan) stage.max_user_failures = kStandingPipelineFailureLimit;
   for (options.socket_index = 0; options.socket_index < options.get_socket_count(); ++options.socket_index) {
     Stage& gateway = job.stages.emplace_back(stage);
-    gateway.name = fmt::format("{}-{}", kGatewayFunctionName, options.socket_index);
+    gateway.name = make_gateway_stage_name(options, options.socket_index);
     gateway.function = kGatewayFunctionName;
     gateway.parameters = encode_pipeline_options(options);
     gateway.process_count = kGatewaysPerSocket;
-    gateway.stateful_service = {.state_name = fmt::format("{}-{}", gateway.name, options.name),
-                                .required_labels = get_gateway_labels(options, options.socket_index),
-                                .shutdown_timeout = kGatewayShutdownTimeout};
+    gateway.stateful_service = {
+        .state_name = fmt::format("{}-{}-{}", kGatewayFunctionName, options.socket_index, options.name),
+        .required_labels = get_gateway_labels(options, options.socket_index),
+        .shutdown_timeout = kGatewayShutdownTimeout};
   }
   stage.function = kControllerFunctionName;
   stage.parameters = encode_pipeline_options(options);
@@ -125,7 +128,7 @@ Result<Job> make_pipeline_job(PipelineOptions options, std::map<std::string, std
   return job;
 }
 
-Result<JobId> submit_services(Client& client, PipelineOptions options,
+Result<JobId> submit_services(Client& client, const PipelineOptions& options,
                               std::map<std::string, std::string> further_files, bool is_update) {
   LOCKSTEP_RETURN_IF_ERROR(validate_pipeline_options(options));
   if (!options.positions.empty()) LOCKSTEP_RETURN_IF_ERROR(check_rank_count(client, options.reconstruction));
@@ -141,11 +144,23 @@ Result<JobId> submit_services(Client& client, PipelineOptions options,
                       "pipeline {} is already running as job {}; use `pipeline update`", options.name,
                       state.job_id);
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const Job job, make_pipeline_job(std::move(options), std::move(further_files)));
+  LOCKSTEP_RETURN_IF_ERROR(check_socket_claims(client, options));
+  LOCKSTEP_ASSIGN_OR_RETURN(const Job job, make_pipeline_job(options, std::move(further_files)));
   if (state.is_stopping) LOCKSTEP_RETURN_IF_ERROR(store.withdraw_stop_request());
+  // The state of another user's pipeline looks empty.
+  if (const Status claim = store.claim_name(); !claim.ok()) {
+    if (claim.code() != ErrorCode::kAlreadyExists) return claim;
+    return make_error(ErrorCode::kAlreadyExists, "the pipeline name {} belongs to another user",
+                      options.name);
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(const JobId job_id, client.submit_job(job));
-  LOCKSTEP_RETURN_IF_ERROR(store.set_job_id(job_id));
-  return job_id;
+  Status status = store.set_job_id(job_id);
+  // An update's job replaces the running one in any case, and its controller publishes the job's ID too.
+  if (is_update) return job_id;
+  if (status.ok()) status = check_socket_claims(client, options, job_id);
+  if (status.ok()) return job_id;
+  if (client.cancel_job(job_id).ok()) return status;
+  return status.with_context(fmt::format("job {} may still run; check `lockstep job list`", job_id));
 }
 
 /// Returns what the pipeline's start still waits for, or an empty text.
@@ -190,13 +205,13 @@ Status validate_pipeline_options(const PipelineOptions& options) {
   return validate_solver_parameters(reconstruction.parameters.solver);
 }
 
-Result<JobId> submit_pipeline(Client& client, PipelineOptions options,
+Result<JobId> submit_pipeline(Client& client, const PipelineOptions& options,
                               std::map<std::string, std::string> further_files) {
-  return submit_services(client, std::move(options), std::move(further_files), false);
+  return submit_services(client, options, std::move(further_files), false);
 }
 
-Result<JobId> update_pipeline(Client& client, PipelineOptions options) {
-  return submit_services(client, std::move(options), {}, true);
+Result<JobId> update_pipeline(Client& client, const PipelineOptions& options) {
+  return submit_services(client, options, {}, true);
 }
 
 Result<JobInfo> get_pipeline_job(Client& client, JobId job_id) {

@@ -12,13 +12,14 @@ Status validate_pipeline_options(const PipelineOptions& options);
 
 /// Uploads the running executable, which must register the functions of services.h, and the files that
 /// `options` names. A relative positions path with kSeriesPlaceholder refers to `further_files`.
-/// Returns kAlreadyExists if a pipeline of this name is running.
-Result<JobId> submit_pipeline(Client& client, PipelineOptions options,
+/// Returns kAlreadyExists if a pipeline of this name is running or belongs to another user, or if another
+/// pipeline reads one of its PUSH sockets. An error leaves no job.
+Result<JobId> submit_pipeline(Client& client, const PipelineOptions& options,
                               std::map<std::string, std::string> further_files = {});
 
 /// Submits a job whose services take over the scans and sockets of the running pipeline of this name.
 /// Returns kNotFound if there is none.
-Result<JobId> update_pipeline(Client& client, PipelineOptions options);
+Result<JobId> update_pipeline(Client& client, const PipelineOptions& options);
 
 /// Returns the job of a pipeline, or its error if it has failed or was cancelled.
 Result<JobInfo> get_pipeline_job(Client& client, JobId job_id);

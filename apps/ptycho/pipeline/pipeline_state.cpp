@@ -150,6 +150,15 @@ Result<PipelineState> PipelineStore::wait_for_state(Duration timeout) {
   return state;
 }
 
+Result<std::string> PipelineStore::read_owner() const {
+  LOCKSTEP_ASSIGN_OR_RETURN(const DatasetInfo command, client_->get_dataset(prefix_ + kCommandName));
+  return command.user;
+}
+
+Status PipelineStore::claim_name() const {
+  return client_->create_stream(prefix_ + kCommandName, {.attributes = {{kRecordKey, "0"}}});
+}
+
 Status PipelineStore::set_job_id(JobId job_id) const {
   return create_or_replace_record(*client_, prefix_ + kCommandName, fmt::format("{:x}", job_id.value));
 }
@@ -159,8 +168,7 @@ Status PipelineStore::withdraw_stop_request() const {
 }
 
 Status PipelineStore::request_stop() const {
-  LOCKSTEP_RETURN_IF_ERROR(
-      client_->create_stream(prefix_ + kCommandName, {.attributes = {{kRecordKey, "0"}}}));
+  LOCKSTEP_RETURN_IF_ERROR(claim_name());
   return client_->seal_stream(prefix_ + kCommandName);
 }
 

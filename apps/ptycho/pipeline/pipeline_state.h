@@ -32,6 +32,11 @@ class PipelineStore {
   /// Returns once the state has changed since the previous call, or after `timeout`. Not thread-safe.
   Result<PipelineState> wait_for_state(Duration timeout);
 
+  /// Returns the user who has started the pipeline. Returns kNotFound if nobody has, and kPermissionDenied if
+  /// the client may not read the pipeline.
+  Result<std::string> read_owner() const;
+  /// Makes the client's user the owner. Returns kAlreadyExists if the pipeline has another one.
+  Status claim_name() const;
   Status set_job_id(JobId job_id) const;
   Status withdraw_stop_request() const;
   Status request_stop() const;

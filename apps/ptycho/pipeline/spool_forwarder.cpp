@@ -17,6 +17,8 @@ constexpr double kWarningFraction = 0.1;
 constexpr double kWarningCapacitySeconds = 60;
 
 Result<RecordSummary> summarize_record(const SpoolRecord& record, SpoolContent content) {
+  if (record.kind == SpoolRecordKind::kCorrupt || record.kind == SpoolRecordKind::kInterruption)
+    return RecordSummary();
   if (record.kind == SpoolRecordKind::kMalformedMessage)
     return Status(ErrorCode::kInvalidArgument, std::string(to_string_view(record.payload)));
   RecordSummary summary{.kind = record.kind == SpoolRecordKind::kSeriesStart ? Kind::kStart
@@ -34,14 +36,18 @@ Result<RecordSummary> summarize_record(const SpoolRecord& record, SpoolContent c
   summary.series = normalize_series_id(message.series);
   summary.first_index = message.frame_index;
   summary.end_index = message.frame_index + 1;
-  if (summary.kind == Kind::kData) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const StoredFrame stored, parse_stored_frame(message.body));
-    summary.frame_bytes = to_string_view(stored.frame.bytes);
-  }
+  if (summary.kind == Kind::kData) LOCKSTEP_RETURN_IF_ERROR(parse_stored_frame(message.body).status());
   if (summary.kind != Kind::kStart) return summary;
   LOCKSTEP_ASSIGN_OR_RETURN(const ScanMetadata metadata, decode_scan_metadata(message.body));
   summary.announced_frame_count = metadata.frame_count;
   return summary;
+}
+
+/// Two gateways may encode one frame differently. Requires a frame that summarize_record has accepted.
+ByteSpan decode_pixels(const SpoolRecord& record, std::vector<std::byte>& buffer) {
+  const FrameView frame = parse_stored_frame(parse_captured_message(record.payload)->body)->frame;
+  const Result<FrameView> raw_frame = decompress_frame(frame, buffer);
+  return raw_frame.ok() ? raw_frame->bytes : frame.bytes;
 }
 
 void add_spool_warnings(const SpoolStatistics& statistics, std::vector<std::string>& warnings) {
@@ -59,6 +65,13 @@ void add_spool_warnings(const SpoolStatistics& statistics, std::vector<std::stri
   }
 }
 
+/// A report that is ahead of the spool describes other records: the disk and the clock were both set back.
+SpoolReport select_initial_report(const Spool& spool, const SpoolReport& published) {
+  const bool describes_spool = published.spool_id == spool.get_identity() &&
+                               published.end_sequence_number <= spool.get_statistics().end_sequence_number;
+  return describes_spool ? published : SpoolReport{spool.get_identity()};
+}
+
 }  // namespace
 
 SpoolForwarder::SpoolForwarder(Client& client, Spool& spool, SpoolContent content,
@@ -69,9 +82,7 @@ SpoolForwarder::SpoolForwarder(Client& client, Spool& spool, SpoolContent conten
                .content = content,
                .replica_labels = std::move(replica_labels),
                .report_signal = report_signal,
-               .table = {content, published.spool_id == spool.get_identity()
-                                      ? published
-                                      : SpoolReport{spool.get_identity()}}},
+               .table = {content, select_initial_report(spool, published)}},
       index_thread_([this](const std::stop_token& stop_token) { index_records(stop_token); }) {}
 
 SpoolForwarder::~SpoolForwarder() {
@@ -98,6 +109,11 @@ void SpoolForwarder::handle_report_published(const SpoolReport& report) {
   context_.table.handle_report_published(report);
 }
 
+bool SpoolForwarder::is_series_in_progress(double time, double idle_timeout_seconds) {
+  const std::lock_guard lock(context_.mutex);
+  return context_.table.is_series_in_progress(time, idle_timeout_seconds);
+}
+
 void SpoolForwarder::fill_report(GatewayReport& report) {
   const SpoolStatistics statistics = context_.spool.get_statistics();
   const bool has_frames = context_.content == SpoolContent::kFrames;
@@ -113,6 +129,7 @@ void SpoolForwarder::fill_report(GatewayReport& report) {
   report.is_capturing |= indexed_sequence_number_ != statistics.end_sequence_number;
   report.malformed_message_count += malformed_message_count_;
   if (malformed_message_count_ > 0) report.malformed_message_error = malformed_message_error_;
+  if (!context_.loss_warning.empty()) report.warnings.push_back(context_.loss_warning);
   if (!context_.upload_errors.empty()) report.forwarding_error = context_.upload_errors.begin()->second;
   if (!read_status_.ok()) report.forwarding_error = "cannot read the spool: " + read_status_.message();
 }
@@ -123,8 +140,13 @@ bool SpoolForwarder::add_record(const SpoolRecord& record) {
   summary.sequence_number = record.sequence_number;
   summary.arrival_time = record.arrival_time;
   const std::lock_guard lock(context_.mutex);
+  std::vector<std::byte> pixels;
+  if (record.kind == SpoolRecordKind::kFrame && parsed.ok() && context_.table.needs_frame_bytes(summary))
+    summary.frame_bytes = to_string_view(decode_pixels(record, pixels));
   if (!context_.table.add_record(summary)) return false;
   if (summary.kind == Kind::kStart) context_.report_signal.notify_waiters();
+  if (record.kind == SpoolRecordKind::kCorrupt)
+    context_.loss_warning = "its spool has lost messages to a disk fault";
   if (parsed.ok()) return true;
   malformed_message_error_ = parsed.status().message();
   if (std::has_single_bit(++malformed_message_count_))

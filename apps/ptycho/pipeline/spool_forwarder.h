@@ -24,6 +24,8 @@ class SpoolForwarder {
   void set_capture_progress(CaptureProgress progress);
   void set_routes(const Routes& routes);
   void handle_report_published(const SpoolReport& report);
+  /// See PartTable::is_series_in_progress.
+  bool is_series_in_progress(double time, double idle_timeout_seconds);
   /// Adds the state of this spool to `report`.
   void fill_report(GatewayReport& report);
 

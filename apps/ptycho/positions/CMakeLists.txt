@@ -1,2 +1,1 @@
-pkg_check_modules(ZMQ REQUIRED IMPORTED_TARGET libzmq)
-lockstep_add_library(lockstep_ptycho_positions lockstep_ptycho_messages PkgConfig::ZMQ)
+lockstep_add_library(lockstep_ptycho_positions lockstep_ptycho_gateway)

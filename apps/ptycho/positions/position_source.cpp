@@ -1,10 +1,10 @@
 #include "ptycho/positions/position_source.h"
 
-#include <zmq_addon.hpp>
+#include <thread>
 
-#include "lockstep/records.h"
 #include "ptycho/formats/input_error.h"
 #include "ptycho/formats/messages/position_samples.h"
+#include "ptycho/gateway/detector_connection.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -13,6 +13,14 @@ using Events = std::vector<PositionEvent>;
 
 constexpr std::string_view kSchemeSeparator = "://";
 constexpr uint16_t kPandaboxDataPort = 8889;
+constexpr Duration kConnectTimeout = std::chrono::seconds(1);
+constexpr Duration kHandshakeTimeout = std::chrono::seconds(3);
+constexpr Duration kReceiveTimeout = std::chrono::milliseconds(10);
+constexpr Duration kReconnectDelay = std::chrono::milliseconds(50);
+/// A wrong channel name fails on every connection.
+constexpr Duration kInputErrorReconnectDelay = std::chrono::milliseconds(400);
+constexpr size_t kMaximumMessageSizeBytes = size_t{64} << 20;
+constexpr size_t kPandaboxBufferSizeBytes = size_t{64} << 10;
 
 /// Returns the scheme and the address.
 std::pair<std::string_view, std::string_view> split_url(std::string_view url) {
@@ -20,109 +28,146 @@ std::pair<std::string_view, std::string_view> split_url(std::string_view url) {
   return {scheme, url.substr(std::min(url.size(), scheme.size() + kSchemeSeparator.size()))};
 }
 
-ByteSpan get_bytes(const zmq::message_t& message) { return to_bytes(message.to_string_view()); }
+Result<TcpAddress> parse_source_address(std::string_view url) {
+  const auto [scheme, address] = split_url(url);
+  std::string endpoint = fmt::format("tcp://{}", address);
+  if (scheme == "pandabox" && address.find(':') == std::string_view::npos)
+    endpoint += fmt::format(":{}", kPandaboxDataPort);
+  Result<TcpAddress> parsed = parse_tcp_address(endpoint);
+  if (parsed.ok() && (scheme == "pandabox" || scheme == "tcp" || scheme == "sub+tcp" || scheme == "pull+tcp"))
+    return parsed;
+  return make_input_error(
+      "the position source is {}, expected pandabox://HOST, tcp://HOST:PORT or pull+tcp://HOST:PORT",
+      quote_input(url));
+}
 
-/// Owns the socket and converts the exceptions of cppzmq.
+/// Decides when to connect and when to receive.
 class SocketSource : public PositionSource {
  public:
   Result<Events> read_events(Duration timeout) final {
-    try {
-      return receive_events(
-          std::chrono::ceil<std::chrono::milliseconds>(std::max(timeout, Duration::zero())));
-    } catch (const zmq::error_t& error) {
-      if (error.num() == EINTR) return Events();
-      return make_error(ErrorCode::kUnavailable, "cannot receive positions: {}", error.what());
-    }
+    const TimePoint deadline = Clock::now() + timeout;
+    const bool was_connected = is_connected();
+    do {
+      if (has_connection()) {
+        Result<Events> events = receive_events();
+        if (!events.ok() || !events->empty()) return events;
+      } else if (!is_closing_ && Clock::now() >= reconnect_time_) {
+        record_status(open_connection());
+      } else {
+        std::this_thread::sleep_for(kReceiveTimeout);
+      }
+    } while (is_connected() == was_connected && Clock::now() < deadline);
+    return Events();
   }
+
+  void request_close() final { is_closing_ = true; }
+  bool has_closed() const final { return is_closing_ && !has_connection(); }
+  const LinkHealth& get_link_health() const final { return link_health_; }
 
  protected:
-  explicit SocketSource(zmq::socket_type type) : socket_(make_socket(type)) {}
+  virtual bool has_connection() const = 0;
+  virtual Status open_connection() = 0;
+  /// Waits for a few milliseconds at most.
+  virtual Result<Events> receive_events() = 0;
 
-  zmq::socket_t make_socket(zmq::socket_type type) {
-    zmq::socket_t socket(context_, type);
-    // This end sends nothing, so only keepalives show that the source has lost power.
-    constexpr int kKeepaliveSeconds = 5;
-    socket.set(zmq::sockopt::tcp_keepalive, 1);
-    socket.set(zmq::sockopt::tcp_keepalive_idle, kKeepaliveSeconds);
-    socket.set(zmq::sockopt::tcp_keepalive_intvl, kKeepaliveSeconds);
-    socket.set(zmq::sockopt::linger, 0);
-    return socket;
+  bool is_closing() const { return is_closing_; }
+  void record_status(const Status& status, Duration reconnect_delay = kReconnectDelay) {
+    link_health_.record_status(status, Clock::now());
+    reconnect_time_ = Clock::now() + reconnect_delay;
   }
 
-  virtual Result<Events> receive_events(std::chrono::milliseconds timeout) = 0;
-
-  zmq::context_t context_;
-  zmq::socket_t socket_;
+ private:
+  LinkHealth link_health_;
+  TimePoint reconnect_time_;
+  bool is_closing_ = false;
 };
 
 class JsonSource final : public SocketSource {
  public:
-  JsonSource(zmq::socket_type type, const std::string& endpoint, std::unique_ptr<PositionParser> parser)
-      : SocketSource(type), parser_(std::move(parser)), monitor_(context_, zmq::socket_type::pair) {
-    constexpr const char* kMonitorEndpoint = "inproc://monitor";
-    constexpr int64_t kMaximumMessageSizeBytes = 64 << 20;
-    zmq_socket_monitor(socket_.handle(), kMonitorEndpoint,
-                       ZMQ_EVENT_HANDSHAKE_SUCCEEDED | ZMQ_EVENT_DISCONNECTED);
-    monitor_.connect(kMonitorEndpoint);
-    socket_.set(zmq::sockopt::maxmsgsize, kMaximumMessageSizeBytes);
-    if (type == zmq::socket_type::sub) socket_.set(zmq::sockopt::subscribe, "");
-    socket_.connect(endpoint);
-  }
-
-  /// ZeroMQ's I/O thread would block on an event for a closed monitor.
-  ~JsonSource() override { zmq_socket_monitor(socket_.handle(), nullptr, 0); }
-
-  bool is_connected() const override { return is_connected_; }
+  JsonSource(TcpAddress address, bool subscribes, std::unique_ptr<PositionParser> parser)
+      : address_(std::move(address)), subscribes_(subscribes), parser_(std::move(parser)) {}
 
  private:
-  Result<Events> receive_events(std::chrono::milliseconds timeout) override {
-    std::array<zmq::pollitem_t, 2> items{
-        {{socket_.handle(), 0, ZMQ_POLLIN}, {monitor_.handle(), 0, ZMQ_POLLIN}}};
-    zmq::poll(items, timeout);
-    zmq::multipart_t parts;
-    while (parts.recv(monitor_, ZMQ_DONTWAIT)) {
-      is_connected_ =
-          *decode_value<uint16_t>(get_bytes(parts.front()).first(sizeof(uint16_t))) != ZMQ_EVENT_DISCONNECTED;
-    }
-    if (!parts.recv(socket_, ZMQ_DONTWAIT)) return Events();
-    // A publisher may send a topic first.
-    return parser_->parse_input(get_bytes(parts.back()));
+  bool has_connection() const override { return connection_.has_value(); }
+
+  Status open_connection() override {
+    const auto has_timed_out = [deadline = Clock::now() + kHandshakeTimeout] {
+      return Clock::now() > deadline;
+    };
+    Result<DetectorConnection> connection = DetectorConnection::open(address_, subscribes_, has_timed_out);
+    if (connection.status().code() == ErrorCode::kCancelled)
+      return {ErrorCode::kUnavailable, "the sender does not complete the ZeroMQ handshake"};
+    LOCKSTEP_ASSIGN_OR_RETURN(connection_, std::move(connection));
+    return {};
   }
 
-  std::unique_ptr<PositionParser> parser_;
-  zmq::socket_t monitor_;
-  bool is_connected_ = false;
+  Result<Events> receive_events() override {
+    if (message_index_ == batch_.messages.size()) receive_batch();
+    if (message_index_ == batch_.messages.size()) return Events();
+    // A publisher may send a topic first.
+    const ByteSpan message = batch_.messages[message_index_++].back();
+    if (message.size() > kMaximumMessageSizeBytes) {
+      return make_input_error("a position message of {} bytes exceeds the limit of {} bytes", message.size(),
+                              kMaximumMessageSizeBytes);
+    }
+    return parser_->parse_input(message);
+  }
+
+  void receive_batch() {
+    if (is_closing()) {
+      close_deadline_ = std::min(close_deadline_, Clock::now() + (subscribes_ ? Duration() : kPauseTimeout));
+      connection_->request_close(close_deadline_);
+    }
+    Result<MessageBatch> batch = connection_->receive_messages();
+    record_status(batch.ok() ? connection_->check_responsiveness() : batch.status());
+    if (!batch.ok()) return connection_.reset();
+    batch_ = std::move(*batch);
+    message_index_ = 0;
+  }
+
+  /// A closing connection to a PUSH socket waits this long for a pause.
+  static constexpr Duration kPauseTimeout = std::chrono::seconds(1);
+
+  const TcpAddress address_;
+  const bool subscribes_;
+  const std::unique_ptr<PositionParser> parser_;
+  std::optional<DetectorConnection> connection_;
+  MessageBatch batch_;
+  size_t message_index_ = 0;  ///< Of the next message in `batch_`.
+  TimePoint close_deadline_ = TimePoint::max();
 };
 
-/// A ZeroMQ STREAM socket is plain TCP. Each message has the connection's identifier and some bytes, and an
-/// empty one reports a connect or a disconnect.
 class PandaboxSource final : public SocketSource {
  public:
-  PandaboxSource(std::string endpoint, PositionStreamOptions options)
-      : SocketSource(zmq::socket_type::stream), endpoint_(std::move(endpoint)), options_(std::move(options)) {
-    socket_.connect(endpoint_);
-  }
-
-  bool is_connected() const override { return parser_ != nullptr; }
+  PandaboxSource(TcpAddress address, PositionStreamOptions options)
+      : address_(std::move(address)), options_(std::move(options)) {}
 
  private:
-  Result<Events> receive_events(std::chrono::milliseconds timeout) override {
-    if (reconnect_time_ && Clock::now() >= *reconnect_time_) {
-      socket_.connect(endpoint_);
-      reconnect_time_.reset();
-    }
-    zmq::pollitem_t item{socket_.handle(), 0, ZMQ_POLLIN};
-    zmq::poll(&item, 1, reconnect_time_ ? std::min(timeout, kReconnectDelay) : timeout);
-    zmq::multipart_t parts;
-    if (!parts.recv(socket_, ZMQ_DONTWAIT)) return Events();
-    if (!is_connected()) return send_request(parts.pop());
-    if (parts.back().empty())
-      return end_connection({ErrorCode::kUnavailable, "the PandABox closed the connection during a capture"});
+  bool has_connection() const override { return socket_.has_value(); }
 
-    Result<Events> events = parser_->parse_input(get_bytes(parts.back()));
+  Status open_connection() override {
+    LOCKSTEP_ASSIGN_OR_RETURN(parser_, make_pandabox_parser(options_));
+    LOCKSTEP_ASSIGN_OR_RETURN(socket_, TcpSocket::connect(address_, kConnectTimeout));
+    socket_->send_bytes(kPandaboxRequest);
+    silence_meter_ = {};
+    return {};
+  }
+
+  Result<Events> receive_events() override {
+    const Result<size_t> size_bytes = socket_->receive_bytes(buffer_, kReceiveTimeout);
+    if (!size_bytes.ok()) {
+      record_status(size_bytes.status());
+      return end_connection({ErrorCode::kUnavailable, "the PandABox closed the connection during a capture"});
+    }
+    silence_meter_.record_read(*size_bytes == 0 && socket_->has_unanswered_probe(), kReceiveTimeout);
+    record_status(silence_meter_.check_responsiveness());
+    if (is_closing() && *size_bytes < buffer_.size()) socket_.reset();
+    if (*size_bytes == 0) return Events();
+
+    Result<Events> events = parser_->parse_input(std::span(buffer_).first(*size_bytes));
     if (!events.ok()) {
-      socket_ = make_socket(zmq::socket_type::stream);
-      reconnect_time_ = Clock::now() + kReconnectDelay;
+      // The link works, and another gateway would get the same error.
+      record_status({ErrorCode::kNotFound, events.status().message()}, kInputErrorReconnectDelay);
       const Events final_events = end_connection(events.status());
       if (!final_events.empty()) return final_events;
     } else if (!events->empty()) {
@@ -131,27 +176,18 @@ class PandaboxSource final : public SocketSource {
     return events;
   }
 
-  Result<Events> send_request(zmq::message_t connection_id) {
-    LOCKSTEP_ASSIGN_OR_RETURN(parser_, make_pandabox_parser(options_));
-    zmq::multipart_t request(std::move(connection_id));
-    request.addstr(std::string(kPandaboxRequest));
-    request.send(socket_, ZMQ_DONTWAIT);
-    return Events();
-  }
-
   Events end_connection(const Status& cause) {
-    parser_.reset();
+    socket_.reset();
     if (!std::exchange(is_capturing_, false)) return {};
     return {{.kind = PositionEventKind::kEnd, .end_status = cause}};
   }
 
-  /// A wrong channel name fails on every connection.
-  static constexpr std::chrono::milliseconds kReconnectDelay{500};
-
-  std::string endpoint_;
-  PositionStreamOptions options_;
+  const TcpAddress address_;
+  const PositionStreamOptions options_;
+  std::optional<TcpSocket> socket_;
   std::unique_ptr<PositionParser> parser_;  ///< Of the current connection.
-  std::optional<TimePoint> reconnect_time_;
+  SilenceMeter silence_meter_;
+  std::vector<std::byte> buffer_ = std::vector<std::byte>(kPandaboxBufferSizeBytes);
   bool is_capturing_ = false;
 };
 
@@ -159,34 +195,21 @@ class PandaboxSource final : public SocketSource {
 
 bool is_position_url(std::string_view text) { return text.find(kSchemeSeparator) != std::string_view::npos; }
 
+bool is_pushed_position_url(std::string_view url) { return split_url(url).first == "pull+tcp"; }
+
 Status validate_position_source(std::string_view url, const PositionStreamOptions& options) {
   LOCKSTEP_RETURN_IF_ERROR(validate_position_stream_options(options));
-  const auto [scheme, address] = split_url(url);
-  if (address.empty() ||
-      (scheme != "pandabox" && scheme != "tcp" && scheme != "sub+tcp" && scheme != "pull+tcp")) {
-    return make_input_error(
-        "the position source is {}, expected pandabox://HOST, tcp://HOST:PORT or pull+tcp://HOST:PORT",
-        quote_input(url));
-  }
-  return {};
+  return parse_source_address(url).status();
 }
 
 Result<std::unique_ptr<PositionSource>> PositionSource::connect(std::string_view url,
                                                                 const PositionStreamOptions& options) {
-  LOCKSTEP_RETURN_IF_ERROR(validate_position_source(url, options));
-  const auto [scheme, address] = split_url(url);
-  std::string endpoint = fmt::format("tcp://{}", address);
-  try {
-    if (scheme == "pandabox") {
-      if (address.find(':') == std::string_view::npos) endpoint += fmt::format(":{}", kPandaboxDataPort);
-      return std::make_unique<PandaboxSource>(endpoint, options);
-    }
-    LOCKSTEP_ASSIGN_OR_RETURN(auto parser, make_json_position_parser(options));
-    return std::make_unique<JsonSource>(scheme == "pull+tcp" ? zmq::socket_type::pull : zmq::socket_type::sub,
-                                        endpoint, std::move(parser));
-  } catch (const zmq::error_t& error) {
-    return make_input_error("cannot connect to the position source {}: {}", quote_input(url), error.what());
-  }
+  LOCKSTEP_RETURN_IF_ERROR(validate_position_stream_options(options));
+  LOCKSTEP_ASSIGN_OR_RETURN(TcpAddress address, parse_source_address(url));
+  if (split_url(url).first == "pandabox")
+    return std::make_unique<PandaboxSource>(std::move(address), options);
+  LOCKSTEP_ASSIGN_OR_RETURN(auto parser, make_json_position_parser(options));
+  return std::make_unique<JsonSource>(std::move(address), !is_pushed_position_url(url), std::move(parser));
 }
 
 }  // namespace lockstep::ptycho

@@ -303,6 +303,16 @@ proto::ClusterInfo JobTable::describe_cluster() const {
     if (worker.state() == "drained" &&
         !context_.attempts.list_attempts({worker.address().worker_id()}).empty())
       worker.set_state("draining");
+    for (const auto& [name, worker_ids] : context_.unused_state_directories) {
+      if (!worker.state().starts_with("drain") || !worker_ids.contains({worker.address().worker_id()}))
+        continue;
+      worker.set_state("draining");
+      info.add_warnings(
+          fmt::format("worker {} cannot be drained: {:?} may have the only copy of a service's data, such as "
+                      "spooled frames; "
+                      "start that service or pipeline again",
+                      worker.address().worker_id(), "state/" + name));
+    }
   }
   for (const auto& [job_id, job] : controllers_) add_service_metrics(*job, info);
   const CoreCounters& counters = context_.counters;

@@ -1,0 +1,16 @@
+"""A pipeline continues when one of its services loses a link."""
+
+import sys
+
+import pytest
+
+from faults.network import make_isolated_command
+from faults.test_promises import require_namespaces  # noqa: F401
+from support.cluster import REPOSITORY_DIRECTORY, run_program
+
+
+@pytest.mark.usefixtures("require_namespaces")
+@pytest.mark.parametrize("trial", ["beamline", "controller"])
+def test_scan_succeeds_during_a_cut(tmp_path, trial):
+    command = make_isolated_command(sys.executable, "-m", "faults.pipeline_link_trial", tmp_path, trial)
+    run_program(*command, cwd=REPOSITORY_DIRECTORY / "tests", timeout_seconds=600)

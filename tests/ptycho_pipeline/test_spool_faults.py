@@ -1,0 +1,114 @@
+"""Faults of a gateway's disk."""
+
+import shutil
+import time
+
+import numpy as np
+import pytest
+import zmq
+
+from faults.namespace_cluster import pause_processes
+from support.cluster import kill_process, wait_until
+from support.gateways import find_spool, list_frame_counts, wait_for_gateways
+from support.standing_pipeline import Pipeline
+
+MARKER = b"the marker of a complete spool"
+
+
+@pytest.fixture
+def beamline(start_cluster, start_detector, tmp_path):
+    """A cluster, a detector, a pipeline that only stores, and its primary gateway."""
+    cluster, detector = start_cluster(worker_count=3, slot_count=1), start_detector()
+    pipeline = Pipeline(cluster, tmp_path, {"detector": detector.address})
+    yield cluster, detector, pipeline, wait_for_gateways(pipeline)[0]
+    cluster.run("job", "cancel", pipeline.job_id)
+
+
+def list_complete_spool_files(directory):
+    """Return the files once the last one has the error text of MARKER."""
+
+    def find_files():
+        paths = sorted(directory.glob("*.records"))
+        return paths and b"malformed" in paths[-1].read_bytes() and paths
+
+    return wait_until(find_files)
+
+
+def corrupt_file(path, offset):
+    with open(path, "r+b") as file:
+        file.seek(offset)
+        file.write(b"corruption")
+
+
+def test_corrupt_last_record_of_a_file_loses_only_that_record(beamline):
+    cluster, detector, pipeline, primary = beamline
+    detector.frames = np.random.default_rng(1).integers(60_000, size=(200, 256, 256), dtype=np.uint16)
+    with pause_processes([cluster.get_node_pid("coordinator-1")]):
+        detector.send_series(1, range(200))
+        detector.socket.send(MARKER)
+        first_path, _ = list_complete_spool_files(find_spool(cluster, primary))
+        corrupt_file(first_path, first_path.stat().st_size - 100)
+    wait_until(lambda: [scan["state"] for scan in pipeline.get_status()["scans"]] == ["stored"])
+    assert list_frame_counts(pipeline) == [199]
+    wait_until(lambda: any("disk fault" in warning for warning in pipeline.get_status()["warnings"]))
+
+
+def test_each_subscriber_supplies_the_frame_that_the_other_lost(
+    start_cluster, start_detector, small_scan, tmp_path
+):
+    cluster, detector = start_cluster(worker_count=3, slot_count=3), start_detector(zmq.XPUB)
+    detector.socket.xpub_verbose = True
+    settings = small_scan.get_settings(detector=detector.address, socket_type="pub")
+    pipeline = Pipeline(cluster, tmp_path, settings)
+    gateways = wait_for_gateways(pipeline, ["connected"] * 2)
+    assert [detector.socket.recv() for _ in gateways] == [b"\x01"] * 2
+    with pause_processes([cluster.get_node_pid("coordinator-1")]):
+        detector.send_series(1)
+        detector.socket.send(MARKER)
+        paths = [list_complete_spool_files(find_spool(cluster, gateway))[0] for gateway in gateways]
+        time.sleep(0.5)  # The gateways index the records before they are corrupt.
+        for number, path in enumerate(paths, 1):
+            corrupt_file(path, number * path.stat().st_size // 3)
+    (scan,) = cluster.run_json("pipeline", "stop", pipeline.name)["scans"]
+    assert scan["frame_counts"]["used"] == 100
+
+
+def test_old_copy_of_a_spool_keeps_new_frames(beamline, tmp_path):
+    cluster, detector, pipeline, primary = beamline
+    spool = find_spool(cluster, primary)
+
+    def restart_primary(pid):
+        kill_process(pid)
+        wait_until(lambda: wait_for_gateways(pipeline)[0]["pid"] != pid)
+        return wait_for_gateways(pipeline)[0]["pid"]
+
+    wait_until(lambda: (spool / "state").stat().st_size)
+    shutil.copytree(spool, tmp_path / "snapshot")
+    pid = restart_primary(primary["pid"])
+    detector.send_series(1)
+    wait_until(lambda: [scan["state"] for scan in pipeline.get_status()["scans"]] == ["stored"])
+    with pause_processes([pid]):
+        shutil.rmtree(spool)
+        shutil.copytree(tmp_path / "snapshot", spool)
+        restart_primary(pid)
+    detector.send_series(2)
+    detector.send_series(3)
+    wait_until(lambda: pipeline.get_status()["scans"][-1]["name"].endswith("/3-test"))
+    assert len(list_frame_counts(pipeline)) == 3
+    wait_until(lambda: list_frame_counts(pipeline) == [100] * 3)
+
+
+def test_standby_replaces_a_primary_whose_spool_fails(beamline):
+    cluster, detector, pipeline, primary = beamline
+    blocking_directory = find_spool(cluster, primary) / f"{0:016x}.records"
+    blocking_directory.mkdir()
+    detector.send_series(1)
+    detector.wait_for_connections(2)
+    detector.wait_for_disconnections(1)
+    wait_until(lambda: any("accepts no messages" in text for text in pipeline.get_status()["warnings"]))
+    wait_for_gateways(pipeline, ["connected", "unreachable"])
+    detector.send_series(2)
+    wait_until(lambda: list_frame_counts(pipeline)[-1:] == [100])
+    blocking_directory.rmdir()
+    wait_until(lambda: list_frame_counts(pipeline) == [100, 100])
+    wait_until(lambda: wait_for_gateways(pipeline)[0]["pid"] == primary["pid"])
