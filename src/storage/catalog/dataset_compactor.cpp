@@ -6,12 +6,54 @@ namespace {
 /// A worker holds a merged block in memory, and one task reads it.
 constexpr uint64_t kMergedBlockSizeBytes = uint64_t{64} << 20;
 constexpr size_t kMaximumCompactionCount = 2;
-/// These two keep the new manifest within one metadata transaction.
+/// The new manifest is one value of one metadata transaction.
+constexpr size_t kMaximumMergedManifestSizeBytes = 1'000'000;
 constexpr uint64_t kMaximumDatasetSizeBytes = uint64_t{128} << 30;
 constexpr uint32_t kMaximumPartitionCount = 20'000;
 /// The result of a merge is lost if its worker restarts or reconnects.
 constexpr Duration kMergeTimeout = std::chrono::minutes(2);
 constexpr double kRetryDelaySeconds = 30;
+
+/// Returns the end of the parts from `first_index` on that form one new block.
+int find_merge_end(const proto::Manifest& manifest, int first_index) {
+  uint64_t size_bytes = manifest.parts(first_index).block().size_bytes();
+  int index = first_index + 1;
+  for (; index < manifest.parts_size(); ++index) {
+    size_bytes += manifest.parts(index).block().size_bytes();
+    if (size_bytes > kMergedBlockSizeBytes) break;
+  }
+  return index;
+}
+
+/// Whether reading the blocks in order gives the records in the order of their partitions.
+bool has_ascending_keys(const proto::Manifest& manifest) {
+  uint64_t previous_key = 0;
+  for (const proto::Part& part : manifest.parts()) {
+    for (const uint64_t key : part.section_keys()) {
+      if (key < std::exchange(previous_key, key)) return false;
+    }
+  }
+  return true;
+}
+
+/// Returns an upper bound. In shuffled output, each merged block has a section of each of `key_count` keys.
+size_t estimate_merged_manifest_size_bytes(const proto::Manifest& manifest, size_t key_count) {
+  constexpr size_t kMaximumBlockEntrySizeBytes = 128;
+  constexpr size_t kMaximumSectionEntrySizeBytes = 15;
+  size_t size_bytes = 0;
+  for (int index = 0; index < manifest.parts_size();) {
+    const int end_index = find_merge_end(manifest, index);
+    size_bytes += kMaximumBlockEntrySizeBytes;
+    if (end_index == index + 1) {
+      size_bytes += manifest.parts(index++).ByteSizeLong();
+      continue;
+    }
+    size_t section_count = 0;
+    for (; index < end_index; ++index) section_count += manifest.parts(index).section_keys_size();
+    size_bytes += std::min(section_count, key_count) * kMaximumSectionEntrySizeBytes;
+  }
+  return size_bytes;
+}
 
 }  // namespace
 
@@ -57,6 +99,14 @@ bool DatasetCompactor::advance_compaction(Compaction& compaction) {
   const DatasetView* view = datasets_.find_view(compaction.candidate.name);
   if (view == nullptr || view->dataset_id != dataset->id || !view->is_sealed) return false;
 
+  if (compaction.next_part_index == 0) {
+    compaction.merges_partitions =
+        dataset->record.permits_repartitioning() && has_ascending_keys(view->manifest);
+    const size_t key_count =
+        view->is_stream || compaction.merges_partitions ? 1 : view->manifest.partition_count();
+    if (estimate_merged_manifest_size_bytes(view->manifest, key_count) > kMaximumMergedManifestSizeBytes)
+      return true;
+  }
   // A new leader resumes a job from the manifest of its stream.
   compaction.has_failed |= datasets_.find_pinning_job(compaction.candidate.name).has_value();
   const auto is_readable = std::bind_front(&BlockTable::is_readable, &blocks_);
@@ -82,18 +132,17 @@ bool DatasetCompactor::advance_compaction(Compaction& compaction) {
 }
 
 bool DatasetCompactor::start_next_merge(Compaction& compaction, const DatasetEntry& dataset) {
-  const auto& parts = datasets_.find_view(dataset.record.name())->manifest.parts();
+  const proto::Manifest& manifest = datasets_.find_view(dataset.record.name())->manifest;
   wire::MergeParts command;
   proto::Manifest& sources = *command.mutable_sources();
   uint64_t record_count = 0;
   uint64_t size_bytes = 0;
-  for (; compaction.next_part_index < parts.size(); ++compaction.next_part_index) {
-    const uint64_t part_size_bytes = parts[compaction.next_part_index].block().size_bytes();
-    if (size_bytes + part_size_bytes > kMergedBlockSizeBytes && !sources.parts().empty()) break;
-    size_bytes += part_size_bytes;
-    proto::Part& source = *sources.add_parts() = parts[compaction.next_part_index];
+  for (const int end_index = find_merge_end(manifest, compaction.next_part_index);
+       compaction.next_part_index < end_index; ++compaction.next_part_index) {
+    proto::Part& source = *sources.add_parts() = manifest.parts(compaction.next_part_index);
+    size_bytes += source.block().size_bytes();
     if (dataset.record.is_stream()) source.set_section_keys(0, compaction.new_parts.parts_size());
-    if (dataset.record.permits_repartitioning())
+    if (compaction.merges_partitions)
       std::fill(source.mutable_section_keys()->begin(), source.mutable_section_keys()->end(), 0);
     record_count += count_distinct_records(source);
   }

@@ -42,6 +42,7 @@ class DatasetCompactor {
     std::optional<Merge> merge;
     wire::PartsRecord new_parts;
     std::vector<RetentionId> retention_ids;
+    bool merges_partitions = false;
     bool has_failed = false;
   };
 
