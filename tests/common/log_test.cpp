@@ -14,5 +14,9 @@ TEST(LogTest, QuotesTextWithoutFields) {
   EXPECT_EQ(format_log_fields("failed: two\nlines x=\"1\""), R"(message="failed: two\nlines x=\"1\"")");
 }
 
+TEST(LogTest, EscapesTextThatEndsInAnIncompleteUtf8Sequence) {
+  EXPECT_EQ(format_log_fields("cannot open caf\xe9"), R"(message="cannot open caf\xe9")");
+}
+
 }  // namespace
 }  // namespace lockstep
