@@ -53,6 +53,7 @@ class GroupReader : public RecordReader {
       std::span<RecordReader* const> inputs, size_t memory_limit_bytes = kDefaultShuffleMemoryBytes);
 
   /// Advances to the next key, which is valid until the next call. read_next then returns its values.
+  /// If a spill file is corrupt, read_next returns kDataLoss and this throws std::runtime_error.
   virtual std::optional<std::string_view> read_next_key() = 0;
 };
 

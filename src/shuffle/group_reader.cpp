@@ -1,14 +1,19 @@
 // An external merge sort of the records of a PairWriter.
 #include <fcntl.h>
 
+#include <array>
 #include <queue>
+#include <stdexcept>
 
+#include "common/checksum.h"
 #include "common/memory_mapping.h"
 #include "common/record_format.h"
 #include "lockstep/shuffle.h"
 
 namespace lockstep {
 namespace {
+
+constexpr size_t kSpillChunkSizeBytes = size_t{64} << 10;
 
 /// Collects pairs in memory and sorts them into a run: a sequence of records in key order.
 class RunBuilder {
@@ -69,31 +74,75 @@ Result<MemoryMapping> spill_run(std::string_view run) {
   return MemoryMapping::map_file(file.get(), MemoryMapping::Access::kReadOnly);
 }
 
+/// A run in a file. The kernel may read a mapped page from the disk again at any time, so only verified
+/// copies are used.
+class SpilledRun {
+ public:
+  Status write_run(std::string_view run) {
+    for (ByteSpan records = to_bytes(run); !records.empty();) {
+      const ByteSpan start = records;
+      while (!records.empty() && start.size() - records.size() < kSpillChunkSizeBytes)
+        LOCKSTEP_RETURN_IF_ERROR(pop_record(records).status());
+      const ByteSpan chunk = start.first(start.size() - records.size());
+      chunks_.push_back({chunk.size(), compute_crc32c(chunk)});
+    }
+    LOCKSTEP_ASSIGN_OR_RETURN(mapping_, spill_run(run));
+    return {};
+  }
+
+  /// Returns the next whole records, or none at the end. They stay valid until the second next call.
+  Result<ByteSpan> read_chunk() {
+    if (next_chunk_index_ == chunks_.size()) return ByteSpan();
+    const Chunk& chunk = chunks_[next_chunk_index_];
+    std::string& buffer = buffers_[next_chunk_index_++ % buffers_.size()];
+    buffer = to_string_view(mapping_.bytes().subspan(offset_, chunk.size_bytes));
+    if (compute_crc32c(to_bytes(buffer)) != chunk.crc32c) {
+      return make_error(ErrorCode::kDataLoss, "a spill file in TMPDIR fails its checksum at offset {}",
+                        offset_);
+    }
+    offset_ += chunk.size_bytes;
+    return to_bytes(buffer);
+  }
+
+ private:
+  struct Chunk {
+    size_t size_bytes;
+    uint32_t crc32c;
+  };
+
+  MemoryMapping mapping_;
+  std::vector<Chunk> chunks_;
+  size_t next_chunk_index_ = 0;
+  size_t offset_ = 0;
+  std::array<std::string, 2> buffers_;
+};
+
 class MergingGroupReader final : public GroupReader {
  public:
   Status load_runs(std::span<RecordReader* const> inputs, size_t memory_limit_bytes) {
     RunBuilder builder;
     const RecordVisitor add_pair = [&](ByteSpan record) -> Status {
       if (builder.get_memory_bytes() >= memory_limit_bytes) {
-        LOCKSTEP_ASSIGN_OR_RETURN(spilled_runs_.emplace_back(), spill_run(builder.take_run()));
+        LOCKSTEP_RETURN_IF_ERROR(spilled_runs_.emplace_back().write_run(builder.take_run()));
       }
       return builder.add_pair(record);
     };
     for (RecordReader* input : inputs) LOCKSTEP_RETURN_IF_ERROR(input->visit_records(add_pair));
     last_run_ = builder.take_run();
-    for (size_t run_index = 0; run_index < spilled_runs_.size(); ++run_index)
-      push_cursor(run_index, spilled_runs_[run_index].bytes());
+    for (size_t run_index = 0; run_index < spilled_runs_.size(); ++run_index) push_cursor(run_index, {});
     push_cursor(spilled_runs_.size(), to_bytes(last_run_));
-    return {};
+    return status_;
   }
 
   std::optional<std::string_view> read_next_key() override {
     while (has_next_value()) pop_value();
+    if (!status_.ok()) throw std::runtime_error(status_.message());
     key_ = cursors_.empty() ? std::nullopt : std::optional(cursors_.top().key);
     return key_;
   }
 
   Result<std::optional<ByteSpan>> read_next() override {
+    LOCKSTEP_RETURN_IF_ERROR(status_);
     return has_next_value() ? std::optional(pop_value()) : std::nullopt;
   }
 
@@ -112,6 +161,11 @@ class MergingGroupReader final : public GroupReader {
   bool has_next_value() const { return !cursors_.empty() && cursors_.top().key == key_; }
 
   void push_cursor(size_t run_index, ByteSpan records) {
+    if (records.empty() && run_index < spilled_runs_.size()) {
+      const Result<ByteSpan> chunk = spilled_runs_[run_index].read_chunk();
+      if (!chunk.ok()) status_ = chunk.status();
+      if (chunk.ok()) records = *chunk;
+    }
     if (records.empty()) return;
     ByteSpan value = *pop_record(records);
     const std::string_view key = to_string_view(*pop_record(value));
@@ -125,10 +179,11 @@ class MergingGroupReader final : public GroupReader {
     return cursor.value;
   }
 
-  std::vector<MemoryMapping> spilled_runs_;
+  std::vector<SpilledRun> spilled_runs_;
   std::string last_run_;
   std::priority_queue<Cursor, std::vector<Cursor>, std::greater<>> cursors_;
-  std::optional<std::string_view> key_;
+  std::optional<std::string> key_;
+  Status status_;
 };
 
 }  // namespace

@@ -1,8 +1,24 @@
 #include "lockstep/shuffle.h"
 
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <random>
 
 #include "support/status_matchers.h"
+
+namespace {
+
+bool corrupts_next_write = false;
+
+}  // namespace
+
+/// Replaces the C library's function, to act as a disk that flips a bit of a spill file.
+extern "C" ssize_t write(int descriptor, const void* buffer, size_t size_bytes) {
+  std::string bytes(static_cast<const char*>(buffer), size_bytes);
+  if (std::exchange(corrupts_next_write, false)) bytes.back() ^= 1;
+  return syscall(SYS_write, descriptor, bytes.data(), size_bytes);
+}
 
 namespace lockstep {
 namespace {
@@ -102,6 +118,28 @@ TEST(GroupReaderTest, RejectsRecordsThatAreNotPairs) {
   partition.records = {"plain record"};
   RecordReader* const inputs[] = {&partition};
   EXPECT_THAT(GroupReader::group_pairs(inputs), HasError(ErrorCode::kInvalidArgument, "PairWriter"));
+}
+
+TEST(SpillFileTest, CorruptionIsReportedWhetherValuesAreReadOrSkipped) {
+  constexpr size_t kMemoryLimitBytes = 4'000'000;
+  for (const bool reads_values : {true, false}) {
+    MemoryStage stage;
+    stage.partitions = std::vector<Partition>(1);
+    ASSERT_OK(PairWriter::write_pairs(stage, nullptr, [](PairWriter& writer) -> Status {
+      for (int count = 0; count < 30; ++count)
+        LOCKSTEP_RETURN_IF_ERROR(writer.write_pair("key", std::string(100'000, 'a')));
+      return {};
+    }));
+    RecordReader* const inputs[] = {stage.partitions.data()};
+    corrupts_next_write = true;
+    const auto groups = *GroupReader::group_pairs(inputs, kMemoryLimitBytes);
+    ASSERT_FALSE(corrupts_next_write);
+    ASSERT_EQ(groups->read_next_key(), "key");
+    if (reads_values) {
+      EXPECT_THAT(groups->read_all().status(), HasError(ErrorCode::kDataLoss, "spill file"));
+    }
+    EXPECT_THROW(groups->read_next_key(), std::runtime_error);
+  }
 }
 
 }  // namespace
