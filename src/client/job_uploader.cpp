@@ -31,6 +31,19 @@ proto::EdgeKind get_edge_kind(const Job& job, const Input& input) {
   return is_shuffle ? proto::EDGE_KIND_SHUFFLE : proto::EDGE_KIND_NARROW;
 }
 
+std::vector<proto::BlockRef> list_uploaded_blocks(const proto::JobSpec& spec) {
+  std::vector<proto::BlockRef> blocks;
+  for (const proto::Program& program : spec.programs()) {
+    for (const proto::ProgramFile& file : program.files()) blocks.push_back(file.block());
+  }
+  for (const proto::Stage& stage : spec.stages()) {
+    for (const proto::StageInput& input : stage.inputs()) {
+      for (const proto::Part& part : input.uploaded().parts()) blocks.push_back(part.block());
+    }
+  }
+  return blocks;
+}
+
 /// Appends `record` to `content`, and to the last section of `part` or a new one.
 void append_to_part(proto::Part& part, std::string& content, uint64_t partition_index, ByteSpan record) {
   if (part.section_keys().empty() || *part.section_keys().rbegin() != partition_index) {
@@ -66,6 +79,7 @@ Result<UploadedJob> JobUploader::upload_job(const Job& job) {
     }
     LOCKSTEP_RETURN_IF_ERROR(add_stage(job, stage, program_index, uploaded));
   }
+  LOCKSTEP_RETURN_IF_ERROR(storage_.confirm_uploads(list_uploaded_blocks(uploaded.spec)));
   return uploaded;
 }
 

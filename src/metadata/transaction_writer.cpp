@@ -50,6 +50,11 @@ void TransactionWriter::submit_mutation(Mutation mutation, Callback on_durable) 
   queue_.push_back({std::move(mutation), std::move(on_durable)});
 }
 
+void TransactionWriter::extend_mutation(size_t index, Mutation addition) {
+  if (index == queue_.size()) return submit_mutation(std::move(addition));
+  merge_mutation(queue_.at(index).mutation, std::move(addition));
+}
+
 void TransactionWriter::call_when_durable(Callback callback) {
   if (!queue_.empty()) {
     submit_barrier(std::move(callback));

@@ -31,6 +31,10 @@ class TransactionWriter {
       : epoch_(epoch), last_write_revision_(last_write_revision) {}
 
   void submit_mutation(Mutation mutation, Callback on_durable = nullptr);
+  /// Returns the index that the next mutation gets. It is valid until take_transaction.
+  size_t get_next_mutation_index() const { return queue_.size(); }
+  /// Makes `addition` a part of the mutation with that `index`, or submits it if there is none yet.
+  void extend_mutation(size_t index, Mutation addition);
   /// Calls `callback` when all earlier mutations are durable, and at once if they are.
   void call_when_durable(Callback callback);
   /// Also waits for a transaction, started after this call, which shows that the leader has no successor.

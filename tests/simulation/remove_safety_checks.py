@@ -50,10 +50,10 @@ MUTATIONS = [
     Mutation("commit waits for earlier output stages", "coordinator/core/stage_controller.cpp",
              "input.producer->has_missing_output()", "false"),
     Mutation("running attempt's blocks are not collected", "coordinator/core/gang_attempts.cpp",
-             "context_.catalog->add_writer(attempt_id.value);", ""),
+             "context_.catalog->add_writer(attempt_id.value, stage_.get_output().get_policy());", ""),
     Mutation("segment recovery distrusts a restarted replica", "storage/catalog/segment_recovery.cpp",
              "if (awaits_answer && !has_original_incarnation) return;",
-             "std::ignore = awaits_answer && has_original_incarnation; has_original_disk = true;"),
+             "std::ignore = awaits_answer && has_original_incarnation;"),
 ]
 
 

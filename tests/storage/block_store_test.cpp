@@ -206,5 +206,31 @@ TEST_F(BlockStoreTest, RefusesAnotherFormatVersion) {
               HasError(ErrorCode::kFailedPrecondition, "format version 2"));
 }
 
+TEST_F(BlockStoreTest, ReplicaThatCannotBeOpenedIsNotDurableUntilItIsRead) {
+  ASSERT_OK(append_bytes("abc"));
+  disk_.fails_opens = true;
+  EXPECT_FALSE(store_->verify_replica(kKey).ok());
+  EXPECT_EQ(probe_replica().state(), wire::REPLICA_STATE_UNSYNCED);
+  disk_.fails_opens = false;
+  EXPECT_OK(store_->verify_replica(kKey));
+  EXPECT_EQ(probe_replica().state(), wire::REPLICA_STATE_DURABLE);
+}
+
+TEST_F(BlockStoreTest, TransientReadErrorDoesNotShortenAReplica) {
+  ASSERT_OK(append_bytes("abc"));
+  restart_store();
+  disk_.failing_read_count = 1;
+  EXPECT_FALSE(store_->verify_replica(kKey).ok());
+  EXPECT_EQ(store_->verify_replica(kKey)->size_bytes, 3);
+}
+
+TEST_F(BlockStoreTest, VerificationRewritesACorruptHeader) {
+  ASSERT_OK(append_bytes("abc"));
+  get_file_content()[20] ^= 1;
+  ASSERT_OK(store_->verify_replica(kKey));
+  restart_store();
+  EXPECT_EQ(probe_replica().size_bytes(), 3);
+}
+
 }  // namespace
 }  // namespace lockstep::storage

@@ -34,14 +34,15 @@ LoopbackCluster::~LoopbackCluster() {
   thread_.join();
 }
 
-void LoopbackCluster::start_worker(uint32_t worker_id) {
+void LoopbackCluster::start_worker(uint32_t worker_id, Duration disk_probe_interval) {
   run_on_loop(loop_, [&] {
     StorageServiceOptions options{.cluster_id = "test",
                                   .worker_id = worker_id,
                                   .directory = get_directory(worker_id),
                                   .listen_host = "127.0.0.1",
                                   .data_key = std::string(kTestDataKey),
-                                  .quota_bytes = quota_bytes_};
+                                  .quota_bytes = quota_bytes_,
+                                  .disk_probe_interval = disk_probe_interval};
     options.send_report = [this, worker_id](const proto::StorageReport& report) {
       catalog_->handle_report({worker_id}, report);
       apply_effects();
@@ -101,6 +102,15 @@ void LoopbackCluster::cut_off_worker(uint32_t worker_id) {
   });
 }
 
+std::promise<void> LoopbackCluster::hang_disk(uint32_t worker_id) {
+  std::promise<void> release;
+  run_on_loop(loop_, [&] {
+    workers_.at(worker_id).service->run_on_disk_thread(
+        [future = release.get_future().share()] { future.wait(); });
+  });
+  return release;
+}
+
 void LoopbackCluster::fail_over_catalog() {
   run_on_loop(loop_, [this] {
     catalog_ = elect_catalog(database_, transaction_writer_, catalog_options_, Clock::now());
@@ -116,12 +126,24 @@ std::unique_ptr<StorageClient> LoopbackCluster::create_client(const std::string&
                                      StorageClientOptions::ResponseCallback on_response) mutable {
     caller.request_id = ++last_request_id_;
     response_callbacks_[caller.request_id] = std::move(on_response);
+    last_request_ = {caller, request};
     loop_.post([this, caller, request] {
       catalog_->handle_request(caller, request);
       apply_effects();
     });
   };
   return StorageClient::create(loop_, {std::string(kTestDataKey), std::move(send_request)});
+}
+
+Callback LoopbackCluster::capture_last_request() {
+  std::pair<StorageCaller, proto::StorageRequest> request;
+  run_on_loop(loop_, [&] { request = last_request_; });
+  return [this, request] {
+    use_catalog([&](StorageCatalog& catalog) {
+      response_callbacks_[request.first.request_id] = [](const Result<proto::StorageResponse>&) {};
+      catalog.handle_request(request.first, request.second);
+    });
+  };
 }
 
 void LoopbackCluster::use_catalog(const std::function<void(StorageCatalog&)>& work) {
@@ -163,7 +185,7 @@ Outcome LoopbackCluster::run_operation(const Start& start) {
 
 Result<proto::BlockRef> LoopbackCluster::write_block(uint32_t worker_id, BlockWrite write) {
   return run_operation<Result<proto::BlockRef>>([&](const auto& on_done) {
-    catalog_->add_writer(write.writer_id);
+    catalog_->add_writer(write.writer_id, {write.replication_factor, write.required_labels});
     return workers_.at(worker_id).service->write_block(std::move(write), on_done);
   });
 }

@@ -1,6 +1,7 @@
 // A catalog, storage services and clients in one process, on real sockets and files.
 #pragma once
 
+#include <future>
 #include <thread>
 
 #include "storage/client/storage_client.h"
@@ -19,16 +20,21 @@ class LoopbackCluster {
                            uint64_t compaction_block_count = UINT64_MAX);
   ~LoopbackCluster();
 
-  void start_worker(uint32_t worker_id);
+  void start_worker(uint32_t worker_id,
+                    Duration disk_probe_interval = StorageServiceOptions().disk_probe_interval);
   /// With `notifies_catalog` false, the catalog has not noticed the failure yet.
   void stop_worker(uint32_t worker_id, bool notifies_catalog = true);
   /// Replaces the worker by a port that accepts connections and never answers, like a paused process.
   void silence_worker(uint32_t worker_id);
   /// Replaces the worker by a port that drops each connection's first packet, like a cut link.
   void cut_off_worker(uint32_t worker_id);
+  /// Blocks the disk thread of the worker until the result is destroyed.
+  std::promise<void> hang_disk(uint32_t worker_id);
   void fail_over_catalog();
 
   std::unique_ptr<StorageClient> create_client(const std::string& user = "alice");
+  /// Returns a function that delivers the latest request again, as a client does whose response was lost.
+  Callback capture_last_request();
   /// Runs `work` on the loop's thread.
   void use_catalog(const std::function<void(StorageCatalog&)>& work);
   double get_metric(const std::string& name);
@@ -66,6 +72,7 @@ class LoopbackCluster {
   std::map<uint32_t, Worker> workers_;
   std::map<uint64_t, StorageClientOptions::ResponseCallback> response_callbacks_;
   uint64_t last_request_id_ = 0;
+  std::pair<StorageCaller, proto::StorageRequest> last_request_;
   Timer timer_{loop_};
   std::thread thread_;
 };

@@ -22,6 +22,10 @@ class MemoryDisk::File final : public DiskFile {
   }
 
   Status read_range(uint64_t offset, MutableByteSpan destination) override {
+    if (offset > 0 && disk_.failing_read_count > 0) {
+      --disk_.failing_read_count;
+      return make_error(ErrorCode::kInternal, "injected read failure");
+    }
     const std::string& content = get_inode().content;
     if (offset + destination.size() > content.size()) return make_error(ErrorCode::kDataLoss, "short read");
     std::memcpy(destination.data(), content.data() + offset, destination.size());
@@ -46,6 +50,7 @@ class MemoryDisk::File final : public DiskFile {
 };
 
 Result<std::unique_ptr<DiskFile>> MemoryDisk::open_file(const std::string& name, OpenMode mode) {
+  if (fails_opens) return make_error(ErrorCode::kInternal, "injected open failure");
   if (mode == OpenMode::kCreate) {
     if (names_.try_emplace(name, inodes_.size()).second) inodes_.emplace_back();
     get_content(name).clear();

@@ -26,6 +26,8 @@ class MemoryDisk final : public Disk {
 
   uint64_t available_bytes = uint64_t{1} << 40;
   bool fails_syncs = false;
+  bool fails_opens = false;
+  int failing_read_count = 0;  ///< Of the next reads after the block header.
   size_t sync_count = 0;
 
  private:

@@ -178,5 +178,36 @@ TEST_F(ReplicaFilesTest, KeepsAcknowledgedBlocksThroughRandomReuseAndPowerLosses
   }
 }
 
+TEST_F(ReplicaFilesTest, RestartRemovesAFileWhoseOtherContentHasTheSameCrcs) {
+  // The product of both generator polynomials, in their reflected bit order, changes neither CRC.
+  __extension__ using Polynomial = unsigned __int128;
+  constexpr uint64_t kCrc32cPolynomial = 0x105ec76f1;
+  constexpr Polynomial kCrc64Polynomial = (Polynomial{0xc96c5795d7870f42} << 1) | 1;
+  Polynomial product = 0;
+  for (int bit = 0; bit <= 32; ++bit) product ^= ((kCrc32cPolynomial >> bit) & 1) * (kCrc64Polynomial << bit);
+  const std::string content(sizeof(product), '\0');
+  const std::string other_content(to_string_view(std::as_bytes(std::span(&product, 1))));
+  ASSERT_EQ(compute_crc32c(to_bytes(other_content)), compute_crc32c(to_bytes(content)));
+  ASSERT_EQ(compute_crc64(to_bytes(other_content), 0), compute_crc64(to_bytes(content), 0));
+
+  ASSERT_OK(write_content({kWriterId, 1}, content, /*is_checkpoint=*/true));
+  disk_.get_content(list_files().at(0)).replace(kBlockHeaderSizeBytes, content.size(), other_content);
+  restart_store();
+  EXPECT_THAT(list_files(), IsEmpty());
+}
+
+TEST_F(ReplicaFilesTest, KeepsAPooledFileOfFormatVersion1) {
+  const std::string content = generate_content(kBlockSizeBytes, 1);
+  const auto file = disk_.open_file("0000000000000001.pooled", OpenMode::kCreate).value();
+  ASSERT_OK(file->write_range(kBlockHeaderSizeBytes, to_bytes(content)));
+  ASSERT_OK(write_block_header(*file, {kWriterId, 1},
+                               {.written = {content.size(), compute_crc32c(to_bytes(content))},
+                                .crc64 = compute_crc64(to_bytes(content), 0)}));
+  for (int count = 0; count < 2; ++count) {
+    restart_store();
+    EXPECT_OK(verify_block(1));
+  }
+}
+
 }  // namespace
 }  // namespace lockstep::storage

@@ -1,3 +1,4 @@
+#include "common/error_message.h"
 #include "proto/storage_control.pb.h"
 #include "storage/format/block_key.h"
 #include "storage/test_catalog.h"
@@ -35,6 +36,26 @@ class StorageCatalogTest : public testing::Test {
     catalog_ = elect_catalog(database_, transaction_writer_, {.stream_replication_factor = 2}, now_);
     for (uint32_t worker_id = 1; worker_id <= 4; ++worker_id)
       connect_empty_worker(make_worker_address(worker_id));
+  }
+
+  /// The worker's inventory has a durable replica of kKey.
+  void connect_holder(uint32_t worker_id) {
+    catalog_->connect_worker(make_worker_address(worker_id), {});
+    wire::WorkerStorageReport report;
+    wire::Replica& replica = *report.mutable_inventory()->add_replicas();
+    *replica.mutable_id() = to_block_id(kKey);
+    replica.set_size_bytes(kSizeBytes);
+    replica.set_state(wire::REPLICA_STATE_DURABLE);
+    catalog_->handle_report({worker_id}, make_envelope<proto::StorageReport>(report));
+  }
+
+  void request_stream_manifest() {
+    wire::CatalogRequest request;
+    request.set_dataset_name("scan");
+    request.set_open_dataset(true);
+    apply_effects();
+    responses_.clear();
+    send_request(request);
   }
 
   void connect_empty_worker(const proto::WorkerAddress& address) {
@@ -109,8 +130,11 @@ class StorageCatalogTest : public testing::Test {
         const auto command = parse_envelope<wire::WorkerStorageCommand>(envelope);
         if (command.deletions_size() > 0) deleting_worker_ids_.push_back(worker_id.value);
         if (command.copies_size() > 0) copying_worker_ids_.push_back(worker_id.value);
+        merges_.insert(merges_.end(), command.merges().begin(), command.merges().end());
         if (answers_fences_) report_fenced_segments(worker_id, command);
       }
+      for (const CatalogEffects::Response& response : effects.responses)
+        responses_.push_back(parse_envelope<wire::CatalogResponse>(response.response));
       std::ranges::copy(effects.changed_retentions, std::back_inserter(changed_retentions_));
       for (const CatalogEffects::SaveResult& result : effects.save_results)
         save_statuses_.push_back(result.status);
@@ -136,6 +160,8 @@ class StorageCatalogTest : public testing::Test {
   std::vector<uint32_t> copying_worker_ids_;
   std::vector<RetentionId> changed_retentions_;
   std::vector<Status> save_statuses_;
+  std::vector<wire::CatalogResponse> responses_;
+  std::vector<wire::MergeParts> merges_;
 };
 
 TEST_F(StorageCatalogTest, ManifestLocationCountsUntilTheWorkerDeniesIt) {
@@ -402,6 +428,146 @@ TEST_F(StorageCatalogTest, RefusesRecordsOfAnotherFormatVersion) {
   const MetadataSnapshot snapshot{.entries = {{"storage/draining/1", "\x08\x02"}}};
   EXPECT_THAT(StorageCatalog::load({}, snapshot, transaction_writer_, now_),
               HasError(ErrorCode::kFailedPrecondition, "version 2"));
+}
+
+TEST_F(StorageCatalogTest, CompactionSkipsADatasetWhoseMergedManifestExceedsATransaction) {
+  catalog_ =
+      elect_catalog(database_, transaction_writer_, {.repair_delay = 0s, .compaction_block_count = 0}, now_);
+  for (uint32_t worker_id = 1; worker_id <= 3; ++worker_id)
+    connect_empty_worker(make_worker_address(worker_id));
+  proto::Manifest manifest = make_manifest({1, 2, 3}, 40);
+  manifest.set_partition_count(20'000);
+  for (proto::Part& part : *manifest.mutable_parts()) {
+    part.mutable_block()->set_size_bytes(uint64_t{16} << 20);
+    for (uint64_t key = 0; key < manifest.partition_count(); ++key) part.add_section_keys(key);
+  }
+  catalog_->save_dataset(11, "shuffled", "alice", manifest, {});
+  advance_time(1s);
+  EXPECT_EQ(merges_.size(), 0);
+}
+
+TEST_F(StorageCatalogTest, CompactionKeepsPartitionsWhoseOrderDiffersFromThatOfTheBlocks) {
+  catalog_ =
+      elect_catalog(database_, transaction_writer_, {.repair_delay = 0s, .compaction_block_count = 0}, now_);
+  for (uint32_t worker_id = 1; worker_id <= 3; ++worker_id)
+    connect_empty_worker(make_worker_address(worker_id));
+  proto::Manifest manifest = make_manifest({1, 2, 3}, 2);
+  for (int index = 0; index < 2; ++index) manifest.mutable_parts(index)->add_section_keys(1 - index);
+  catalog_->save_dataset(11, "shuffled", "alice", manifest, {}, /*permits_repartitioning=*/true);
+  advance_time(1s);
+  EXPECT_THAT(merges_.at(0).sources().parts(0).section_keys(), ElementsAre(1));
+}
+
+TEST_F(StorageCatalogTest, LossOfEmptySegmentsLosesNoRecord) {
+  for (uint32_t worker_id = 1; worker_id <= 4; ++worker_id) {
+    wire::WorkerStorageReport report;
+    report.mutable_inventory()->set_disk_id(worker_id);  // The answers to fences have another disk_id.
+    catalog_->handle_report({worker_id}, make_envelope<proto::StorageReport>(report));
+  }
+  open_stream_writer(/*acknowledged_sequence_number=*/0);
+  answers_fences_ = true;
+  advance_time(7s);
+  EXPECT_OK(catalog_->find_dataset("scan")->error);
+}
+
+TEST_F(StorageCatalogTest, SealedStreamIsReadableAgainWhenItsAcknowledgedRecordsReturn) {
+  open_stream_writer(/*acknowledged_sequence_number=*/5);
+  answers_fences_ = true;
+  wire::CatalogRequest request;
+  request.set_dataset_name("scan");
+  request.set_seal_stream(true);
+  send_request(request);
+  advance_time(1s);
+  fail_over_catalog();
+  advance_time(20s);
+  ASSERT_TRUE(catalog_->find_dataset("scan")->is_sealed);
+  ASSERT_THAT(catalog_->find_dataset("scan")->error, HasErrorCode(ErrorCode::kDataLoss));
+
+  segment_record_counts_ = {{1, 5}, {2, 5}, {3, 5}, {4, 5}};
+  for (uint32_t worker_id = 1; worker_id <= 4; ++worker_id)
+    connect_empty_worker(make_worker_address(worker_id));
+  advance_time(2s);
+  fail_over_catalog();
+  ASSERT_OK(catalog_->find_dataset("scan")->error);
+  ASSERT_EQ(catalog_->find_dataset("scan")->manifest.parts_size(), 1);
+  EXPECT_THAT(catalog_->find_dataset("scan")->manifest.parts(0).section_record_counts(), ElementsAre(5));
+}
+
+TEST_F(StorageCatalogTest, ReadOfAnOpenStreamWaitsForItsAcknowledgedRecords) {
+  open_stream_writer(/*acknowledged_sequence_number=*/5);
+  answers_fences_ = true;
+  segment_record_counts_ = {{1, 5}, {2, 5}, {3, 5}, {4, 5}};
+  request_stream_manifest();
+  advance_time(7s);
+  EXPECT_EQ(responses_.at(0).manifest().parts_size(), 1);
+}
+
+TEST_F(StorageCatalogTest, ReadOfAnOpenStreamFailsIfItsAcknowledgedRecordsAreUnreachable) {
+  open_stream_writer(/*acknowledged_sequence_number=*/5);
+  request_stream_manifest();
+  advance_time(16s);
+  EXPECT_THAT(to_status(responses_.at(0).error()), HasError(ErrorCode::kUnavailable, "writer 'receiver'"));
+}
+
+TEST_F(StorageCatalogTest, ReplicaOfAReturningWorkerNeitherCountsNorDisplacesAnother) {
+  for (const uint32_t worker_id : {1, 4}) report_replica(worker_id);
+  const RetentionId retention_id = catalog_->retain_manifest(make_manifest(), {.replication_factor = 2});
+  catalog_->disconnect_worker({4});
+  connect_holder(4);
+  advance_time(1s);
+  EXPECT_FALSE(catalog_->is_durable(retention_id));
+  EXPECT_THAT(copying_worker_ids_, ElementsAre(4));
+
+  catalog_->disconnect_worker({4});
+  report_replica(2);
+  connect_holder(4);
+  advance_time(1s);
+  EXPECT_THAT(deleting_worker_ids_, ElementsAre(4));
+}
+
+TEST_F(StorageCatalogTest, NewLeaderKeepsALeaseThatTheClientCannotRenew) {
+  renew_session(1, {kKey.writer_id});
+  apply_effects();
+  fail_over_catalog();
+  report_replica(1);
+  advance_time(59s);
+  EXPECT_THAT(deleting_worker_ids_, ElementsAre());
+  advance_time(2s);
+  EXPECT_THAT(deleting_worker_ids_, ElementsAre(1));
+  EXPECT_EQ(database_.read_prefix(kStorageKeyPrefix).entries.size(), 0);
+}
+
+TEST_F(StorageCatalogTest, LeaseOfAPausedClientLastsWhileItsConnectionIsOpen) {
+  wire::CatalogRequest request;
+  request.mutable_leases()->add_writer_ids(kKey.writer_id);
+  catalog_->handle_request({.connection_id = 5, .session_id = 1},
+                           make_envelope<proto::StorageRequest>(request));
+  report_replica(1);
+  advance_time(10min);
+  EXPECT_THAT(deleting_worker_ids_, ElementsAre());
+}
+
+TEST_F(StorageCatalogTest, CopyWithoutAResultMovesToAnotherWorker) {
+  report_replica(1);
+  catalog_->retain_manifest(make_manifest(), {.replication_factor = 2});
+  advance_time(15s);
+  ASSERT_EQ(copying_worker_ids_.size(), 2);
+  EXPECT_NE(copying_worker_ids_[0], copying_worker_ids_[1]);
+}
+
+TEST_F(StorageCatalogTest, RepairKeepsTryingEveryWorkerAfterAllHaveFailed) {
+  report_replica(1);
+  catalog_->retain_manifest(make_manifest(), {.replication_factor = 2});
+  wire::WorkerStorageReport report;
+  wire::CopyResult& result = *report.add_copy_results();
+  *result.mutable_id() = to_block_id(kKey);
+  *result.mutable_error() = to_proto({ErrorCode::kResourceExhausted, "the disk is full"});
+  for (int count = 0; count < 9; ++count) {
+    advance_time(2s);
+    catalog_->handle_report({copying_worker_ids_.back()}, make_envelope<proto::StorageReport>(report));
+  }
+  EXPECT_THAT(std::vector(copying_worker_ids_.end() - 3, copying_worker_ids_.end()),
+              testing::UnorderedElementsAre(2, 3, 4));
 }
 
 }  // namespace

@@ -50,6 +50,7 @@ class LeaderCore final : public CoordinatorCore {
     context_.clock.set_time(now);
     workers_.handle_connection_closed(connection_id);
     clients_.handle_connection_closed(connection_id);
+    context_.catalog->handle_connection_closed(connection_id.value);
   }
 
   void handle_transaction_result(const TransactionResult& result, TimePoint now) override {
@@ -63,6 +64,7 @@ class LeaderCore final : public CoordinatorCore {
     context_.writer.allow_retry();
     context_.catalog->advance_time(now);
     workers_.check_workers();
+    if (!context_.is_recovering) fail_tasks_on_failed_disks();
     if (context_.membership.is_leader_isolated())
       leadership_error_ = {ErrorCode::kUnavailable, "no worker answers"};
     jobs_.remove_expired_jobs();
@@ -91,6 +93,16 @@ class LeaderCore final : public CoordinatorCore {
   const std::string& get_token_key() const override { return clients_.get_token_key(); }
 
  private:
+  /// A running gang needs no local disk, and its launch has a timeout.
+  void fail_tasks_on_failed_disks() {
+    for (const auto& [worker_id, error] : context_.catalog->get_disk_errors()) {
+      for (const AttemptId attempt_id : context_.attempts.list_attempts(worker_id)) {
+        if (auto* stage = dynamic_cast<TaskStage*>(context_.attempts.find_stage(attempt_id)))
+          stage->abort_attempt(attempt_id, error);
+      }
+    }
+  }
+
   void update_plans() {
     do {
       context_.clock.run_due_calls();

@@ -181,7 +181,7 @@ void GangAttempts::register_attempt(const proto::AttemptRecord& attempt, bool ha
   AttemptProcesses& processes = processes_[attempt_id];
   context_.attempts.add_attempt(attempt_id, stage_);
   if (!has_processes) return;
-  context_.catalog->add_writer(attempt_id.value);
+  context_.catalog->add_writer(attempt_id.value, stage_.get_output().get_policy());
   for (const uint32_t worker_id : attempt.node_worker_ids()) {
     processes.unreleased_workers.insert({worker_id});
     context_.attempts.add_placement(attempt_id, {worker_id});

@@ -37,7 +37,10 @@ Status Membership::load_records(const RecordSnapshot& snapshot) {
     Worker& worker = workers_[worker_id];
     worker.state = record.is_lost() ? State::kLost : State::kSuspect;
     health_.set_worker_live(worker_id, false, clock_.get_active_time());
-    if (record.is_lost()) health_.record_worker_lost(worker_id);
+    if (record.is_lost()) {
+      health_.record_worker_lost(worker_id);
+      catalog_.disconnect_worker(worker_id);
+    }
     worker.record = std::move(record);
     update_resources(worker_id, worker);
   }
@@ -237,6 +240,11 @@ void Membership::describe_workers(proto::ClusterInfo& info) const {
     worker_info.set_state(get_state_name(worker_id, worker));
     worker_info.set_health(get_health_name(health_.get_condition(worker_id).state));
     worker_info.set_health_reason(health_.get_finding(worker_id).reason);
+    if (const auto error = catalog_.get_disk_errors().find(worker_id);
+        error != catalog_.get_disk_errors().end()) {
+      worker_info.set_health(get_health_name(HealthState::kQuarantined));
+      worker_info.set_health_reason(error->second.message());
+    }
     if (worker.state == State::kLost) continue;
     worker_info.set_free_slot_count(scheduler_.get_free_slot_count(worker_id));
     worker_info.set_gpu_count(worker.record.gpu_count());
@@ -279,7 +287,8 @@ void Membership::update_resources(WorkerId worker_id, Worker& worker) {
 }
 
 void Membership::update_draining(WorkerId worker_id, Worker& worker) {
-  const bool is_draining = catalog_.get_drain_state(worker_id) != DrainState::kNone;
+  const bool is_draining = catalog_.get_drain_state(worker_id) != DrainState::kNone ||
+                           catalog_.get_disk_errors().contains(worker_id);
   if (std::exchange(worker.is_draining, is_draining) != is_draining) {
     scheduler_.set_worker_draining(worker_id, is_draining);
   }

@@ -181,7 +181,7 @@ void TaskStage::add_attempt(AttemptId attempt_id, Attempt attempt) {
   attempts_[attempt_id] = attempt;
   context_.attempts.add_attempt(attempt_id, *this);
   context_.attempts.add_placement(attempt_id, attempt.worker_id);
-  context_.catalog->add_writer(attempt_id.value);
+  context_.catalog->add_writer(attempt_id.value, output_.get_policy());
 }
 
 TaskStage::Attempt TaskStage::remove_attempt(AttemptId attempt_id) {

@@ -16,6 +16,8 @@ class TaskStage final : public StageController {
   void update_task_count();
   void launch_task(const ProcessPlacement& placement);
   void evict_task(AllocationId allocation_id);
+  /// Kills a running attempt, and counts an infrastructure failure.
+  void abort_attempt(AttemptId attempt_id, const Status& cause);
   void discard_recomputable_output(WorkerId holder_id);
 
   /// These three require an attempt that the AttemptIndex assigns to this stage.

@@ -36,6 +36,12 @@ void TaskStage::handle_planned_stop(AttemptId attempt_id, WorkerId /*worker_id*/
   retry_task_after(task_index, compute_retry_delay(1));
 }
 
+void TaskStage::abort_attempt(AttemptId attempt_id, const Status& cause) {
+  const Attempt attempt = attempts_.at(attempt_id);
+  kill_attempt(attempt_id);
+  handle_failure(attempt, make_infrastructure_failure(cause));
+}
+
 void TaskStage::handle_failure(const Attempt& attempt, const proto::Failure& failure) {
   ++context_.counters.task_failure_count;
   Task& task = tasks_[attempt.task_index];
@@ -210,7 +216,7 @@ void TaskStage::add_reported_result(const proto::TaskFinished& finished) {
   Task& task = tasks_[finished.attempt().task_index()];
   task.attempt_count = std::max(task.attempt_count, finished.attempt().attempt_number());
   if (finished.has_failure()) return;
-  context_.catalog->add_writer(finished.attempt().attempt_id());
+  context_.catalog->add_writer(finished.attempt().attempt_id(), output_.get_policy());
   reported_results_.push_back(finished);
 }
 

@@ -34,7 +34,7 @@ bool update_count(int64_t& count, bool was_counted, bool is_counted) {
 RetentionId BlockTable::retain_manifest(const proto::Manifest& manifest, const ReplicationPolicy& policy) {
   const RetentionId retention_id{++last_retention_id_};
   Retention& retention = retentions_[retention_id];
-  retention.policy = policy;
+  retention.policy = std::make_shared<ReplicationPolicy>(policy);
   for (const proto::Part& part : manifest.parts()) add_block(retention_id, retention, part.block());
   retention.is_urgent = context_.has_started && retention.underreplicated_block_count > 0;
   return retention_id;
@@ -61,11 +61,12 @@ void BlockTable::add_block(RetentionId retention_id, Retention& retention, const
   } else if (block.retention_ids.back() == retention_id) {
     return;
   }
-  block.was_retained = true;
+  block.was_retained = block.has_size = true;
+  block.is_provisional = false;
   block.retention_ids.push_back(retention_id);
   retention.keys.push_back(key);
   retention.unreadable_block_count += !block.is_readable;
-  retention.underreplicated_block_count += block.durable_domain_count < retention.policy.replication_factor;
+  retention.underreplicated_block_count += block.durable_domain_count < retention.policy->replication_factor;
   refresh_block(key, block);
 }
 
@@ -88,6 +89,7 @@ void BlockTable::release_retention(RetentionId retention_id) {
   for (const BlockKey key : node.mapped().keys) {
     BlockEntry& block = get_block(key);
     std::erase(block.retention_ids, retention_id);
+    if (node.mapped().policy->replication_factor > 0) block.unretained_policy = node.mapped().policy;
     block.is_change_deferred = false;
     refresh_block(key, block);
   }
@@ -158,7 +160,24 @@ void BlockTable::set_first_sequence_number(BlockKey key, uint64_t sequence_numbe
   get_block(key).first_sequence_number = sequence_number;
 }
 
+void BlockTable::set_provisional_policy(BlockKey key, std::shared_ptr<const ReplicationPolicy> policy) {
+  BlockEntry& block = get_block(key);
+  block.is_provisional = policy != nullptr;
+  block.unretained_policy = std::move(policy);
+  refresh_block(key, block);
+}
+
+void BlockTable::revoke_durability(WorkerId worker_id) {
+  for (const BlockKey key : list_worker_blocks(worker_id)) {
+    BlockEntry& block = get_block(key);
+    if (std::exchange(find_replica(block, worker_id)->is_durable, false)) refresh_block(key, block);
+  }
+}
+
 void BlockTable::begin_inventory(WorkerId worker_id) {
+  if (returning_worker_ids_.contains(worker_id))
+    context_.workers.get_command(worker_id).set_resets_verification(true);
+  revoke_durability(worker_id);
   // The probes and deletions of the previous connection may have been lost.
   for (const BlockKey key : list_worker_blocks(worker_id)) {
     ReplicaEntry& replica = *find_replica(get_block(key), worker_id);
@@ -182,6 +201,7 @@ void BlockTable::apply_inventory_page(WorkerId worker_id, const wire::Inventory&
   }
   for (const BlockKey key : unlisted_keys) remove_replica(key, worker_id);
   context_.workers.complete_inventory(worker_id, page);
+  returning_worker_ids_.erase(worker_id);
 }
 
 ReplicaEntry* BlockTable::apply_replica(WorkerId worker_id, const wire::Replica& replica,
@@ -193,13 +213,20 @@ ReplicaEntry* BlockTable::apply_replica(WorkerId worker_id, const wire::Replica&
   }
   BlockEntry& block = get_or_add_block(key);
   ReplicaEntry& entry = get_or_add_replica(key, block, worker_id);
+  if (!block.has_size && !block.is_open_segment && replica.has_final_crc32c()) {
+    block.has_size = true;
+    block.size_bytes = replica.size_bytes();
+    block.crc32c = replica.final_crc32c();
+  }
   const bool is_short = replica.size_bytes() < block.size_bytes;
   // The report of a replica's creation can arrive after the manifest that names the complete block.
   if (entry.is_assumed && is_short && !answers_probe) return &entry;
   if (is_short) record_holder(block, worker_id.value);
   entry.is_assumed = false;
   entry.size_bytes = replica.size_bytes();
-  entry.is_durable = replica.state() == wire::REPLICA_STATE_DURABLE;
+  entry.is_durable = replica.state() == wire::REPLICA_STATE_DURABLE &&
+                     !returning_worker_ids_.contains(worker_id) &&
+                     !context_.workers.find_worker(worker_id)->has_failed_disk;
   refresh_block(key, block);
   return &entry;
 }
@@ -207,6 +234,7 @@ ReplicaEntry* BlockTable::apply_replica(WorkerId worker_id, const wire::Replica&
 void BlockTable::remove_worker(WorkerId worker_id) {
   for (const BlockKey key : list_worker_blocks(worker_id)) remove_replica(key, worker_id);
   worker_blocks_.erase(worker_id);
+  returning_worker_ids_.insert(worker_id);
 }
 
 void BlockTable::delete_replica(BlockKey key, WorkerId worker_id) {
@@ -239,7 +267,8 @@ void BlockTable::remove_replica(BlockKey key, WorkerId worker_id) {
 
 void BlockTable::refresh_block(BlockKey key, BlockEntry& block) {
   if (!block.is_change_deferred) changed_blocks_.insert(key);
-  if (block.replicas.empty() && block.retention_ids.empty() && !block.is_open_segment) {
+  if (block.replicas.empty() && block.retention_ids.empty() && !block.is_open_segment &&
+      !block.is_provisional) {
     update_totals(block);
     shards_[get_shard_index(key)].erase(key);
     unretained_keys_.erase(key);
@@ -261,7 +290,7 @@ void BlockTable::refresh_block(BlockKey key, BlockEntry& block) {
 
   for (const RetentionId retention_id : block.retention_ids) {
     Retention& retention = retentions_.at(retention_id);
-    const uint32_t factor = retention.policy.replication_factor;
+    const uint32_t factor = retention.policy->replication_factor;
     if (update_count(retention.unreadable_block_count, !was_readable, !is_readable)) {
       changed_retentions_.insert(retention_id);
     }
@@ -274,12 +303,15 @@ void BlockTable::refresh_block(BlockKey key, BlockEntry& block) {
 }
 
 void BlockTable::update_totals(BlockEntry& block) {
-  const bool is_underreplicated = std::ranges::any_of(block.retention_ids, [&](RetentionId retention_id) {
-    return block.durable_domain_count < retentions_.at(retention_id).policy.replication_factor;
-  });
-  BlockTotals totals{.replica_count = static_cast<uint32_t>(block.replicas.size()),
-                     .unreadable_count = !block.retention_ids.empty() && !block.is_readable,
-                     .underreplicated_count = is_underreplicated};
+  const bool is_underreplicated =
+      (block.is_provisional && block.durable_domain_count < block.unretained_policy->replication_factor) ||
+      std::ranges::any_of(block.retention_ids, [&](RetentionId retention_id) {
+        return block.durable_domain_count < retentions_.at(retention_id).policy->replication_factor;
+      });
+  BlockTotals totals{
+      .replica_count = static_cast<uint32_t>(block.replicas.size()),
+      .unreadable_count = (!block.retention_ids.empty() || block.is_provisional) && !block.is_readable,
+      .underreplicated_count = is_underreplicated};
   for (const ReplicaEntry& replica : block.replicas) totals.replica_bytes += replica.size_bytes;
   const BlockTotals previous = std::exchange(block.totals, totals);
   totals_.replica_bytes += totals.replica_bytes - previous.replica_bytes;
@@ -304,11 +336,12 @@ void BlockTable::mark_restored_blocks_changed(size_t block_count) {
 }
 
 BlockRequirement BlockTable::get_requirement(const BlockEntry& block) const {
+  if (block.is_provisional) return {*block.unretained_policy};
   BlockRequirement requirement;
   for (const RetentionId retention_id : block.retention_ids) {
     const Retention& retention = retentions_.at(retention_id);
-    const uint32_t factor = retention.policy.replication_factor;
-    if (factor > requirement.policy.replication_factor) requirement.policy = retention.policy;
+    const uint32_t factor = retention.policy->replication_factor;
+    if (factor > requirement.policy.replication_factor) requirement.policy = *retention.policy;
     requirement.is_urgent |= retention.is_urgent && block.durable_domain_count < factor;
   }
   return requirement;

@@ -29,13 +29,17 @@ struct BlockTotals {
 };
 
 struct BlockEntry {
-  /// The size and checksum are known while the block is retained.
+  /// The size and checksum are known if `has_size`.
   uint64_t size_bytes = 0;
   uint32_t crc32c = 0;
   uint64_t first_sequence_number = 0;  ///< Of a segment in recovery.
   std::vector<ReplicaEntry> replicas;
   std::vector<RetentionId> retention_ids;
   std::vector<uint32_t> last_holder_ids;  ///< For error messages.
+  /// Of its last retention, or of the attempt that wrote it. It applies while `is_provisional`.
+  std::shared_ptr<const ReplicationPolicy> unretained_policy;
+  bool is_provisional = false;  ///< It has no retention, but an attempt or a client needs it.
+  bool has_size = false;
   bool was_retained = false;
   bool is_open_segment = false;
   bool is_change_deferred = false;  ///< Until mark_restored_blocks_changed, or a change of its retentions.
@@ -73,13 +77,19 @@ class BlockTable {
   /// An open segment is protected from deletion, although it has no size yet.
   void set_open_segment(BlockKey key, bool is_open);
   void set_first_sequence_number(BlockKey key, uint64_t sequence_number);
+  /// Has an unretained block with a known size repaired and counted, until it is retained. Without a
+  /// `policy`, ends that.
+  void set_provisional_policy(BlockKey key, std::shared_ptr<const ReplicationPolicy> policy);
 
-  /// The worker's known replicas remain until its new inventory is complete.
+  /// The worker's known replicas remain readable until its new inventory is complete.
   void begin_inventory(WorkerId worker_id);
   void apply_inventory_page(WorkerId worker_id, const wire::Inventory& page);
   /// Returns the entry of the replica, or nullptr if it is absent.
   ReplicaEntry* apply_replica(WorkerId worker_id, const wire::Replica& replica, bool answers_probe);
+  /// None of the replicas in the worker's next inventory counts as durable until it is verified.
   void remove_worker(WorkerId worker_id);
+  /// None of the worker's replicas counts as durable until its next report.
+  void revoke_durability(WorkerId worker_id);
   /// Orders the worker to delete its replica.
   void delete_replica(BlockKey key, WorkerId worker_id);
 
@@ -99,7 +109,7 @@ class BlockTable {
 
  private:
   struct Retention {
-    ReplicationPolicy policy;
+    std::shared_ptr<const ReplicationPolicy> policy;
     std::vector<BlockKey> keys;
     int64_t unreadable_block_count = 0;
     int64_t underreplicated_block_count = 0;
@@ -131,6 +141,7 @@ class BlockTable {
   std::vector<BlockKey> restored_keys_;
   std::unordered_map<RetentionId, Retention> retentions_;
   std::unordered_map<WorkerId, std::vector<Shard::pointer>> worker_blocks_;
+  std::set<WorkerId> returning_worker_ids_;
   BlockTotals totals_;
   uint64_t last_retention_id_ = 0;
   std::set<BlockKey> changed_blocks_;

@@ -50,6 +50,18 @@ PutOperation make_draining_put(uint32_t worker_id) {
   return make_put(fmt::format("{}draining/{}", kStorageKeyPrefix, worker_id), 0, record);
 }
 
+PutOperation make_lease_put(const wire::LeaseRecord& lease) {
+  wire::CatalogRecord record;
+  *record.mutable_lease() = lease;
+  return make_put(fmt::format("{}leases/{:016x}", kStorageKeyPrefix, lease.session_id()), 0, record);
+}
+
+PutOperation make_request_history_put(const wire::RequestHistoryRecord& history) {
+  wire::CatalogRecord record;
+  *record.mutable_request_history() = history;
+  return make_put(fmt::format("{}requests/{:016x}", kStorageKeyPrefix, history.session_id()), 0, record);
+}
+
 DeleteOperation make_parts_deletion(uint64_t dataset_id) {
   return {.key = get_dataset_key_prefix(dataset_id) + "parts/", .is_prefix = true};
 }

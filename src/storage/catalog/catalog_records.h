@@ -15,6 +15,8 @@ PutOperation make_parts_put(uint64_t dataset_id, uint64_t first_part_index, cons
 PutOperation make_merged_parts_put(uint64_t dataset_id, const wire::PartsRecord& parts);
 PutOperation make_writer_put(uint64_t dataset_id, const wire::WriterRecord& writer);
 PutOperation make_draining_put(uint32_t worker_id);
+PutOperation make_lease_put(const wire::LeaseRecord& lease);
+PutOperation make_request_history_put(const wire::RequestHistoryRecord& history);
 DeleteOperation make_parts_deletion(uint64_t dataset_id);
 DeleteOperation make_writers_deletion(uint64_t dataset_id);
 

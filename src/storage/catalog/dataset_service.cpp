@@ -48,7 +48,8 @@ void DatasetService::restore_record(const wire::CatalogRecord& record, Restorati
   DatasetEntry*& dataset = restoration.last_dataset;
   if (record.has_dataset()) {
     dataset = &datasets_.restore_dataset(record.dataset_id(), record.dataset());
-    if (dataset->record.state() == wire::DATASET_STATE_SEALED) {
+    if (dataset->record.state() == wire::DATASET_STATE_SEALED &&
+        !dataset->record.has_missing_records_error()) {
       restoration.sealed_datasets.push_back(dataset);
     } else {
       open_streams_.try_emplace(dataset->id, context_, blocks_, datasets_, *dataset);
@@ -90,6 +91,13 @@ void DatasetService::handle_request(const StorageCaller& caller, const Request& 
   if (Status status = check_read_permission(principal, name, get_dataset_access(dataset->record));
       !status.ok())
     return respond(std::move(status));
+  if (OpenStream* stream = find_value(open_streams_, dataset->id);
+      stream != nullptr && request.has_open_dataset()) {
+    return stream->wait_for_acknowledged_records([this, name, accepts_data_loss = request.accepts_data_loss(),
+                                                  respond = std::move(respond)](const Status& status) {
+      status.ok() ? open_dataset(name, accepts_data_loss, respond) : respond(status);
+    });
+  }
   if (request.has_open_dataset()) return open_dataset(name, request.accepts_data_loss(), std::move(respond));
   if (request.has_get_dataset()) {
     wire::CatalogResponse response;
@@ -229,6 +237,11 @@ Status DatasetService::delete_datasets(const std::vector<DatasetEntry*>& dataset
   return {};
 }
 
+bool DatasetService::is_sealing(const std::string& name) {
+  const DatasetEntry* dataset = datasets_.find_entry(name);
+  return dataset != nullptr && dataset->record.state() == wire::DATASET_STATE_SEALING;
+}
+
 void DatasetService::handle_fenced_segment(WorkerId worker_id, const wire::FencedSegment& answer) {
   if (OpenStream* stream = find_value(open_streams_, answer.id().writer_id())) {
     stream->handle_fenced_segment(worker_id, answer);
@@ -256,7 +269,7 @@ void DatasetService::advance_stream(uint64_t dataset_id) {
   } else {
     recovering_stream_ids_.erase(dataset_id);
   }
-  if (!stream.is_sealed()) return;
+  if (!stream.is_sealed() || stream.has_missing_records()) return;
   if (stream.has_writer_records()) uncleaned_stream_ids_.insert(dataset_id);
   compactor_.add_sealed_dataset(stream.get_dataset());
   open_streams_.erase(dataset_id);

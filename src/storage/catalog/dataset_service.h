@@ -29,6 +29,7 @@ class DatasetService {
   void set_dataset_pinned(const std::string& name, JobId job_id, bool is_pinned) {
     datasets_.set_pinned(name, job_id, is_pinned);
   }
+  bool is_sealing(const std::string& name);
   void handle_merge_result(const wire::MergeResult& result) { compactor_.handle_merge_result(result); }
   void handle_fenced_segment(WorkerId worker_id, const wire::FencedSegment& answer);
   void answer_due_watches() { watches_.answer_due_watches(); }

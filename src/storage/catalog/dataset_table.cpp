@@ -241,7 +241,7 @@ void DatasetTable::publish_record(uint64_t dataset_id, const wire::DatasetRecord
   view.source_id = record.source_id();
   view.is_stream = record.is_stream();
   view.is_sealed = record.state() == wire::DATASET_STATE_SEALED;
-  view.error = to_status(record.error());
+  view.error = to_status(record.has_error() ? record.error() : record.missing_records_error());
   view.access = get_dataset_access(record);
   if (!view.is_stream) view.manifest.set_partition_count(record.partition_count());
   announce_change(record.name(), view);

@@ -1,5 +1,6 @@
 #include "storage/catalog/garbage_collector.h"
 
+#include "storage/catalog/catalog_records.h"
 #include "storage/format/containers.h"
 
 namespace lockstep::storage {
@@ -7,27 +8,70 @@ namespace {
 
 constexpr Duration kCollectionInterval = std::chrono::milliseconds(500);
 constexpr Duration kSessionLeaseDuration = std::chrono::seconds(60);
+/// A client that is paused keeps its connection, but so does one whose machine has failed.
+constexpr Duration kConnectedSessionLeaseDuration = std::chrono::hours(1);
+/// Most blocks are complete on all their workers, and retained, within this time.
+constexpr Duration kProvisionalRepairDelay = std::chrono::seconds(2);
+constexpr size_t kMaximumStoredWriterCount = 100'000;
 constexpr Duration kManifestLeaseDuration = std::chrono::seconds(5);
 constexpr int kMaximumLeasedWriterCount = 1'000'000;
 constexpr size_t kMaximumCollectionBlockCount = 10'000;
 
 }  // namespace
 
-void GarbageCollector::remove_writer(uint64_t writer_id) {
-  writer_ids_.erase(writer_id);
+void GarbageCollector::add_writer(uint64_t writer_id, const ReplicationPolicy& policy) {
+  writer_policies_[writer_id] =
+      policy.replication_factor > 0 ? std::make_shared<ReplicationPolicy>(policy) : nullptr;
   for (const BlockKey key : blocks_.list_unretained_blocks(writer_id)) examine_block(key);
 }
 
-Status GarbageCollector::renew_session(uint64_t session_id, const wire::SessionLeases& leases) {
+void GarbageCollector::remove_writer(uint64_t writer_id) {
+  writer_policies_.erase(writer_id);
+  for (const BlockKey key : blocks_.list_unretained_blocks(writer_id)) examine_block(key);
+}
+
+void GarbageCollector::restore_lease(const wire::LeaseRecord& record) {
+  acquire_lease(session_leases_[record.session_id()] = {.expiry_time = kSessionLeaseDuration,
+                                                        .writer_ids = to_vector(record.writer_ids()),
+                                                        .sequence_number = record.sequence_number(),
+                                                        .is_incomplete = record.is_incomplete()});
+}
+
+void GarbageCollector::store_lease(uint64_t session_id, const Lease& lease) {
+  wire::LeaseRecord record;
+  record.set_session_id(session_id);
+  record.set_sequence_number(lease.sequence_number);
+  record.set_is_incomplete(lease.writer_ids.size() > kMaximumStoredWriterCount);
+  if (!record.is_incomplete())
+    record.mutable_writer_ids()->Add(lease.writer_ids.begin(), lease.writer_ids.end());
+  const PutOperation put = make_lease_put(record);
+  context_.log.submit_mutation(lease.writer_ids.empty() ? Mutation{.deletes = {{.key = put.key}}}
+                                                        : Mutation{.puts = {put}});
+}
+
+void GarbageCollector::handle_connection_closed(uint64_t connection_id) {
+  for (auto& [session_id, lease] : session_leases_) {
+    if (lease.connection_id != connection_id) continue;
+    lease.connection_id = 0;
+    lease.expiry_time = context_.uptime + kSessionLeaseDuration;
+  }
+}
+
+Status GarbageCollector::renew_session(const StorageCaller& caller, const wire::SessionLeases& leases) {
   if (leases.writer_ids_size() > kMaximumLeasedWriterCount) {
     return make_error(ErrorCode::kResourceExhausted, "the session leases {} writers; the limit is {}",
                       leases.writer_ids_size(), kMaximumLeasedWriterCount);
   }
-  Lease& lease = session_leases_[session_id];
+  Lease& lease = session_leases_[caller.session_id];
   if (leases.sequence_number() < lease.sequence_number) return {};
-  const Lease previous = std::exchange(lease, {.expiry_time = context_.uptime + kSessionLeaseDuration,
+  const Duration duration =
+      caller.connection_id != 0 ? kConnectedSessionLeaseDuration : kSessionLeaseDuration;
+  const Lease previous = std::exchange(lease, {.expiry_time = context_.uptime + duration,
                                                .writer_ids = to_vector(leases.writer_ids()),
-                                               .sequence_number = leases.sequence_number()});
+                                               .sequence_number = leases.sequence_number(),
+                                               .connection_id = caller.connection_id});
+  if (previous.is_incomplete || previous.writer_ids != lease.writer_ids)
+    store_lease(caller.session_id, lease);
   acquire_lease(lease);
   release_lease(previous);
   return {};
@@ -58,29 +102,57 @@ void GarbageCollector::expire_leases() {
     manifest_leases_.pop_front();
   }
   std::erase_if(session_leases_, [&](const auto& entry) {
-    const bool has_expired = entry.second.expiry_time <= context_.uptime;
-    if (has_expired) release_lease(entry.second);
-    return has_expired;
+    if (entry.second.expiry_time > context_.uptime) return false;
+    if (entry.second.is_incomplete || !entry.second.writer_ids.empty()) store_lease(entry.first, {});
+    release_lease(entry.second);
+    return true;
   });
+}
+
+bool GarbageCollector::is_protected(BlockKey key, const BlockEntry& block) const {
+  return lease_counts_.contains(key.writer_id) ||
+         (!block.was_retained && writer_policies_.contains(key.writer_id));
 }
 
 bool GarbageCollector::is_garbage(BlockKey key) const {
   const BlockEntry* block = blocks_.find_block(key);
   return block != nullptr && block->retention_ids.empty() && !block->is_open_segment &&
-         !lease_counts_.contains(key.writer_id) &&
-         (block->was_retained || !writer_ids_.contains(key.writer_id)) &&
-         !std::ranges::all_of(block->replicas, &ReplicaEntry::is_deleting);
+         !is_protected(key, *block) && !std::ranges::all_of(block->replicas, &ReplicaEntry::is_deleting);
+}
+
+std::shared_ptr<const ReplicationPolicy> GarbageCollector::find_provisional_policy(BlockKey key) const {
+  const BlockEntry* block = blocks_.find_block(key);
+  if (block == nullptr || !block->has_size || !block->retention_ids.empty() || block->is_open_segment ||
+      !is_protected(key, *block)) {
+    return nullptr;
+  }
+  if (block->unretained_policy) return block->unretained_policy;
+  if (const auto* policy = find_value(writer_policies_, key.writer_id)) return *policy;
+  return std::make_shared<ReplicationPolicy>(ReplicationPolicy{context_.options.replication_factor});
 }
 
 void GarbageCollector::examine_block(BlockKey key) {
   if (is_garbage(key)) candidates_.insert(key);
+  const BlockEntry* block = blocks_.find_block(key);
+  if (block == nullptr || block->is_provisional == (find_provisional_policy(key) != nullptr)) return;
+  if (block->is_provisional) return blocks_.set_provisional_policy(key, nullptr);
+  provisional_candidates_.emplace_back(context_.uptime + kProvisionalRepairDelay, key);
 }
 
 void GarbageCollector::collect_garbage() {
+  for (; !provisional_candidates_.empty() && provisional_candidates_.front().first <= context_.uptime;
+       provisional_candidates_.pop_front()) {
+    const BlockKey key = provisional_candidates_.front().second;
+    if (auto policy = find_provisional_policy(key); policy && blocks_.find_block(key)->is_readable)
+      blocks_.set_provisional_policy(key, std::move(policy));
+  }
   if (context_.uptime < std::max(next_collection_time_, context_.options.deletion_delay)) return;
   next_collection_time_ = context_.uptime + kCollectionInterval;
   expire_leases();
-  if (is_suspended_) return;
+  if (is_suspended_ ||
+      std::ranges::any_of(session_leases_, [](const auto& entry) { return entry.second.is_incomplete; })) {
+    return;
+  }
   std::vector<BlockKey> keys;
   while (!candidates_.empty() && keys.size() < kMaximumCollectionBlockCount) {
     const BlockKey key = candidates_.extract(candidates_.begin()).value();

@@ -1,8 +1,9 @@
-// Deletes the blocks that no manifest, writer or lease protects.
+// Deletes the blocks that no manifest, writer or lease protects, and has the protected ones repaired.
 #pragma once
 
 #include <unordered_set>
 
+#include "proto/storage_records.pb.h"
 #include "storage/catalog/block_table.h"
 
 namespace lockstep::storage {
@@ -11,9 +12,12 @@ class GarbageCollector {
  public:
   GarbageCollector(CatalogContext& context, BlockTable& blocks) : context_(context), blocks_(blocks) {}
 
-  void add_writer(uint64_t writer_id) { writer_ids_.insert(writer_id); }
+  void add_writer(uint64_t writer_id, const ReplicationPolicy& policy = {});
   void remove_writer(uint64_t writer_id);
-  Status renew_session(uint64_t session_id, const wire::SessionLeases& leases);
+  void restore_lease(const wire::LeaseRecord& record);
+  /// Submits a mutation if the session's writers have changed.
+  Status renew_session(const StorageCaller& caller, const wire::SessionLeases& leases);
+  void handle_connection_closed(uint64_t connection_id);
   /// Leases the blocks for long enough that the client that receives `manifest` can renew its session.
   void lease_manifest(const proto::Manifest& manifest);
 
@@ -30,9 +34,15 @@ class GarbageCollector {
     Duration expiry_time{};
     std::vector<uint64_t> writer_ids;
     uint64_t sequence_number = 0;
+    uint64_t connection_id = 0;  ///< Of the last renewal, while that connection is open.
+    bool is_incomplete = false;  ///< Restored from a record that lacks some of the writers.
   };
 
+  bool is_protected(BlockKey key, const BlockEntry& block) const;
   bool is_garbage(BlockKey key) const;
+  /// Returns nullptr unless the block is unretained, protected and replicated.
+  std::shared_ptr<const ReplicationPolicy> find_provisional_policy(BlockKey key) const;
+  void store_lease(uint64_t session_id, const Lease& lease);
   void acquire_lease(const Lease& lease);
   void release_lease(const Lease& lease);
   void expire_leases();
@@ -40,7 +50,8 @@ class GarbageCollector {
 
   CatalogContext& context_;
   BlockTable& blocks_;
-  std::unordered_set<uint64_t> writer_ids_;
+  std::unordered_map<uint64_t, std::shared_ptr<const ReplicationPolicy>> writer_policies_;
+  std::deque<std::pair<Duration, BlockKey>> provisional_candidates_;  ///< In order of their due time.
   std::map<uint64_t, Lease> session_leases_;
   std::deque<Lease> manifest_leases_;                  ///< In order of expiry.
   std::unordered_map<uint64_t, size_t> lease_counts_;  ///< By writer identifier.

@@ -8,9 +8,12 @@
 namespace lockstep::storage {
 namespace {
 
+constexpr std::string_view kMissingRecordsCause = "has no replica with all acknowledged records";
 constexpr size_t kMaximumWriterNameSizeBytes = 255;
 constexpr size_t kMaximumWriterNameCount = 10'000;
 constexpr size_t kMaximumSegmentCount = 500'000;
+/// Longer than the lease of a failed writer and the recovery of its segments.
+constexpr Duration kWaitingReadTimeout = std::chrono::seconds(15);
 
 }  // namespace
 
@@ -45,6 +48,8 @@ Status OpenStream::check_open_request(const wire::OpenWriter& request) const {
     return make_error(ErrorCode::kResourceExhausted, "stream '{}' has reached the limit of {} writer names",
                       stream_name, kMaximumWriterNameCount);
   }
+  if (writer != nullptr && writer->record.has_missing_records() && !writer->recoveries)
+    return make_data_loss_error(*writer, kMissingRecordsCause);
   if (writer == nullptr || request.previous_stream_writer_id() == 0) return {};
   // The fence for a waiting replacement makes a live predecessor resume, which must not displace it.
   const uint64_t owner_id =
@@ -83,8 +88,11 @@ Result<wire::CatalogResponse> OpenStream::admit_writer(Writer& writer, const wir
   wire::WriterRecord& record = writer.record;
   const uint64_t sequence_number = request.first_sequence_number();
   if (request.previous_stream_writer_id() != 0 && sequence_number > record.next_sequence_number()) {
-    record_data_loss(writer, "has no replica with all fsynced records");
-    return to_status(dataset_.record.error());
+    constexpr std::string_view kCause = "has no replica with all fsynced records";
+    // The writer knows of acknowledgements that the catalog lacks only if the metadata store has lost writes.
+    if (sequence_number - record.next_sequence_number() > request.unacknowledged_record_count())
+      record_data_loss(writer, kCause);
+    return make_data_loss_error(writer, kCause);
   }
   if (record.first_sequence_number() == record.next_sequence_number()) {
     record.set_first_sequence_number(sequence_number);
@@ -148,11 +156,12 @@ wire::CatalogResponse OpenStream::make_assignment(const Writer& writer,
   assignment.set_dataset_id(dataset_.id);
   *assignment.mutable_segments() = writer.record.segments();
   *assignment.mutable_placement_error() = to_proto(placement_status);
+  assignment.set_has_waiting_reader(!waiting_reads_.empty());
   const auto is_stale = [&](const wire::SegmentReplica& replica) {
     const WorkerEntry* worker = context_.workers.find_worker({replica.address().worker_id()});
     // A new leader has not heard from every live worker yet.
     if (worker == nullptr) return context_.uptime >= context_.options.repair_delay;
-    return context_.workers.is_draining(worker->get_id()) ||
+    return context_.workers.is_draining(worker->get_id()) || worker->has_failed_disk ||
            (worker->has_inventory && worker->incarnation != replica.incarnation());
   };
   for (const wire::OpenSegment& segment : assignment.segments()) {
@@ -166,7 +175,7 @@ wire::CatalogResponse OpenStream::make_assignment(const Writer& writer,
 Result<wire::CatalogResponse> OpenStream::update_writer(const wire::UpdateWriter& request) {
   Writer* writer = find_value(writers_, request.writer_name());
   if (writer == nullptr || writer->record.stream_writer_id() != request.stream_writer_id() ||
-      !writer->record.is_open() || writer->recoveries) {
+      !writer->record.is_open() || writer->recoveries || writer->record.has_missing_records()) {
     return make_error(ErrorCode::kAborted, "the writer of stream '{}' is fenced", dataset_.record.name());
   }
   writer->last_update_time = context_.uptime;
@@ -191,6 +200,8 @@ Result<wire::CatalogResponse> OpenStream::update_writer(const wire::UpdateWriter
     for (const auto& replica : segment->replicas()) block.add_worker_ids(replica.address().worker_id());
     add_part(*writer, std::move(block), seal.prefix(), parts);
     closed_keys.push_back(to_block_key(segment->id()));
+    // If this seal does not become durable, the next recovery may find a copy of the segment.
+    blocks_.set_first_sequence_number(closed_keys.back(), seal.prefix().first_sequence_number());
     segments.erase(segment);
   }
   if (request.is_closing()) {
@@ -248,9 +259,10 @@ void OpenStream::release_segments(std::vector<BlockKey> keys) {
 void OpenStream::start_recovery(Writer& writer) {
   if (writer.recoveries) return;
   ++recovering_writer_count_;
+  writer.recovery_inventory_count = context_.workers.get_inventory_count();
   writer.recoveries.emplace();
   for (const wire::OpenSegment& segment : writer.record.segments()) {
-    writer.recoveries->emplace_back(context_, blocks_, segment, writer.record.stream_writer_id(),
+    writer.recoveries->emplace_back(context_, blocks_, segment, writer.record,
                                     datasets_.get_policy(dataset_));
   }
 }
@@ -269,19 +281,27 @@ void OpenStream::advance_recovery(Writer& writer) {
 
   wire::PartsRecord parts;
   int segment_index = 0;
+  const uint64_t sealed_sequence_number = writer.record.next_sequence_number();
   for (const SegmentRecovery& recovery : *writer.recoveries) {
     const wire::OpenSegment& segment = writer.record.segments(segment_index++);
-    if (recovery.is_lost()) {
-      record_data_loss(writer,
-                       "lost every replica of segment " + format_block_key(to_block_key(segment.id())));
-    }
     add_part(writer, make_segment_reference(segment, recovery.get_prefix()), recovery.get_prefix(), parts);
   }
-  if (writer.record.next_sequence_number() < writer.record.acknowledged_sequence_number()) {
-    record_data_loss(writer, "has no replica with all acknowledged records");
+  const bool has_missing_records =
+      writer.record.next_sequence_number() < writer.record.acknowledged_sequence_number();
+  const bool had_missing_records = writer.record.has_missing_records();
+  writer.record.set_has_missing_records(has_missing_records);
+  if (has_missing_records) {
+    // The segments stay open, and therefore on their disks, for the next recovery.
+    writer.record.set_next_sequence_number(sealed_sequence_number);
+    update_missing_records_error();
+    if (!had_missing_records) {
+      store_writer(writer, {}, {});
+      writer.recovery_inventory_count = 0;  // This recovery may not have asked every holder.
+    }
+  } else {
+    if (!parts.parts().empty()) last_activity_time_ = context_.uptime;
+    close_writer(writer, std::move(parts), {});
   }
-  if (!parts.parts().empty()) last_activity_time_ = context_.uptime;
-  close_writer(writer, std::move(parts), {});
   writer.recoveries.reset();
   --recovering_writer_count_;
   if (auto successor = std::exchange(writer.successor, std::nullopt)) {
@@ -289,13 +309,61 @@ void OpenStream::advance_recovery(Writer& writer) {
   }
 }
 
+Status OpenStream::make_data_loss_error(const Writer& writer, std::string_view cause) const {
+  return make_error(ErrorCode::kDataLoss,
+                    "stream '{}' {}; records of writer '{}' from sequence number {} on may be missing",
+                    dataset_.record.name(), cause, writer.record.name(),
+                    writer.record.next_sequence_number());
+}
+
 void OpenStream::record_data_loss(const Writer& writer, std::string_view cause) {
   if (dataset_.record.has_error()) return;
-  *dataset_.record.mutable_error() = to_proto(
-      make_error(ErrorCode::kDataLoss,
-                 "stream '{}' {}; records of writer '{}' from sequence number {} on may be missing",
-                 dataset_.record.name(), cause, writer.record.name(), writer.record.next_sequence_number()));
+  *dataset_.record.mutable_error() = to_proto(make_data_loss_error(writer, cause));
   datasets_.store_record(dataset_);
+}
+
+void OpenStream::update_missing_records_error() {
+  const auto entry = std::ranges::find_if(
+      writers_, [](const auto& candidate) { return candidate.second.record.has_missing_records(); });
+  const Status error =
+      entry == writers_.end() ? Status() : make_data_loss_error(entry->second, kMissingRecordsCause);
+  if (error.message() == dataset_.record.missing_records_error().message()) return;
+  dataset_.record.clear_missing_records_error();
+  if (!error.ok()) *dataset_.record.mutable_missing_records_error() = to_proto(error);
+  datasets_.store_record(dataset_);
+}
+
+void OpenStream::wait_for_acknowledged_records(std::function<void(Status)> on_sealed) {
+  WaitingRead read{.deadline = context_.uptime + kWaitingReadTimeout, .on_sealed = std::move(on_sealed)};
+  for (const auto& [name, writer] : writers_)
+    read.end_sequence_numbers[name] = writer.record.acknowledged_sequence_number();
+  waiting_reads_.push_back(std::move(read));
+  answer_waiting_reads();
+}
+
+void OpenStream::answer_waiting_reads() {
+  waiting_reads_.remove_if([this](WaitingRead& read) {
+    std::erase_if(read.end_sequence_numbers, [this](const auto& entry) {
+      const wire::WriterRecord& record = writers_.at(entry.first).record;
+      return !record.is_open() || record.has_missing_records() ||
+             record.next_sequence_number() >= entry.second;
+    });
+    if (read.end_sequence_numbers.empty()) {
+      read.on_sealed({});
+      return true;
+    }
+    if (context_.uptime < read.deadline) return false;
+    const auto& [name, end_sequence_number] = *read.end_sequence_numbers.begin();
+    const DatasetView* view = datasets_.find_view(dataset_.record.name());
+    read.on_sealed(make_error(
+        ErrorCode::kUnavailable,
+        "the acknowledged records {} to {} of writer '{}' of stream '{}' are not readable yet: {}",
+        writers_.at(name).record.next_sequence_number(), end_sequence_number - 1, name,
+        dataset_.record.name(),
+        view != nullptr && !view->wait_reason.empty() ? view->wait_reason
+                                                      : "their segments are not sealed or recovered"));
+    return true;
+  });
 }
 
 void OpenStream::report_stalled_recoveries() {
@@ -316,6 +384,7 @@ void OpenStream::report_stalled_recoveries() {
 }
 
 void OpenStream::seal_stream(Responder respond) {
+  if (is_sealed()) return respond(wire::CatalogResponse());
   seal_responders_.push_back(std::move(respond));
   set_state(wire::DATASET_STATE_SEALING);
 }
@@ -331,16 +400,21 @@ bool OpenStream::is_idle() const {
 }
 
 void OpenStream::advance_stream() {
-  if (is_idle()) set_state(wire::DATASET_STATE_SEALING);
+  if (!is_sealed() && is_idle()) set_state(wire::DATASET_STATE_SEALING);
   const bool is_sealing = dataset_.record.state() == wire::DATASET_STATE_SEALING;
   bool has_open_writer = false;
   for (auto& [name, writer] : writers_) {
     if (!writer.record.is_open()) continue;
-    if (is_sealing || context_.uptime >= writer.last_update_time + kWriterLeaseDuration)
-      start_recovery(writer);
+    const bool is_recovery_due =
+        writer.record.has_missing_records()
+            ? writer.recovery_inventory_count != context_.workers.get_inventory_count()
+            : is_sealing || context_.uptime >= writer.last_update_time + kWriterLeaseDuration;
+    if (is_recovery_due) start_recovery(writer);
     if (writer.recoveries) advance_recovery(writer);
-    has_open_writer |= writer.record.is_open();
+    has_open_writer |= writer.record.is_open() && !writer.record.has_missing_records();
   }
+  if (has_missing_records()) update_missing_records_error();
+  answer_waiting_reads();
   report_stalled_recoveries();
   if (!is_sealing || has_open_writer) return;
   set_state(wire::DATASET_STATE_SEALED);
@@ -361,6 +435,7 @@ void OpenStream::abandon_stream(const Status& error) {
   }
   release_segments(std::move(keys));
   for (const Responder& respond : seal_responders_) respond(error);
+  for (const WaitingRead& read : waiting_reads_) read.on_sealed(error);
 }
 
 }  // namespace lockstep::storage

@@ -23,6 +23,8 @@ class OpenStream {
   Result<wire::CatalogResponse> update_writer(const wire::UpdateWriter& request);
   /// Recovers the segments of all open writers, and then seals the stream and responds.
   void seal_stream(Responder respond);
+  /// Calls `on_sealed` once the sealed segments hold all records that are acknowledged now, or with an error.
+  void wait_for_acknowledged_records(std::function<void(Status)> on_sealed);
   void handle_fenced_segment(WorkerId worker_id, const wire::FencedSegment& answer);
   /// Expires writers, advances recoveries and seals the stream when that is due.
   void advance_stream();
@@ -30,6 +32,8 @@ class OpenStream {
   void abandon_stream(const Status& error);
 
   bool is_sealed() const { return dataset_.record.state() == wire::DATASET_STATE_SEALED; }
+  /// Such a stream keeps its writers, even if it is sealed, until the records return.
+  bool has_missing_records() const { return dataset_.record.has_missing_records_error(); }
   const DatasetEntry& get_dataset() const { return dataset_; }
   bool has_writer_records() const { return !writers_.empty(); }
   bool has_recovery() const { return recovering_writer_count_ > 0; }
@@ -42,6 +46,13 @@ class OpenStream {
     std::optional<std::list<SegmentRecovery>> recoveries;
     /// The writer of the same name that waits for the recovery.
     std::optional<std::pair<wire::OpenWriter, Responder>> successor;
+    uint64_t recovery_inventory_count = 0;  ///< Of the WorkerTable, when the last recovery started.
+  };
+
+  struct WaitingRead {
+    std::map<std::string, uint64_t> end_sequence_numbers;  ///< By writer name.
+    Duration deadline{};
+    std::function<void(Status)> on_sealed;
   };
 
   Status check_open_request(const wire::OpenWriter& request) const;
@@ -57,7 +68,11 @@ class OpenStream {
   void release_segments(std::vector<BlockKey> keys);
   void start_recovery(Writer& writer);
   void advance_recovery(Writer& writer);
+  Status make_data_loss_error(const Writer& writer, std::string_view cause) const;
   void record_data_loss(const Writer& writer, std::string_view cause);
+  /// Stores the error of the first writer with missing records, or its absence.
+  void update_missing_records_error();
+  void answer_waiting_reads();
   /// Tells jobs and waiting requests why a recovery cannot finish.
   void report_stalled_recoveries();
   bool is_idle() const;
@@ -72,6 +87,7 @@ class OpenStream {
   Duration last_activity_time_;
   bool has_records_ = false;  ///< Including those in open segments.
   std::vector<Responder> seal_responders_;
+  std::list<WaitingRead> waiting_reads_;
 };
 
 }  // namespace lockstep::storage

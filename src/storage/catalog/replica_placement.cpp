@@ -11,6 +11,7 @@ namespace {
 /// The disadvantages of a candidate, in order of decreasing importance.
 struct Penalty {
   bool shares_failure_domain = false;  ///< Such a candidate is never selected.
+  bool has_failed = false;
   bool is_avoided = false;
   uint32_t same_rack_count = 0;
   bool is_degraded = false;
@@ -37,7 +38,8 @@ std::vector<Penalty> compute_initial_penalties(std::span<const WorkerEntry* cons
   random_engine.discard(1);
   for (size_t index = 0; index < ring.size(); ++index) {
     const WorkerEntry& worker = *ring[index];
-    penalties[index] = {.is_avoided = worker.health == HealthState::kQuarantined || worker.is_full ||
+    penalties[index] = {.has_failed = contains_value(criteria.failed_worker_ids, worker.get_id().value),
+                        .is_avoided = worker.health == HealthState::kQuarantined || worker.is_full ||
                                       contains_value(criteria.avoided_worker_ids, worker.get_id().value),
                         .is_degraded = worker.health != HealthState::kHealthy,
                         .order = set_size + random_engine()};

@@ -16,6 +16,7 @@ struct WorkerEntry {
   HealthState health = HealthState::kHealthy;
   bool has_inventory = false;
   bool is_full = false;
+  bool has_failed_disk = false;
   uint64_t incarnation = 0;
   uint64_t disk_id = 0;
 
@@ -28,6 +29,7 @@ struct TargetCriteria {
   std::vector<std::string> required_labels;
   std::vector<const WorkerEntry*> holders;   ///< They already have a replica.
   std::vector<uint32_t> avoided_worker_ids;  ///< Selected last, like quarantined and full workers.
+  std::vector<uint32_t> failed_worker_ids;   ///< Selected after all others.
   /// Selects the replica set of this worker. Without it, consecutive selections rotate through all sets.
   std::optional<WorkerId> first_worker_id;
 };

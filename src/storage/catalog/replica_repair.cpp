@@ -8,6 +8,9 @@ namespace {
 /// Urgent copies may exceed it. Each worker also limits the rate of its copies.
 constexpr size_t kMaximumConcurrentCopyCount = 256;
 constexpr Duration kRetryInterval = std::chrono::seconds(1);
+/// A worker has this time for its next result, plus that of its largest copy at the minimum rate.
+constexpr Duration kCopyResultTimeout = std::chrono::seconds(10);
+constexpr double kMinimumCopyBytesPerSecond = 5e6;
 
 }  // namespace
 
@@ -37,6 +40,8 @@ void ReplicaRepair::examine_block(BlockKey key) {
   forget_repair(key);
   // The next leader may recover an open segment again, and then relies on its original replicas.
   if (block->is_open_segment) return;
+  // Its writer may still be appending to another replica.
+  if (block->is_provisional) return;
   // A worker that has registered again may have lost its replica.
   if (!std::ranges::all_of(keepers, &WorkerEntry::has_inventory)) return;
   for (const ReplicaEntry& replica : block->replicas) {
@@ -58,7 +63,7 @@ void ReplicaRepair::start_due_copies() {
 std::vector<const WorkerEntry*> ReplicaRepair::select_copy_targets(BlockKey key, const BlockEntry& block,
                                                                    const ReplicationPolicy& policy) {
   WorkerTable& workers = context_.workers;
-  const std::vector<uint32_t>& failed_worker_ids = repairs_.at(key).failed_worker_ids;
+  std::vector<uint32_t>& failed_worker_ids = repairs_.at(key).failed_worker_ids;
   // These workers have a durable replica, or are about to report one.
   std::vector<const WorkerEntry*> holders;
   std::set<std::string_view> domains;
@@ -75,6 +80,7 @@ std::vector<const WorkerEntry*> ReplicaRepair::select_copy_targets(BlockKey key,
   for (const ReplicaEntry& replica : block.replicas) {
     if (!block.is_complete(replica) || workers.is_draining(replica.worker_id)) continue;
     const WorkerEntry* holder = workers.find_worker(replica.worker_id);
+    if (holder->has_failed_disk) continue;
     if (replica.is_durable || replica.is_assumed || !holder->has_inventory) {
       add_holder(holder);
     } else if (!contains_value(failed_worker_ids, replica.worker_id.value)) {
@@ -91,9 +97,12 @@ std::vector<const WorkerEntry*> ReplicaRepair::select_copy_targets(BlockKey key,
                           .target_count = policy.replication_factor - holders.size(),
                           .required_labels = policy.required_labels,
                           .holders = holders,
-                          .avoided_worker_ids = failed_worker_ids};
+                          .failed_worker_ids = failed_worker_ids};
   if (!holders.empty()) criteria.first_worker_id = holders[0]->get_id();
   std::ranges::copy(workers.select_targets(criteria), std::back_inserter(targets));
+  // Every candidate has failed, so all are tried again in turn.
+  if (!targets.empty() && contains_value(failed_worker_ids, targets.back()->get_id().value))
+    failed_worker_ids.clear();
   return targets;
 }
 
@@ -106,6 +115,10 @@ void ReplicaRepair::start_copies(BlockKey key, const BlockEntry& block) {
   const BlockRequirement requirement = blocks_.get_requirement(block);
   for (const WorkerEntry* target : select_copy_targets(key, block, requirement.policy)) {
     copies_in_flight_.emplace(key, target->get_id());
+    CopyQueue& queue = copy_queues_[target->get_id()];
+    if (queue.keys.empty()) queue.last_progress_time = context_.uptime;
+    queue.keys.insert(key);
+    queue.largest_size_bytes = std::max(queue.largest_size_bytes, block.size_bytes);
     wire::CopyBlock& copy = *context_.workers.get_command(target->get_id()).add_copies();
     *copy.mutable_block()->mutable_id() = to_block_id(key);
     copy.mutable_block()->set_size_bytes(block.size_bytes);
@@ -122,10 +135,29 @@ void ReplicaRepair::start_copies(BlockKey key, const BlockEntry& block) {
 void ReplicaRepair::handle_copy_result(WorkerId worker_id, const wire::CopyResult& result) {
   const BlockKey key = to_block_key(result.id());
   if (copies_in_flight_.erase({key, worker_id}) == 0) return;
-  const bool has_failed = result.error().code() != 0;
-  ++(has_failed ? failed_copy_count_ : completed_copy_count_);
+  CopyQueue& queue = copy_queues_.at(worker_id);
+  queue.last_progress_time = context_.uptime;
+  queue.keys.erase(key);
+  if (queue.keys.empty()) copy_queues_.erase(worker_id);
+  if (result.error().code() != 0) return record_failure(key, worker_id);
+  ++completed_copy_count_;
+}
+
+void ReplicaRepair::expire_copies() {
+  for (auto entry = copy_queues_.begin(); entry != copy_queues_.end();) {
+    const auto& [worker_id, queue] = *entry++;
+    const Duration transfer_time =
+        from_seconds(static_cast<double>(queue.largest_size_bytes) / kMinimumCopyBytesPerSecond);
+    if (context_.uptime - queue.last_progress_time < kCopyResultTimeout + transfer_time) continue;
+    for (const BlockKey key : queue.keys) record_failure(key, worker_id);
+    cancel_copies(worker_id);
+  }
+}
+
+void ReplicaRepair::record_failure(BlockKey key, WorkerId worker_id) {
+  ++failed_copy_count_;
   Repair* repair = find_value(repairs_, key);
-  if (!has_failed || repair == nullptr) return;
+  if (repair == nullptr) return;
   if (!contains_value(repair->failed_worker_ids, worker_id.value)) {
     repair->failed_worker_ids.push_back(worker_id.value);
   }
@@ -134,7 +166,9 @@ void ReplicaRepair::handle_copy_result(WorkerId worker_id, const wire::CopyResul
 }
 
 void ReplicaRepair::cancel_copies(WorkerId worker_id) {
-  std::erase_if(copies_in_flight_, [&](const auto& copy) { return copy.second == worker_id; });
+  if (const auto queue = copy_queues_.extract(worker_id)) {
+    for (const BlockKey key : queue.mapped().keys) copies_in_flight_.erase({key, worker_id});
+  }
 }
 
 void ReplicaRepair::delay_repairs(WorkerId worker_id) {

@@ -14,6 +14,8 @@ class ReplicaRepair {
   /// Starts the scheduled copies that are due, up to the limit on concurrent ones.
   void start_due_copies();
   void handle_copy_result(WorkerId worker_id, const wire::CopyResult& result);
+  /// Counts the copies of each worker that has answered none of them in time as failed.
+  void expire_copies();
   /// Forgets the copies in flight to a worker whose connection has ended or was replaced.
   void cancel_copies(WorkerId worker_id);
   /// Delays the repair of the worker's blocks, because it may return.
@@ -31,6 +33,14 @@ class ReplicaRepair {
     WorkerId awaited_worker_id;  ///< The cause of delay_repairs.
   };
 
+  /// The copies in flight to one worker, which executes only a few at a time.
+  struct CopyQueue {
+    std::set<BlockKey> keys;
+    uint64_t largest_size_bytes = 0;
+    Duration last_progress_time{};
+  };
+
+  void record_failure(BlockKey key, WorkerId worker_id);
   /// Returns the workers, in distinct failure domains, whose replicas count toward `factor`.
   std::vector<const WorkerEntry*> find_keepers(const BlockEntry& block, uint32_t factor) const;
   std::vector<const WorkerEntry*> select_copy_targets(BlockKey key, const BlockEntry& block,
@@ -44,6 +54,7 @@ class ReplicaRepair {
   std::map<BlockKey, Repair> repairs_;
   std::set<std::pair<Duration, BlockKey>> schedule_;
   std::set<std::pair<BlockKey, WorkerId>> copies_in_flight_;
+  std::map<WorkerId, CopyQueue> copy_queues_;
   std::set<WorkerId> awaited_worker_ids_;
   uint64_t completed_copy_count_ = 0;
   uint64_t failed_copy_count_ = 0;

@@ -18,11 +18,13 @@ bool is_intact(const wire::FencedSegment& answer, const wire::SegmentReplica& re
 }  // namespace
 
 SegmentRecovery::SegmentRecovery(CatalogContext& context, BlockTable& blocks, wire::OpenSegment segment,
-                                 uint64_t stream_writer_id, ReplicationPolicy policy)
+                                 const wire::WriterRecord& writer, ReplicationPolicy policy)
     : context_(context),
       blocks_(blocks),
       segment_(std::move(segment)),
-      stream_writer_id_(stream_writer_id),
+      stream_writer_id_(writer.stream_writer_id()),
+      needs_all_answers_(writer.has_missing_records()),
+      starts_at_zero_(segment_.index() == 0 && writer.first_sequence_number() == 0),
       policy_(std::move(policy)) {}
 
 SegmentRecovery::~SegmentRecovery() {
@@ -30,7 +32,29 @@ SegmentRecovery::~SegmentRecovery() {
 }
 
 void SegmentRecovery::handle_answer(WorkerId worker_id, const wire::FencedSegment& answer) {
-  if (to_block_key(answer.id()) == to_block_key(segment_.id())) answers_[worker_id] = answer;
+  if (to_block_key(answer.id()) != to_block_key(segment_.id())) return;
+  answers_[worker_id] = answer;
+  // A copy has the first sequence number 0 if the leader that ordered it did not know that number.
+  const bool is_copy =
+      std::ranges::count(segment_.replicas(), answer.disk_id(), &wire::SegmentReplica::disk_id) == 0;
+  if (is_copy && answer.prefix().first_sequence_number() == 0 && !starts_at_zero_)
+    answers_[worker_id].clear_prefix();
+}
+
+std::vector<uint32_t> SegmentRecovery::list_awaited_workers() const {
+  std::vector<uint32_t> worker_ids;
+  for (const wire::SegmentReplica& replica : segment_.replicas())
+    worker_ids.push_back(replica.address().worker_id());
+  if (const BlockEntry* block = blocks_.find_block(to_block_key(segment_.id()))) {
+    for (const ReplicaEntry& replica : block->replicas) {
+      if (!contains_value(worker_ids, replica.worker_id.value)) worker_ids.push_back(replica.worker_id.value);
+    }
+  }
+  std::erase_if(worker_ids, [this](uint32_t worker_id) {
+    return answers_.contains({worker_id}) ||
+           (needs_all_answers_ && context_.workers.find_worker({worker_id}) == nullptr);
+  });
+  return worker_ids;
 }
 
 bool SegmentRecovery::advance_recovery() {
@@ -55,11 +79,7 @@ bool SegmentRecovery::is_complete() const {
 
 Status SegmentRecovery::check_progress() const {
   if (is_complete() || context_.uptime - start_time_ < kStallThreshold) return {};
-  std::vector<uint32_t> awaited_worker_ids;
-  for (const wire::SegmentReplica& replica : segment_.replicas()) {
-    const uint32_t worker_id = replica.address().worker_id();
-    if (!answers_.contains({worker_id})) awaited_worker_ids.push_back(worker_id);
-  }
+  const std::vector<uint32_t> awaited_worker_ids = list_awaited_workers();
   return make_error(ErrorCode::kUnavailable, "the recovery of segment {} waits for {}",
                     format_block_key(to_block_key(segment_.id())),
                     prefix_ ? fmt::format("live workers with free disk space in {} failure domains",
@@ -71,9 +91,9 @@ Status SegmentRecovery::check_progress() const {
 void SegmentRecovery::send_fences() {
   if (context_.uptime < next_fence_time_) return;
   next_fence_time_ = context_.uptime + kFenceRetryInterval;
-  for (const wire::SegmentReplica& replica : segment_.replicas()) {
-    const WorkerId worker_id{replica.address().worker_id()};
-    if (answers_.contains(worker_id) || context_.workers.find_worker(worker_id) == nullptr) continue;
+  for (const uint32_t awaited_id : list_awaited_workers()) {
+    const WorkerId worker_id{awaited_id};
+    if (context_.workers.find_worker(worker_id) == nullptr) continue;
     wire::FenceSegment& fence = *context_.workers.get_command(worker_id).add_fences();
     *fence.mutable_id() = segment_.id();
     fence.set_stream_writer_id(stream_writer_id_);
@@ -81,24 +101,18 @@ void SegmentRecovery::send_fences() {
 }
 
 void SegmentRecovery::select_prefix() {
-  wire::SegmentPrefix longest_prefix;
-  bool has_original_incarnation = false;
-  bool has_original_disk = false;
-  bool awaits_answer = false;
-  for (const wire::SegmentReplica& replica : segment_.replicas()) {
-    const WorkerId worker_id{replica.address().worker_id()};
-    const wire::FencedSegment* answer = find_value(answers_, worker_id);
-    if (answer == nullptr) {
-      awaits_answer = true;
-      continue;
-    }
-    has_original_incarnation |= is_intact(*answer, replica);
-    has_original_disk |= !answer->is_corrupt() && answer->disk_id() == replica.disk_id();
-    if (answer->prefix().size_bytes() > longest_prefix.size_bytes()) longest_prefix = answer->prefix();
-  }
+  const bool awaits_answer = !list_awaited_workers().empty();
+  const bool has_original_incarnation =
+      !needs_all_answers_ &&
+      std::ranges::any_of(segment_.replicas(), [this](const wire::SegmentReplica& replica) {
+        const wire::FencedSegment* answer = find_value(answers_, WorkerId{replica.address().worker_id()});
+        return answer != nullptr && is_intact(*answer, replica);
+      });
   if (awaits_answer && !has_original_incarnation) return;
-
-  is_lost_ = !has_original_disk;
+  wire::SegmentPrefix longest_prefix;
+  for (const auto& [worker_id, answer] : answers_) {
+    if (answer.prefix().size_bytes() > longest_prefix.size_bytes()) longest_prefix = answer.prefix();
+  }
   retain_prefix(longest_prefix);
 }
 

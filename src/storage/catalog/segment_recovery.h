@@ -1,6 +1,7 @@
 // Determines the final content of an open segment whose writer cannot seal it.
 #pragma once
 
+#include "proto/storage_records.pb.h"
 #include "storage/catalog/block_table.h"
 
 namespace lockstep::storage {
@@ -11,7 +12,7 @@ namespace lockstep::storage {
 class SegmentRecovery {
  public:
   SegmentRecovery(CatalogContext& context, BlockTable& blocks, wire::OpenSegment segment,
-                  uint64_t stream_writer_id, ReplicationPolicy policy);
+                  const wire::WriterRecord& writer, ReplicationPolicy policy);
   SegmentRecovery(const SegmentRecovery&) = delete;
   /// Releases the recovery's own retention of the prefix.
   ~SegmentRecovery();
@@ -24,11 +25,11 @@ class SegmentRecovery {
   Status check_progress() const;
 
   const wire::SegmentPrefix& get_prefix() const { return prefix_.value(); }
-  /// Whether no replica has kept its disk intact, so that acknowledged records may be missing.
-  bool is_lost() const { return is_lost_; }
 
  private:
   bool is_complete() const;
+  /// Returns the assigned workers, and the others that report a replica, because disks and copies move.
+  std::vector<uint32_t> list_awaited_workers() const;
   void send_fences();
   void select_prefix();
   void select_shorter_prefix();
@@ -38,6 +39,8 @@ class SegmentRecovery {
   BlockTable& blocks_;
   wire::OpenSegment segment_;
   uint64_t stream_writer_id_;
+  bool needs_all_answers_;  ///< Of the connected workers, because an earlier recovery has missed records.
+  bool starts_at_zero_;     ///< The first record of the segment is known to have the sequence number 0.
   ReplicationPolicy policy_;
   std::map<WorkerId, wire::FencedSegment> answers_;
   const Duration start_time_ = context_.uptime;
@@ -45,7 +48,6 @@ class SegmentRecovery {
   Duration copy_deadline_{};
   std::optional<wire::SegmentPrefix> prefix_;
   std::optional<RetentionId> retention_id_;
-  bool is_lost_ = false;
 };
 
 /// Returns the reference, without locations, to `prefix` of `segment`.

@@ -4,6 +4,7 @@
 #include "storage/catalog/catalog_records.h"
 #include "storage/catalog/dataset_service.h"
 #include "storage/catalog/replica_repair.h"
+#include "storage/catalog/request_history.h"
 #include "storage/catalog/space_monitor.h"
 #include "storage/format/containers.h"
 
@@ -16,7 +17,8 @@ constexpr size_t kRestoredBlocksPerTick = 5000;
 /// A TargetList has this many workers beyond the replication factor, to replace targets that fail.
 constexpr size_t kSpareTargetCount = 3;
 /// Below the frame limit of client connections.
-constexpr size_t kMaximumResponseSizeBytes = size_t{60} << 20;
+constexpr size_t kMaximumResponseSizeBytes = size_t{250} << 20;
+constexpr int kMaximumPendingRequestCount = 4096;
 /// Written by release 0.1.0. Its value is not a record.
 constexpr std::string_view kObsoleteSequenceKey = "storage/sequence";
 
@@ -32,6 +34,10 @@ class Catalog final : public StorageCatalog {
       LOCKSTEP_ASSIGN_OR_RETURN(wire::CatalogRecord record, parse_catalog_record(entry));
       if (record.has_draining_worker_id()) {
         context_.workers.set_draining({record.draining_worker_id()}, true);
+      } else if (record.has_lease()) {
+        collector_.restore_lease(record.lease());
+      } else if (record.has_request_history()) {
+        request_history_.restore_record(record.request_history());
       } else {
         datasets_.restore_record(record, restoration);
       }
@@ -47,6 +53,7 @@ class Catalog final : public StorageCatalog {
     context_.has_started = true;
     context_.inventory_queue.begin_tick(std::bind_front(&Catalog::apply_report, this));
     if (context_.knows_replicas()) blocks_.mark_restored_blocks_changed(kRestoredBlocksPerTick);
+    repair_.expire_copies();
     datasets_.advance_all_streams();
     examine_changed_blocks();
     collector_.collect_garbage();
@@ -77,8 +84,9 @@ class Catalog final : public StorageCatalog {
                            make_error(ErrorCode::kInvalidArgument, "the storage request is malformed"));
     }
     if (request.has_leases()) {
-      return send_response(caller,
-                           to_response(collector_.renew_session(caller.session_id, request.leases())));
+      const Status status = collector_.renew_session(caller, request.leases());
+      return context_.log.call_when_durable(
+          [this, caller, status] { send_response(caller, to_response(status)); });
     }
     if (request.has_lookup()) {
       wire::CatalogResponse response;
@@ -89,8 +97,12 @@ class Catalog final : public StorageCatalog {
       context_.log.submit_barrier(
           [this, caller, response = std::move(response)] { send_response(caller, response); });
     };
-    if (request.has_set_draining()) return respond(to_response(set_draining(caller, request.set_draining())));
-    datasets_.handle_request(caller, request, std::move(respond));
+    if (request.has_identity()) return execute_request_once(caller, request, std::move(respond));
+    execute_request(caller, request, std::move(respond));
+  }
+
+  void handle_connection_closed(uint64_t connection_id) override {
+    collector_.handle_connection_closed(connection_id);
   }
 
   void connect_worker(const proto::WorkerAddress& address, std::vector<std::string> labels) override {
@@ -128,6 +140,10 @@ class Catalog final : public StorageCatalog {
     return worker != nullptr && worker->has_inventory;
   }
 
+  const std::map<WorkerId, Status>& get_disk_errors() const override {
+    return context_.workers.get_disk_errors();
+  }
+
   DrainState get_drain_state(WorkerId worker_id) const override {
     if (!context_.workers.is_draining(worker_id)) return DrainState::kNone;
     const bool is_drained = stopped_drained_worker_ids_.contains(worker_id) ||
@@ -136,7 +152,9 @@ class Catalog final : public StorageCatalog {
   }
 
   void set_deletion_suspended(bool is_suspended) override { collector_.set_suspended(is_suspended); }
-  void add_writer(uint64_t writer_id) override { collector_.add_writer(writer_id); }
+  void add_writer(uint64_t writer_id, const ReplicationPolicy& policy) override {
+    collector_.add_writer(writer_id, policy);
+  }
   void remove_writer(uint64_t writer_id) override { collector_.remove_writer(writer_id); }
 
   RetentionId retain_manifest(const proto::Manifest& manifest, const ReplicationPolicy& policy) override {
@@ -207,18 +225,55 @@ class Catalog final : public StorageCatalog {
   }
 
   StorageSpace get_worker_space(WorkerId worker_id) const override { return space_.get_space(worker_id); }
-  std::vector<std::string> list_warnings() const override { return space_.list_warnings(context_.uptime); }
+  std::vector<std::string> list_warnings() const override {
+    std::vector<std::string> warnings = space_.list_warnings(context_.uptime);
+    for (const auto& [worker_id, error] : get_disk_errors()) warnings.push_back(error.message());
+    return warnings;
+  }
 
   std::map<std::string, double> get_metrics() const override {
     std::map<std::string, double> metrics;
     blocks_.add_metrics(metrics);
     repair_.add_metrics(metrics);
     metrics["lockstep_storage_deletion_suspended"] = collector_.is_suspended() ? 1 : 0;
+    metrics["lockstep_storage_failed_disks"] = static_cast<double>(get_disk_errors().size());
     space_.add_metrics(metrics, context_.uptime);
     return metrics;
   }
 
  private:
+  void execute_request(const StorageCaller& caller, const wire::CatalogRequest& request, Responder respond) {
+    if (request.has_set_draining()) return respond(to_response(set_draining(caller, request.set_draining())));
+    datasets_.handle_request(caller, request, std::move(respond));
+  }
+
+  void execute_request_once(const StorageCaller& caller, const wire::CatalogRequest& request,
+                            Responder respond) {
+    if (request.identity().pending_numbers_size() > kMaximumPendingRequestCount) {
+      return respond(make_error(ErrorCode::kResourceExhausted,
+                                "the session has more than {} unanswered changes",
+                                kMaximumPendingRequestCount));
+    }
+    if (request_history_.is_repetition(caller.session_id, request.identity())) {
+      // A seal that has begun is only awaited.
+      if (request.has_seal_stream() && datasets_.is_sealing(request.dataset_name()))
+        return execute_request(caller, request, std::move(respond));
+      return respond(wire::CatalogResponse());
+    }
+    const size_t mutation_index = context_.log.get_next_mutation_index();
+    const auto is_refused = std::make_shared<bool>(false);
+    execute_request(caller, request,
+                    [is_refused, respond = std::move(respond)](Result<wire::CatalogResponse> response) {
+                      // kUnavailable means that the request has begun and cannot finish yet.
+                      *is_refused = !response.ok() && response.status().code() != ErrorCode::kUnavailable;
+                      respond(std::move(response));
+                    });
+    if (!*is_refused) {
+      context_.log.extend_mutation(mutation_index,
+                                   request_history_.record_execution(caller.session_id, request.identity()));
+    }
+  }
+
   void apply_report(WorkerId worker_id, const std::string& body) {
     wire::WorkerStorageReport report;
     if (!report.ParseFromString(body)) return;
@@ -232,6 +287,11 @@ class Catalog final : public StorageCatalog {
     for (const auto& lookup : report.lookups()) {
       *context_.workers.get_command(worker_id).add_lookup_results() = answer_lookup(lookup, worker_id);
     }
+    if (report.has_disk_status() &&
+        context_.workers.set_disk_status(worker_id, to_status(report.disk_status()))) {
+      repair_.cancel_copies(worker_id);
+      blocks_.revoke_durability(worker_id);
+    }
     if (report.has_disk_usage()) {
       space_.set_usage(worker_id, report.disk_usage(), context_.uptime);
       context_.workers.set_full(worker_id, is_nearly_full(report.disk_usage()));
@@ -241,8 +301,8 @@ class Catalog final : public StorageCatalog {
 
   void examine_changed_blocks() {
     for (const BlockKey key : blocks_.take_changed_blocks()) {
+      collector_.examine_block(key);  // It can end the requirement that the repair reads.
       repair_.examine_block(key);
-      collector_.examine_block(key);
     }
   }
 
@@ -307,6 +367,7 @@ class Catalog final : public StorageCatalog {
   GarbageCollector collector_{context_, blocks_};
   DatasetService datasets_{context_, blocks_, collector_};
   SpaceMonitor space_;
+  RequestHistory request_history_;
   std::unordered_set<RetentionId> owner_retention_ids_;  ///< The others belong to datasets and recoveries.
   std::set<WorkerId> stopped_drained_worker_ids_;
 };

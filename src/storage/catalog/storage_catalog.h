@@ -27,7 +27,7 @@ struct CatalogOptions {
   uint32_t stream_replication_factor = 3;  ///< Streams.
   /// The replicas of a disconnected worker are replaced after this time.
   Duration repair_delay = std::chrono::seconds(10);
-  /// A new leader deletes nothing for this time, in which clients renew their leases.
+  /// A new leader deletes nothing for this time, in which workers report their attempts.
   Duration deletion_delay = std::chrono::seconds(10);
   /// The oldest fragmented datasets are compacted while all of them together have more blocks than this.
   uint64_t compaction_block_count = 20'000;
@@ -41,7 +41,7 @@ struct ReplicationPolicy {
 
 /// The origin of a StorageRequest.
 struct StorageCaller {
-  uint64_t connection_id = 0;  ///< This and `request_id` are only copied to the response.
+  uint64_t connection_id = 0;  ///< This and `request_id` are copied to the response.
   uint64_t request_id = 0;
   uint64_t session_id = 0;
   std::string user;
@@ -75,7 +75,7 @@ struct DatasetView {
   DatasetAccess access;
   /// Without locations. A stream's manifest only grows: part i is a sealed segment with section key i.
   proto::Manifest manifest;
-  Status error;  ///< kDataLoss if every replica of a segment was lost before the segment was sealed.
+  Status error;             ///< kDataLoss while no replica of an open segment has its acknowledged records.
   std::string wait_reason;  ///< Set while the segments of a failed writer cannot be recovered. Not durable.
 };
 
@@ -131,23 +131,29 @@ class StorageCatalog {
   /// Cheap when there are no effects.
   virtual CatalogEffects take_effects() = 0;
   virtual void handle_request(const StorageCaller& caller, const proto::StorageRequest& request) = 0;
+  /// Shortens the leases that were last renewed on the connection.
+  virtual void handle_connection_closed(uint64_t connection_id) = 0;
 
   /// Call for each accepted RegisterWorker. The worker's inventory follows through handle_report.
   virtual void connect_worker(const proto::WorkerAddress& address, std::vector<std::string> labels) = 0;
   /// New replicas and reads go to the healthiest workers. The state outlasts the worker's connections.
   virtual void set_worker_health(WorkerId worker_id, HealthState health) = 0;
-  /// The worker is lost: its replicas are unreadable until it has registered again.
+  /// The worker is lost: its replicas are unreadable until it has registered again, and not durable until it
+  /// has then verified them.
   virtual void disconnect_worker(WorkerId worker_id) = 0;
   virtual void handle_report(WorkerId worker_id, const proto::StorageReport& report) = 0;
   /// Whether the worker has reported all its blocks since connect_worker.
   virtual bool has_inventory(WorkerId worker_id) const = 0;
+  /// Returns the connected workers whose disks fail or hang.
+  virtual const std::map<WorkerId, Status>& get_disk_errors() const = 0;
   /// Durable, and set by a client's request. Only a worker with kNone gets new work.
   virtual DrainState get_drain_state(WorkerId worker_id) const = 0;
 
   /// While `is_suspended`, no block is deleted as garbage.
   virtual void set_deletion_suspended(bool is_suspended) = 0;
   /// Protects the blocks of an attempt that were never retained. Call before launching the attempt.
-  virtual void add_writer(uint64_t writer_id) = 0;
+  /// Those that it has completed are repaired according to `policy`.
+  virtual void add_writer(uint64_t writer_id, const ReplicationPolicy& policy = {}) = 0;
   /// Call once no further block of the attempt can be published: it is durably fenced or has been retained.
   virtual void remove_writer(uint64_t writer_id) = 0;
 

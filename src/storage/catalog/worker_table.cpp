@@ -20,12 +20,14 @@ void WorkerTable::connect_worker(const proto::WorkerAddress& address, std::vecto
 
 void WorkerTable::disconnect_worker(WorkerId worker_id) {
   workers_.erase(worker_id);
+  disk_errors_.erase(worker_id);
   commands_.erase(worker_id);
   cached_rings_.clear();
 }
 
 void WorkerTable::complete_inventory(WorkerId worker_id, const wire::Inventory& last_page) {
   WorkerEntry& worker = workers_.at(worker_id);
+  ++inventory_count_;
   worker.has_inventory = true;
   worker.incarnation = last_page.incarnation();
   worker.disk_id = last_page.disk_id();
@@ -36,8 +38,21 @@ void WorkerTable::set_health(WorkerId worker_id, HealthState health) {
   health_states_[worker_id] = health;
   if (WorkerEntry* worker = find_value(workers_, worker_id)) {
     worker->health = health;
-    worker->address.set_is_unhealthy(health != HealthState::kHealthy);
+    worker->address.set_is_unhealthy(health != HealthState::kHealthy || worker->has_failed_disk);
   }
+}
+
+bool WorkerTable::set_disk_status(WorkerId worker_id, const Status& status) {
+  if (std::exchange(workers_.at(worker_id).has_failed_disk, !status.ok()) == !status.ok()) return false;
+  if (status.ok()) {
+    disk_errors_.erase(worker_id);
+  } else {
+    disk_errors_[worker_id] = make_error(ErrorCode::kUnavailable, "the disk of worker {} has failed: {}",
+                                         worker_id, status.message());
+  }
+  set_health(worker_id, health_states_[worker_id]);
+  cached_rings_.clear();
+  return true;
 }
 
 const WorkerEntry* WorkerTable::find_worker(WorkerId worker_id) const {
@@ -60,7 +75,7 @@ const WorkerTable::Ring& WorkerTable::get_ring(const std::vector<std::string>& r
   for (const auto& entry : workers_) {
     const WorkerEntry& worker = entry.second;
     const auto has_label = [&](const std::string& label) { return contains_value(worker.labels, label); };
-    if (worker.has_inventory && !is_draining(worker.get_id()) &&
+    if (worker.has_inventory && !worker.has_failed_disk && !is_draining(worker.get_id()) &&
         std::ranges::all_of(required_labels, has_label)) {
       ring.push_back(&worker);
     }

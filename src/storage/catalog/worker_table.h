@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "lockstep/status.h"
 #include "storage/catalog/replica_placement.h"
 
 namespace lockstep::storage {
@@ -17,6 +18,11 @@ class WorkerTable {
   /// The worker need not be connected.
   void set_health(WorkerId worker_id, HealthState health);
   void set_full(WorkerId worker_id, bool is_full) { workers_.at(worker_id).is_full = is_full; }
+  /// A worker whose `status` is an error gets no replicas. Returns whether that has changed.
+  bool set_disk_status(WorkerId worker_id, const Status& status);
+  const std::map<WorkerId, Status>& get_disk_errors() const { return disk_errors_; }
+  /// Increases whenever a disk may have returned.
+  uint64_t get_inventory_count() const { return inventory_count_; }
   /// Returns nullptr unless the worker is connected.
   const WorkerEntry* find_worker(WorkerId worker_id) const;
 
@@ -37,6 +43,8 @@ class WorkerTable {
   const Ring& get_ring(const std::vector<std::string>& required_labels);
 
   std::map<WorkerId, WorkerEntry> workers_;
+  std::map<WorkerId, Status> disk_errors_;
+  uint64_t inventory_count_ = 0;
   std::set<WorkerId> draining_worker_ids_;
   std::map<std::vector<std::string>, Ring> cached_rings_;
   std::map<WorkerId, HealthState> health_states_;

@@ -62,6 +62,19 @@ Result<wire::CatalogResponse> ClientSession::execute_request(const wire::Catalog
   return start_request(request).get();
 }
 
+Status ClientSession::execute_request_once(wire::CatalogRequest request) {
+  wire::RequestIdentity& identity = *request.mutable_identity();
+  std::unique_lock lock(request_numbers_mutex_);
+  identity.set_number(++last_request_number_);
+  identity.mutable_pending_numbers()->Add(pending_request_numbers_.begin(), pending_request_numbers_.end());
+  pending_request_numbers_.insert(identity.number());
+  lock.unlock();
+  Status status = execute_request(request).status();
+  lock.lock();
+  pending_request_numbers_.erase(identity.number());
+  return status;
+}
+
 std::future<Result<wire::CatalogResponse>> ClientSession::start_request(const wire::CatalogRequest& request) {
   return start_on_loop<Result<wire::CatalogResponse>>(loop_, [this, request](ResponseCallback on_response) {
     send_request(request, std::move(on_response));

@@ -43,6 +43,8 @@ class ClientSession {
 
   // These are used on other threads.
   Result<wire::CatalogResponse> execute_request(const wire::CatalogRequest& request);
+  /// Executes a request that changes something. Its repetitions after a lost response have no effect.
+  Status execute_request_once(wire::CatalogRequest request);
   /// Protects the blocks of `writer_ids` from the next renewal on, until the result is destroyed.
   /// The result may outlive the session.
   std::shared_ptr<const void> acquire_lease(std::set<uint64_t> writer_ids);
@@ -71,6 +73,9 @@ class ClientSession {
   TransferContext context_;
   const std::shared_ptr<LeaseSet> leases_ = std::make_shared<LeaseSet>();
   std::multimap<TimePoint, std::shared_ptr<const void>> held_leases_;  ///< By expiry time.
+  std::mutex request_numbers_mutex_;                                   ///< Guards the next two members.
+  uint64_t last_request_number_ = 0;
+  std::set<uint64_t> pending_request_numbers_;
   bool is_renewal_in_flight_ = false;
   Timer renewal_timer_;
   std::map<uint32_t, proto::WorkerAddress> unprepared_workers_;

@@ -29,6 +29,8 @@ class ManifestReader final : public RecordReader, public ProcessBound<ManifestRe
     lease_ = session.acquire_lease(std::move(writer_ids));
     status_ = sections_.status();
     if (status_.ok()) start_pages({});
+    // The next leader knows only the leases that a renewal has made durable.
+    if (!pages_.empty()) status_ = session.renew_leases();
   }
 
   ~ManifestReader() override {

@@ -126,7 +126,7 @@ void SegmentWriter::rotate_segments() {
   if (active_segments_.empty()) return;
   ActiveSegment& last = active_segments_.back();
   const uint64_t size_bytes = last.get_sent_prefix().size_bytes();
-  const bool is_due = size_bytes >= options_.segment_size_bytes ||
+  const bool is_due = last.has_waiting_reader || size_bytes >= options_.segment_size_bytes ||
                       time_ - last.start_time >= options_.segment_duration ||
                       sent_sequence_number_ == segment_end_sequence_number_;
   last.accepts_batches = !is_due || (is_catalog_slow() && spare_segments_.size() <= kReservedSpareCount &&
@@ -298,6 +298,7 @@ std::optional<wire::CatalogRequest> SegmentWriter::poll_request() {
   open.set_stream_writer_id(stream_writer_id_);
   open.set_previous_stream_writer_id(previous_stream_writer_id_);
   open.set_first_sequence_number(synced_sequence_number_);
+  open.set_unacknowledged_record_count(synced_sequence_number_ - acknowledged_sequence_number_);
   return request;
 }
 
@@ -325,6 +326,8 @@ void SegmentWriter::handle_response(const Result<wire::CatalogResponse>& respons
 
 void SegmentWriter::accept_assignment(const wire::WriterAssignment& assignment) {
   dataset_id_ = assignment.dataset_id();
+  if (assignment.has_waiting_reader() && !active_segments_.empty())
+    active_segments_.back().has_waiting_reader = true;
   for (const wire::OpenSegment& segment : assignment.segments()) {
     if (segment.index() < next_segment_index_) continue;
     next_segment_index_ = segment.index() + 1;

@@ -93,6 +93,7 @@ class SegmentWriter {
     std::deque<PendingBatch> pending_batches;
     std::vector<ReplicaProgress> replicas;
     Duration start_time{};
+    bool has_waiting_reader = false;
     bool accepts_batches = true;
 
     const wire::SegmentPrefix& get_sent_prefix() const {

@@ -1,5 +1,7 @@
 #include "storage/client/storage_client.h"
 
+#include <thread>
+
 #include "common/error_message.h"
 #include "common/random.h"
 #include "storage/client/manifest_reader.h"
@@ -10,6 +12,10 @@
 
 namespace lockstep::storage {
 namespace {
+
+/// A worker's report of a new replica, or its inventory for a new leader, can arrive after a lookup.
+constexpr Duration kUploadLookupInterval = std::chrono::milliseconds(50);
+constexpr int kUploadLookupCount = 300;
 
 wire::CatalogRequest make_dataset_request(std::string_view name) {
   wire::CatalogRequest request;
@@ -86,6 +92,25 @@ class BlockingClient final : public StorageClient {
     return !response.lookup_result().locations().workers().empty();
   }
 
+  Status confirm_uploads(const std::vector<proto::BlockRef>& blocks) override {
+    if (blocks.empty()) return {};
+    LOCKSTEP_RETURN_IF_ERROR(session_->renew_leases());
+    wire::CatalogRequest request;
+    for (const proto::BlockRef& block : blocks)
+      *request.mutable_lookup()->mutable_locations()->add_parts()->mutable_block() = block;
+    for (int lookup_count = 1;; ++lookup_count) {
+      LOCKSTEP_ASSIGN_OR_RETURN(const wire::CatalogResponse response, session_->execute_request(request));
+      const auto& conditions = response.lookup_result().conditions();
+      const auto missing = std::ranges::find_if(conditions, &wire::BlockCondition::has_location_error);
+      if (missing == conditions.end()) return {};
+      if (lookup_count == kUploadLookupCount) {
+        return make_error(ErrorCode::kUnavailable, "an upload has expired or its workers are lost: {}",
+                          missing->location_error().message());
+      }
+      std::this_thread::sleep_for(kUploadLookupInterval);
+    }
+  }
+
   void extend_lease(const UploadedBlock& upload, Duration duration) override {
     loop_.post([this, lease = upload.lease, duration] { session_->hold_lease(lease, duration); });
   }
@@ -158,7 +183,7 @@ class BlockingClient final : public StorageClient {
     wire::CatalogRequest request = make_dataset_request(name);
     request.mutable_set_shared()->set_user(std::string(user));
     request.mutable_set_shared()->set_is_shared(is_shared);
-    return session_->execute_request(request).status();
+    return session_->execute_request_once(std::move(request));
   }
 
   Status delete_dataset(std::string_view name) override {
@@ -195,7 +220,7 @@ class BlockingClient final : public StorageClient {
       attribute.set_key(key);
       attribute.set_value(value);
     }
-    return session_->execute_request(request).status();
+    return session_->execute_request_once(std::move(request));
   }
 
   Result<std::unique_ptr<StreamWriter>> open_stream_writer(std::string_view name,
@@ -207,21 +232,21 @@ class BlockingClient final : public StorageClient {
     wire::CatalogRequest request = make_dataset_request(name);
     request.mutable_set_attribute()->set_key(std::string(key));
     request.mutable_set_attribute()->set_value(std::string(value));
-    return session_->execute_request(request).status();
+    return session_->execute_request_once(std::move(request));
   }
 
   Status seal_stream(std::string_view name) override {
     LOCKSTEP_RETURN_IF_ERROR(writers_.close_writers(name));
     wire::CatalogRequest request = make_dataset_request(name);
     request.set_seal_stream(true);
-    return session_->execute_request(request).status();
+    return session_->execute_request_once(std::move(request));
   }
 
   Status set_worker_draining(uint32_t worker_id, bool is_draining) override {
     wire::CatalogRequest request;
     request.mutable_set_draining()->set_worker_id(worker_id);
     request.mutable_set_draining()->set_is_draining(is_draining);
-    return session_->execute_request(request).status();
+    return session_->execute_request_once(std::move(request));
   }
 
  private:

@@ -37,6 +37,8 @@ class StorageClient {
                                              const std::vector<std::string>& required_labels) = 0;
   /// Whether `block` has a reachable replica.
   virtual Result<bool> is_block_readable(const proto::BlockRef& block) = 0;
+  /// Renews the leases, and fails if one of the uploaded `blocks` was deleted or has no reachable replica.
+  virtual Status confirm_uploads(const std::vector<proto::BlockRef>& blocks) = 0;
   /// Leases an earlier upload again. Returns nothing if it was deleted or has no reachable replica.
   virtual Result<std::optional<UploadedBlock>> reuse_block(const proto::BlockRef& block) = 0;
   /// Holds a copy of `upload.lease` for `duration`. Does not block.

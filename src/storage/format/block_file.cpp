@@ -4,6 +4,7 @@
 
 #include "common/checksum.h"
 #include "common/record_format.h"
+#include "storage/format/content_hasher.h"
 
 namespace lockstep::storage {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 constexpr uint64_t kMagicNumber = 0x4b4c42504554534c;        // "LSTEPBLK"
 constexpr uint64_t kPooledMagicNumber = 0x4c4f50504554534c;  // "LSTEPPOL"
 constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kPooledFormatVersion = 2;
 constexpr size_t kIdDigitCount = 16;
 constexpr size_t kScanBufferSizeBytes = size_t{64} << 10;
 
@@ -39,9 +41,11 @@ Result<EncodedHeader> read_encoded_header(DiskFile& file) {
       encoded.header_crc32c != compute_header_crc32c(encoded)) {
     return make_error(ErrorCode::kDataLoss, "the block header is corrupt");
   }
-  if (encoded.format_version != kFormatVersion) {
+  const uint32_t latest_version =
+      encoded.magic_number == kPooledMagicNumber ? kPooledFormatVersion : kFormatVersion;
+  if (encoded.format_version != kFormatVersion && encoded.format_version != latest_version) {
     return make_error(ErrorCode::kFailedPrecondition, "block {} has format version {}, expected {}",
-                      format_block_key(encoded.key), encoded.format_version, kFormatVersion);
+                      format_block_key(encoded.key), encoded.format_version, latest_version);
   }
   return encoded;
 }
@@ -101,13 +105,16 @@ std::optional<BlockKey> parse_block_file_name(std::string_view name) {
 }
 
 Status write_block_header(DiskFile& file, BlockKey key, const BlockHeader& header) {
-  EncodedHeader encoded{.magic_number = header.crc64 ? kPooledMagicNumber : kMagicNumber,
-                        .key = key,
-                        .sequence_number_or_crc64 = header.crc64.value_or(header.first_sequence_number),
-                        .written_size_bytes = header.written.size_bytes,
-                        .synced_size_bytes = header.synced.size_bytes,
-                        .written_crc32c = header.written.crc32c,
-                        .synced_crc32c = header.synced.crc32c};
+  EncodedHeader encoded{
+      .magic_number = header.content_hash || header.crc64 ? kPooledMagicNumber : kMagicNumber,
+      .format_version = header.content_hash ? kPooledFormatVersion : kFormatVersion,
+      .key = key,
+      .sequence_number_or_crc64 =
+          header.content_hash.value_or(header.crc64.value_or(header.first_sequence_number)),
+      .written_size_bytes = header.written.size_bytes,
+      .synced_size_bytes = header.synced.size_bytes,
+      .written_crc32c = header.written.crc32c,
+      .synced_crc32c = header.synced.crc32c};
   encoded.header_crc32c = compute_header_crc32c(encoded);
   return file.write_range(0, encode_value(encoded));
 }
@@ -120,7 +127,9 @@ Result<BlockHeader> read_block_header(DiskFile& file, BlockKey key) {
   }
   BlockHeader header{.written = {encoded.written_size_bytes, encoded.written_crc32c},
                      .synced = {encoded.synced_size_bytes, encoded.synced_crc32c}};
-  if (encoded.magic_number == kPooledMagicNumber) {
+  if (encoded.format_version == kPooledFormatVersion) {
+    header.content_hash = encoded.sequence_number_or_crc64;
+  } else if (encoded.magic_number == kPooledMagicNumber) {
     header.crc64 = encoded.sequence_number_or_crc64;
   } else {
     header.first_sequence_number = encoded.sequence_number_or_crc64;
@@ -146,21 +155,25 @@ Result<BlockScan> scan_block(DiskFile& file, uint64_t size_bytes, bool counts_re
   return scan;
 }
 
-std::optional<BlockScan> scan_intact_prefix(DiskFile& file, const BlockHeader& header, bool counts_records) {
+Result<BlockScan> scan_intact_prefix(DiskFile& file, const BlockHeader& header, bool counts_records) {
   for (const BlockPrefix prefix : {header.written, header.synced}) {
     const Result<BlockScan> scan = scan_block(file, prefix.size_bytes, counts_records);
     if (scan.ok() && scan->crc32c == prefix.crc32c) return *scan;
+    if (!scan.ok() && scan.status().code() != ErrorCode::kDataLoss) return scan.status();
   }
-  return std::nullopt;
+  return make_error(ErrorCode::kDataLoss, "the replica fails its checksum");
 }
 
 Status verify_pooled_block(DiskFile& file, BlockKey key) {
   LOCKSTEP_ASSIGN_OR_RETURN(const BlockHeader header, read_block_header(file, key));
   uint64_t crc64 = 0;
-  LOCKSTEP_RETURN_IF_ERROR(read_pieces(file, header.written.size_bytes,
-                                       [&](ByteSpan bytes) { crc64 = compute_crc64(bytes, crc64); }));
-  if (header.crc64 == crc64) return {};
-  return make_error(ErrorCode::kDataLoss, "block {} fails its CRC-64", format_block_key(key));
+  ContentHasher hasher(key);
+  LOCKSTEP_RETURN_IF_ERROR(read_pieces(file, header.written.size_bytes, [&](ByteSpan bytes) {
+    if (header.crc64) crc64 = compute_crc64(bytes, crc64);
+    if (header.content_hash) hasher.add_bytes(bytes);
+  }));
+  if (header.content_hash == hasher.compute_hash() || header.crc64 == crc64) return {};
+  return make_error(ErrorCode::kDataLoss, "block {} does not match its hash", format_block_key(key));
 }
 
 }  // namespace lockstep::storage

@@ -22,9 +22,10 @@ struct BlockHeader {
   BlockPrefix written;
   BlockPrefix synced;                  ///< It was durable before this header was written.
   uint64_t first_sequence_number = 0;  ///< Of a stream segment.
-  /// Of `written`, in a pooled file only. CRC-32C cannot tell its content from that of the file's previous
-  /// block if both include their own CRC-32C.
-  std::optional<uint64_t> crc64;
+  /// Of `written`, in a pooled file only. A CRC cannot tell its content from that of the file's previous
+  /// block if both include their own CRC.
+  std::optional<uint64_t> content_hash;
+  std::optional<uint64_t> crc64;  ///< Replaces `content_hash` in a pooled file of format version 1.
 };
 
 /// The outcome of reading a block from its start.
@@ -48,10 +49,10 @@ Result<BlockKey> read_block_key(DiskFile& file);
 
 /// Reads the first `size_bytes` of the block, with bounded memory.
 Result<BlockScan> scan_block(DiskFile& file, uint64_t size_bytes, bool counts_records);
-/// Scans the header's written prefix if that is intact, and otherwise its synced prefix. Returns nothing if
-/// both are corrupt or unreadable.
-std::optional<BlockScan> scan_intact_prefix(DiskFile& file, const BlockHeader& header, bool counts_records);
-/// Returns kDataLoss unless the content of the pooled `file` of `key` matches BlockHeader::crc64.
+/// Scans the header's written prefix if that is intact, and otherwise its synced prefix. Returns kDataLoss if
+/// both are corrupt, and the error of a read that has failed.
+Result<BlockScan> scan_intact_prefix(DiskFile& file, const BlockHeader& header, bool counts_records);
+/// Returns kDataLoss unless the content of the pooled `file` of `key` matches the hash in its header.
 Status verify_pooled_block(DiskFile& file, BlockKey key);
 
 }  // namespace lockstep::storage

@@ -11,10 +11,10 @@ constexpr int kInventoryPageReplicaCount = 20'000;
 /// A scrub counts a smaller replica with this size, for the cost of opening and syncing it.
 constexpr uint64_t kMinimumScrubCostBytes = uint64_t{1} << 20;
 
-/// A pooled replica has no CRC-64 of a shorter prefix, so it becomes empty instead.
+/// A pooled replica has no hash of a shorter prefix, so it becomes empty instead.
 void shorten_replica(BlockHeader& header, BlockPrefix prefix) {
-  if (header.crc64 && prefix != header.written) {
-    header = {.crc64 = 0};
+  if ((header.content_hash || header.crc64) && prefix != header.written) {
+    header = {.content_hash = 0};
   } else {
     header.written = prefix;
   }
@@ -132,7 +132,7 @@ Result<std::unique_ptr<DiskFile>> BlockStore::create_replica(const wire::Append&
   entry = {.header = {.first_sequence_number = request.first_sequence_number()},
            .is_verified = true,
            .has_durable_name = created.has_durable_name};
-  if (files_->has_pooled_file(key)) entry.header.crc64 = 0;
+  if (files_->has_pooled_file(key)) entry.header.content_hash = 0;
   return std::move(created.file);
 }
 
@@ -151,12 +151,23 @@ Status BlockStore::write_append(const wire::Append& request, ByteSpan payload, D
   dirty.needs_report |= is_new || request.is_last();
   Entry& entry = entries_.at(key);
   if (request.offset() < entry.header.written.size_bytes) return {};
+  if (files_->has_pooled_file(key)) {
+    if (request.offset() == 0) entry.hasher.emplace(key);
+    if (!entry.hasher) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the worker has restarted since the block's first append");
+    }
+  }
 
   const uint64_t end_offset = request.offset() + payload.size();
   set_charge(entry, kBlockHeaderSizeBytes + end_offset);
   LOCKSTEP_RETURN_IF_ERROR(dirty.file->write_range(kBlockHeaderSizeBytes + request.offset(), payload));
   entry.header.written = {end_offset, request.crc32c()};
-  if (entry.header.crc64) entry.header.crc64 = compute_crc64(payload, *entry.header.crc64);
+  entry.is_whole_block = request.is_last();
+  if (entry.hasher) {
+    entry.hasher->add_bytes(payload);
+    entry.header.content_hash = entry.hasher->compute_hash();
+  }
   return {};
 }
 
@@ -176,6 +187,7 @@ void BlockStore::commit_files(DirtyFiles& files) {
     Entry& entry = entries_.at(key);
     if (dirty.needs_sync && dirty.status.ok()) dirty.status = name_status;
     if (!dirty.status.ok()) {
+      entry.is_whole_block = false;
       // After a failed sync, a later one can succeed without writing these bytes.
       shorten_replica(entry.header, entry.header.synced);
     } else if (dirty.needs_sync) {
@@ -188,12 +200,22 @@ void BlockStore::commit_files(DirtyFiles& files) {
 
 Result<BlockScan> BlockStore::scan_replica(BlockKey key, Entry& entry, bool counts_records) {
   Result<std::unique_ptr<DiskFile>> file = files_->open_file(key, OpenMode::kWrite);
-  if (!file.ok() && file.status().code() != ErrorCode::kNotFound) return file.status();
   BlockHeader& header = entry.header;
-  const bool was_durable = describe_replica(key).state() == wire::REPLICA_STATE_DURABLE;
-  if (const auto scan = file.ok() ? scan_intact_prefix(**file, header, counts_records) : std::nullopt) {
+  const Result<BlockScan> scan =
+      file.ok() ? scan_intact_prefix(**file, header, counts_records) : file.status();
+  const bool is_lost =
+      scan.status().code() == ErrorCode::kNotFound || scan.status().code() == ErrorCode::kDataLoss;
+  // Any other error may be transient, so the replica stays, but does not count as durable.
+  const bool is_unreadable = !scan.ok() && !is_lost;
+  if (std::exchange(entry.needs_verification, is_unreadable) != is_unreadable && !is_lost)
+    report_replica(key);
+  if (is_unreadable) return scan.status();
+  if (scan.ok()) {
     // The header of a corrupt replica is left unchanged, so that the corruption is detected after a restart.
-    if (was_durable || entry.is_corrupt) return *scan;
+    if (entry.is_corrupt) return *scan;
+    if (describe_replica(key).state() == wire::REPLICA_STATE_DURABLE && read_block_header(**file, key).ok())
+      return *scan;
+    entry.is_whole_block &= scan->size_bytes == header.written.size_bytes;
     shorten_replica(header, {scan->size_bytes, scan->crc32c});
     entry.is_verified = true;
     DirtyFiles files;
@@ -230,6 +252,8 @@ Status BlockStore::verify_complete_replica(const proto::BlockRef& block) {
 Status BlockStore::install_copy(BlockKey temporary_key, BlockKey key, uint64_t first_sequence_number) {
   Entry copy = entries_.at(temporary_key);
   copy.header.synced = copy.header.written;
+  copy.is_whole_block = true;
+  copy.needs_verification = false;
   copy.header.first_sequence_number = first_sequence_number;
   LOCKSTEP_ASSIGN_OR_RETURN(const auto file, files_->open_file(temporary_key, OpenMode::kWrite));
   LOCKSTEP_RETURN_IF_ERROR(write_block_header(*file, key, copy.header));
@@ -254,6 +278,10 @@ void BlockStore::delete_replica(BlockKey key) {
     entries_.erase(key);
   }
   report_replica(key);
+}
+
+void BlockStore::reset_verification() {
+  for (auto& [key, entry] : entries_) entry.needs_verification = entry.is_verified;
 }
 
 void BlockStore::probe_replica(BlockKey key) { *report_.add_probed_replicas() = describe_replica(key); }
@@ -286,7 +314,7 @@ void BlockStore::scrub_replicas(uint64_t budget_bytes) {
     last_scrubbed_key_ = next == entries_.end() ? BlockKey() : next->first;
     if (next == entries_.end()) return;
     auto& [key, entry] = *next;
-    if (describe_replica(key).state() != wire::REPLICA_STATE_DURABLE) continue;
+    if (describe_replica(key).state() != wire::REPLICA_STATE_DURABLE && !entry.needs_verification) continue;
     cost_bytes += std::max(entry.charged_bytes, kMinimumScrubCostBytes);
     const Result<BlockScan> scan = scan_replica(key, entry, /*counts_records=*/false);
     if (!scan.ok()) log_warning("replica scrub failed: reason={:?}", scan.status().message());
@@ -318,8 +346,9 @@ wire::Replica BlockStore::describe_replica(BlockKey key) const {
   *replica.mutable_id() = to_block_id(key);
   if (const Entry* entry = find_value(entries_, key)) {
     const bool is_durable = entry->is_verified && entry->has_durable_name && !entry->is_corrupt &&
-                            entry->header.synced == entry->header.written;
+                            !entry->needs_verification && entry->header.synced == entry->header.written;
     replica.set_size_bytes(entry->header.written.size_bytes);
+    if (entry->is_whole_block && !entry->is_corrupt) replica.set_final_crc32c(entry->header.written.crc32c);
     replica.set_state(is_durable ? wire::REPLICA_STATE_DURABLE : wire::REPLICA_STATE_UNSYNCED);
   }
   return replica;

@@ -6,6 +6,7 @@
 
 #include "proto/storage_control.pb.h"
 #include "proto/storage_transfer.pb.h"
+#include "storage/format/content_hasher.h"
 #include "storage/node/replica_files.h"
 
 namespace lockstep::storage {
@@ -42,6 +43,10 @@ class BlockStore {
   Status verify_complete_replica(const proto::BlockRef& block);
   /// Atomically and durably replaces the replica of `key` by a synced temporary block.
   Status install_copy(BlockKey temporary_key, BlockKey key, uint64_t first_sequence_number);
+  /// Makes every replica count as unsynced until verify_replica has read it again. Reports nothing.
+  void reset_verification();
+  /// Fails if the file system no longer works.
+  Status probe_disk() { return disk_->sync_names(); }
   void delete_replica(BlockKey key);
   void probe_replica(BlockKey key);
   void fence_segment(const wire::FenceSegment& fence);
@@ -62,7 +67,10 @@ class BlockStore {
     uint64_t charged_bytes = 0;  ///< Counted against the quota.
     bool is_verified = false;    ///< This process has written or read all of `header.written`.
     bool has_durable_name = false;
-    bool is_corrupt = false;  ///< Synced bytes were lost.
+    bool is_corrupt = false;          ///< Synced bytes were lost.
+    bool needs_verification = false;  ///< The disk may have changed since `is_verified` was set.
+    bool is_whole_block = false;
+    std::optional<ContentHasher> hasher;  ///< Of `header.written`, while a pooled file is being written.
   };
 
   struct DirtyFile {

@@ -52,6 +52,14 @@ void DiskThread::submit_work(std::function<void(BlockStore&)> work, Callback on_
   work_available_.notify_one();
 }
 
+void DiskThread::submit_urgent_work(std::function<void(BlockStore&)> work) {
+  {
+    const std::lock_guard lock(mutex_);
+    tasks_.push_front({std::move(work), nullptr});
+  }
+  work_available_.notify_one();
+}
+
 DiskSpeed DiskThread::take_disk_speed() {
   const std::lock_guard lock(mutex_);
   return meter_.take_speed();

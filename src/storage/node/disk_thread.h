@@ -29,6 +29,8 @@ class DiskThread {
   void submit_task(Task task, StatusCallback on_done);
   /// Submits a task that cannot fail.
   void submit_work(std::function<void(BlockStore&)> work, Callback on_done = nullptr);
+  /// Like submit_work, but overtakes the waiting tasks.
+  void submit_urgent_work(std::function<void(BlockStore&)> work);
   DiskSpeed take_disk_speed();
 
  private:

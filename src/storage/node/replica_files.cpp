@@ -18,7 +18,8 @@ uint64_t round_up_to_pages(uint64_t size_bytes) {
 uint64_t measure_intact_size_bytes(DiskFile& file, BlockKey key) {
   const Result<BlockHeader> header = read_block_header(file, key);
   if (!header.ok()) return 0;
-  return scan_intact_prefix(file, *header, /*counts_records=*/false).value_or(BlockScan()).size_bytes;
+  const Result<BlockScan> scan = scan_intact_prefix(file, *header, /*counts_records=*/false);
+  return scan.ok() ? scan->size_bytes : 0;
 }
 
 }  // namespace

@@ -55,6 +55,8 @@ void StorageNode::handle_coordinator_connected(uint64_t connection_number) {
 void StorageNode::handle_command(const proto::StorageCommand& envelope) {
   wire::WorkerStorageCommand command;
   if (!command.ParseFromString(envelope.body())) return log_error("a storage command is malformed");
+  if (command.resets_verification())
+    disk_thread_.submit_work([](BlockStore& store) { store.reset_verification(); });
   // Each command is a task of its own, so that appends interleave with a long list.
   for (const proto::BlockId& id : command.deletions()) {
     disk_thread_.submit_work([key = to_block_key(id)](BlockStore& store) { store.delete_replica(key); });

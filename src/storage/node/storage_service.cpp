@@ -3,8 +3,10 @@
 #include <pthread.h>
 #include <unistd.h>
 
+#include "common/error_message.h"
 #include "common/memory_mapping.h"
 #include "common/random.h"
+#include "storage/node/disk_watchdog.h"
 #include "storage/node/program_download.h"
 #include "storage/node/storage_directory.h"
 #include "storage/node/storage_node.h"
@@ -89,6 +91,8 @@ class Service final : public StorageService {
     LOCKSTEP_ASSIGN_OR_RETURN(
         port_, node_->get_transfer_server().start_listening({options_.listen_host, options_.port},
                                                             options_.data_key, options_.worker_id));
+    watchdog_.emplace(worker_loop_, node_->get_disk_thread(), options_.disk_probe_interval,
+                      [this] { report_disk_status(); });
     network_thread_ = std::thread([this] {
       pthread_setname_np(pthread_self(), "storage-network");
       network_loop_.run();
@@ -101,9 +105,14 @@ class Service final : public StorageService {
   void handle_coordinator_connected() override {
     network_loop_.post(
         [this, number = ++connection_number_] { node_->handle_coordinator_connected(number); });
+    is_connected_ = true;
+    if (!watchdog_->get_status().ok()) report_disk_status();
   }
 
-  void handle_coordinator_disconnected() override { ++connection_number_; }
+  void handle_coordinator_disconnected() override {
+    ++connection_number_;
+    is_connected_ = false;
+  }
 
   void handle_command(const proto::StorageCommand& command) override {
     network_loop_.post([this, command] { node_->handle_command(command); });
@@ -191,6 +200,16 @@ class Service final : public StorageService {
     return handle;
   }
 
+  /// Bypasses the node, whose threads may be waiting for the disk.
+  void report_disk_status() {
+    if (!is_connected_) return;
+    wire::WorkerStorageReport report;
+    *report.mutable_disk_status() = to_proto(watchdog_->get_status());
+    proto::StorageReport envelope;
+    envelope.set_body(report.SerializeAsString());
+    options_.send_report(std::move(envelope));
+  }
+
   void post_report(uint64_t connection_number, proto::StorageReport report) {
     worker_loop_.post(guard_callback(lifetime_, [this, connection_number, report = std::move(report)] {
       if (connection_number == connection_number_) options_.send_report(report);
@@ -203,7 +222,9 @@ class Service final : public StorageService {
   uint16_t port_ = 0;
   /// Changes with each connection and disconnection. The node knows only the numbers of connections.
   uint64_t connection_number_ = 1;
+  bool is_connected_ = false;
   uint64_t last_operation_id_ = 0;
+  std::optional<DiskWatchdog> watchdog_;
   Lifetime lifetime_;
 
   // Used on the network thread.

@@ -24,6 +24,8 @@ struct StorageServiceOptions {
   /// Sends a report to the coordinator, in call order. Called only while the coordinator is connected.
   std::function<void(proto::StorageReport)> send_report;
   LinkMonitor* link_monitor = nullptr;  ///< Outlives the service. If it is null, no peer is probed.
+  /// The disk counts as failed after two errors in a row, or four of these intervals without an answer.
+  Duration disk_probe_interval = std::chrono::seconds(5);
 };
 
 /// The outcome of a proto::Read.
