@@ -12,6 +12,9 @@ namespace {
 // Exiting ranks have a low priority, so launching their successors would delay the release of their memory.
 constexpr Duration kMaximumReleaseWait = std::chrono::milliseconds(250);
 
+// For the repair of the replicas that a commit lacks.
+constexpr Duration kCommitTimeout = std::chrono::seconds(60);
+
 uint32_t get_output_partition_count(const proto::Stage& spec) {
   return spec.output_partition_count() > 0 ? spec.output_partition_count() : spec.process_count();
 }
@@ -170,24 +173,67 @@ void GangStage::add_details(DescriptionOptions options, proto::StageInfo& info) 
 
 void GangStage::handle_commit(WorkerId worker_id, const proto::CommitGang& commit) {
   const AttemptId attempt_id{commit.attempt_id()};
-  if (is_active_attempt(attempt_id) && !are_producers_committed()) {
-    if (context_.is_recovering) {
-      deferred_commit_ = {worker_id, commit};
-      return;
-    }
-    owner_.update_plan();  // Fences the attempt if an earlier event of this batch has changed its input.
-  }
-  if (is_active_attempt(attempt_id) &&
-      commit.sequence_number() > attempts_.get_last_attempt().commit_count()) {
-    if (const Status status = validate_commit(commit); status.ok()) {
-      apply_commit(commit);
+  const uint64_t commit_count = attempts_.get_commit_count(attempt_id);
+  if (!accepts_commit(commit) || commit.sequence_number() <= commit_count)
+    return answer_commit(context_, worker_id, commit, commit_count);
+  if (deferred_commit_) return;  // A repetition.
+  deferred_commit_ = {worker_id, commit, nullptr};
+  commit_timeout_.start(kCommitTimeout, [this] { request_plan(); });
+  owner_.update_plan();
+}
+
+void GangStage::handle_deferred_commit() {
+  if (!deferred_commit_) return;
+  if (accepts_commit(deferred_commit_->commit)) {
+    const Result<bool> is_ready = check_deferred_commit();
+    if (is_ready.ok() && !*is_ready) return;
+    if (is_ready.ok()) {
+      apply_commit(deferred_commit_->commit);
     } else {
-      proto::Failure failure = make_infrastructure_failure(status.with_context("the commit was rejected"));
-      failure.set_is_user_failure(status.code() == ErrorCode::kInvalidArgument);
+      proto::Failure failure =
+          make_infrastructure_failure(is_ready.status().with_context("the commit was rejected"));
+      failure.set_is_user_failure(is_ready.status().code() == ErrorCode::kInvalidArgument);
       fail_attempt(failure);
     }
   }
-  answer_commit(context_, worker_id, commit, attempts_.get_commit_count(attempt_id));
+  answer_deferred_commit();
+}
+
+Result<bool> GangStage::check_deferred_commit() {
+  if (context_.is_recovering && !are_producers_committed()) return false;
+  auto& [worker_id, commit, data] = *deferred_commit_;
+  LOCKSTEP_RETURN_IF_ERROR(validate_commit(commit));
+  if (data == nullptr) {
+    const RetainedManifest* previous = attempts_.get_last_commit();
+    data = std::make_unique<RetainedManifest>(
+        context_,
+        make_commit_manifest(previous ? previous->get_manifest() : proto::Manifest::default_instance(),
+                             commit),
+        output_.get_policy(), [this](bool /*is_readable*/) { request_plan(); });
+  }
+  if (!context_.is_recovering && !data->is_readable())
+    return Status(ErrorCode::kUnavailable, data->describe_unreadable_block());
+  bool is_durable = data->await_durability(key_.job_id) && find_underreplicated_ancestor_output() == nullptr;
+  for (const StageInput& input : inputs_.edges) {
+    // A restored attempt needs exactly this input.
+    if (!commit.is_output() && input.producer != nullptr && !input.producer->is_committed())
+      is_durable = is_durable && input.dataset->await_durability();
+  }
+  if (is_durable || commit_timeout_.is_pending()) return is_durable;
+  return make_error(ErrorCode::kUnavailable, "its blocks or its input have lacked replicas for {} s",
+                    to_seconds(kCommitTimeout));
+}
+
+void GangStage::answer_deferred_commit() {
+  commit_timeout_.cancel();
+  if (const auto deferred = std::exchange(deferred_commit_, std::nullopt)) {
+    answer_commit(context_, deferred->worker_id, deferred->commit,
+                  attempts_.get_commit_count({deferred->commit.attempt_id()}));
+  }
+}
+
+bool GangStage::accepts_commit(const proto::CommitGang& commit) const {
+  return is_active_attempt({commit.attempt_id()});
 }
 
 bool GangStage::are_producers_committed() const {
@@ -290,6 +336,7 @@ void GangStage::discard_stale_work() {
 void GangStage::stop_processes(const Status& cause) {
   if (attempts_.has_active_attempt())
     attempts_.fence_attempt(truncate_failure(make_infrastructure_failure(cause)));
+  answer_deferred_commit();
   health_monitor_.set_reservation_testing(false);
   connection_preparer_.set_enabled(false);
   retry_delay_.cancel();
@@ -337,11 +384,6 @@ void GangStage::finish_recovery() {
     fail_attempt(make_infrastructure_failure(
         {ErrorCode::kAborted, "the input could not be verified after the leading coordinator changed"}));
   }
-}
-
-void GangStage::handle_deferred_commit() {
-  if (const auto deferred = std::exchange(deferred_commit_, {}))
-    handle_commit(deferred->first, deferred->second);
 }
 
 void answer_commit(CoreContext& context, WorkerId worker_id, const proto::CommitGang& commit,

@@ -26,7 +26,7 @@ class GangStage final : public StageController {
   void handle_released(AttemptId attempt_id, WorkerId worker_id);
   void handle_commit(WorkerId worker_id, const proto::CommitGang& commit);
 
-  /// Call when all stages of the job have finished their recovery.
+  /// Applies or rejects the waiting commit, if that is possible. Call after each plan of the stages.
   void handle_deferred_commit();
   /// These two require an active attempt.
   void handle_progress(WorkerId worker_id, const proto::Progress& progress);
@@ -50,6 +50,13 @@ class GangStage final : public StageController {
   proto::Manifest make_output_manifest() override { return attempts_.get_last_commit()->get_manifest(); }
 
  private:
+  /// A commit that waits until all its blocks are durable, and its input can be verified.
+  struct DeferredCommit {
+    WorkerId worker_id;
+    proto::CommitGang commit;
+    std::unique_ptr<RetainedManifest> data;
+  };
+
   void add_details(DescriptionOptions options, proto::StageInfo& info) const override;
   std::string describe_retry() const override {
     return attempts_.has_active_attempt() ? stall_description_ : "";
@@ -59,7 +66,11 @@ class GangStage final : public StageController {
   void send_launches(proto::GangData data);
 
   bool are_producers_committed() const;
+  bool accepts_commit(const proto::CommitGang& commit) const;
   Status validate_commit(const proto::CommitGang& commit);
+  /// Returns whether the deferred commit can be applied now, or the reason for its rejection.
+  Result<bool> check_deferred_commit();
+  void answer_deferred_commit();
   void apply_commit(const proto::CommitGang& commit);
 
   void handle_launch_timeout();
@@ -78,8 +89,8 @@ class GangStage final : public StageController {
   double ready_time_ = 0;
   proto::Progress progress_;
   std::string stall_description_;
-  /// A first commit that arrived during recovery, before its input could be verified.
-  std::optional<std::pair<WorkerId, proto::CommitGang>> deferred_commit_;
+  std::optional<DeferredCommit> deferred_commit_;
+  ScheduledCall commit_timeout_{context_.clock};
 };
 
 /// Answers `commit` once all earlier record updates are durable: with success if it is among the first

@@ -137,7 +137,6 @@ void JobController::prepare_workers(const GangPlacement& reservation) {
 void JobController::finish_recovery() {
   if (!is_running()) return;
   for (StageController* stage : stages_) stage->finish_recovery();
-  for (auto& [index, stage] : gang_stages_) stage.handle_deferred_commit();
   context_.jobs_to_plan.insert(get_job_id());
 }
 
@@ -161,8 +160,11 @@ void JobController::handle_save_result(uint32_t stage_index, const Status& statu
 void JobController::update_plan() {
   if (!is_running()) return;
   bool is_complete = false;
+  if (error_.ok() && !context_.is_recovering) plan_stages();
+  for (auto& [index, stage] : gang_stages_) {
+    if (error_.ok()) stage.handle_deferred_commit();
+  }
   if (error_.ok() && !context_.is_recovering) {
-    plan_stages();
     check_lost_data();
     is_complete = error_.ok() && commit_results();
   }
@@ -209,21 +211,55 @@ void JobController::check_restored_data() {
   });
 }
 
+std::string JobController::describe_unreachable_replicas(uint32_t stage_index) const {
+  for (size_t index = stage_index + 1; index < stages_.size(); ++index) {
+    const JobDataset& output = stages_[index]->get_output();
+    if (output.get_policy().replication_factor == 0) continue;
+    if (std::string description = output.describe_unreadable_request(); !description.empty())
+      return description;
+  }
+  return {};
+}
+
+void JobController::set_awaited_output(const JobDataset* output) {
+  if (output == nullptr) {
+    replica_wait_reason_.clear();
+    return replica_timeout_.cancel();
+  }
+  replica_wait_reason_ = fmt::format("{} needs replicas in {} failure domains", output->get_description(),
+                                     output->get_policy().replication_factor);
+  if (replica_timeout_.is_pending()) return;
+  replica_timeout_.start(from_seconds(record_.spec().queue_timeout_seconds()), [this] {
+    fail_job({ErrorCode::kUnavailable, replica_wait_reason_});
+  });
+}
+
 bool JobController::commit_results() {
   bool is_complete = true;
+  const JobDataset* awaited_output = nullptr;
   for (uint32_t index = 0; index < stages_.size(); ++index) {
     StageController& stage = *stages_[index];
     const proto::Stage& spec = record_.spec().stages(static_cast<int>(index));
     if (!stage.is_required()) continue;
-    if (!stage.has_missing_output()) stage.commit_output();
+    if (stage.get_underreplicated_output() != nullptr) {
+      awaited_output = stage.get_underreplicated_output();
+    } else if (!stage.has_missing_output()) {
+      stage.commit_output();
+    }
     is_complete &= stage.is_committed();
     if (spec.saved_name().empty()) continue;
     is_complete &= completed_saves_.contains(index);
-    if (!stage.is_commit_durable() || !requested_saves_.insert(index).second) continue;
+    if (!stage.is_commit_durable() || requested_saves_.contains(index)) continue;
+    if (!stage.get_output().await_durability()) {
+      awaited_output = &stage.get_output();
+      continue;
+    }
+    requested_saves_.insert(index);
     context_.catalog->save_dataset(to_save_source_id({get_job_id(), index}), spec.saved_name(),
                                    record_.user(), stage.make_output_manifest(), get_required_labels(),
                                    spec.permits_repartitioning());
   }
+  set_awaited_output(awaited_output);
   return is_complete;
 }
 
@@ -279,6 +315,7 @@ proto::JobInfo JobController::summarize_job() const {
     const bool is_relevant = info.used_slot_count() == 0 || stage->has_started();
     if (is_relevant && info.wait_reason().empty()) info.set_wait_reason(stage->get_wait_reason());
   }
+  if (info.wait_reason().empty()) info.set_wait_reason(replica_wait_reason_);
   return info;
 }
 

@@ -64,6 +64,7 @@ class JobController final : private StageOwner {
   }
   bool is_waiting_for_lost_data() const override { return !lost_data_description_.empty(); }
 
+  std::string describe_unreachable_replicas(uint32_t stage_index) const override;
   bool is_running() const { return is_started_ && !has_ended(); }
   std::vector<std::string> get_required_labels() const;
   ReplicationPolicy choose_output_policy(uint32_t stage_index, const std::set<uint32_t>& gang_inputs) const;
@@ -76,6 +77,8 @@ class JobController final : private StageOwner {
   void check_restored_data();
   /// Returns whether every required stage is committed and every dataset is saved.
   bool commit_results();
+  /// Starts or, without `output`, ends the wait for the replicas that a commit needs.
+  void set_awaited_output(const JobDataset* output);
   void end_job();
   proto::JobInfo make_job_info() const;
 
@@ -98,6 +101,8 @@ class JobController final : private StageOwner {
   ScheduledCall lost_data_timeout_;
   ScheduledCall release_timeout_;
   ScheduledCall restored_data_check_{context_.clock};
+  std::string replica_wait_reason_;
+  ScheduledCall replica_timeout_{context_.clock};
 };
 
 /// Converts between a stage and the `source_id` of StorageCatalog::save_dataset.

@@ -99,6 +99,12 @@ std::optional<Fingerprint> JobDataset::get_fingerprint(PartitionSelection select
   return fingerprint_sum_;
 }
 
+bool JobDataset::await_durability() {
+  return std::all_of(fragments_.rbegin(), fragments_.rend(), [this](const Fragment& fragment) {
+    return fragment.data == nullptr || fragment.data->await_durability(job_id_);
+  });
+}
+
 proto::Manifest JobDataset::make_manifest(PartitionSelection selection) {
   proto::Manifest manifest;
   manifest.set_partition_count(get_partition_count());

@@ -48,6 +48,8 @@ class JobDataset {
   /// These two take constant time.
   bool is_readable(PartitionSelection selection) const;
   std::optional<Fingerprint> get_fingerprint(PartitionSelection selection) const;
+  /// Returns whether all existing data is durable. If not, the job is planned when that may have changed.
+  bool await_durability();
   /// Returns the parts of `selection` without locations. Every selected fragment must have data.
   proto::Manifest make_manifest(PartitionSelection selection);
 

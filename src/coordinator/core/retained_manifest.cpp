@@ -28,7 +28,15 @@ void RetainedManifest::require_verified_replicas() {
   update_readability();
 }
 
+bool RetainedManifest::await_durability(JobId job_id) {
+  if (is_durable()) return true;
+  awaiting_job_id_ = job_id;
+  return false;
+}
+
 void RetainedManifest::update_readability() {
+  if (awaiting_job_id_ && is_durable())
+    context_.jobs_to_plan.insert(*std::exchange(awaiting_job_id_, std::nullopt));
   is_unverified_ = is_unverified_ && !is_durable();
   const bool is_readable = !is_unverified_ && context_.catalog->is_readable(retention_id_);
   if (std::exchange(is_readable_, is_readable) == is_readable) return;

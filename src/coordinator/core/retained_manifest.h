@@ -24,6 +24,8 @@ class RetainedManifest {
     return context_.catalog->describe_unreadable_block(retention_id_);
   }
 
+  /// Returns is_durable. If that is false, the job is planned when it has become true.
+  bool await_durability(JobId job_id);
   /// Makes the manifest unreadable until the catalog has once seen all the replicas that its policy requires.
   void require_verified_replicas();
   /// Called when the catalog reports a change of the retention.
@@ -35,6 +37,7 @@ class RetainedManifest {
   const RetentionId retention_id_;
   bool is_readable_;
   bool is_unverified_ = false;
+  std::optional<JobId> awaiting_job_id_;
   ReadabilityCallback on_readability_changed_;
 };
 

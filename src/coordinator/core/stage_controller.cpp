@@ -47,6 +47,18 @@ void StageController::record_start() {
 void StageController::update_missing_output() {
   const bool lacks_data = spec_.is_output() && !output_.is_readable(kAllPartitions);
   has_missing_output_ = !is_committed_ && (lacks_data || !can_commit_producers());
+  underreplicated_output_ = nullptr;
+  if (is_committed_ || has_missing_output_) return;
+  if (spec_.is_output() && !output_.await_durability()) underreplicated_output_ = &output_;
+  if (underreplicated_output_ == nullptr) underreplicated_output_ = find_underreplicated_ancestor_output();
+}
+
+const JobDataset* StageController::find_underreplicated_ancestor_output() const {
+  for (const StageInput& input : inputs_.edges) {
+    if (input.producer != nullptr && input.producer->get_underreplicated_output() != nullptr)
+      return input.producer->get_underreplicated_output();
+  }
+  return nullptr;
 }
 
 bool StageController::can_commit_producers() const {

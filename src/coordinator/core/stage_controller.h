@@ -24,6 +24,9 @@ class StageOwner {
   virtual void update_plan() = 0;
   /// Whether the last plan needed data that is unreadable and cannot be computed again.
   virtual bool is_waiting_for_lost_data() const = 0;
+  /// Describes needed, replicated output of the stages after `stage_index` whose holders are unreachable.
+  /// Empty if there is none.
+  virtual std::string describe_unreachable_replicas(uint32_t stage_index) const = 0;
 
  protected:
   ~StageOwner() = default;
@@ -87,6 +90,8 @@ class StageController {
   /// Whether this stage or an ancestor has is_output, is uncommitted, and lacks some of its data. A commit
   /// also publishes the ancestors, so none is possible until that data is computed again.
   bool has_missing_output() const { return has_missing_output_; }
+  /// Returns output that a commit of this stage would publish and that lacks replicas, or nullptr.
+  const JobDataset* get_underreplicated_output() const { return underreplicated_output_; }
 
   void add_consumer(StageController& consumer) { consumers_.push_back(&consumer); }
   JobDataset& get_output() { return output_; }
@@ -111,6 +116,7 @@ class StageController {
     return context_.catalog->get_drain_state(worker_id) != DrainState::kNone;
   }
   bool can_commit_producers() const;
+  const JobDataset* find_underreplicated_ancestor_output() const;
   void commit_producers();
   /// Call after queuing the record that commits the stage.
   void mark_committed();
@@ -123,6 +129,7 @@ class StageController {
   const StageInputs inputs_;
   JobDataset output_;
   std::vector<StageController*> consumers_;
+  const JobDataset* underreplicated_output_ = nullptr;
   bool has_missing_output_ = false;
   bool is_committed_ = false;
   bool is_commit_durable_ = false;

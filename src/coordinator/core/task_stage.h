@@ -99,6 +99,7 @@ class TaskStage final : public StageController {
   /// Repeats itself. A service instance would otherwise never leave a draining worker.
   void evict_drained_instances();
   void handle_divergence(uint32_t task_index);
+  void start_divergence_timeout();
   void handle_failure(const Attempt& attempt, const proto::Failure& failure);
   void handle_read_failure(const Attempt& attempt, const proto::Failure& failure);
   /// Passes the workers on which the task failed and succeeded to the health table.

@@ -154,10 +154,15 @@ void TaskStage::handle_divergence(uint32_t task_index) {
   // Like all durable data, replicated output has the job's queue_timeout to become readable again.
   const bool is_durable =
       output_.get_policy().replication_factor > 0 && output_.get_fragment_data(task_index) != nullptr;
-  if (is_durable || divergence_timeout_.is_pending()) return;
+  if (!is_durable && !divergence_timeout_.is_pending()) start_divergence_timeout();
+}
+
+void TaskStage::start_divergence_timeout() {
   // The holder of the committed output may only be restarting.
   divergence_timeout_.start(context_.options.divergence_timeout, [this] {
     if (std::string reason = describe_lost_data(); !reason.empty()) {
+      // The task is not needed if those replicas return, for which they have the job's queue_timeout.
+      if (!owner_.describe_unreachable_replicas(key_.stage_index).empty()) return start_divergence_timeout();
       owner_.fail_job({ErrorCode::kDataLoss, std::move(reason)});
     }
     for (const uint32_t index : std::exchange(diverged_tasks_, {})) tasks_[index].state = TaskState::kIdle;
@@ -169,11 +174,14 @@ std::string TaskStage::describe_lost_data() const {
   const auto index =
       std::ranges::find_if(diverged_tasks_, [this](uint32_t task) { return is_task_needed(task); });
   if (index == diverged_tasks_.end()) return {};
-  return fmt::format(
-      "stage \"{}\" is nondeterministic: the output of task {} is lost, an acknowledged commit depends on "
-      "it, "
-      "and its recomputation gave different content",
-      spec_.name(), *index);
+  std::string description = owner_.describe_unreachable_replicas(key_.stage_index);
+  if (!description.empty()) description += "; ";
+  return description + fmt::format(
+                           "stage \"{}\" is nondeterministic: the output of task {} is lost, an acknowledged "
+                           "commit depends on "
+                           "it, "
+                           "and its recomputation gave different content",
+                           spec_.name(), *index);
 }
 
 Status TaskStage::restore_record(const RecordSnapshot& snapshot) {
