@@ -22,6 +22,11 @@ constexpr Duration kStatusInterval = std::chrono::milliseconds(200);
 constexpr Duration kStatusIntervalWithoutLeader = std::chrono::milliseconds(25);
 constexpr Duration kStatusTimeout = std::chrono::milliseconds(1500);
 
+// etcd limits a page only by its number of keys, which therefore follows the size of the previous page.
+constexpr uint32_t kFirstPageKeyCount = 16;
+constexpr size_t kTargetPageSizeBytes = size_t{3} << 20;
+constexpr int kMaximumPageFailureCount = 5;
+
 /// The member that gets the requests.
 struct Route {
   size_t member_index = 0;
@@ -105,6 +110,15 @@ class EtcdStore final : public MetadataStore {
     });
   }
 
+  void read_constant_prefix(std::string prefix, size_t attempt_index, SnapshotCallback callback) override {
+    enqueue_request(/*is_urgent=*/false, [this, attempt_index, prefix = std::move(prefix),
+                                          callback = std::move(callback)](Channel& channel) mutable {
+      return [callback = std::move(callback),
+              snapshot = read_pages(channel, prefix, Clock::now() + options_.request_timeout,
+                                    attempt_index)]() mutable { callback(std::move(snapshot)); };
+    });
+  }
+
   Status check_free_space() const override {
     if (!has_space_alarm_) return {};
     return {ErrorCode::kResourceExhausted,
@@ -151,34 +165,56 @@ class EtcdStore final : public MetadataStore {
     return *std::move(result);
   }
 
-  Result<MetadataSnapshot> read_pages(Channel& channel, const std::string& prefix, TimePoint deadline) {
+  /// With an `attempt_index`, it implements read_constant_prefix.
+  Result<MetadataSnapshot> read_pages(Channel& channel, const std::string& prefix, TimePoint deadline,
+                                      std::optional<size_t> attempt_index = std::nullopt) {
+    std::optional<size_t> member_index;
+    if (attempt_index > size_t{0}) {
+      member_index = *attempt_index % members_.size();
+      const EtcdEndpoint& endpoint = options_.endpoints[*member_index];
+      log_info("reading metadata again: prefix={} etcd_member={}:{}", prefix, endpoint.host, endpoint.port);
+    }
     MetadataSnapshot snapshot;
-    etcd::RangeRequest request{.prefix = prefix, .first_key = prefix, .key_limit = options_.page_key_count};
-    while (true) {
-      const Result<std::string> body =
-          send_request(channel, etcd::kRangePath, etcd::encode_range_request(request), deadline);
+    etcd::RangeRequest request{.prefix = prefix,
+                               .first_key = prefix,
+                               .key_limit = std::min(kFirstPageKeyCount, options_.page_key_count)};
+    for (int failure_count = 0;;) {
+      const Result<std::string> body = send_request(
+          channel, etcd::kRangePath, etcd::encode_range_request(request), deadline, member_index);
       // Before etcd 3.4.17, the JSON gateway limits a response to 4 MiB.
-      if (request.key_limit > 1 && body.status().message().find("larger than max") != std::string::npos) {
-        request.key_limit /= 2;
+      const bool is_repeatable =
+          attempt_index || body.status().message().find("larger than max") != std::string::npos;
+      if (!body.ok() && is_repeatable && ++failure_count < kMaximumPageFailureCount) {
+        request.key_limit = 1;
         continue;
       }
       LOCKSTEP_RETURN_IF_ERROR(body.status());
+      failure_count = 0;
+      deadline = Clock::now() + options_.request_timeout;
       LOCKSTEP_ASSIGN_OR_RETURN(etcd::RangePage page, etcd::decode_range_page(*body));
-      if (request.revision == 0) snapshot.revision = request.revision = page.current_revision;
+      if (page.has_more && (page.entries.empty() || page.entries.back().key < request.first_key))
+        return make_error(ErrorCode::kDataLoss, "the keys after {:?} in etcd are corrupt", request.first_key);
+      if (snapshot.revision == 0) snapshot.revision = page.current_revision;
+      if (!attempt_index) request.revision = snapshot.revision;
+      if (page.has_more) {
+        request.key_limit = std::clamp<size_t>(request.key_limit * kTargetPageSizeBytes / body->size(), 1,
+                                               std::min(2 * request.key_limit, options_.page_key_count));
+      }
       const bool has_next_page = etcd::advance_range_request(request, page, prefix);
       std::ranges::move(page.entries, std::back_inserter(snapshot.entries));
       if (!has_next_page) return snapshot;
     }
   }
 
-  /// `deadline` bounds the wait for a route.
+  /// `deadline` bounds the wait for a route. `member_index` replaces the member of the route.
   Result<std::string> send_request(Channel& channel, const char* path, const std::string& body,
-                                   TimePoint deadline) {
+                                   TimePoint deadline, std::optional<size_t> member_index = std::nullopt) {
     std::unique_lock lock(mutex_);
     route_changed_.wait_until(lock, deadline, [&] { return is_stopping_ || route_; });
     if (is_stopping_ || !route_) return describe_missing_route();
     channel.active_route = route_;
-    MemberConnection& connection = *channel.connections[route_->member_index];
+    channel.active_route->member_index = member_index.value_or(route_->member_index);
+    MemberConnection& connection = *channel.connections[channel.active_route->member_index];
     lock.unlock();
     Result<std::string> response = connection.send_request(path, body);
     lock.lock();

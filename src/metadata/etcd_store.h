@@ -22,8 +22,8 @@ struct EtcdOptions {
   std::filesystem::path key_file;
   /// Bounds a request to a member that is slow. A member that stops answering is abandoned earlier.
   Duration request_timeout = std::chrono::seconds(10);
-  uint32_t connection_count = 8;   ///< Requests in flight; further ones wait in order.
-  uint32_t page_key_count = 1000;  ///< Keys in each response of read_prefix.
+  uint32_t connection_count = 8;  ///< Requests in flight; further ones wait in order.
+  uint32_t page_key_count = 250;  ///< The most keys in one response of read_prefix.
 };
 
 /// Starts the store's threads, without waiting for etcd. Callbacks run through `executor`.

@@ -26,6 +26,11 @@ class MetadataStore {
   /// acknowledged before the call. After an error the caller repeats the call.
   virtual void read_prefix(std::string prefix, SnapshotCallback callback) = 0;
 
+  /// Like read_prefix, for keys that nobody changes meanwhile. It needs no common revision, and may therefore
+  /// take any time. Each `attempt_index` reads another member's copy, in rotation.
+  virtual void read_constant_prefix(std::string prefix, size_t /*attempt_index*/, SnapshotCallback callback) {
+    read_prefix(std::move(prefix), std::move(callback));
+  }
   /// Returns kResourceExhausted while the store refuses writes because it is full. It does not block.
   virtual Status check_free_space() const { return {}; }
 };

@@ -82,6 +82,8 @@ void TransactionWriter::build_transaction() {
     if (queue_.front().callback) callbacks_.push_back(std::move(queue_.front().callback));
   }
   ++transaction_count_;
+  for (const DeleteOperation& deletion : batch.deletes) digest_.apply_deletion(deletion);
+  for (const PutOperation& put : batch.puts) digest_.apply_put(put.key, put.value);
   if (count_operations(batch) > 0) batch.puts.push_back({kSequenceKey, get_sequence_value()});
   transaction_ = {
       .comparisons = {compare_leader_epoch(epoch_), compare_revision(kSequenceKey, last_write_revision_)},
@@ -91,7 +93,7 @@ void TransactionWriter::build_transaction() {
 }
 
 std::string TransactionWriter::get_sequence_value() const {
-  return fmt::format("{}.{}", epoch_, transaction_count_);
+  return fmt::format("{}.{}{}", epoch_, transaction_count_, digest_.format_suffix());
 }
 
 Status TransactionWriter::handle_result(const TransactionResult& result) {

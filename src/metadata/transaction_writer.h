@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 
+#include "metadata/metadata_digest.h"
 #include "metadata/transaction.h"
 
 namespace lockstep {
@@ -27,8 +28,9 @@ class TransactionWriter {
   using Callback = std::function<void()>;
 
   /// `last_write_revision` is the revision of kSequenceKey in the leader's snapshot, or 0 without that key.
-  TransactionWriter(Revision epoch, Revision last_write_revision)
-      : epoch_(epoch), last_write_revision_(last_write_revision) {}
+  /// `digest` is that of the same snapshot.
+  TransactionWriter(Revision epoch, Revision last_write_revision, MetadataDigest digest = {})
+      : epoch_(epoch), last_write_revision_(last_write_revision), digest_(std::move(digest)) {}
 
   void submit_mutation(Mutation mutation, Callback on_durable = nullptr);
   /// Returns the index that the next mutation gets. It is valid until take_transaction.
@@ -66,6 +68,7 @@ class TransactionWriter {
 
   Revision epoch_;
   Revision last_write_revision_;
+  MetadataDigest digest_;  ///< Includes `transaction_`.
   uint64_t transaction_count_ = 0;
   State state_ = State::kIdle;
   std::deque<Entry> queue_;

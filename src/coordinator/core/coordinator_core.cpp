@@ -7,6 +7,8 @@ namespace lockstep {
 namespace coordinator {
 namespace {
 
+constexpr Duration kStoreCheckInterval = std::chrono::seconds(2);
+
 class LeaderCore final : public CoordinatorCore {
  public:
   LeaderCore(const CoordinatorOptions& options, std::unique_ptr<RecordWriter> writer,
@@ -20,6 +22,7 @@ class LeaderCore final : public CoordinatorCore {
     LOCKSTEP_RETURN_IF_ERROR(context_.health_service.load_records(snapshot));
     LOCKSTEP_RETURN_IF_ERROR(clients_.load_token_key(snapshot));
     workers_.start_recovery();
+    schedule_store_check();
     return jobs_.load_records(snapshot);
   }
 
@@ -93,6 +96,12 @@ class LeaderCore final : public CoordinatorCore {
   const std::string& get_token_key() const override { return clients_.get_token_key(); }
 
  private:
+  /// A store that has lost writes rejects the next transaction, which an idle leader would never send.
+  void schedule_store_check() {
+    store_check_.start(kStoreCheckInterval,
+                       [this] { context_.writer.submit_barrier([this] { schedule_store_check(); }); });
+  }
+
   /// A running gang needs no local disk, and its launch has a timeout.
   void fail_tasks_on_failed_disks() {
     for (const auto& [worker_id, error] : context_.catalog->get_disk_errors()) {
@@ -144,6 +153,7 @@ class LeaderCore final : public CoordinatorCore {
   JobTable jobs_{context_};
   WorkerService workers_{context_, jobs_};
   ClientService clients_{context_, jobs_};
+  ScheduledCall store_check_{context_.clock};
   Status leadership_error_;
 };
 
@@ -153,12 +163,13 @@ class LeaderCore final : public CoordinatorCore {
 Result<std::unique_ptr<CoordinatorCore>> CoordinatorCore::load(const CoordinatorOptions& options,
                                                                const MetadataSnapshot& snapshot,
                                                                TimePoint now) {
+  LOCKSTEP_RETURN_IF_ERROR(verify_snapshot(snapshot));
   LOCKSTEP_ASSIGN_OR_RETURN(const auto records, coordinator::RecordSnapshot::decode(snapshot));
   const CatalogOptions catalog_options{.seed = options.seed,
                                        .unix_time_seconds = options.unix_time_seconds,
                                        .replication_factor = options.replication_factor,
                                        .stream_replication_factor = options.stream_replication_factor};
-  auto writer = std::make_unique<coordinator::RecordWriter>(options.epoch, records);
+  auto writer = std::make_unique<coordinator::RecordWriter>(options.epoch, records, MetadataDigest(snapshot));
   LOCKSTEP_ASSIGN_OR_RETURN(auto catalog, StorageCatalog::load(catalog_options, snapshot, *writer, now));
   auto core = std::make_unique<coordinator::LeaderCore>(options, std::move(writer), std::move(catalog), now);
   LOCKSTEP_RETURN_IF_ERROR(core->load_records(records));

@@ -9,8 +9,9 @@ namespace lockstep::coordinator {
 /// The leader's only writer. The storage catalog submits its mutations to the same sequence.
 class RecordWriter : public TransactionWriter {
  public:
-  RecordWriter(Revision epoch, const RecordSnapshot& snapshot)
-      : TransactionWriter(epoch, snapshot.last_write_revision), chunk_prefixes_(snapshot.chunk_prefixes) {}
+  RecordWriter(Revision epoch, const RecordSnapshot& snapshot, MetadataDigest digest = {})
+      : TransactionWriter(epoch, snapshot.last_write_revision, std::move(digest)),
+        chunk_prefixes_(snapshot.chunk_prefixes) {}
 
   /// Atomically replaces the record of `key`, whatever its size.
   void put_record(const std::string& key, const google::protobuf::MessageLite& record);

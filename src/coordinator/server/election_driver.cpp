@@ -5,6 +5,7 @@
 
 #include "common/log.h"
 #include "coordinator/core/coordinator_types.h"
+#include "metadata/metadata_digest.h"
 #include "metadata/recovery_request.h"
 #include "storage/catalog/storage_catalog.h"
 
@@ -14,6 +15,8 @@ namespace {
 constexpr Duration kPollInterval = std::chrono::milliseconds(25);
 // A leader that is cut off from the store releases its workers and clients, so that they find its successor.
 constexpr Duration kStoreTimeout = std::chrono::seconds(4);
+// The copy of every etcd member has then been read at least twice. Loading the last one reports the error.
+constexpr size_t kMaximumCorruptReadCount = 7;
 constexpr std::array kSnapshotPrefixes = {kCoordinatorKeyPrefix, kStorageKeyPrefix, kRecoveryKeyPrefix};
 
 }  // namespace
@@ -63,6 +66,7 @@ void ElectionDriver::handle_result(const TransactionResult& result) {
   const std::optional<Revision> epoch = election_.get_epoch();
   if (epoch != previous_epoch) {
     if (previous_epoch) callbacks_.on_deposed("another coordinator was elected");
+    failed_read_count_ = corrupt_read_count_ = 0;
     if (epoch) read_snapshot(*epoch, 0, {});
   }
   poll_election();
@@ -72,22 +76,27 @@ void ElectionDriver::handle_result(const TransactionResult& result) {
 void ElectionDriver::read_snapshot(Revision epoch, size_t prefix_index, MetadataSnapshot snapshot) {
   if (election_.get_epoch() != epoch) return;
   if (prefix_index == kSnapshotPrefixes.size()) {
+    const Status status = verify_snapshot(snapshot);
+    if (!status.ok() && ++corrupt_read_count_ < kMaximumCorruptReadCount) return repeat_read(epoch, status);
     callbacks_.on_elected(epoch, std::move(snapshot));
     return;
   }
   auto on_read = [this, epoch, prefix_index,
                   snapshot = std::move(snapshot)](Result<MetadataSnapshot> part) mutable {
     if (election_.get_epoch() != epoch) return;
-    if (!part.ok()) {
-      log_warning("metadata read failed: epoch={} reason={:?}", epoch, part.status().message());
-      read_retry_timer_.start(kPollInterval, [this, epoch] { read_snapshot(epoch, 0, {}); });
-      return;
-    }
+    if (!part.ok()) return repeat_read(epoch, part.status());
     std::ranges::move(part->entries, std::back_inserter(snapshot.entries));
     snapshot.revision = part->revision;
     read_snapshot(epoch, prefix_index + 1, std::move(snapshot));
   };
-  store_.read_prefix(std::string(kSnapshotPrefixes[prefix_index]), std::move(on_read));
+  store_.read_constant_prefix(std::string(kSnapshotPrefixes[prefix_index]), failed_read_count_,
+                              std::move(on_read));
+}
+
+void ElectionDriver::repeat_read(Revision epoch, const Status& error) {
+  log_warning("metadata read failed: epoch={} reason={:?}", epoch, error.message());
+  ++failed_read_count_;
+  read_retry_timer_.start(kPollInterval, [this, epoch] { read_snapshot(epoch, 0, {}); });
 }
 
 }  // namespace lockstep::coordinator

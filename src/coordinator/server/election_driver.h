@@ -29,6 +29,7 @@ class ElectionDriver {
   void poll_election();
   void handle_result(const TransactionResult& result);
   void read_snapshot(Revision epoch, size_t prefix_index, MetadataSnapshot snapshot);
+  void repeat_read(Revision epoch, const Status& error);
 
   MetadataStore& store_;
   const ElectionOptions options_;
@@ -36,6 +37,8 @@ class ElectionDriver {
   LeaderElection election_;
   uint64_t resignation_count_ = 0;
   uint32_t poll_count_without_answer_ = 0;
+  size_t failed_read_count_ = 0;  ///< In the current epoch, like the next member.
+  size_t corrupt_read_count_ = 0;
   TimePoint abstention_end_time_;
   Timer poll_timer_;
   Timer read_retry_timer_;

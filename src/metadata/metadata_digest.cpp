@@ -1,0 +1,72 @@
+#include "metadata/metadata_digest.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "common/checksum.h"
+#include "metadata/transaction_writer.h"
+
+namespace lockstep {
+namespace {
+
+constexpr std::array kCoveredPrefixes = {"coordinator/", "storage/"};
+/// An operator may delete the last two.
+constexpr std::array<std::string_view, 3> kExemptKeys = {kSequenceKey, "coordinator/rollback",
+                                                         "coordinator/witnesses"};
+
+bool is_covered(std::string_view key) {
+  return std::ranges::any_of(kCoveredPrefixes, [&](const char* prefix) { return key.starts_with(prefix); }) &&
+         std::ranges::count(kExemptKeys, key) == 0;
+}
+
+uint64_t compute_entry_hash(std::string_view key, std::string_view value) {
+  return compute_crc64(to_bytes(value), compute_crc64(to_bytes(key), key.size()));
+}
+
+std::string format_digest(uint64_t sum) { return fmt::format(" digest={:016x}", sum); }
+
+}  // namespace
+
+MetadataDigest::MetadataDigest(const MetadataSnapshot& snapshot) {
+  for (const MetadataEntry& entry : snapshot.entries) apply_put(entry.key, entry.value);
+}
+
+void MetadataDigest::apply_put(const std::string& key, std::string_view value) {
+  if (!is_covered(key)) return;
+  const uint64_t hash = compute_entry_hash(key, value);
+  sum_ += hash - std::exchange(hashes_[key], hash);
+}
+
+void MetadataDigest::apply_deletion(const DeleteOperation& deletion) {
+  for (auto entry = hashes_.lower_bound(deletion.key);
+       entry != hashes_.end() &&
+       (deletion.is_prefix ? entry->first.starts_with(deletion.key) : entry->first == deletion.key);
+       entry = hashes_.erase(entry)) {
+    sum_ -= entry->second;
+  }
+}
+
+std::string MetadataDigest::format_suffix() const { return format_digest(sum_); }
+
+Status verify_snapshot(const MetadataSnapshot& snapshot) {
+  uint64_t sum = 0;
+  for (const MetadataEntry& entry : snapshot.entries) {
+    if (is_covered(entry.key)) sum += compute_entry_hash(entry.key, entry.value);
+  }
+  const auto sequence =
+      std::ranges::find(snapshot.entries, std::string_view(kSequenceKey), &MetadataEntry::key);
+  if (sequence == snapshot.entries.end()) {
+    if (sum == 0) return {};
+    return make_error(ErrorCode::kDataLoss, "the records in etcd are corrupt: the key {} is missing",
+                      kSequenceKey);
+  }
+  // Earlier releases wrote no digest.
+  if (sequence->value.find_first_not_of("0123456789.") == std::string::npos) return {};
+  if (sequence->value.ends_with(format_digest(sum))) return {};
+  return make_error(ErrorCode::kDataLoss,
+                    "the records in etcd are corrupt: they have{}, but the key {} is {:?}",
+                    format_digest(sum), kSequenceKey, sequence->value);
+}
+
+}  // namespace lockstep

@@ -1,0 +1,29 @@
+// A checksum of all keys and values that a leader owns (docs/formats/records.md).
+#pragma once
+
+#include <map>
+
+#include "metadata/transaction.h"
+
+namespace lockstep {
+
+/// The sum of one hash for each key, so that a transaction updates it in the time of its own size.
+class MetadataDigest {
+ public:
+  MetadataDigest() = default;
+  explicit MetadataDigest(const MetadataSnapshot& snapshot);
+
+  void apply_put(const std::string& key, std::string_view value);
+  void apply_deletion(const DeleteOperation& deletion);
+  /// Returns the end of the value of kSequenceKey.
+  std::string format_suffix() const;
+
+ private:
+  std::map<std::string, uint64_t> hashes_;  ///< By key.
+  uint64_t sum_ = 0;
+};
+
+/// Returns kDataLoss unless `snapshot` has exactly the keys and values that the last leader has left.
+Status verify_snapshot(const MetadataSnapshot& snapshot);
+
+}  // namespace lockstep
