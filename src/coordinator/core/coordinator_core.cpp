@@ -65,6 +65,7 @@ class LeaderCore final : public CoordinatorCore {
     context_.clock.set_time(now);
     context_.clock.record_tick();
     context_.writer.allow_retry();
+    context_.paced_launch_size_bytes = 0;
     context_.catalog->advance_time(now);
     workers_.check_workers();
     if (!context_.is_recovering) fail_tasks_on_failed_disks();

@@ -47,6 +47,8 @@ struct CoreContext {
   std::map<std::string, std::set<WorkerId>> unused_state_directories;
   CoreCounters counters;
   uint64_t generated_id_count = 0;
+  /// Of the launches with large manifests since the last tick.
+  size_t paced_launch_size_bytes = 0;
 
   /// While a new leader collects the workers' reports, it starts no process and declares no worker lost.
   bool is_recovering = true;

@@ -4,6 +4,7 @@
 
 #include "common/error_message.h"
 #include "common/failure_message.h"
+#include "common/message_limits.h"
 #include "common/rank_resources.h"
 
 namespace lockstep::coordinator {
@@ -104,6 +105,9 @@ void GangStage::launch_attempt(const GangPlacement& placement) {
     context_.catalog->fill_locations(*data.mutable_checkpoint());
     data.set_restored_round(attempts_.get_history().acknowledged_round());
   }
+  const Status size_status = check_manifest_size("a gang's input and checkpoint", data.ByteSizeLong(),
+                                                 kMaximumCoordinatorMessageSizeBytes);
+  if (!size_status.ok()) return owner_.fail_job(size_status);
   context_.writer.call_when_durable([this, attempt_id, data = std::move(data)]() mutable {
     if (is_active_attempt(attempt_id)) send_launches(std::move(data));
   });
@@ -210,6 +214,8 @@ Result<bool> GangStage::check_deferred_commit() {
         make_commit_manifest(previous ? previous->get_manifest() : proto::Manifest::default_instance(),
                              commit),
         output_.get_policy(), [this](bool /*is_readable*/) { request_plan(); });
+    LOCKSTEP_RETURN_IF_ERROR(check_manifest_size(
+        output_.get_description(), data->get_manifest().ByteSizeLong(), kMaximumCoordinatorMessageSizeBytes));
   }
   if (!context_.is_recovering && !data->is_readable())
     return Status(ErrorCode::kUnavailable, data->describe_unreadable_block());

@@ -69,7 +69,9 @@ std::unique_ptr<RetainedManifest> JobDataset::exchange_data(uint32_t index,
                                                             std::unique_ptr<RetainedManifest> data) {
   sections_by_partition_.clear();
   if (is_fragment_readable(index)) --readable_fragment_count_;
+  if (data) manifest_size_bytes_ += data->get_manifest().ByteSizeLong();
   std::swap(fragments_[index].data, data);
+  if (data) manifest_size_bytes_ -= data->get_manifest().ByteSizeLong();
   if (is_fragment_readable(index)) ++readable_fragment_count_;
   return data;
 }

@@ -41,6 +41,8 @@ class JobDataset {
 
   const std::string& get_description() const { return description_; }
   const ReplicationPolicy& get_policy() const { return policy_; }
+  /// Of all fragments that have data.
+  size_t get_manifest_size_bytes() const { return manifest_size_bytes_; }
   bool is_narrow() const { return !partition_count_; }
   uint32_t get_partition_count() const { return partition_count_.value_or(get_fragment_count()); }
   bool is_partition_count_final() const { return !is_narrow() || is_fragment_count_final_; }
@@ -89,6 +91,7 @@ class JobDataset {
   bool is_fragment_count_final_ = false;
   bool is_all_requested_ = false;
   size_t readable_fragment_count_ = 0;
+  size_t manifest_size_bytes_ = 0;
   uint32_t fingerprint_count_ = 0;
   Fingerprint fingerprint_sum_ = 0;
   std::vector<std::vector<SectionLocation>> sections_by_partition_;  ///< Empty until it is needed.

@@ -1,5 +1,6 @@
 #include "coordinator/core/job_table.h"
 
+#include "common/message_limits.h"
 #include "coordinator/core/job_validation.h"
 #include "coordinator/core/record_keys.h"
 
@@ -9,6 +10,8 @@ namespace {
 constexpr size_t kMaximumActiveJobCount = 50'000;
 // A larger rank table is kept only in memory, so that a new leader has less to load.
 constexpr int kMaximumStoredRankCount = 256;
+// For the errors and wait reasons of a listing that might otherwise exceed a frame.
+constexpr size_t kShortenedMessageSizeBytes = 256;
 constexpr std::string_view kFailoverGapCause = "the leading coordinator changed or restarted";
 
 Status make_unknown_job_error(JobId job_id) {
@@ -120,6 +123,7 @@ Result<JobId> JobTable::submit_job(const Principal& principal, const proto::Subm
   }
   LOCKSTEP_ASSIGN_OR_RETURN(proto::JobRecord record,
                             validate_job(submission, context_.scheduler, *context_.catalog));
+  LOCKSTEP_RETURN_IF_ERROR(budget_.check_job(record));
   const JobId job_id{++last_job_id_.value};
   record.set_job_id(job_id.value);
   record.set_user(user);
@@ -140,6 +144,7 @@ JobController& JobTable::add_controller(proto::JobRecord record) {
   for (const proto::JobRecord::Stream& stream : record.streams())
     stream_readers_.emplace(stream.name(), job_id);
   set_datasets_pinned(record, true);
+  budget_.add_job(record);
   return *(controllers_[job_id] = std::make_unique<JobController>(context_, std::move(record)));
 }
 
@@ -203,6 +208,7 @@ void JobTable::remove_controller(JobController& job) {
   for (const proto::JobRecord::Stream& stream : job.get_record().streams())
     stream_readers_.erase({stream.name(), job_id});
   controllers_.erase(job_id);
+  budget_.remove_job(job_id);
   context_.updated_jobs.insert(job_id);
 }
 
@@ -347,6 +353,11 @@ proto::JobList JobTable::list_jobs(const Principal& principal, size_t maximum_en
   }
   proto::JobList list;
   for (auto& [job_id, info] : jobs) remove_private_text(principal, *list.add_jobs() = std::move(info));
+  if (list.ByteSizeLong() <= kMaximumCoordinatorMessageSizeBytes / 2) return list;
+  for (proto::JobInfo& info : *list.mutable_jobs()) {
+    info.set_wait_reason(info.wait_reason().substr(0, kShortenedMessageSizeBytes));
+    info.mutable_error()->set_message(info.error().message().substr(0, kShortenedMessageSizeBytes));
+  }
   return list;
 }
 

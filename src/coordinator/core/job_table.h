@@ -3,6 +3,7 @@
 
 #include "coordinator/core/cluster_view.h"
 #include "coordinator/core/job_archive.h"
+#include "coordinator/core/job_budget.h"
 #include "coordinator/core/job_controller.h"
 #include "coordinator/core/log_store.h"
 #include "coordinator/core/telemetry_store.h"
@@ -64,6 +65,7 @@ class JobTable final : public ClusterView {
   void remove_controller(JobController& job);
 
   CoreContext& context_;
+  JobBudget budget_{*context_.catalog};
   JobId last_job_id_;
   std::map<JobId, std::unique_ptr<JobController>> controllers_;
   std::set<JobId> ending_jobs_;  ///< Their ended record is queued but not yet durable.

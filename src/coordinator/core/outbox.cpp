@@ -4,8 +4,14 @@
 
 #include <array>
 
+#include "common/error_message.h"
+#include "common/message_limits.h"
+
 namespace lockstep::coordinator {
 namespace {
+
+/// A larger command has a frame of its own.
+constexpr size_t kMaximumSharedFrameSizeBytes = size_t{4} << 20;
 
 void append_command_header(std::string& frame, size_t command_size_bytes) {
   using google::protobuf::io::CodedOutputStream;
@@ -23,7 +29,9 @@ void Outbox::send_command(WorkerConnection connection, const proto::Command& com
                           std::string_view shared_fields) {
   const auto [entry, is_new] =
       worker_frame_indices_.try_emplace(connection.connection_id, effects_.frames.size());
-  if (is_new) {
+  const size_t size_bytes = command.ByteSizeLong() + shared_fields.size();
+  if (is_new || effects_.frames[entry->second].bytes.size() + size_bytes > kMaximumSharedFrameSizeBytes) {
+    entry->second = effects_.frames.size();
     proto::CoordinatorMessage header;
     header.set_generation(generation_);
     header.set_epoch(epoch_);
@@ -31,12 +39,20 @@ void Outbox::send_command(WorkerConnection connection, const proto::Command& com
     effects_.frames.push_back({connection.connection_id, header.SerializeAsString()});
   }
   std::string& frame = effects_.frames[entry->second].bytes;
-  append_command_header(frame, command.ByteSizeLong() + shared_fields.size());
+  append_command_header(frame, size_bytes);
   command.AppendToString(&frame);
   frame += shared_fields;
 }
 
 void Outbox::send_response(ConnectionId connection_id, const proto::ClientResponse& response) {
+  if (const size_t size_bytes = response.ByteSizeLong(); size_bytes > kMaximumCoordinatorMessageSizeBytes) {
+    proto::ClientResponse refusal;
+    refusal.set_request_id(response.request_id());
+    *refusal.mutable_error() =
+        to_proto(make_error(ErrorCode::kResourceExhausted, "the response has {} bytes; the limit is {} bytes",
+                            size_bytes, kMaximumCoordinatorMessageSizeBytes));
+    return send_response(connection_id, refusal);
+  }
   effects_.frames.push_back({connection_id, response.SerializeAsString()});
 }
 

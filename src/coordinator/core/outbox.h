@@ -14,7 +14,7 @@ struct WorkerConnection {
   uint64_t incarnation = 0;
 };
 
-/// All commands of a batch for one worker share one frame.
+/// The commands of a batch for one worker share frames of bounded size.
 class Outbox {
  public:
   explicit Outbox(Revision epoch) : epoch_(epoch) {}

@@ -3,6 +3,8 @@
 
 #include <ranges>
 
+#include "common/message_limits.h"
+
 namespace lockstep::coordinator {
 namespace {
 
@@ -10,6 +12,12 @@ namespace {
 constexpr size_t kRetryLookaheadCount = 16;
 /// A task that has been evicted this often borrows no reserved slot. See journal/repeated-evictions.md.
 constexpr uint32_t kProtectingEvictionCount = 2;
+// Building the launches of all slots from a large manifest at once would delay the leader's heartbeats.
+constexpr size_t kLargeManifestSizeBytes = size_t{16} << 10;
+constexpr size_t kPacedLaunchBytesPerTick = size_t{4} << 20;
+constexpr Duration kLaunchRetryInterval = std::chrono::milliseconds(25);
+/// The leader needs about six times this memory.
+constexpr size_t kMaximumUnstoredManifestSizeBytes = size_t{1} << 30;
 
 std::optional<uint32_t> get_shuffle_partition_count(const proto::Stage& spec) {
   if (spec.output_partition_count() == 0) return std::nullopt;
@@ -137,9 +145,40 @@ void TaskStage::launch_task(const ProcessPlacement& placement) {
   const AttemptId attempt_id = context_.generate_attempt_id();
   const Fingerprint input_fingerprint = inputs_.compute_fingerprint(task_index).value();
   add_attempt(attempt_id, {task_index, placement.worker_id, placement.allocation_id, input_fingerprint});
-  const uint32_t attempt_number = ++tasks_[task_index].attempt_count;
-  if (attempt_number > 1) ++retried_task_count_;
+  if (++tasks_[task_index].attempt_count > 1) ++retried_task_count_;
   ++context_.counters.task_start_count;
+  const bool has_large_manifest = std::ranges::any_of(inputs_.edges, [](const StageInput& input) {
+    return (input.is_broadcast || !input.dataset->is_narrow()) &&
+           input.dataset->get_manifest_size_bytes() > kLargeManifestSizeBytes;
+  });
+  if (!has_large_manifest) {
+    send_launch(attempt_id);
+    return;
+  }
+  unsent_attempt_ids_.push_back(attempt_id);
+  launch_delay_.start({}, [this] { send_paced_launches(); });
+}
+
+void TaskStage::send_paced_launches() {
+  for (; !unsent_attempt_ids_.empty(); unsent_attempt_ids_.pop_front()) {
+    if (context_.paced_launch_size_bytes >= kPacedLaunchBytesPerTick)
+      return launch_delay_.start(kLaunchRetryInterval, [this] { send_paced_launches(); });
+    const AttemptId attempt_id = unsent_attempt_ids_.front();
+    if (!attempts_.contains(attempt_id)) continue;
+    const Attempt& attempt = attempts_.at(attempt_id);
+    if (inputs_.are_readable(attempt.task_index) &&
+        inputs_.compute_fingerprint(attempt.task_index) == attempt.input_fingerprint) {
+      context_.paced_launch_size_bytes += send_launch(attempt_id);
+    } else {
+      kill_attempt(attempt_id);
+      request_plan();
+    }
+  }
+}
+
+size_t TaskStage::send_launch(AttemptId attempt_id) {
+  const Attempt& placement = attempts_.at(attempt_id);
+  const uint32_t task_index = placement.task_index;
 
   proto::Command command;
   proto::LaunchTask& launch = *command.mutable_launch_task();
@@ -148,13 +187,20 @@ void TaskStage::launch_task(const ProcessPlacement& placement) {
   attempt.set_job_id(key_.job_id.value);
   attempt.set_stage_index(key_.stage_index);
   attempt.set_task_index(task_index);
-  attempt.set_attempt_number(attempt_number);
+  attempt.set_attempt_number(tasks_[task_index].attempt_count);
   inputs_.add_manifests(task_index, *context_.catalog, *launch.mutable_inputs());
-  launch.set_input_fingerprint(input_fingerprint);
+  launch.set_input_fingerprint(placement.input_fingerprint.value());
   launch.set_task_count(output_.is_fragment_count_final() ? output_.get_fragment_count() : 0);
   launch.set_output_replication_factor(output_.get_policy().replication_factor);
+  const size_t size_bytes = command.ByteSizeLong();
+  if (Status status = check_manifest_size("a task's input", size_bytes, kMaximumCoordinatorMessageSizeBytes);
+      !status.ok()) {
+    owner_.fail_job(std::move(status));
+    return size_bytes;
+  }
   owner_.define_stage(placement.worker_id, key_.stage_index);
   context_.membership.send_command(placement.worker_id, command);
+  return size_bytes;
 }
 
 void TaskStage::evict_task(AllocationId allocation_id) {
@@ -263,7 +309,12 @@ void TaskStage::accept_output(const Attempt& attempt, Fingerprint input_fingerpr
   // It must outlive write_record, which replaces the record that names it.
   const std::unique_ptr<RetainedManifest> previous_data =
       output_.set_fragment(task_index, std::move(manifest));
-  if (is_committed_ && output_.get_policy().replication_factor > 0) write_record();
+  const bool is_stored = output_.get_policy().replication_factor > 0;
+  if (is_committed_ && is_stored) write_record();
+  const Status size_status = check_manifest_size(
+      output_.get_description(), output_.get_manifest_size_bytes(),
+      is_stored ? kMaximumCoordinatorMessageSizeBytes : kMaximumUnstoredManifestSizeBytes);
+  if (!size_status.ok()) owner_.fail_job(size_status);
   if (!attempt.input_fingerprint) verify_adopted_output(task_index);
 
   const bool is_complete = output_.get_fingerprint(kAllPartitions).has_value();
@@ -300,6 +351,7 @@ void TaskStage::stop_processes(const Status& /*cause*/) {
   retry_calls_.clear();
   divergence_timeout_.cancel();
   drain_check_.cancel();
+  launch_delay_.cancel();
 }
 
 void TaskStage::add_details(DescriptionOptions options, proto::StageInfo& info) const {

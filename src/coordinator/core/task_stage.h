@@ -83,6 +83,10 @@ class TaskStage final : public StageController {
   /// Removes the first queued task that suits the slot, preferably one that has not failed on its worker.
   uint32_t dequeue_task(const ProcessPlacement& placement);
 
+  /// Returns the size of the command.
+  size_t send_launch(AttemptId attempt_id);
+  /// Sends as many of `unsent_attempt_ids_` as the current tick permits, and repeats itself for the others.
+  void send_paced_launches();
   void add_attempt(AttemptId attempt_id, Attempt attempt);
   Attempt remove_attempt(AttemptId attempt_id);
   void kill_attempt(AttemptId attempt_id);
@@ -119,6 +123,8 @@ class TaskStage final : public StageController {
   std::vector<uint32_t> diverged_tasks_;
   ScheduledCall divergence_timeout_;
   ScheduledCall drain_check_{context_.clock};
+  std::deque<AttemptId> unsent_attempt_ids_;
+  ScheduledCall launch_delay_{context_.clock};
   std::optional<std::pair<uint32_t, std::string>> last_retried_failure_;  ///< The task index and the cause.
   uint32_t retried_task_count_ = 0;
 };

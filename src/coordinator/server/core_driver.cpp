@@ -8,6 +8,10 @@ namespace {
 
 constexpr Duration kTickInterval = std::chrono::milliseconds(50);
 
+bool has_full_queue(const Connection& connection) {
+  return connection.get_queued_size_bytes() > ConnectionOptions().maximum_queued_size_bytes;
+}
+
 // Services use a worker's credentials for client connections. Field 1 of a ClientRequest has another wire
 // type than the incarnation, and is therefore skipped.
 bool is_worker_message(const PeerIdentity& identity, const std::string& bytes) {
@@ -36,7 +40,9 @@ void CoreDriver::accept_connection(FileDescriptor socket) {
              if (status.code() != ErrorCode::kUnavailable)
                log_warning("connection rejected: reason={:?}", status.message());
              close_connection(connection_id);
-           }});
+           }},
+      // A worker that stops reading times out. apply_effects limits the queue of a client.
+      {.maximum_queued_size_bytes = SIZE_MAX});
 }
 
 void CoreDriver::start_core(std::unique_ptr<CoordinatorCore> core) {
@@ -63,7 +69,8 @@ void CoreDriver::handle_frame(ConnectionId connection_id, const std::string& byt
   }
   if (!core_) {
     const Status status = store_.check_free_space();
-    if (status.ok() || peer.protocol == Protocol::kWorker) return close_connection(connection_id);
+    if (status.ok() || peer.protocol == Protocol::kWorker || has_full_queue(*peer.connection))
+      return close_connection(connection_id);
     proto::ClientResponse response;
     *response.mutable_error() = to_proto(status);
     return peer.connection->send(response.SerializeAsString());
@@ -85,7 +92,18 @@ bool CoreDriver::handle_worker_frame(ConnectionId connection_id, const std::stri
 bool CoreDriver::handle_client_frame(ConnectionId connection_id, const PeerIdentity& identity,
                                      const std::string& bytes) {
   proto::ClientRequest request;
-  if (!request.ParseFromString(bytes)) return false;
+  if (!request.ParseFromString(bytes)) {
+    if (request.request_case() == proto::ClientRequest::REQUEST_NOT_SET) return false;
+    // Without an answer the client would repeat the request. Its request_id precedes the invalid field.
+    proto::ClientResponse response;
+    response.set_request_id(request.request_id());
+    *response.mutable_error() = to_proto({ErrorCode::kInvalidArgument,
+                                          "the request is malformed: the names of jobs, stages, files, "
+                                          "datasets, labels and users must be UTF-8"});
+    Connection& connection = *peers_.at(connection_id).connection;
+    connection.send(response.SerializeAsString());
+    return !has_full_queue(connection);
+  }
   core_->handle_client_request(connection_id, identity, request, Clock::now());
   return true;
 }
@@ -110,7 +128,13 @@ void CoreDriver::apply_effects() {
   if (effects.transaction) execute_transaction(std::move(*effects.transaction));
   for (auto& frame : effects.frames) {
     const auto peer = peers_.find(frame.connection_id);
-    if (peer != peers_.end()) peer->second.connection->send(std::move(frame.bytes));
+    if (peer == peers_.end()) continue;
+    Connection& connection = *peer->second.connection;
+    if (peer->second.protocol == Protocol::kClient && has_full_queue(connection)) {
+      close_connection(frame.connection_id);
+    } else {
+      connection.send(std::move(frame.bytes));
+    }
   }
   for (const ConnectionId connection_id : effects.closed_connections) peers_.erase(connection_id);
   for (const std::string& line : effects.log_lines) log_info("{}", line);

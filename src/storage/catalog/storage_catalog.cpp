@@ -16,8 +16,6 @@ constexpr Duration kMaximumTimeStep = std::chrono::seconds(1);
 constexpr size_t kRestoredBlocksPerTick = 5000;
 /// A TargetList has this many workers beyond the replication factor, to replace targets that fail.
 constexpr size_t kSpareTargetCount = 3;
-/// Below the frame limit of client connections.
-constexpr size_t kMaximumResponseSizeBytes = size_t{250} << 20;
 constexpr int kMaximumPendingRequestCount = 4096;
 /// Written by release 0.1.0. Its value is not a record.
 constexpr std::string_view kObsoleteSequenceKey = "storage/sequence";
@@ -308,13 +306,7 @@ class Catalog final : public StorageCatalog {
 
   void send_response(const StorageCaller& caller, const Result<wire::CatalogResponse>& result) {
     wire::CatalogResponse failure;
-    if (!result.ok()) {
-      *failure.mutable_error() = to_proto(result.status());
-    } else if (result->ByteSizeLong() > kMaximumResponseSizeBytes) {
-      *failure.mutable_error() = to_proto(make_error(ErrorCode::kResourceExhausted,
-                                                     "the response has {} bytes; the limit is {} bytes",
-                                                     result->ByteSizeLong(), kMaximumResponseSizeBytes));
-    }
+    if (!result.ok()) *failure.mutable_error() = to_proto(result.status());
     CatalogEffects::Response response{.connection_id = caller.connection_id, .request_id = caller.request_id};
     response.response.set_body((failure.has_error() ? failure : *result).SerializeAsString());
     context_.effects.responses.push_back(std::move(response));
