@@ -13,6 +13,7 @@
 #include "coordinator/server/coordinator_directory.h"
 #include "coordinator/server/core_driver.h"
 #include "coordinator/server/election_driver.h"
+#include "coordinator/server/reachability_monitor.h"
 #include "dashboard/dashboard_server.h"
 #include "metadata/etcd_store.h"
 #include "net/datagram_socket.h"
@@ -70,6 +71,7 @@ class CoordinatorServer {
     LOCKSTEP_ASSIGN_OR_RETURN(const auto listener,
                               TcpListener::listen(loop_, configuration_.listen_endpoint, accept_connection));
     const auto handle_datagram = [this](const proto::Datagram& datagram) {
+      if (driver_.get_core() == nullptr) reachability_.record_probe(datagram.leader_probe());
       return driver_.get_core() == nullptr ? std::nullopt
                                            : driver_.get_core()->handle_datagram(datagram, Clock::now());
     };
@@ -154,6 +156,8 @@ class CoordinatorServer {
   CoordinatorDirectory directory_;
   ElectionDriver election_;
   std::unique_ptr<dashboard::DashboardServer> dashboard_;
+  ReachabilityMonitor reachability_{loop_, directory_, [this] { return driver_.get_core(); },
+                                    [this] { election_.resign("more workers reach a standby"); }};
   Timer driver_info_timer_;
   Status exit_status_;
   std::optional<Revision> loading_epoch_;
