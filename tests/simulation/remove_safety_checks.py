@@ -37,7 +37,7 @@ MUTATIONS = [
     Mutation("commit is durable before its acknowledgement", "coordinator/core/gang_stage.cpp",
              "context.writer.call_when_durable([&context,", "std::invoke([&context,"),
     Mutation("fenced attempt's commit is not applied", "coordinator/core/gang_stage.cpp",
-             "is_active_attempt(attempt_id) &&\n", "!is_committed_ &&\n"),
+             "is_active_attempt({commit.attempt_id()})", "!is_committed_ && commit.attempt_id() != 0"),
     Mutation("retry waits for the last checkpoint", "coordinator/core/gang_attempts.cpp",
              "bool is_replaced) {",
              "bool is_replaced) { if (last_commit_ && !last_commit_->is_readable()) last_commit_.reset();"),
