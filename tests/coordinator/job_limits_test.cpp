@@ -59,5 +59,21 @@ TEST(JobLimitsTest, FailureMessageThatIsNotUtf8CanBeReportedAndLoaded) {
   EXPECT_OK(cluster.fail_over());
 }
 
+TEST(JobLimitsTest, NewLeaderWaitsForAllPagesOfFinishedTasks) {
+  ScriptedCluster cluster(/*worker_count=*/1);
+  const uint64_t job_id = *cluster.submit_job(make_job({{.process_count = 1}, {.input_stages = {0}}}));
+  cluster.finish_task(cluster.list_tasks(0).at(0), {{0, "output"}});
+  proto::WorkerEvent event;
+  *event.mutable_finished_task_page()->add_tasks() =
+      std::exchange(cluster.get_worker(1).finished_tasks, {}).at(0);
+  cluster.get_worker(1).has_more_finished_tasks = true;
+  ASSERT_OK(cluster.fail_over());
+  EXPECT_EQ(std::ranges::count_if(cluster.get_worker(1).commands, &proto::Command::request_finished_tasks),
+            1);
+  cluster.send_event(1, event);
+  EXPECT_EQ(cluster.get_job(job_id).stages(0).succeeded_task_count(), 1);
+  EXPECT_TRUE(cluster.list_tasks(0).empty());
+}
+
 }  // namespace
 }  // namespace lockstep

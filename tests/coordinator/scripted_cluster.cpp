@@ -184,6 +184,7 @@ void ScriptedCluster::connect_worker(uint32_t worker_id) {
   for (const auto& [attempt_id, task] : worker.tasks) *registration.add_running_tasks() = task.attempt();
   for (const proto::TaskFinished& finished : worker.finished_tasks)
     *registration.add_finished_tasks() = finished;
+  registration.set_has_more_finished_tasks(worker.has_more_finished_tasks);
   for (const uint64_t job_id : worker.job_ids) registration.add_job_ids(job_id);
   send_event(worker_id, event);
 }

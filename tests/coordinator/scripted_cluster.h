@@ -20,6 +20,7 @@ struct ScriptedWorker {
   std::map<uint64_t, proto::LaunchTask> tasks;  ///< By attempt_id, like `gangs`.
   std::map<uint64_t, proto::LaunchGang> gangs;
   std::vector<proto::TaskFinished> finished_tasks;
+  bool has_more_finished_tasks = false;
   std::set<uint64_t> job_ids;
   std::map<uint64_t, proto::BlockRef> blocks;  ///< By unique_id.
   std::vector<proto::Command> commands;        ///< All that it has received, except heartbeats.

@@ -41,7 +41,8 @@ void WorkerService::handle_message(ConnectionId connection_id, const proto::Work
 
   if (!awaited_workers_.contains(worker_id)) return;
   last_report_time_ = context_.clock.get_active_time();
-  if (context_.catalog->has_inventory(worker_id)) awaited_workers_.erase(worker_id);
+  if (context_.catalog->has_inventory(worker_id) && !paging_workers_.contains(worker_id))
+    awaited_workers_.erase(worker_id);
 }
 
 bool WorkerService::register_worker(WorkerConnection connection, const proto::RegisterWorker& registration) {
@@ -78,8 +79,9 @@ void WorkerService::reconcile_gangs(WorkerId worker_id, const proto::RegisterWor
   }
 }
 
-void WorkerService::reconcile_tasks(WorkerId worker_id, const proto::RegisterWorker& registration) {
-  for (const proto::TaskFinished& finished : registration.finished_tasks()) {
+void WorkerService::reconcile_finished_tasks(
+    WorkerId worker_id, const google::protobuf::RepeatedPtrField<proto::TaskFinished>& tasks, bool has_more) {
+  for (const proto::TaskFinished& finished : tasks) {
     if (TaskStage* stage = find_task_stage(finished.attempt().attempt_id())) {
       stage->handle_task_finished(finished);
     } else if (StatefulServiceStage* service = find_stateful_stage(finished.attempt())) {
@@ -88,6 +90,16 @@ void WorkerService::reconcile_tasks(WorkerId worker_id, const proto::RegisterWor
       recovering_stage->add_reported_result(finished);
     }
   }
+  paging_workers_.erase(worker_id);
+  if (!has_more || !context_.is_recovering) return;
+  paging_workers_.insert(worker_id);
+  proto::Command command;
+  command.set_request_finished_tasks(true);
+  context_.membership.send_command(worker_id, command);
+}
+
+void WorkerService::reconcile_tasks(WorkerId worker_id, const proto::RegisterWorker& registration) {
+  reconcile_finished_tasks(worker_id, registration.finished_tasks(), registration.has_more_finished_tasks());
   for (const proto::TaskAttempt& attempt : registration.running_tasks()) {
     if (TaskStage* stage = find_task_stage(attempt.attempt_id())) {
       stage->handle_task_started({attempt.attempt_id()}, attempt.pid());
@@ -187,6 +199,10 @@ void WorkerService::handle_event(WorkerId worker_id, const proto::WorkerEvent& e
       } else if (StatefulServiceStage* service = find_stateful_stage(event.task_finished().attempt())) {
         service->handle_instance_finished(event.task_finished());
       }
+      break;
+    case proto::WorkerEvent::kFinishedTaskPage:
+      reconcile_finished_tasks(worker_id, event.finished_task_page().tasks(),
+                               event.finished_task_page().has_more());
       break;
     case proto::WorkerEvent::kUnusedStateDirectories:
       for (auto& [name, worker_ids] : context_.unused_state_directories) worker_ids.erase(worker_id);

@@ -24,6 +24,10 @@ class WorkerService {
   bool register_worker(WorkerConnection connection, const proto::RegisterWorker& registration);
   void reconcile_gangs(WorkerId worker_id, const proto::RegisterWorker& registration);
   void reconcile_tasks(WorkerId worker_id, const proto::RegisterWorker& registration);
+  /// A recovering leader also requests the worker's next page, if it `has_more`.
+  void reconcile_finished_tasks(WorkerId worker_id,
+                                const google::protobuf::RepeatedPtrField<proto::TaskFinished>& tasks,
+                                bool has_more);
   void reconcile_jobs(WorkerId worker_id, const proto::RegisterWorker& registration);
   void fail_unreported_attempts(WorkerId worker_id, const proto::RegisterWorker& registration);
   TaskStage* find_recovering_stage(const proto::TaskAttempt& attempt) const;
@@ -47,6 +51,7 @@ class WorkerService {
   CoreContext& context_;
   JobTable& jobs_;
   std::set<WorkerId> awaited_workers_;  ///< Their registration or inventory is missing during recovery.
+  std::set<WorkerId> paging_workers_;   ///< They have not reported all their finished tasks.
   std::optional<Duration> last_report_time_;
 };
 

@@ -9,6 +9,7 @@ constexpr Duration kCongestionDuration = std::chrono::seconds(20);
 /// In one tick, so about 0.5 Mbit/s.
 constexpr uint32_t kMaximumIdleSizeBytes = 16 << 10;
 constexpr int64_t kJitterStepCount = 256;
+constexpr Duration kLeaderSearchTimeout = std::chrono::seconds(4);
 
 }  // namespace
 
@@ -40,6 +41,7 @@ bool CoordinatorSession::admit_message(const proto::CoordinatorMessage& message)
   if (message.incarnation() != incarnation_) return false;
   generation_ = message.generation();
   highest_epoch_ = message.epoch();
+  leader_contact_time_ = clock_.get_active_time();
   silence_start_time_ = clock_.get_active_time();
   return true;
 }
@@ -66,7 +68,7 @@ void CoordinatorSession::handle_leader_answer(const proto::Datagram::LeaderAnswe
   if (answer.epoch() < highest_epoch_ || probe.incarnation() != incarnation_ ||
       probe.connection_number() != connection_number_)
     return;
-  receive_time_ = clock_.get_active_time();
+  leader_contact_time_ = receive_time_ = clock_.get_active_time();
   if (!answer.needs_registration() || (probe.coordinator_index() == coordinator_index_ && !is_registered()))
     return;
   coordinator_index_ = probe.coordinator_index() % coordinator_count_;
@@ -79,7 +81,7 @@ bool CoordinatorSession::handle_tick(TimePoint now) {
   if (active_time - silence_start_time_ >= timeouts_.link_timeout) connect_to_next_coordinator();
   const bool is_heartbeat_due = is_registered() && active_time + kTickTolerance >= next_heartbeat_time_;
   if (is_heartbeat_due) next_heartbeat_time_ = active_time + kHeartbeatInterval;
-  if (is_coordinator_silent()) {
+  if (is_coordinator_silent() || has_no_leader()) {
     congestion_end_time_ = active_time + kCongestionDuration;
     const uint32_t previous_size_bytes = std::exchange(received_size_bytes_, host_.count_received_bytes());
     if (received_size_bytes_ - previous_size_bytes > kMaximumIdleSizeBytes) receive_time_ = active_time;
@@ -95,6 +97,10 @@ bool CoordinatorSession::is_coordinator_silent() const {
   return clock_.get_active_time() - silence_start_time_ > 2 * kHeartbeatInterval + kTickTolerance;
 }
 
+bool CoordinatorSession::has_no_leader() const {
+  return !is_registered() && clock_.get_active_time() - leader_contact_time_ > kLeaderSearchTimeout;
+}
+
 void CoordinatorSession::send_probe(size_t coordinator_index) {
   proto::Datagram datagram;
   proto::Datagram::LeaderProbe& probe = *datagram.mutable_leader_probe();
@@ -102,8 +108,9 @@ void CoordinatorSession::send_probe(size_t coordinator_index) {
   probe.set_incarnation(incarnation_);
   probe.set_connection_number(connection_number_);
   probe.set_coordinator_index(coordinator_index);
-  probe.set_is_cut_off(clock_.get_active_time() - std::max(receive_time_, silence_start_time_) >
-                       timeouts_.get_suspicion_timeout());
+  probe.set_is_cut_off(has_no_leader() ||
+                       clock_.get_active_time() - std::max(receive_time_, silence_start_time_) >
+                           timeouts_.get_suspicion_timeout());
   host_.send_datagram_to_coordinator(coordinator_index, datagram);
 }
 

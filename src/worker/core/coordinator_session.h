@@ -37,6 +37,8 @@ class CoordinatorSession {
   enum class State { kConnecting, kRegistering, kRegistered };
 
   void connect_after(Duration delay);
+  /// Whether no leader has answered for longer than an election takes, even if connections fail at once.
+  bool has_no_leader() const;
   void send_probe(size_t coordinator_index);
 
   WorkerHost& host_;
@@ -52,6 +54,7 @@ class CoordinatorSession {
   Duration reconnect_delay_;
   uint64_t connection_number_ = 0;
   Duration silence_start_time_{};
+  Duration leader_contact_time_{};
   Duration next_heartbeat_time_{};
   Duration congestion_end_time_{};  ///< Until then, a datagram accompanies each heartbeat.
   Duration receive_time_{};         ///< When a probe was last answered, or this machine received bulk data.

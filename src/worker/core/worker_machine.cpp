@@ -1,5 +1,6 @@
 #include "worker/core/worker_machine.h"
 
+#include "common/message_limits.h"
 #include "worker/core/failure.h"
 
 namespace lockstep {
@@ -9,6 +10,18 @@ namespace {
 constexpr size_t kRememberedAttemptCount = 4096;
 /// The nodes of a gang that write each commit's position to disk. All nodes keep it in memory.
 constexpr uint32_t kPositionPersistingNodeCount = 3;
+constexpr size_t kFinishedTaskPageSizeBytes = size_t{4} << 20;
+
+/// Returns the failure of an attempt whose result does not fit into a frame. A retry would have the same
+/// size.
+std::optional<proto::Failure> check_result_size(const google::protobuf::MessageLite& result) {
+  const Status status =
+      check_manifest_size("the attempt's output", result.ByteSizeLong(), kMaximumWorkerEventSizeBytes);
+  if (status.ok()) return std::nullopt;
+  proto::Failure failure = make_infrastructure_failure(status);
+  failure.set_is_user_failure(true);
+  return failure;
+}
 
 }  // namespace
 
@@ -45,13 +58,25 @@ void WorkerMachine::handle_connected() {
     if (gang.state() != GangMachine::State::kReleased) *registration.add_gangs() = gang.get_launch_report();
   }
   for (const auto& [attempt_id, task] : running_tasks_) *registration.add_running_tasks() = task.attempt();
-  for (const auto& [job_id, job] : jobs_) {
-    registration.add_job_ids(job_id.value);
-    for (const auto& [attempt_id, task] : job.finished_tasks) *registration.add_finished_tasks() = task;
-  }
+  for (const auto& [job_id, job] : jobs_) registration.add_job_ids(job_id.value);
+  unreported_tasks_ = finished_task_order_;
+  registration.set_has_more_finished_tasks(take_finished_tasks(*registration.mutable_finished_tasks()));
   events_since_registration_.clear();
   leader_seconds_ = 0;
   session_.send_registration(std::move(registration));
+}
+
+bool WorkerMachine::take_finished_tasks(google::protobuf::RepeatedPtrField<proto::TaskFinished>& tasks) {
+  for (size_t size_bytes = 0; !unreported_tasks_.empty(); unreported_tasks_.pop_back()) {
+    const auto job = jobs_.find(unreported_tasks_.back().first);
+    if (job == jobs_.end()) continue;
+    const auto task = job->second.finished_tasks.find(unreported_tasks_.back().second);
+    if (task == job->second.finished_tasks.end()) continue;
+    size_bytes += task->second.ByteSizeLong();
+    if (size_bytes > kFinishedTaskPageSizeBytes && !tasks.empty()) return true;
+    *tasks.Add() = task->second;
+  }
+  return false;
 }
 
 void WorkerMachine::handle_message(proto::CoordinatorMessage message, TimePoint now) {
@@ -86,6 +111,11 @@ void WorkerMachine::handle_accepted(const proto::WorkerAccepted& acceptance) {
 }
 
 void WorkerMachine::send_event(proto::WorkerEvent event) {
+  if (auto failure = check_result_size(event.commit_gang())) {
+    const uint64_t attempt_id = event.commit_gang().attempt_id();
+    event.mutable_gang_failed()->set_attempt_id(attempt_id);
+    *event.mutable_gang_failed()->mutable_failure() = *std::move(failure);
+  }
   if (session_.is_registered()) {
     session_.send_event(std::move(event));
   } else if (session_.is_registering()) {
@@ -121,6 +151,12 @@ void WorkerMachine::execute_command(proto::Command& command, TimePoint now) {
       return launch_task(std::move(*command.mutable_launch_task()));
     case proto::Command::kKillTask:
       return kill_task(command.kill_task());
+    case proto::Command::kRequestFinishedTasks: {
+      proto::WorkerEvent event;
+      proto::FinishedTaskPage& page = *event.mutable_finished_task_page();
+      page.set_has_more(take_finished_tasks(*page.mutable_tasks()));
+      return send_event(std::move(event));
+    }
     case proto::Command::kStorage:
       return host_.handle_storage_command(command.storage());
     default:
@@ -136,6 +172,7 @@ void WorkerMachine::define_stage(proto::DefineStage definition) {
 
 void WorkerMachine::release_job(JobId job_id) {
   jobs_.erase(job_id);
+  std::erase_if(finished_task_order_, [&](const auto& entry) { return entry.first == job_id; });
   for (auto& [attempt_id, gang] : gangs_) {
     if (gang.launch().job_id() != job_id.value) continue;
     gang.handle_abort_command(
@@ -254,6 +291,10 @@ void WorkerMachine::handle_task_started(AttemptId attempt_id, uint32_t pid, bool
 void WorkerMachine::handle_task_finished(AttemptId attempt_id, proto::TaskFinished outcome) {
   const auto task = running_tasks_.extract(attempt_id);
   LOCKSTEP_CHECK(!task.empty());
+  if (auto failure = check_result_size(outcome)) {
+    outcome = proto::TaskFinished();
+    *outcome.mutable_failure() = *std::move(failure);
+  }
   outcome.MergeFrom(task.mapped());
   if (outcome.has_failure()) {
     outcome.mutable_failure()->set_reporting_worker_id(description_.address().worker_id());
@@ -261,6 +302,7 @@ void WorkerMachine::handle_task_finished(AttemptId attempt_id, proto::TaskFinish
   }
   if (const auto job = jobs_.find({outcome.attempt().job_id()}); job != jobs_.end()) {
     job->second.finished_tasks[attempt_id] = outcome;
+    finished_task_order_.emplace_back(job->first, attempt_id);
   }
   proto::WorkerEvent event;
   *event.mutable_task_finished() = std::move(outcome);

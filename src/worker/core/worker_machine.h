@@ -65,6 +65,8 @@ class WorkerMachine {
 
   void execute_command(proto::Command& command, TimePoint now);
   void handle_accepted(const proto::WorkerAccepted& acceptance);
+  /// Moves one page of `unreported_tasks_` to `tasks`. Returns whether further ones remain.
+  bool take_finished_tasks(google::protobuf::RepeatedPtrField<proto::TaskFinished>& tasks);
   void define_stage(proto::DefineStage definition);
   void release_job(JobId job_id);
   void launch_gang(proto::LaunchGang launch, TimePoint now);
@@ -86,7 +88,9 @@ class WorkerMachine {
   double leader_seconds_ = 0;                                  ///< Of the leader's latest Heartbeat.
   std::vector<proto::WorkerEvent> events_since_registration_;  ///< Sent after WorkerAccepted.
   std::map<JobId, JobState> jobs_;
-  std::map<AttemptId, proto::TaskFinished> running_tasks_;  ///< With `attempt` and `input_fingerprint`.
+  std::vector<std::pair<JobId, AttemptId>> finished_task_order_;
+  std::vector<std::pair<JobId, AttemptId>> unreported_tasks_;  ///< On the current connection, oldest first.
+  std::map<AttemptId, proto::TaskFinished> running_tasks_;     ///< With `attempt` and `input_fingerprint`.
   std::map<AttemptId, GangMachine> gangs_;
   std::unordered_set<AttemptId> known_attempts_;
   std::deque<AttemptId> known_attempts_by_age_;

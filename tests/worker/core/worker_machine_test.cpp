@@ -271,5 +271,45 @@ TEST_F(WorkerMachineTest, KeepsItsLeaderAfterItsOwnPause) {
   EXPECT_TRUE(last_event_.has_heartbeat());
 }
 
+proto::TaskFinished make_task_result(int manifest_size_bytes) {
+  proto::TaskFinished result;
+  result.add_parts()->mutable_section_crc32cs()->Resize(manifest_size_bytes / 4, 0);
+  return result;
+}
+
+TEST_F(WorkerMachineTest, ReportsLargeFinishedTasksInPagesAfterItsRegistration) {
+  for (uint64_t attempt_id = 1; attempt_id <= 3; ++attempt_id) {
+    launch_task(attempt_id);
+    machine_.handle_task_finished({attempt_id}, make_task_result(3 << 20));
+  }
+  reconnect();
+  ASSERT_EQ(last_event_.register_worker().finished_tasks_size(), 1);
+  EXPECT_EQ(last_event_.register_worker().finished_tasks(0).attempt().attempt_id(), 3);
+  EXPECT_TRUE(last_event_.register_worker().has_more_finished_tasks());
+  accept_worker();
+  proto::Command command;
+  command.set_request_finished_tasks(true);
+  for (const uint64_t attempt_id : {2, 1}) {
+    send_command(command);
+    ASSERT_EQ(last_event_.finished_task_page().tasks_size(), 1);
+    EXPECT_EQ(last_event_.finished_task_page().tasks(0).attempt().attempt_id(), attempt_id);
+    EXPECT_EQ(last_event_.finished_task_page().has_more(), attempt_id > 1);
+  }
+}
+
+TEST_F(WorkerMachineTest, ResultThatExceedsAFrameFailsItsAttempt) {
+  launch_task(1);
+  machine_.handle_task_finished({1}, make_task_result(64 << 20));
+  EXPECT_TRUE(last_event_.task_finished().failure().is_user_failure());
+  EXPECT_EQ(last_event_.task_finished().parts_size(), 0);
+
+  proto::WorkerEvent event;
+  event.mutable_commit_gang()->set_attempt_id(kTestAttemptId);
+  *event.mutable_commit_gang()->mutable_manifest()->mutable_parts() = make_task_result(64 << 20).parts();
+  machine_.send_event(std::move(event));
+  EXPECT_EQ(last_event_.gang_failed().attempt_id(), kTestAttemptId);
+  EXPECT_TRUE(last_event_.gang_failed().failure().is_user_failure());
+}
+
 }  // namespace
 }  // namespace lockstep
