@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kMinimumAnswerInterval = std::chrono::milliseconds(700);
 /// Larger networks can take seconds to set up many paths at once.
 constexpr size_t kMaximumFastContactWorkerCount = 128;
+/// A worker that receives nothing still sends one heartbeat after the cut, which delays its timeout.
+constexpr Duration kCutOffTimeoutReduction = std::chrono::milliseconds(100);
 constexpr uint32_t kMaximumSlotCount = 65'536;
 constexpr size_t kMaximumWorkerRecordSizeBytes = 16'384;
 
@@ -93,6 +95,7 @@ void Membership::accept_worker(WorkerConnection connection, const proto::Registe
 void Membership::record_activity(WorkerId worker_id) {
   Worker& worker = workers_.at(worker_id);
   worker.last_activity_time = clock_.get_active_time();
+  worker.is_cut_off = false;
   last_activity_time_ = worker.last_activity_time;
   if (worker.state == State::kSuspect) late_activity_time_ = last_activity_time_;
   set_state(worker_id, worker, State::kLive);
@@ -102,6 +105,7 @@ bool Membership::record_probe(const proto::Datagram::LeaderProbe& probe) {
   if (!is_known({probe.worker_id()})) return false;
   Worker& worker = workers_.at({probe.worker_id()});
   if (!worker.connection || worker.connection->incarnation != probe.incarnation()) return false;
+  worker.is_cut_off = probe.is_cut_off();
   worker.congestion_end_time =
       probe.is_cut_off() ? Duration{} : clock_.get_active_time() + options_.timeouts.worker_timeout;
   return true;
@@ -193,8 +197,9 @@ bool Membership::has_timed_out(const Worker& worker) const {
   const Duration now = clock_.get_active_time();
   const bool may_be_slow =
       now < worker.congestion_end_time || worker.last_activity_time < correlated_silence_time_;
-  return now - worker.last_activity_time >=
-         (may_be_slow ? options_.timeouts.link_timeout : options_.timeouts.worker_timeout);
+  const Duration timeout =
+      options_.timeouts.worker_timeout - (worker.is_cut_off ? kCutOffTimeoutReduction : Duration());
+  return now - worker.last_activity_time >= (may_be_slow ? options_.timeouts.link_timeout : timeout);
 }
 
 std::optional<WorkerId> Membership::find_worker(ConnectionId connection_id) const {

@@ -82,6 +82,7 @@ class Membership {
     Duration last_answer_time{};
     double acknowledged_unix_time = 0;  ///< The worker has received the answer that was sent then.
     Duration congestion_end_time{};     ///< Until then, its latest probe shows that it is only slow.
+    bool is_cut_off = false;  ///< Since its last message, a probe has said that it receives nothing.
     bool is_draining = false;
   };
 
