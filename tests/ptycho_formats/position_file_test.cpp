@@ -20,6 +20,9 @@ TEST(PositionFileTest, ReadsTablesAsUsersSaveThem) {
            "# x (um)  y (um)\n  1500\t-2000\n# second row\n  3000  4000\n",
            "pos_x_nm\tx_error\tY position / \u00B5m\n1500000\t1\t-2000\n3000000\t1\t4000\n",
            "frame_index;x;y\n999;0,0015;-0,002\n1.000;0,003;0,004\n",
+           "#\tx_mm\ty_mm\tz_mm\n1.5\t-2\t9\n3\t4\t9\n",
+           "x_mm\t\ty_mm\tz_mm\n1.5\t-2\t9\n3\t4\t9\n",
+           "x,y\n# y, x\n0.0015,-0.002\n0.003,0.004\n",
            "x|y\nmm|[Microns]\n1.5|-2000\nx|y\n3|4000\n",
            ",x,y\n0,\"0,0015\",\"-0,002\"\n1,\"0,003\",\"0,004\"\n",
        }) {
@@ -56,6 +59,8 @@ TEST(PositionFileTest, NamesTheCauseOfAnError) {
       {"point,x,y\n4,0,0\n0,1,1\n2,2,2\n", "omits the number 1"},
       {"shot,x,y\n2,0,0\n0,1,1\n3,2,2\n1,3,3\n", R"("shot" numbers the rows in another order)"},
       {"id,point,x,y\n0,1,0,0\n1,0,1,1\n", "number the rows in different orders"},
+      {"trigger,x,y\n1,0,0\n2,1,1\n4,2,2\n", R"("trigger" omits the number 3)"},
+      {"%\tx\ty\tz\n0\t1\t2\n", "has 3 fields, but the header has 4"},
       {"x,y\n", "no positions"},
       {"x,y,x_um\n1,2,3\n", "more than one x column"},
       {"x,y\n1,2\n3\n", R"(line 3: y is "")"},

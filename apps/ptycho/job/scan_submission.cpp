@@ -56,7 +56,7 @@ Result<ScanFile> open_scan_file(const std::filesystem::path& path, std::vector<T
   }
   ScanDescription description{reader->get_metadata(), std::move(translations)};
   // The positions of an aborted scan may include those of the frames that were not recorded.
-  if (reader->is_aborted())
+  if (reader->accepts_position_count(description.translations.size()))
     description.metadata.frame_count =
         std::max(description.metadata.frame_count, description.translations.size());
   LOCKSTEP_RETURN_IF_ERROR(check_position_count(description).with_context(path.native()));

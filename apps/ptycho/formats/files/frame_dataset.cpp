@@ -29,7 +29,7 @@ std::optional<FrameEncoding> find_filter_encoding(const Hdf5Handle& properties) 
 }  // namespace
 
 Result<FrameDataset> FrameDataset::create(Hdf5Dataset dataset, SecondAxis second_axis,
-                                          std::optional<double> underload_value) {
+                                          const PixelConventions& conventions) {
   const std::span<const uint64_t> sizes = dataset.get_shape();
   const std::string description = fmt::format("{} has the shape {}", dataset.get_path(), format_shape(sizes));
   if (sizes.size() != 3 && sizes.size() != 4)
@@ -41,15 +41,15 @@ Result<FrameDataset> FrameDataset::create(Hdf5Dataset dataset, SecondAxis second
                             make_detector_shape(sizes[sizes.size() - 2], sizes.back()));
   const uint64_t frames_per_row =
       sizes.size() == 4 && second_axis == SecondAxis::kRasterColumn ? sizes[1] : 1;
-  return FrameDataset(std::move(dataset), shape, frames_per_row, underload_value);
+  return FrameDataset(std::move(dataset), shape, frames_per_row, conventions);
 }
 
 FrameDataset::FrameDataset(Hdf5Dataset dataset, FrameShape shape, uint64_t frames_per_row,
-                           std::optional<double> underload_value)
+                           const PixelConventions& conventions)
     : dataset_(std::move(dataset)),
       shape_(shape),
       frames_per_row_(frames_per_row),
-      converter_(dataset_, shape, underload_value) {
+      converter_(dataset_, conventions) {
   const Hdf5Handle type(H5Dget_type(dataset_.get_id()));
   frame_size_bytes_ = shape_.pixel_count() * get_pixel_size_bytes(get_pixel_type());
 

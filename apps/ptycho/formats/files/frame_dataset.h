@@ -14,9 +14,10 @@ enum class SecondAxis {
 class FrameDataset {
  public:
   static Result<FrameDataset> create(Hdf5Dataset dataset, SecondAxis second_axis,
-                                     std::optional<double> underload_value);
+                                     const PixelConventions& conventions);
 
   uint64_t get_frame_count() const { return dataset_.get_shape().front() * frames_per_row_; }
+  uint64_t get_frames_per_row() const { return frames_per_row_; }
   FrameShape get_frame_shape() const { return shape_; }
   PixelType get_pixel_type() const { return converter_.get_pixel_type(); }
   /// Returns the number of frames in the fewest chunks that exceed `size_bytes` without compression.
@@ -29,7 +30,7 @@ class FrameDataset {
 
  private:
   FrameDataset(Hdf5Dataset dataset, FrameShape shape, uint64_t frames_per_row,
-               std::optional<double> underload_value);
+               const PixelConventions& conventions);
 
   /// Returns the axis along which consecutive frames lie.
   size_t get_frame_axis() const { return frames_per_row_ > 1 ? 1 : 0; }

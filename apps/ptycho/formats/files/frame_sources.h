@@ -8,6 +8,8 @@ namespace lockstep::ptycho {
 struct FrameSources {
   std::vector<VirtualSource> sources;  ///< In frame order. An empty file_path means the scan file.
   bool is_truncated = false;           ///< The scan file refers to further frames after those of `sources`.
+  /// The size that the writer planned for the first axis, or 0 if the frames' datasets do not give it.
+  uint64_t planned_length = 0;
 };
 
 /// Omits absent data files at the end, as an aborted scan leaves them. Other absent files are an error.

@@ -29,6 +29,13 @@ Status make_hdf5_error(ErrorCode code, std::string_view context) {
   return make_error(code, "{}: {}", context, last_error_cause);
 }
 
+std::vector<hsize_t> get_space_shape(const Hdf5Handle& space) {
+  std::vector<hsize_t> sizes(H5S_MAX_RANK);
+  const int rank = H5Sget_simple_extent_dims(space.get(), sizes.data(), nullptr);
+  sizes.resize(rank < 0 || H5Sget_simple_extent_type(space.get()) == H5S_NULL ? 1 : rank);
+  return sizes;
+}
+
 Hdf5Handle make_hdf5_pixel_type(PixelType type) {
   if (type == PixelType::kFloat32) return make_hdf5_type<float>();
   return visit_pixel_word(type, []<typename Word>(Word) { return make_hdf5_type<Word>(); });

@@ -3,6 +3,8 @@
 
 #include <hdf5.h>
 
+#include <array>
+#include <climits>
 #include <utility>
 
 #include "lockstep/status.h"
@@ -37,6 +39,17 @@ void initialize_hdf5();
 
 /// Returns "`context`: cause" for this thread's last failed HDF5 call.
 Status make_hdf5_error(ErrorCode code, std::string_view context);
+
+/// Calls an HDF5 function whose last arguments are a buffer for a name and its size.
+template <typename Function, typename... Arguments>
+std::string read_hdf5_name(Function function, Arguments... arguments) {
+  std::array<char, PATH_MAX> name{};
+  function(arguments..., name.data(), name.size() - 1);
+  return name.data();
+}
+
+/// Returns {0} for a null or invalid dataspace.
+std::vector<hsize_t> get_space_shape(const Hdf5Handle& space);
 
 /// Returns the type of `Value` in memory. A Complex is a compound of "r" and "i", as in CXI and h5py.
 template <typename Value>

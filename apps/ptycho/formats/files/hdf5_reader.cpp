@@ -2,23 +2,18 @@
 
 #include <array>
 #include <climits>
+#include <cstring>
 
 #include "ptycho/formats/files/array_shape.h"
+#include "ptycho/formats/files/linked_file.h"
 #include "ptycho/formats/files/reader_process.h"
+#include "ptycho/formats/files/virtual_dataset.h"
 
 namespace lockstep::ptycho {
 namespace {
 
 Status make_read_error(std::string_view path) {
   return make_hdf5_error(ErrorCode::kInvalidArgument, fmt::format("cannot read {}", path));
-}
-
-/// Calls an HDF5 function whose last arguments are a buffer for a name and its size.
-template <typename Function, typename... Arguments>
-std::string read_name(Function function, Arguments... arguments) {
-  std::array<char, PATH_MAX> name{};
-  function(arguments..., name.data(), name.size() - 1);
-  return name.data();
 }
 
 /// `read_element` reads one element of `type` into its argument. Returns "" unless that is a string.
@@ -56,6 +51,33 @@ Hdf5Handle make_file_access_properties() {
   return properties;
 }
 
+/// Makes an external link lead to the result of find_linked_file, or fail.
+Hdf5Handle make_link_access_properties(const std::filesystem::path& file_path) {
+  Hdf5Handle properties(H5Pcreate(H5P_DATASET_ACCESS));
+  H5Pset_elink_fapl(properties.get(), make_file_access_properties().get());
+  H5Pset_elink_acc_flags(properties.get(), H5F_ACC_RDONLY | H5F_ACC_SWMR_READ);
+  const auto check_target = [](const char* parent_path, const char*, const char* name, const char*, unsigned*,
+                               hid_t, void*) -> herr_t {
+    if (find_linked_file(parent_path, name)) return 0;
+    H5Epush2(H5E_DEFAULT, "", "", 0, H5E_ERR_CLS, H5E_LINK, H5E_NOTFOUND, "the linked file %s is absent",
+             name);
+    return -1;
+  };
+  H5Pset_elink_cb(properties.get(), check_target, nullptr);
+  if (std::error_code error; std::filesystem::is_symlink(file_path, error))
+    H5Pset_elink_prefix(properties.get(), std::filesystem::canonical(file_path, error).parent_path().c_str());
+  return properties;
+}
+
+void fill_with_invalid_values(const Hdf5Handle& type, const Hdf5Handle& space, void* values) {
+  if (H5Tget_class(type.get()) == H5T_INTEGER) {
+    const uint64_t largest = UINT64_MAX;  // The conversion saturates.
+    H5Dfill(&largest, H5T_NATIVE_UINT64, values, type.get(), space.get());
+  } else if (H5Tdetect_class(type.get(), H5T_FLOAT) > 0) {
+    std::memset(values, 0xFF, H5Sget_select_npoints(space.get()) * H5Tget_size(type.get()));  // NaN
+  }
+}
+
 /// Calls `open_object(access_flags)`. Only a SWMR reader may access what a SWMR writer has appended, and only
 /// an ordinary reader detects a truncated file.
 template <typename Function>
@@ -72,62 +94,89 @@ void allow_time_for_path(const std::filesystem::path& path) {
 
 }  // namespace
 
-Hdf5Dataset::Hdf5Dataset(std::string path, Hdf5Handle handle)
-    : path_(std::move(path)), handle_(std::move(handle)) {
-  const Hdf5Handle space(H5Dget_space(get_id()));
-  std::array<hsize_t, H5S_MAX_RANK> sizes{};
-  const int rank = H5Sget_simple_extent_dims(space.get(), sizes.data(), nullptr);
-  const bool is_empty = rank < 0 || H5Sget_simple_extent_type(space.get()) == H5S_NULL;
-  shape_.assign(sizes.begin(), sizes.begin() + (is_empty ? 1 : rank));
+Result<Hdf5Dataset> Hdf5Dataset::create(std::string path, Hdf5Handle handle, int depth) {
+  Hdf5Dataset dataset(std::move(path), std::move(handle));
+  const std::filesystem::path file_path = read_hdf5_name(H5Fget_name, dataset.get_id());
+  allow_time_for_path(file_path);  // An external link leads to another file.
+  const Hdf5Handle properties(H5Dget_create_plist(dataset.get_id()));
+  if (H5Pget_layout(properties.get()) == H5D_VIRTUAL) {
+    auto opened = VirtualDataset::open(properties, file_path, depth);
+    if (!opened.ok()) return opened.status().with_context("cannot read " + dataset.path_);
+    dataset.virtual_dataset_ = std::move(*opened);
+  }
+  const std::vector<hsize_t> shape = dataset.virtual_dataset_
+                                         ? dataset.virtual_dataset_->get_shape()
+                                         : get_space_shape(Hdf5Handle(H5Dget_space(dataset.get_id())));
+  dataset.shape_.assign(shape.begin(), shape.end());
+  return dataset;
 }
 
 Status Hdf5Dataset::read_hyperslab(std::span<const hsize_t> start, std::span<const hsize_t> shape,
                                    const Hdf5Handle& type, void* values) const {
-  const Hdf5Handle memory_space(H5Screate_simple(static_cast<int>(shape.size()), shape.data(), nullptr));
-  const Hdf5Handle file_space(H5Dget_space(get_id()));
-  if (H5Sselect_hyperslab(file_space.get(), H5S_SELECT_SET, start.data(), nullptr, shape.data(), nullptr) <
-      0) {
+  const std::vector<hsize_t> sizes(shape_.begin(), shape_.end());
+  const int rank = static_cast<int>(sizes.size());
+  const Hdf5Handle file_space(H5Screate_simple(rank, sizes.data(), nullptr));
+  const Hdf5Handle memory_space(H5Screate_simple(rank, shape.empty() ? sizes.data() : shape.data(), nullptr));
+  if (!shape.empty() &&
+      H5Sselect_hyperslab(file_space.get(), H5S_SELECT_SET, start.data(), nullptr, shape.data(), nullptr) < 0)
     return make_read_error(path_);
-  }
-  return read_selection(type, memory_space.get(), file_space.get(), values);
+  restart_processor_time_limit(H5Sget_simple_extent_npoints(memory_space.get()) * H5Tget_size(type.get()));
+  if (virtual_dataset_) fill_with_invalid_values(type, memory_space, values);
+  return read_selection(type, memory_space, file_space, values);
+}
+
+std::optional<int64_t> Hdf5Dataset::read_integer_attribute(const char* name) const {
+  if (H5Aexists(get_id(), name) <= 0) return std::nullopt;
+  const Hdf5Handle attribute(H5Aopen(get_id(), name, H5P_DEFAULT));
+  int64_t value = 0;
+  if (H5Sget_simple_extent_npoints(Hdf5Handle(H5Aget_space(attribute.get())).get()) != 1 ||
+      H5Aread(attribute.get(), H5T_NATIVE_INT64, &value) < 0)
+    return std::nullopt;
+  return value;
 }
 
 std::string Hdf5Dataset::read_text_attribute(const char* name) const {
   return read_object_attribute(get_id(), name);
 }
 
-std::string Hdf5Dataset::read_first_text() const {
+std::string Hdf5Dataset::read_text_element(hsize_t index) const {
   if (shape_.size() > 1) return "";
   const Hdf5Handle type(H5Dget_type(get_id()));
-  const hsize_t start = 0;
   const hsize_t count = 1;
   return read_text(type, [&](void* buffer) {
-    std::ignore = shape_.empty() ? read_selection(type, H5S_ALL, H5S_ALL, buffer)
-                                 : read_hyperslab({&start, 1}, {&count, 1}, type, buffer);
+    std::ignore = read_hyperslab({&index, shape_.size()}, {&count, shape_.size()}, type, buffer);
   });
 }
 
-std::vector<VirtualSource> Hdf5Dataset::list_virtual_sources() const {
-  const Hdf5Handle properties(H5Dget_create_plist(get_id()));
-  size_t source_count = 0;
-  if (H5Pget_layout(properties.get()) == H5D_VIRTUAL) H5Pget_virtual_count(properties.get(), &source_count);
-  const std::filesystem::path own_path = read_name(H5Fget_name, get_id());
-  std::vector<VirtualSource> sources;
-  for (size_t index = 0; index < source_count; ++index) {
-    restart_processor_time_limit();
-    const std::filesystem::path name = read_name(H5Pget_virtual_filename, properties.get(), index);
-    VirtualSource source{name == "." ? own_path : own_path.parent_path() / name,
-                         read_name(H5Pget_virtual_dsetname, properties.get(), index),
-                         std::vector<hsize_t>(H5S_MAX_RANK), std::vector<hsize_t>(H5S_MAX_RANK)};
-    if ((name.string() + source.dataset_path).find("%b") != std::string::npos) continue;
-    if (!Hdf5Reader::is_hdf5_file(source.file_path))
-      source.file_path = own_path.parent_path() / name.filename();
-    const Hdf5Handle space(H5Pget_virtual_vspace(properties.get(), index));
-    H5Sget_select_bounds(space.get(), source.first_coordinates.data(), source.last_coordinates.data());
-    source.element_count = H5Sget_select_npoints(space.get());
-    sources.push_back(std::move(source));
+uint64_t Hdf5Dataset::get_maximum_length() const {
+  if (shape_.empty()) return 1;
+  if (virtual_dataset_) return shape_[0];
+  std::array<hsize_t, H5S_MAX_RANK> sizes{};
+  H5Sget_simple_extent_dims(Hdf5Handle(H5Dget_space(get_id())).get(), nullptr, sizes.data());
+  return sizes[0] == H5S_UNLIMITED ? shape_[0] : sizes[0];
+}
+
+std::span<const VirtualSource> Hdf5Dataset::list_virtual_sources() const {
+  if (!virtual_dataset_) return {};
+  return virtual_dataset_->get_sources();
+}
+
+Status Hdf5Dataset::check_virtual_sources() const {
+  for (const VirtualSource& source : list_virtual_sources()) {
+    if (source.is_absent && (shape_.empty() || is_empty() || source.first_coordinates[0] < shape_[0])) {
+      return make_input_error("cannot read {} in {}, a source of {}: the file is absent", source.dataset_path,
+                              source.file_path.native(), path_);
+    }
   }
-  return sources;
+  return {};
+}
+
+void Hdf5Dataset::truncate_to_sources() {
+  if (!virtual_dataset_ || shape_.empty()) return;
+  shape_[0] = 0;
+  for (const VirtualSource& source : list_virtual_sources()) {
+    if (source.element_count > 0) shape_[0] = std::max<uint64_t>(shape_[0], source.last_coordinates[0] + 1);
+  }
 }
 
 Result<size_t> Hdf5Dataset::count_elements(uint64_t maximum_count) const {
@@ -136,11 +185,10 @@ Result<size_t> Hdf5Dataset::count_elements(uint64_t maximum_count) const {
   return *count;
 }
 
-Status Hdf5Dataset::read_selection(const Hdf5Handle& type, hid_t memory_space, hid_t file_space,
-                                   void* values) const {
-  const Hdf5Handle space(memory_space == H5S_ALL ? H5Dget_space(get_id()) : H5Scopy(memory_space));
-  restart_processor_time_limit(H5Sget_simple_extent_npoints(space.get()) * H5Tget_size(type.get()));
-  if (H5Dread(get_id(), type.get(), memory_space, file_space, H5P_DEFAULT, values) < 0)
+Status Hdf5Dataset::read_selection(const Hdf5Handle& type, const Hdf5Handle& memory_space,
+                                   const Hdf5Handle& file_space, void* values) const {
+  if (virtual_dataset_) return virtual_dataset_->read_selection(type, memory_space, file_space, values);
+  if (H5Dread(get_id(), type.get(), memory_space.get(), file_space.get(), H5P_DEFAULT, values) < 0)
     return make_read_error(path_);
   return {};
 }
@@ -157,27 +205,37 @@ Result<Hdf5Reader> Hdf5Reader::open(const std::filesystem::path& path) {
   Hdf5Handle file =
       open_as_swmr_reader([&](unsigned flags) { return H5Fopen(path.c_str(), flags, properties.get()); });
   if (!file.is_valid()) return make_read_error("the file as HDF5");
-  return Hdf5Reader(std::move(file));
+  return Hdf5Reader(std::move(file), make_link_access_properties(path));
 }
 
 Result<bool> Hdf5Reader::has_link(const std::string& path) const {
   // H5Lexists fails if a parent group is absent.
   for (size_t end = 0; end != std::string::npos;) {
     end = path.find('/', end + 1);
-    const htri_t exists = H5Lexists(file_.get(), path.substr(0, end).c_str(), H5P_DEFAULT);
+    const htri_t exists = H5Lexists(file_.get(), path.substr(0, end).c_str(), link_properties_.get());
     if (exists < 0) return make_read_error(path);
     if (exists == 0) return false;
   }
   return true;
 }
 
+bool Hdf5Reader::is_same_object(const std::string& path, const std::string& other_path) const {
+  const auto get_address = [&](const std::string& name) {
+    hobj_ref_t address = 0;
+    const Hdf5Handle object(H5Oopen(file_.get(), name.c_str(), link_properties_.get()));
+    H5Rcreate(&address, object.get(), ".", H5R_OBJECT, H5I_INVALID_HID);
+    return std::pair(read_hdf5_name(H5Fget_name, object.get()), address);
+  };
+  return get_address(path) == get_address(other_path);
+}
+
 bool Hdf5Reader::links_to_absent_file(const std::string& path) const {
   std::array<char, 2 * PATH_MAX> value{};
   const char* file_name = nullptr;
-  if (H5Lget_val(file_.get(), path.c_str(), value.data(), value.size() - 1, H5P_DEFAULT) < 0 ||
+  if (H5Lget_val(file_.get(), path.c_str(), value.data(), value.size() - 1, link_properties_.get()) < 0 ||
       H5Lunpack_elink_val(value.data(), value.size(), nullptr, &file_name, nullptr) < 0)
     return false;
-  return is_absent_file(std::filesystem::path(read_name(H5Fget_name, file_.get())).parent_path() / file_name);
+  return !find_linked_file(read_hdf5_name(H5Fget_name, file_.get()), file_name);
 }
 
 std::vector<std::string> Hdf5Reader::list_children(const std::string& group) const {
@@ -188,31 +246,29 @@ std::vector<std::string> Hdf5Reader::list_children(const std::string& group) con
   };
   restart_processor_time_limit();
   H5Literate_by_name(file_.get(), (group + "/").c_str(), H5_INDEX_NAME, H5_ITER_INC, nullptr, add_name,
-                     &paths, H5P_DEFAULT);
+                     &paths, link_properties_.get());
   for (std::string& path : paths) path.insert(0, group + "/");
   return paths;
 }
 
 std::string Hdf5Reader::read_text_attribute(const std::string& path, const char* name) const {
-  return read_object_attribute(Hdf5Handle(H5Oopen(file_.get(), path.c_str(), H5P_DEFAULT)).get(), name);
+  return read_object_attribute(Hdf5Handle(H5Oopen(file_.get(), path.c_str(), link_properties_.get())).get(),
+                               name);
 }
 
-Result<Hdf5Dataset> Hdf5Reader::open_partial_dataset(const std::string& path) const {
-  const Hdf5Handle properties(H5Pcreate(H5P_DATASET_ACCESS));
-  H5Pset_elink_fapl(properties.get(), make_file_access_properties().get());
+Result<Hdf5Dataset> Hdf5Reader::open_partial_dataset(const std::string& path, int depth) const {
+  const Hdf5Handle properties(H5Pcopy(link_properties_.get()));
   Hdf5Handle handle = open_as_swmr_reader([&](unsigned flags) {
     H5Pset_elink_acc_flags(properties.get(), flags);
     return H5Dopen2(file_.get(), path.c_str(), properties.get());
   });
   if (!handle.is_valid()) return make_read_error(path);
-  Hdf5Dataset dataset(path, std::move(handle));
-  allow_time_for_path(read_name(H5Fget_name, dataset.get_id()));  // An external link leads to another file.
-  return dataset;
+  return Hdf5Dataset::create(path, std::move(handle), depth);
 }
 
-Result<Hdf5Dataset> Hdf5Reader::open_dataset(const std::string& path) const {
-  LOCKSTEP_ASSIGN_OR_RETURN(Hdf5Dataset dataset, open_partial_dataset(path));
-  LOCKSTEP_RETURN_IF_ERROR(check_virtual_sources(dataset));
+Result<Hdf5Dataset> Hdf5Reader::open_dataset(const std::string& path, int depth) const {
+  LOCKSTEP_ASSIGN_OR_RETURN(Hdf5Dataset dataset, open_partial_dataset(path, depth));
+  LOCKSTEP_RETURN_IF_ERROR(dataset.check_virtual_sources());
   return dataset;
 }
 
@@ -226,26 +282,9 @@ Result<std::optional<Hdf5Dataset>> Hdf5Reader::find_dataset(const std::vector<st
   return std::nullopt;
 }
 
-Status Hdf5Reader::check_virtual_sources(const Hdf5Dataset& dataset) {
-  for (const VirtualSource& source : dataset.list_virtual_sources()) {
-    const Result<Hdf5Reader> file = open(source.file_path);
-    if (!file.ok() ||
-        !Hdf5Handle(H5Dopen2(file->file_.get(), source.dataset_path.c_str(), H5P_DEFAULT)).is_valid()) {
-      return make_read_error(fmt::format("{} in {}, a source of {}", source.dataset_path,
-                                         source.file_path.string(), dataset.get_path()));
-    }
-  }
-  return {};
-}
-
-bool is_absent_file(const std::filesystem::path& path) {
-  std::error_code error;
-  return !std::filesystem::exists(path, error) && !error;
-}
-
-Result<Hdf5Dataset> open_virtual_source(const VirtualSource& source) {
+Result<Hdf5Dataset> open_virtual_source(const VirtualSource& source, int depth) {
   LOCKSTEP_ASSIGN_OR_RETURN(const Hdf5Reader file, Hdf5Reader::open(source.file_path));
-  return file.open_dataset(source.dataset_path);
+  return file.open_dataset(source.dataset_path, depth);
 }
 
 }  // namespace lockstep::ptycho

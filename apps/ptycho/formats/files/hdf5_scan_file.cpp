@@ -74,7 +74,10 @@ Result<Hdf5ScanFile> Hdf5ScanFile::open(const std::filesystem::path& path) {
 Status Hdf5ScanFile::index_datasets() {
   LOCKSTEP_ASSIGN_OR_RETURN(FrameSources frames, list_frame_sources(file_, layout_));
   sources_ = std::move(frames.sources);
-  underload_value_ = ignore_optional_error(read_number(file_, layout_.underload_value), warnings_);
+  conventions_.underload_value =
+      ignore_optional_error(read_number(file_, layout_.underload_value), warnings_);
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto dark_frames, file_.find_dataset(layout_.dark_frames));
+  conventions_.has_dark_frames = dark_frames && dark_frames->get_shape().size() >= 2;
   for (size_t index = 0; index < sources_.size(); ++index) {
     LOCKSTEP_RETURN_IF_ERROR(select_dataset(index));
     const FrameShape shape = dataset_->get_frame_shape();
@@ -95,8 +98,12 @@ Status Hdf5ScanFile::index_datasets() {
     return ignore_optional_error(read_number(file_, paths), warnings_).value_or(1);
   };
   const double planned_count = read_count(layout_.frames_per_trigger) * read_count(layout_.trigger_count);
-  is_aborted_ = frames.is_truncated || planned_count > static_cast<double>(frame_metadata_.frame_count);
-  if (is_aborted_) {
+  counts_.recorded = frame_metadata_.frame_count;
+  const bool has_planned_more = planned_count > static_cast<double>(counts_.recorded);
+  counts_.planned = has_planned_more ? static_cast<uint64_t>(std::min(planned_count, 0x1p63))
+                                     : frames.planned_length * dataset_->get_frames_per_row();
+  counts_.is_aborted = frames.is_truncated || has_planned_more;
+  if (counts_.is_aborted) {
     warnings_.push_back(
         fmt::format("the file ends after {} frames: the scan was aborted, or its last data files are absent",
                     frame_metadata_.frame_count));
@@ -123,10 +130,23 @@ Result<std::vector<Translation>> Hdf5ScanFile::read_translations(
   LOCKSTEP_ASSIGN_OR_RETURN(std::vector<Translation> translations,
                             table ? read_translation_table(*table, frame_count, metres_per_unit)
                                   : read_translation_axes(file_, layout_, metres_per_unit));
-  if (translations.size() < frame_count || (translations.size() > frame_count && !is_aborted_)) {
+  if (table && table->get_shape().size() == 3 && dataset_->get_frames_per_row() > 1) {
+    const std::vector<uint64_t>& shape = table->get_shape();
+    if (shape[shape[0] * shape[1] == translations.size() ? 1 : 2] != dataset_->get_frames_per_row()) {
+      return make_input_error("{} has the shape {}, but a row of the raster has {} frames", table->get_path(),
+                              format_shape(shape), dataset_->get_frames_per_row());
+    }
+  }
+  if (!counts_.accepts_position_count(translations.size())) {
     return make_input_error("the scan has {} frames, but the file has {} positions", frame_count,
                             translations.size());
   }
+  // A writer that stops early leaves zeros in a dataset that it created with its planned size.
+  const auto last_written =
+      std::find_if(translations.rbegin(), translations.rend(),
+                   [](Translation translation) { return translation.x != 0 || translation.y != 0; });
+  if (last_written != translations.rend() && last_written - translations.rbegin() > 1)
+    std::fill(translations.rbegin(), last_written, Translation{NAN, NAN});
   const auto is_unknown = [](Translation translation) {
     return !std::isfinite(translation.x + translation.y);
   };
@@ -141,10 +161,12 @@ Status Hdf5ScanFile::select_dataset(size_t index) {
   if (dataset_ && dataset_index_ == index) return {};
   const VirtualSource& source = sources_[index];
   LOCKSTEP_ASSIGN_OR_RETURN(Hdf5Dataset dataset, source.file_path.empty()
-                                                     ? file_.open_dataset(source.dataset_path)
+                                                     ? file_.open_partial_dataset(source.dataset_path)
                                                      : open_virtual_source(source));
+  if (sources_.size() == 1) dataset.truncate_to_sources();
+  LOCKSTEP_RETURN_IF_ERROR(dataset.check_virtual_sources());
   LOCKSTEP_ASSIGN_OR_RETURN(dataset_,
-                            FrameDataset::create(std::move(dataset), layout_.second_axis, underload_value_));
+                            FrameDataset::create(std::move(dataset), layout_.second_axis, conventions_));
   dataset_index_ = index;
   return {};
 }

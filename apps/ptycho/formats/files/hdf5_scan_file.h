@@ -6,6 +6,18 @@
 
 namespace lockstep::ptycho {
 
+/// Trivially copyable.
+struct FrameCounts {
+  /// Whether the scan has one position for each frame that it has, or for each that was planned.
+  bool accepts_position_count(uint64_t count) const {
+    return count == recorded || (count > recorded && (planned > recorded ? count == planned : is_aborted));
+  }
+
+  uint64_t recorded = 0;
+  uint64_t planned = 0;  ///< 0 if the file does not give it.
+  bool is_aborted = false;
+};
+
 class Hdf5ScanFile {
  public:
   static Result<Hdf5ScanFile> open(const std::filesystem::path& path);
@@ -18,7 +30,7 @@ class Hdf5ScanFile {
 
   /// Returns the first frame index of each batch. Batches share no chunks, so they can be read in parallel.
   const std::vector<uint64_t>& get_batch_indices() const { return batch_indices_; }
-  bool is_aborted() const { return is_aborted_; }
+  const FrameCounts& get_frame_counts() const { return counts_; }
   /// Complete after read_metadata.
   const std::vector<std::string>& get_warnings() const { return warnings_; }
 
@@ -30,9 +42,9 @@ class Hdf5ScanFile {
 
   Hdf5Reader file_;
   ScanLayout layout_;
-  bool is_aborted_ = false;
+  FrameCounts counts_;
   std::vector<std::string> warnings_;
-  std::optional<double> underload_value_;
+  PixelConventions conventions_;
   ScanMetadata frame_metadata_;                ///< Only the count, the shape and the pixel type.
   std::vector<VirtualSource> sources_;         ///< An empty file_path means `file_`.
   std::vector<uint64_t> first_frame_indices_;  ///< Of each dataset.

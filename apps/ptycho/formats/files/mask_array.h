@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cmath>
+#include <utility>
 
 #include "ptycho/formats/files/array_shape.h"
 #include "ptycho/formats/scan_metadata.h"
@@ -21,8 +22,10 @@ Status apply_mask_array(const Array& mask, uint32_t defect_bits, ScanMetadata& m
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto values, mask.template read_values<double>(kMaximumValueCount));
   std::vector<bool> is_masked(metadata.detector_shape.pixel_count());
+  for (const uint32_t index : std::exchange(metadata.masked_pixels, {})) is_masked.at(index) = true;
   for (uint32_t index = 0; index < values.size(); ++index) {
-    const double value = values[index];
+    // A signed mask with bit 31 has a negative value.
+    const double value = values[index] + (values[index] < 0 && values[index] >= INT32_MIN ? 0x1p32 : 0);
     const bool is_uint32 = value >= 0 && value <= UINT32_MAX && value == std::trunc(value);
     if (!is_uint32 || (static_cast<uint32_t>(value) & defect_bits) != 0)
       is_masked[index % is_masked.size()] = true;

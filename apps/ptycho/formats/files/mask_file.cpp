@@ -14,8 +14,14 @@ Status apply_hdf5_mask(const std::filesystem::path& path, ScanMetadata& metadata
   LOCKSTEP_ASSIGN_OR_RETURN(const auto plain_mask, file.find_dataset({"/mask", "/pixel_mask", "/data"}));
   if (plain_mask) return apply_mask_array(*plain_mask, UINT32_MAX, metadata);
   LOCKSTEP_ASSIGN_OR_RETURN(const ScanLayout layout, detect_scan_layout(file));
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto scan_mask, file.find_dataset(layout.mask));
-  if (scan_mask) return apply_mask_array(*scan_mask, layout.mask_defect_bits, metadata);
+  bool has_mask = false;
+  for (const std::string& mask_path : layout.mask) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto mask, file.find_dataset({mask_path}));
+    if (!mask || mask->get_shape().size() < 2) continue;
+    LOCKSTEP_RETURN_IF_ERROR(apply_mask_array(*mask, layout.mask_defect_bits, metadata));
+    has_mask = true;
+  }
+  if (has_mask) return {};
   return make_input_error("the file has no mask at /mask, /pixel_mask, /data or {}", layout.mask.front());
 }
 

@@ -25,11 +25,15 @@ Quantity make_quantity(double value, const Hdf5Dataset& dataset) {
   return {value, std::string(trim_text(dataset.read_text_attribute("units"))), dataset.get_path()};
 }
 
-/// Of an array with one value per frame, returns the first. Returns NaN for a text such as "" or "N/A".
-Result<double> read_first_number(const Hdf5Dataset& dataset) {
+/// Of an array with one value per frame, returns the median. Returns NaN for a text such as "" or "N/A".
+Result<double> read_median_number(const Hdf5Dataset& dataset) {
   if (H5Tget_class(Hdf5Handle(H5Dget_type(dataset.get_id())).get()) != H5T_STRING) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto values, dataset.read_values<double>(kMaximumScanFrameCount));
-    return values.front();
+    LOCKSTEP_ASSIGN_OR_RETURN(auto values, dataset.read_values<double>(kMaximumScanFrameCount));
+    const auto end =
+        std::partition(values.begin(), values.end(), [](double value) { return std::isnormal(value); });
+    const auto median = values.begin() + (end - values.begin()) / 2;
+    std::nth_element(values.begin(), median, end);
+    return *median;
   }
   const std::string text(trim_text(dataset.read_first_text()));
   if (text.find_first_of("0123456789") == std::string::npos) return NAN;
@@ -39,10 +43,22 @@ Result<double> read_first_number(const Hdf5Dataset& dataset) {
   return make_input_error("{} is {}, expected a number", dataset.get_path(), quote_input(text));
 }
 
+/// Acquisition software writes a single 0, NaN or text in place of a value that it does not have.
+Result<std::optional<Hdf5Dataset>> find_array(const Hdf5Reader& file, const ScanLayout::Paths& paths) {
+  for (const std::string& path : paths) {
+    LOCKSTEP_ASSIGN_OR_RETURN(auto dataset, file.find_dataset({path}));
+    if (!dataset) continue;
+    if (!count_array_elements(dataset->get_shape(), 1).ok()) return dataset;
+    const Result<double> value = read_median_number(*dataset);
+    if (!value.ok() || std::isnormal(*value)) return dataset;
+  }
+  return std::nullopt;
+}
+
 Result<Quantity> read_quantity(const Hdf5Reader& file, const ScanLayout::Paths& paths) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto dataset, file.find_dataset(paths));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto dataset, find_array(file, paths));
   if (!dataset) return Quantity{};
-  LOCKSTEP_ASSIGN_OR_RETURN(const double value, read_first_number(*dataset));
+  LOCKSTEP_ASSIGN_OR_RETURN(const double value, read_median_number(*dataset));
   return make_quantity(std::isnan(value) ? 0 : value, *dataset);
 }
 
@@ -122,7 +138,7 @@ Result<std::vector<float>> read_mean_dark_frame(const Hdf5Dataset& dataset, Fram
                             format_shape(shape), detector.height, detector.width);
   }
   LOCKSTEP_ASSIGN_OR_RETURN(auto values, dataset.read_values<float>(kMaximumDarkValueCount));
-  const PixelConverter converter(dataset, detector, std::nullopt);
+  const PixelConverter converter(dataset, {});
   std::vector<double> sums(detector.pixel_count());
   std::vector<double> counts(sums.size());
   for (size_t offset = 0; offset < values.size(); offset += sums.size()) {
@@ -182,7 +198,8 @@ Status read_scalars(const Hdf5Reader& file, const ScanLayout& layout, const Geom
         read_beam_center(file, layout, select_pixel_size(metadata, options), metadata.detector_shape),
         warnings);
   }
-  metadata.saturation_value = ignore_optional_error(read_number(file, layout.saturation_value), warnings);
+  metadata.saturation_value =
+      ignore_optional_error(read_quantity(file, layout.saturation_value), warnings).value;
   if (!(metadata.saturation_value > 0 && std::isfinite(*metadata.saturation_value)))
     metadata.saturation_value.reset();
   clear_unset_values(metadata);
@@ -223,16 +240,6 @@ void apply_corner_position(std::span<const double> corner, Position pixel_size, 
   metadata.is_beam_center_inferred = metadata.beam_center.has_value();
 }
 
-/// Acquisition software writes a single 0, NaN or text in place of an array that it does not have.
-Result<std::optional<Hdf5Dataset>> find_array(const Hdf5Reader& file, const ScanLayout::Paths& paths) {
-  LOCKSTEP_ASSIGN_OR_RETURN(auto dataset, file.find_dataset(paths));
-  if (dataset && count_array_elements(dataset->get_shape(), 1).ok()) {
-    const Result<double> value = read_first_number(*dataset);
-    if (value.ok() && !std::isnormal(*value)) dataset.reset();
-  }
-  return dataset;
-}
-
 /// Returns the `position_axes` option of an exported scan, whose translations are the measured ones.
 Result<AxisMapping> read_exported_position_axes(const Hdf5Reader& file) {
   const Result<Hdf5Dataset> dataset = file.open_dataset("/entry_1/process_1/configuration/position_axes");
@@ -248,7 +255,7 @@ Result<double> read_length_unit(const Hdf5Dataset& dataset) {
 Result<std::optional<double>> read_number(const Hdf5Reader& file, const ScanLayout::Paths& paths) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto dataset, file.find_dataset(paths));
   if (!dataset) return std::optional<double>();
-  LOCKSTEP_ASSIGN_OR_RETURN(const double value, read_first_number(*dataset));
+  LOCKSTEP_ASSIGN_OR_RETURN(const double value, read_median_number(*dataset));
   return std::isnan(value) ? std::nullopt : std::optional(value);
 }
 
@@ -277,9 +284,6 @@ Status read_scan_metadata(const Hdf5Reader& file, const ScanLayout& layout, cons
     const auto mask = ignore_optional_error(find_array(file, {path}), warnings);
     if (mask) LOCKSTEP_RETURN_IF_ERROR(apply_mask_array(*mask, layout.mask_defect_bits, metadata));
   }
-  std::vector<uint32_t>& indices = metadata.masked_pixels;
-  std::ranges::sort(indices);
-  indices.erase(std::unique(indices.begin(), indices.end()), indices.end());
   return {};
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "ptycho/formats/files/metadata_reader.h"
 #include "ptycho/formats/input_error.h"
 #include "ptycho/formats/scan_metadata.h"
 #include "ptycho/formats/units.h"
@@ -52,17 +53,17 @@ std::vector<uint64_t> read_shape(const Hdf5Reader& file, const std::string& path
   return dataset.ok() ? dataset->get_shape() : std::vector<uint64_t>();
 }
 
-/// Keeps the `paths` that satisfy `predicate`, unless none does.
-void prefer_paths(Paths& paths, const std::function<bool(const std::string&)>& predicate) {
-  if (std::ranges::any_of(paths, predicate)) std::erase_if(paths, std::not_fn(predicate));
-}
-
 /// An instrument also has counters and fluorescence detectors.
 Result<std::string> select_detector(const Hdf5Reader& file, const std::string& entry,
-                                    const Paths& instruments) {
+                                    const Paths& instruments, const std::string& data) {
   Paths detectors = find_groups(file, instruments, "detector");
   prefer_paths(detectors, [&](const auto& path) { return file.open_dataset(path + "/x_pixel_size").ok(); });
-  prefer_paths(detectors, [&](const auto& path) { return read_shape(file, path + "/data").size() >= 3; });
+  // The frames of an EIGER master's links belong to the EIGER, even if another detector has frames too.
+  LOCKSTEP_ASSIGN_OR_RETURN(const bool has_data_links, file.has_link(data + "/data_000001"));
+  prefer_paths(detectors, [&](const auto& path) {
+    return has_data_links ? !file.list_children(path + "/detectorSpecific").empty()
+                          : read_shape(file, path + "/data").size() >= 3;
+  });
   prefer_paths(detectors, [](const auto& path) { return path.ends_with("/detector"); });
   if (detectors.size() > 1)
     return make_input_error("the file has several area detectors: {}", fmt::join(detectors, ", "));
@@ -90,6 +91,8 @@ Paths list_frame_candidates(const Hdf5Reader& file, const std::string& detector,
   return paths;
 }
 
+}  // namespace
+
 Result<ScanLayout> make_entry_layout(const Hdf5Reader& file, const std::string& entry) {
   const Paths instruments = find_groups(file, {entry}, "instrument");
   const Paths samples = find_groups(file, {entry}, "sample");
@@ -97,12 +100,20 @@ Result<ScanLayout> make_entry_layout(const Hdf5Reader& file, const std::string& 
   const Paths monochromators = find_groups(file, instruments, "monochromator");
   const Paths data_groups = find_groups(file, {entry}, "data");
   const std::string data = data_groups.empty() ? entry + "/data" : data_groups.front();
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::string detector, select_detector(file, entry, instruments));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string detector, select_detector(file, entry, instruments, data));
   const std::string specific = detector + "/detectorSpecific";
   const std::string channel = find_channel_group(file, data, detector);
   const Paths frames = list_frame_candidates(file, detector, data_groups);
   const std::vector<uint64_t> shape = read_shape(file, frames.front());
-  const bool is_raster = shape.size() == 4 && shape[1] > std::size(kChannelNames);
+  const auto read_count = [&](const char* name) {
+    const Result<std::optional<double>> count = read_number(file, {specific + name});
+    return count.ok() ? count->value_or(1) : 1;
+  };
+  const bool is_raster =
+      shape.size() == 4 &&
+      (shape[1] > std::size(kChannelNames) ||
+       (shape[1] > 1 && file.list_children(channel).empty() &&
+        read_count("/nimages") * read_count("/ntrigger") == static_cast<double>(shape[0] * shape[1])));
   const auto list_coordinates = [&](const std::string& axis) {
     return concatenate_paths(join_paths(samples, {axis + "_translation"}),
                              join_paths(data_groups, {"sample_" + axis}));
@@ -132,25 +143,6 @@ Result<ScanLayout> make_entry_layout(const Hdf5Reader& file, const std::string& 
                     .second_axis = is_raster ? SecondAxis::kRasterColumn : SecondAxis::kChannel,
                     .mask_defect_bits = kNexusDefectBits,
                     .metres_per_wavelength_unit = kMetresPerAngstrom};
-}
-
-}  // namespace
-
-Result<ScanLayout> detect_nexus_layout(const Hdf5Reader& file) {
-  Paths entries = find_groups(file, {""}, "entry");
-  prefer_paths(entries, [&](const std::string& entry) {
-    const Result<ScanLayout> layout = make_entry_layout(file, entry);
-    return !layout.ok() || has_frames(file, *layout);
-  });
-  const std::string default_entry = "/" + file.read_text_attribute("/", "default");
-  prefer_paths(entries, [&](const std::string& entry) { return entry == default_entry; });
-  prefer_paths(entries, [](const std::string& entry) { return entry == "/entry"; });
-  if (entries.size() > 1) {
-    return make_input_error(
-        "the file has several scans: {}; name one in the root group's attribute \"default\"",
-        fmt::join(entries, ", "));
-  }
-  return make_entry_layout(file, entries.empty() ? "/entry" : entries.front());
 }
 
 }  // namespace lockstep::ptycho

@@ -5,8 +5,6 @@
 
 namespace lockstep::ptycho {
 
-/// A group without a class is found by its usual name. Returns kInvalidArgument if several entries or
-/// detectors could hold the scan.
-Result<ScanLayout> detect_nexus_layout(const Hdf5Reader& file);
+Result<ScanLayout> make_entry_layout(const Hdf5Reader& file, const std::string& entry);
 
 }  // namespace lockstep::ptycho

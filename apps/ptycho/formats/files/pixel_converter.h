@@ -5,10 +5,14 @@
 
 namespace lockstep::ptycho {
 
+struct PixelConventions {
+  std::optional<double> underload_value;  ///< A pixel below it is invalid.
+  bool has_dark_frames = false;           ///< Negative pixels then keep their values until the subtraction.
+};
+
 class PixelConverter {
  public:
-  /// The last two axes of `dataset` are `shape`. A pixel below `underload_value` is invalid.
-  PixelConverter(const Hdf5Dataset& dataset, FrameShape shape, std::optional<double> underload_value);
+  PixelConverter(const Hdf5Dataset& dataset, const PixelConventions& conventions);
 
   PixelType get_pixel_type() const { return pixel_type_; }
   /// Returns the type in which to read the input of convert_frame. It has the size of the pixel type.
@@ -21,7 +25,7 @@ class PixelConverter {
   void flag_invalid_pixels(std::span<float> pixels) const;
 
  private:
-  void add_flags_of_types(const Hdf5Dataset& dataset, int depth);
+  void add_flags_of_types(const Hdf5Dataset& dataset);
   template <typename Pixel>
   void apply_flags(std::span<Pixel> pixels) const;
 
@@ -31,7 +35,6 @@ class PixelConverter {
   std::optional<double> underload_value_;
   std::vector<int32_t>
       narrow_flags_;  ///< Of the 8-bit and 16-bit types of the dataset and its virtual sources.
-  std::vector<uint32_t> unmapped_indices_;  ///< The pixels that no source of a virtual dataset covers.
 };
 
 }  // namespace lockstep::ptycho

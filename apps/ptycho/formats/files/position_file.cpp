@@ -1,5 +1,7 @@
 #include "ptycho/formats/files/position_file.h"
 
+#include <fmt/format.h>
+
 #include <array>
 #include <charconv>
 #include <cmath>
@@ -73,8 +75,11 @@ class PositionTableParser {
     // A title can mention x and y too, so the last such line before the first position is the header.
     LOCKSTEP_ASSIGN_OR_RETURN(const auto header, parse_position_table_header(line));
     if (!header) return header_ ? parse_row(line) : Status();
-    header_ = header;
-    order_ = PositionTableOrder(header->extra_columns);
+    // A comment replaces only a header that is a comment too, or a title whose words a space separates.
+    if (header_ && is_comment(line) && !is_comment(header_line_) &&
+        (header_->separator != ' ' || header_->field_count <= header->field_count))
+      return {};
+    set_header(*header);
     header_line_ = line;
     return {};
   }
@@ -96,10 +101,39 @@ class PositionTableParser {
   }
 
  private:
+  void set_header(const PositionTableHeader& header) {
+    header_ = header;
+    order_ = PositionTableOrder(header.extra_columns);
+  }
+
+  /// A tab after a comment sign, or one that only aligns the names, begins no column if the rows lack it.
+  Status remove_header_padding(std::string_view first_row) {
+    std::vector<std::string_view> names = split_table_row(header_line_, '\t');
+    const size_t field_count = std::ranges::count(first_row, '\t') + 1;
+    const auto is_padding = [](std::string_view name) { return name.empty() || name == "#" || name == "%"; };
+    const bool may_have_index =
+        is_padding(names.front()) &&
+        split_table_row(first_row, '\t').front().find_first_not_of("0123456789") == std::string::npos &&
+        std::max(header_->columns[0].index, header_->columns[1].index) < field_count;
+    if (field_count >= names.size() || std::erase_if(names, is_padding) == 0) return {};
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto header,
+                              parse_position_table_header(fmt::to_string(fmt::join(names, "\t"))));
+    if (!header || names.size() != field_count || may_have_index) {
+      return make_input_error(
+          "{} has {} fields, but the header has {}; separate the names with single tabs, and remove any "
+          "comment sign",
+          quote_input(first_row), field_count, header_->field_count);
+    }
+    set_header(*header);
+    return {};
+  }
+
   Status parse_row(std::string_view line) {
     if (line == header_line_ || is_comment(line)) return {};
     const std::vector<std::string_view> fields = split_table_row(line, header_->separator);
     if (fields.empty()) return {};
+    if (translations_.empty() && header_->separator == '\t' && fields.size() < header_->field_count)
+      LOCKSTEP_RETURN_IF_ERROR(remove_header_padding(line));
     if (fields.size() > header_->field_count ||
         (header_->separator == ' ' && fields.size() < header_->field_count)) {
       return make_input_error("{} has {} fields, but the header has {}", quote_input(line), fields.size(),

@@ -31,13 +31,14 @@ std::optional<int64_t> parse_index(std::string_view field) {
   return static_cast<int64_t>(value);
 }
 
-/// Returns whether `values` are distinct, out of order, and dense enough to be numbers with some omitted.
-bool is_shuffled_sequence(std::vector<int64_t> values) {
-  constexpr int64_t kMaximumMeanStep = 10;
-  if (std::ranges::is_sorted(values)) return false;
+/// Returns whether `values` are distinct, and dense enough to be numbers with some omitted.
+bool is_incomplete_sequence(std::vector<int64_t> values) {
+  // An ascending column with larger steps counts something else, such as motor steps.
+  const int64_t maximum_mean_step = std::ranges::is_sorted(values) ? 2 : 10;
+  if (values.size() < 2) return false;
   std::ranges::sort(values);
   return std::ranges::adjacent_find(values) == values.end() &&
-         values.back() - values.front() < kMaximumMeanStep * std::ssize(values);
+         values.back() - values.front() < maximum_mean_step * (std::ssize(values) - 1);
 }
 
 }  // namespace
@@ -92,7 +93,8 @@ Result<std::vector<Translation>> PositionTableOrder::sort_translations(
     if (index_column != nullptr && role < index_column->header.role) break;
     Result<std::vector<size_t>> indices = column.convert_to_frame_indices();
     if (!indices.ok()) {
-      if (role == ColumnRole::kUnknown || (role < ColumnRole::kIndex && !is_shuffled_sequence(column.values)))
+      if (role == ColumnRole::kUnknown ||
+          (role < ColumnRole::kIndex && !is_incomplete_sequence(column.values)))
         continue;
       return make_input_error(
           "{}; the table needs one row per frame. Rename the column if it does not number the frames",

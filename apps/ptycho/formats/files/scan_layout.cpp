@@ -4,24 +4,37 @@
 
 #include "ptycho/formats/files/nexus_layout.h"
 #include "ptycho/formats/input_error.h"
+#include "ptycho/formats/text.h"
 
 namespace lockstep::ptycho {
 namespace {
 
 constexpr uint32_t kCxiSignalBit = 0x1000;
 
+bool is_cxi_entry(const Hdf5Reader& file, const std::string& entry) {
+  return entry.starts_with("/entry_") &&
+         std::ranges::any_of(file.list_children(entry), [&](const std::string& path) {
+           return path == entry + "/instrument_1" || path == entry + "/data_1";
+         });
+}
+
+Result<ScanLayout> make_layout(const Hdf5Reader& file, const std::string& entry) {
+  if (!is_cxi_entry(file, entry)) return make_entry_layout(file, entry);
+  LOCKSTEP_ASSIGN_OR_RETURN(const bool has_beam_group, file.has_link(entry + "/instrument_1/beam_1"));
+  return make_cxi_layout(has_beam_group, entry);
+}
+
 }  // namespace
 
-ScanLayout make_cxi_layout(bool has_beam_group) {
-  const std::string detector = "/entry_1/instrument_1/detector_1/";
-  const std::string beam =
-      has_beam_group ? "/entry_1/instrument_1/beam_1/" : "/entry_1/instrument_1/source_1/";
-  return {.entry = "/entry_1",
-          .sample = "/entry_1/sample_1",
-          .data = "/entry_1/data_1",
-          .frames = {detector + "data", "/entry_1/data_1/data"},
+ScanLayout make_cxi_layout(bool has_beam_group, const std::string& entry) {
+  const std::string detector = entry + "/instrument_1/detector_1/";
+  const std::string beam = entry + (has_beam_group ? "/instrument_1/beam_1/" : "/instrument_1/source_1/");
+  return {.entry = entry,
+          .sample = entry + "/sample_1",
+          .data = entry + "/data_1",
+          .frames = {detector + "data", entry + "/data_1/data"},
           .missing_frames = {detector + "missing_frames"},
-          .translations = {"/entry_1/sample_1/geometry_1/translation", "/entry_1/data_1/translation",
+          .translations = {entry + "/sample_1/geometry_1/translation", entry + "/data_1/translation",
                            detector + "translation"},
           .wavelength = {beam + "wavelength", beam + "incident_wavelength"},
           .photon_energy = {beam + "energy", beam + "incident_energy", beam + "incident_beam_energy"},
@@ -40,11 +53,27 @@ ScanLayout make_cxi_layout(bool has_beam_group) {
 }
 
 Result<ScanLayout> detect_scan_layout(const Hdf5Reader& file) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const bool has_cxi_instrument, file.has_link("/entry_1/instrument_1"));
-  LOCKSTEP_ASSIGN_OR_RETURN(const bool has_cxi_data, file.has_link("/entry_1/data_1"));
-  if (!has_cxi_instrument && !has_cxi_data) return detect_nexus_layout(file);
-  LOCKSTEP_ASSIGN_OR_RETURN(const bool has_beam_group, file.has_link("/entry_1/instrument_1/beam_1"));
-  return make_cxi_layout(has_beam_group);
+  ScanLayout::Paths entries = file.list_children("");
+  std::erase_if(entries, [&](const std::string& path) {
+    return path != "/entry" && !is_cxi_entry(file, path) &&
+           file.read_text_attribute(path, "NX_class") != "NXentry";
+  });
+  prefer_paths(entries, [&](const std::string& entry) {
+    const Result<ScanLayout> layout = make_layout(file, entry);
+    return !layout.ok() || has_frames(file, *layout);
+  });
+  const std::string default_entry = file.read_text_attribute("/", "default");
+  prefer_paths(entries,
+               [&](const std::string& entry) { return entry.substr(1) == trim_text(default_entry, "/"); });
+  // A CXI file can have a link with the NeXus name of its entry.
+  if (std::ranges::any_of(
+          entries, [&](const std::string& entry) { return !file.is_same_object(entry, entries.front()); })) {
+    return make_input_error(
+        "the file has several scans: {}; name one in the root group's attribute \"default\"",
+        fmt::join(entries, ", "));
+  }
+  prefer_paths(entries, [&](const std::string& entry) { return is_cxi_entry(file, entry); });
+  return make_layout(file, entries.empty() ? "/entry" : entries.front());
 }
 
 Result<std::vector<std::string>> list_frame_datasets(const Hdf5Reader& file, const ScanLayout& layout) {
@@ -55,6 +84,12 @@ Result<std::vector<std::string>> list_frame_datasets(const Hdf5Reader& file, con
     LOCKSTEP_ASSIGN_OR_RETURN(const bool exists, file.has_link(path));
     if (!exists) break;
     paths.push_back(std::move(path));
+  }
+  const std::string absent_path = fmt::format("{}/data_{:06}", layout.data, paths.size() + 1);
+  for (const std::string& path : file.list_children(layout.data)) {
+    if (!paths.empty() && path.size() == absent_path.size() && path > absent_path &&
+        path <= layout.data + "/data_999999")
+      return make_input_error("the file has {}, but not {}", path, absent_path);
   }
   if (!paths.empty()) return paths;
   for (const std::string& path : layout.frames) {

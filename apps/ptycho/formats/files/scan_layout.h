@@ -1,6 +1,8 @@
 // Where each kind of scan file keeps its values (docs/input-formats.md).
 #pragma once
 
+#include <functional>
+
 #include "ptycho/formats/files/frame_dataset.h"
 
 namespace lockstep::ptycho {
@@ -39,10 +41,16 @@ struct ScanLayout {
   double metres_per_wavelength_unit = 1;  ///< For a wavelength without a units attribute.
 };
 
-/// NXcxi_ptycho has the photon energy in beam_1, and the accelerator's energy in source_1.
-ScanLayout make_cxi_layout(bool has_beam_group);
+/// Keeps the `paths` that satisfy `predicate`, unless none does.
+inline void prefer_paths(ScanLayout::Paths& paths, const std::function<bool(const std::string&)>& predicate) {
+  if (std::ranges::any_of(paths, predicate)) std::erase_if(paths, std::not_fn(predicate));
+}
 
-/// Returns the CXI layout for a file that has CXI's group names, and otherwise a NeXus layout.
+/// NXcxi_ptycho has the photon energy in beam_1, and the accelerator's energy in source_1.
+ScanLayout make_cxi_layout(bool has_beam_group, const std::string& entry = "/entry_1");
+
+/// Selects the entry. Returns the CXI layout for one that has CXI's group names, and otherwise a NeXus
+/// layout.
 Result<ScanLayout> detect_scan_layout(const Hdf5Reader& file);
 
 /// Returns the paths of the datasets that hold the scan's frames, in order.

@@ -28,7 +28,8 @@ class ParallelScanReader final : public ScanReader {
           writer.write_array(encode_scan_metadata(metadata));
           LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint64_t> missing_indices, file.read_missing_indices());
           writer.write_array(missing_indices);
-          writer.write_values(file.is_aborted());
+          const FrameCounts& counts = file.get_frame_counts();
+          writer.write_values(counts.recorded, counts.planned, counts.is_aborted);
           for (const std::string& warning : file.get_warnings()) writer.write_array(warning);
           return {};
         }));
@@ -37,14 +38,14 @@ class ParallelScanReader final : public ScanReader {
     LOCKSTEP_ASSIGN_OR_RETURN(metadata_, decode_scan_metadata(reader.read_array_bytes(1)));
     reader.read_array(missing_indices_);
     std::ranges::sort(missing_indices_);
-    reader.read_values(is_aborted_);
+    reader.read_values(counts_.recorded, counts_.planned, counts_.is_aborted);
     while (!reader.get_remaining_bytes().empty()) reader.read_array(warnings_.emplace_back());
     batch_indices_.push_back(metadata_.frame_count);
     return {};
   }
 
   const ScanMetadata& get_metadata() const override { return metadata_; }
-  bool is_aborted() const override { return is_aborted_; }
+  bool accepts_position_count(uint64_t count) const override { return counts_.accepts_position_count(count); }
   const std::vector<std::string>& get_warnings() const override { return warnings_; }
 
   std::vector<uint64_t> list_recorded_indices() const override {
@@ -141,7 +142,7 @@ class ParallelScanReader final : public ScanReader {
 
   std::filesystem::path path_;
   ScanMetadata metadata_;
-  bool is_aborted_ = false;
+  FrameCounts counts_;
   std::vector<uint64_t> missing_indices_;
   std::vector<std::string> warnings_;
   std::vector<uint64_t> batch_indices_;  ///< The first frame index of each batch, and then the frame count.

@@ -17,8 +17,9 @@ class ScanReader {
   virtual ~ScanReader() = default;
 
   virtual const ScanMetadata& get_metadata() const = 0;
-  /// Whether the file announces more frames than it has. The metadata counts only those that it has.
-  virtual bool is_aborted() const = 0;
+  /// Whether `count` is that of the recorded frames, which the metadata counts, or that of an aborted scan's
+  /// plan.
+  virtual bool accepts_position_count(uint64_t count) const = 0;
   /// Returns the frames that the file does not list as missing, ascending.
   virtual std::vector<uint64_t> list_recorded_indices() const = 0;
   virtual const std::vector<std::string>& get_warnings() const = 0;

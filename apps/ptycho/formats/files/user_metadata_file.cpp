@@ -17,19 +17,38 @@ std::string format_json(const Json& value) {
   return value.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
+/// Returns the elements as an array, or null if `dataset` is not a small array of numbers or texts.
+Json read_elements(const Hdf5Dataset& dataset) {
+  const auto read_numbers = [&]<typename Number>(Number) {
+    const auto numbers = dataset.read_values<Number>(kMaximumElementCount);
+    return numbers.ok() ? Json(*numbers) : Json();
+  };
+  const Hdf5Handle type(H5Dget_type(dataset.get_id()));
+  if (H5Tget_class(type.get()) == H5T_INTEGER)
+    return H5Tget_sign(type.get()) == H5T_SGN_NONE ? read_numbers(uint64_t{}) : read_numbers(int64_t{});
+  if (H5Tget_class(type.get()) != H5T_STRING) return read_numbers(double{});
+  Json texts;
+  const uint64_t count = dataset.get_shape().empty() ? 1 : dataset.get_shape()[0];
+  if (dataset.get_shape().size() > 1 || count > kMaximumElementCount) return texts;
+  for (uint64_t index = 0; index < count; ++index) texts.push_back(dataset.read_text_element(index));
+  return texts == Json::array({""}) ? Json() : texts;
+}
+
+bool is_int64(const Json& value) {
+  return value.is_number_integer() && (!value.is_number_unsigned() || value.get<uint64_t>() <= INT64_MAX);
+}
+
 Json read_small_datasets(const Hdf5Reader& file, const std::string& group) {
   Json values = Json::object();
   for (const std::string& path : file.list_children(group)) {
     const Result<Hdf5Dataset> dataset = file.open_dataset(path);
     if (!dataset.ok()) continue;
     const std::string name = path.substr(group.size() + 1);
-    if (std::string text = dataset->read_first_text(); !text.empty()) {
-      values[name] = std::move(text);
-    } else if (const auto numbers = dataset->read_values<double>(kMaximumElementCount); numbers.ok()) {
-      values[name] = numbers->size() == 1 ? Json(numbers->front()) : Json(*numbers);
-      if (const std::string units = dataset->read_text_attribute("units"); !units.empty())
-        values[name + "_units"] = units;
-    }
+    const Json elements = read_elements(*dataset);
+    if (elements.is_null()) continue;
+    values[name] = elements.size() == 1 ? elements.front() : elements;
+    if (const std::string units = dataset->read_text_attribute("units"); !units.empty())
+      values[name + "_units"] = units;
   }
   return values;
 }
@@ -63,6 +82,12 @@ void write_value(const std::string& path, const Json& value, Hdf5Writer& writer)
     writer.write_scalar(path, uint8_t{value.get<bool>()});
   } else if (value.is_number_unsigned()) {
     writer.write_scalar(path, value.get<uint64_t>());
+  } else if (value.is_number_integer()) {
+    writer.write_scalar(path, value.get<int64_t>());
+  } else if (value.is_array() && std::all_of(value.begin(), value.end(), is_int64)) {
+    writer.write_vector(path, value.get<std::vector<int64_t>>());
+  } else if (is_array_of(&Json::is_number_unsigned)) {
+    writer.write_vector(path, value.get<std::vector<uint64_t>>());
   } else if (value.is_number()) {
     writer.write_scalar(path, value.get<double>());
   } else if (is_array_of(&Json::is_number)) {

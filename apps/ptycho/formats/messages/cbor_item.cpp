@@ -2,6 +2,8 @@
 
 #include <cbor.h>
 
+#include <utility>
+
 #include "ptycho/formats/input_error.h"
 
 namespace lockstep::ptycho {
@@ -44,7 +46,10 @@ void set_unsigned(void* context, auto value) {
 void set_number(void* context, auto value) {
   get_token(context).item = {.kind = Kind::kNumber, .number = value};
 }
-void set_negative(void* context, auto value) { set_number(context, -1 - static_cast<double>(value)); }
+void set_negative(void* context, auto value) {
+  set_number(context, -1 - static_cast<double>(value));
+  if (std::in_range<int64_t>(value)) get_token(context).item.integer = uint64_t{value} + 1;
+}
 void set_tag(void* context, uint64_t tag) {
   get_token(context) = {.item = {.kind = Kind::kTag, .integer = tag}, .length = 1};
 }

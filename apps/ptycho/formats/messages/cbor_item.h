@@ -20,7 +20,8 @@ struct CborItem {
   std::string_view get_text() const;
 
   Kind kind = Kind::kOther;
-  uint64_t integer = 0;            ///< Of kUnsigned, kBoolean and kTag.
+  /// Of kUnsigned, kBoolean and kTag. If a kNumber is a negative int64_t, this is its magnitude.
+  uint64_t integer = 0;
   double number = 0;               ///< Of kNumber.
   ByteSpan bytes;                  ///< Of kBytes and kText.
   std::vector<CborItem> children;  ///< In a map, keys and values alternate.

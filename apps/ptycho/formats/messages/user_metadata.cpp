@@ -31,7 +31,7 @@ Json convert_to_json(const CborItem& item) {
     case Kind::kUnsigned:
       return item.integer;
     case Kind::kNumber:
-      return item.number;
+      return item.integer == 0 ? Json(item.number) : Json(static_cast<int64_t>(-item.integer));
     case Kind::kBoolean:
       return item.integer != 0;
     case Kind::kText:
