@@ -62,7 +62,11 @@ def format_user_traceback(error: BaseException) -> str:
     report = traceback.TracebackException.from_exception(error)
     frames = [frame for frame in report.stack if Path(frame.filename).parent != Path(__file__).parent]
     report.stack = traceback.StackSummary.from_list(frames)
-    return "".join(report.format())
+    # A long message must not displace the exception's type and the frames.
+    limit = MAXIMUM_TRACEBACK_SIZE_BYTES // 4
+    entries = (entry.encode(errors="replace") for entry in report.format())
+    parts = (text if len(text) <= 2 * limit else text[:limit] + b"..." + text[-limit:] for text in entries)
+    return b"".join(parts).decode(errors="ignore")
 
 
 def capture_failure(function: Callable[[], object]) -> Failure | None:

@@ -32,7 +32,9 @@ def list_files(pattern: str | os.PathLike[str]) -> list[FileSplit]:
     path = os.path.expanduser(pattern) or os.curdir
     if os.path.exists(path):
         path = os.path.join(glob.escape(path), "*") if os.path.isdir(path) else glob.escape(path)
-    paths = sorted(filter(os.path.isfile, glob.glob(path, recursive=True)))
+    paths = sorted(glob.glob(path, recursive=True))
+    # describe_file reports a link whose target is absent.
+    paths = [path for path in paths if os.path.isfile(path) or not os.path.exists(path)]
     if not paths:
         raise FileNotFoundError(f"no file matches {os.fspath(pattern)!r}")
     return [describe_file(path) for path in paths]
@@ -80,8 +82,15 @@ def read_lines(split: FileSplit) -> list[str]:
     return text.removesuffix("\n").split("\n") if text else []
 
 
+def map_array(path: str) -> Any:
+    array = np.load(path, mmap_mode="r")
+    if not isinstance(array, np.ndarray):
+        raise ValueError(f"{path} is an archive of arrays, expected a .npy file")
+    return np.asarray(array)
+
+
 def read_array_rows(path: str, indices: Iterator[int]) -> Iterator[Any]:
-    array = np.asarray(np.load(path, mmap_mode="r"))
+    array = map_array(path)
     return (array[index].copy() for index in indices)
 
 

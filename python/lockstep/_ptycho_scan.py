@@ -48,6 +48,7 @@ class SolverState(NamedTuple):
 
     shared_state: Any
     dtypes: list[np.dtype[Any]]  # Of the checkpoint's arrays.
+    saved_tiles: Array  # For each tile of the object, whether it was in the region of any rank.
 
 
 def convert_restored_array(index: int, restored: Array, values: Array) -> None:
@@ -123,7 +124,7 @@ class Scan:
                 raise TypeError(f"array {index} of the checkpoint holds Python objects; use shared_state")
             fill_value = np.array(1 if index == 0 else 0, values.dtype)
             entries.append((np.ascontiguousarray(values), fill_value.tobytes()))
-        state = SolverState(shared_state, [values.dtype for values, _ in entries])
+        state = SolverState(shared_state, [values.dtype for values, _ in entries], self._covered_tiles)
         content = serialize_value(state, is_job_local=True) if self._gang.rank == 0 else b""
         row, column = self.region_origin
         _ptycho.save_checkpoint(
@@ -143,13 +144,17 @@ class Scan:
             return 0, shared_state
         state = deserialize_value(context.restore_shared_state())
         if not isinstance(state, SolverState):  # An earlier release saved it without the dtypes.
-            state = SolverState(state, [values.dtype for values in arrays])
+            state = SolverState(state, [values.dtype for values in arrays], np.ones_like(self._covered_tiles))
         if len(arrays) > len(state.dtypes):
             raise ValueError(f"the checkpoint has {len(state.dtypes)} arrays, but {len(arrays)} were given")
+        tile_indices = [np.arange(axis.start, axis.stop) // TILE_SIZE for axis in self.region]
+        is_saved = state.saved_tiles[np.ix_(*tile_indices)]
         for index, (values, dtype) in enumerate(zip(arrays, state.dtypes)):
             restored = np.empty(values.shape, dtype)
             _ptycho.restore_array(context, index, *self.region_origin, restored)
-            convert_restored_array(index, restored, values)
+            converted = values[is_saved]
+            convert_restored_array(index, restored[is_saved], converted)
+            values[is_saved] = converted
         return context.restored_round, state.shared_state
 
     def report_round(self, round_number: int, error: float, image: Array, probe: Array) -> None:
@@ -170,7 +175,11 @@ class Scan:
         self.region_origin: tuple[int, int] = (row, column)
         self.region_shape: tuple[int, int] = (end_row - row, end_column - column)
         self._is_tile_owned = np.ones(end_tile - first_tile, bool)
-        lower_regions = self._gang.allgather([first_tile, end_tile])[: self._gang.rank]
+        regions = self._gang.allgather([first_tile, end_tile])
+        self._covered_tiles = np.zeros([-(-size // TILE_SIZE) for size in self.object_shape], bool)
+        for first, end in regions.tolist() if self._gang.rank == 0 else ():
+            self._covered_tiles[tuple(map(slice, first, end))] = True
+        lower_regions = regions[: self._gang.rank]
         for first, end in np.maximum(lower_regions - first_tile, 0).tolist():
             self._is_tile_owned[tuple(map(slice, first, end))] = False
 

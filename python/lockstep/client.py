@@ -9,8 +9,6 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any, TypeVar
 
-import numpy as np
-
 from . import _files, _native
 from ._plan import Source
 from ._serialization import copy_records, serialize_records
@@ -82,7 +80,7 @@ class Client:
     def read_npy(self, path: PathLike, partition_count: int | None = None) -> Dataset[Any]:
         """Read a .npy file with one record for each index of its first axis."""
         file = _files.describe_file(path)
-        indices = self.parallelize(range(len(np.load(path, mmap_mode="r"))), partition_count)
+        indices = self.parallelize(range(len(_files.map_array(file.path))), partition_count)
         return indices.map_partitions(partial(_files.read_unchanged_rows, file))
 
     def load_dataset(self, name: str, *, is_raw: bool = False) -> Dataset[Any]:

@@ -1,12 +1,14 @@
 """Lazy, partitioned collections of Python objects."""
 import functools
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from itertools import chain, islice
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from . import _native, _shuffle
 from ._plan import Node, Operator, OperatorFunction
 from ._serialization import copy_records, deserialize_records
+from .errors import DeadlineExceededError, UnavailableError
 from .gang import Gang
 from .job import Job, JobOptions, Output
 
@@ -208,7 +210,8 @@ class Dataset(Generic[T]):
         """Return all records, in partition order. The cluster keeps no copy of them."""
         job = self.submit()
         records = list(job.read_output())
-        self._client.delete_job_output(job.job_id)
+        with suppress(DeadlineExceededError, UnavailableError):  # The output then expires by itself.
+            self._client.delete_job_output(job.job_id)
         return records
 
     def count(self) -> int:

@@ -65,3 +65,31 @@ def test_rejected_argument_fails_a_gang_in_its_first_attempt(run_source, tmp_pat
     """
     )
     assert [path.name for path in tmp_path.glob("attempt-*")] == ["attempt-1"]
+
+
+def test_collect_returns_its_records_although_their_deletion_times_out(run_source):
+    run_source(
+        """
+        def raise_timeout(_):
+            raise lockstep.DeadlineExceededError("no leading coordinator answered")
+
+        client = connect_client()
+        client.delete_job_output = raise_timeout
+        check_equal(client.parallelize([1, 2]).collect(), [1, 2])
+    """
+    )
+
+
+def test_long_message_keeps_the_type_and_the_frames_of_its_exception(run_source):
+    run_source(
+        """
+        def read_setting(_):
+            return {}["x" * 5000]
+
+        try:
+            connect_client(max_user_failures=1).parallelize([0]).map(read_setting).collect()
+        except lockstep.JobFailedError as error:
+            message = str(error)
+        assert "KeyError" in message and "read_setting" in message
+    """
+    )

@@ -112,3 +112,13 @@ def test_each_job_gets_its_uploaded_file_unmodified(start_cluster, tmp_path):
             "run", "--ranks", 1, "--file", tmp_path / "settings.txt", "--", "sh", "-c", command
         )
         assert result.stdout == f"energy={energy}\n"
+
+
+def test_dangling_link_and_archive_of_arrays_are_errors(client, tmp_path):
+    write_files(tmp_path, {"a.txt": "line"})
+    os.symlink("absent", tmp_path / "b.txt")
+    np.savez(tmp_path / "rows.npz", [1, 2])
+    with pytest.raises(FileNotFoundError, match="b.txt"):
+        client.read_text(tmp_path / "*.txt")
+    with pytest.raises(ValueError, match="expected a .npy file"):
+        client.read_npy(tmp_path / "rows.npz")

@@ -22,6 +22,16 @@ def change_dtype(gang, scan):
     assert (image == 0.125).all()
     return Solution(image, scan.probe, 0)
 
+def omit_first_tile(gang, scan):
+    image = np.full(scan.region_shape, 0.5)
+    if scan.restore_checkpoint(None, image)[0] == 0:
+        scan._covered_tiles[0, 0] = False  # As if no rank of this attempt had had that tile.
+        scan.save_checkpoint(1, None, np.ones(scan.region_shape))
+        gang.wait_for_checkpoint()
+        raise RuntimeError("injected failure")
+    assert (image[0, 0], image[-1, -1]) == (0.5, 1)
+    return Solution(image, scan.probe, 0)
+
 def keep_positions(gang, scan):
     return Solution(np.ones(scan.region_shape), scan.probe, 0)
 
@@ -45,9 +55,10 @@ def reconstruct(shared_cluster, small_scan, tmp_path):
     return run
 
 
-def test_restore_converts_the_saved_dtype(reconstruct, tmp_path):
-    reconstruct("change_dtype")
-    assert (tmp_path / "change_dtype.h5").exists()
+@pytest.mark.parametrize("name", ["change_dtype", "omit_first_tile"])
+def test_solver_accepts_its_restored_values(reconstruct, tmp_path, name):
+    reconstruct(name)
+    assert (tmp_path / f"{name}.h5").exists()
 
 
 @pytest.mark.parametrize("saved, dtype", [(1j, float), (300, np.int8), (1e300, np.float32), (0.5, int)])
