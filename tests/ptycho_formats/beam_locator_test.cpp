@@ -13,7 +13,8 @@ constexpr FrameShape kShape{150, 200};
 constexpr Position kDefaultCenter{75, 100};
 
 /// The detector has a module gap at rows 44 to 47, a hot column and a hot pixel.
-Position locate_beam(Position center, const std::function<double(double)>& get_mean_count) {
+std::optional<Position> locate_beam(Position center, const std::function<double(double)>& get_mean_count,
+                                    float gain = 1, float right_half_offset = 0) {
   RandomGenerator random(1, 0);
   BeamProfile profile(kShape);
   for (int frame_index = 0; frame_index < 64; ++frame_index) {
@@ -24,6 +25,7 @@ Position locate_beam(Position center, const std::function<double(double)>& get_m
       auto count = static_cast<float>(
           random.draw_poisson(0.01 + get_mean_count(std::hypot(row - center.row, column - center.column))));
       if (column == 5 || index == 29'000) count = 1e8;
+      count = gain * (count + (column < kShape.width / 2 ? 0 : right_half_offset));
       if (row / 4 == 11) count = kInvalidIntensity;
       if (count != 0) pixels.push_back({index, count});
     }
@@ -42,8 +44,19 @@ TEST(BeamLocatorTest, FindsWideNarrowAndWeakBeams) {
             kCenter);
 }
 
-TEST(BeamLocatorTest, KeepsTheDefaultCenterWithoutABeamOrNearOne) {
-  EXPECT_EQ(locate_beam({}, [](double) { return 0; }), kDefaultCenter);
+TEST(BeamLocatorTest, IgnoresTheUnitAndAFaintBackground) {
+  constexpr Position kCenter{100, 60};
+  for (const float gain : {1e-6F, 1.0F, 1e4F}) {
+    EXPECT_EQ(locate_beam(kCenter, get_ring_count, gain), kCenter) << gain;
+    EXPECT_EQ(locate_beam(kCenter, get_ring_count, gain, 8), kCenter) << gain;
+  }
+}
+
+TEST(BeamLocatorTest, FindsNothingWithoutABeam) {
+  EXPECT_EQ(locate_beam({}, [](double) { return 0; }), std::nullopt);
+}
+
+TEST(BeamLocatorTest, KeepsTheDefaultCenterNearABeam) {
   EXPECT_EQ(locate_beam({77, 99}, get_ring_count), kDefaultCenter);
   EXPECT_EQ(locate_beam({79, 99}, get_ring_count), (Position{79, 99}));
 }

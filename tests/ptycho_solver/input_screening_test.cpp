@@ -183,6 +183,23 @@ TEST_F(InputScreeningTest, ExcludesAnOutlierPixelFromItsFrameOnly) {
   EXPECT_TRUE(screen_frames().used_records == outcome.used_records);
 }
 
+TEST_F(InputScreeningTest, ExcludesTheSamePixelsAndFramesInEveryUnit) {
+  simulate_frames();
+  set_in_all_frames(std::array{get_index(10, 10)}, 2000);
+  frames_[20][get_index(9, 90)] = 4000;
+  scale_frame(1, 4);
+  const Outcome expected = screen_frames();
+  ASSERT_EQ(
+      expected.pixels.defective_indices.size() + expected.pixels.outliers.size() + expected.reasons.size(),
+      3);
+  for (std::vector<float>& frame : frames_) {
+    for (float& intensity : frame) intensity *= 1e-6F;
+  }
+  const Outcome outcome = screen_frames();
+  EXPECT_EQ(outcome.pixels, expected.pixels);
+  EXPECT_EQ(outcome.reasons, expected.reasons);
+}
+
 TEST_F(InputScreeningTest, RejectsBrightDimAndRandomFrames) {
   simulate_frames();
   scale_frame(1, 3);

@@ -8,8 +8,9 @@ namespace lockstep::ptycho {
 
 /// Sums over the valid pixels of one detector row or column in several frames.
 struct LineSums {
-  uint64_t weight = 0;  ///< The logarithms of the counts, on which a hot pixel has little effect.
+  uint64_t weight = 0;  ///< The logarithms of the intensities, on which a hot pixel has little effect.
   uint64_t pixel_count = 0;
+  uint64_t bright_weight = 0;  ///< Like `weight`, but only of pixels that are nearly as bright as the beam.
 };
 
 /// The sums are integers, so the order of the frames has no effect.
@@ -29,8 +30,8 @@ struct BeamProfile {
 /// Selects the first 64 frames, and then 32 between consecutive powers of two.
 bool is_beam_sample(uint64_t frame_index);
 
-/// Returns the detector pixel at the centre of the beam. Returns `default_center` if the profile shows no
-/// beam, or if the distance between the two is small for the beam's width.
-Position find_beam_center(const BeamProfile& profile, Position default_center);
+/// Returns the detector pixel at the centre of the beam, or nothing if the profile shows no beam. Returns
+/// `default_center` if the distance between the two is small for the beam's width.
+std::optional<Position> find_beam_center(const BeamProfile& profile, Position default_center);
 
 }  // namespace lockstep::ptycho

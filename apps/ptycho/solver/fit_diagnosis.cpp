@@ -15,12 +15,14 @@ constexpr double kCoverageTolerance = 1.08;
 /// The unexplained fraction up to which a reconstruction needs no trial.
 constexpr double kMaximumTrustedFraction = 0.1;
 
-constexpr std::string_view kTwinWarning =
-    "the image is probably rotated by 180 degrees and its phase negated: the phase increases where the "
-    "sample "
-    "absorbs, and for X-rays it normally decreases. The axes x,y and -x,-y fit the frames equally well. Give "
-    "--position-axes=-x,-y to correct the image, or --position-axes=x,y if it is right, as it can be at an "
-    "absorption edge or between two materials";
+std::string describe_twin(AxisMapping axes) {
+  return fmt::format(
+      "the image is probably rotated by 180 degrees and its phase negated: the phase increases where the "
+      "sample absorbs, and for X-rays it normally decreases. The axes {0} and {1} fit the frames equally "
+      "well. Give --position-axes={1} to correct the image, or --position-axes={0} if it is right, as it can "
+      "be at an absorption edge or between two materials",
+      format_axis_mapping(axes), format_axis_mapping(negate_both_axes(axes)));
+}
 
 std::string describe_scale(double scale) {
   return fmt::format(
@@ -123,13 +125,15 @@ std::vector<std::string> diagnose_fit(const FitQuality& fit, const ScanModel& mo
   if (model.placement.position_scale != 1) warnings.push_back(describe_scale(model.placement.position_scale));
   if (validation.better_scale) {
     warnings.push_back(
-        fmt::format("the image is unreliable: the positions fit the frames only if they are multiplied by "
-                    "{:.3f}; check them, the detector distance and the energy",
+        fmt::format("the scale of the image is uncertain: the frames fit at least as well if the positions "
+                    "are multiplied by {:.3f}. The image uses the stated scale; check the positions, the "
+                    "detector distance and the energy",
                     *validation.better_scale));
   }
   if (symptom.empty() && !parameters.axis_convention.position_axes &&
       classify_phase_sign(model.absorption_correlation) == PhaseSign::kContradicted)
-    warnings.emplace_back(kTwinWarning);
+    warnings.push_back(
+        describe_twin(parameters.axis_convention.convert_to_position_axes(model.placement.axes)));
   return warnings;
 }
 

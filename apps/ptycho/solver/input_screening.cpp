@@ -45,6 +45,9 @@ class FrameInspector {
 
   Result<ScreenedFrame> inspect_frame(const InputRecord& frame) {
     LOCKSTEP_RETURN_IF_ERROR(decode_nonzero_pixels(frame, pixels_));
+    if (typical_.gain != 1) {
+      for (NonzeroPixel& pixel : pixels_) pixel.intensity *= typical_.gain;
+    }
     return ScreenedFrame{measure_pixels(frame.kind == InputRecordKind::kCountFrame), find_spikes()};
   }
 
@@ -83,6 +86,7 @@ class FrameInspector {
       beam_total += is_in_beam_[index] ? value : 0;
       pair_count += value * (value - 1) / 2;
     }
+    measurement.valid_total /= typical_.gain;
     const double area_ratio = beam_pixel_count_ / std::max(valid_pixel_count_ - beam_pixel_count_, 1.0);
     const double background = area_ratio * (measurement.total - beam_total);
     measurement.signal = beam_total - background;

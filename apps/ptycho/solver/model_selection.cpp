@@ -1,5 +1,6 @@
 #include "ptycho/solver/model_selection.h"
 
+#include "ptycho/solver/geometry_confirmation.h"
 #include "ptycho/solver/probe_search.h"
 #include "ptycho/solver/propagation.h"
 #include "ptycho/solver/scale_search.h"
@@ -47,6 +48,22 @@ Result<Validation> compare_axes(const TrialSample& sample, double input_error, b
   return best;
 }
 
+/// Returns `best` if it has the input's axes or long trials confirm its own, and otherwise the input's
+/// validation. `get_probe` returns the probe with which the trial of some axes ended.
+Result<Validation> confirm_axes(Gang& gang, const TrialSample& sample, const TrialOptions& options,
+                                double input_error, const Validation& best,
+                                const std::function<Probe(AxisMapping)>& get_probe) {
+  if (!best.better_axes) return best;
+  GeometryCandidate proposed{options.placement, {get_probe(*best.better_axes)}};
+  proposed.placement.axes = *best.better_axes;
+  // The other axes may only have led to a better probe, or to the twin of one.
+  const Probe twin = gang.rank() == 0 ? make_twin_probe(proposed.probes[0]) : Probe();
+  const GeometryCandidate stated{options.placement, {get_probe({}), proposed.probes[0], twin}};
+  LOCKSTEP_ASSIGN_OR_RETURN(const GeometryEvidence evidence,
+                            confirm_geometry(gang, sample, options.mode_count, stated, proposed));
+  return evidence == GeometryEvidence::kConfirmed ? best : make_validation(sample, input_error, {});
+}
+
 void set_validation(const SolverParameters& parameters, const TrialSample& sample, double input_error,
                     const Validation& best, ScanModel& model) {
   const bool changes_axes = best.better_axes && !parameters.axis_convention.position_axes;
@@ -67,8 +84,12 @@ Result<Probe> select_probe_and_axes(Gang& gang, const TrialSample& sample, const
   };
   LOCKSTEP_ASSIGN_OR_RETURN(const double input_error, compute_error({}));
   LOCKSTEP_ASSIGN_OR_RETURN(
-      const Validation best,
+      Validation best,
       compare_axes(sample, input_error, parameters.normalized_defocus.has_value(), compute_error));
+  const TrialOptions options{{PositionMode::kWhole, {}, model.placement.pixel_aspect_ratio},
+                             kSearchModeCount};
+  const auto get_probe = [&](AxisMapping axes) { return estimates[pack_axis_mapping(axes)].trial.probe; };
+  LOCKSTEP_ASSIGN_OR_RETURN(best, confirm_axes(gang, sample, options, input_error, best, get_probe));
   set_validation(parameters, sample, input_error, best, model);
   ProbeEstimate& estimate = estimates[pack_axis_mapping(model.placement.axes)];
   model.normalized_defocus = estimate.normalized_defocus;
@@ -81,7 +102,9 @@ Result<Probe> select_position_scale(Gang& gang, const TrialSample& sample, uint3
   LOCKSTEP_ASSIGN_OR_RETURN(
       std::optional<ScaleEstimate> estimate,
       search_position_scale(gang, sample, {model.placement, mode_count, kShortTrialRoundCount}, probe));
-  if (!estimate) return probe;
+  if (estimate && estimate->evidence == GeometryEvidence::kUndecided)
+    model.validation->better_scale = estimate->position_scale;
+  if (!estimate || estimate->evidence != GeometryEvidence::kConfirmed) return probe;
   model.placement.position_scale = estimate->position_scale;
   model.validation = make_validation(sample, estimate->trial.error, model.validation->better_axes);
   return std::move(estimate->trial.probe);
@@ -175,7 +198,9 @@ Result<Probe> select_model(Gang& gang, const TrialSample& sample, const SolverPa
   const TrialResult& trial = comparison.get_trial(best);
   model.placement.position_mode = best.position_mode;
   model.mode_count = best.mode_count;
-  model.validation = make_validation(sample, trial.error, model.validation->better_axes);
+  const Validation earlier = *model.validation;
+  model.validation = make_validation(sample, trial.error, earlier.better_axes);
+  model.validation->better_scale = earlier.better_scale;
   if (parameters.normalized_defocus.value_or(0) != 0) return trial.probe;
   return select_phase_sign(gang, trial, model);
 }
@@ -202,8 +227,20 @@ Status validate_model(Gang& gang, const TrialSample& sample, const SolverParamet
     return best->error;
   };
   LOCKSTEP_ASSIGN_OR_RETURN(const double input_error, compute_error({}));
-  LOCKSTEP_ASSIGN_OR_RETURN(const Validation best,
+  LOCKSTEP_ASSIGN_OR_RETURN(Validation best,
                             compare_axes(sample, input_error, /*is_curvature_known=*/true, compute_error));
+  const auto get_probe = [&](AxisMapping axes) { return probes[pack_axis_mapping(axes)]; };
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      best, confirm_axes(gang, sample, {model.placement, model.mode_count}, input_error, best, get_probe));
+  if (best.better_axes && model.absorption_correlation) {
+    // The given probe is nearly its own twin, so the opposite axes fit as well, and the absorption decides.
+    ScanModel candidate = model;
+    candidate.placement.axes = *best.better_axes;
+    LOCKSTEP_ASSIGN_OR_RETURN(const ObjectFocus focus,
+                              measure_object_focus(gang, sample, candidate, get_probe(*best.better_axes)));
+    if (classify_phase_sign(focus.absorption_correlation) == PhaseSign::kContradicted)
+      best.better_axes = negate_both_axes(*best.better_axes);
+  }
   set_validation(parameters, sample, input_error, best, model);
   if (parameters.round_count < kMinimumScaleCheckRoundCount) return {};
   return select_position_scale(gang, sample, model.mode_count,

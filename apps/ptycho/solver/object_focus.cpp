@@ -14,6 +14,8 @@ constexpr int64_t kBlockSide = 3;
 constexpr int kStepCounts[] = {32, 10};
 /// See journal/solver-fit-diagnosis.md.
 constexpr double kMaximumResidualRatio = 0.7;
+/// In a smaller area, as in the trial of a dense fly scan, noise alone gives a focus and a correlation.
+constexpr int64_t kMinimumBlockCount = 25;
 
 struct GradientCovariance {
   double amplitude = 0;
@@ -70,6 +72,8 @@ bool ObjectFocus::is_out_of_focus() const {
 }
 
 ObjectFocus find_object_focus(const ObjectWindow& window, double probe_defocus) {
+  const Rectangle& area = window.scanned_area;
+  if (area.row_count / kBlockSide * (area.column_count / kBlockSide) < kMinimumBlockCount) return {};
   const GradientCovariance input = compute_gradient_covariance(window, 0);
   if (!(input.get_residual() > 0)) return {};
   GradientCovariance best = input;

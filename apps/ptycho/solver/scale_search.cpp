@@ -21,6 +21,10 @@ constexpr double kDescentStepRatios[] = {1.12, 1.04, 1.013};
 constexpr double kDescentTolerance = 1.05;
 constexpr double kRequiredErrorRatio = 0.9;
 
+Probe multiply_defocus(const Gang& gang, const Probe& probe, double factor) {
+  return gang.rank() == 0 ? propagate_probe(probe, (factor - 1) * measure_defocus(probe)) : probe;
+}
+
 class ScaleSearch {
  public:
   ScaleSearch(Gang& gang, const TrialSample& sample, const TrialOptions& options)
@@ -65,8 +69,7 @@ class ScaleSearch {
     if (!is_within_ratio(result.position_scale, kMaximumPositionScale)) return result;
     TrialOptions options = options_;
     options.placement.position_scale = result.position_scale;
-    Probe probe = estimate.trial.probe;
-    if (gang_->rank() == 0) probe = propagate_probe(probe, (factor - 1) * measure_defocus(probe));
+    const Probe probe = multiply_defocus(*gang_, estimate.trial.probe, factor);
     LOCKSTEP_ASSIGN_OR_RETURN(result.trial, run_trial(*gang_, *sample_, options, probe));
     return result;
   }
@@ -77,13 +80,9 @@ class ScaleSearch {
   TrialOptions options_;
 };
 
-}  // namespace
-
-Result<std::optional<ScaleEstimate>> search_position_scale(Gang& gang, const TrialSample& sample,
-                                                           TrialOptions options, const Probe& probe) {
-  // Rounding would favour the scales at which a raster's step is a whole number of pixels.
-  options.placement.position_mode = PositionMode::kSubpixel;
-  options.returns_object = true;
+/// Returns a scale that short trials prefer.
+Result<std::optional<ScaleEstimate>> propose_scale(Gang& gang, const TrialSample& sample,
+                                                   const TrialOptions& options, const Probe& probe) {
   const ScaleSearch search(gang, sample, options);
   ScaleEstimate input;
   LOCKSTEP_ASSIGN_OR_RETURN(input.trial, run_trial(gang, sample, options, probe));
@@ -99,6 +98,27 @@ Result<std::optional<ScaleEstimate>> search_position_scale(Gang& gang, const Tri
       sample.error_scale.get_unexplained_fraction(best.trial.error) > kMaximumHeldOutFraction)
     return std::optional<ScaleEstimate>();
   return std::optional(std::move(best));
+}
+
+}  // namespace
+
+Result<std::optional<ScaleEstimate>> search_position_scale(Gang& gang, const TrialSample& sample,
+                                                           TrialOptions options, const Probe& probe) {
+  // Rounding would favour the scales at which a raster's step is a whole number of pixels.
+  options.placement.position_mode = PositionMode::kSubpixel;
+  options.returns_object = true;
+  LOCKSTEP_ASSIGN_OR_RETURN(std::optional<ScaleEstimate> estimate,
+                            propose_scale(gang, sample, options, probe));
+  if (!estimate) return estimate;
+  GeometryCandidate proposed{options.placement, {estimate->trial.probe}};
+  proposed.placement.position_scale = estimate->position_scale;
+  // The search has also improved the probe, and the stated scale gets the same benefit.
+  const GeometryCandidate stated{
+      options.placement,
+      {probe, multiply_defocus(gang, estimate->trial.probe, 1 / estimate->position_scale)}};
+  LOCKSTEP_ASSIGN_OR_RETURN(estimate->evidence,
+                            confirm_geometry(gang, sample, options.mode_count, stated, proposed));
+  return estimate;
 }
 
 }  // namespace lockstep::ptycho

@@ -3,17 +3,18 @@
 
 #include <optional>
 
-#include "ptycho/solver/trial_runner.h"
+#include "ptycho/solver/geometry_confirmation.h"
 
 namespace lockstep::ptycho {
 
 struct ScaleEstimate {
   double position_scale = 1;
   TrialResult trial;  ///< With that scale.
+  GeometryEvidence evidence = GeometryEvidence::kNone;
 };
 
 /// Collective. Starts from rank 0's `probe`, which was fitted with `options`. Returns nothing unless another
-/// scale than 1 predicts the held-out frames clearly better or brings the object into focus.
+/// scale than 1 predicts the held-out frames clearly better or brings the object into focus in a short trial.
 Result<std::optional<ScaleEstimate>> search_position_scale(Gang& gang, const TrialSample& sample,
                                                            TrialOptions options, const Probe& probe);
 

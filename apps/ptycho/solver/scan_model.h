@@ -17,7 +17,7 @@ struct Validation {
   double held_out_error = 0;
   double unexplained_fraction = 0;         ///< Of that error, by ErrorScale.
   std::optional<AxisMapping> better_axes;  ///< A mapping of the input positions that fits much better.
-  std::optional<double> better_scale;      ///< A factor of the positions that the image should have used.
+  std::optional<double> better_scale;      ///< An unused factor of the positions that may be right.
 };
 
 /// Equal on all ranks. Trivially copyable.

@@ -70,10 +70,13 @@ Result<std::vector<TrialResult>> run_trials(Gang& gang, const TrialSample& sampl
       return reconstruction.finish_rounds();
     };
     LOCKSTEP_RETURN_IF_ERROR(reconstruction.run_on_team(run_rounds));
-    results[index].error = reconstruction.get_final_error() *
-                           static_cast<double>(sample.frames.scan.frame_count) /
-                           static_cast<double>(sample.held_out_count);
-    if (gang.rank() == 0) results[index].probe = convert_to_probe(state.probe, state.frames.scan.frame_shape);
+    const double error_factor =
+        static_cast<double>(sample.frames.scan.frame_count) / static_cast<double>(sample.held_out_count);
+    results[index].error = reconstruction.get_final_error() * error_factor;
+    if (gang.rank() == 0) {
+      results[index].halfway_error = state.error_history[options.round_count / 2] * error_factor;
+      results[index].probe = convert_to_probe(state.probe, state.frames.scan.frame_shape);
+    }
     if (options.returns_object) {
       LOCKSTEP_ASSIGN_OR_RETURN(results[index].object, gather_object_window(gang.communicator(), state));
     }

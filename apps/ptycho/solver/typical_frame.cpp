@@ -1,5 +1,6 @@
 #include "ptycho/solver/typical_frame.h"
 
+#include <cmath>
 #include <numeric>
 
 #include "ptycho/solver/frame_classifier.h"
@@ -15,6 +16,9 @@ constexpr float kHotPixelContrast = 10;
 /// A pixel that is zero in every frame is dead if its neighbours have this intensity.
 constexpr float kDeadPixelNeighbourIntensity = 10;
 constexpr float kLitLineIntensity = 1;
+constexpr int kGainExponentCount = 48;
+/// A simulated frame without noise has arbitrarily small pixels.
+constexpr double kMaximumAmplifiedTotal = 4e6;
 
 /// None of these overflows with kMaximumUsedFrameCount frames.
 struct PixelSums {
@@ -23,12 +27,37 @@ struct PixelSums {
   uint32_t flag_count = 0;
 };
 
-Status add_frames(std::span<const OwnedInputRecord> frames, std::span<PixelSums> sums) {
+uint32_t find_median_index(std::span<const uint32_t> counts) {
+  int64_t remaining_count = std::reduce(counts.begin(), counts.end(), int64_t{1}) / 2;
+  uint32_t index = 0;
+  while ((remaining_count -= counts[index]) > 0) ++index;
+  return index;
+}
+
+/// Returns the binary exponent of the gain that makes the median positive pixel at least one count.
+uint32_t find_gain_exponent(std::span<const NonzeroPixel> pixels) {
+  double total = 0;
+  std::array<uint32_t, kGainExponentCount> counts{};
+  for (const NonzeroPixel pixel : pixels) {
+    if (pixel.intensity <= 0) continue;
+    total += pixel.intensity;
+    ++counts[std::clamp<int>(-std::ilogb(pixel.intensity), 0, kGainExponentCount - 1)];
+  }
+  uint32_t exponent = find_median_index(counts);
+  while (exponent > 0 && std::ldexp(total, static_cast<int>(exponent)) > kMaximumAmplifiedTotal) --exponent;
+  return exponent;
+}
+
+/// Also counts each frame in the shared `gain_votes`, at its result of find_gain_exponent.
+Status add_frames(std::span<const OwnedInputRecord> frames, float gain, std::span<PixelSums> sums,
+                  std::span<uint32_t> gain_votes) {
   std::vector<NonzeroPixel> pixels;
   for (const OwnedInputRecord& frame : frames) {
     LOCKSTEP_RETURN_IF_ERROR(decode_nonzero_pixels(frame.view, pixels));
+    if (frame.view.kind != InputRecordKind::kCountFrame)
+      add_atomically(uint32_t{1}, gain_votes[find_gain_exponent(pixels)]);
     for (const auto [index, intensity] : pixels) {
-      sums[index].level_sum += convert_to_level(intensity);
+      sums[index].level_sum += convert_to_level(gain * intensity);
       sums[index].invalid_count += intensity < 0;
       sums[index].flag_count += is_possible_flag(intensity);
     }
@@ -78,22 +107,21 @@ std::vector<uint32_t> find_zeroed_gaps(const IntensityImage& image) {
   return indices;
 }
 
-}  // namespace
-
-Result<TypicalFrame> compute_typical_frame(Communicator& communicator,
-                                           std::span<const OwnedInputRecord> frames, FrameShape shape) {
+/// The result's `gain` is the one that the frames call for, whatever `gain` was applied to them.
+Result<TypicalFrame> reduce_frames(Communicator& communicator, std::span<const OwnedInputRecord> frames,
+                                   FrameShape shape, float gain) {
   const size_t pixel_count = shape.pixel_count();
-  std::vector<PixelSums> rank_sums(frames.empty() ? 0 : pixel_count);
-  LOCKSTEP_RETURN_IF_ERROR(add_frames(frames, rank_sums));
-
   // In separate arrays, the counts are mostly zeros, which the allreduce does not send.
-  std::span<uint32_t> level_sums, invalid_counts, flag_counts;
+  std::span<uint32_t> level_sums, invalid_counts, flag_counts, gain_votes;
   uint32_t* frame_count_sum = nullptr;
   NodeArrayAllocator allocator;
   for (std::span<uint32_t>* array : {&level_sums, &invalid_counts, &flag_counts})
     allocator.add_array(*array, pixel_count);
+  allocator.add_array(gain_votes, kGainExponentCount);
   allocator.add_value(frame_count_sum);
   LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer, allocator.allocate_arrays(communicator));
+  std::vector<PixelSums> rank_sums(frames.empty() ? 0 : pixel_count);
+  LOCKSTEP_RETURN_IF_ERROR(add_frames(frames, gain, rank_sums, gain_votes));
   add_atomically(static_cast<uint32_t>(frames.size()), *frame_count_sum);
   for (size_t index = 0; index < rank_sums.size(); ++index) {
     add_atomically(rank_sums[index].level_sum, level_sums[index]);
@@ -102,9 +130,11 @@ Result<TypicalFrame> compute_typical_frame(Communicator& communicator,
   }
   LOCKSTEP_RETURN_IF_ERROR(communicator.start_node_allreduce(buffer.as_span<uint32_t>()).wait());
   const uint32_t frame_count = *frame_count_sum;
-  if (frames.empty() && communicator.rank() != 0) return TypicalFrame{.frame_count = frame_count};
+  const float required_gain = std::ldexp(1.0F, static_cast<int>(find_median_index(gain_votes)));
+  if (frames.empty() && communicator.rank() != 0)
+    return TypicalFrame{.frame_count = frame_count, .gain = required_gain};
 
-  TypicalFrame typical{shape, frame_count, std::vector(pixel_count, kInvalidIntensity)};
+  TypicalFrame typical{shape, frame_count, std::vector(pixel_count, kInvalidIntensity), {}, required_gain};
   for (uint32_t index = 0; index < pixel_count; ++index) {
     const uint32_t valid_count = frame_count - invalid_counts[index];
     if (flag_counts[index] > 0.75 * frame_count) {
@@ -114,6 +144,15 @@ Result<TypicalFrame> compute_typical_frame(Communicator& communicator,
     }
   }
   return typical;
+}
+
+}  // namespace
+
+Result<TypicalFrame> compute_typical_frame(Communicator& communicator,
+                                           std::span<const OwnedInputRecord> frames, FrameShape shape) {
+  LOCKSTEP_ASSIGN_OR_RETURN(TypicalFrame typical, reduce_frames(communicator, frames, shape, 1));
+  if (typical.gain == 1) return typical;
+  return reduce_frames(communicator, frames, shape, typical.gain);
 }
 
 std::vector<uint32_t> find_defective_pixels(const TypicalFrame& typical) {

@@ -17,6 +17,9 @@ struct TypicalFrame {
   std::vector<float> intensities;
   /// The pixels that hold the flag of a narrower pixel type, such as 65535, in most frames.
   std::vector<uint32_t> stuck_indices;
+  /// The factor that brings normalized frames to the scale of counts, which the screening's thresholds
+  /// assume. `intensities` include it.
+  float gain = 1;
 };
 
 /// Collective. The `frames` of all ranks have `shape`. Rank 0 and every rank with frames get the same

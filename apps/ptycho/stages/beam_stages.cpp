@@ -1,5 +1,7 @@
 #include "ptycho/stages/beam_stages.h"
 
+#include <algorithm>
+
 #include "ptycho/filter/beam_locator.h"
 #include "ptycho/solver/records/serialization.h"
 #include "ptycho/stages/filter_stage.h"
@@ -62,8 +64,16 @@ Status run_locate_beam_task(Task& task) {
     return {};
   }));
   const Position corner = window.convert_to_detector_pixel(0);
-  const Position center = find_beam_center(
-      profile, {plan.geometry.beam_row - corner.row, plan.geometry.beam_column - corner.column});
+  const Position default_center{plan.geometry.beam_row - corner.row,
+                                plan.geometry.beam_column - corner.column};
+  const std::optional<Position> found_center = find_beam_center(profile, default_center);
+  // A beam may cover the whole detector. A frame that is not cropped then has all of it.
+  const bool is_cropped = plan.geometry.frame_shape.pixel_count() < window.frame_shape.pixel_count();
+  const bool has_intensity = std::ranges::any_of(profile.rows, [](LineSums row) { return row.weight > 0; });
+  if (!found_center && is_cropped && has_intensity)
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the frames show no beam above their background; give --beam-center");
+  const Position center = found_center.value_or(default_center);
   return task.write_record(
       to_bytes(encode_beam_center_record({corner.row + center.row, corner.column + center.column})));
 }

@@ -1,0 +1,44 @@
+#include "ptycho/solver/geometry_confirmation.h"
+
+#include <algorithm>
+
+namespace lockstep::ptycho {
+namespace {
+
+// journal/bug-41-correct-scan-is-changed.md has the measurements behind these values.
+
+constexpr uint32_t kRoundCount = 300;
+/// Noise can explain a ratio of two errors up to this one.
+constexpr double kErrorTolerance = 1.03;
+
+Result<TrialResult> run_long_trials(Gang& gang, const TrialSample& sample, uint32_t mode_count,
+                                    const GeometryCandidate& candidate) {
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const std::vector<TrialResult> trials,
+      run_trials(gang, sample, {candidate.placement, mode_count, kRoundCount, /*returns_object=*/true},
+                 candidate.probes.size(), [&](size_t index) { return candidate.probes[index]; }));
+  return *std::ranges::min_element(trials, {}, &TrialResult::error);
+}
+
+}  // namespace
+
+Result<GeometryEvidence> confirm_geometry(Gang& gang, const TrialSample& sample, uint32_t mode_count,
+                                          const GeometryCandidate& stated,
+                                          const GeometryCandidate& proposed) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const TrialResult stated_trial,
+                            run_long_trials(gang, sample, mode_count, stated));
+  LOCKSTEP_ASSIGN_OR_RETURN(const TrialResult proposed_trial,
+                            run_long_trials(gang, sample, mode_count, proposed));
+  double halfway_error = stated_trial.halfway_error;
+  LOCKSTEP_RETURN_IF_ERROR(gang.communicator().broadcast(std::span(&halfway_error, 1), 0));
+  // With more rounds, the error may fall by as much as it changed in the second half of the trial.
+  const double attainable_error = stated_trial.error - std::abs(halfway_error - stated_trial.error);
+  if (kErrorTolerance * proposed_trial.error < attainable_error) return GeometryEvidence::kConfirmed;
+  LOCKSTEP_ASSIGN_OR_RETURN(const ObjectFocus focus, find_trial_focus(gang, stated_trial));
+  const bool is_undecided =
+      proposed_trial.error <= kErrorTolerance * stated_trial.error && focus.is_out_of_focus() &&
+      is_within_ratio(focus.position_scale / proposed.placement.position_scale, kScaleTolerance);
+  return is_undecided ? GeometryEvidence::kUndecided : GeometryEvidence::kNone;
+}
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,23 @@
+# The beam centre that was found was wrong
+
+The file tester found it. Frames normalized to 1 got the detector's centre and kept their hot pixels. A dark drift of 3 units moved the centre by 52 pixels.
+
+## Cause
+
+A pixel's weight was the logarithm of its integer part, and the screening's thresholds were in counts.
+
+## Fix
+
+The weight's unit follows each frame's beam intensity. Without a peak, a cropped scan fails and names `--beam-center`. The screening multiplies normalized
+frames by a power of two that makes their median positive pixel one count.
+
+Our first unit, an eighth of the beam's intensity, moved the measured Siemens star's centre from column 64 to 67.5, because its beam is uneven. At 1/256 it
+is 66.0, within the tolerance, but a drift counts again. Both profiles are now summed, and the coarse one is used only if they disagree.
+
+## Cost
+
+A second pass and allreduce in the screening, for normalized frames only.
+
+## Test
+
+`BeamLocatorTest.IgnoresTheUnitAndAFaintBackground` and `InputScreeningTest.ExcludesTheSamePixelsAndFramesInEveryUnit`.

@@ -1,0 +1,74 @@
+"""Scans of an independent forward model. LOCKSTEP_MODEL_SEEDS=FIRST,END selects more random scans."""
+
+import os
+
+import numpy as np
+import pytest
+
+from support.forward_model import make_scan, reconstruct_scan
+
+SEEDS = range(*map(int, os.environ.get("LOCKSTEP_MODEL_SEEDS", "0,4").split(",")))
+THICK_SAMPLE = dict(sample="smooth", phase=2.0, path="raster")
+PLAIN_SCAN = dict(sample="texture", phase=1.0, beam="lens", path="raster", photon_count=1e6, defocus_factor=1)
+# Short trials prefer another scale for each of these.
+MISLEADING_SCANS = [
+    (1060, dict(THICK_SAMPLE, defocus_factor=0.8)),
+    (1092, dict(THICK_SAMPLE, defocus_factor=None)),
+    (1018, dict(path="fly", photon_count=1e3, phase=0.15, defocus_factor=0.8)),
+    (1083, dict(sample="grating", path="raster", defocus_factor=None)),
+]
+
+
+@pytest.fixture
+def reconstruct(shared_cluster, tmp_path):
+    return lambda scan, *options: reconstruct_scan(shared_cluster, scan, tmp_path, *options)
+
+
+@pytest.mark.parametrize("seed, settings", MISLEADING_SCANS + [(seed, {}) for seed in SEEDS])
+def test_correct_scan_keeps_its_scale_and_axes(reconstruct, record_property, seed, settings):
+    report = reconstruct(make_scan(seed, **settings))
+    record_property("rejected_count", report["frame_counts"]["rejected"])
+    assert (report["model"]["position_scale"], report["model"]["position_axes"]) == (1, "x,y")
+
+
+def test_absorption_selects_the_mirrored_axis_for_a_probe_without_curvature(reconstruct):
+    scan = make_scan(1, **dict(PLAIN_SCAN, sample="spheres", beam="pinhole"))
+    scan.positions = scan.positions * (-1, 1)
+    assert reconstruct(scan)["model"]["position_axes"] == "x,-y"
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, reason="bright frames beside an absorbing sample are rejected as outliers"
+)
+def test_frames_beside_an_absorbing_sample_are_used(reconstruct):
+    scan = make_scan(0, **PLAIN_SCAN)
+    transmissions = np.array([0.03] * 9 + [0.15, 0.6, 1])
+    scan.frames = np.round(scan.frames * np.tile(transmissions, 12)[:, None, None]).astype(np.uint32)
+    assert reconstruct(scan, "--rounds", 1)["frame_counts"]["used"] == 144
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, reason="an integrating detector's frames are used after an early beam loss"
+)
+def test_frames_after_an_early_beam_loss_are_rejected(reconstruct):
+    scan = make_scan(0, **PLAIN_SCAN)
+    scan.frames[60:] = 0
+    scan.frames = np.float32(4 * scan.frames + np.random.default_rng(0).normal(size=scan.frames.shape))
+    assert reconstruct(scan, "--rounds", 1)["frame_counts"]["used"] == 60
+
+
+def test_undecided_scale_is_kept_and_reported(reconstruct):
+    scan = make_scan(83)
+    scan.positions = scan.positions * 0.85
+    report = reconstruct(scan, "--rounds", 100)
+    assert report["model"]["position_scale"] == 1
+    assert any("the scale of the image is uncertain" in warning for warning in report["warnings"])
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, reason="a wrong scale of a weak, low-dose scan is neither corrected nor reported"
+)
+def test_wrong_scale_at_a_low_dose_is_corrected_or_reported(reconstruct):
+    scan = make_scan(3)
+    scan.positions = scan.positions * 0.7
+    assert any("scale" in warning for warning in reconstruct(scan, "--rounds", 100)["warnings"])
