@@ -105,6 +105,8 @@ struct Stage {
   /// metadata.
   bool permits_repartitioning = false;
   RankResources rank_resources;
+  /// With `reserves_slots`, the reservation begins only when the streams among `inputs` are sealed.
+  bool defers_reservation = false;
 };
 
 struct Job {

@@ -100,6 +100,7 @@ Status JobUploader::add_stage(const Job& job, const Stage& stage, uint32_t progr
   message.set_max_infrastructure_failures(stage.max_infrastructure_failures);
   message.set_max_attempts(stage.max_attempts);
   message.set_reserves_slots(stage.reserves_slots);
+  message.set_defers_reservation(stage.defers_reservation);
   if (stage.rank_resources.core_count == 0)
     return make_error(ErrorCode::kInvalidArgument, "rank_resources.core_count must be at least 1");
   if (stage.rank_resources != RankResources()) {
