@@ -86,8 +86,9 @@ class GangCommunicator final : public RuntimeCommunicator {
     const CallerScope scope(engine_);
     LOCKSTEP_RETURN_IF_ERROR(context_.executor.status());
     Result<SharedBuffer> buffer = SharedBuffer();
-    LOCKSTEP_RETURN_IF_ERROR(
-        wait_for_task(allocate_for_node(context_, node_barrier_, size_bytes, buffer), nullptr));
+    LOCKSTEP_RETURN_IF_ERROR(run_node_barriers(NodeCallKind::kAllocation, [&] {
+      return allocate_for_node(context_, node_barrier_, size_bytes, buffer);
+    }));
     return buffer;
   }
 
@@ -95,7 +96,7 @@ class GangCommunicator final : public RuntimeCommunicator {
     const ScopedSpan span{timeline_, SpanKind::kCall, nullptr};
     const CallerScope scope(engine_);
     LOCKSTEP_RETURN_IF_ERROR(context_.executor.status());
-    return wait_for_task(pass_node_barrier(), nullptr);
+    return run_node_barriers(NodeCallKind::kBarrier, [this] { return pass_node_barrier(); });
   }
 
   Status run_on_first_ranks(uint32_t active_rank_count, const std::function<Status()>& body) override {
@@ -108,7 +109,8 @@ class GangCommunicator final : public RuntimeCommunicator {
     {
       const CallerScope scope(engine_);
       LOCKSTEP_RETURN_IF_ERROR(context_.executor.status());
-      LOCKSTEP_RETURN_IF_ERROR(wait_for_task(active_ranks_.begin_body(active_rank_count), nullptr));
+      LOCKSTEP_RETURN_IF_ERROR(run_node_barriers(
+          NodeCallKind::kRunOnFirstRanks, [&] { return active_ranks_.begin_body(active_rank_count); }));
     }
     const bool is_active = local_rank() < active_rank_count;
     const Status result = is_active ? body() : wait_for_active_ranks();
@@ -289,6 +291,16 @@ class GangCommunicator final : public RuntimeCommunicator {
         plan ? build_region_plan(context_, operation, *plan) : execute_collective(context_, operation);
     co_await task;
     ++completed_collective_count_;
+  }
+
+  /// Runs the task that `create_task` returns, and shows the call to the worker.
+  template <typename CreateTask>
+  Status run_node_barriers(NodeCallKind kind, CreateTask create_task) {
+    const uint64_t step = node_barrier_.step() + 1;
+    log_.set_node_call({.step = step, .kind = kind, .is_pending = true});
+    Status status = wait_for_task(create_task(), nullptr);
+    log_.set_node_call({.step = step, .kind = kind});
+    return status;
   }
 
   Task pass_node_barrier() { co_await node_barrier_.synchronize(); }

@@ -34,6 +34,8 @@ class OperationLog {
 
   void set_stall_timeout(Duration timeout) { page_.write_stall_timeout(topology_.local_rank, timeout); }
 
+  void set_node_call(NodeCallRecord record) { page_.write_node_call(topology_.local_rank, record); }
+
   void begin_wait(std::optional<uint32_t> awaited_peer = {}) {
     page_.write_waiting(topology_.local_rank, true, awaited_peer);
   }

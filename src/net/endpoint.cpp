@@ -55,6 +55,23 @@ Result<std::string> get_interface_address(const std::string& interface_name) {
                     interface_name, other_names);
 }
 
+std::vector<std::string> list_interface_addresses() {
+  ifaddrs* first_entry = nullptr;
+  if (::getifaddrs(&first_entry) != 0) return {};
+  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first_entry, ::freeifaddrs);
+  std::vector<std::string> addresses;
+  for (const ifaddrs* entry = first_entry; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr == nullptr || (entry->ifa_flags & IFF_LOOPBACK) != 0) continue;
+    const socklen_t size_bytes =
+        entry->ifa_addr->sa_family == AF_INET6 ? sizeof(sockaddr_in6) : sizeof(sockaddr_in);
+    char text[NI_MAXHOST];
+    if (::getnameinfo(entry->ifa_addr, size_bytes, text, sizeof(text), nullptr, 0, NI_NUMERICHOST) == 0 &&
+        std::string_view(text).find('%') == std::string_view::npos)
+      addresses.emplace_back(text);
+  }
+  return addresses;
+}
+
 std::string find_source_interface(const std::string& host) {
   const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
   addrinfo* target = nullptr;

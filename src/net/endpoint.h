@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "lockstep/status.h"
 
@@ -21,6 +22,9 @@ Result<Endpoint> parse_endpoint(std::string_view text);
 
 /// Returns the first IPv4 address of the network interface `interface_name`.
 Result<std::string> get_interface_address(const std::string& interface_name);
+
+/// Returns this machine's IP addresses, except those of loopback interfaces and link-local IPv6 addresses.
+std::vector<std::string> list_interface_addresses();
 
 /// Returns the interface with the IPv4 address from which this machine reaches `host`, or an empty string. It
 /// sends no packet to `host`, but blocks to resolve a name.

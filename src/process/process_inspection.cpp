@@ -12,7 +12,7 @@ namespace {
 
 constexpr size_t kMaximumProcFileSizeBytes = size_t{8} << 20;
 /// Bounds the time that one inspection takes from the control thread.
-constexpr size_t kMaximumInspectedProcessCount = 64;
+constexpr size_t kMaximumInspectedProcessCount = 1024;
 
 std::string read_proc_file(pid_t pid, std::string_view name) {
   Result<std::string> content = read_file(fmt::format("/proc/{}/{}", pid, name), kMaximumProcFileSizeBytes);
@@ -37,18 +37,64 @@ bool is_suspended(pid_t pid, std::string_view state) {
   return wait_channel == "__refrigerator" || wait_channel == "do_freezer_trap";
 }
 
-}  // namespace
+std::vector<std::filesystem::path> list_proc_directory(pid_t pid, std::string_view name) {
+  std::vector<std::filesystem::path> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/{}", pid, name), error);
+       !error && entry != std::filesystem::directory_iterator(); entry.increment(error))
+    paths.push_back(entry->path());
+  return paths;
+}
 
-std::vector<pid_t> list_children(pid_t pid) {
-  const std::string text = read_proc_file(pid, fmt::format("task/{}/children", pid));
-  std::vector<pid_t> children;
+void append_thread_children(pid_t pid, std::string_view thread_id, std::vector<pid_t>& children) {
+  const std::string text = read_proc_file(pid, fmt::format("task/{}/children", thread_id));
   const char* const end = text.data() + text.size();
   for (const char* position = text.data(); position < end; ++position) {
     pid_t child = 0;
     position = std::from_chars(position, end, child).ptr;
     if (child > 0) children.push_back(child);
   }
+}
+
+/// Returns `pid` and its descendants, parents first.
+std::vector<pid_t> list_process_tree(pid_t pid) {
+  std::vector<pid_t> pids{pid};
+  for (size_t index = 0; index < pids.size() && pids.size() < kMaximumInspectedProcessCount; ++index) {
+    const std::vector<pid_t> children = list_children(pids[index]);
+    pids.insert(pids.end(), children.begin(), children.end());
+  }
+  pids.resize(std::min(pids.size(), kMaximumInspectedProcessCount));
+  return pids;
+}
+
+}  // namespace
+
+std::vector<pid_t> list_main_thread_children(pid_t pid) {
+  std::vector<pid_t> children;
+  append_thread_children(pid, std::to_string(pid), children);
   return children;
+}
+
+std::vector<pid_t> list_children(pid_t pid) {
+  std::vector<pid_t> children;
+  for (const std::filesystem::path& thread : list_proc_directory(pid, "task"))
+    append_thread_children(pid, thread.filename().native(), children);
+  return children;
+}
+
+std::vector<uint64_t> list_socket_inodes(pid_t pid) {
+  constexpr std::string_view kPrefix = "socket:[";
+  std::vector<uint64_t> inodes;
+  for (const pid_t member_pid : list_process_tree(pid)) {
+    for (const std::filesystem::path& link : list_proc_directory(member_pid, "fd")) {
+      // Unlike stat, this cannot block on the file system of an open file.
+      std::error_code error;
+      const std::string target = std::filesystem::read_symlink(link, error);
+      if (target.starts_with(kPrefix))
+        std::from_chars(target.data() + kPrefix.size(), target.data() + target.size(), inodes.emplace_back());
+    }
+  }
+  return inodes;
 }
 
 std::optional<ThreadUsage> read_main_thread_usage(pid_t pid) {
@@ -68,14 +114,10 @@ std::optional<ThreadUsage> read_main_thread_usage(pid_t pid) {
 }
 
 std::optional<SuspendedProcess> find_suspended_process(pid_t pid) {
-  std::vector<pid_t> pids{pid};
-  for (size_t index = 0; index < std::min(pids.size(), kMaximumInspectedProcessCount); ++index) {
-    const std::string status = read_proc_file(pids[index], "status");
-    if (is_suspended(pids[index], find_entry(status, '\n', "State:\t").value_or(""))) {
-      return SuspendedProcess{pids[index], find_entry(status, '\n', "voluntary_ctxt_switches:").value_or("")};
-    }
-    const std::vector<pid_t> children = list_children(pids[index]);
-    pids.insert(pids.end(), children.begin(), children.end());
+  for (const pid_t member_pid : list_process_tree(pid)) {
+    const std::string status = read_proc_file(member_pid, "status");
+    if (is_suspended(member_pid, find_entry(status, '\n', "State:\t").value_or("")))
+      return SuspendedProcess{member_pid, find_entry(status, '\n', "voluntary_ctxt_switches:").value_or("")};
   }
   return std::nullopt;
 }

@@ -11,7 +11,11 @@
 namespace lockstep {
 
 /// Returns the children of the main thread of `pid`, which include the orphans that it has inherited.
+std::vector<pid_t> list_main_thread_children(pid_t pid);
+/// Returns the children of all threads of `pid`.
 std::vector<pid_t> list_children(pid_t pid);
+/// Returns the inode numbers of the sockets that `pid` and its descendants have open.
+std::vector<uint64_t> list_socket_inodes(pid_t pid);
 
 struct ThreadUsage {
   bool is_runnable = false;  ///< The thread runs, or waits for a CPU.

@@ -130,7 +130,7 @@ void ProcessSupervisor::reap_children() {
 }
 
 void ProcessSupervisor::kill_unowned_orphans() {
-  for (const pid_t pid : list_children(getpid())) {
+  for (const pid_t pid : list_main_thread_children(getpid())) {
     if (children_.contains(pid)) continue;
     const auto [orphan, is_new] = orphans_.try_emplace(pid, ScopeRange{1, last_scope_id_});
     ScopeRange& scopes = orphan->second;

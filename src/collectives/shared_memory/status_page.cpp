@@ -31,8 +31,18 @@ struct alignas(64) RankEntry {
   std::array<StoredRecord, StatusPage::kHistoryLength> history;
   std::atomic<Duration> stall_timeout;
   std::atomic<uint32_t> is_idle;
+  std::atomic<uint64_t> completed_call_count;
+  std::atomic<uint64_t> packed_node_call;
 };
 static_assert(sizeof(RankEntry) == 1088);
+
+uint64_t pack_node_call(NodeCallRecord record) {
+  return record.step << 3 | static_cast<uint64_t>(record.kind) << 1 | (record.is_pending ? 1 : 0);
+}
+
+NodeCallRecord unpack_node_call(uint64_t packed) {
+  return {packed >> 3, static_cast<NodeCallKind>(packed >> 1 & 3), (packed & 1) != 0};
+}
 
 struct KindFormat {
   std::string_view name;
@@ -67,6 +77,7 @@ static_assert(std::size(kKindFormats) == static_cast<size_t>(OperationKind::kNod
 constexpr std::string_view kTypeNames[] = {"byte",    "int32",   "uint32",    "int64",     "uint64",
                                            "float32", "float64", "complex64", "complex128"};
 constexpr std::string_view kReductionNames[] = {"sum", "product", "minimum", "maximum"};
+constexpr std::string_view kNodeCallNames[] = {"node_barrier", "allocate_node_buffer", "run_on_first_ranks"};
 
 std::string_view get_name(std::span<const std::string_view> names, size_t index) {
   return index < names.size() ? names[index] : "invalid";
@@ -117,6 +128,10 @@ std::string_view get_operation_name(OperationKind kind) {
   return kKindFormats[static_cast<size_t>(kind)].name;
 }
 
+std::string_view get_node_call_name(NodeCallKind kind) {
+  return get_name(kNodeCallNames, static_cast<size_t>(kind));
+}
+
 std::string describe_arguments(const OperationArguments& arguments) {
   const auto kind_index = static_cast<size_t>(arguments.kind);
   if (kind_index >= std::size(kKindFormats)) return fmt::format("invalid operation {}", kind_index);
@@ -146,12 +161,17 @@ Result<StatusPage> StatusPage::map_file(int descriptor, uint32_t local_rank_coun
 RankStatus StatusPage::read_status(uint32_t local_rank) const {
   const RankEntry& entry = get_entry(mapping_, local_rank);
   if (local_rank > 0 && entry.is_idle) {
-    const OperationRecord entered = read_status(0).entered;
-    return {.entered = entered, .completed_sequence_number = entered.sequence_number, .is_waiting = true};
+    const RankStatus first = read_status(0);
+    return {.entered = first.entered,
+            .completed_sequence_number = first.entered.sequence_number,
+            .is_waiting = true,
+            .completed_call_count = first.completed_call_count};
   }
   RankStatus status{.completed_sequence_number = entry.completed_sequence_number,
                     .is_waiting = entry.is_waiting != 0,
-                    .stall_timeout = entry.stall_timeout};
+                    .stall_timeout = entry.stall_timeout,
+                    .completed_call_count = entry.completed_call_count,
+                    .node_call = unpack_node_call(entry.packed_node_call)};
   if (const uint32_t peer_plus_one = entry.awaited_peer_plus_one) status.awaited_peer = peer_plus_one - 1;
   for (int attempt = 0; attempt < kMaximumReadAttemptCount; ++attempt) {
     if (const auto record = find_record(local_rank, entry.entered_sequence_number)) {
@@ -172,6 +192,19 @@ std::optional<OperationRecord> StatusPage::find_record(uint32_t local_rank, uint
   return record;
 }
 
+std::optional<uint32_t> StatusPage::find_missing_local_rank(uint32_t local_rank) const {
+  const NodeCallRecord call = unpack_node_call(get_entry(mapping_, local_rank).packed_node_call);
+  if (!call.is_pending) return std::nullopt;
+  for (uint32_t other_rank = 0; other_rank < mapping_.bytes().size() / sizeof(RankEntry); ++other_rank) {
+    const RankEntry& other = get_entry(mapping_, other_rank);
+    const NodeCallRecord other_call = unpack_node_call(other.packed_node_call);
+    const bool has_entered =
+        other_call.step == call.step ? other_call.kind == call.kind : other_call.step > call.step;
+    if (!has_entered && !other.is_idle) return other_rank;
+  }
+  return std::nullopt;
+}
+
 void StatusPage::write_entered(uint32_t local_rank, const OperationRecord& record) {
   RankEntry& entry = get_entry(mapping_, local_rank);
   StoredRecord& stored = entry.history[record.sequence_number % kHistoryLength];
@@ -184,11 +217,17 @@ void StatusPage::write_entered(uint32_t local_rank, const OperationRecord& recor
 }
 
 void StatusPage::write_completed(uint32_t local_rank, uint64_t sequence_number) {
-  get_entry(mapping_, local_rank).completed_sequence_number.store(sequence_number, std::memory_order_release);
+  RankEntry& entry = get_entry(mapping_, local_rank);
+  entry.completed_sequence_number.store(sequence_number, std::memory_order_release);
+  entry.completed_call_count.store(entry.completed_call_count + 1, std::memory_order_release);
 }
 
 void StatusPage::write_stall_timeout(uint32_t local_rank, Duration timeout) {
   get_entry(mapping_, local_rank).stall_timeout.store(timeout, std::memory_order_release);
+}
+
+void StatusPage::write_node_call(uint32_t local_rank, NodeCallRecord record) {
+  get_entry(mapping_, local_rank).packed_node_call.store(pack_node_call(record), std::memory_order_release);
 }
 
 void StatusPage::write_idle(uint32_t local_rank, bool is_idle) {

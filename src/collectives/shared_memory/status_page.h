@@ -65,6 +65,18 @@ struct OperationRecord {
   OperationArguments arguments;
 };
 
+/// The calls that involve only the ranks of one node, and therefore have no sequence number.
+enum class NodeCallKind : uint8_t { kBarrier, kAllocation, kRunOnFirstRanks };
+
+/// Accepts any value.
+std::string_view get_node_call_name(NodeCallKind kind);
+
+struct NodeCallRecord {
+  uint64_t step = 0;  ///< The step of the node's barrier with which the call begins; 0 before any call.
+  NodeCallKind kind = NodeCallKind::kBarrier;
+  bool is_pending = false;
+};
+
 /// Ranks disagree if their hashes differ at one sequence number. While a rank has an incomplete operation,
 /// the ranks that have not entered it are the missing ones.
 struct RankStatus {
@@ -74,6 +86,8 @@ struct RankStatus {
   bool is_waiting = false;
   std::optional<uint32_t> awaited_peer;  ///< The other rank, if it waits for a send or a receive.
   Duration stall_timeout{};              ///< The argument of Communicator::set_stall_timeout.
+  uint64_t completed_call_count = 0;     ///< Also of the calls that have no sequence number.
+  NodeCallRecord node_call;              ///< The latest one that the rank has entered.
 };
 
 /// Each rank writes its own entry from one thread. Reads never block, whatever state a writer is in.
@@ -86,11 +100,14 @@ class StatusPage {
   RankStatus read_status(uint32_t local_rank) const;
   /// Returns nothing unless the operation is among the last kHistoryLength that the rank has entered.
   std::optional<OperationRecord> find_record(uint32_t local_rank, uint64_t sequence_number) const;
+  /// Returns a local rank that has not entered the node call in which `local_rank` waits.
+  std::optional<uint32_t> find_missing_local_rank(uint32_t local_rank) const;
 
   void write_entered(uint32_t local_rank, const OperationRecord& record);
   void write_completed(uint32_t local_rank, uint64_t sequence_number);
   void write_waiting(uint32_t local_rank, bool is_waiting, std::optional<uint32_t> awaited_peer = {});
   void write_stall_timeout(uint32_t local_rank, Duration timeout);
+  void write_node_call(uint32_t local_rank, NodeCallRecord record);
   /// While a rank is idle in run_on_first_ranks, readers see it wait after the operations of local rank 0.
   void write_idle(uint32_t local_rank, bool is_idle);
 

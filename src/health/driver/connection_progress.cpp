@@ -1,12 +1,26 @@
 #include "health/driver/connection_progress.h"
 
+#include <arpa/inet.h>
+#include <linux/inet_diag.h>
+#include <linux/rtnetlink.h>
+#include <linux/sock_diag.h>
+#include <linux/sockios.h>
 #include <linux/tcp.h>
-#include <netinet/in.h>
+#include <sys/ioctl.h>
 
 #include <array>
+#include <cstring>
 
 namespace lockstep {
 namespace {
+
+// The TCP states of <netinet/tcp.h>, which conflicts with <linux/tcp.h>.
+constexpr uint8_t kEstablishedState = 1;
+constexpr uint8_t kSynSentState = 2;
+/// Window probes can be up to 120 s apart, so the loss of one or two is no evidence of a cut.
+constexpr uint32_t kMinimumUnansweredProbeCount = 3;
+/// netlink(7): the kernel sends a dump in datagrams of at most this size.
+constexpr size_t kDumpBufferSizeBytes = size_t{32} << 10;
 
 /// tcpi_snd_wnd exists from Linux 5.4 on. Earlier headers lack it, and earlier kernels leave it zero.
 union TcpStatistics {
@@ -16,19 +30,104 @@ union TcpStatistics {
   tcp_info info;
 };
 
+TcpSample make_sample(const TcpStatistics& statistics, uint32_t queued_size_bytes) {
+  const tcp_info& info = statistics.info;
+  const bool is_connecting = info.tcpi_state == kSynSentState;
+  const bool has_open_window = statistics.words[TcpStatistics::kSendWindowIndex] > 0;
+  return {.acknowledged_size_bytes = info.tcpi_bytes_acked,
+          .queued_size_bytes = queued_size_bytes,
+          .unanswered_probe_count = info.tcpi_probes,
+          .has_segments_in_flight = is_connecting || (info.tcpi_unacked > 0 && has_open_window),
+          .is_closed = !is_connecting && info.tcpi_state != kEstablishedState};
+}
+
+std::string format_peer_address(const inet_diag_msg& description) {
+  in6_addr address{};
+  std::memcpy(&address, description.id.idiag_dst, sizeof(address));
+  char text[INET6_ADDRSTRLEN] = {};
+  if (description.idiag_family == AF_INET6 && IN6_IS_ADDR_V4MAPPED(&address)) {
+    ::inet_ntop(AF_INET, &description.id.idiag_dst[3], text, sizeof(text));
+  } else {
+    ::inet_ntop(description.idiag_family, &address, text, sizeof(text));
+  }
+  return text;
+}
+
+void add_sending_socket(nlmsghdr& header, std::map<uint64_t, SendingSocket>& sockets) {
+  auto* description = static_cast<inet_diag_msg*>(NLMSG_DATA(&header));
+  // A SYN counts as one queued byte.
+  if (description->idiag_wqueue == 0) return;
+  TcpStatistics statistics{};
+  auto size_bytes = static_cast<int>(NLMSG_PAYLOAD(&header, sizeof(*description)));
+  for (auto* attribute = reinterpret_cast<rtattr*>(description + 1); RTA_OK(attribute, size_bytes);
+       attribute = RTA_NEXT(attribute, size_bytes)) {
+    if (attribute->rta_type != INET_DIAG_INFO) continue;
+    std::memcpy(&statistics, RTA_DATA(attribute),
+                std::min<size_t>(RTA_PAYLOAD(attribute), sizeof(statistics)));
+  }
+  sockets[description->idiag_inode] = {format_peer_address(*description),
+                                       make_sample(statistics, description->idiag_wqueue)};
+}
+
+/// See sock_diag(7).
+Status dump_sending_sockets(uint8_t family, std::map<uint64_t, SendingSocket>& sockets) {
+  const FileDescriptor netlink(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
+  struct Request {
+    nlmsghdr header;
+    inet_diag_req_v2 selection;
+  };
+  const Request request{{.nlmsg_len = sizeof(Request),
+                         .nlmsg_type = SOCK_DIAG_BY_FAMILY,
+                         .nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP},
+                        {.sdiag_family = family,
+                         .sdiag_protocol = IPPROTO_TCP,
+                         .idiag_ext = 1U << (INET_DIAG_INFO - 1),
+                         .idiag_states = 1U << kEstablishedState | 1U << kSynSentState}};
+  if (!netlink.is_valid() || ::send(netlink.get(), &request, sizeof(request), 0) < 0)
+    return make_errno_error("request the list of TCP sockets");
+  alignas(nlmsghdr) std::array<char, kDumpBufferSizeBytes> buffer;
+  while (true) {
+    ssize_t size_bytes = ::recv(netlink.get(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+    if (size_bytes <= 0) return make_errno_error("read the list of TCP sockets");
+    for (auto* header = reinterpret_cast<nlmsghdr*>(buffer.data()); NLMSG_OK(header, size_bytes);
+         header = NLMSG_NEXT(header, size_bytes)) {
+      if (header->nlmsg_type == NLMSG_DONE) return {};
+      if (header->nlmsg_type == NLMSG_ERROR)
+        return make_error(ErrorCode::kUnavailable, "the kernel lists no TCP sockets; it needs tcp_diag");
+      add_sending_socket(*header, sockets);
+    }
+  }
+}
+
 }  // namespace
 
-Duration ConnectionProgress::measure_stall(Duration active_time) {
+TcpSample sample_connection(const FileDescriptor& socket) {
   TcpStatistics statistics{};
-  const tcp_info& info = statistics.info;
   socklen_t size_bytes = sizeof(statistics);
-  if (::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &statistics, &size_bytes) != 0) return {};
-  const bool has_delivered =
-      std::exchange(acknowledged_size_bytes, info.tcpi_bytes_acked) != info.tcpi_bytes_acked;
-  const bool is_waiting = (info.tcpi_unacked > 0 && statistics.words[TcpStatistics::kSendWindowIndex] > 0) ||
-                          info.tcpi_probes > 0;
-  if (has_delivered || !is_waiting) progress_time = active_time;
-  return active_time - progress_time;
+  int queued_size_bytes = 0;
+  if (::getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &statistics, &size_bytes) != 0 ||
+      ::ioctl(socket.get(), SIOCOUTQ, &queued_size_bytes) != 0)
+    return {};
+  return make_sample(statistics, queued_size_bytes);
+}
+
+Result<std::map<uint64_t, SendingSocket>> list_sending_sockets() {
+  std::map<uint64_t, SendingSocket> sockets;
+  LOCKSTEP_RETURN_IF_ERROR(dump_sending_sockets(AF_INET, sockets));
+  LOCKSTEP_RETURN_IF_ERROR(dump_sending_sockets(AF_INET6, sockets));
+  return sockets;
+}
+
+void ConnectionProgress::add_sample(const TcpSample& sample, Duration active_time) {
+  const bool has_delivered = std::exchange(acknowledged_size_bytes_, sample.acknowledged_size_bytes) !=
+                             sample.acknowledged_size_bytes;
+  // Without queued bytes, a probe is a keepalive.
+  const bool has_sent = sample.has_segments_in_flight || sample.is_closed;
+  const bool is_waiting = sample.queued_size_bytes > 0 && (has_sent || sample.unanswered_probe_count > 0);
+  is_transferring_ = has_delivered || is_waiting;
+  if (has_delivered || !is_waiting) progress_time_ = active_time;
+  const bool has_evidence = has_sent || sample.unanswered_probe_count >= kMinimumUnansweredProbeCount;
+  stall_duration_ = has_evidence ? active_time - progress_time_ : Duration{};
 }
 
 }  // namespace lockstep

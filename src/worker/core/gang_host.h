@@ -27,6 +27,8 @@ class GangHost {
   /// Called in every tick. Returns a node to which a connection of the tree or of a rank has delivered
   /// nothing for `timeout`, although it has bytes to send and an open window.
   virtual std::optional<uint32_t> find_stalled_connection(Duration active_time, Duration timeout) = 0;
+  /// Whether bytes that the rank has sent are on their way to another node.
+  virtual bool is_transferring(uint32_t /*local_rank*/) const { return false; }
 
   /// Creates the local ranks, which do not yet enter user code. Leads to handle_ranks_launched.
   virtual void launch_ranks() = 0;
@@ -43,7 +45,7 @@ class GangHost {
   /// Leads to handle_ranks_stopped.
   virtual void stop_ranks(bool is_committed) = 0;
 
-  /// Returns a value that changes whenever the rank makes progress in a collective, send or receive.
+  /// Returns a value that changes whenever the rank begins to wait in a call or completes one.
   virtual uint64_t get_progress_count(uint32_t local_rank) const = 0;
   virtual proto::CollectiveStatus get_collective_status(uint32_t local_rank) const = 0;
   /// Called only for a rank that has made no progress since the previous tick.

@@ -176,6 +176,8 @@ void GangMachine::handle_child_message(size_t child_index, proto::PeerMessage& m
     if (!launched_subtrees_.insert(topology_.children()[child_index]).second) return;
     for (const auto& [name, seconds] : message.subtree_launched().phase_seconds())
       record_phase(name, seconds);
+    const auto& node_indices = message.subtree_launched().node_indices_by_address();
+    node_indices_by_address_.insert(node_indices.begin(), node_indices.end());
     advance_start_fence();
   } else if (message.has_fence_entered()) {
     exchange_.add_child_entries(child_index, std::move(*message.mutable_fence_entered()));
@@ -192,6 +194,7 @@ void GangMachine::handle_parent_message(proto::PeerMessage& message) {
       distribute_data(message);
     } else if (message.has_start_ranks() && data_) {
       master_port_ = message.start_ranks().master_port();
+      node_indices_by_address_ = message.start_ranks().node_indices_by_address();
       pass_start_fence();
     }
   } else if (message.fence_completed().sequence_number() == exchange_.get_completed_count() + 1) {
@@ -214,6 +217,7 @@ void GangMachine::advance_start_fence() {
   if (topology_.is_root()) return pass_start_fence();
   proto::PeerMessage message;
   *message.mutable_subtree_launched()->mutable_phase_seconds() = wire_up_report_.phase_seconds();
+  *message.mutable_subtree_launched()->mutable_node_indices_by_address() = node_indices_by_address_;
   send_to_peer(topology_.parent(), message);
 }
 
@@ -222,10 +226,16 @@ void GangMachine::pass_start_fence() {
   launch_report_.set_has_passed_start_fence(true);
   proto::PeerMessage message;
   message.mutable_start_ranks()->set_master_port(master_port_);
+  *message.mutable_start_ranks()->mutable_node_indices_by_address() = node_indices_by_address_;
   send_to_children(message);
   if (topology_.is_root()) report_wire_up();
   if (!definition_->program().uses_runtime()) peers_.add_all_links(clock_.get_active_time());
   host_->start_ranks(std::move(*data_));
+}
+
+std::optional<uint32_t> GangMachine::find_node_with_address(const std::string& address) const {
+  const auto entry = node_indices_by_address_.find(address);
+  return entry == node_indices_by_address_.end() ? std::nullopt : std::optional(entry->second);
 }
 
 void GangMachine::report_wire_up() {

@@ -76,6 +76,11 @@ class GangMachine {
   /// The root sets the port before its ranks are launched. The other nodes have it after the start fence.
   void set_master_port(uint32_t port) { master_port_ = port; }
   uint32_t master_port() const { return master_port_; }
+  /// Call before the local ranks are launched. All nodes know the IP address after the start fence.
+  void add_local_address(const std::string& address) {
+    node_indices_by_address_[address] = topology_.node_index();
+  }
+  std::optional<uint32_t> find_node_with_address(const std::string& address) const;
 
   Duration get_connection_timeout() const { return monitor_.get_timeouts().link_timeout; }
   State state() const { return state_; }
@@ -86,6 +91,9 @@ class GangMachine {
   const proto::DefineStage& definition() const { return *definition_; }
   const GangTopology& topology() const { return topology_; }
   const proto::GangLaunched& get_launch_report() const { return launch_report_; }
+  bool has_isolation_failure() const {
+    return failure_ && failure_->cause().kind() == proto::AbortCause::KIND_WORKER_ISOLATED;
+  }
 
  private:
   std::optional<proto::Failure> detect_silence();
@@ -129,6 +137,7 @@ class GangMachine {
   std::set<uint32_t> launched_subtrees_;  ///< Children, and this node for its own ranks.
   proto::GangWiredUp wire_up_report_;
   uint32_t master_port_ = 0;
+  google::protobuf::Map<std::string, uint32_t> node_indices_by_address_;
 
   KeyValueExchange exchange_;
   VoteCollector votes_;

@@ -1,5 +1,7 @@
 #include "worker/core/rank_progress.h"
 
+#include "health/timeouts.h"
+
 namespace lockstep {
 namespace {
 
@@ -28,6 +30,12 @@ StallReport RankProgress::collect_stalls(const GangHost& host, Duration active_t
     group.mutable_state()->set_is_blocked_in_user_code(rank.user_code_duration >= kBlockedRankDuration);
     if (activity.stall_timeout > Duration() && rank.user_code_duration >= activity.stall_timeout)
       group.mutable_state()->set_exceeded_stall_timeout_seconds(to_seconds(activity.stall_timeout));
+    if (rank.has_finished) {
+      if (host.is_transferring(local_rank)) rank.last_transfer_time = active_time;
+      // The lease bounds the age of a receiver's state at the root.
+      group.mutable_state()->set_has_delivered_messages(active_time - rank.last_transfer_time >=
+                                                        kGangLeaseDuration);
+    }
     group.add_ranks(topology_.first_local_rank() + local_rank);
     group.set_stalled_seconds(to_seconds(active_time - rank.last_event_time));
     add_stalled_ranks(report, group);

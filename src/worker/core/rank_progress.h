@@ -15,7 +15,10 @@ class RankProgress {
       : topology_(topology), exchange_(exchange), votes_(votes), ranks_(topology.local_rank_count()) {}
 
   void record_checkpoint(uint32_t local_rank) { ++ranks_[local_rank].checkpoint_count; }
-  void record_finish(uint32_t local_rank) { ranks_[local_rank].has_finished = true; }
+  void record_finish(uint32_t local_rank) {
+    ranks_[local_rank].has_finished = true;
+    ranks_[local_rank].last_transfer_time = last_tick_time_;
+  }
   bool has_finished(uint32_t local_rank) const { return ranks_[local_rank].has_finished; }
   bool has_pending_checkpoint(uint32_t local_rank) const {
     return ranks_[local_rank].checkpoint_count > votes_.get_acknowledged_count();
@@ -30,6 +33,7 @@ class RankProgress {
     Duration last_event_time{};
     uint64_t checkpoint_count = 0;
     bool has_finished = false;
+    Duration last_transfer_time{};     ///< Of a finished rank's messages.
     Duration user_code_duration{};     ///< Since the last event, without the waits for a CPU.
     std::optional<Duration> cpu_time;  ///< At the previous tick, if the rank was in its own code.
   };

@@ -10,8 +10,10 @@ namespace {
 
 /// Bounds the ranks of one group that an error message names.
 constexpr int kMaximumListedRankCount = 16;
-/// Data that a rank sent before it finished may still be in transit for this long.
+/// A late receiver opens its TCP window, after which the messages of a finished rank continue in this time.
 constexpr double kFinishedPeerTimeoutSeconds = 5;
+/// A broadcast can complete before all ranks have entered it, so a different order need not be a deadlock.
+constexpr double kNodeCallMismatchDelaySeconds = 2;
 
 /// An operation that a group has entered, and that completes only when all ranks have entered it.
 struct GangOperation {
@@ -122,10 +124,36 @@ std::optional<proto::Failure> find_missing_ranks(const StallReport& report, cons
       missing.ranks(0));
 }
 
-bool has_rank_finished(const StallReport& report, uint32_t rank) {
-  return std::ranges::any_of(report, [rank](const proto::StalledRanks& group) {
-    return group.state().has_finished() && std::ranges::count(group.ranks(), rank) > 0;
+/// Returns the default state if `rank` is not stalled.
+const proto::RankState& find_rank_state(const StallReport& report, uint32_t rank) {
+  const auto group = std::ranges::find_if(report, [rank](const proto::StalledRanks& candidate) {
+    return std::ranges::count(candidate.ranks(), rank) > 0;
   });
+  return group == report.end() ? proto::RankState::default_instance() : group->state();
+}
+
+/// `group` waits in a node call. Its state and that of the awaited rank are from the same tick of one node.
+std::optional<proto::Failure> find_node_call_mismatch(const StallReport& report,
+                                                      const proto::StalledRanks& group) {
+  const proto::CollectiveStatus& status = group.state().collectives();
+  const proto::RankState& other = find_rank_state(report, status.awaited_rank());
+  if (group.stalled_seconds() < kNodeCallMismatchDelaySeconds) return std::nullopt;
+  if (other.has_finished()) {
+    return make_user_failure(
+        make_error(ErrorCode::kFailedPrecondition, "rank {} exited with status 0 while {} waited in {}",
+                   status.awaited_rank(), describe_ranks(group), status.node_call()),
+        status.awaited_rank());
+  }
+  const proto::CollectiveStatus& other_status = other.collectives();
+  const uint64_t sequence_number = other_status.completed_count() + 1;
+  if (sequence_number > other_status.entered_count() || sequence_number <= status.entered_count() ||
+      other_status.has_awaited_rank())
+    return std::nullopt;
+  return make_user_failure(
+      make_error(ErrorCode::kInvalidArgument, "collective mismatch: {} called {}, but rank {} called {}",
+                 describe_ranks(group), status.node_call(), status.awaited_rank(),
+                 describe_collective(other_status, sequence_number)),
+      group.ranks(0));
 }
 
 std::optional<proto::Failure> find_blocked_transfer(const StallReport& report,
@@ -140,8 +168,10 @@ std::optional<proto::Failure> find_blocked_transfer(const StallReport& report,
                    describe_collective(status, status.completed_count() + 1)),
         group.ranks(0));
   }
-  if (group.stalled_seconds() >= kFinishedPeerTimeoutSeconds &&
-      has_rank_finished(report, status.awaited_rank())) {
+  if (!status.node_call().empty()) {
+    if (auto failure = find_node_call_mismatch(report, group)) return failure;
+  } else if (group.stalled_seconds() >= kFinishedPeerTimeoutSeconds && !status.is_runnable() &&
+             find_rank_state(report, status.awaited_rank()).has_delivered_messages()) {
     return make_user_failure(
         make_error(ErrorCode::kFailedPrecondition,
                    "rank {} exited with status 0 while {} waited for it in a send or receive",
@@ -150,9 +180,9 @@ std::optional<proto::Failure> find_blocked_transfer(const StallReport& report,
   }
   if (!has_timed_out) return std::nullopt;
   return make_user_failure(
-      make_error(ErrorCode::kDeadlineExceeded,
-                 "collective timeout of {} s: {} waited for rank {} in a send or receive",
-                 to_seconds(timeout), describe_ranks(group), status.awaited_rank()),
+      make_error(ErrorCode::kDeadlineExceeded, "collective timeout of {} s: {} waited for rank {} in {}",
+                 to_seconds(timeout), describe_ranks(group), status.awaited_rank(),
+                 status.node_call().empty() ? "a send or receive" : status.node_call()),
       status.awaited_rank());
 }
 

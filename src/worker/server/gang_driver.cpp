@@ -5,6 +5,7 @@
 #include "worker/core/failure.h"
 #include "worker/server/gang_network.h"
 #include "worker/server/job_isolation.h"
+#include "worker/server/library_connections.h"
 #include "worker/server/process_setup.h"
 #include "worker/server/program_cache.h"
 #include "worker/server/rank_launcher.h"
@@ -28,6 +29,7 @@ class GangDriver final : public GangHost {
       end_phase("first_barrier");
       machine_.handle_first_barrier(phase_seconds_);
     };
+    data_.has_closed_link = [this](uint32_t local_rank) { return network_->has_closed_link(local_rank); };
     for (uint32_t local_rank = 0; local_rank < machine.topology().local_rank_count(); ++local_rank) {
       ranks_.emplace_back(context, machine, data_, local_rank,
                           std::bind_front(&GangDriver::handle_rank_exit, this, local_rank));
@@ -39,8 +41,12 @@ class GangDriver final : public GangHost {
   }
 
   std::optional<uint32_t> find_stalled_connection(Duration active_time, Duration timeout) override {
-    return network_->find_stalled_connection(active_time, timeout);
+    const std::optional<uint32_t> node_index = network_->find_stalled_connection(active_time, timeout);
+    if (node_index || !library_connections_) return node_index;
+    return library_connections_->find_stalled_connection(active_time, timeout);
   }
+
+  bool is_transferring(uint32_t local_rank) const override { return network_->is_transferring(local_rank); }
 
   void launch_ranks() override {
     const GangTopology& topology = machine_.topology();
@@ -104,7 +110,8 @@ class GangDriver final : public GangHost {
 
   uint64_t get_progress_count(uint32_t local_rank) const override {
     const RankStatus status = status_page_->read_status(local_rank);
-    return 2 * (status.entered.sequence_number + status.completed_sequence_number) +
+    return 2 * (status.entered.sequence_number + status.completed_sequence_number +
+                status.completed_call_count + ranks_[local_rank].get_request_count()) +
            (status.is_waiting ? 1 : 0);
   }
 
@@ -125,8 +132,14 @@ class GangDriver final : public GangHost {
     // A rank that computes while an asynchronous collective is incomplete waits for no other rank.
     status.set_completed_count(rank_status.is_waiting ? rank_status.completed_sequence_number
                                                       : entered_count);
-    if (rank_status.is_waiting && rank_status.awaited_peer)
+    if (rank_status.is_waiting && rank_status.awaited_peer) {
       status.set_awaited_rank(*rank_status.awaited_peer);
+      status.set_is_runnable(ranks_[local_rank].get_activity().is_runnable);
+    } else if (const std::optional<uint32_t> missing_rank =
+                   status_page_->find_missing_local_rank(local_rank)) {
+      status.set_awaited_rank(machine_.topology().first_local_rank() + *missing_rank);
+      status.set_node_call(std::string(get_node_call_name(rank_status.node_call.kind)));
+    }
     for (uint64_t age = 0; age < std::min(entered_count, kReportedCallCount); ++age) {
       const std::optional<OperationRecord> record =
           status_page_->find_record(local_rank, entered_count - age);
@@ -177,10 +190,21 @@ class GangDriver final : public GangHost {
     launch.environment["LOCKSTEP_RANK_COUNT"] = std::to_string(machine_.topology().rank_count());
     launch.environment["LOCKSTEP_LOCAL_RANK_COUNT"] = std::to_string(ranks_.size());
     launch.environment["LOCKSTEP_ATTEMPT_NUMBER"] = std::to_string(machine_.launch().attempt_number());
+    if (!definition.program().uses_runtime() &&
+        count_host_ranks(machine_.launch()) < machine_.topology().rank_count())
+      library_connections_.emplace(machine_, [this] { return list_running_pids(); });
     const auto create_launcher =
         definition.program().uses_runtime() ? create_template_launcher : create_plain_launcher;
     launcher_ = create_launcher(std::move(launch));
     return launcher_->create_processes();
+  }
+
+  std::vector<pid_t> list_running_pids() {
+    std::vector<pid_t> pids;
+    for (RankSession& rank : ranks_) {
+      if (rank.process().is_running()) pids.push_back(rank.process().pid());
+    }
+    return pids;
   }
 
   void report_launch() {
@@ -221,7 +245,6 @@ class GangDriver final : public GangHost {
 
   void handle_rank_exit(uint32_t local_rank, ProcessExit exit) {
     if (!machine_.is_active()) return deferred_.post([this] { release_if_exited(); });
-    network_->close_rank_links(local_rank);
     const Status status = exit.is_success() ? launcher_->check_successful_exit(local_rank) : Status();
     if (!status.ok()) return ranks_[local_rank].fail_rank(status);
     ranks_[local_rank].handle_exit(exit);
@@ -244,6 +267,7 @@ class GangDriver final : public GangHost {
   TimePoint phase_start_time_ = Clock::now();
   std::map<std::string, double> phase_seconds_;
   std::optional<GangNetwork> network_;
+  std::optional<LibraryConnections> library_connections_;
   PendingOperation program_lease_;
   NodeFiles node_files_;
   std::optional<StatusPage> status_page_;

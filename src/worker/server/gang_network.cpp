@@ -102,19 +102,27 @@ void GangNetwork::watch_connection(const FileDescriptor& socket, uint32_t node_i
   }
   Result<FileDescriptor> duplicate = socket.duplicate();
   if (!duplicate.ok()) return machine_.handle_failure(make_infrastructure_failure(duplicate.status()));
-  watched_connections_.push_back({node_index, local_rank, {*std::move(duplicate)}});
+  watched_connections_.push_back({node_index, local_rank, *std::move(duplicate)});
 }
 
 std::optional<uint32_t> GangNetwork::find_stalled_connection(Duration active_time, Duration timeout) {
   for (WatchedConnection& connection : watched_connections_) {
-    if (connection.progress.measure_stall(active_time) >= timeout) return connection.node_index;
+    connection.progress.add_sample(sample_connection(connection.socket), active_time);
+    if (connection.progress.get_stall_duration() >= timeout) return connection.node_index;
   }
   return std::nullopt;
 }
 
-void GangNetwork::close_rank_links(uint32_t local_rank) {
-  std::erase_if(watched_connections_,
-                [&](const WatchedConnection& connection) { return connection.local_rank == local_rank; });
+bool GangNetwork::is_transferring(uint32_t local_rank) const {
+  return std::ranges::any_of(watched_connections_, [&](const WatchedConnection& connection) {
+    return connection.local_rank == local_rank && connection.progress.is_transferring();
+  });
+}
+
+bool GangNetwork::has_closed_link(uint32_t local_rank) const {
+  return std::ranges::any_of(watched_connections_, [&](const WatchedConnection& connection) {
+    return connection.local_rank == local_rank && sample_connection(connection.socket).is_closed;
+  });
 }
 
 void GangNetwork::attach_peer(uint32_t node_index, FileDescriptor socket) {

@@ -26,8 +26,10 @@ class GangNetwork {
 
   /// Returns the next local rank's end of its link socket. Links that arrive earlier wait for it.
   Result<FileDescriptor> create_link_socket();
-  /// Call when a local rank has exited, so that its peers see its connections close.
-  void close_rank_links(uint32_t local_rank);
+  /// Whether the latest find_stalled_connection has found bytes of the rank on their way to another node.
+  bool is_transferring(uint32_t local_rank) const;
+  /// Only the network or the end of the attempt on another node closes a link, never a rank.
+  bool has_closed_link(uint32_t local_rank) const;
 
  private:
   struct Peer {
@@ -44,9 +46,12 @@ class GangNetwork {
     FileDescriptor socket;
   };
 
+  /// It stays open until the attempt ends. The kernel would otherwise discard what a finished rank has sent
+  /// to a late receiver.
   struct WatchedConnection {
     uint32_t node_index = 0;
     std::optional<uint32_t> local_rank;  ///< Absent for a connection of the tree.
+    FileDescriptor socket;               ///< A duplicate of the descriptor that carries the data.
     ConnectionProgress progress;
   };
 

@@ -56,6 +56,12 @@ Environment RankSession::make_rank_environment() const {
 }
 
 void RankSession::enter_fence(const KeyValues& entries, Callback on_completed) {
+  // `machine_` may already have completed the fence, whose answer is deferred.
+  if (on_fence_completed_) {
+    return fail_rank(make_error(ErrorCode::kFailedPrecondition,
+                                "{} called a fence before its previous fence had completed",
+                                process_.name()));
+  }
   on_fence_completed_ = std::move(on_completed);
   machine_.handle_fence(local_rank_, entries);
 }
@@ -108,6 +114,7 @@ void RankSession::handle_message(proto::ProcessMessage& message,
                                  std::span<const FileDescriptor> descriptors) {
   if (machine_.state() != GangMachine::State::kRunning || finish_hash_) return;
   needs_finish_ = true;
+  ++request_count_;
   const uint64_t request_id = message.request_id();
   const proto::GangData& manifests = data_.manifests;
   switch (message.message_case()) {
@@ -175,7 +182,8 @@ void RankSession::handle_get(uint64_t request_id, const proto::Get& get) {
 
 void RankSession::handle_finish(const proto::Finish& finish) {
   if (const Status status = to_status(finish.error()); !status.ok()) {
-    return fail_rank(status.with_context(process_.name()));
+    return machine_.handle_failure(process_.make_failure(
+        status.with_context(process_.name()), /*is_user_failure=*/!data_.has_closed_link(local_rank_)));
   }
   finish_hash_ = finish.collective_hash();
   // A program that has only attached the library continues, and its exit status decides.

@@ -15,6 +15,7 @@ struct NodeData {
   InputCache input_cache;
   std::optional<CommitWriter> commits;
   Callback on_first_barrier;
+  std::function<bool(uint32_t local_rank)> has_closed_link;
 };
 
 /// Returns an assignment of the attempt for a process that runs on behalf of `rank`. Its on_failure aborts
@@ -39,6 +40,7 @@ class RankSession {
   void acknowledge_checkpoint();
   /// Inspects the process, unless one of its requests is unanswered. Leaves `stall_timeout` unset.
   RankActivity get_activity() const;
+  uint64_t get_request_count() const { return request_count_; }
   /// Aborts the attempt with a failure of user code in this rank.
   void fail_rank(const Status& status);
   void handle_exit(ProcessExit exit);
@@ -74,6 +76,7 @@ class RankSession {
   std::deque<PendingCheckpoint> pending_checkpoints_;  ///< `machine_` knows only the first.
   uint64_t acknowledged_checkpoint_count_ = 0;
   uint32_t pending_write_count_ = 0;
+  uint64_t request_count_ = 0;
   bool needs_finish_;                    ///< The process uses the runtime, which may buffer output.
   std::optional<uint64_t> finish_hash_;  ///< Set by a successful Finish.
 };

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+
+#include "health/driver/connection_progress.h"
+
+namespace lockstep {
+
+class GangMachine;
+
+/// Watches the TCP connections that MPI, PyTorch or another library of a plain program opens to the other
+/// machines of its gang. The worker has no descriptors of them, so it asks the kernel for all sockets.
+class LibraryConnections {
+ public:
+  /// Passes this machine's addresses to `machine`. `list_rank_pids` returns the local ranks that run.
+  LibraryConnections(GangMachine& machine, std::function<std::vector<pid_t>()> list_rank_pids);
+
+  /// Like GangHost::find_stalled_connection.
+  std::optional<uint32_t> find_stalled_connection(Duration active_time, Duration timeout);
+
+ private:
+  const GangMachine& machine_;
+  std::function<std::vector<pid_t>()> list_rank_pids_;
+  std::vector<std::string> local_addresses_;
+  std::map<uint64_t, ConnectionProgress> connections_;  ///< By inode number, also those of other programs.
+  Duration next_sample_time_{};
+  bool has_logged_error_ = false;
+};
+
+}  // namespace lockstep
