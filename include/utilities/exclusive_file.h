@@ -33,6 +33,12 @@ inline int rename_exclusively(const char* source, const char* target) {
   return -1;
 }
 
+inline Status sync_parent_directory(const std::filesystem::path& path) {
+  const std::filesystem::path directory = path.parent_path() / ".";
+  const FileDescriptor file(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return file.is_valid() && ::fsync(file.get()) == 0 ? Status() : make_errno_error(directory.native());
+}
+
 /// Calls `write_file`, which must write and sync a file at the temporary path that it receives, and moves
 /// that file to `path`. Returns kAlreadyExists unless `path` is then absent or an empty regular file.
 inline Status create_file_exclusively(const std::filesystem::path& path,
@@ -51,8 +57,7 @@ inline Status create_file_exclusively(const std::filesystem::path& path,
     ::unlink(temporary_path.c_str());
     return status.with_context(path.native());
   }
-  const FileDescriptor file(::open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  return file.is_valid() && ::fsync(file.get()) == 0 ? Status() : make_errno_error(directory.native());
+  return sync_parent_directory(path);
 }
 
 }  // namespace lockstep

@@ -45,5 +45,61 @@ TEST(ScanSelectionTest, TwoDistinctFramesIdentifyALateCopyWithoutAUniqueId) {
   }
 }
 
+ScanStatus make_scan(GatewayId gateway_id, const Part& part) {
+  ScanStatus scan;
+  scan.merge_part(gateway_id, 0, part);
+  return scan;
+}
+
+bool is_accepted(const ScanStatus& scan, const ReportedPart& reported) {
+  return select_scan(std::array{&scan}, reported, 60) != nullptr;
+}
+
+TEST(ScanSelectionTest, RepeatedUniqueIdWithOtherFramesIsNoCopy) {
+  Part part{.series = {1, "u"},
+            .has_start = true,
+            .start_time = 100,
+            .end_time = 101,
+            .data = {0, 10, 100, 101},
+            .rising_count = 10,
+            .frame_hashes = {5, 6},
+            .end = PartEnd::kEndMessage};
+  const ScanStatus scan = make_scan(1, part);
+  for (const double time : {103, 120}) {
+    for (const FrameHashes hashes : {FrameHashes{5, 6}, FrameHashes{5, 7}, FrameHashes{7, 8}}) {
+      part.start_time = part.end_time = time;
+      part.frame_hashes = hashes;
+      EXPECT_EQ(is_accepted(scan, {.gateway_id = 2, .is_subscriber = true, .part = &part}), hashes[1] == 6);
+    }
+  }
+}
+
+TEST(ScanSelectionTest, StartMessageOfAPausedGatewayJoinsTheFramesOfTheStandby) {
+  ScanStatus scan =
+      make_scan(2, {.series = {1, "u"}, .start_time = 100, .end_time = 104, .data = {20, 200, 100, 104}});
+  scan.follows_gateway_failure = true;
+  for (const double time : {109, 400}) {
+    const Part head{.series = {1, "u"}, .has_start = true, .start_time = time, .end_time = time};
+    EXPECT_TRUE(is_accepted(scan, {.gateway_id = 1, .part = &head}));
+    EXPECT_FALSE(is_accepted(scan, {.gateway_id = 1, .part = &head, .gateway_start_time = 105}));
+  }
+}
+
+TEST(ScanSelectionTest, LaggingSocketJoinsTheScanThatBeganWithIt) {
+  const ScanStatus first = make_scan(1, {.has_start = true, .start_time = 100, .end_time = 102});
+  const ScanStatus second = make_scan(1, {.has_start = true, .start_time = 102, .end_time = 104});
+  const Part part{.has_start = true, .start_time = 100.1, .end_time = 102.1};
+  EXPECT_EQ(select_scan(std::array{&first, &second}, {.gateway_id = 2, .socket_index = 1, .part = &part}, 60),
+            &first);
+}
+
+TEST(ScanSelectionTest, FramesAfterAPauseAndAGatewayFailureMayBeAnotherSeries) {
+  const ScanStatus scan =
+      make_scan(1, {.has_start = true, .start_time = 100, .end_time = 101, .data = {0, 60, 100, 101}});
+  const Part tail{.start_time = 109, .end_time = 110, .data = {60, 200, 109, 110}};
+  EXPECT_TRUE(is_accepted(scan, {.gateway_id = 2, .part = &tail}));
+  EXPECT_FALSE(is_accepted(scan, {.gateway_id = 2, .part = &tail, .follows_failure = true}));
+}
+
 }  // namespace
 }  // namespace lockstep::ptycho

@@ -55,6 +55,21 @@ def test_named_reconstruction_deletes_only_its_own_datasets(
     assert list_dataset_names(shared_cluster, name) == [f"{name}/{suffix}"]
 
 
+def test_stored_scan_has_one_name_and_accepts_another_unit(
+    shared_cluster, small_scan, expected_image, result_path, tmp_path
+):
+    path = tmp_path / "micrometres.csv"
+    np.savetxt(path, small_scan.read_translations() * 1e6, delimiter=",", header="x,y", comments="")
+    arguments = [text for text in small_scan.get_arguments(output=result_path) if "--positions" not in text]
+    upload_arguments = ["--name", "run/2027-01-08", "--positions", path, "--position-unit", "um"]
+    shared_cluster.run("reconstruct", small_scan.scan_path, *arguments, *upload_arguments)
+    assert "does not exist" in shared_cluster.run("pipeline", "delete", "run/2027", check=False).stderr
+    command = ["reconstruct", "run/2027-01-08", *arguments, "--position-unit"]
+    shared_cluster.run(*command, "um")
+    assert read_image(result_path) == expected_image
+    assert "check the units" in shared_cluster.run(*command, "nm", check=False).stderr
+
+
 def test_one_of_several_reconstructions_gets_a_name(shared_cluster, small_scan, expected_image, tmp_path):
     paths = [tmp_path / f"{index}.h5" for index in range(4)]
     arguments = ["reconstruct", small_scan.scan_path, *small_scan.get_arguments(name="contested")]

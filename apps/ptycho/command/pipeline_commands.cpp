@@ -38,9 +38,12 @@ Report make_scan_entry(const ScanStatus& scan) {
   std::vector<std::string> warnings = has_result ? scan.result.warnings : scan.warnings;
   FrameCounts counts =
       has_result ? scan.result.frame_counts : FrameCounts{.expected = scan.announced_frame_count};
-  if (!has_result && scan.seal_time > 0 && scan.frame_count < counts.expected) {
-    counts.missing = counts.expected - scan.frame_count;
-    warnings.push_back(fmt::format("only {} of {} frames are stored", scan.frame_count, counts.expected));
+  const uint64_t stored_count = scan.distinct_frame_count > 0 ? scan.distinct_frame_count : scan.frame_count;
+  if (!has_result && scan.seal_time > 0) {
+    counts.duplicate = scan.frame_count - std::min(scan.frame_count, stored_count);
+    counts.missing = counts.expected - std::min(counts.expected, stored_count);
+    if (counts.missing > 0)
+      warnings.push_back(fmt::format("only {} of {} frames are stored", stored_count, counts.expected));
   }
   return {{"name", scan.name},
           {"state", get_state_name(scan)},
@@ -145,7 +148,14 @@ Status run_pipeline_update_command(const GlobalOptions& global, const PipelineCo
 
 Status run_pipeline_status_command(const GlobalOptions& global, const PipelineCommandOptions& options) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto client, connect_client(global));
-  LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, PipelineStore(*client, options.target).read_state());
+  // A status that says "stopped" must have the final state and scans, so it reads them after the job.
+  PipelineState state;
+  bool is_running = false;
+  for (JobId ended_job_id; !is_running; ended_job_id = state.job_id) {
+    LOCKSTEP_ASSIGN_OR_RETURN(state, PipelineStore(*client, options.target).read_state());
+    if (state.job_id == ended_job_id) break;
+    LOCKSTEP_ASSIGN_OR_RETURN(is_running, is_job_active(*client, state.job_id));
+  }
   const uint32_t limit = options.scan_limit;
   LOCKSTEP_ASSIGN_OR_RETURN(std::vector<ScanStatus> scans,
                             limit == 0 ? list_scans(*client, options.target)
@@ -153,7 +163,6 @@ Status run_pipeline_status_command(const GlobalOptions& global, const PipelineCo
   const bool omits_older_scans = limit > 0 && scans.size() > limit;
   if (omits_older_scans) scans.erase(scans.begin());
   if (state.job_id == JobId() && scans.empty()) return make_unknown_pipeline_error(options.target);
-  LOCKSTEP_ASSIGN_OR_RETURN(const bool is_running, is_job_active(*client, state.job_id));
   std::string error = state.get_error();
   if (!is_running && state.job_id != JobId() && !state.controller.has_stopped)
     error = get_pipeline_job(*client, state.job_id).status().message();

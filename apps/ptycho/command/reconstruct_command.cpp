@@ -1,8 +1,11 @@
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "ptycho/command/report.h"
 #include "ptycho/formats/files/position_file.h"
 #include "ptycho/formats/input_error.h"
+#include "ptycho/formats/units.h"
 #include "ptycho/job/cluster_session.h"
 #include "ptycho/job/scan_settings.h"
 #include "ptycho/job/scan_submission.h"
@@ -85,6 +88,18 @@ void add_recorded_geometry(const GeometryOptions& recorded, GeometryOptions& opt
   if (!options.position_axes) options.position_axes = recorded.position_axes;
 }
 
+/// Converts stored translations as if their scan had been stored with `metres_per_unit`.
+Status replace_position_unit(const Settings& recorded, double metres_per_unit,
+                             std::vector<Translation>& translations) {
+  const auto unit = recorded.find("position_unit");
+  LOCKSTEP_ASSIGN_OR_RETURN(const double applied_factor,
+                            parse_length_unit(unit == recorded.end() ? "m" : unit->second));
+  const double factor = metres_per_unit / applied_factor;
+  for (Translation& translation : translations)
+    translation = {translation.x * factor, translation.y * factor};
+  return {};
+}
+
 /// Further `names` add their frames to the first scan.
 Result<ScanResult> reconstruct_stored_scan(const GlobalOptions& global, std::vector<std::string> names,
                                            PipelineOptions& options) {
@@ -115,6 +130,15 @@ Result<ScanResult> reconstruct_stored_scan(const GlobalOptions& global, std::vec
   ProgressLine progress;
   const auto reconstruct_scan = [&]() -> Result<ScanResult> {
     if (is_combined) LOCKSTEP_RETURN_IF_ERROR(scan.copy_scans(versions, options.reconstruction.labels));
+    const std::optional<double> metres_per_unit = options.position_stream.metres_per_unit;
+    if (metres_per_unit && !recorded.empty() &&
+        (options.positions.empty() || is_stored_acquisition_name(options.positions))) {
+      LOCKSTEP_ASSIGN_OR_RETURN(const ScanDescription description, scan.read_description());
+      if (translations.empty()) translations = description.translations;
+      LOCKSTEP_RETURN_IF_ERROR(replace_position_unit(recorded, *metres_per_unit, translations));
+      if (!translations.empty())
+        translations.resize(std::max(translations.size(), description.metadata.frame_count), {NAN, NAN});
+    }
     LOCKSTEP_ASSIGN_OR_RETURN(
         SubmittedScan submitted,
         submit_stored_scan(*client, scan, std::move(translations), options.reconstruction));

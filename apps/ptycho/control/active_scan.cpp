@@ -26,6 +26,7 @@ ActiveScan::ActiveScan(const ControllerOptions& options, ScanStatus status, bool
       is_sealing_(status_.is_sealed),
       activity_time_(observed_time),
       save_time_(observed_time) {
+  if (status_.options_job_id == JobId()) status_.position_origin = options.position_origin;
   if (!is_stored) return;
   saved_status_ = status_;
   if (status_.version == 1 || is_sealing_) completed_steps_.insert(Step::kCreateStream);
@@ -41,7 +42,7 @@ bool ActiveScan::needs_solver() const {
 }
 
 bool ActiveScan::needs_pairing() const {
-  return options_->position_origin == PositionOrigin::kLive && !status_.is_finished && !status_.is_paired &&
+  return status_.position_origin == PositionOrigin::kLive && !status_.is_finished && !status_.is_paired &&
          (!is_sealed() || status_.frame_count > 0);
 }
 
@@ -60,6 +61,16 @@ bool ActiveScan::ensure_part_saved(GatewayId gateway_id, uint32_t socket_index, 
   merged.merge_part(gateway_id, socket_index, part);
   needs_save_ |= merged != saved_status_;
   return merged == saved_status_;
+}
+
+void ActiveScan::set_options(const OptionsPeriod& period) {
+  status_.options_job_id = period.job_id;
+  status_.position_origin = period.position_origin;
+}
+
+void ActiveScan::set_previous_scan(const std::string& name) {
+  if (!status_.has_metadata && !status_.is_finished && status_.job_id == JobId())
+    status_.previous_scan_name = name;
 }
 
 void ActiveScan::set_provisional(bool is_provisional) {
@@ -135,9 +146,8 @@ std::optional<Step> ActiveScan::select_step(const ScanContext& context) {
   const bool has_job = status_.job_id != JobId();
   const bool needs_result =
       (context.is_selected || has_job) && status_.error.empty() && !status_.result.is_delivered;
-  // A job would use the live positions that a later version inherits, without those that arrive late.
-  const bool awaits_positions =
-      status_.version > 1 && options_->position_origin == PositionOrigin::kLive && !status_.has_positions;
+  // A job would use the positions that a later version inherits, without those that arrive late.
+  const bool awaits_positions = status_.version > 1 && !status_.has_positions;
   const bool can_plan_job =
       !awaits_positions && (is_sealed() || (status_.has_metadata && !job_needs_frames_));
   if (needs_result && !has_job && can_plan_job &&
@@ -148,7 +158,7 @@ std::optional<Step> ActiveScan::select_step(const ScanContext& context) {
     return Step::kStartSolver;
   if (!is_sealed() || needs_pairing()) return std::nullopt;
   // Live positions cannot be read again, so a failed scan stores them too.
-  const bool needs_file = needs_result && options_->position_origin == PositionOrigin::kFile;
+  const bool needs_file = needs_result && status_.position_origin == PositionOrigin::kFile;
   if (!status_.has_positions && is_pending(Step::kStorePositions) &&
       (needs_file || !status_.position_stream_names.empty())) {
     return Step::kStorePositions;
@@ -194,13 +204,13 @@ void ActiveScan::record_error(std::string error) {
 
 void ActiveScan::handle_seal(uint64_t frame_count, double unix_time) {
   status_.seal_time = unix_time;
-  status_.frame_count = frame_count;
+  status_.frame_count = status_.distinct_frame_count = frame_count;
   if (!status_.has_metadata) {
     status_.warnings.emplace_back(
         "the detector's start message did not arrive; a pipeline uses the geometry of its previous series, "
         "if "
         "there is one");
-  } else if (frame_count == 0 && options_->position_origin != PositionOrigin::kNone) {
+  } else if (frame_count == 0 && status_.position_origin != PositionOrigin::kNone) {
     record_error("the series ended without a frame");
   }
   if (frame_count < status_.announced_frame_count && !status_.has_end_message) {
@@ -225,7 +235,7 @@ bool ActiveScan::handle_outcome(const Operation& operation, const Outcome& outco
       return true;
     }
     // The control system may write the position file of a series after the scan.
-    if (step == Step::kStorePositions && options_->position_origin == PositionOrigin::kFile &&
+    if (step == Step::kStorePositions && status_.position_origin == PositionOrigin::kFile &&
         get_idle_seconds(observed_time) < options_->idle_timeout_seconds) {
       return false;
     }
@@ -237,12 +247,17 @@ bool ActiveScan::handle_outcome(const Operation& operation, const Outcome& outco
     }
   }
   completed_steps_.insert(step);
+  if (!outcome.warning.empty()) status_.warnings.push_back(outcome.warning);
   status_.has_positions |= outcome.has_positions;
   if (outcome.position_file_time != 0) status_.position_file_time = outcome.position_file_time;
   if (step == Step::kSubmitJob) status_.job_id = outcome.job_id;
   if (step == Step::kSealFrames) handle_seal(outcome.frame_count, unix_time);
   if (step == Step::kSelectResultFile) status_.selected_result_file = outcome.result.file;
-  if (step == Step::kDeliverResult && outcome.status.ok()) status_.result = outcome.result;
+  if (step == Step::kDeliverResult && outcome.status.ok()) {
+    status_.result = outcome.result;
+    if (!outcome.result.file.empty()) status_.selected_result_file = outcome.result.file;
+  }
+  if (outcome.distinct_frame_count) status_.distinct_frame_count = *outcome.distinct_frame_count;
   if (step == Step::kCleanUp) status_.is_finished = true;
   return true;
 }

@@ -178,17 +178,33 @@ struct PairingHistory {
   friend bool operator==(const PairingHistory&, const PairingHistory&) = default;
 };
 
+/// The values are stored.
+enum class PositionOrigin { kNone = 0, kFile = 1, kLive = 2 };
+
+/// The time from a start or an update of the pipeline until the next one.
+struct OptionsPeriod {
+  JobId job_id;
+  double start_time = 0;  ///< Of the job's first gateway, or 0 until one has reported.
+  PositionOrigin position_origin = PositionOrigin::kFile;
+
+  friend bool operator==(const OptionsPeriod&, const OptionsPeriod&) = default;
+};
+
 struct ControllerRecord {
   JobId job_id;
   uint32_t socket_count = 0;
   std::vector<std::string> active_scan_names;  ///< In the order in which they are solved.
+  std::vector<std::string>
+      deferred_scan_names;  ///< They may run again, and become active when there is room.
   Routes routes;
   /// A gateway answers once its report has the messages that were in transit when it read this number.
   uint64_t query_number = 0;
   std::vector<Acquisition> acquisitions;
   uint64_t acquisition_count = 0;
   bool is_pairing = false;  ///< A scan waits for positions, so the gateways that record them must report.
-  PairingHistory pairing_history;  ///< Since the pipeline was started or updated.
+  PairingHistory pairing_history;              ///< Since the pipeline was started or updated.
+  std::vector<OptionsPeriod> options_periods;  ///< The latest ones, oldest first.
+  std::vector<SeriesId> sealed_series;         ///< The latest ones, oldest first.
   std::string last_described_scan_name;
   std::string last_solved_scan_name;
   std::string first_scan_name;  ///< Of the first series with a start message.

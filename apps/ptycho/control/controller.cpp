@@ -1,6 +1,7 @@
 #include "ptycho/control/controller.h"
 
 #include "ptycho/control/acquisition_routing.h"
+#include "ptycho/control/options_periods.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -10,11 +11,14 @@ constexpr double kMaximumObservedIntervalSeconds = 0.5;
 constexpr double kRetryDelaySeconds = 0.2;
 /// After this silence, a gateway no longer makes results provisional. Its frames are still accepted.
 constexpr double kGatewayExpirySeconds = 3600;
+constexpr size_t kMaximumSealedSeriesCount = 4;
 
 }  // namespace
 
 Controller::Controller(ControllerOptions options, ControllerRecord record)
-    : options_(std::move(options)), record_(record), saved_record_(std::move(record)) {}
+    : options_(std::move(options)), record_(record), saved_record_(std::move(record)) {
+  update_options_periods(options_.position_origin, {}, record_);
+}
 
 std::vector<Operation> Controller::handle_reports(const GatewayReports& reports, bool is_stopping,
                                                   double now) {
@@ -23,6 +27,7 @@ std::vector<Operation> Controller::handle_reports(const GatewayReports& reports,
   last_report_time_ = now;
   observed_time_ += elapsed_seconds;
   record_.is_stopping = is_stopping;
+  update_options_periods(options_.position_origin, reports, record_);
   update_gateway_table(gateways_, reports, saved_record_, elapsed_seconds);
   return advance_state();
 }
@@ -99,6 +104,12 @@ std::vector<Operation> Controller::advance_state() {
 }
 
 bool Controller::load_active_scans() {
+  std::vector<std::string>& deferred_names = record_.deferred_scan_names;
+  while (!deferred_names.empty() && record_.active_scan_names.size() < kMaximumActiveScanCount / 3) {
+    if (std::ranges::count(record_.active_scan_names, deferred_names.front()) == 0)
+      record_.active_scan_names.push_back(deferred_names.front());
+    deferred_names.erase(deferred_names.begin());
+  }
   if (scans_.size() == record_.active_scan_names.size()) return true;
   for (const std::string& name : record_.active_scan_names) {
     if (!scans_.contains(name)) start_operation({.step = Step::kLoadScan, .scan = {.name = name}});
@@ -110,40 +121,54 @@ Controller::Entry& Controller::activate_scan(const ScanStatus& status, bool is_s
   if (std::ranges::count(record_.active_scan_names, status.name) == 0)
     record_.active_scan_names.push_back(status.name);
   Entry entry{ActiveScan(options_, status, is_stored, observed_time_), ScanInput(options_)};
+  if (status.previous_scan_name.empty()) entry.scan.set_previous_scan(record_.last_described_scan_name);
   return scans_.try_emplace(status.name, std::move(entry)).first->second;
 }
 
 void Controller::remove_scan(const std::string& name) {
   scans_.erase(name);
+  // The loaded generations would lack this scan, or have an earlier state of it.
+  for (auto& [first_name, stored] : unrouted_series_) {
+    if (parse_generation(first_name, name) > 0) stored.reset();
+  }
   std::erase(record_.active_scan_names, name);
   std::erase_if(record_.routes, [&](const auto& entry) { return entry.second.scan_name == name; });
   std::erase_if(retries_, [&](const auto& entry) { return entry.first.second == name; });
 }
 
-Controller::Entry* Controller::find_or_create_scan(const ReportedPart& reported) {
-  const SeriesId& series = reported.part->series;
-  const auto& stored = unrouted_series_[make_scan_name(options_.pipeline_name, series, 1)];
-  if (!stored) return nullptr;
-  std::vector<const ScanStatus*> candidates;
-  std::string name;
-  for (uint32_t generation = 1;; ++generation) {
-    name = make_scan_name(options_.pipeline_name, series, generation);
-    const auto active = scans_.find(name);
-    if (active == scans_.end() && generation > stored->size()) break;
-    candidates.push_back(active != scans_.end() ? &active->second.scan.get_status()
-                                                : &(*stored)[generation - 1]);
+std::optional<Route> Controller::select_route(const ReportedPart& reported) {
+  const Part& part = *reported.part;
+  const std::string first_name = make_scan_name(options_.pipeline_name, part.series, 1);
+  const auto& stored = unrouted_series_[first_name];
+  if (!stored) return std::nullopt;
+  std::map<uint32_t, const ScanStatus*> generations;
+  for (const ScanStatus& status : *stored) generations[parse_generation(first_name, status.name)] = &status;
+  for (const auto& [name, entry] : scans_) {
+    if (const uint32_t generation = parse_generation(first_name, name))
+      generations[generation] = &entry.scan.get_status();
   }
-  const ScanStatus* selected = select_scan(candidates, reported, options_.idle_timeout_seconds);
-  if (selected != nullptr) return &activate_scan(*selected, true);
-  if (needs_frame_hashes(candidates, reported, options_.idle_timeout_seconds)) return nullptr;
+  std::vector<const ScanStatus*> candidates;
+  candidates.reserve(generations.size());
+  for (const auto& [generation, status] : generations) candidates.push_back(status);
+  if (const ScanStatus* selected = select_scan(candidates, reported, options_.idle_timeout_seconds))
+    return Route{activate_scan(*selected, true).scan.get_status().name};
+  if (needs_frame_hashes(candidates, reported, options_.idle_timeout_seconds)) return std::nullopt;
+  // This is the end message of a deleted scan.
+  if (!part.has_start && part.data.is_empty() && std::ranges::count(record_.sealed_series, part.series) > 0)
+    return Route{.is_released = true};
+  const std::string name = make_scan_name(options_.pipeline_name, part.series,
+                                          generations.empty() ? 1 : generations.rbegin()->first + 1);
   // A step of a deleted scan of this name may still be running.
-  if (scans_.size() >= kMaximumActiveScanCount || !can_start(Step::kCreateStream, name)) return nullptr;
-  return &activate_scan({.name = name}, false);
+  if (scans_.size() >= kMaximumActiveScanCount || !can_start(Step::kCreateStream, name)) return std::nullopt;
+  activate_scan({.name = name}, false);
+  return Route{name};
 }
 
 void Controller::attach_part(Entry& entry, const ReportedPart& reported) {
   const Part& part = *reported.part;
   entry.parts.push_back(reported);
+  if (entry.scan.get_status().sources.empty() && !entry.scan.is_sealing())
+    entry.scan.set_options(select_options_period(record_.options_periods, part.start_time));
   entry.scan.merge_part(reported.gateway_id, reported.socket_index, part, observed_time_);
   if (!part.has_start) return;
   if (record_.first_scan_name.empty()) record_.first_scan_name = entry.scan.get_status().name;
@@ -166,14 +191,13 @@ void Controller::route_parts() {
     for (const Part& part : gateway.report.frames.parts) {
       reported_ids.insert(part.id);
       const ReportedPart reported{
-          id,    gateway.report.socket_index, options_.subscribes, gateway.is_reachable(),
-          &part, gateway.report.start_time};
-      const auto route = record_.routes.find(part.id);
-      if (route != record_.routes.end()) {
-        attach_part(scans_.at(route->second.scan_name), reported);
-      } else if (Entry* entry = is_blocked ? nullptr : find_or_create_scan(reported)) {
-        record_.routes[part.id].scan_name = entry->scan.get_status().name;
-        attach_part(*entry, reported);
+          id,    gateway.report.socket_index, options_.subscribes,           gateway.is_reachable(),
+          &part, gateway.report.start_time,   gateway.report.follows_failure};
+      if (!is_blocked && !record_.routes.contains(part.id)) {
+        if (const std::optional<Route> route = select_route(reported)) record_.routes[part.id] = *route;
+      }
+      if (const auto route = record_.routes.find(part.id); route != record_.routes.end()) {
+        if (!route->second.scan_name.empty()) attach_part(scans_.at(route->second.scan_name), reported);
       } else {
         is_blocked = true;
         const std::string name = make_scan_name(options_.pipeline_name, part.series, 1);
@@ -191,10 +215,10 @@ void Controller::route_parts() {
 }
 
 bool Controller::is_selected(const ScanStatus& status) const {
-  if (options_.position_origin == PositionOrigin::kNone) return false;
+  if (status.position_origin == PositionOrigin::kNone) return false;
   if (options_.stops_after_first_scan) return status.name == record_.first_scan_name;
   return status.has_metadata || status.seal_time == 0 ||
-         (status.frame_count > 0 && !record_.last_described_scan_name.empty());
+         (status.frame_count > 0 && !status.previous_scan_name.empty());
 }
 
 void Controller::pair_scans() {
@@ -208,6 +232,17 @@ void Controller::pair_scans() {
     const auto pairing = claim_acquisitions(options_, gateways_, scans, *scan, record_, observed_time_);
     if (pairing) scan->apply_pairing(*pairing, is_selected(scan->get_status()));
     record_.is_pairing |= !pairing;
+  }
+}
+
+void Controller::record_sealed_series(const ScanStatus& status) {
+  std::vector<SeriesId>& series = record_.sealed_series;
+  series.push_back(status.series);
+  if (series.size() > kMaximumSealedSeriesCount) series.erase(series.begin());
+  if (!status.has_metadata) return;
+  record_.last_described_scan_name = status.name;
+  for (auto& [name, later] : scans_) {
+    if (later.scan.get_status().start_time >= status.start_time) later.scan.set_previous_scan(status.name);
   }
 }
 
@@ -238,18 +273,20 @@ bool Controller::advance_scan(Entry& entry, ScanContext context) {
     // A reservation that waits for its turn could hold the slots that an earlier scan needs.
     start_operation({.step = *step,
                      .scan = status,
-                     .earlier_scan_name = step == Step::kSubmitJob ? record_.last_described_scan_name
-                                                                   : record_.last_solved_scan_name,
+                     .earlier_scan_name = record_.last_solved_scan_name,
                      .reserves_slots = context.earlier_scan_count < options_.concurrent_scan_count});
-    if (step == Step::kSealFrames && status.has_metadata && status.version == 1)
-      record_.last_described_scan_name = status.name;
+    if (step == Step::kSealFrames && status.version == 1) record_sealed_series(status);
   }
   if (scan.has_dataset() && can_start(Step::kSaveStatus, status.name) && scan.begin_save(observed_time_))
     start_operation({.step = Step::kSaveStatus, .scan = status});
-  const bool may_run_again =
-      (status.is_provisional || status.is_retryable) && scans_.size() < kMaximumActiveScanCount / 2;
-  return !status.is_finished || !scan.is_saved() || !can_start(Step::kSaveStatus, status.name) ||
-         !entry.parts.empty() || may_get_part || may_run_again;
+  if (!status.is_finished || !scan.is_saved() || !can_start(Step::kSaveStatus, status.name) ||
+      !entry.parts.empty() || may_get_part)
+    return true;
+  if (!status.is_provisional && !status.is_retryable) return false;
+  if (scans_.size() < kMaximumActiveScanCount / 2) return true;
+  if (record_.deferred_scan_names.size() < kMaximumActiveScanCount)
+    record_.deferred_scan_names.push_back(status.name);
+  return false;
 }
 
 void Controller::retry_failed_scan() {

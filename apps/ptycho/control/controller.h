@@ -47,13 +47,14 @@ class Controller {
   bool load_active_scans();
   Entry& activate_scan(const ScanStatus& status, bool is_stored);
   void remove_scan(const std::string& name);
-  /// Returns null while the earlier scans of the series are being loaded, or while the part cannot be
-  /// identified.
-  Entry* find_or_create_scan(const ReportedPart& reported);
+  /// Creates the part's scan if necessary. Returns nothing while the earlier scans of the series are being
+  /// loaded, or while the part cannot be identified.
+  std::optional<Route> select_route(const ReportedPart& reported);
   void route_parts();
   void attach_part(Entry& entry, const ReportedPart& reported);
   bool is_selected(const ScanStatus& status) const;
   void pair_scans();
+  void record_sealed_series(const ScanStatus& status);
   /// Returns whether the scan stays active.
   bool advance_scan(Entry& entry, ScanContext context);
   /// Moves one retryable scan at a time to the end of the queue, so that retries delay new scans little.

@@ -5,8 +5,6 @@
 
 namespace lockstep::ptycho {
 
-enum class PositionOrigin { kNone, kFile, kLive };
-
 struct ControllerOptions {
   std::string pipeline_name;
   uint32_t socket_count = 1;
@@ -41,23 +39,23 @@ enum class Step {
 struct Operation {
   Step step = Step::kSaveRecord;
   ScanStatus scan;
-  /// For kSubmitJob, the scan whose metadata replaces a lost start message. For kStartSolver, the latest
-  /// solved scan.
-  std::string earlier_scan_name;
-  bool reserves_slots = false;  ///< Of kSubmitJob.
-  ControllerRecord record;      ///< Of kSaveRecord.
-  GatewayId gateway_id = 0;     ///< Of kDeleteReport.
+  std::string earlier_scan_name;  ///< Of kStartSolver: the latest solved scan.
+  bool reserves_slots = false;    ///< Of kSubmitJob.
+  ControllerRecord record;        ///< Of kSaveRecord.
+  GatewayId gateway_id = 0;       ///< Of kDeleteReport.
 };
 
 struct Outcome {
   Status status;
-  std::vector<ScanStatus> scans;   ///< Of kLoadScan and kLoadSeries.
-  JobId job_id;                    ///< Of kSubmitJob.
-  bool has_positions = false;      ///< Of kSubmitJob and kStorePositions.
-  int64_t position_file_time = 0;  ///< Of the same steps.
-  uint64_t frame_count = 0;        ///< Of kSealFrames.
-  bool is_job_retryable = false;   ///< Of kWaitForJob. See ScanStatus::is_retryable.
-  ResultSummary result;            ///< Of kDeliverResult. kSelectResultFile sets only its file.
+  std::string warning;                           ///< For the scan.
+  std::vector<ScanStatus> scans;                 ///< Of kLoadScan and kLoadSeries.
+  JobId job_id;                                  ///< Of kSubmitJob.
+  bool has_positions = false;                    ///< Of kSubmitJob and kStorePositions.
+  int64_t position_file_time = 0;                ///< Of the same steps.
+  uint64_t frame_count = 0;                      ///< Of kSealFrames.
+  std::optional<uint64_t> distinct_frame_count;  ///< Of kCleanUp, if it had to read the frames.
+  bool is_job_retryable = false;                 ///< Of kWaitForJob. See ScanStatus::is_retryable.
+  ResultSummary result;                          ///< Of kDeliverResult. kSelectResultFile sets only its file.
 
   /// Returns whether the operation must be repeated, because the cluster is unreachable or full.
   bool is_transient_failure() const {

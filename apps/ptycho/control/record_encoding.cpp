@@ -25,12 +25,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UnpairedSeries, end_index, annou
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SeriesEnd, scan_name, gateway_id, time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PairingHistory, source_timing, unpaired_series, series_ends,
                                                 last_paired_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OptionsPeriod, job_id.value, start_time, position_origin)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ControllerRecord, job_id.value, socket_count,
-                                                active_scan_names, routes, query_number, acquisitions,
-                                                acquisition_count, is_pairing, pairing_history,
-                                                last_described_scan_name, last_solved_scan_name,
-                                                first_scan_name, error, unreachable_gateway_ids, is_stopping,
-                                                is_drained, has_stopped)
+                                                active_scan_names, deferred_scan_names, routes, query_number,
+                                                acquisitions, acquisition_count, is_pairing, pairing_history,
+                                                options_periods, sealed_series, last_described_scan_name,
+                                                last_solved_scan_name, first_scan_name, error,
+                                                unreachable_gateway_ids, is_stopping, is_drained, has_stopped)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanSource, socket_index, first_sequence_number,
                                                 end_sequence_number, has_start, has_ended, start_time,
                                                 end_time, frames, rising_count, stored_digest, frame_hashes)
@@ -38,13 +39,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FrameCounts, expected, used, mis
                                                 rejected_by_reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ResultSummary, is_delivered, frame_counts, warnings, file,
                                                 scan_to_result_seconds)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanStatus, series, sources, announced_frame_count,
-                                                start_time, end_time, has_metadata, has_end_message,
-                                                has_all_frames, version, job_id.value, seal_time, error,
-                                                warnings, is_provisional, is_paired, has_positions,
-                                                position_stream_names, pairing_warning, position_file_time,
-                                                is_queued, follows_gateway_failure, is_retryable, retry_count,
-                                                selected_result_file, result, is_finished)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    ScanStatus, series, sources, announced_frame_count, start_time, end_time, has_metadata, has_end_message,
+    has_all_frames, options_job_id.value, position_origin, previous_scan_name, version, job_id.value,
+    seal_time, distinct_frame_count, error, warnings, is_provisional, is_paired, has_positions,
+    position_stream_names, pairing_warning, position_file_time, is_queued, follows_gateway_failure,
+    is_retryable, retry_count, selected_result_file, result, is_finished)
 
 template <typename Record>
 std::string encode_control_record(const Record& record) {

@@ -5,8 +5,6 @@
 namespace lockstep::ptycho {
 namespace {
 
-/// The largest difference between the clocks of two gateways. A detector takes longer to restart.
-constexpr double kClockToleranceSeconds = 5;
 /// The frames that other sockets may have sent since a pause.
 constexpr uint64_t kMaximumIndexGap = 16;
 
@@ -30,11 +28,44 @@ bool may_be_late_copy(const ScanStatus& scan, const ReportedPart& reported) {
           (identifies_series(part.frame_hashes) && std::ranges::any_of(scan.sources, has_same_frames)));
 }
 
+/// Returns whether the first frames of a subscriber's part differ from those of another subscriber, or still
+/// can. A source may repeat its unique_id too.
+bool may_have_other_frames(const ScanStatus& scan, const ReportedPart& reported) {
+  const Part& part = *reported.part;
+  for (const auto& [id, peer] : scan.sources) {
+    if (!reported.is_subscriber || peer.socket_index != reported.socket_index || peer.frame_hashes[0] == 0)
+      continue;
+    if (scan.seal_time > 0 && part.is_open() && part.frame_hashes[1] == 0 && peer.frame_hashes[1] != 0)
+      return true;
+    if (part.frame_hashes[0] == 0 || part.data.first_index != peer.frames.first_index) continue;
+    // Without a gap in the indices, the second frames have the same index too.
+    const uint64_t first_index = part.data.first_index;
+    const bool has_second_frames = std::min(part.rising_count, peer.rising_count) > 1 &&
+                                   first_index + part.rising_count == part.data.end_index &&
+                                   first_index + peer.rising_count == peer.frames.end_index;
+    if (has_second_frames ? part.frame_hashes != peer.frame_hashes
+                          : part.frame_hashes[0] != peer.frame_hashes[0])
+      return true;
+  }
+  return false;
+}
+
+/// A gateway that is paused reads a start message long after the standby has received the series' frames.
+bool is_delayed_start(const ScanStatus& scan, const ReportedPart& reported) {
+  const auto precludes_start = [&](const auto& entry) {
+    return entry.first == reported.gateway_id ||
+           (entry.second.socket_index == reported.socket_index && entry.second.has_start);
+  };
+  return !reported.part->series.unique_id.empty() && scan.follows_gateway_failure &&
+         reported.gateway_start_time <= scan.end_time && std::ranges::none_of(scan.sources, precludes_start);
+}
+
 /// A socket sends one start message for each series, before its other messages.
 bool accepts_start(const ScanStatus& scan, const ReportedPart& reported) {
   const Part& part = *reported.part;
   if (const auto own = scan.sources.find(reported.gateway_id); own != scan.sources.end())
     return own->second.first_sequence_number == part.id.first_sequence_number;
+  if (may_have_other_frames(scan, reported)) return false;
   if (may_be_late_copy(scan, reported)) return true;
   // A gateway that was cut off can report an old series after another has reported a new one of that number.
   if (part.series.unique_id.empty() && !part.is_open() &&
@@ -52,12 +83,16 @@ bool accepts_start(const ScanStatus& scan, const ReportedPart& reported) {
 /// Without a unique_id, frames after a long pause may be those of a new series whose start message was lost.
 bool accepts_continuation(const ScanStatus& scan, const ReportedPart& reported) {
   const Part& part = *reported.part;
-  if (!part.series.unique_id.empty() || get_distance_seconds(scan, part) <= kClockToleranceSeconds)
-    return true;
-  if (part.data.is_empty()) return true;
-  // A gateway that was restarted may have missed a start message.
+  if (!part.series.unique_id.empty() || part.data.is_empty()) return true;
   const auto own = scan.sources.find(reported.gateway_id);
-  if (own != scan.sources.end() && own->second.end_sequence_number < part.id.first_sequence_number)
+  const bool has_own_source = own != scan.sources.end();
+  const bool restarts_indices = has_own_source && part.data.first_index < own->second.frames.end_index &&
+                                part.start_time > own->second.end_time + kClockToleranceSeconds;
+  if (restarts_indices) return false;
+  if (get_distance_seconds(scan, part) <= kClockToleranceSeconds) return true;
+  // A gateway that was restarted, or that replaces a failed one, may have missed a start message.
+  if (has_own_source ? own->second.end_sequence_number < part.id.first_sequence_number
+                     : reported.follows_failure)
     return false;
   Extent frames;
   for (const auto& [id, source] : scan.sources) frames.merge_extent(source.frames);
@@ -75,6 +110,7 @@ bool accepts_continuation(const ScanStatus& scan, const ReportedPart& reported) 
 bool accepts_part(const ScanStatus& scan, const ReportedPart& reported, double idle_timeout_seconds) {
   if (scan.sources.empty()) return !scan.is_sealed && scan.frame_count == 0;
   if (!reported.part->has_start) return accepts_continuation(scan, reported);
+  if (is_delayed_start(scan, reported)) return true;
   return get_distance_seconds(scan, *reported.part) <= idle_timeout_seconds + kClockToleranceSeconds &&
          accepts_start(scan, reported);
 }
@@ -84,11 +120,15 @@ bool accepts_part(const ScanStatus& scan, const ReportedPart& reported, double i
 const ScanStatus* select_scan(std::span<const ScanStatus* const> candidates, const ReportedPart& reported,
                               double idle_timeout_seconds) {
   const Part& part = *reported.part;
+  // The part of a socket that lags another overlaps two consecutive scans.
+  const auto get_distances = [&](const ScanStatus& scan) {
+    return std::pair(get_distance_seconds(scan, part),
+                     part.has_start ? std::abs(scan.start_time - part.start_time) : 0);
+  };
   const ScanStatus* nearest = nullptr;
   for (const ScanStatus* scan : candidates) {
     if (!accepts_part(*scan, reported, idle_timeout_seconds)) continue;
-    if (nearest == nullptr || get_distance_seconds(*scan, part) <= get_distance_seconds(*nearest, part))
-      nearest = scan;
+    if (nearest == nullptr || get_distances(*scan) <= get_distances(*nearest)) nearest = scan;
   }
   return nearest;
 }

@@ -5,6 +5,9 @@
 
 namespace lockstep::ptycho {
 
+/// The largest difference between the clocks of two gateways. A detector takes longer to restart.
+inline constexpr double kClockToleranceSeconds = 5;
+
 /// A part in a gateway's report.
 struct ReportedPart {
   GatewayId gateway_id = 0;
@@ -13,6 +16,7 @@ struct ReportedPart {
   bool is_reachable = true;
   const Part* part = nullptr;
   double gateway_start_time = 0;
+  bool follows_failure = false;  ///< As in GatewayReport.
 };
 
 /// Returns the scan that is nearest in time among those that the part can belong to, or null.

@@ -1,5 +1,7 @@
 #include "ptycho/control/scan_status.h"
 
+#include <charconv>
+
 namespace lockstep::ptycho {
 
 std::string ScanStatus::get_stream_name() const { return make_version_name(name, version); }
@@ -46,6 +48,14 @@ std::string make_scan_name(std::string_view pipeline_name, const SeriesId& serie
   const std::string unique_id = normalize_series_id(series).unique_id;
   return fmt::format("{}/{}{}{}{}", pipeline_name, series.number, unique_id.empty() ? "" : "-", unique_id,
                      generation > 1 ? fmt::format("_{}", generation) : "");
+}
+
+uint32_t parse_generation(std::string_view first_name, std::string_view name) {
+  if (name == first_name) return 1;
+  if (!name.starts_with(first_name) || name[first_name.size()] != '_') return 0;
+  name.remove_prefix(first_name.size() + 1);
+  uint32_t generation = 0;
+  return std::from_chars(name.begin(), name.end(), generation).ptr == name.end() ? generation : 0;
 }
 
 std::string make_version_name(std::string_view scan_name, uint32_t version) {

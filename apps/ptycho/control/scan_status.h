@@ -52,10 +52,15 @@ struct ScanStatus {
   bool has_metadata = false;
   bool has_end_message = false;
   bool has_all_frames = false;  ///< One stored part has every announced frame.
+  JobId options_job_id;         ///< The pipeline's job when the series began, or 0 if that is unknown.
+  PositionOrigin position_origin = PositionOrigin::kFile;  ///< In the options of that job.
+  std::string previous_scan_name;                          ///< Whose geometry replaces a lost start message.
 
   uint32_t version = 1;  ///< Rises when frames arrive after the seal.
   JobId job_id;          ///< 0 until the job of this version is submitted.
   double seal_time = 0;
+  uint64_t distinct_frame_count =
+      0;  ///< Exact for a finished scan without a result, otherwise an upper bound.
   std::string error;
   std::vector<std::string> warnings;
   bool is_provisional = false;  ///< A gateway may hold frames that this version lacks.
@@ -95,6 +100,8 @@ struct ScanStatus {
 SeriesId normalize_series_id(const SeriesId& series);
 /// `generation` counts from 1, and distinguishes the series of a detector that repeats an identifier.
 std::string make_scan_name(std::string_view pipeline_name, const SeriesId& series, uint32_t generation);
+/// Returns the generation of the scan `name`, or 0 if it is none of the scan `first_name`.
+uint32_t parse_generation(std::string_view first_name, std::string_view name);
 std::string make_version_name(std::string_view scan_name, uint32_t version);
 
 }  // namespace lockstep::ptycho

@@ -1,5 +1,6 @@
 #include "ptycho/job/scan_export.h"
 
+#include <cmath>
 #include <unordered_map>
 
 #include "ptycho/formats/files/file_io.h"
@@ -12,10 +13,30 @@
 namespace lockstep::ptycho {
 namespace {
 
+/// For a scan whose pipeline has recorded the geometry but not the options that led to it.
+void apply_geometry(const ScanGeometry& geometry, ScanMetadata& metadata) {
+  const AxisMapping orientation = geometry.detector_orientation;
+  metadata.detector_axes = compose_axis_mappings(geometry.translation_axes, orientation.get_inverse());
+  if (const std::optional<double> pixel_size =
+          orientation.swaps_axes ? metadata.pixel_width : metadata.pixel_height) {
+    const double distance =
+        geometry.object_pixel_height * geometry.frame_shape.height * *pixel_size / geometry.wavelength;
+    if (std::abs(metadata.detector_distance.value_or(0) / distance - 1) > 1e-9)
+      metadata.detector_distance = std::round(distance * 1e12) / 1e12;
+  }
+  const Position center{static_cast<double>(geometry.beam_row), static_cast<double>(geometry.beam_column)};
+  const auto [height, width] = metadata.detector_shape;
+  const Position stated = metadata.beam_center.value_or(Position{height / 2.0, width / 2.0});
+  if (std::max(std::abs(center.row - stated.row), std::abs(center.column - stated.column)) > 0.5)
+    metadata.beam_center = center;
+}
+
 /// A detector often reports no distance or beam centre, which the pipeline's options then supply.
 ScanMetadata make_effective_metadata(const ScanDescription& description, const Settings& settings) {
   ScanMetadata metadata = description.metadata;
   if (metadata.is_beam_center_inferred) metadata.beam_center.reset();
+  if (description.geometry && metadata.series && settings.empty())
+    apply_geometry(*description.geometry, metadata);
   const GeometryOptions options = parse_geometry_options(settings);
   if (options.photon_energy_ev)
     metadata.wavelength = kPhotonEnergyTimesWavelength / *options.photon_energy_ev;

@@ -86,7 +86,7 @@ Status check_result_paths(const std::filesystem::path& path) {
 }
 
 Status write_result_files(const std::filesystem::path& path, const ScanResult& result,
-                          const std::string& command) {
+                          const std::string& command, const std::filesystem::path& picture_path) {
   ResultProvenance provenance{command,
                               {{"source", result.scan.source},
                                {"job_id", std::to_string(result.scan.job_id.value)},
@@ -101,7 +101,8 @@ Status write_result_files(const std::filesystem::path& path, const ScanResult& r
   if (result.attempt_count > 0)
     provenance.configuration["attempt_count"] = std::to_string(result.attempt_count);
   LOCKSTEP_RETURN_IF_ERROR(write_result_file(path, result.solution, result.scan.geometry, provenance));
-  return write_result_picture(get_picture_path(path), result.solution, result.scan.geometry);
+  return write_result_picture(picture_path.empty() ? get_picture_path(path) : picture_path, result.solution,
+                              result.scan.geometry);
 }
 
 std::filesystem::path get_picture_path(std::filesystem::path result_path) {

@@ -43,9 +43,9 @@ std::vector<std::string> collect_warnings(const SubmittedScan& scan, const Solve
 /// Fails if write_result_files would refuse `path`. Call it before a long computation.
 Status check_result_paths(const std::filesystem::path& path);
 
-/// Writes the result file at `path`, and its picture at get_picture_path(path).
+/// Writes the result file at `path`, and its picture at `picture_path` or else at get_picture_path(path).
 Status write_result_files(const std::filesystem::path& path, const ScanResult& result,
-                          const std::string& command);
+                          const std::string& command, const std::filesystem::path& picture_path = {});
 
 std::filesystem::path get_picture_path(std::filesystem::path result_path);
 

@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 #include <fmt/format.h>
+#include <fnmatch.h>
 
 #include <algorithm>
 #include <cmath>
@@ -179,11 +180,14 @@ Status StoredScan::delete_datasets() const {
 Result<std::string> resolve_scan_name(Client& client, const std::string& name) {
   const Status status = client.get_dataset(name).status();
   if (status.ok()) return name;
-  LOCKSTEP_RETURN_IF_ERROR(ignore_not_found(status));
+  if (status.code() != ErrorCode::kNotFound || fnmatch("*/+([0-9])", name.c_str(), FNM_EXTMATCH) != 0)
+    return status;
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<DatasetInfo> datasets, client.list_datasets(name + "-"));
   std::vector<std::string> names;
   for (const DatasetInfo& dataset : datasets) {
-    if (dataset.name.rfind('/') < name.size()) names.push_back(dataset.name);
+    const auto is_status = [](const auto& attribute) { return attribute.first.starts_with("status/"); };
+    if (dataset.name.rfind('/') < name.size() && std::ranges::any_of(dataset.attributes, is_status))
+      names.push_back(dataset.name);
   }
   if (names.empty()) return status;
   if (names.size() == 1) return names.front();

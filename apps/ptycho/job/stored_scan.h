@@ -62,8 +62,9 @@ class StoredScan {
   std::string name_;
 };
 
-/// Returns `name` if that dataset exists, and otherwise the only scan that is named "`name`-UNIQUE_ID".
-/// Returns kNotFound if there is none, and kInvalidArgument with the full names if there are several.
+/// Returns `name` if that dataset exists, and for "PIPELINE/NUMBER" otherwise the pipeline's only scan that
+/// is named "`name`-UNIQUE_ID". Returns kNotFound if there is none, and kInvalidArgument with the full names
+/// if there are several.
 Result<std::string> resolve_scan_name(Client& client, const std::string& name);
 
 Status ignore_not_found(Status status);

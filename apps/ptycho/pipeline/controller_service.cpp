@@ -13,6 +13,7 @@ namespace {
 
 /// The resolution of the controller's timeouts.
 constexpr Duration kWatchTimeout = std::chrono::milliseconds(200);
+constexpr Duration kSaveRetryDelay = std::chrono::seconds(5);
 constexpr Duration kMaximumRetentionInterval = std::chrono::hours(1);
 
 /// A relative path names a file that was uploaded with the job.
@@ -64,10 +65,11 @@ class ControllerDriver : public std::enable_shared_from_this<ControllerDriver> {
       : client_(std::move(client)),
         options_(std::move(options)),
         epoch_(epoch),
-        operations_(*client_, options_, epoch),
+        operations_(*client_, options_, record.job_id, epoch),
         controller_(make_controller_options(options_), record) {}
 
   Status run_until_stopped(Task& task) {
+    if (!options_.stops_after_first_scan) start_saving_options();
     Status status = watch_gateways(task);
     const std::lock_guard lock(mutex_);
     has_ended_ = true;
@@ -115,6 +117,17 @@ class ControllerDriver : public std::enable_shared_from_this<ControllerDriver> {
           driver->start_operations(driver->controller_.handle_outcome(operation, outcome, get_unix_time()));
       }).detach();
     }
+  }
+
+  /// The scans do not wait for this, because it needs disk space.
+  void start_saving_options() {
+    std::thread([driver = shared_from_this()] {
+      const OptionsHistory& history = driver->operations_.get_options_history();
+      for (Status status; !(status = history.save_options()).ok();
+           std::this_thread::sleep_for(kSaveRetryDelay))
+        fmt::print(stderr, "cannot save the pipeline's options: {}\n", status.message());
+      std::ignore = history.delete_unused_options();
+    }).detach();
   }
 
   void start_retention_if_due() {

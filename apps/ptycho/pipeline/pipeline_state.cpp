@@ -185,6 +185,12 @@ Status PipelineStore::begin_epoch(uint64_t epoch, const ControllerRecord& record
   return {};
 }
 
+Status PipelineStore::check_epoch(uint64_t epoch) const {
+  const Status status = client_->get_dataset(get_controller_name(epoch)).status();
+  return status.code() == ErrorCode::kNotFound ? Status(ErrorCode::kAborted, "another controller has started")
+                                               : status;
+}
+
 Status PipelineStore::save_record(uint64_t epoch, const ControllerRecord& record) const {
   return client_->set_stream_attribute(get_controller_name(epoch), kRecordKey, encode_control_record(record));
 }
@@ -215,6 +221,24 @@ Result<std::vector<ScanStatus>> list_scans(Client& client, const std::string& pi
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<DatasetInfo> datasets,
                             client.list_datasets(fmt::format("{}/{}", pipeline_name, series_prefix)));
   return convert_to_scan_statuses(client, pipeline_name, datasets);
+}
+
+Result<std::vector<ScanStatus>> list_generations(Client& client, const std::string& pipeline_name,
+                                                 const SeriesId& series) {
+  const std::string first_name = make_scan_name(pipeline_name, series, 1);
+  LOCKSTEP_ASSIGN_OR_RETURN(std::vector<DatasetInfo> datasets, client.list_datasets(first_name + "_"));
+  const Result<DatasetInfo> first = client.get_dataset(first_name);
+  LOCKSTEP_RETURN_IF_ERROR(ignore_not_found(first.status()));
+  if (first.ok()) datasets.push_back(*first);
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto below_first, client.list_datasets(first_name + "/"));
+  datasets.insert(datasets.end(), below_first.begin(), below_first.end());
+  LOCKSTEP_ASSIGN_OR_RETURN(auto scans, convert_to_scan_statuses(client, pipeline_name, datasets));
+  for (const DatasetInfo& dataset : datasets) {
+    const std::string name = dataset.name.substr(0, dataset.name.find('/', first_name.size()));
+    if (std::ranges::count(scans, name, &ScanStatus::name) == 0)
+      scans.push_back({.name = name, .is_sealed = true});
+  }
+  return scans;
 }
 
 Result<std::vector<ScanStatus>> list_newest_scans(Client& client, const std::string& pipeline_name,

@@ -42,6 +42,8 @@ class PipelineStore {
   Status request_stop() const;
   /// Saves the first record of a controller. No earlier controller can save one afterwards.
   Status begin_epoch(uint64_t epoch, const ControllerRecord& record) const;
+  /// Returns kAborted if a later controller has started.
+  Status check_epoch(uint64_t epoch) const;
   Status save_record(uint64_t epoch, const ControllerRecord& record) const;
   Status save_report(GatewayId gateway_id, const GatewayReport& report) const;
   Status delete_report(GatewayId gateway_id) const;
@@ -65,6 +67,10 @@ Status write_scan_status(Client& client, const ScanStatus& status, uint64_t cont
 /// Lists the scans whose name begins with "`pipeline_name`/`series_prefix`", oldest first.
 Result<std::vector<ScanStatus>> list_scans(Client& client, const std::string& pipeline_name,
                                            std::string_view series_prefix = {});
+/// Lists the scans with the identifier `series`. One of which `data delete` has left other datasets is sealed
+/// and has no sources.
+Result<std::vector<ScanStatus>> list_generations(Client& client, const std::string& pipeline_name,
+                                                 const SeriesId& series);
 /// Lists at most `scan_count` scans, which is positive, oldest first.
 Result<std::vector<ScanStatus>> list_newest_scans(Client& client, const std::string& pipeline_name,
                                                   uint32_t scan_count);

@@ -1,8 +1,13 @@
 #include "ptycho/pipeline/scan_operations.h"
 
+#include <unordered_set>
+
 #include "ptycho/job/job_monitor.h"
+#include "ptycho/job/scan_settings.h"
 #include "ptycho/pipeline/live_scan.h"
 #include "ptycho/pipeline/scan_positions.h"
+#include "ptycho/pipeline/scan_result_file.h"
+#include "ptycho/pipeline/series_position_file.h"
 #include "ptycho/positions/position_source.h"
 
 namespace lockstep::ptycho {
@@ -13,7 +18,8 @@ Status ignore_sealed_stream(Status status) {
   return status.code() == ErrorCode::kFailedPrecondition ? Status() : std::move(status);
 }
 
-Status wait_for_job(Client& client, JobId job_id, Outcome& outcome) {
+Status wait_for_job(Client& client, const ScanStatus& status, Outcome& outcome) {
+  const JobId job_id = status.job_id;
   JobInfo job;
   for (OutputPreparer preparer;;) {
     LOCKSTEP_ASSIGN_OR_RETURN(job, wait_for_job_or_interruption(client, job_id, std::chrono::seconds(1)));
@@ -21,9 +27,39 @@ Status wait_for_job(Client& client, JobId job_id, Outcome& outcome) {
     LOCKSTEP_RETURN_IF_ERROR(preparer.update_connections(client, job));
   }
   if (job.state == JobState::kSucceeded) return {};
-  outcome.is_job_retryable = job.error.code() == ErrorCode::kResourceExhausted;
+  // The lost data may be the job's own program, probe or checkpoint, as after a restore from a backup.
+  constexpr uint32_t kMaximumDataLossRetryCount = 2;
+  outcome.is_job_retryable =
+      job.error.code() == ErrorCode::kResourceExhausted ||
+      (job.error.code() == ErrorCode::kDataLoss && status.retry_count < kMaximumDataLossRetryCount);
   // The job's own code could make the controller repeat the wait.
   return make_error(ErrorCode::kInternal, "job {}: {}", job_id, job.error.message());
+}
+
+/// Reads the frames, unless the gateways' reports show that no index repeats.
+Result<uint64_t> count_distinct_frames(const StoredScan& scan, const ScanStatus& status) {
+  std::map<uint32_t, uint64_t> rising_counts_by_socket;
+  for (const auto& [id, source] : status.sources) {
+    uint64_t& count = rising_counts_by_socket[source.socket_index];
+    count = std::max(count, source.stored_digest != 0 ? source.rising_count : 0);
+  }
+  // Each socket has its own share of the indices.
+  uint64_t rising_count = 0;
+  for (const auto& [socket_index, count] : rising_counts_by_socket) rising_count += count;
+  if (rising_count == status.frame_count) return rising_count;
+  std::unordered_set<uint64_t> indices;
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto reader, scan.open_frames());
+  LOCKSTEP_RETURN_IF_ERROR(reader->visit_records([&](ByteSpan record) {
+    if (const Result<StoredFrame> frame = parse_stored_frame(record); frame.ok())
+      indices.insert(frame->frame_index);
+    return Status();
+  }));
+  return indices.size();
+}
+
+/// With full disks, a scan must still finish, so that it can be deleted.
+void print_retention_error(const Status& status) {
+  if (!status.ok()) fmt::print(stderr, "cannot keep a copy for the next scan: {}\n", status.message());
 }
 
 }  // namespace
@@ -46,29 +82,35 @@ Status ScanOperations::run_step(const Operation& operation, Outcome& outcome) {
       return seal_frames(status, outcome);
     case Step::kStorePositions: {
       LOCKSTEP_ASSIGN_OR_RETURN(ScanDescription description, scan.read_description());
-      return store_positions(client_, options_, status, description, outcome);
+      LOCKSTEP_ASSIGN_OR_RETURN(const auto options, options_history_.load_options(status));
+      return store_positions(client_, *options, status, description, outcome);
     }
     case Step::kSealDescription:
       return ignore_not_found(client_.seal_stream(scan.get_description_name()));
     case Step::kStartSolver:
-      return start_solver(scan, operation.earlier_scan_name);
+      return start_solver(status, operation.earlier_scan_name, outcome);
     case Step::kWaitForJob:
-      return wait_for_job(client_, status.job_id, outcome);
-    case Step::kSelectResultFile:
-      if (!options_.output_directory.empty()) outcome.result.file = select_result_path(status);
+      return wait_for_job(client_, status, outcome);
+    case Step::kSelectResultFile: {
+      LOCKSTEP_ASSIGN_OR_RETURN(const auto options, options_history_.load_options(status));
+      if (!options->output_directory.empty())
+        outcome.result.file = select_result_path(options->output_directory, status);
       return {};
+    }
     case Step::kDeliverResult:
       return deliver_result(status, outcome.result);
     case Step::kCleanUp:
-      return clean_up(status);
+      return clean_up(status, outcome);
     case Step::kSaveStatus:
       return write_scan_status(client_, status, epoch_);
     case Step::kLoadScan: {
       LOCKSTEP_ASSIGN_OR_RETURN(outcome.scans.emplace_back(), read_scan_status(client_, status.name));
       return {};
     }
-    case Step::kLoadSeries:
-      return load_series(status.series, outcome.scans);
+    case Step::kLoadSeries: {
+      LOCKSTEP_ASSIGN_OR_RETURN(outcome.scans, list_generations(client_, options_.name, status.series));
+      return {};
+    }
     case Step::kSaveRecord:
       return store_.save_record(epoch_, operation.record);
     case Step::kDeleteReport:
@@ -79,18 +121,22 @@ Status ScanOperations::run_step(const Operation& operation, Outcome& outcome) {
   return make_error(ErrorCode::kInternal, "unknown step {}", static_cast<int>(operation.step));
 }
 
-Status ScanOperations::load_series(const SeriesId& series, std::vector<ScanStatus>& scans) {
-  for (uint32_t generation = 1;; ++generation) {
-    Result<ScanStatus> status = read_scan_status(client_, make_scan_name(options_.name, series, generation));
-    if (!status.ok()) return ignore_not_found(status.status());
-    scans.push_back(std::move(*status));
-  }
+Status ScanOperations::record_series(const ScanStatus& status) {
+  const bool has_file_per_series = status.position_file_time != 0 || options_.has_position_file_per_series();
+  if (!has_file_per_series || options_.stops_after_first_scan) return {};
+  return record_series_number(client_, options_.name, status);
 }
 
 Status ScanOperations::create_stream(const ScanStatus& status) {
   const StoredScan scan(client_, status.get_stream_name());
+  if (status.version == 1) {
+    // The frames are stored even if the options of an earlier job cannot be read now.
+    const auto options = options_history_.load_options(status);
+    return client_.create_stream(
+        scan.get_name(),
+        make_scan_stream_options(options.ok() ? (*options)->reconstruction.settings : Settings(), labels_));
+  }
   LOCKSTEP_RETURN_IF_ERROR(client_.create_stream(scan.get_name(), {.required_labels = labels_}));
-  if (status.version == 1) return {};
   return ignore_sealed_stream(
       scan.copy_description(make_version_name(status.name, status.version - 1), labels_));
 }
@@ -104,39 +150,54 @@ Status ScanOperations::seal_frames(const ScanStatus& status, Outcome& outcome) {
   LOCKSTEP_RETURN_IF_ERROR(client_.seal_stream(scan.get_name()));
   LOCKSTEP_ASSIGN_OR_RETURN(const DatasetInfo stream, client_.get_dataset(scan.get_name()));
   outcome.frame_count = stream.record_count;
-  return {};
+  return record_series(status);
 }
 
-Result<ScanDescription> ScanOperations::read_job_description(const Operation& operation, Outcome& outcome) {
-  const ScanStatus& status = operation.scan;
-  LOCKSTEP_ASSIGN_OR_RETURN(ScanDescription description,
-                            StoredScan(client_, status.get_stream_name()).read_description());
-  if (!is_position_url(options_.positions)) {
+Result<ScanDescription> ScanOperations::read_job_description(const ScanStatus& status,
+                                                             const PipelineOptions& options,
+                                                             Outcome& outcome) {
+  const StoredScan scan(client_, status.get_stream_name());
+  LOCKSTEP_ASSIGN_OR_RETURN(ScanDescription description, scan.read_description());
+  if (status.position_origin == PositionOrigin::kFile) {
     // The control system may write the file of a series during or after the scan.
-    if (!options_.has_position_file_per_series()) {
-      LOCKSTEP_RETURN_IF_ERROR(store_positions(client_, options_, status, description, outcome));
+    if (!options.has_position_file_per_series()) {
+      LOCKSTEP_RETURN_IF_ERROR(store_positions(client_, options, status, description, outcome));
     } else if (description.metadata.frame_count > 0) {
-      std::ignore = store_positions(client_, options_, status, description, outcome);
+      std::ignore = store_positions(client_, options, status, description, outcome);
     }
   }
-  if (description.metadata.series) return description;
-  if (operation.earlier_scan_name.empty()) return make_lost_start_error(status);
-  const Result<ScanDescription> earlier = StoredScan(client_, operation.earlier_scan_name).read_description();
-  LOCKSTEP_RETURN_IF_ERROR(earlier.status().with_context("the start message did not arrive"));
-  description.metadata = earlier->metadata;
-  description.metadata.frame_count = 0;
-  description.metadata.series = status.series;
+  if (description.metadata.series) {
+    description.assumed_metadata.reset();
+    return description;
+  }
+  if (!description.assumed_metadata) {
+    if (status.previous_scan_name.empty()) return make_lost_start_error(status);
+    Result<ScanMetadata> previous = previous_scan_.read_metadata(status.previous_scan_name);
+    if (!previous.ok() && previous.status().code() != ErrorCode::kDeadlineExceeded)
+      return make_lost_start_error(status);
+    LOCKSTEP_ASSIGN_OR_RETURN(description.assumed_metadata, std::move(previous));
+    LOCKSTEP_RETURN_IF_ERROR(ignore_sealed_stream(scan.append_description_record(
+        encode_assumed_metadata_record(*description.assumed_metadata), labels_)));
+  }
+  description.metadata = *description.assumed_metadata;
   return description;
 }
 
 Status ScanOperations::submit_job(const Operation& operation, Outcome& outcome) {
   const StoredScan scan(client_, operation.scan.get_stream_name());
   LOCKSTEP_ASSIGN_OR_RETURN(const DatasetInfo stream, client_.get_dataset(scan.get_name()));
-  LOCKSTEP_ASSIGN_OR_RETURN(const ScanDescription description, read_job_description(operation, outcome));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto options, options_history_.load_options(operation.scan));
+  LOCKSTEP_ASSIGN_OR_RETURN(const ScanDescription description,
+                            read_job_description(operation.scan, *options, outcome));
   std::unique_lock lock(hdf5_mutex_);
   LOCKSTEP_ASSIGN_OR_RETURN(ReconstructionJob reconstruction,
-                            make_reconstruction_job(client_, scan, description, options_.reconstruction));
+                            make_reconstruction_job(client_, scan, description, options->reconstruction));
   lock.unlock();
+  for (const std::string key : kMetadataSettingKeys) {
+    if (!description.assumed_metadata || options->reconstruction.settings.contains(key)) continue;
+    if (const auto setting = reconstruction.settings.extract(key))
+      reconstruction.settings["assumed_" + key] = setting.mapped();
+  }
   LOCKSTEP_RETURN_IF_ERROR(ignore_sealed_stream(scan.append_description_record(
       encode_geometry_record(reconstruction.geometry, reconstruction.settings), labels_)));
   LOCKSTEP_RETURN_IF_ERROR(
@@ -154,16 +215,22 @@ Status ScanOperations::submit_job(const Operation& operation, Outcome& outcome) 
   return {};
 }
 
-Status ScanOperations::start_solver(const StoredScan& scan, const std::string& last_solved_name) {
+Status ScanOperations::start_solver(const ScanStatus& status, const std::string& last_solved_name,
+                                    Outcome& outcome) {
+  const StoredScan scan(client_, status.get_stream_name());
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto options, options_history_.load_options(status));
   const auto store_latest_probe = [&]() -> Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto reader,
-                              client_.open_dataset(StoredScan(client_, last_solved_name).get_result_name()));
-    LOCKSTEP_ASSIGN_OR_RETURN(const SolverResult latest, read_solver_result(*reader, 0));
+    Result<Probe> previous = previous_scan_.read_probe(last_solved_name);
+    if (!previous.ok() && previous.status().code() != ErrorCode::kDeadlineExceeded) {
+      outcome.warning = "the previous scan's probe was not reused: " + previous.status().message();
+      return {};
+    }
+    LOCKSTEP_ASSIGN_OR_RETURN(const Probe probe, std::move(previous));
     LOCKSTEP_ASSIGN_OR_RETURN(const ScanDescription description, scan.read_description());
-    if (!description.geometry || latest.probe.shape != description.geometry->frame_shape) return {};
-    return ignore_sealed_stream(scan.store_initial_probe(latest.probe, labels_));
+    if (!description.geometry || probe.shape != description.geometry->frame_shape) return {};
+    return ignore_sealed_stream(scan.store_initial_probe(probe, labels_));
   };
-  if (options_.reuses_probe && !last_solved_name.empty())
+  if (options->reuses_probe && !last_solved_name.empty())
     LOCKSTEP_RETURN_IF_ERROR(ignore_not_found(store_latest_probe()));
   return client_.seal_stream(scan.get_probe_name());
 }
@@ -180,32 +247,17 @@ Status ScanOperations::deliver_result(const ScanStatus& status, ResultSummary& s
              .scan_to_result_seconds = result.scan_to_result_seconds};
   fmt::print("{}: {}; error {:.5f}; {:.1f} s after the scan\n", status.get_stream_name(),
              describe_frame_counts(frames), result.solution.error, result.scan_to_result_seconds);
-  if (status.selected_result_file.empty()) return {};
-  std::error_code error;  // write_result_files reports a missing directory.
-  std::filesystem::create_directories(options_.output_directory, error);
-  const std::lock_guard lock(hdf5_mutex_);
-  summary.file = status.selected_result_file;
-  const Status written = write_result_files(summary.file, result, "lockstep pipeline " + options_.name);
-  // The result stays in the cluster, so a full output disk fails the scan instead of blocking the pipeline.
-  return written.ok() ? written : Status(ErrorCode::kInternal, written.message());
-}
-
-/// A new version replaces the scan's own file. Another file may be the only copy of the result of a deleted
-/// scan that had the same name.
-std::filesystem::path ScanOperations::select_result_path(const ScanStatus& status) const {
-  if (!status.result.file.empty()) return status.result.file;
-  const std::string stem = status.name.substr(options_.name.size() + 1);
-  std::filesystem::path path = options_.output_directory / (stem + ".h5");
-  std::error_code error;
-  for (uint32_t number = 2;
-       std::filesystem::exists(path, error) || std::filesystem::exists(get_picture_path(path), error);
-       ++number) {
-    path.replace_filename(fmt::format("{}.{}.h5", stem, number));
+  if (!status.selected_result_file.empty()) {
+    const std::lock_guard lock(hdf5_mutex_);
+    LOCKSTEP_ASSIGN_OR_RETURN(summary.file,
+                              write_scan_result_files(status, result, "lockstep pipeline " + options_.name,
+                                                      [this] { return store_.check_epoch(epoch_); }));
   }
-  return path;
+  if (options_.reuses_probe) print_retention_error(previous_scan_.retain_probe(result.solution.probe));
+  return {};
 }
 
-Status ScanOperations::clean_up(const ScanStatus& status) {
+Status ScanOperations::clean_up(const ScanStatus& status, Outcome& outcome) {
   const StoredScan scan(client_, status.get_stream_name());
   if (!status.error.empty()) {
     fmt::print(stderr, "{}: {}\n", scan.get_name(), status.error);
@@ -213,12 +265,15 @@ Status ScanOperations::clean_up(const ScanStatus& status) {
   } else if (status.job_id == JobId()) {
     fmt::print("{}: stored {} frames\n", scan.get_name(), status.frame_count);
   }
+  LOCKSTEP_RETURN_IF_ERROR(record_series(status));
   LOCKSTEP_RETURN_IF_ERROR(ignore_not_found(client_.delete_dataset(scan.get_probe_name())));
-  for (const std::string& name : status.position_stream_names) {
-    // An open stream belongs to an unreachable gateway, which has further positions.
-    const Result<DatasetInfo> stream = client_.get_dataset(name);
-    if (status.has_positions && stream.ok() && stream->is_sealed)
-      LOCKSTEP_RETURN_IF_ERROR(client_.delete_dataset(name));
+  LOCKSTEP_ASSIGN_OR_RETURN(const ScanDescription description, scan.read_description());
+  if (status.version == 1 && description.metadata.series && status.is_selected() &&
+      !options_.stops_after_first_scan)
+    print_retention_error(previous_scan_.retain_metadata(description.metadata));
+  LOCKSTEP_RETURN_IF_ERROR(delete_stored_acquisitions(client_, status, description));
+  if (!status.result.is_delivered) {
+    LOCKSTEP_ASSIGN_OR_RETURN(outcome.distinct_frame_count, count_distinct_frames(scan, status));
   }
   if (status.version < 3 || !status.error.empty()) return {};
   return StoredScan(client_, make_version_name(status.name, status.version - 1)).delete_datasets();

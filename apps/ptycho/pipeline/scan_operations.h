@@ -4,8 +4,9 @@
 #include <mutex>
 
 #include "ptycho/control/operations.h"
-#include "ptycho/pipeline/pipeline_options.h"
+#include "ptycho/pipeline/options_history.h"
 #include "ptycho/pipeline/pipeline_state.h"
+#include "ptycho/pipeline/previous_scan.h"
 
 namespace lockstep::ptycho {
 
@@ -13,32 +14,37 @@ namespace lockstep::ptycho {
 class ScanOperations {
  public:
   /// `options` has the paths that the files have on this worker. The references must stay valid.
-  ScanOperations(Client& client, const PipelineOptions& options, uint64_t epoch)
+  ScanOperations(Client& client, const PipelineOptions& options, JobId job_id, uint64_t epoch)
       : client_(client),
         options_(options),
         labels_(options.reconstruction.labels),
         store_(client, options.name),
-        epoch_(epoch) {}
+        epoch_(epoch),
+        options_history_(client, options, job_id),
+        previous_scan_(client, options.name, labels_) {}
 
   Outcome run_operation(const Operation& operation);
+  const OptionsHistory& get_options_history() const { return options_history_; }
 
  private:
   Status run_step(const Operation& operation, Outcome& outcome);
-  Status load_series(const SeriesId& series, std::vector<ScanStatus>& scans);
   Status create_stream(const ScanStatus& status);
   Status seal_frames(const ScanStatus& status, Outcome& outcome);
-  Result<ScanDescription> read_job_description(const Operation& operation, Outcome& outcome);
+  Result<ScanDescription> read_job_description(const ScanStatus& status, const PipelineOptions& options,
+                                               Outcome& outcome);
   Status submit_job(const Operation& operation, Outcome& outcome);
-  Status start_solver(const StoredScan& scan, const std::string& last_solved_name);
+  Status start_solver(const ScanStatus& status, const std::string& last_solved_name, Outcome& outcome);
   Status deliver_result(const ScanStatus& status, ResultSummary& summary);
-  std::filesystem::path select_result_path(const ScanStatus& status) const;
-  Status clean_up(const ScanStatus& status);
+  Status record_series(const ScanStatus& status);
+  Status clean_up(const ScanStatus& status, Outcome& outcome);
 
   Client& client_;
   const PipelineOptions& options_;
   const std::vector<std::string>& labels_;
   const PipelineStore store_;
   const uint64_t epoch_;
+  OptionsHistory options_history_;
+  PreviousScan previous_scan_;
   std::mutex hdf5_mutex_;  ///< HDF5 is not thread-safe.
 };
 

@@ -1,38 +1,60 @@
 #include "ptycho/pipeline/scan_positions.h"
 
 #include "ptycho/formats/files/position_file.h"
-#include "ptycho/pipeline/pipeline_state.h"
+#include "ptycho/formats/input_error.h"
+#include "ptycho/pipeline/series_position_file.h"
 #include "ptycho/pipeline/stored_acquisition.h"
 
 namespace lockstep::ptycho {
 namespace {
 
-std::filesystem::path get_position_path(const PipelineOptions& options, const ScanStatus& status) {
-  return replace_placeholder(options.positions, kSeriesPlaceholder, status.series.number);
+/// An unknown translation equals another unknown one.
+bool have_equal_bits(std::span<const Translation> first, std::span<const Translation> second) {
+  return std::ranges::equal(std::as_bytes(first), std::as_bytes(second));
 }
 
-/// A restarted detector repeats its series numbers, so the file of an earlier series may still exist.
-Result<int64_t> get_unused_file_time(Client& client, const PipelineOptions& options,
-                                     const ScanStatus& status) {
-  const std::filesystem::path path = get_position_path(options, status);
-  std::error_code error;  // read_position_file reports an absent file.
-  const int64_t time = std::filesystem::last_write_time(path, error).time_since_epoch().count();
-  if (error || !options.has_position_file_per_series()) return 0;
-  std::vector<ScanStatus> scans;
-  for (const char separator : {'-', '_'}) {
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        const auto listed,
-        list_scans(client, options.name, fmt::format("{}{}", status.series.number, separator)));
-    scans.insert(scans.end(), listed.begin(), listed.end());
+uint64_t get_end_frame_index(const ScanStatus& status) {
+  Extent frames;
+  for (const auto& [id, source] : status.sources) frames.merge_extent(source.frames);
+  return frames.end_index;
+}
+
+/// Replaces the translations of `description` with those of the scan's file, which must continue them.
+/// Returns the value of ScanStatus::position_file_time.
+Result<int64_t> load_position_file(Client& client, const PipelineOptions& options, const ScanStatus& status,
+                                   ScanDescription& description) {
+  if (options.positions.empty())
+    return make_input_error(
+        "the pipeline's `positions` have changed since the scan; run `lockstep reconstruct {} --positions "
+        "FILE`",
+        status.name);
+  const std::filesystem::path path =
+      replace_placeholder(options.positions, kSeriesPlaceholder, status.series.number);
+  const auto read_file_time = [&]() -> int64_t {
+    std::error_code error;  // read_position_file reports an absent file.
+    const int64_t time = std::filesystem::last_write_time(path, error).time_since_epoch().count();
+    return error || !options.has_position_file_per_series() ? 0 : time;
+  };
+  const std::vector<Translation> earlier = std::exchange(description.translations, {});
+  const int64_t file_time = read_file_time();
+  if (file_time != 0)
+    LOCKSTEP_RETURN_IF_ERROR(
+        check_position_file_time(client, options, status, file_time).with_context(path.native()));
+  LOCKSTEP_ASSIGN_OR_RETURN(description.translations,
+                            read_position_file(path, options.position_stream.metres_per_unit));
+  const size_t count = description.translations.size();
+  if (read_file_time() != file_time ||
+      !have_equal_bits(earlier, std::span(description.translations).first(std::min(count, earlier.size()))))
+    return make_input_error("{} has changed since the scan began to read it", path.native());
+  if (!options.has_position_file_per_series() || status.seal_time == 0 ||
+      (description.metadata.frame_count > 0 && count >= description.metadata.frame_count)) {
+    LOCKSTEP_RETURN_IF_ERROR(check_position_count(description));
+    return file_time;
   }
-  const Result<ScanStatus> plain =
-      read_scan_status(client, make_scan_name(options.name, {status.series.number}, 1));
-  LOCKSTEP_RETURN_IF_ERROR(ignore_not_found(plain.status()));
-  if (plain.ok()) scans.push_back(*plain);
-  const auto user = std::ranges::find(scans, time, &ScanStatus::position_file_time);
-  if (user == scans.end()) return time;
-  return make_error(ErrorCode::kInvalidArgument, "{} has not changed since the scan {} used it",
-                    path.native(), user->name);
+  // The series' own file may end early if the scan was aborted.
+  if (count >= get_end_frame_index(status)) return file_time;
+  return make_input_error("the scan has {} frames, but there are {} positions", get_end_frame_index(status),
+                          count);
 }
 
 }  // namespace
@@ -41,24 +63,18 @@ Status store_positions(Client& client, const PipelineOptions& options, const Sca
                        ScanDescription& description, Outcome& outcome) {
   ScanDescription loaded{{.frame_count = description.metadata.frame_count}, description.translations};
   int64_t file_time = 0;
-  if (!status.position_stream_names.empty()) {
-    for (const std::string& name : status.position_stream_names) {
-      // The streams that an earlier version has stored are deleted.
-      const Status merged = merge_stored_acquisition(client, name, loaded.translations);
-      LOCKSTEP_RETURN_IF_ERROR(ignore_not_found(merged));
-    }
-  } else if (loaded.translations.empty()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(file_time, get_unused_file_time(client, options, status));
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        loaded.translations,
-        read_position_file(get_position_path(options, status), options.position_stream.metres_per_unit));
-    // The series' own file may end early if the scan was aborted.
-    const size_t count = loaded.translations.size();
-    const bool may_end_early = options.has_position_file_per_series() && status.seal_time > 0;
-    if (!may_end_early || count < status.frame_count || count > loaded.get_frame_count())
-      LOCKSTEP_RETURN_IF_ERROR(check_position_count(loaded));
+  for (const std::string& name : status.position_stream_names) {
+    // The streams that an earlier version has stored are deleted.
+    LOCKSTEP_RETURN_IF_ERROR(ignore_not_found(merge_stored_acquisition(client, name, loaded.translations)));
   }
-  if (loaded.translations != description.translations) {
+  // The file of a scan that has continued after a pause has further rows.
+  const size_t count = loaded.translations.size();
+  const bool lacks_rows = options.has_position_file_per_series() && count < get_end_frame_index(status) &&
+                          count != loaded.metadata.frame_count;
+  if (status.position_origin == PositionOrigin::kFile && (count == 0 || lacks_rows)) {
+    LOCKSTEP_ASSIGN_OR_RETURN(file_time, load_position_file(client, options, status, loaded));
+  }
+  if (!have_equal_bits(loaded.translations, description.translations)) {
     const Status stored = StoredScan(client, status.get_stream_name())
                               .append_description_record(encode_translations_record(0, loaded.translations),
                                                          options.reconstruction.labels);
@@ -68,6 +84,21 @@ Status store_positions(Client& client, const PipelineOptions& options, const Sca
   }
   outcome.has_positions = true;
   outcome.position_file_time = file_time;
+  return {};
+}
+
+Status delete_stored_acquisitions(Client& client, const ScanStatus& status,
+                                  const ScanDescription& description) {
+  for (const std::string& name : status.position_stream_names) {
+    // An open stream belongs to an unreachable gateway, which has further positions.
+    const Result<DatasetInfo> stream = client.get_dataset(name);
+    LOCKSTEP_RETURN_IF_ERROR(ignore_not_found(stream.status()));
+    if (!stream.ok() || !stream->is_sealed) continue;
+    std::vector<Translation> merged = description.translations;
+    if (merge_stored_acquisition(client, name, merged).ok() &&
+        have_equal_bits(merged, description.translations))
+      LOCKSTEP_RETURN_IF_ERROR(client.delete_dataset(name));
+  }
   return {};
 }
 

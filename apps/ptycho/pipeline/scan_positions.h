@@ -11,4 +11,8 @@ namespace lockstep::ptycho {
 Status store_positions(Client& client, const PipelineOptions& options, const ScanStatus& status,
                        ScanDescription& description, Outcome& outcome);
 
+/// Deletes each claimed acquisition of which `description` has every sample.
+Status delete_stored_acquisitions(Client& client, const ScanStatus& status,
+                                  const ScanDescription& description);
+
 }  // namespace lockstep::ptycho

@@ -1,0 +1,51 @@
+#include "ptycho/pipeline/previous_scan.h"
+
+#include "ptycho/solver/records/input_records.h"
+#include "ptycho/solver/records/result.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+ScanMetadata remove_series_fields(ScanMetadata metadata) {
+  metadata.frame_count = 0;
+  metadata.series.reset();
+  metadata.user_metadata.clear();
+  return metadata;
+}
+
+}  // namespace
+
+Status PreviousScan::retain_metadata(const ScanMetadata& metadata) {
+  std::string record = encode_scan_metadata(remove_series_fields(metadata));
+  const std::lock_guard lock(mutex_);
+  if (record == retained_metadata_) return {};
+  LOCKSTEP_RETURN_IF_ERROR(metadata_records_.replace_records(record, labels_));
+  retained_metadata_ = std::move(record);
+  return {};
+}
+
+Status PreviousScan::retain_probe(const Probe& probe) {
+  const std::lock_guard lock(mutex_);
+  return probe_records_.replace_records(encode_probe_record(probe), labels_);
+}
+
+Result<ScanMetadata> PreviousScan::read_metadata(const std::string& scan_name) {
+  const Result<ScanDescription> description = StoredScan(client_, scan_name).read_description();
+  if (description.status().code() == ErrorCode::kDeadlineExceeded) return description.status();
+  if (description.ok() && description->metadata.series) return remove_series_fields(description->metadata);
+  const std::lock_guard lock(mutex_);
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string record, metadata_records_.read_latest_record());
+  return decode_scan_metadata(to_bytes(record));
+}
+
+Result<Probe> PreviousScan::read_probe(const std::string& scan_name) {
+  const auto reader = client_.open_dataset(StoredScan(client_, scan_name).get_result_name());
+  Result<SolverResult> result = reader.ok() ? read_solver_result(**reader, 0) : reader.status();
+  if (result.ok()) return std::move(result->probe);
+  if (result.status().code() == ErrorCode::kDeadlineExceeded) return result.status();
+  const std::lock_guard lock(mutex_);
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string record, probe_records_.read_latest_record());
+  return decode_probe_record(to_bytes(record));
+}
+
+}  // namespace lockstep::ptycho
