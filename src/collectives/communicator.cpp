@@ -57,8 +57,10 @@ class GangCommunicator final : public RuntimeCommunicator {
   std::span<const uint32_t> node_rank_counts() const override { return context_.topology.node_rank_counts; }
   uint32_t host_rank_count() const override { return host_rank_count_; }
   uint64_t collective_hash() const override { return log_.hash(); }
+  uint64_t communication_count() const override { return communication_count_; }
 
   uint64_t enter_runtime_collective(OperationKind kind, uint64_t argument) override {
+    if (kind != OperationKind::kCheckpoint) ++communication_count_;
     const OperationRecord record = log_.enter_operation({.kind = kind, .count = argument});
     log_.begin_wait();
     return record.sequence_number;
@@ -253,6 +255,7 @@ class GangCommunicator final : public RuntimeCommunicator {
   };
 
   Status enter_operation(Operation& operation) {
+    ++communication_count_;
     if (!context_.executor.status().ok()) return context_.executor.status();
     operation.tuning = tuning_;
     if (is_point_to_point(operation)) return {};
@@ -433,6 +436,7 @@ class GangCommunicator final : public RuntimeCommunicator {
   }
 
   Status wait_for_task(const Task& task, const Operation* operation) {
+    ++communication_count_;
     if (operation && task.is_done() && context_.executor.status().ok()) {
       log_.end_wait(operation->record.sequence_number);
       return {};
@@ -466,6 +470,7 @@ class GangCommunicator final : public RuntimeCommunicator {
   Context context_;
   Duration timeout_;
   uint32_t host_rank_count_;
+  uint64_t communication_count_ = 0;
   std::function<void()> on_first_barrier_;
   CollectiveTuning tuning_;
   OperationLog log_;

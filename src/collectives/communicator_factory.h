@@ -55,6 +55,8 @@ class RuntimeCommunicator : public Communicator {
  public:
   /// The running hash of the arguments of all collectives that this rank has entered.
   virtual uint64_t collective_hash() const = 0;
+  /// Increases with every call, except a checkpoint, through which this rank can get data of another.
+  virtual uint64_t communication_count() const = 0;
 
   /// Enters a kFence or kCheckpoint (with the round as `argument`), and returns its sequence number.
   virtual uint64_t enter_runtime_collective(OperationKind kind, uint64_t argument) = 0;
