@@ -13,6 +13,10 @@ inline constexpr Duration kHeartbeatInterval = 2 * kProbeInterval;
 inline constexpr Duration kTickTolerance = std::chrono::milliseconds(100);
 /// With one tick, it stays below the 10 s in which any failure must end all ranks of a gang.
 inline constexpr Duration kGangLeaseDuration = std::chrono::milliseconds(9500);
+/// A worker's ranks end when it has not run, or has had no answer of a leader, for this long.
+inline constexpr Duration kWorkerLeaseDuration = std::chrono::seconds(9);
+/// Witnesses without a leader extend that lease by this. With a failover, it stays below 10 s.
+inline constexpr Duration kWitnessLeaseDuration = std::chrono::seconds(5);
 /// A pause of 0.5 s between two heartbeats must not exceed the suspicion timeout.
 inline constexpr Duration kMinimumWorkerTimeout = 4 * kHeartbeatInterval;
 inline constexpr Duration kMaximumLinkTimeout = kGangLeaseDuration - kHeartbeatInterval;

@@ -23,6 +23,7 @@ Transaction make_resignation(Revision epoch) {
 
 std::optional<Transaction> LeaderElection::poll_transaction(TimePoint now) {
   if (request_in_flight_ != Request::kNone) return std::nullopt;
+  request_time_ = now;
   if (should_take_over()) {
     request_in_flight_ = Request::kTakeover;
     return make_takeover();
@@ -50,6 +51,7 @@ void LeaderElection::handle_result(const TransactionResult& result) {
   } else if (epoch_ != leader_revision) {
     epoch_.reset();
   }
+  if (epoch_) confirmation_time_ = request_time_;
 }
 
 bool LeaderElection::should_take_over() const {

@@ -40,6 +40,8 @@ class LeaderElection {
   std::optional<Revision> get_epoch() const { return epoch_; }
   /// Returns the candidate_name of the last leader observed, or an empty string.
   const std::string& get_leader_name() const { return leader_name_; }
+  /// Returns the latest time at which the current epoch is known to have had no successor.
+  TimePoint get_confirmation_time() const { return confirmation_time_; }
 
  private:
   enum class Request { kNone, kHeartbeat, kTakeover };
@@ -52,6 +54,8 @@ class LeaderElection {
   Request request_in_flight_ = Request::kNone;
   TimePoint next_request_time_ = TimePoint::min();
   std::optional<Revision> epoch_;
+  TimePoint confirmation_time_;
+  TimePoint request_time_;  ///< Of the request in flight.
   bool has_observation_ = false;
   std::string leader_name_;
   Revision heartbeat_revision_ = 0;

@@ -34,6 +34,7 @@ class ProcessScope {
 
   /// Makes the processes of `image` and their descendants members of this scope.
   void mark_image(ProcessImage& image) const { image.scope_id = scope_id_; }
+  uint64_t get_scope_id() const { return scope_id_; }
   /// Whether a process of this scope has outlived its parent.
   bool has_orphans() const;
 

@@ -202,6 +202,19 @@ TEST_F(HealthServiceTest, CheckpointResetsFailureCountsButNotMaxAttempts) {
   EXPECT_EQ(cluster_.get_job(job_id_).state(), proto::JOB_STATE_FAILED);
 }
 
+TEST_F(HealthServiceTest, AbortForIsolationUsesNoRetry) {
+  spec_.mutable_stages(0)->set_max_attempts(1);
+  spec_.mutable_stages(0)->set_max_infrastructure_failures(1);
+  submit_job();
+  proto::WorkerEvent event;
+  event.mutable_gang_failed()->set_attempt_id(wire_up_gang().attempt_id());
+  event.mutable_gang_failed()->mutable_failure()->mutable_cause()->set_kind(
+      proto::AbortCause::KIND_WORKER_ISOLATED);
+  cluster_.send_event(1, event);
+  cluster_.advance_time(5s);
+  EXPECT_EQ(cluster_.find_gang().value().attempt_number(), 2);
+}
+
 TEST_F(HealthServiceTest, OnlyRepeatedKillsOfOneRankAreFailuresOfTheProgram) {
   submit_job();
   for (const uint32_t rank : {0, 1, 2, 3, 0}) kill_rank(rank);

@@ -1,6 +1,7 @@
 // The options and outputs of the CoordinatorCore.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -35,6 +36,8 @@ struct CoordinatorOptions {
   std::string initial_token_key;
   Duration dashboard_token_lifetime{};
   HealthTimeouts timeouts;
+  /// Returns the time since etcd last confirmed `epoch`. CoordinatorCore::load does not call it.
+  std::function<Duration()> get_confirmation_age = [] { return Duration{}; };
 
   /// From this many silent workers on, the cause can be an overload, which restarting their work would
   /// increase, or a partition of the leader (docs/failure-detection.md). The link timeout then replaces

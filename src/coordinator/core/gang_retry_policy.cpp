@@ -12,6 +12,9 @@ constexpr double kReplacementWindowSeconds = 600;
 }  // namespace
 
 void GangRetryPolicy::count_failure(const proto::Failure& failure, proto::GangHistory& history) {
+  // The workers stopped as a precaution while no leader ran.
+  if (failure.cause().kind() == proto::AbortCause::KIND_WORKER_ISOLATED)
+    return history.set_uncounted_attempt_count(history.uncounted_attempt_count() + 1);
   last_failure_code_ = to_status(failure.error()).code();
   ++failure_count_;
   FailureCounts counts{history.user_failure_count(), history.infrastructure_failure_count()};

@@ -134,6 +134,7 @@ void GangStage::send_launches(proto::GangData data) {
     proto::Command command;
     command.mutable_launch_gang()->set_node_index(index);
     if (index == 0) command.mutable_launch_gang()->mutable_data()->Swap(&data);
+    context_.membership.send_witnesses(worker_id);
     owner_.define_stage(worker_id, key_.stage_index);
     context_.membership.send_command(worker_id, command, shared_fields);
   }

@@ -43,6 +43,7 @@ Status Membership::load_records(const RecordSnapshot& snapshot) {
       health_.record_worker_lost(worker_id);
       catalog_.disconnect_worker(worker_id);
     }
+    if (!record.is_lost()) witnesses_.add_worker(record.address());
     worker.record = std::move(record);
     update_resources(worker_id, worker);
   }
@@ -85,10 +86,13 @@ void Membership::accept_worker(WorkerConnection connection, const proto::Registe
   set_state(worker_id, worker, State::kLive);
   record_activity(worker_id);
   catalog_.connect_worker(worker.record.address(), get_labels(worker.record));
+  witnesses_.add_worker(worker.record.address());
 
   proto::Command command;
   command.mutable_worker_accepted()->set_worker_timeout_seconds(to_seconds(options_.timeouts.worker_timeout));
   command.mutable_worker_accepted()->set_link_timeout_seconds(to_seconds(options_.timeouts.link_timeout));
+  command.mutable_worker_accepted()->set_confirmation_age_seconds(
+      to_seconds(options_.get_confirmation_age()));
   outbox_.send_command(connection, command);
 }
 
@@ -124,6 +128,17 @@ void Membership::answer_heartbeat(WorkerId worker_id, const proto::Heartbeat& he
     return;
   worker.last_answer_time = now;
   answer.set_leader_seconds(clock_.get_unix_time());
+  answer.set_confirmation_age_seconds(to_seconds(options_.get_confirmation_age()));
+  send_command(worker_id, command);
+  send_witnesses(worker_id);
+}
+
+void Membership::send_witnesses(WorkerId worker_id) {
+  if (!workers_.at(worker_id).connection) return;
+  std::optional<proto::WitnessList> witnesses = witnesses_.take_update(worker_id);
+  if (!witnesses) return;
+  proto::Command command;
+  *command.mutable_set_witnesses() = *std::move(witnesses);
   send_command(worker_id, command);
 }
 
@@ -151,6 +166,10 @@ void Membership::mark_worker_lost(WorkerId worker_id) {
   health_.record_worker_lost(worker_id);
   worker.record.set_is_lost(true);
   writer_.put_record(make_worker_key(worker_id), worker.record);
+  // A leader that is cut off with a few workers cannot write, so those never become a majority.
+  writer_.call_when_durable([this, worker_id] {
+    if (is_lost(worker_id)) witnesses_.remove_worker(worker_id);
+  });
 }
 
 void Membership::publish_health(WorkerId worker_id) {

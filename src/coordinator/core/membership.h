@@ -6,6 +6,7 @@
 #include "coordinator/core/logical_clock.h"
 #include "coordinator/core/outbox.h"
 #include "coordinator/core/record_writer.h"
+#include "coordinator/core/witness_table.h"
 #include "health/worker_health.h"
 #include "proto/records.pb.h"
 #include "scheduler/scheduler.h"
@@ -67,6 +68,8 @@ class Membership {
 
   /// Drops the command if the worker has no connection; its next registration reconciles the difference.
   void send_command(WorkerId worker_id, const proto::Command& command, std::string_view shared_fields = {});
+  /// Sends the worker its witnesses, unless it has them.
+  void send_witnesses(WorkerId worker_id);
 
   /// Adds the workers and their metrics to `info`.
   void describe_workers(proto::ClusterInfo& info) const;
@@ -103,6 +106,7 @@ class Membership {
   StorageCatalog& catalog_;
   WorkerHealth& health_;
   std::map<WorkerId, Worker> workers_;
+  WitnessTable witnesses_;
   std::unordered_map<ConnectionId, WorkerId> worker_ids_by_connection_;
   std::optional<Duration> correlated_silence_time_;
   std::optional<Duration> late_activity_time_;  ///< Of a worker that was suspect.

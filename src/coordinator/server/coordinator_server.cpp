@@ -92,6 +92,7 @@ class CoordinatorServer {
 
   /// Loading many records takes longer than a standby waits for a heartbeat, so it has its own thread.
   void load_core(Revision epoch, MetadataSnapshot snapshot) {
+    const auto get_confirmation_age = [this] { return Clock::now() - election_.get_confirmation_time(); };
     const CoordinatorOptions options{.epoch = epoch,
                                      .seed = generate_random_id(),
                                      .unix_time_seconds = get_unix_time(),
@@ -100,7 +101,8 @@ class CoordinatorServer {
                                      .data_key = configuration_.data_key,
                                      .initial_token_key = generate_random_bytes(kTokenKeySizeBytes),
                                      .dashboard_token_lifetime = configuration_.dashboard_token_lifetime,
-                                     .timeouts = configuration_.timeouts};
+                                     .timeouts = configuration_.timeouts,
+                                     .get_confirmation_age = get_confirmation_age};
     loading_epoch_ = epoch;
     loading_thread_ = std::jthread([this, options, now = Clock::now(), snapshot = std::move(snapshot)] {
       auto core = std::make_shared<LoadResult>(CoordinatorCore::load(options, snapshot, now));

@@ -24,6 +24,7 @@ class ElectionDriver {
   void resign(std::string_view reason);
   /// Returns the candidate_name of the last leader observed, or an empty string.
   const std::string& get_leader_name() const { return election_.get_leader_name(); }
+  TimePoint get_confirmation_time() const { return election_.get_confirmation_time(); }
 
  private:
   void poll_election();

@@ -84,6 +84,7 @@ class GangMachine {
 
   Duration get_connection_timeout() const { return monitor_.get_timeouts().link_timeout; }
   State state() const { return state_; }
+  Duration get_active_time() const { return clock_.get_active_time(); }
   bool is_active() const { return state_ == State::kLaunching || state_ == State::kRunning; }
   AttemptId attempt_id() const { return {launch_.attempt_id()}; }
   /// The command, without its `data`.

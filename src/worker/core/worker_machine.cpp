@@ -32,7 +32,8 @@ WorkerMachine::WorkerMachine(WorkerHost& host, LinkMonitor& monitor, WorkerMachi
       description_(std::move(options.description)),
       session_(host, {description_.address().worker_id()}, options.coordinator_count, options.incarnation,
                now),
-      health_(host, monitor, description_.address(), now) {}
+      health_(host, monitor, description_.address(), now),
+      isolation_(host, {description_.address().worker_id()}, options.incarnation, now) {}
 
 void WorkerMachine::handle_tick(TimePoint now) {
   health_.handle_tick(now);
@@ -42,8 +43,14 @@ void WorkerMachine::handle_tick(TimePoint now) {
     event.mutable_heartbeat()->set_leader_seconds(leader_seconds_);
     session_.send_event(std::move(event));
   }
-  std::erase_if(gangs_,
-                [](const auto& entry) { return entry.second.state() == GangMachine::State::kReleased; });
+  // The next leader must learn of an abort for isolation, because it uses none of the stage's retries.
+  std::erase_if(gangs_, [this](const auto& entry) {
+    return entry.second.state() == GangMachine::State::kReleased &&
+           (!entry.second.has_isolation_failure() || isolation_.has_leader());
+  });
+  isolation_.handle_tick(
+      now, std::ranges::any_of(gangs_, [](const auto& entry) { return entry.second.is_active(); }));
+  if (isolation_.is_isolated()) abort_isolated_gangs();
   for (auto& [attempt_id, gang] : gangs_) gang.handle_tick(now);
 }
 
@@ -55,7 +62,8 @@ Duration WorkerMachine::get_tick_interval() const {
 void WorkerMachine::handle_connected() {
   proto::RegisterWorker registration = description_;
   for (const auto& [attempt_id, gang] : gangs_) {
-    if (gang.state() != GangMachine::State::kReleased) *registration.add_gangs() = gang.get_launch_report();
+    if (gang.state() != GangMachine::State::kReleased || gang.has_isolation_failure())
+      *registration.add_gangs() = gang.get_launch_report();
   }
   for (const auto& [attempt_id, task] : running_tasks_) *registration.add_running_tasks() = task.attempt();
   for (const auto& [job_id, job] : jobs_) registration.add_job_ids(job_id.value);
@@ -91,6 +99,8 @@ void WorkerMachine::handle_message(proto::CoordinatorMessage message, TimePoint 
 }
 
 std::optional<proto::Datagram> WorkerMachine::handle_datagram(const proto::Datagram& datagram) {
+  if (datagram.has_witness_probe() || datagram.has_witness_answer())
+    return isolation_.handle_datagram(datagram);
   if (!datagram.has_leader_answer()) return health_.handle_datagram(datagram);
   session_.handle_leader_answer(datagram.leader_answer());
   return std::nullopt;
@@ -105,9 +115,14 @@ void WorkerMachine::handle_accepted(const proto::WorkerAccepted& acceptance) {
   if (!session_.complete_registration(timeouts)) return;
   description_.clear_follows_planned_stop();
   monitor_.set_timeouts(timeouts);
+  isolation_.record_leader_answer(from_seconds(acceptance.confirmation_age_seconds()));
   for (proto::WorkerEvent& event : std::exchange(events_since_registration_, {}))
     send_event(std::move(event));
-  for (auto& [attempt_id, gang] : gangs_) gang.repeat_reports();
+  for (auto& [attempt_id, gang] : gangs_) {
+    gang.repeat_reports();
+    if (gang.state() == GangMachine::State::kReleased && gang.has_isolation_failure())
+      report_gang_released(attempt_id);
+  }
 }
 
 void WorkerMachine::send_event(proto::WorkerEvent event) {
@@ -127,9 +142,12 @@ void WorkerMachine::execute_command(proto::Command& command, TimePoint now) {
   switch (command.command_case()) {
     case proto::Command::kHeartbeat:
       leader_seconds_ = command.heartbeat().leader_seconds();
+      isolation_.record_leader_answer(from_seconds(command.heartbeat().confirmation_age_seconds()));
       for (const uint32_t peer_id : command.heartbeat().unreachable_worker_ids())
         monitor_.confirm_failure({peer_id});
       return;
+    case proto::Command::kSetWitnesses:
+      return isolation_.set_witnesses(std::move(*command.mutable_set_witnesses()));
     case proto::Command::kTestWorker:
       return health_.start_test(command.test_worker(), now);
     case proto::Command::kDefineStage:
@@ -224,6 +242,18 @@ void WorkerMachine::abort_gang(const proto::AbortGang& command) {
   if (gang == nullptr || gang->state() == GangMachine::State::kReleased)
     return report_gang_released(attempt_id);
   gang->handle_abort_command(command.failure());
+}
+
+void WorkerMachine::abort_isolated_gangs() {
+  proto::Failure failure = make_infrastructure_failure(make_error(
+      ErrorCode::kUnavailable,
+      "worker {} had no leader for {} s, and most other workers confirmed no outage of the coordinators",
+      description_.address().worker_id(), to_seconds(kWorkerLeaseDuration)));
+  failure.mutable_cause()->set_kind(proto::AbortCause::KIND_WORKER_ISOLATED);
+  for (auto& [attempt_id, gang] : gangs_) {
+    // A launch follows a write to etcd, so it starts a lease for its attempt.
+    if (gang.get_active_time() >= kWorkerLeaseDuration) gang.handle_failure(failure);
+  }
 }
 
 void WorkerMachine::report_gang_released(AttemptId attempt_id) {

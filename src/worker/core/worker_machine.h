@@ -6,6 +6,7 @@
 #include "worker/core/coordinator_session.h"
 #include "worker/core/gang_machine.h"
 #include "worker/core/health_reporter.h"
+#include "worker/core/isolation_detector.h"
 
 namespace lockstep {
 
@@ -17,7 +18,8 @@ struct WorkerMachineOptions {
 };
 
 /// A worker's end of worker.proto: its jobs, tasks and gangs, across connections and leaders.
-/// It performs no I/O. Tasks and gangs continue while no coordinator is reachable.
+/// It performs no I/O. Tasks continue while no coordinator is reachable, and gangs unless the worker is
+/// isolated.
 class WorkerMachine {
  public:
   WorkerMachine(WorkerHost& host, LinkMonitor& monitor, WorkerMachineOptions options, TimePoint now);
@@ -72,6 +74,7 @@ class WorkerMachine {
   void launch_gang(proto::LaunchGang launch, TimePoint now);
   void refuse_gang(AttemptId attempt_id, const Status& reason);
   void abort_gang(const proto::AbortGang& command);
+  void abort_isolated_gangs();
   void report_gang_released(AttemptId attempt_id);
   void record_position(const proto::WritePosition& position, bool is_persisted);
   void launch_task(proto::LaunchTask launch);
@@ -85,6 +88,7 @@ class WorkerMachine {
   proto::RegisterWorker description_;
   CoordinatorSession session_;
   HealthReporter health_;
+  IsolationDetector isolation_;
   double leader_seconds_ = 0;                                  ///< Of the leader's latest Heartbeat.
   std::vector<proto::WorkerEvent> events_since_registration_;  ///< Sent after WorkerAccepted.
   std::map<JobId, JobState> jobs_;

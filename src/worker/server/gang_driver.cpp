@@ -2,6 +2,7 @@
 
 #include "collectives/shared_memory/status_page.h"
 #include "common/log.h"
+#include "process/scope_watchdog.h"
 #include "worker/core/failure.h"
 #include "worker/server/gang_network.h"
 #include "worker/server/job_isolation.h"
@@ -24,6 +25,7 @@ class GangDriver final : public GangHost {
         machine_(machine),
         network_(std::in_place, context.loop, port, machine),
         scope_(std::in_place, context.supervisor),
+        watchdog_registration_(context.watchdog, scope_->get_scope_id(), [this] { handle_lease_expiry(); }),
         deferred_(context.loop) {
     data_.on_first_barrier = [this] {
       end_phase("first_barrier");
@@ -243,7 +245,16 @@ class GangDriver final : public GangHost {
     data_.commits.emplace(context_.loop, context_.storage, std::move(options));
   }
 
+  void handle_lease_expiry() {
+    const uint32_t worker_id =
+        machine_.launch().nodes(machine_.topology().node_index()).address().worker_id();
+    machine_.handle_failure(
+        make_infrastructure_failure(make_error(ErrorCode::kUnavailable, "worker {} did not run for {} s",
+                                               worker_id, to_seconds(kWorkerLeaseDuration))));
+  }
+
   void handle_rank_exit(uint32_t local_rank, ProcessExit exit) {
+    context_.watchdog.renew_lease();  // Reports the cause first if the watchdog has killed the rank.
     if (!machine_.is_active()) return deferred_.post([this] { release_if_exited(); });
     const Status status = exit.is_success() ? launcher_->check_successful_exit(local_rank) : Status();
     if (!status.ok()) return ranks_[local_rank].fail_rank(status);
@@ -274,6 +285,7 @@ class GangDriver final : public GangHost {
   NodeData data_;
   std::optional<InputIdentity> input_identity_;  ///< Set once the ranks have their manifests.
   std::optional<ProcessScope> scope_;
+  ScopeWatchdog::Registration watchdog_registration_;
   RankSessions ranks_;
   std::unique_ptr<RankLauncher> launcher_;
   DeferredCalls deferred_;

@@ -10,6 +10,7 @@ class OutputForwarder;
 class ProcessSupervisor;
 class ProgramCache;
 class RetainedInputs;
+class ScopeWatchdog;
 class SlotTable;
 class StorageService;
 struct WorkerConfiguration;
@@ -20,6 +21,7 @@ struct WorkerContext {
   const WorkerConfiguration& configuration;
   StorageService& storage;
   ProcessSupervisor& supervisor;
+  ScopeWatchdog& watchdog;
   ProgramCache& programs;
   SlotTable& slots;
   OutputForwarder& output;

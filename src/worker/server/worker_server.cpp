@@ -13,6 +13,7 @@
 #include "common/rank_resources.h"
 #include "common/signal_file.h"
 #include "process/descendant_guard.h"
+#include "process/scope_watchdog.h"
 #include "utilities/core_count.h"
 #include "worker/core/worker_machine.h"
 #include "worker/server/coordinator_link.h"
@@ -60,10 +61,11 @@ std::string find_cluster_interface(const WorkerConfiguration& configuration) {
 class WorkerServer final : public WorkerHost {
  public:
   WorkerServer(EventLoop& loop, const WorkerConfiguration& configuration, ProcessSupervisor& supervisor,
-               JobIsolation& isolation, TlsContext tls_context)
+               ScopeWatchdog& watchdog, JobIsolation& isolation, TlsContext tls_context)
       : loop_(loop),
         configuration_(configuration),
         supervisor_(supervisor),
+        watchdog_(watchdog),
         isolation_(isolation),
         link_(loop, std::move(tls_context), make_link_callbacks()),
         link_monitor_(generate_random_id(), Clock::now()),
@@ -100,8 +102,8 @@ class WorkerServer final : public WorkerHost {
                                           configuration_.coordinators.size()},
                      Clock::now());
     output_.emplace(*machine_, link_);
-    context_.emplace(WorkerContext{loop_, configuration_, *storage_, supervisor_, *programs_, slots_,
-                                   *output_, retained_inputs_, isolation_,
+    context_.emplace(WorkerContext{loop_, configuration_, *storage_, supervisor_, watchdog_, *programs_,
+                                   slots_, *output_, retained_inputs_, isolation_,
                                    find_cluster_interface(configuration_)});
     services_.emplace(*context_, executors_, *machine_);
     services_->restore_instances();
@@ -300,6 +302,7 @@ class WorkerServer final : public WorkerHost {
   }
 
   void handle_tick() {
+    watchdog_.renew_lease();
     const TimePoint now = Clock::now();
     report_disk_speed();
     if (const Status status = isolation_.has_jobs() ? isolation_.hide_replaced_paths() : Status();
@@ -315,6 +318,7 @@ class WorkerServer final : public WorkerHost {
   EventLoop& loop_;
   const WorkerConfiguration& configuration_;
   ProcessSupervisor& supervisor_;
+  ScopeWatchdog& watchdog_;
   JobIsolation& isolation_;
   CoordinatorLink link_;
   size_t coordinator_index_ = 0;
@@ -343,10 +347,10 @@ class WorkerServer final : public WorkerHost {
 };
 
 Status serve_until_stopped(EventLoop& loop, const WorkerConfiguration& configuration,
-                           ProcessSupervisor& supervisor, JobIsolation& isolation) {
+                           ProcessSupervisor& supervisor, ScopeWatchdog& watchdog, JobIsolation& isolation) {
   LOCKSTEP_ASSIGN_OR_RETURN(const FileDescriptor stop_signals, create_signal_file({SIGTERM, SIGINT}));
   LOCKSTEP_ASSIGN_OR_RETURN(TlsContext tls_context, TlsContext::load(configuration.credentials));
-  WorkerServer server(loop, configuration, supervisor, isolation, std::move(tls_context));
+  WorkerServer server(loop, configuration, supervisor, watchdog, isolation, std::move(tls_context));
   LOCKSTEP_RETURN_IF_ERROR(server.start_serving());
   DescriptorWatcher stop_watcher(loop, stop_signals.get());
   stop_watcher.watch_readable([&] {
@@ -369,6 +373,7 @@ Status run_worker(const WorkerConfiguration& configuration) {
   if (!descendant_guard.ok())
     log_warning("processes of jobs may outlive this worker: reason={:?}",
                 descendant_guard.status().message());
+  LOCKSTEP_ASSIGN_OR_RETURN(ScopeWatchdog watchdog, ScopeWatchdog::create(kWorkerLeaseDuration));
   LOCKSTEP_ASSIGN_OR_RETURN(JobIsolation isolation, JobIsolation::create(configuration));
   EventLoop loop;
   LOCKSTEP_ASSIGN_OR_RETURN(const auto supervisor, ProcessSupervisor::create(loop));
@@ -377,7 +382,7 @@ Status run_worker(const WorkerConfiguration& configuration) {
     const Status status = descendant_guard.ok() ? descendant_guard->replace_killed_watcher() : Status();
     if (!status.ok()) log_warning("processes of jobs may outlive this worker: reason={:?}", status.message());
   });
-  LOCKSTEP_RETURN_IF_ERROR(serve_until_stopped(loop, configuration, *supervisor, isolation));
+  LOCKSTEP_RETURN_IF_ERROR(serve_until_stopped(loop, configuration, *supervisor, watchdog, isolation));
   // Descendants that have left their process group are found and killed as their parents exit.
   loop.run_until([&] { return !supervisor->has_children(); }, kShutdownTimeout);
   if (descendant_guard.ok() && !supervisor->has_children()) descendant_guard->cancel_cleanup();

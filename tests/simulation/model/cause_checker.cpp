@@ -33,6 +33,16 @@ void CauseChecker::check_cause(const proto::LaunchGang& launch, const proto::Fai
     // A node also stays unconfirmed if its launch command is lost with a coordinator.
     has_failure = has_recent_failure(std::nullopt);
   }
+  if (cause.kind() == proto::AbortCause::KIND_WORKER_ISOLATED) {
+    // A healthy worker also stops if the coordinators and its witnesses fail together.
+    const auto has_recent_fault = [this](bool affects_workers) {
+      return std::ranges::any_of(faults_, [&](const Fault& fault) {
+        return fault.severity == Severity::kFailure && kernel_.get_time() <= fault.end_time + kAbortLimit &&
+               fault.worker_ids.empty() != affects_workers;
+      });
+    };
+    has_failure |= has_recent_fault(/*affects_workers=*/true) && has_recent_fault(/*affects_workers=*/false);
+  }
   kernel_.check_invariant(has_failure, "attempt {} of job {} blames healthy workers: {}",
                           launch.attempt_number(), launch.job_id(), failure.error().message());
 }

@@ -90,7 +90,7 @@ void PromiseChecker::expect_abort(const Attempt& attempt, WorkerId failed_worker
   kernel_.schedule_action(kAbortLimit, [this, &attempt, failed_worker_id, workers = attempt.active_workers,
                                         fault_time = kernel_.get_time()] {
     for (const WorkerId worker_id : workers) {
-      if (worker_id == failed_worker_id || pause_end_times_[worker_id] > fault_time) continue;
+      if (pause_end_times_[worker_id] > fault_time) continue;
       kernel_.check_invariant(
           !attempt.active_workers.contains(worker_id),
           "P3: attempt {} of job {} runs on worker {} 10 s after the failure of worker {}",

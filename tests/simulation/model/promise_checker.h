@@ -41,7 +41,7 @@ class PromiseChecker {
   };
 
   void check_attempt_order(StageKey stage);
-  /// Requires the attempt's current nodes, other than `failed_worker_id`, to end within kAbortLimit.
+  /// Requires the attempt's current nodes, unless they are paused, to end within kAbortLimit.
   void expect_abort(const Attempt& attempt, WorkerId failed_worker_id);
 
   Kernel& kernel_;

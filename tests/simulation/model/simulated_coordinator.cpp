@@ -74,11 +74,15 @@ void SimulatedCoordinator::load_core(const MetadataSnapshot& snapshot) {
   // Slow transactions can depose a leader, and its successor fences the attempts that were launching.
   if (world_.metadata_fault_probability > 0)
     world_.causes.record_fault(CauseChecker::Severity::kFailure, {}, {});
+  const auto get_confirmation_age = [this] {
+    return world_.kernel.get_time() - election_.get_confirmation_time();
+  };
   const CoordinatorOptions options{.epoch = *epoch_,
                                    .seed = kernel.draw_identifier(),
                                    .unix_time_seconds = kernel.get_seconds(),
                                    .replication_factor = world_.shape.replication_factor,
-                                   .stream_replication_factor = world_.shape.stream_replication_factor};
+                                   .stream_replication_factor = world_.shape.stream_replication_factor,
+                                   .get_confirmation_age = get_confirmation_age};
   measure_step([&] {
     Result<std::unique_ptr<CoordinatorCore>> core =
         CoordinatorCore::load(options, snapshot, kernel.get_time());
