@@ -47,19 +47,21 @@ void reserve_donor_slots(SlotLedger& ledger, WaitingGang& gang, const WorkerTier
   }
 }
 
-/// Prefers the tasks on workers that the gang already uses.
-void reserve_task_slots(SlotLedger& ledger, WaitingGang& gang, const WorkerTier& tier, int32_t priority) {
-  const auto& levels = tier.task_slots_by_priority;
-  const auto reserve = [&](WorkerSlots slots) {
-    ledger.reserve_task_slots(gang.reservation, slots, priority);
-  };
-  for (const WorkerSlots& held : gang.reservation.slots.list_descending()) {
-    const WorkerSlots slots =
-        limit_to_missing(gang, {held.worker_id, levels.at(priority).get_count(held.worker_id)});
-    if (slots.slot_count > 0) reserve(slots);
-    if (!levels.contains(priority)) return;
+/// Takes the youngest tasks, which lose the least work. The oldest therefore finish even if gangs keep
+/// arriving.
+void reserve_task_slots(SlotLedger& ledger, WaitingGang& gang, const WorkerTable& workers,
+                        const WorkerTier& tier, int32_t priority) {
+  std::vector<std::pair<AllocationId, WorkerId>> tasks;
+  for (const auto& [count, worker_id] : tier.task_slots_by_priority.at(priority).get_entries()) {
+    for (const AllocationId task : workers.find_worker(worker_id)->tasks_by_priority.at(priority))
+      tasks.emplace_back(task, worker_id);
   }
-  reserve_from_ranking(gang, levels.at(priority), reserve);
+  std::ranges::sort(tasks, std::greater());
+  tasks.resize(std::min<size_t>(tasks.size(), gang.count_missing_slots()));
+  WorkerRanking selected_slots;
+  for (const auto& [task, worker_id] : tasks) selected_slots.add_count(worker_id, 1);
+  for (const WorkerSlots& slots : selected_slots.list_descending())
+    ledger.reserve_task_slots(gang.reservation, slots, priority);
 }
 
 /// Raises the reservation's slots on one worker of `tier` to `node.slot_count`.
@@ -192,7 +194,7 @@ void grow_reservation(SlotLedger& ledger, WaitingGang& gang, const SlotSources& 
     while (gang.count_missing_slots() > 0 && !tier.task_slots_by_priority.empty()) {
       const int32_t lowest_priority = tier.task_slots_by_priority.begin()->first;
       if (lowest_priority >= gang.job->policy.priority) break;
-      reserve_task_slots(ledger, gang, tier, lowest_priority);
+      reserve_task_slots(ledger, gang, sources.workers, tier, lowest_priority);
     }
   }
 }

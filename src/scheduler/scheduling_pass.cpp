@@ -179,14 +179,29 @@ class SchedulingPass {
     const SlotSources sources{workers_,
                               select_tiers(gang, now_ - *gang.blocked_time >= options_.avoidance_timeout),
                               later_reservations_};
-    if (can_complete_reservation(gang, sources)) {
-      complete_gang(gang, sources);
-    } else if (may_accumulate(gang)) {
+    if (can_complete_reservation(gang, sources)) return complete_gang(gang, sources);
+    if (try_overtake_reservations(gang, sources.tiers)) return;
+    if (may_accumulate(gang)) {
       accumulate_slots(gang, sources);
     } else if (!try_backfill(gang, sources.tiers)) {
       gang.state = GangWaitState::kQueued;
       ledger_.clear_reservation(gang.reservation);
     }
+  }
+
+  /// Of one user's reserving gangs, one that has its input does not wait for one that lacks it. Destroys
+  /// `gang` if it returns true.
+  bool try_overtake_reservations(WaitingGang& gang, std::span<const WorkerTier> tiers) {
+    if (!gang.request.is_ready || !gang.request.reserves_slots) return false;
+    std::vector<Reservation*> donors = later_reservations_;
+    std::ranges::copy_if(unready_reservations_, std::back_inserter(donors), [&](const Reservation* other) {
+      return other->job->share == gang.job->share && other->job->policy.priority == gang.job->policy.priority;
+    });
+    if (donors.size() == later_reservations_.size() ||
+        !can_complete_reservation(gang, {workers_, tiers, donors}))
+      return false;
+    complete_gang(gang, {workers_, tiers, donors});
+    return true;
   }
 
   /// Destroys `gang` if it is ready.

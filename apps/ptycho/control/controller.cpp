@@ -270,11 +270,7 @@ bool Controller::advance_scan(Entry& entry, ScanContext context) {
 
   if (const auto step =
           can_start(Step::kCreateStream, status.name) ? scan.begin_next_step(context) : std::nullopt) {
-    // A reservation that waits for its turn could hold the slots that an earlier scan needs.
-    start_operation({.step = *step,
-                     .scan = status,
-                     .earlier_scan_name = record_.last_solved_scan_name,
-                     .reserves_slots = context.earlier_scan_count < options_.concurrent_scan_count});
+    start_operation({.step = *step, .scan = status, .earlier_scan_name = record_.last_solved_scan_name});
     if (step == Step::kSealFrames && status.version == 1) record_sealed_series(status);
   }
   if (scan.has_dataset() && can_start(Step::kSaveStatus, status.name) && scan.begin_save(observed_time_))

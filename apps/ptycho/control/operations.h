@@ -40,7 +40,6 @@ struct Operation {
   Step step = Step::kSaveRecord;
   ScanStatus scan;
   std::string earlier_scan_name;  ///< Of kStartSolver: the latest solved scan.
-  bool reserves_slots = false;    ///< Of kSubmitJob.
   ControllerRecord record;        ///< Of kSaveRecord.
   GatewayId gateway_id = 0;       ///< Of kDeleteReport.
 };

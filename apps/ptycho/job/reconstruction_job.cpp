@@ -28,12 +28,24 @@ uint32_t count_fitting_ranks(const ClusterInfo& cluster, const ReconstructionOpt
   return rank_count;
 }
 
+uint32_t count_free_ranks(ClusterInfo cluster, const ReconstructionOptions& options) {
+  for (WorkerInfo& worker : cluster.workers) {
+    worker.slot_count = worker.free_slot_count;
+    worker.gpu_count = worker.free_gpu_count;
+    worker.memory_bytes = worker.free_memory_bytes;
+  }
+  return count_fitting_ranks(cluster, options);
+}
+
 /// By default a gang takes at most half of the resources, so that it still fits after the loss of a worker.
+/// Above 30% it takes only free ones, because other gangs cannot be preempted.
 Result<uint32_t> select_rank_count(Client& client, const ReconstructionOptions& options,
                                    uint64_t frame_count) {
   if (options.parameters.rank_count > 0) return options.parameters.rank_count;
   LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, client.get_cluster());
-  const uint32_t limit = std::max(1u, count_fitting_ranks(cluster, options) / 2);
+  const uint32_t fitting_count = count_fitting_ranks(cluster, options);
+  const uint32_t limit =
+      std::max(1u, std::clamp(count_free_ranks(cluster, options), fitting_count * 3 / 10, fitting_count / 2));
   if (frame_count == 0) return limit;
   return static_cast<uint32_t>(std::clamp<uint64_t>(frame_count / kDefaultFramesPerRank, 1, limit));
 }

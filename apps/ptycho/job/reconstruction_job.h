@@ -16,7 +16,7 @@ struct ReconstructionParameters {
   std::optional<double> defocus;    ///< In metres, for an estimated probe.
   uint32_t rank_count = 0;          ///< 0 selects a count from the sizes of the scan and the cluster.
   uint32_t minimum_rank_count = 0;  ///< Stage::minimum_rank_count.
-  int32_t priority = 0;
+  int32_t priority = 1;             ///< Above the default of other jobs, whose tasks have no time limit.
   RankResources rank_resources;
 };
 

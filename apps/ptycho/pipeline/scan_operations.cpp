@@ -206,7 +206,8 @@ Status ScanOperations::submit_job(const Operation& operation, Outcome& outcome) 
   if (operation.scan.retry_count > 0)
     reconstruction.job.submission_key += fmt::format("/{}", operation.scan.retry_count);
   Stage& solver = reconstruction.job.stages.back();
-  solver.reserves_slots = operation.reserves_slots;
+  // start_solver seals the probe at the scan's turn. Until then, an earlier scan may need the slots.
+  solver.defers_reservation = true;
   solver.saved_name = scan.get_result_name();
   solver.permits_repartitioning = true;
   solver.inputs = {solver.inputs.front(),

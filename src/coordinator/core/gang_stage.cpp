@@ -58,9 +58,14 @@ void GangStage::request_slots() {
   const bool is_readable = inputs_.are_readable(kAllPartitions) && can_commit_producers() &&
                            (!attempts_.get_last_commit() || attempts_.get_last_commit()->is_readable());
   if (!is_readable || ready_time_ == 0) ready_time_ = is_readable ? context_.clock.get_unix_time() : 0;
+  const bool defers_reservation =
+      spec_.defers_reservation() && std::ranges::any_of(inputs_.edges, [](const StageInput& input) {
+        return input.producer == nullptr && !input.dataset->is_fragment_count_final();
+      });
   GangRequest request{.rank_count = spec_.process_count(),
                       .is_ready = is_readable && !retry_delay_.is_pending() && !release_wait_.is_pending(),
-                      .reserves_slots = (spec_.reserves_slots() && !owner_.is_waiting_for_lost_data()) ||
+                      .reserves_slots = (spec_.reserves_slots() && !defers_reservation &&
+                                         !owner_.is_waiting_for_lost_data()) ||
                                         (is_retry && is_readable),
                       .is_retry = is_retry,
                       .previous_nodes = attempts_.list_nodes(),
