@@ -20,18 +20,12 @@ RankPacking pack_ranks(std::vector<WorkerOffer> offers, uint32_t slot_count, uin
   }
   const bool is_complete = missing_count == 0;
 
-  // Each remaining rank claims a worker, or smaller requests would keep taking what becomes free there. It
-  // stays on that worker, so that its progress is not lost.
-  std::ranges::stable_sort(offers, std::greater(), [&](const WorkerOffer& offer) {
-    const uint32_t selected_count = selected_slots.get_count(offer.worker_id);
-    return std::pair(offer.held_slot_count > selected_count, offer.obtainable_slot_count - selected_count);
-  });
+  // Any worker may be the first to fit the remaining ranks. They claim their slots on each, or smaller
+  // requests would keep taking what becomes free there.
   for (const WorkerOffer& offer : offers) {
-    const uint32_t count =
-        std::min(missing_count,
-                 std::min(offer.obtainable_slot_count, offer.capacity_slot_count) - offer.usable_slot_count);
-    selected_slots.add_count(offer.worker_id, count);
-    missing_count -= (count + core_count - 1) / core_count * core_count;
+    const uint32_t partial_count =
+        std::min(offer.obtainable_slot_count, offer.capacity_slot_count) - offer.usable_slot_count;
+    selected_slots.add_count(offer.worker_id, std::min(missing_count, partial_count));
   }
   return {selected_slots.list_descending(), is_complete};
 }

@@ -20,7 +20,8 @@ struct RankPacking {
   bool is_complete = false;  ///< Otherwise some of the slots are for ranks that still lack a resource.
 };
 
-/// Selects at most `slot_count` slots, for ranks of `core_count` slots each, on few workers.
+/// Selects `slot_count` slots, for ranks of `core_count` slots each, on few workers. An incomplete packing
+/// can have more slots or fewer.
 RankPacking pack_ranks(std::vector<WorkerOffer> offers, uint32_t slot_count, uint32_t core_count);
 
 /// Counts the slots of the whole ranks that fit into `slot_count` slots and `devices`.

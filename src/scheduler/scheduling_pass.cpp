@@ -33,6 +33,20 @@ struct Candidate {
   bool operator>(const Candidate& other) const { return position > other.position; }
 };
 
+struct Accumulation {
+  WaitingGang* gang = nullptr;
+  uint64_t backfill_slot_budget = 0;
+};
+
+/// Whether the blocked gang `earlier` accumulates what `later` waits for. Otherwise gangs behind both could
+/// keep taking it.
+bool claims_resources_of(const WaitingGang& earlier, const WaitingGang& later) {
+  const RankResources& first = earlier.request.rank_resources;
+  const RankResources& second = later.request.rank_resources;
+  return earlier.job->pool == later.job->pool && (first.gpu_count == 0 || second.gpu_count > 0) &&
+         (first.memory_bytes == 0 || second.memory_bytes > 0);
+}
+
 class SchedulingPass {
  public:
   SchedulingPass(const SchedulerOptions& options, WorkerTable& workers, SlotLedger& ledger,
@@ -240,7 +254,10 @@ class SchedulingPass {
   /// other users' tasks, unless admission waited for the tasks that precede the gang by fair share. Evicted
   /// tasks are among those from the next pass on.
   bool may_accumulate(const WaitingGang& gang) const {
-    if (accumulating_gang_ != nullptr) return false;
+    if (std::ranges::any_of(accumulations_, [&](const Accumulation& earlier) {
+          return claims_resources_of(*earlier.gang, gang);
+        }))
+      return false;
     if (gang.admission_number || gang.request.is_retry) return true;
     return decisions_.evictions.empty() &&
            std::none_of(blocked_task_jobs_.begin(), blocked_task_jobs_.end(), [&](const JobEntry* job) {
@@ -251,8 +268,7 @@ class SchedulingPass {
   void accumulate_slots(WaitingGang& gang, const SlotSources& sources) {
     grow_reservation(ledger_, gang, sources);
     admit_gang(gang, GangWaitState::kAccumulating);
-    accumulating_gang_ = &gang;
-    backfill_slot_budget_ = compute_backfill_budget(gang);
+    accumulations_.push_back({&gang, compute_backfill_budget(gang)});
   }
 
   /// Backfill ends once `gang` lacks only the slots of backfilled gangs, so it cannot starve. The limit
@@ -270,18 +286,21 @@ class SchedulingPass {
     return limit - std::min(limit, backfilled_slot_count);
   }
 
-  /// Starts `gang` on slots of the accumulating gang. Destroys `gang` if it returns true.
+  /// Starts `gang` on slots of an accumulating gang. Destroys `gang` if it returns true.
   bool try_backfill(WaitingGang& gang, std::span<const WorkerTier> tiers) {
-    if (!gang.request.is_ready || gang.slot_count > backfill_slot_budget_ ||
-        gang.job->policy.priority < accumulating_gang_->job->policy.priority) {
-      return false;
+    if (!gang.request.is_ready) return false;
+    for (auto& [blocked_gang, backfill_slot_budget] : accumulations_) {
+      const std::array donors{&blocked_gang->reservation};
+      if (gang.slot_count > backfill_slot_budget ||
+          gang.job->policy.priority < blocked_gang->job->policy.priority ||
+          !can_complete_reservation(gang, {workers_, tiers, donors}))
+        continue;
+      backfill_slot_budget -= gang.slot_count;
+      complete_gang(gang, {workers_, tiers, donors});
+      blocked_gang->backfilled_gangs.push_back(decisions_.gangs.back().allocation_id);
+      return true;
     }
-    const std::array donors{&accumulating_gang_->reservation};
-    if (!can_complete_reservation(gang, {workers_, tiers, donors})) return false;
-    backfill_slot_budget_ -= gang.slot_count;
-    complete_gang(gang, {workers_, tiers, donors});
-    accumulating_gang_->backfilled_gangs.push_back(decisions_.gangs.back().allocation_id);
-    return true;
+    return false;
   }
 
   /// Places one task, because each placement changes the user's position.
@@ -455,8 +474,7 @@ class SchedulingPass {
   std::vector<Reservation*> unready_reservations_;  ///< Of served gangs that wait for their input.
   std::vector<const JobEntry*> blocked_task_jobs_;
   std::vector<JobEntry*> placed_task_jobs_;  ///< Parallel to the tasks in decisions_.processes.
-  WaitingGang* accumulating_gang_ = nullptr;
-  uint64_t backfill_slot_budget_ = 0;
+  std::vector<Accumulation> accumulations_;  ///< Each gang can take the slots of the later ones.
   SchedulingDecisions decisions_;
 };
 
