@@ -191,6 +191,7 @@ class GangCommunicator final : public RuntimeCommunicator {
 
   Result<RegionPlanId> plan_region_allreduce(std::span<const RegionDeclaration> arrays) override {
     LOCKSTEP_ASSIGN_OR_RETURN(RankRegions regions, divide_into_tiles(arrays, *context_.memory));
+    LOCKSTEP_RETURN_IF_ERROR(check_aliasing(regions));
     Operation operation;
     operation.record.arguments = {.kind = OperationKind::kRegionPlan, .count = regions.grid.get_digest()};
     const ScopedSpan span{timeline_, SpanKind::kCall, &operation.record};
@@ -504,6 +505,7 @@ Result<std::unique_ptr<RuntimeCommunicator>> create_communicator(CommunicatorOpt
                       rank_count);
   }
   collectives::Topology topology(options.rank, std::move(options.node_rank_counts), options.host_rank_count);
+  topology.is_single_host = options.uses_single_host_schedules.value_or(topology.is_single_host);
   LOCKSTEP_ASSIGN_OR_RETURN(
       auto memory, collectives::NodeMemory::map_file(options.files.memory.get(), topology.local_rank_count));
   LOCKSTEP_ASSIGN_OR_RETURN(StatusPage page,

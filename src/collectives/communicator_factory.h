@@ -48,6 +48,8 @@ struct CommunicatorOptions {
   uint32_t host_rank_count = 0;
   /// Optional. Receives the rank's timeline, on the caller's thread.
   SpanSink span_sink;
+  /// Selects the order of reductions. By default, `host_rank_count` decides.
+  std::optional<bool> uses_single_host_schedules;
 };
 
 /// A Communicator whose sequence also includes the collectives that the runtime implements.

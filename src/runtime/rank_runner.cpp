@@ -198,6 +198,7 @@ CommunicatorOptions make_communicator_options(WorkerChannel& channel, const prot
       .link_provider = std::make_unique<WorkerLinkProvider>(std::move(descriptors[2])),
       .host_rank_count = command.host_rank_count(),
       .span_sink = create_span_sender(channel, command),
+      .uses_single_host_schedules = command.uses_single_host_schedules(),
   };
   if (command.rank() == 0) {
     options.on_first_barrier = [&channel] {

@@ -1,6 +1,7 @@
 #include "collectives/region/region_plan.h"
 
 #include <numeric>
+#include <set>
 
 namespace lockstep::collectives {
 namespace {
@@ -37,15 +38,24 @@ Task gather_node_uses(Context& context, const Operation& operation, std::vector<
   }
 }
 
+/// Sorts by tile, with the contributions first. A tile's terms keep the order of the ranks and their patches,
+/// because their offsets depend on which rank has allocated first.
+std::vector<TileUse> sort_distinct_uses(std::vector<TileUse> uses) {
+  const auto get_key = [](const TileUse& use) { return std::pair(use.tile_index, use.is_needed); };
+  std::ranges::stable_sort(uses, {}, get_key);
+  std::vector<TileUse> distinct_uses;
+  std::set<uint64_t> offsets;
+  for (const TileUse& use : uses) {
+    if (!distinct_uses.empty() && get_key(distinct_uses.back()) != get_key(use)) offsets.clear();
+    if (offsets.insert(use.offset).second) distinct_uses.push_back(use);
+  }
+  return distinct_uses;
+}
+
 /// Fills `plan.tiles`, in order of tile index, and returns them as runs.
 std::vector<TileRun> group_uses(RegionPlan& plan, uint32_t node) {
   std::vector<TileUse>& uses = plan.regions.uses;
-  std::ranges::sort(uses);
-  const auto is_duplicate = [](const TileUse& left, const TileUse& right) {
-    return left.tile_index == right.tile_index && left.is_needed == right.is_needed &&
-           left.offset == right.offset;
-  };
-  uses.erase(std::unique(uses.begin(), uses.end(), is_duplicate), uses.end());
+  uses = sort_distinct_uses(std::move(uses));
   std::vector<TileRun> runs;
   for (auto begin = uses.begin(); begin != uses.end();) {
     const uint32_t index = begin->tile_index;

@@ -44,8 +44,6 @@ struct TileUse {
   uint32_t is_needed;  ///< 0 if it is contributed.
   uint64_t offset;     ///< In the node's memory.
   uint64_t row_stride_bytes;
-
-  friend auto operator<=>(const TileUse&, const TileUse&) = default;
 };
 
 /// What one rank declared.

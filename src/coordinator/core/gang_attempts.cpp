@@ -19,6 +19,20 @@ std::optional<uint32_t> find_first_rank(const proto::AttemptRecord& attempt, uin
   return std::nullopt;
 }
 
+/// A retry that keeps the ranks per node also keeps the schedules, so that floating-point sums keep their
+/// bits.
+bool should_use_single_host_schedules(const proto::GangHistory& history, const Membership& membership) {
+  const auto attempt = history.attempts().rbegin();
+  if (const auto previous = std::next(attempt);
+      previous != history.attempts().rend() && previous->has_uses_single_host_schedules() &&
+      std::ranges::equal(previous->node_rank_counts(), attempt->node_rank_counts()))
+    return previous->uses_single_host_schedules();
+  const std::string& host = membership.get_address({attempt->node_worker_ids(0)}).host();
+  return std::ranges::all_of(attempt->node_worker_ids(), [&](uint32_t worker_id) {
+    return membership.get_address({worker_id}).host() == host;
+  });
+}
+
 void record_failure(const proto::Failure& failure, proto::AttemptRecord& attempt) {
   proto::AttemptInfo& info = *attempt.mutable_info();
   info.set_abort_reason(failure.error().message());
@@ -72,6 +86,7 @@ AttemptId GangAttempts::start_attempt(const GangPlacement& placement, Fingerprin
     attempt.add_node_worker_ids(node.worker_id.value);
     attempt.add_node_rank_counts(node.slot_count);
   }
+  attempt.set_uses_single_host_schedules(should_use_single_host_schedules(history_, context_.membership));
   proto::AttemptInfo& info = *attempt.mutable_info();
   info.set_attempt_number(attempt_number);
   info.set_restored_round(history_.acknowledged_round());

@@ -126,6 +126,7 @@ void GangStage::send_launches(proto::GangData data) {
   launch.set_stage_index(key_.stage_index);
   launch.set_attempt_id(attempt.attempt_id());
   launch.set_attempt_number(attempt.info().attempt_number());
+  launch.set_uses_single_host_schedules(attempt.uses_single_host_schedules());
   launch.set_replication_factor(output_.get_policy().replication_factor);
   for (int index = 0; index < attempt.node_worker_ids_size(); ++index) {
     proto::GangNode& node = *launch.add_nodes();
