@@ -3,6 +3,7 @@
 #include <linux/futex.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
+#include <sys/sysinfo.h>
 #include <unistd.h>
 
 #include <mutex>
@@ -13,6 +14,13 @@ namespace {
 constexpr size_t kMaximumAllocationCount = 65536;
 
 size_t round_up_to_pages(size_t size_bytes) { return round_up(size_bytes, getpagesize()); }
+
+/// Includes the swap space.
+uint64_t get_machine_memory_size() {
+  struct sysinfo machine {};
+  LOCKSTEP_CHECK(sysinfo(&machine) == 0);
+  return (machine.totalram + machine.totalswap) * machine.mem_unit;
+}
 
 /// A mutex between processes that, unlike pthread_mutex_t, needs no initialization.
 class SharedMutex {
@@ -53,6 +61,7 @@ struct NodeMemory::AllocationTable {
 
   SharedMutex mutex;
   size_t count;
+  uint64_t total_size_bytes;
   std::array<Allocation, kMaximumAllocationCount> allocations;  ///< Sorted by offset.
 };
 
@@ -90,6 +99,7 @@ NodeMemory::NodeMemory(MemoryMapping mapping, uint32_t local_rank_count)
 
 Result<SharedBuffer> NodeMemory::allocate_from(uint64_t minimum_offset, size_t size_bytes) {
   if (size_bytes == 0) return SharedBuffer();
+  const uint64_t machine_size_bytes = get_machine_memory_size();
   const std::lock_guard lock(table_->mutex);
   uint64_t offset = minimum_offset;
   Allocation* next = table_->begin();
@@ -103,8 +113,16 @@ Result<SharedBuffer> NodeMemory::allocate_from(uint64_t minimum_offset, size_t s
         "which a low ulimit -v reduces",
         size_bytes, get_size_bytes() - minimum_offset, kMaximumAllocationCount);
   }
+  // The file is sparse, so the kernel would notice only when the pages are written.
+  if (table_->total_size_bytes + size_bytes > machine_size_bytes) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "a shared buffer with size_bytes {} and the node's other buffers of {} bytes exceed "
+                      "the machine's {} bytes of memory and swap",
+                      size_bytes, table_->total_size_bytes, machine_size_bytes);
+  }
   std::copy_backward(next, table_->end(), table_->end() + 1);
   ++table_->count;
+  table_->total_size_bytes += size_bytes;
   *next = {offset, size_bytes, 1};
   return make_buffer(*next);
 }
@@ -134,6 +152,7 @@ void NodeMemory::release_buffer(uint64_t offset) {
   LOCKSTEP_CHECK(allocation && allocation->offset == offset);
   if (--allocation->reference_count > 0) return;
   LOCKSTEP_CHECK(madvise(get_address(offset), round_up_to_pages(allocation->size_bytes), MADV_REMOVE) == 0);
+  table_->total_size_bytes -= allocation->size_bytes;
   std::copy(allocation + 1, table_->end(), allocation);
   --table_->count;
 }

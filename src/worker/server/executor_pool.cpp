@@ -13,6 +13,10 @@ Executor::Executor(WorkerContext& context, ProcessAssignment assignment)
     : scope(context.supervisor), process(context, std::move(assignment), kTaskInspectionInterval) {}
 
 std::unique_ptr<Executor> ExecutorPool::take_executor(const proto::DefineStage& definition) {
+  // CUDA_VISIBLE_DEVICES cannot change in a running process.
+  idle_executors_.remove_if([](const IdleExecutor& idle) {
+    return idle.executor->slot && !idle.executor->slot->has_current_gpus();
+  });
   const auto entry = std::ranges::find_if(idle_executors_, [&](const IdleExecutor& idle) {
     return idle.job_id.value == definition.job_id() &&
            idle.program_index == definition.stage().program_index();

@@ -46,7 +46,11 @@ proto::MachineReport sample_cpu(uint32_t thread_count) {
     cpu_seconds += get_thread_cpu_seconds();
   };
   std::vector<std::jthread> threads(thread_count);
-  for (std::jthread& thread : threads) thread = std::jthread(compute);
+  try {
+    for (std::jthread& thread : threads) thread = std::jthread(compute);
+  } catch (const std::system_error&) {
+    return {};  // Jobs can exhaust the limit of processes, which they share with the worker.
+  }
   threads.clear();
   const double thread_seconds = thread_count * to_seconds(kCpuSampleDuration);
   proto::MachineReport sample;

@@ -68,8 +68,11 @@ Environment make_library_defaults(const proto::LaunchGang& launch, const std::st
     environment["GLOO_SOCKET_IFNAME"] = "lo";
   }
   // These transports inspect the peer's process, which is in another user namespace if it has another worker.
-  if (count_host_ranks(launch) > launch.nodes(static_cast<int>(launch.node_index())).rank_count())
-    environment["UCX_TLS"] = "^posix,cma";
+  if (count_host_ranks(launch) > launch.nodes(static_cast<int>(launch.node_index())).rank_count()) {
+    // UCX would replace them by TCP, with which MPICH 4.0 hangs in MPI_Finalize.
+    const bool is_single_host = count_host_ranks(launch) == GangTopology(launch).rank_count();
+    environment["UCX_TLS"] = is_single_host ? "^posix,cma,tcp" : "^posix,cma";
+  }
   if (count_host_ranks(launch) > count_usable_cores()) environment["OMPI_MCA_mpi_yield_when_idle"] = "1";
   return environment;
 }

@@ -25,8 +25,12 @@ class SlotTable {
     /// Returns CUDA_VISIBLE_DEVICES, or nothing if the worker declares no GPUs. A lease that requests none
     /// gets its slot's share of the unrequested GPUs: with fewer GPUs than slots, slots share them evenly.
     std::optional<std::string> get_visible_gpus() const;
+    /// For a lease that requests no GPUs: whether it would get the same ones now.
+    bool has_current_gpus() const { return gpu_indices_ == select_shared_gpus(); }
 
    private:
+    std::vector<size_t> select_shared_gpus() const;
+
     SlotTable& table_;
     uint32_t requested_gpu_count_;
     std::vector<size_t> slot_indices_;
@@ -43,6 +47,8 @@ class SlotTable {
     uint32_t holder_count = 0;
     bool is_requested = false;
   };
+
+  std::vector<size_t> list_unrequested_gpus() const;
 
   std::vector<uint32_t> holder_counts_;
   std::vector<Gpu> gpus_;

@@ -134,7 +134,7 @@ class WorkerServer final : public WorkerHost {
     throughput_meter_.measure_peers(std::move(peers));
   }
 
-  void measure_machine() override {
+  void measure_machine() override try {
     calibration_thread_ = std::jthread([this](const std::stop_token& stop_token) {
       const uint32_t thread_count = std::min(configuration_.slot_count, count_usable_cores());
       loop_.post([this, stop_token,
@@ -142,6 +142,9 @@ class WorkerServer final : public WorkerHost {
         if (!stop_token.stop_requested()) machine_->handle_machine_measured(report);
       });
     });
+  } catch (const std::system_error& error) {
+    log_warning("cannot start the calibration thread: reason={:?}", error.what());
+    loop_.post([this] { machine_->handle_machine_measured({}); });
   }
 
   void handle_registration_changed(bool is_registered) override {
