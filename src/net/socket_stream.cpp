@@ -60,8 +60,7 @@ class SocketStream final : public ByteStream {
     if (size_bytes <= 0) return make_disconnection_error(size_bytes == 0 ? 0 : errno);
     extract_descriptors(message, descriptors);
     if (message.msg_flags & MSG_CTRUNC) {
-      return make_error(ErrorCode::kResourceExhausted,
-                        "cannot receive descriptors: RLIMIT_NOFILE is reached");
+      return make_error(ErrorCode::kInternal, "cannot receive descriptors: RLIMIT_NOFILE is reached");
     }
     return static_cast<size_t>(size_bytes);
   }

@@ -145,7 +145,7 @@ RankPacking plan_ranks(const WaitingGang& gang, const SlotSources& sources) {
     return {.nodes = gang.reservation.slots.list_descending(), .is_complete = true};
   std::ranges::copy_if(list_offers(gang, sources), std::back_inserter(offers),
                        [](const WorkerOffer& offer) { return offer.held_slot_count == 0; });
-  return pack_ranks(std::move(offers), gang.slot_count, gang.request.rank_resources.core_count);
+  return pack_ranks(std::move(offers), gang.slot_count, gang.request.rank_resources);
 }
 
 }  // namespace

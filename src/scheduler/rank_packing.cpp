@@ -5,7 +5,7 @@
 
 namespace lockstep::scheduling {
 
-RankPacking pack_ranks(std::vector<WorkerOffer> offers, uint32_t slot_count, uint32_t core_count) {
+RankPacking pack_ranks(std::vector<WorkerOffer> offers, uint32_t slot_count, const RankResources& resources) {
   // Of the workers that fit the whole gang, the smallest is the best. Of the others, the largest is.
   std::ranges::sort(offers, {}, [slot_count](const WorkerOffer& offer) {
     return std::tuple(offer.condition, -int64_t{std::min(offer.usable_slot_count, slot_count)},
@@ -21,11 +21,14 @@ RankPacking pack_ranks(std::vector<WorkerOffer> offers, uint32_t slot_count, uin
   const bool is_complete = missing_count == 0;
 
   // Any worker may be the first to fit the remaining ranks. They claim their slots on each, or smaller
-  // requests would keep taking what becomes free there.
+  // requests would keep taking what becomes free there. No request is smaller than one core and one GPU.
+  const bool is_smallest_request = resources == RankResources{.gpu_count = 1};
   for (const WorkerOffer& offer : offers) {
     const uint32_t partial_count =
         std::min(offer.obtainable_slot_count, offer.capacity_slot_count) - offer.usable_slot_count;
-    selected_slots.add_count(offer.worker_id, std::min(missing_count, partial_count));
+    const uint32_t count = std::min(missing_count, partial_count);
+    selected_slots.add_count(offer.worker_id, count);
+    if (is_smallest_request) missing_count -= count;
   }
   return {selected_slots.list_descending(), is_complete};
 }

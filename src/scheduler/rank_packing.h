@@ -20,9 +20,9 @@ struct RankPacking {
   bool is_complete = false;  ///< Otherwise some of the slots are for ranks that still lack a resource.
 };
 
-/// Selects `slot_count` slots, for ranks of `core_count` slots each, on few workers. An incomplete packing
+/// Selects `slot_count` slots for ranks with `resources`, on few workers. An incomplete packing
 /// can have more slots or fewer.
-RankPacking pack_ranks(std::vector<WorkerOffer> offers, uint32_t slot_count, uint32_t core_count);
+RankPacking pack_ranks(std::vector<WorkerOffer> offers, uint32_t slot_count, const RankResources& resources);
 
 /// Counts the slots of the whole ranks that fit into `slot_count` slots and `devices`.
 uint32_t count_fitting_slots(const RankResources& resources, uint32_t slot_count,

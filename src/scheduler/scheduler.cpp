@@ -213,6 +213,30 @@ uint64_t Scheduler::count_spare_ranks(JobId job_id, const RankResources& resourc
          resources.core_count;
 }
 
+bool Scheduler::accepts_work(WorkerId worker_id) const {
+  const WorkerEntry* worker = state_->workers.find_worker(worker_id);
+  return worker != nullptr && worker->accepts_work();
+}
+
+bool Scheduler::has_demand_before_retry(JobId job_id, std::span<const WorkerId> worker_ids) const {
+  const int32_t priority = state_->get_job(job_id).policy.priority;
+  const auto precedes_retry = [&](const JobEntry& job, bool is_retry) {
+    if (job.policy.priority < priority || (job.policy.priority == priority && !is_retry)) return false;
+    return std::ranges::any_of(worker_ids, [&](WorkerId worker_id) {
+      return job.pool->tiers[WorkerPool::kHealthyTier].contains(worker_id);
+    });
+  };
+  const auto is_preceding_gang = [&](const auto& entry) {
+    const WaitingGang& gang = entry.second;
+    return (gang.state == GangWaitState::kQueued || gang.state == GangWaitState::kAccumulating) &&
+           precedes_retry(*gang.job, gang.request.is_retry);
+  };
+  return std::ranges::any_of(state_->queues.gangs, is_preceding_gang) ||
+         std::ranges::any_of(state_->queues.tasks, [&](const auto& entry) {
+           return precedes_retry(*entry.second.job, /*is_retry=*/false);
+         });
+}
+
 void Scheduler::set_task_demand(StageKey stage, uint32_t task_count) {
   if (!state_->queues.tasks.contains(stage)) {
     if (task_count == 0) return;

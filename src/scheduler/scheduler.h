@@ -38,6 +38,10 @@ class Scheduler {
   uint32_t get_used_slot_count(JobId job_id) const;
   /// Counts the further ranks of a gang of the job that healthy workers could take at once.
   uint64_t count_spare_ranks(JobId job_id, const RankResources& resources = {}) const;
+  /// Whether the worker is live and not draining.
+  bool accepts_work(WorkerId worker_id) const;
+  /// Whether a waiting stage would take free slots of `worker_ids` before a retry of the job's gang.
+  bool has_demand_before_retry(JobId job_id, std::span<const WorkerId> worker_ids) const;
 
   /// Sets how many one-slot tasks could start now. Each ProcessPlacement decrements the count.
   void set_task_demand(StageKey stage, uint32_t task_count);

@@ -89,18 +89,20 @@ std::optional<Finding> GangHealthMonitor::evaluate_stragglers() {
     rank_count += node.slot_count;
     if (Finding finding = context_.health.get_finding(node.worker_id); delays_ranks(finding.defect)) {
       stragglers.push_back(std::move(finding));
-    } else {
+    } else if (context_.scheduler.accepts_work(node.worker_id)) {
       usable_rank_count += node.slot_count;
     }
   }
   if (detector_->take_link_test_request(now))
-    context_.health_service.get_tester().test_group(std::move(worker_ids), /*measures_machines=*/false);
+    context_.health_service.get_tester().test_group(worker_ids, /*measures_machines=*/false);
 
   if (usable_rank_count < (spec_.minimum_rank_count() > 0 ? spec_.minimum_rank_count() : rank_count))
     return std::nullopt;
   const double capacity_ratio =
       std::min(static_cast<double>(usable_rank_count) / static_cast<double>(rank_count), 1.0);
-  if (!detector_->should_restart(stragglers, capacity_ratio, now)) return std::nullopt;
+  if (!detector_->should_restart(stragglers, capacity_ratio, now) ||
+      context_.scheduler.has_demand_before_retry(key_.job_id, worker_ids))
+    return std::nullopt;
   return std::ranges::max(stragglers, {}, &Finding::defect);
 }
 

@@ -146,7 +146,10 @@ void RankSession::handle_write(uint64_t request_id, proto::Write write,
   if (is_checkpoint && checkpoint_write_)
     return fail_rank({ErrorCode::kFailedPrecondition, "a checkpoint has more than one Write"});
   Result<MappedWrite> mapped_write = MappedWrite::map_write(std::move(write), descriptors);
-  if (!mapped_write.ok()) return fail_rank(mapped_write.status());
+  if (!mapped_write.ok()) {
+    const bool is_user_failure = mapped_write.status().code() == ErrorCode::kInvalidArgument;
+    return machine_.handle_failure(process_.make_failure(mapped_write.status(), is_user_failure));
+  }
   if (is_checkpoint) {
     checkpoint_write_ = std::move(*mapped_write);
     return;

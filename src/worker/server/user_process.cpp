@@ -162,7 +162,7 @@ void UserProcess::report_protocol_error(std::string_view reason) {
 void UserProcess::handle_socket_closed(const Status& reason) {
   socket_ = -1;
   if (exit_) return report_exit();
-  if (reason.code() == ErrorCode::kResourceExhausted) {
+  if (reason.code() == ErrorCode::kInternal) {
     const Status status =
         reason.with_context(fmt::format("the worker cannot receive a message of {}", name()));
     return std::shared_ptr(assignment_)->on_failure(make_failure(status, /*is_user_failure=*/false));
