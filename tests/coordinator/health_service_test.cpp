@@ -164,6 +164,16 @@ TEST_F(HealthServiceTest, KeepsStragglerWithoutOptIn) {
   EXPECT_EQ(cluster_.find_gang()->attempt_number(), 1);
 }
 
+TEST_F(HealthServiceTest, KeepsStragglerWhileAHigherPriorityWaits) {
+  spec_.mutable_stages(0)->set_replaces_stragglers(true);
+  submit_job();
+  const proto::LaunchGang gang = wire_up_gang();
+  spec_.set_priority(1);
+  ASSERT_OK(cluster_.submit_job(spec_));
+  run_with_straggler(gang);
+  EXPECT_EQ(cluster_.find_gang()->attempt_id(), gang.attempt_id());
+}
+
 TEST_F(HealthServiceTest, KeepsStragglerWithoutSpare) {
   spec_.mutable_stages(0)->set_replaces_stragglers(true);
   spec_.mutable_stages(0)->set_process_count(8);

@@ -115,19 +115,19 @@ def check_abort_times(history):
 
 
 def measure_abort_seconds(history, fault):
-    """Return the time from `fault` until its attempt is fenced and has no rank on an unaffected worker.
+    """Return the time from `fault` until its attempt is fenced and has no rank outside paused machines.
 
     An attempt that is allocated during the fault counts from its allocation. Returns None without an abort.
     """
-    failed_workers = {
-        worker for event in history.select_events("fault") for worker in event["failed_workers"]
+    paused_workers = {
+        event["worker_id"] for event in history.select_events("fault", kind="pause_worker_machine")
     }
     durations = []
     for attempt in history.get_attempts():
         is_affected = fault["worker_id"] in {rank["worker_id"] for rank in attempt["ranks"]}
         if is_affected and attempt["state"] == "fenced" and attempt["end_time"] >= fault["time"]:
             exits = history.select_events("rank_exited", attempt=attempt["attempt_number"])
-            exit_times = [event["time"] for event in exits if event["worker_id"] not in failed_workers]
+            exit_times = [event["time"] for event in exits if event["worker_id"] not in paused_workers]
             start_time = max(fault["time"], attempt["allocation_time"])
             durations.append(max([attempt["end_time"], *exit_times]) - start_time)
     return max(durations, default=None)

@@ -62,7 +62,7 @@ def history():
     reads["sum"] = [[0, INPUT_VERSION, INPUT_SUM - 5], [1, INPUT_VERSION, 5]]
     events = [
         dict(event="started", time=0, parameters=PARAMETERS),
-        dict(event="fault", time=102, kind="kill_process", worker_id=1, failed_workers=[]),
+        dict(event="fault", time=102, kind="kill_process", worker_id=1),
         dict(event="acknowledgement", time=102, stage="client", round=1),
         dict(event="acknowledgement", time=202, stage="client", round=2),
         *(dict(event="read", time=204, dataset=name, records=records) for name, records in reads.items()),

@@ -38,7 +38,6 @@ def run_job_with_faults(job, plan, generator):
             time=start_time,
             kind=kind.name,
             worker_id=worker_id if kind.scope in ("process", "worker", "link") else None,
-            failed_workers=[worker_id] if kind.scope == "worker" else [],
             target={name: value for name, value in vars(target).items() if name != "cluster"},
         )
 

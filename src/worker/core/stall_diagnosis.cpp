@@ -241,8 +241,10 @@ std::string describe_blocked_ranks(const StallReport& report) {
       select_ranks(report, std::mem_fn(&proto::RankState::is_blocked_in_user_code));
   if (blocked.ranks().empty()) return {};
   const proto::StalledRanks waiting = select_ranks(report, is_waiting_for_ranks);
-  if (waiting.ranks().empty()) return {};
-  return fmt::format("the gang waits for user code in {}", describe_ranks(blocked));
+  const proto::StalledRanks finished = select_ranks(report, std::mem_fn(&proto::RankState::has_finished));
+  if (waiting.ranks().empty() && finished.ranks().empty()) return {};
+  return fmt::format("the gang waits for user code in {}{}", describe_ranks(blocked),
+                     finished.ranks().empty() ? "" : fmt::format("; {} finished", describe_ranks(finished)));
 }
 
 }  // namespace lockstep

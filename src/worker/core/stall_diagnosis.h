@@ -22,7 +22,8 @@ void add_stalled_ranks(StallReport& report, const proto::StalledRanks& group);
 /// timeout.
 std::optional<proto::Failure> diagnose_stall(const StallReport& report, Duration collective_timeout);
 
-/// Names the ranks that are blocked in their own code while others wait. Empty if there is none.
+/// Names the ranks that are blocked in their own code while others wait or have finished. Empty if there is
+/// none.
 std::string describe_blocked_ranks(const StallReport& report);
 
 }  // namespace lockstep

@@ -376,6 +376,21 @@ TEST_F(RunningGangTest, DetectsARankThatExitsWhileAPeerWaits) {
   EXPECT_EQ(gang_.get_failure_message(), "rank 12 exited with status 0 while rank 2 waited in fence 1");
 }
 
+TEST_F(RunningGangTest, BlamesAFinishedSenderOnlyAfterItsMessagesHaveArrived) {
+  gang_.hosts[19]->collectives.set_is_waiting(true);
+  gang_.hosts[19]->collectives.set_awaited_rank(0);
+  gang_.advance_time(6s);
+  gang_.hosts[0]->has_bytes_in_transit = true;
+  gang_.nodes[0].handle_rank_finished(0, std::nullopt);
+  gang_.advance_time(3s);
+  gang_.hosts[0]->has_bytes_in_transit = false;
+  gang_.advance_time(9s);
+  EXPECT_EQ(gang_.get_failure_message(), "");
+  gang_.advance_time(1s);
+  EXPECT_EQ(gang_.get_failure_message(),
+            "rank 0 exited with status 0 while rank 19 waited for it in a send or receive");
+}
+
 TEST(KeyValueExchangeTest, RefusesAFenceBeyondTheSizeLimit) {
   InMemoryGang gang(1, 1);
   gang.launch_all_ranks();

@@ -31,6 +31,7 @@ struct RecordingGangHost : GangHost {
     outbox.emplace_back(node_index, message);
   }
   std::optional<uint32_t> find_stalled_connection(Duration, Duration) override { return stalled_node; }
+  bool is_transferring(uint32_t /*local_rank*/) const override { return has_bytes_in_transit; }
   void launch_ranks() override {}
   void start_ranks(proto::GangData gang_data) override { data = std::move(gang_data); }
   void complete_fence() override { ++completed_fence_count; }
@@ -50,6 +51,7 @@ struct RecordingGangHost : GangHost {
   int store_count = 0;
   int acknowledged_count = 0;
   bool is_stopped = false;
+  bool has_bytes_in_transit = false;
   uint64_t progress_count = 0;
   proto::CollectiveStatus collectives;
 };

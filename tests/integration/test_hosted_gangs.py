@@ -1,0 +1,68 @@
+"""MPI and PyTorch gangs whose ranks outlive their attempt, or never join it."""
+
+import os
+import signal
+import sys
+from pathlib import Path
+
+import pytest
+
+from support.cluster import get_gang_stage, wait_until
+
+PROGRAM_PATH = Path(__file__).parent / "programs/attempt_sum.py"
+EARLY_EXIT_PROGRAM = """
+import os
+if os.environ["RANK"] == "0":
+    import torch.distributed
+    print("imported", flush=True)
+    torch.distributed.init_process_group("gloo")
+"""
+
+
+def test_ucx_uses_no_tcp_between_the_workers_of_one_host(shared_cluster):
+    """With TCP, MPICH 4.0 often hangs in MPI_Finalize."""
+    output = shared_cluster.run("run", "--ranks", 9, "--", "printenv", "UCX_TLS").stdout
+    assert set(output.split()) == {"^posix,cma,tcp"}
+
+
+@pytest.mark.parametrize("library", ["mpi4py", "torch"])
+def test_resumed_rank_of_a_fenced_attempt_changes_no_sum(start_cluster, tmp_path, library):
+    cluster = start_cluster(worker_count=3, slot_count=1)
+    job_id = cluster.submit_program("--ranks", 2, "--", sys.executable, PROGRAM_PATH, library, tmp_path)
+    rank = cluster.wait_for_running_attempt(job_id)["ranks"][1]
+    wait_until((tmp_path / "running-1").exists)
+    # The worker stays paused, so it does not kill the rank.
+    for pid in (cluster.get_node_pid(f"worker-{rank['worker_id']}"), rank["pid"]):
+        os.kill(pid, signal.SIGSTOP)
+    wait_until((tmp_path / "running-2").exists)
+    os.kill(rank["pid"], signal.SIGCONT)
+    (tmp_path / "resumed").touch()
+    attempts = get_gang_stage(cluster.wait_for_job(job_id))["attempts"]
+    assert [attempt["state"] for attempt in attempts] == ["fenced", "committed"]
+    cluster.resume_node(f"worker-{rank['worker_id']}")
+
+
+@pytest.fixture(scope="module")
+def half_started_job(shared_cluster):
+    """A job whose rank 1 has exited while rank 0 waits for it in init_process_group."""
+
+    def find_job():
+        job = shared_cluster.get_job(job_id)
+        return job if job["state"] == "failed" or "user code" in job["wait_reason"] else None
+
+    options = ["--ranks", 2, "--max-attempts", 1]
+    job_id = shared_cluster.submit_program(*options, "--", sys.executable, "-c", EARLY_EXIT_PROGRAM)
+    try:
+        wait_until(lambda: "imported" in shared_cluster.run("job", "logs", job_id).stdout)
+        return wait_until(find_job, timeout_seconds=40)
+    finally:
+        shared_cluster.run("job", "cancel", job_id, check=False)
+
+
+def test_wait_reason_names_the_rank_that_has_exited_early(half_started_job):
+    assert "waits for user code in rank 0; rank 1 finished" in half_started_job["wait_reason"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="workers do not see PyTorch's rendezvous")
+def test_exit_before_the_initialization_of_pytorch_fails_the_attempt(half_started_job):
+    assert half_started_job["state"] == "failed"

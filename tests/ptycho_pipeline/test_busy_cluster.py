@@ -1,0 +1,53 @@
+"""Scans with default settings on a cluster that other work fills."""
+
+import time
+
+from support.cluster import REPOSITORY_DIRECTORY, wait_until
+from support.python_client import connect_test_module
+from support.standing_pipeline import Pipeline
+
+WAITING_SOLVER = """
+def solve_after_release(gang, scan):
+    import os, time
+    if gang.rank == 1 and not os.path.exists("{directory}/solving"):
+        open("{directory}/solving", "w").close()
+        while not os.path.exists("{directory}/release"):
+            time.sleep(0.05)
+    return solve_scan(gang, scan)
+"""
+
+
+def start_waiting_pipeline(cluster, directory, settings):
+    """Rank 1 of the first scan waits for the file `release` in `directory`."""
+    source = (REPOSITORY_DIRECTORY / "examples/numpy_solver.py").read_text()
+    (directory / "solver.py").write_text(source + WAITING_SOLVER.format(directory=directory))
+    return Pipeline(cluster, directory, settings | dict(solver="solver.py:solve_after_release", rounds=2))
+
+
+def test_consecutive_scans_evict_only_the_youngest_tasks(start_cluster, start_detector, small_scan, tmp_path):
+    def run_until_scans_end(index):
+        with open(tmp_path / "starts", "a") as file:
+            print(index, file=file)
+        while not (tmp_path / "ended").exists():
+            time.sleep(0.1)
+        return index
+
+    def list_started_tasks():
+        return [int(line) for line in (tmp_path / "starts").read_text().split()]
+
+    (tmp_path / "starts").touch()
+    cluster, detector = start_cluster(worker_count=2, slot_count=5), start_detector()
+    pipeline = start_waiting_pipeline(cluster, tmp_path, small_scan.get_settings(detector=detector.address))
+    with connect_test_module(cluster, __name__) as client:
+        job = client.parallelize(range(14), 14).map(run_until_scans_end).submit()
+        wait_until(lambda: len(list_started_tasks()) == 10)
+        detector.send_series(1)
+        wait_until((tmp_path / "solving").exists)
+        for series_number in (2, 3):
+            detector.send_series(series_number)
+        wait_until(lambda: sum(scan["job_id"] > 0 for scan in pipeline.get_status()["scans"]) >= 2)
+        (tmp_path / "release").touch()
+        assert [scan["state"] for scan in pipeline.wait_for_scans(3)] == ["succeeded"] * 3
+        (tmp_path / "ended").touch()
+        assert job.collect() == list(range(14))
+    assert [list_started_tasks().count(index) for index in range(7)] == [1] * 7

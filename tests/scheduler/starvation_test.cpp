@@ -1,0 +1,76 @@
+#include "scheduler/scheduler_fixture.h"
+
+namespace lockstep {
+namespace {
+
+using testing::IsEmpty;
+
+using StarvationTest = SchedulerFixture;
+
+TEST_F(StarvationTest, RankWithSeveralCoresTakesTheFirstWorkerThatBecomesFree) {
+  add_workers({4});
+  expect_gang_start(submit_gang({1}));
+  add_workers({4});
+  const AllocationId first = scheduler_.adopt_gang(add_job(), {{{2}, 2}});
+  const AllocationId second = scheduler_.adopt_gang(add_job(), {{{2}, 2}});
+  const StageKey large = submit_gang({.rank_count = 1, .rank_resources = {.core_count = 4}}, {.priority = 1});
+  submit_gang({2});
+  EXPECT_THAT(make_decisions().gangs, IsEmpty());
+  scheduler_.release_allocation(first);
+  ASSERT_THAT(make_decisions().gangs, IsEmpty());
+  scheduler_.release_allocation(second);
+  EXPECT_EQ(make_decisions().gangs.at(0).stage, large);
+}
+
+TEST_F(StarvationTest, GangAccumulatesBehindOneThatWaitsForAGpu) {
+  scheduler_.set_worker({1}, {.slot_count = 8, .gpu_count = 1});
+  scheduler_.set_worker_live({1}, true);
+  const GangRequest gpu_request{.rank_count = 1, .rank_resources = {.gpu_count = 1}};
+  expect_gang_start(submit_gang(gpu_request));
+  const GangPlacement running = expect_gang_start(submit_gang({3}));
+  submit_gang(gpu_request);
+  const StageKey large = submit_gang({6});
+  submit_gang({3}, {.priority = -1});
+  ASSERT_THAT(make_decisions().gangs, IsEmpty());
+  scheduler_.release_allocation(running.allocation_id);
+  expect_gang_start(large);
+}
+
+TEST_F(StarvationTest, ConsecutiveGangsNeverEvictTheOldestTasks) {
+  add_workers({2, 2, 2, 2, 2});
+  const StageKey tasks = submit_tasks(100, {.user = "other"});
+  const std::vector<ProcessPlacement> placements = make_decisions().processes;
+  for (int scan_index = 0; scan_index < 5; ++scan_index) {
+    submit_gang({3}, {.priority = 1});
+    const SchedulingDecisions decisions = make_decisions();
+    ASSERT_EQ(decisions.evictions.size(), 3U);
+    for (const ProcessPlacement& task : decisions.evictions)
+      EXPECT_GT(task.allocation_id, placements.at(6).allocation_id);
+    scheduler_.release_allocation(decisions.gangs.at(0).allocation_id);
+    EXPECT_EQ(count_processes(make_decisions(), tasks), 3);
+  }
+}
+
+TEST_F(StarvationTest, ReadyReservationTakesTheSlotsOnlyOfItsUsersUnreadyOne) {
+  add_workers({4});
+  submit_gang({.rank_count = 4, .is_ready = false, .reserves_slots = true}, {.user = "scan"});
+  make_decisions();
+  submit_gang({.rank_count = 4, .reserves_slots = true}, {.user = "other"});
+  EXPECT_THAT(make_decisions().gangs, IsEmpty());
+  expect_gang_start(submit_gang({.rank_count = 4, .reserves_slots = true}, {.user = "scan"}));
+}
+
+TEST_F(StarvationTest, OnlyAHigherPriorityPrecedesARetry) {
+  add_workers({2});
+  const StageKey running = expect_gang_start(submit_gang({2})).stage;
+  const std::vector<WorkerId> worker_ids{{1}};
+  submit_gang({2});
+  make_decisions();
+  EXPECT_FALSE(scheduler_.has_demand_before_retry(running.job_id, worker_ids));
+  submit_gang({2}, {.priority = 1});
+  make_decisions();
+  EXPECT_TRUE(scheduler_.has_demand_before_retry(running.job_id, worker_ids));
+}
+
+}  // namespace
+}  // namespace lockstep

@@ -1,0 +1,76 @@
+// Gangs whose workers have no leader.
+#include "simulation/simulated_scan.h"
+
+namespace lockstep::simulation {
+namespace {
+
+/// A gang runs for minutes on one of six workers.
+class IsolationTest : public testing::Test {
+ protected:
+  IsolationTest() {
+    scan_.kernel.run_for(kScanDuration - 1s);
+    worker_id_ = {scan_.wait_for_launch().at(0)};
+    scan_.kernel.run_for(500ms);
+    world_.slowdowns[worker_id_].cpu_factor = 10'000;
+    scan_.kernel.run_for(2s);
+    for (const auto& [worker_id, worker] : scan_.cluster.workers)
+      world_.causes.record_fault(CauseChecker::Severity::kFailure, {worker_id}, kFaultDuration);
+    EXPECT_TRUE(has_gang());
+  }
+
+  ~IsolationTest() override { EXPECT_EQ(scan_.kernel.get_violation(), ""); }
+
+  bool has_gang() const {
+    return std::ranges::any_of(scan_.cluster.workers.at(worker_id_)->get_gang_nodes(),
+                               [](const auto& entry) { return entry.second->is_active(); });
+  }
+
+  void cut_from_other_workers(MachineId machine, Duration duration) {
+    for (const auto& [worker_id, worker] : scan_.cluster.workers) {
+      if (worker_id == worker_id_) continue;
+      world_.network.cut_link(get_worker_machine(worker_id), machine, duration);
+      world_.network.cut_link(machine, get_worker_machine(worker_id), duration);
+    }
+  }
+
+  SimulatedScan scan_{1};
+  World& world_ = scan_.cluster.world;
+  WorkerId worker_id_;
+};
+
+TEST_F(IsolationTest, IsolatedWorkerStopsItsGang) {
+  world_.network.isolate_machine(get_worker_machine(worker_id_), kFaultDuration);
+  scan_.kernel.run_for(kAbortLimit);
+  EXPECT_FALSE(has_gang());
+}
+
+TEST_F(IsolationTest, WorkerStopsItsGangIfOnlyTheOthersHaveALeader) {
+  world_.network.cut_link(get_worker_machine(worker_id_), get_coordinator_machine(0), kFaultDuration);
+  scan_.kernel.run_for(kAbortLimit);
+  EXPECT_FALSE(has_gang());
+}
+
+TEST_F(IsolationTest, LeaderOnTheMinoritySideDoesNotDelayTheStop) {
+  cut_from_other_workers(get_worker_machine(worker_id_), kFaultDuration);
+  cut_from_other_workers(get_coordinator_machine(0), kFaultDuration);
+  world_.network.isolate_machine(kMetadataMachine, kFaultDuration);
+  scan_.kernel.run_for(kAbortLimit);
+  EXPECT_FALSE(has_gang());
+}
+
+TEST_F(IsolationTest, GangSurvivesAnOutageOfTheCoordinatorAndOfTwoWorkers) {
+  scan_.cluster.crash_coordinator(0, 60s);
+  for (const uint32_t worker_id : {5, 6}) scan_.cluster.crash_worker({worker_id}, kFaultDuration);
+  scan_.kernel.run_for(80s);
+  EXPECT_EQ(scan_.get_gang_stage().attempts(0).state(), proto::ATTEMPT_STATE_RUNNING);
+}
+
+TEST_F(IsolationTest, NextLeaderLearnsWhyTheGangHasStopped) {
+  scan_.cluster.crash_coordinator(0, 20s);
+  cut_from_other_workers(get_worker_machine(worker_id_), 15s);
+  scan_.kernel.run_for(30s);
+  EXPECT_THAT(scan_.get_gang_stage().attempts(0).abort_reason(), testing::HasSubstr("had no leader for 9 s"));
+}
+
+}  // namespace
+}  // namespace lockstep::simulation
