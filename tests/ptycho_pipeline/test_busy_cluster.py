@@ -51,3 +51,19 @@ def test_consecutive_scans_evict_only_the_youngest_tasks(start_cluster, start_de
         (tmp_path / "ended").touch()
         assert job.collect() == list(range(14))
     assert [list_started_tasks().count(index) for index in range(7)] == [1] * 7
+
+
+def test_later_scan_passes_one_with_a_blocked_rank(start_cluster, start_detector, small_scan, tmp_path):
+    def get_scans_by_state():
+        return {scan["state"]: scan for scan in pipeline.get_status()["scans"]}
+
+    cluster, detector = start_cluster(worker_count=2, slot_count=4), start_detector()
+    pipeline = start_waiting_pipeline(cluster, tmp_path, small_scan.get_settings(detector=detector.address))
+    detector.send_series(1)
+    wait_until((tmp_path / "solving").exists)
+    detector.send_series(2)
+    wait_until(lambda: "succeeded" in get_scans_by_state(), timeout_seconds=90, interval_seconds=0.5)
+    assert "waits for user code in rank 1" in get_scans_by_state()["reconstructing"]["warning"]
+    (tmp_path / "release").touch()
+    for scan in pipeline.wait_for_scans(2):
+        assert scan["state"] == "succeeded" and "user code" not in scan["warning"]

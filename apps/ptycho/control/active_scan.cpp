@@ -227,6 +227,9 @@ bool ActiveScan::handle_outcome(const Operation& operation, const Outcome& outco
     return true;
   }
   needs_save_ = true;
+  if (!outcome.blocked_reason.empty()) status_.warnings.push_back(outcome.blocked_reason);
+  if (step == Step::kWaitForJob && !outcome.is_transient_failure())
+    std::erase_if(status_.warnings, is_blocked_solver_warning);
   if (!outcome.status.ok()) {
     if (outcome.is_transient_failure() || step == Step::kSaveStatus || step == Step::kCreateStream)
       return false;

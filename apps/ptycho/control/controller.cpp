@@ -305,7 +305,8 @@ void Controller::advance_scans() {
     Entry& entry = scans_.at(name);
     context.is_selected = is_selected(entry.scan.get_status());
     if (!advance_scan(entry, context)) finished_names.push_back(name);
-    if (!context.is_selected || !entry.scan.needs_solver()) continue;
+    if (!context.is_selected || !entry.scan.needs_solver() || has_blocked_solver(entry.scan.get_status()))
+      continue;
     ++context.earlier_scan_count;
     if (entry.scan.is_input_complete()) ++context.earlier_ready_count;
   }

@@ -1,6 +1,8 @@
 // What the controller asks its driver to do. Every operation can be repeated, also by a later controller.
 #pragma once
 
+#include <algorithm>
+
 #include "ptycho/control/scan_status.h"
 
 namespace lockstep::ptycho {
@@ -36,6 +38,18 @@ enum class Step {
   kRequestStop,
 };
 
+/// Begins a job's wait reason, and then the scan's warning, while a rank stays in the solver's own code.
+inline constexpr std::string_view kBlockedSolverPrefix = "the gang waits for user code";
+
+inline bool is_blocked_solver_warning(const std::string& warning) {
+  return warning.starts_with(kBlockedSolverPrefix);
+}
+
+/// Later scans do not wait for such a scan.
+inline bool has_blocked_solver(const ScanStatus& status) {
+  return std::ranges::any_of(status.warnings, is_blocked_solver_warning);
+}
+
 struct Operation {
   Step step = Step::kSaveRecord;
   ScanStatus scan;
@@ -55,6 +69,7 @@ struct Outcome {
   std::optional<uint64_t> distinct_frame_count;  ///< Of kCleanUp, if it had to read the frames.
   bool is_job_retryable = false;                 ///< Of kWaitForJob. See ScanStatus::is_retryable.
   ResultSummary result;                          ///< Of kDeliverResult. kSelectResultFile sets only its file.
+  std::string blocked_reason;                    ///< Of kWaitForJob; see kBlockedSolverPrefix.
 
   /// Returns whether the operation must be repeated, because the cluster is unreachable or full.
   bool is_transient_failure() const {

@@ -18,12 +18,21 @@ Status ignore_sealed_stream(Status status) {
   return status.code() == ErrorCode::kFailedPrecondition ? Status() : std::move(status);
 }
 
+/// Returns early, with `outcome.blocked_reason`, when the solver becomes blocked.
 Status wait_for_job(Client& client, const ScanStatus& status, Outcome& outcome) {
+  constexpr Duration kBlockedSolverDuration = std::chrono::seconds(15);
   const JobId job_id = status.job_id;
+  TimePoint progress_time = Clock::now();
   JobInfo job;
   for (OutputPreparer preparer;;) {
     LOCKSTEP_ASSIGN_OR_RETURN(job, wait_for_job_or_interruption(client, job_id, std::chrono::seconds(1)));
     if (job.has_ended()) break;
+    const size_t reason_offset = job.wait_reason.find(kBlockedSolverPrefix);
+    if (reason_offset == std::string::npos || has_blocked_solver(status)) progress_time = Clock::now();
+    if (Clock::now() - progress_time >= kBlockedSolverDuration && reason_offset != std::string::npos) {
+      outcome.blocked_reason = job.wait_reason.substr(reason_offset);
+      return make_error(ErrorCode::kDeadlineExceeded, "job {}: {}", job_id, outcome.blocked_reason);
+    }
     LOCKSTEP_RETURN_IF_ERROR(preparer.update_connections(client, job));
   }
   if (job.state == JobState::kSucceeded) return {};
