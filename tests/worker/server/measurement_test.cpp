@@ -25,6 +25,17 @@ TEST(ThroughputMeterTest, ReportsTheDeliveryRate) {
   EXPECT_GT(report.link_measurements(0).delivery_bytes_per_second(), 0);
 }
 
+TEST(MachineCalibrationTest, OmitsTheCpuIfNoThreadCanStart) {
+  pthread_attr_t defaults;
+  pthread_attr_t oversized;
+  ASSERT_EQ(pthread_getattr_default_np(&defaults), 0);
+  ASSERT_EQ(pthread_attr_init(&oversized), 0);
+  ASSERT_EQ(pthread_attr_setstacksize(&oversized, size_t{1} << 60), 0);
+  ASSERT_EQ(pthread_setattr_default_np(&oversized), 0);
+  EXPECT_NO_THROW(EXPECT_EQ(calibrate_machine(2, testing::TempDir(), {}).cpu_share(), 0));
+  ASSERT_EQ(pthread_setattr_default_np(&defaults), 0);
+}
+
 TEST(MachineCalibrationTest, MeasuresTheCpuAndTheDisk) {
   const proto::MachineReport report = calibrate_machine(2, testing::TempDir(), {});
   RecordProperty("cpu_share", std::to_string(report.cpu_share()));

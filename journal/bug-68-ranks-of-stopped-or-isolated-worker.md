@@ -1,0 +1,35 @@
+# The ranks of a stopped or isolated worker ran beside the retry
+
+Found by the sixth promise audit and by the tester who checked request histories. The fault suite had exempted these ranks.
+
+## Causes
+
+Only the worker's own process enforced a lease, and that lease covered only tree neighbours. A gang on one worker has none, and a worker
+could not tell its own isolation from an outage of the coordinators, which gangs must survive.
+
+## Fix
+
+- A watchdog process kills the processes of a worker's gangs when the worker has not ticked for 9 s. It never touches tasks or services.
+- A worker aborts its gangs 9 s after the last answer to a heartbeat, unless most of its witnesses answer.
+
+Three details came from cases that broke the first design on paper:
+
+| Case | Rule |
+|---|---|
+| A worker is cut only from the coordinators, and reaches all witnesses | A witness answers only if it has no leader either |
+| The old leader is on the minority side, and answers for 4 s more | Each answer says when etcd last confirmed the leader. A lost worker leaves the witness lists only once that is durable |
+| A worker is cut from the coordinators during a failover | Witnesses extend the lease by 5 s, not 9 s |
+
+The simulator then found a needless abort: a gang that was launched just after an outage of etcd inherited the expired lease. A launch now
+starts a lease for its own attempt.
+
+A timer in each rank was rejected because it does not survive `exec`.
+
+## Cost
+
+One more small process per worker. A gang whose worker has no leader for 9 s and reaches at most half of the workers now restarts from its
+checkpoint. A side of a partition with most workers but no leader looks like an outage, so gangs that are wholly on it continue.
+
+## Tests
+
+`IsolationTest` in the simulator, and `test_all_ranks_exit_after_their_worker_is_stopped_or_cut_off`.

@@ -1,0 +1,28 @@
+# A scan with default settings waited for other users' tasks
+
+Found in the continuous run on 100 machines, and reproduced by the engine tester with tasks on 70% of the slots.
+
+## Causes
+
+The default gang asked for half of all slots, free or not. A scan that arrived during another reserved nothing, so queued tasks took
+the slots between the two. A gang of equal priority evicts no task, and tasks have no time limit.
+
+## Fix
+
+- A reconstruction has priority 1 by default. Queued tasks fill any free slot between scans, so no rule without preemption meets the deadline.
+- Its default size exceeds 30% of the cluster only as far as slots are free.
+- Every scan reserves from its turn on (`defers_reservation`).
+- Preemption takes the youngest tasks of the whole cluster. It used to take those of the best-fitting workers, so any task could be
+  evicted without limit. Now the oldest always finish, and each task becomes the oldest in turn.
+
+Rejected: reserving for every queued scan at once. Two reservations of half the cluster would evict every task again and again.
+
+## Cost
+
+Tasks that start on the scans' share between two scans lose their work at the next one. In the test, with 10 slots, three scans of three ranks
+restart none of the seven oldest tasks. A gang that preempts can span more workers. Ranks with several cores or GPUs still choose by worker, and
+a gang that is explicitly as large as the cluster evicts everything.
+
+## Tests
+
+`test_consecutive_scans_evict_only_the_youngest_tasks` and `StarvationTest.ConsecutiveGangsNeverEvictTheOldestTasks`.

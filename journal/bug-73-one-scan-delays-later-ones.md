@@ -1,0 +1,14 @@
+# One blocked rank or absent position file held up later scans
+
+Both were documented limits; the engine and capture testers reproduced them.
+
+- A rank that hung in a user's solver stopped the pipeline for 30 minutes, because scans are solved in order. After the job has named a
+  blocked rank for 15 s, the scan now gets that reason as a warning and no longer counts as an earlier scan. A default stall timeout was
+  rejected: it would fail correct solvers in which one rank computes for long.
+- A scan that waited for its positions kept its reservation after it had lost its turn. A reserving gang that has its input now takes the
+  slots of the same user's reservation that lacks its input.
+
+The blocked gang keeps its slots, so later scans pass only if another gang fits, as it does with the default size. With `reuse_probe`,
+a scan that passes uses an older probe.
+
+Tests: `test_later_scan_passes_one_with_a_blocked_rank` and `StarvationTest.ReadyReservationTakesTheSlotsOnlyOfItsUsersUnreadyOne`.

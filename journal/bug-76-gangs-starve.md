@@ -1,0 +1,12 @@
+# Gangs starved behind later gangs of lower priority
+
+Found by the tester of scheduling: over 20 later gangs overtook a blocked one until its queue timeout.
+
+- A rank with several cores or GPUs accumulated on one worker, which might run an endless job. It now accumulates on every worker that
+  could run it. A rank of one core and one GPU still claims only one, because no smaller request can take its resources piece by piece.
+- Only one gang in the cluster could accumulate, even if it waited for a single GPU. A later gang now accumulates too if the earlier ones
+  have other labels or wait for devices that it does not need. An earlier gang can take its slots, so there is no deadlock.
+
+While a large rank waits, fewer later gangs start; tasks still borrow the slots.
+
+`StarvationTest` shows both.
