@@ -19,8 +19,9 @@ Rejected: reserving for every queued scan at once. Two reservations of half the 
 
 ## Cost
 
-Tasks that start on the scans' share between two scans lose their work at the next one. In the test, with 10 slots, three scans of three ranks
-restart none of the seven oldest tasks. A gang that preempts can span more workers. Ranks with several cores or GPUs still choose by worker, and
+Tasks that start on the scans' share between two scans lose their work at the next one. In the test, with 10 slots, two scans of three ranks
+restart none of the seven oldest tasks. The first version sometimes restarted the seventh, because a reservation did not count the slots of its
+own running filter tasks. Those of a third, waiting scan can still displace as many older tasks. A gang that preempts can span more workers. Ranks with several cores or GPUs still choose by worker, and
 a gang that is explicitly as large as the cluster evicts everything.
 
 ## Tests

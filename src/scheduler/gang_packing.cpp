@@ -194,6 +194,9 @@ void grow_reservation(SlotLedger& ledger, WaitingGang& gang, const SlotSources& 
     while (gang.count_missing_slots() > 0 && !tier.task_slots_by_priority.empty()) {
       const int32_t lowest_priority = tier.task_slots_by_priority.begin()->first;
       if (lowest_priority >= gang.job->policy.priority) break;
+      // The tasks that produce its input end before the gang starts, so their slots cost no eviction.
+      if (!gang.request.is_ready)
+        ledger.reserve_owner_task_slots(gang.reservation, tier, gang.count_missing_slots());
       reserve_task_slots(ledger, gang, sources.workers, tier, lowest_priority);
     }
   }

@@ -89,6 +89,23 @@ void SlotLedger::reserve_task_slots(Reservation& reservation, WorkerSlots slots,
   workers_.reindex_worker(worker);
 }
 
+void SlotLedger::reserve_owner_task_slots(Reservation& reservation, const WorkerTier& tier,
+                                          uint32_t maximum_count) {
+  for (const AllocationId allocation_id : reservation.job->allocations) {
+    if (maximum_count == 0) return;
+    const Allocation& task = allocations_.at(allocation_id);
+    if (task.kind != AllocationKind::kTask || task.lender != nullptr ||
+        !tier.contains(task.workers.front().worker_id))
+      continue;
+    WorkerEntry& worker = workers_.get_worker(task.workers.front().worker_id);
+    resize_reservation(reservation, worker, 1);
+    detach_task(allocation_id);
+    attach_task(allocation_id, &reservation);
+    workers_.reindex_worker(worker);
+    --maximum_count;
+  }
+}
+
 void SlotLedger::transfer_slots(Reservation& source, Reservation& target, WorkerSlots slots) {
   const std::vector<AllocationId> borrowers = unreserve_slots(source, slots);
   WorkerEntry& worker = workers_.get_worker(slots.worker_id);

@@ -51,6 +51,8 @@ class SlotLedger {
   void reserve_free_slots(Reservation& reservation, WorkerSlots slots);
   /// Reserves the slots of the worker's youngest tasks of `priority`, which become borrowers.
   void reserve_task_slots(Reservation& reservation, WorkerSlots slots, int32_t priority);
+  /// Reserves up to `maximum_count` unreserved slots of `tier` that run tasks of the reservation's own job.
+  void reserve_owner_task_slots(Reservation& reservation, const WorkerTier& tier, uint32_t maximum_count);
   /// Moves idle slots first, then slots with their borrowers.
   void transfer_slots(Reservation& source, Reservation& target, WorkerSlots slots);
   /// Gives up idle slots first. Returns the borrowers of the others, which now own their slots.

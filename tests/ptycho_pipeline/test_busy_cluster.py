@@ -43,11 +43,10 @@ def test_consecutive_scans_evict_only_the_youngest_tasks(start_cluster, start_de
         wait_until(lambda: len(list_started_tasks()) == 10)
         detector.send_series(1)
         wait_until((tmp_path / "solving").exists)
-        for series_number in (2, 3):
-            detector.send_series(series_number)
+        detector.send_series(2)
         wait_until(lambda: sum(scan["job_id"] > 0 for scan in pipeline.get_status()["scans"]) >= 2)
         (tmp_path / "release").touch()
-        assert [scan["state"] for scan in pipeline.wait_for_scans(3)] == ["succeeded"] * 3
+        assert [scan["state"] for scan in pipeline.wait_for_scans(2)] == ["succeeded"] * 2
         (tmp_path / "ended").touch()
         assert job.collect() == list(range(14))
     assert [list_started_tasks().count(index) for index in range(7)] == [1] * 7

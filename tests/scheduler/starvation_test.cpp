@@ -51,6 +51,21 @@ TEST_F(StarvationTest, ConsecutiveGangsNeverEvictTheOldestTasks) {
   }
 }
 
+TEST_F(StarvationTest, ReservationTakesTheSlotsOfItsOwnTasksBeforePreempting) {
+  add_workers({4});
+  const StageKey producer = submit_tasks(2, {.priority = 1});
+  const std::vector<ProcessPlacement> own_tasks = make_decisions().processes;
+  submit_tasks(10, {.user = "other"});
+  const AllocationId last_old_task = make_decisions().processes.at(1).allocation_id;
+  scheduler_.request_gang({producer.job_id, 1}, {.rank_count = 2, .is_ready = false, .reserves_slots = true});
+  make_decisions();
+  release_tasks(own_tasks);
+  make_decisions();
+  scheduler_.request_gang({producer.job_id, 1}, {2});
+  const auto is_younger = testing::Field(&ProcessPlacement::allocation_id, testing::Gt(last_old_task));
+  EXPECT_THAT(make_decisions().evictions, testing::ElementsAre(is_younger, is_younger));
+}
+
 TEST_F(StarvationTest, ReadyReservationTakesTheSlotsOnlyOfItsUsersUnreadyOne) {
   add_workers({4});
   submit_gang({.rank_count = 4, .is_ready = false, .reserves_slots = true}, {.user = "scan"});
