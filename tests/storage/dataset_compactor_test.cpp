@@ -8,6 +8,8 @@ namespace {
 
 using Records = std::vector<std::string>;
 
+constexpr size_t kIndexBlockCount = 1;  // Of each compacted dataset.
+
 class DatasetCompactorTest : public testing::Test {
  protected:
   /// Returns the records of the stream, which stays open. Each segment has one record.
@@ -43,7 +45,7 @@ TEST_F(DatasetCompactorTest, StreamKeepsItsRecordsInFewBlocksThatSurviveAFailove
   const Records records = write_stream("scan", 70, 1'000'000);
   ASSERT_OK(client_->seal_stream("scan"));
   ASSERT_TRUE(wait_for_part_count("scan", 2));
-  EXPECT_TRUE(wait_until([&] { return cluster_.count_block_files() == 4; }));
+  EXPECT_TRUE(wait_until([&] { return cluster_.count_block_files() == 2 * (2 + kIndexBlockCount); }));
   cluster_.fail_over_catalog();
   EXPECT_THAT(get_manifest("scan").parts(1).section_keys(), testing::ElementsAre(1));
   EXPECT_EQ(client_->get_dataset("scan")->record_count, 70);
@@ -92,11 +94,38 @@ TEST_F(DatasetCompactorTest, SkipsAPinnedStreamUntilANewLeaderFindsItUnpinned) {
   cluster_.use_catalog([](StorageCatalog& catalog) { catalog.set_dataset_pinned("pinned", JobId{1}, true); });
   for (const char* name : {"pinned", "later"}) ASSERT_OK(client_->seal_stream(name));
   ASSERT_TRUE(wait_for_part_count("later", 1));
-  ASSERT_TRUE(wait_until([&] { return cluster_.get_metric("blocks") == 5; }));
+  ASSERT_TRUE(wait_until([&] { return cluster_.get_metric("blocks") == 5 + kIndexBlockCount; }));
   EXPECT_EQ(get_manifest("pinned").parts_size(), 4);
   cluster_.fail_over_catalog();
   ASSERT_TRUE(wait_for_part_count("pinned", 1));
   EXPECT_EQ(read_dataset("pinned"), records);
+}
+
+TEST_F(DatasetCompactorTest, MetadataFromBeforeTheCompactionFindsTheMergedBlocks) {
+  const Records records = write_stream("scan", 6, 10);
+  const MemoryDatabase open_backup = cluster_.back_up_metadata();
+  cluster_.use_catalog([](StorageCatalog& catalog) { catalog.set_dataset_pinned("scan", JobId{1}, true); });
+  ASSERT_OK(client_->seal_stream("scan"));
+  const MemoryDatabase sealed_backup = cluster_.back_up_metadata();
+  cluster_.fail_over_catalog();
+  const auto has_only_new_blocks = [&] { return cluster_.count_block_files() == 2 * (1 + kIndexBlockCount); };
+  ASSERT_TRUE(wait_until(has_only_new_blocks));
+
+  for (const MemoryDatabase& backup : {sealed_backup, open_backup}) {
+    // The collector runs between the returns of the workers, and must not delete a merged block.
+    for (uint32_t worker_id = 1; worker_id <= 4; ++worker_id) cluster_.stop_worker(worker_id);
+    cluster_.restore_metadata(backup);
+    for (uint32_t worker_id = 1; worker_id <= 4; ++worker_id) {
+      cluster_.start_worker(worker_id);
+      std::this_thread::sleep_for(std::chrono::milliseconds(worker_id == 1 ? 600 : 0));
+    }
+    ASSERT_TRUE(wait_for_part_count("scan", 1));
+    cluster_.fail_over_catalog();
+    EXPECT_TRUE(client_->get_dataset("scan")->is_sealed);
+    EXPECT_EQ(read_dataset("scan"), records);
+  }
+  ASSERT_OK(client_->delete_dataset("scan"));
+  EXPECT_TRUE(wait_until([&] { return cluster_.count_block_files() == 0; }));
 }
 
 TEST_F(DatasetCompactorTest, FailoversAtVariousTimesLoseNoRecordAndLeaveNoGarbage) {
@@ -109,7 +138,8 @@ TEST_F(DatasetCompactorTest, FailoversAtVariousTimesLoseNoRecordAndLeaveNoGarbag
     cluster_.fail_over_catalog();
     std::this_thread::sleep_for(std::chrono::milliseconds(milliseconds));
   }
-  EXPECT_TRUE(wait_until([&] { return cluster_.count_block_files() == 2 * streams.size(); }));
+  EXPECT_TRUE(wait_until(
+      [&] { return cluster_.count_block_files() == 2 * (1 + kIndexBlockCount) * streams.size(); }));
   for (const auto& [name, records] : streams) EXPECT_TRUE(read_dataset(name) == records);
 }
 

@@ -120,6 +120,23 @@ void LoopbackCluster::fail_over_catalog() {
   });
 }
 
+MemoryDatabase LoopbackCluster::back_up_metadata() {
+  MemoryDatabase backup;
+  run_on_loop(loop_, [&] { backup = database_; });
+  return backup;
+}
+
+void LoopbackCluster::restore_metadata(const MemoryDatabase& backup) {
+  run_on_loop(loop_, [&] {
+    database_ = backup;
+    catalog_ = elect_catalog(database_, transaction_writer_, catalog_options_, Clock::now());
+    catalog_->recover_compactions();
+    for (auto& [worker_id, worker] : workers_) {
+      if (worker.service) connect_worker(worker);
+    }
+  });
+}
+
 std::unique_ptr<StorageClient> LoopbackCluster::create_client(const std::string& user) {
   StorageCaller caller{.session_id = generate_random_id(), .user = user, .is_administrator = user == "admin"};
   auto send_request = [this, caller](const proto::StorageRequest& request,

@@ -31,6 +31,8 @@ class LoopbackCluster {
   /// Blocks the disk thread of the worker until the result is destroyed.
   std::promise<void> hang_disk(uint32_t worker_id);
   void fail_over_catalog();
+  MemoryDatabase back_up_metadata();
+  void restore_metadata(const MemoryDatabase& backup);
 
   std::unique_ptr<StorageClient> create_client(const std::string& user = "alice");
   /// Returns a function that delivers the latest request again, as a client does whose response was lost.

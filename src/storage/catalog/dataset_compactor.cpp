@@ -16,6 +16,7 @@ constexpr double kRetryDelaySeconds = 30;
 
 /// Returns the end of the parts from `first_index` on that form one new block.
 int find_merge_end(const proto::Manifest& manifest, int first_index) {
+  if (first_index == manifest.parts_size()) return first_index;
   uint64_t size_bytes = manifest.parts(first_index).block().size_bytes();
   int index = first_index + 1;
   for (; index < manifest.parts_size(); ++index) {
@@ -58,7 +59,7 @@ size_t estimate_merged_manifest_size_bytes(const proto::Manifest& manifest, size
 }  // namespace
 
 void DatasetCompactor::add_sealed_dataset(const DatasetEntry& dataset) {
-  if (dataset.part_count < 2 * (dataset.size_bytes / kMergedBlockSizeBytes + 1) ||
+  if (dataset.has_index_block || dataset.part_count < 2 * (dataset.size_bytes / kMergedBlockSizeBytes + 1) ||
       dataset.size_bytes > kMaximumDatasetSizeBytes ||
       dataset.record.partition_count() > kMaximumPartitionCount) {
     return;
@@ -74,8 +75,10 @@ void DatasetCompactor::queue_candidate(double due_time_seconds, Candidate candid
 
 DatasetEntry* DatasetCompactor::find_dataset(const Candidate& candidate) {
   DatasetEntry* dataset = datasets_.find_entry(candidate.name);
-  return dataset != nullptr && dataset->id == candidate.dataset_id && !dataset->record.has_error() ? dataset
-                                                                                                   : nullptr;
+  return dataset != nullptr && dataset->id == candidate.dataset_id && !dataset->has_index_block &&
+                 !dataset->record.has_error()
+             ? dataset
+             : nullptr;
 }
 
 void DatasetCompactor::advance_compactions() {
@@ -116,8 +119,7 @@ bool DatasetCompactor::advance_compaction(Compaction& compaction) {
     compaction.has_failed |= context_.uptime >= compaction.merge->deadline ||
                              context_.workers.find_worker(compaction.merge->worker_id) == nullptr;
   }
-  while (!compaction.has_failed && !compaction.merge &&
-         compaction.next_part_index < view->manifest.parts_size()) {
+  while (!compaction.has_failed && !compaction.merge && !compaction.new_parts.has_index_block()) {
     if (context_.uptime < next_merge_time_) return false;
     compaction.has_failed = !start_next_merge(compaction, *dataset);
   }
@@ -128,6 +130,7 @@ bool DatasetCompactor::advance_compaction(Compaction& compaction) {
     return false;
   }
   datasets_.replace_parts(*dataset, compaction.new_parts);
+  recovery_.remove_dataset(dataset->id);
   return true;
 }
 
@@ -160,10 +163,15 @@ bool DatasetCompactor::start_next_merge(Compaction& compaction, const DatasetEnt
   };
   if (std::ranges::count_if(targets, is_usable) < policy.replication_factor) return false;
   compaction.merge = {context_.generate_id(), targets[0]->get_id(), context_.uptime + kMergeTimeout,
-                      record_count};
+                      record_count, /*is_index=*/sources.parts().empty()};
   next_merge_time_ = context_.uptime + from_seconds(static_cast<double>(size_bytes) /
                                                     context_.options.compaction_bytes_per_second);
-  collector_.add_writer(compaction.merge->writer_id);
+  recovery_.add_writers(dataset.id);
+  if (compaction.merge->is_index)
+    command.set_index_content(
+        encode_compaction_index(datasets_.find_view(dataset.record.name())->manifest, compaction.new_parts));
+  command.set_block_writer_id(compaction.merge->is_index ? get_index_writer_id(dataset.id)
+                                                         : get_merged_writer_id(dataset.id));
   blocks_.fill_locations(sources);
   command.set_writer_id(compaction.merge->writer_id);
   command.set_replication_factor(policy.replication_factor);
@@ -179,18 +187,21 @@ void DatasetCompactor::handle_merge_result(const wire::MergeResult& result) {
     compaction.has_failed = dataset == nullptr || !result.has_part() ||
                             count_distinct_records(result.part()) != compaction.merge->record_count;
     if (!compaction.has_failed) add_new_part(compaction, *dataset, result.part());
-    collector_.remove_writer(result.writer_id());
     compaction.merge.reset();
   }
 }
 
 void DatasetCompactor::add_new_part(Compaction& compaction, const DatasetEntry& dataset, proto::Part part) {
   compaction.retention_ids.push_back(blocks_.retain_block(part.block(), datasets_.get_policy(dataset)));
-  *compaction.new_parts.add_parts() = std::move(part);
+  if (compaction.merge && compaction.merge->is_index) {
+    *compaction.new_parts.mutable_index_block() = part.block();
+  } else {
+    *compaction.new_parts.add_parts() = std::move(part);
+  }
 }
 
 void DatasetCompactor::end_compaction(const Compaction& compaction) {
-  if (compaction.merge) collector_.remove_writer(compaction.merge->writer_id);
+  recovery_.remove_writers(compaction.candidate.dataset_id);
   for (const RetentionId retention_id : compaction.retention_ids) blocks_.release_retention(retention_id);
   if (compaction.has_failed)
     queue_candidate(context_.unix_time_seconds + kRetryDelaySeconds, compaction.candidate);

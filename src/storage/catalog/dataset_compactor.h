@@ -3,8 +3,8 @@
 
 #include <list>
 
+#include "storage/catalog/compaction_recovery.h"
 #include "storage/catalog/dataset_table.h"
-#include "storage/catalog/garbage_collector.h"
 
 namespace lockstep::storage {
 
@@ -12,9 +12,9 @@ namespace lockstep::storage {
 /// without it, those blocks are garbage.
 class DatasetCompactor {
  public:
-  DatasetCompactor(CatalogContext& context, BlockTable& blocks, GarbageCollector& collector,
+  DatasetCompactor(CatalogContext& context, BlockTable& blocks, CompactionRecovery& recovery,
                    DatasetTable& datasets)
-      : context_(context), blocks_(blocks), collector_(collector), datasets_(datasets) {}
+      : context_(context), blocks_(blocks), recovery_(recovery), datasets_(datasets) {}
 
   /// Queues the dataset if a compaction would at least halve its number of blocks.
   void add_sealed_dataset(const DatasetEntry& dataset);
@@ -34,6 +34,7 @@ class DatasetCompactor {
     WorkerId worker_id;
     Duration deadline{};
     uint64_t record_count = 0;
+    bool is_index = false;
   };
 
   struct Compaction {
@@ -51,14 +52,14 @@ class DatasetCompactor {
   void queue_candidate(double due_time_seconds, Candidate candidate);
   /// Returns whether the compaction has ended.
   bool advance_compaction(Compaction& compaction);
-  /// Returns false if too few healthy workers have space.
+  /// After the last part, writes the index block. Returns false if too few healthy workers have space.
   bool start_next_merge(Compaction& compaction, const DatasetEntry& dataset);
   void add_new_part(Compaction& compaction, const DatasetEntry& dataset, proto::Part part);
   void end_compaction(const Compaction& compaction);
 
   CatalogContext& context_;
   BlockTable& blocks_;
-  GarbageCollector& collector_;
+  CompactionRecovery& recovery_;
   DatasetTable& datasets_;
   std::multimap<double, Candidate> queue_;  ///< By the Unix time of creation, or of the next retry.
   uint64_t queued_part_count_ = 0;

@@ -130,6 +130,7 @@ void DatasetService::handle_stream_request(DatasetEntry& dataset, const Request&
     case Request::kUpdateWriter:
       return respond(stream->update_writer(request.update_writer()));
     case Request::kOpenWriter:
+      compaction_recovery_.record_new_writer(dataset.id);
       stream->open_writer(request.open_writer(), std::move(respond));
       return advance_stream(dataset.id);
     case Request::kSealStream:
@@ -229,6 +230,7 @@ Status DatasetService::delete_datasets(const std::vector<DatasetEntry*>& dataset
     streams.emplace_back(open_streams_.extract(dataset->id),
                          make_missing_dataset_error(dataset->record.name()));
     recovering_stream_ids_.erase(dataset->id);
+    compaction_recovery_.remove_dataset(dataset->id);
   }
   datasets_.delete_datasets(datasets);
   for (const auto& [stream, error] : streams) {
@@ -253,12 +255,21 @@ void DatasetService::advance_all_streams() {
     const uint64_t dataset_id = uncleaned_stream_ids_.extract(uncleaned_stream_ids_.begin()).value();
     context_.log.submit_mutation({.deletes = {make_writers_deletion(dataset_id)}});
   }
+  compaction_recovery_.retry_candidates();
   compactor_.advance_compactions();
   for (auto entry = open_streams_.begin(); entry != open_streams_.end();) advance_stream((entry++)->first);
 }
 
 void DatasetService::advance_recovering_streams() {
   for (const uint64_t dataset_id : to_vector(recovering_stream_ids_)) advance_stream(dataset_id);
+}
+
+void DatasetService::close_stream(const DatasetEntry& dataset) {
+  const auto stream = open_streams_.extract(dataset.id);
+  if (!stream) return;
+  recovering_stream_ids_.erase(dataset.id);
+  uncleaned_stream_ids_.insert(dataset.id);
+  stream.mapped().abandon_stream(make_sealed_stream_error(dataset.record.name()));
 }
 
 void DatasetService::advance_stream(uint64_t dataset_id) {

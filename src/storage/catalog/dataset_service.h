@@ -23,6 +23,7 @@ class DatasetService {
   void restore_record(const wire::CatalogRecord& record, Restoration& restoration);
   void finish_restoring(const Restoration& restoration);
   const DatasetTable& get_table() const { return datasets_; }
+  CompactionRecovery& get_compaction_recovery() { return compaction_recovery_; }
 
   void handle_request(const StorageCaller& caller, const wire::CatalogRequest& request, Responder respond);
   void save_dataset(wire::DatasetRecord record, const proto::Manifest& manifest);
@@ -45,13 +46,16 @@ class DatasetService {
   Status delete_requested_datasets(const Principal& principal, const wire::DeleteDatasets& request);
   Status delete_datasets(const std::vector<DatasetEntry*>& datasets);
   void advance_stream(uint64_t dataset_id);
+  void close_stream(const DatasetEntry& dataset);
 
   CatalogContext& context_;
   BlockTable& blocks_;
   GarbageCollector& collector_;
   DatasetTable datasets_;
   DatasetWatches watches_{context_, datasets_};
-  DatasetCompactor compactor_{context_, blocks_, collector_, datasets_};
+  CompactionRecovery compaction_recovery_{context_, blocks_, collector_, datasets_,
+                                          [this](const DatasetEntry& dataset) { close_stream(dataset); }};
+  DatasetCompactor compactor_{context_, blocks_, compaction_recovery_, datasets_};
   std::map<uint64_t, OpenStream> open_streams_;
   std::set<uint64_t> recovering_stream_ids_;
   /// Sealed streams that still have writer records. Deleting them later keeps the seal short.

@@ -227,6 +227,9 @@ void DatasetTable::retain_parts(DatasetEntry& dataset, const wire::PartsRecord& 
     dataset.record_count += count_distinct_records(part);
   }
   dataset.retention_ids.push_back(blocks_.retain_manifest(manifest, get_policy(dataset)));
+  if (!parts.has_index_block()) return;
+  dataset.has_index_block = true;
+  dataset.retention_ids.push_back(blocks_.retain_block(parts.index_block(), get_policy(dataset)));
 }
 
 void DatasetTable::announce_change(const std::string& name, const DatasetView& view) {
@@ -249,6 +252,11 @@ void DatasetTable::publish_record(uint64_t dataset_id, const wire::DatasetRecord
 
 void DatasetTable::publish_parts(const std::string& name, const wire::PartsRecord& parts) {
   LazyView& entry = views_.at(name);
+  if (parts.has_index_block()) {
+    wire::PartsRecord manifest_parts = parts;
+    manifest_parts.clear_index_block();
+    return publish_parts(name, manifest_parts);
+  }
   parts.AppendToString(&entry.unparsed_parts);
   announce_change(name, entry.view);
 }

@@ -23,6 +23,7 @@ struct DatasetEntry {
   uint64_t record_count = 0;
   uint64_t size_bytes = 0;
   std::vector<RetentionId> retention_ids;
+  bool has_index_block = false;  ///< It is compacted.
 };
 
 class DatasetTable {
@@ -35,6 +36,7 @@ class DatasetTable {
   void finish_restoring() { is_restoring_ = false; }
 
   DatasetEntry* find_entry(std::string_view name);
+  const std::map<std::string, DatasetEntry, std::less<>>& get_entries() const { return entries_; }
   /// Unlike the entry, the view shows only durable state.
   const DatasetView* find_view(std::string_view name) const;
   /// Lists only the datasets that `principal` may read.

@@ -153,6 +153,7 @@ class Catalog final : public StorageCatalog {
   void add_writer(uint64_t writer_id, const ReplicationPolicy& policy) override {
     collector_.add_writer(writer_id, policy);
   }
+  void recover_compactions() override { datasets_.get_compaction_recovery().await_indexes(); }
   void remove_writer(uint64_t writer_id) override { collector_.remove_writer(writer_id); }
 
   RetentionId retain_manifest(const proto::Manifest& manifest, const ReplicationPolicy& policy) override {
@@ -282,6 +283,8 @@ class Catalog final : public StorageCatalog {
     for (const auto& result : report.copy_results()) repair_.handle_copy_result(worker_id, result);
     for (const auto& answer : report.fenced_segments()) datasets_.handle_fenced_segment(worker_id, answer);
     for (const auto& result : report.merge_results()) datasets_.handle_merge_result(result);
+    for (const auto& answer : report.index_contents())
+      datasets_.get_compaction_recovery().handle_index_content(answer);
     for (const auto& lookup : report.lookups()) {
       *context_.workers.get_command(worker_id).add_lookup_results() = answer_lookup(lookup, worker_id);
     }
@@ -301,6 +304,7 @@ class Catalog final : public StorageCatalog {
     for (const BlockKey key : blocks_.take_changed_blocks()) {
       collector_.examine_block(key);  // It can end the requirement that the repair reads.
       repair_.examine_block(key);
+      datasets_.get_compaction_recovery().examine_block(key);
     }
   }
 

@@ -151,6 +151,9 @@ class StorageCatalog {
 
   /// While `is_suspended`, no block is deleted as garbage.
   virtual void set_deletion_suspended(bool is_suspended) = 0;
+  /// Call before the first report if the store has ever lost writes. A dataset whose compaction was lost then
+  /// gets the merged blocks.
+  virtual void recover_compactions() = 0;
   /// Protects the blocks of an attempt that were never retained. Call before launching the attempt.
   /// Those that it has completed are repaired according to `policy`.
   virtual void add_writer(uint64_t writer_id, const ReplicationPolicy& policy = {}) = 0;

@@ -72,7 +72,22 @@ void StorageNode::handle_command(const proto::StorageCommand& envelope) {
     if (const auto entry = lookups_.extract(result.lookup_id())) entry.mapped().second(result);
   }
   for (const wire::MergeParts& merge : command.merges()) start_merge(merge);
+  for (const proto::BlockRef& block : command.index_reads()) send_index_content(block);
   for (const proto::WorkerAddress& peer : command.expected_peers()) context_.peers.prepare_connection(peer);
+}
+
+void StorageNode::send_index_content(const proto::BlockRef& block) {
+  const auto report = std::make_shared<wire::WorkerStorageReport>();
+  const auto read_replica = [report, block](BlockStore& store) {
+    wire::IndexContent& answer = *report->add_index_contents();
+    *answer.mutable_id() = block.id();
+    std::string content(block.size_bytes(), '\0');
+    const auto file = store.get_files().open_file(to_block_key(block.id()), OpenMode::kRead);
+    if (file.ok() &&
+        (*file)->read_range(kBlockHeaderSizeBytes, std::as_writable_bytes(std::span(content))).ok())
+      answer.set_content(std::move(content));
+  };
+  disk_thread_.submit_work(read_replica, [this, report] { send_report(*report); });
 }
 
 void StorageNode::start_merge(const wire::MergeParts& command) {

@@ -28,6 +28,7 @@ class StorageNode {
 
  private:
   void handle_transfer(const wire::TransferRequest& request, Payload payload, TransferCallback on_result);
+  void send_index_content(const proto::BlockRef& block);
   void start_merge(const wire::MergeParts& command);
   void finish_merge(uint64_t writer_id, const Result<proto::Part>& part);
   void verify_replica(BlockKey key);

@@ -68,12 +68,24 @@ class PartMerge final : public Operation {
 
 Result<PendingOperation> merge_parts(TransferContext& context, const wire::MergeParts& command,
                                      std::function<void(Result<proto::Part>)> on_merged) {
+  BlockWrite write{.writer_id = command.block_writer_id(),
+                   .replication_factor = command.replication_factor(),
+                   .required_labels = to_vector(command.required_labels())};
+  if (!command.index_content().empty()) {
+    const Payload content = make_payload(command.index_content());
+    write.ranges = {content.bytes};
+    write.owner = content.owner;
+    return write_replicated_block(context, write,
+                                  [on_merged = std::move(on_merged)](const Result<proto::BlockRef>& block) {
+                                    if (!block.ok()) return on_merged(block.status());
+                                    proto::Part part;
+                                    *part.mutable_block() = *block;
+                                    on_merged(std::move(part));
+                                  });
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<SelectedSection> sections,
                             select_sections(command.sources(), {}));
   PagePlan plan(command.sources(), sections, UINT64_MAX, context.peers.get_local_worker_id());
-  BlockWrite write{.writer_id = command.writer_id(),
-                   .replication_factor = command.replication_factor(),
-                   .required_labels = to_vector(command.required_labels())};
   return std::make_unique<PartMerge>(context, std::move(plan), std::move(write), std::move(on_merged));
 }
 
