@@ -162,8 +162,11 @@ class Acceptor final : public TcpListener {
 
   static void handle_response(const AcceptorOptions& options, Challenge& challenge,
                               const std::string& response) {
-    const auto body =
-        verify_body(options.key, make_response_context(challenge.text), response, kNonceSizeBytes);
+    const std::string response_context = make_response_context(challenge.text);
+    auto body = verify_body(options.key, response_context, response, kNonceSizeBytes);
+    const bool is_restricted = !body.ok() && !options.restricted_key.empty();
+    const std::string& key = is_restricted ? options.restricted_key : options.key;
+    if (is_restricted) body = verify_body(key, response_context, response, kNonceSizeBytes);
     if (!body.ok()) {
       log_warning("data connection rejected: reason={:?}", body.status().message());
       (void)challenge.socket.send_frame({});
@@ -174,8 +177,9 @@ class Acceptor final : public TcpListener {
     const std::string verdict =
         static_cast<char>(status.code()) + status.message().substr(0, kMaximumHelloSizeBytes);
     const std::string context = make_verdict_context(challenge.text, body->substr(0, kNonceSizeBytes));
-    if (challenge.socket.send_frame(sign_body(options.key, context, verdict)).ok() && status.ok()) {
-      options.on_accepted(challenge.socket.release(), std::move(hello));
+    if (challenge.socket.send_frame(sign_body(key, context, verdict)).ok() && status.ok()) {
+      const auto& on_accepted = is_restricted ? options.on_restricted_accepted : options.on_accepted;
+      on_accepted(challenge.socket.release(), std::move(hello));
     }
   }
 

@@ -22,6 +22,9 @@ struct AcceptorOptions {
   /// Follows a successful check_hello in the same loop turn, unless the initiator has disconnected.
   std::function<void(FileDescriptor socket, std::string hello)> on_accepted;
   Duration timeout = std::chrono::seconds(30);
+  /// Optional. An initiator with this key instead of `key` is passed to on_restricted_accepted.
+  std::string restricted_key;
+  std::function<void(FileDescriptor socket, std::string hello)> on_restricted_accepted;
 };
 
 /// Listens, and runs the challenge on each connection. Connections that fail it are closed.

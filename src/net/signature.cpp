@@ -1,21 +1,10 @@
 #include "net/signature.h"
 
 #include <openssl/crypto.h>
-#include <openssl/evp.h>
-#include <openssl/hmac.h>
+
+#include "common/hmac.h"
 
 namespace lockstep {
-namespace {
-
-std::string compute_mac(std::string_view key, std::string_view text) {
-  std::string mac(kMacSizeBytes, '\0');
-  LOCKSTEP_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
-                      reinterpret_cast<const unsigned char*>(text.data()), text.size(),
-                      reinterpret_cast<unsigned char*>(mac.data()), nullptr) != nullptr);
-  return mac;
-}
-
-}  // namespace
 
 std::string sign_body(std::string_view key, const std::string& context, const std::string& body) {
   return compute_mac(key, context + body) + body;

@@ -8,6 +8,7 @@
 #include "common/random.h"
 #include "net/tcp.h"
 #include "storage/client/client_session.h"
+#include "storage/format/block_grant.h"
 
 namespace lockstep::storage {
 
@@ -19,7 +20,8 @@ LoopbackCluster::LoopbackCluster(uint32_t worker_count, uint64_t quota_bytes, ui
       catalog_options_{.stream_replication_factor = 2,
                        .repair_delay = 200ms,
                        .deletion_delay = 0s,
-                       .compaction_block_count = compaction_block_count},
+                       .compaction_block_count = compaction_block_count,
+                       .data_key = std::string(kTestDataKey)},
       catalog_(elect_catalog(database_, transaction_writer_, catalog_options_, Clock::now())) {
   timer_.start_periodic(20ms, [this] {
     catalog_->advance_time(Clock::now());
@@ -149,7 +151,9 @@ std::unique_ptr<StorageClient> LoopbackCluster::create_client(const std::string&
       apply_effects();
     });
   };
-  return StorageClient::create(loop_, {std::string(kTestDataKey), std::move(send_request)});
+  return StorageClient::create(
+      loop_, {caller.is_administrator ? std::string(kTestDataKey) : derive_user_key(kTestDataKey),
+              std::move(send_request)});
 }
 
 Callback LoopbackCluster::capture_last_request() {

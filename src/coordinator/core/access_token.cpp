@@ -7,6 +7,8 @@
 #include <array>
 #include <cstring>
 
+#include "common/hmac.h"
+
 namespace lockstep {
 namespace {
 
@@ -18,13 +20,8 @@ constexpr char kUserRole = 'u';
 constexpr size_t kMaximumTokenSizeBytes = 512;
 
 std::string sign_claim(std::string_view key, const std::string& claim) {
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> signature{};
-  LOCKSTEP_CHECK(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
-                      reinterpret_cast<const unsigned char*>(claim.data()), claim.size(), signature.data(),
-                      nullptr) != nullptr);
   std::string token;
-  for (const unsigned char byte : std::string(signature.begin(), signature.end()) + claim)
-    token += fmt::format("{:02x}", byte);
+  for (const unsigned char byte : compute_mac(key, claim) + claim) token += fmt::format("{:02x}", byte);
   return token;
 }
 

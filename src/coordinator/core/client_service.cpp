@@ -6,6 +6,7 @@
 #include "common/error_message.h"
 #include "coordinator/core/access_token.h"
 #include "coordinator/core/record_keys.h"
+#include "storage/format/block_grant.h"
 
 namespace lockstep::coordinator {
 namespace {
@@ -13,6 +14,22 @@ namespace {
 constexpr size_t kMaximumUserNameSizeBytes = 256;
 constexpr size_t kMaximumSessionWaiterCount = 65'536;
 constexpr double kMaximumWaitSeconds = 30.0 * 24 * 3600;
+
+std::vector<proto::BlockId*> list_uploaded_blocks(proto::JobSpec& spec) {
+  std::vector<proto::BlockId*> ids;
+  for (proto::Program& program : *spec.mutable_programs()) {
+    for (proto::ProgramFile& file : *program.mutable_files())
+      ids.push_back(file.mutable_block()->mutable_id());
+  }
+  for (proto::Stage& stage : *spec.mutable_stages()) {
+    for (proto::StageInput& input : *stage.mutable_inputs()) {
+      if (!input.has_uploaded()) continue;
+      for (proto::Part& part : *input.mutable_uploaded()->mutable_parts())
+        ids.push_back(part.mutable_block()->mutable_id());
+    }
+  }
+  return ids;
+}
 
 }  // namespace
 
@@ -60,7 +77,9 @@ Status ClientService::open_session(Caller caller, const PeerIdentity& identity,
 
   proto::ClientResponse response;
   response.mutable_session()->set_user(session.principal.user);
-  response.mutable_session()->set_data_key(context_.options.data_key);
+  response.mutable_session()->set_data_key(session.principal.is_administrator
+                                               ? context_.options.data_key
+                                               : storage::derive_user_key(context_.options.data_key));
   // A client that comes from a newer leader must not read the older state of a deposed one.
   context_.writer.submit_barrier([this, caller, response] { send_response(caller, response); });
   return {};
@@ -123,7 +142,16 @@ Status ClientService::submit_job(Caller caller, const Session& session, const pr
       LOCKSTEP_RETURN_IF_ERROR(context_.catalog->check_dataset_readable(session.principal, name));
     }
   }
-  LOCKSTEP_ASSIGN_OR_RETURN(const JobId job_id, jobs_.submit_job(session.principal, request));
+  // Workers read the job's blocks with the data key, on behalf of the user.
+  proto::SubmitJob submission = request;
+  const std::string& data_key = context_.options.data_key;
+  const bool needs_grants = !session.principal.is_administrator && !data_key.empty();
+  for (proto::BlockId* id : list_uploaded_blocks(*submission.mutable_spec())) {
+    if (needs_grants && !storage::has_grant(data_key, storage::BlockOperation::kRead, *id))
+      return storage::make_missing_grant_error();
+    id->clear_grant();
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const JobId job_id, jobs_.submit_job(session.principal, submission));
   proto::ClientResponse response;
   response.set_job_id(job_id.value);
   context_.writer.call_when_durable([this, caller, response] { send_response(caller, response); });
@@ -153,6 +181,7 @@ Status ClientService::get_output(Caller caller, const Session& session, const pr
   LOCKSTEP_ASSIGN_OR_RETURN(manifest, jobs_.get_output({job_id, request.stage_index()}));
   context_.catalog->lease_manifest(manifest);
   context_.catalog->fill_locations(manifest);
+  if (!session.principal.is_administrator) storage::add_read_grants(context_.options.data_key, manifest);
   send_response(caller, std::move(response));
   return {};
 }

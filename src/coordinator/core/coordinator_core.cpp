@@ -169,7 +169,8 @@ Result<std::unique_ptr<CoordinatorCore>> CoordinatorCore::load(const Coordinator
   const CatalogOptions catalog_options{.seed = options.seed,
                                        .unix_time_seconds = options.unix_time_seconds,
                                        .replication_factor = options.replication_factor,
-                                       .stream_replication_factor = options.stream_replication_factor};
+                                       .stream_replication_factor = options.stream_replication_factor,
+                                       .data_key = options.data_key};
   auto writer = std::make_unique<coordinator::RecordWriter>(options.epoch, records, MetadataDigest(snapshot));
   LOCKSTEP_ASSIGN_OR_RETURN(auto catalog, StorageCatalog::load(catalog_options, snapshot, *writer, now));
   auto core = std::make_unique<coordinator::LeaderCore>(options, std::move(writer), std::move(catalog), now);

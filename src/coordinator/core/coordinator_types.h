@@ -31,7 +31,7 @@ struct CoordinatorOptions {
   double unix_time_seconds = 0;  ///< The wall-clock time at the `now` of CoordinatorCore::load.
   uint32_t replication_factor = 3;
   uint32_t stream_replication_factor = 2;
-  std::string data_key;  ///< Sent to clients in SessionOpened.
+  std::string data_key;  ///< Sent to administrators. Other users get a derived key, and grants.
   /// Random. It signs the dashboard's access tokens, unless an earlier leader has stored a key.
   std::string initial_token_key;
   Duration dashboard_token_lifetime{};

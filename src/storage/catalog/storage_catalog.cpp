@@ -6,6 +6,7 @@
 #include "storage/catalog/replica_repair.h"
 #include "storage/catalog/request_history.h"
 #include "storage/catalog/space_monitor.h"
+#include "storage/format/block_grant.h"
 #include "storage/format/containers.h"
 
 namespace lockstep::storage {
@@ -92,6 +93,7 @@ class Catalog final : public StorageCatalog {
       return send_response(caller, std::move(response));
     }
     Responder respond = [this, caller](Result<wire::CatalogResponse> response) {
+      if (response.ok() && !caller.is_administrator) add_grants(*response);
       context_.log.submit_barrier(
           [this, caller, response = std::move(response)] { send_response(caller, response); });
     };
@@ -306,6 +308,13 @@ class Catalog final : public StorageCatalog {
       repair_.examine_block(key);
       datasets_.get_compaction_recovery().examine_block(key);
     }
+  }
+
+  void add_grants(wire::CatalogResponse& response) const {
+    if (response.has_manifest()) add_read_grants(context_.options.data_key, *response.mutable_manifest());
+    if (!response.has_assignment()) return;
+    for (wire::OpenSegment& segment : *response.mutable_assignment()->mutable_segments())
+      add_grant(context_.options.data_key, BlockOperation::kAppend, *segment.mutable_id());
   }
 
   void send_response(const StorageCaller& caller, const Result<wire::CatalogResponse>& result) {

@@ -32,6 +32,7 @@ struct CatalogOptions {
   /// The oldest fragmented datasets are compacted while all of them together have more blocks than this.
   uint64_t compaction_block_count = 20'000;
   double compaction_bytes_per_second = 100e6;  ///< Of the whole cluster, before replication.
+  std::string data_key;                        ///< Signs the grants of blocks.
 };
 
 struct ReplicationPolicy {

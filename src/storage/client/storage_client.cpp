@@ -6,6 +6,7 @@
 #include "common/random.h"
 #include "storage/client/manifest_reader.h"
 #include "storage/client/stream_writer.h"
+#include "storage/format/block_grant.h"
 #include "storage/format/containers.h"
 #include "storage/format/stream_limits.h"
 #include "storage/transfer/replicated_write.h"
@@ -51,7 +52,8 @@ class BlockingClient final : public StorageClient {
   Result<UploadedBlock> upload_block(ByteSpan bytes,
                                      const std::vector<std::string>& required_labels) override {
     // The lease precedes the first replica, which would otherwise be garbage.
-    const uint64_t writer_id = generate_random_id();
+    const std::string secret = generate_random_bytes(kUploadSecretSizeBytes);
+    const uint64_t writer_id = derive_upload_writer_id(secret);
     UploadedBlock upload{.lease = session_->acquire_lease({writer_id})};
     LOCKSTEP_RETURN_IF_ERROR(session_->renew_leases());
 
@@ -63,8 +65,10 @@ class BlockingClient final : public StorageClient {
 
     // A stalled target's connection can refer to the bytes after this call has returned.
     const Payload copy = make_payload(std::string(to_string_view(bytes)));
-    const BlockWrite write{
-        writer_id, {copy.bytes}, copy.owner, targets.replication_factor(), required_labels};
+    const BlockWrite write{writer_id,       {copy.bytes},
+                           copy.owner,      targets.replication_factor(),
+                           required_labels, /*is_checkpoint=*/false,
+                           secret};
     PendingOperation operation;
     auto block = start_on_loop<Result<proto::BlockRef>>(loop_, [&](const auto& on_written) {
       TransferContext& context = session_->get_context();

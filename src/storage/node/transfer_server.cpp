@@ -2,6 +2,7 @@
 
 #include "common/error_message.h"
 #include "net/authentication.h"
+#include "storage/format/block_grant.h"
 #include "storage/format/containers.h"
 
 namespace lockstep::storage {
@@ -16,24 +17,39 @@ constexpr size_t kMaximumQueuedResponseBytes = size_t{1} << 20;
 
 Result<uint16_t> TransferServer::start_listening(const Endpoint& endpoint, std::string data_key,
                                                  uint32_t worker_id) {
-  AcceptorOptions options{.key = std::move(data_key)};
+  data_key_ = std::move(data_key);
+  AcceptorOptions options{.key = data_key_, .restricted_key = derive_user_key(data_key_)};
   options.check_hello = [expected = make_transfer_hello(worker_id)](const std::string& hello) {
     if (hello == expected) return Status();
     return make_error(ErrorCode::kUnavailable, "the port serves '{}', not '{}'", expected, hello);
   };
   options.on_accepted = [this](FileDescriptor socket, const std::string&) {
-    add_connection(std::move(socket));
+    add_connection(std::move(socket), /*needs_grants=*/false);
+  };
+  options.on_restricted_accepted = [this](FileDescriptor socket, const std::string&) {
+    add_connection(std::move(socket), /*needs_grants=*/true);
   };
   LOCKSTEP_ASSIGN_OR_RETURN(listener_, listen_authenticated(loop_, endpoint, std::move(options)));
   return listener_->get_port();
 }
 
-void TransferServer::add_connection(FileDescriptor socket) {
+bool TransferServer::has_grants(const wire::TransferRequest& request) const {
+  if (request.has_append()) return has_grant(data_key_, BlockOperation::kAppend, request.append().id());
+  if (request.has_verify()) return has_grant(data_key_, BlockOperation::kRead, request.verify());
+  if (!request.has_read()) return request.has_ping();
+  return request.read().program_sha256().empty() &&
+         std::ranges::all_of(request.read().ranges(), [this](const wire::BlockRange& range) {
+           return has_grant(data_key_, BlockOperation::kRead, range.id());
+         });
+}
+
+void TransferServer::add_connection(FileDescriptor socket, bool needs_grants) {
   const uint64_t id = ++last_connection_id_;
   channels_.try_emplace(
       id, loop_, std::move(socket),
-      [this, id](const wire::TransferRequest& request, Payload payload) {
-        handle_request(id, request, std::move(payload));
+      [this, id, needs_grants](const wire::TransferRequest& request, Payload payload) {
+        if (!needs_grants || has_grants(request)) return handle_request(id, request, std::move(payload));
+        send_response(id, request.request_id(), {}, {make_missing_grant_error()});
       },
       [this, id](const Status&) { channels_.erase(id); },
       [this, id] { update_backpressure(id, disk_waiter_ids_.contains(id)); });

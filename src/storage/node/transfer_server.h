@@ -19,7 +19,8 @@ class TransferServer {
  private:
   using Channel = TransferChannel<wire::TransferRequest, wire::TransferResponse>;
 
-  void add_connection(FileDescriptor socket);
+  void add_connection(FileDescriptor socket, bool needs_grants);
+  bool has_grants(const wire::TransferRequest& request) const;
   void handle_request(uint64_t connection_id, const wire::TransferRequest& request, Payload payload);
   void send_response(uint64_t connection_id, uint64_t request_id, Duration service_time,
                      TransferResult result);
@@ -28,6 +29,7 @@ class TransferServer {
 
   EventLoop& loop_;
   TransferHandler handler_;
+  std::string data_key_;
   std::map<uint64_t, Channel> channels_;
   uint64_t last_connection_id_ = 0;
   size_t pending_payload_bytes_ = 0;

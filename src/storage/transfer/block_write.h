@@ -19,6 +19,7 @@ struct BlockWrite {
   uint32_t replication_factor = 0;
   std::vector<std::string> required_labels;
   bool is_checkpoint = false;  ///< A block of the same size will probably replace it soon.
+  std::string grant;           ///< Of a client's upload.
 };
 
 using BlockCallback = std::function<void(Result<proto::BlockRef>)>;

@@ -86,6 +86,7 @@ class ReplicatedWrite final : public Operation {
   ReplicatedWrite(TransferContext& context, BlockWrite write, BlockCallback on_written)
       : context_(context),
         key_{write.writer_id, context.generate_block_id()},
+        grant_(std::move(write.grant)),
         chunks_(std::move(write.ranges), std::move(write.owner)),
         is_durable_(write.replication_factor > 0),
         is_checkpoint_(write.is_checkpoint),
@@ -221,6 +222,7 @@ class ReplicatedWrite final : public Operation {
       TransferCall call{.payload = chunks_.read_chunk(chunk_index)};
       wire::Append& append = *call.request.mutable_append();
       *append.mutable_id() = to_block_id(key_);
+      append.mutable_id()->set_grant(grant_);
       append.set_offset(chunk_index * kChunkSizeBytes);
       append.set_crc32c(chunks_.get_cumulative_crc32c(chunk_index));
       append.set_is_last(target.sent_chunk_count == chunk_count);
@@ -273,6 +275,7 @@ class ReplicatedWrite final : public Operation {
         context_.slow_targets.add_worker(target.address.worker_id(), context_.get_time());
     }
     *block.mutable_id() = to_block_id(key_);
+    block.mutable_id()->set_grant(grant_);
     block.set_size_bytes(chunks_.get_size_bytes());
     block.set_crc32c(chunks_.get_cumulative_crc32c(chunks_.get_chunk_count() - 1));
     finish_write(std::move(block));
@@ -325,6 +328,7 @@ class ReplicatedWrite final : public Operation {
 
   TransferContext& context_;
   BlockKey key_;
+  std::string grant_;
   ChunkSource chunks_;
   bool is_durable_;
   bool is_checkpoint_;
