@@ -10,6 +10,7 @@
 #include "etcd_guard/membership.h"
 #include "launcher/node_processes.h"
 #include "launcher/temporary_cluster.h"
+#include "utilities/decimal_options.h"
 #include "utilities/resource_options.h"
 #include "worker/server/worker_server.h"
 
@@ -57,6 +58,7 @@ class CommandLine {
     char** const end = arguments + argument_count;
     char** const separator = std::find(arguments, end, std::string_view("--"));
     if (separator != end) run_.command.assign(separator + 1, end);
+    parse_integers_as_decimal(app_);
     try {
       app_.parse(static_cast<int>(separator - arguments), arguments);
     } catch (const CLI::ParseError& error) {
@@ -273,7 +275,7 @@ class CommandLine {
     CLI::App& output = add_job_command(
         "export", "Write a stage's committed output to a file",
         [this](Client& client) { return export_job_output(client, job_id_, name_, export_); });
-    output.add_option("--stage", name_, "The stage's name; default: the last stage");
+    output.add_option("--stage", name_, "The stage's name, or #INDEX from 0; default: the last stage");
     add_export_options(output);
   }
 

@@ -65,12 +65,28 @@ Status export_records(RecordReader& reader, const ExportOptions& options) {
 Status export_job_output(Client& client, JobId job_id, const std::string& stage_name,
                          const ExportOptions& options) {
   LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, client.wait_for_job(job_id, {}));
+  std::unique_ptr<RecordReader> output;
+  Status error = make_error(ErrorCode::kNotFound, "job {} has no stage named \"{}\"", job_id, stage_name);
   for (auto index = static_cast<uint32_t>(job.stages.size()); index-- > 0;) {
-    if (!stage_name.empty() && job.stages[index].name != stage_name) continue;
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto reader, client.open_output(job_id, StageIndex{index}));
-    return export_records(*reader, options);
+    const bool is_selected =
+        stage_name.empty() ? index + 1 == job.stages.size()
+                           : stage_name == job.stages[index].name || stage_name == fmt::format("#{}", index);
+    if (!is_selected) continue;
+    Result<std::unique_ptr<RecordReader>> reader = client.open_output(job_id, StageIndex{index});
+    if (!reader.ok()) {
+      error = reader.status();
+      if (error.code() == ErrorCode::kNotFound) continue;
+      return error;
+    }
+    if (output) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "job {} has several outputs named \"{}\"; select one by its index, such as --stage '#{}'", job_id,
+          stage_name, index);
+    }
+    output = *std::move(reader);
   }
-  return make_error(ErrorCode::kNotFound, "job {} has no stage named \"{}\"", job_id, stage_name);
+  return output ? export_records(*output, options) : error;
 }
 
 }  // namespace lockstep::cli

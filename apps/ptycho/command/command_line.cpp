@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "ptycho/job/job_monitor.h"
+#include "utilities/decimal_options.h"
 
 namespace lockstep::ptycho {
 
@@ -17,6 +18,7 @@ CommandLine::CommandLine() {
 }
 
 int CommandLine::run_command(int argument_count, char** arguments) {
+  parse_integers_as_decimal(application_);
   try {
     application_.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
