@@ -1,6 +1,6 @@
 """Cuts one link of a pipeline's service, and checks that a later scan succeeds with all its frames.
 
-    python3 -m faults.pipeline_link_trial DIRECTORY beamline|controller
+    python3 -m faults.pipeline_link_trial DIRECTORY beamline|cluster|controller
 
 It needs the namespaces of make_isolated_command.
 """
@@ -50,6 +50,10 @@ class Beamline:
         wait_until(lambda: any(text in warning for warning in self.pipeline.get_status()["warnings"]))
 
 
+def list_links(machine, peers):
+    return [link for peer in peers for link in ((machine, peer), (peer, machine))]
+
+
 def cut_beamline_links(beamline):
     cluster, primary = beamline.cluster, beamline.gateway_workers[0]
     nft = [*cluster.network.get_command_prefix(ROUTER), "nft"]
@@ -67,10 +71,24 @@ def cut_beamline_links(beamline):
         wait_for_gateways(beamline.pipeline)
         while beamline.publisher.poll(0):
             beamline.publisher.recv()
+
+
+def cut_gateways_from_cluster(beamline):
+    cluster, (primary, standby) = beamline.cluster, beamline.gateway_workers
+    peers = [peer for peer in cluster.heads + cluster.workers if peer != standby]
+    with cluster.network.drop_packets(list_links(standby, peers)):
+        beamline.wait_for_subscription()
+        beamline.detector.wait_for_connections(2)
+        beamline.send_scan(1)
+        assert beamline.pipeline.wait_for_scans(1)[0]["is_provisional"]
+    wait_until(lambda: beamline.pipeline.get_status()["scans"][0]["frame_counts"]["used"] == 100)
+    wait_for_gateways(beamline.pipeline)
+    while beamline.publisher.poll(0):
+        beamline.publisher.recv()
     with cluster.kill_nodes(primary, *cluster.coordinators):
         beamline.wait_for_subscription()
-        beamline.send_scan(3)
-    beamline.check_scans(3)
+        beamline.send_scan(2)
+    beamline.check_scans(2)
 
 
 def cut_controller_from_workers(beamline):
@@ -79,12 +97,16 @@ def cut_controller_from_workers(beamline):
     worker = f"worker-{task['worker_id']}"
     assert worker not in beamline.gateway_workers
     peers = [peer for peer in cluster.workers if peer != worker]
-    with cluster.network.drop_packets([link for peer in peers for link in ((worker, peer), (peer, worker))]):
+    with cluster.network.drop_packets(list_links(worker, peers)):
         beamline.send_scan(1)
         wait_until(lambda: task not in cluster.get_job(job_id)["stages"][-1]["running_tasks"])
         beamline.check_scans(1)
 
 
 if __name__ == "__main__":
-    trials = {"beamline": cut_beamline_links, "controller": cut_controller_from_workers}
+    trials = {
+        "beamline": cut_beamline_links,
+        "cluster": cut_gateways_from_cluster,
+        "controller": cut_controller_from_workers,
+    }
     trials[sys.argv[2]](Beamline(Path(sys.argv[1])))

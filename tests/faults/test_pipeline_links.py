@@ -10,7 +10,7 @@ from support.cluster import REPOSITORY_DIRECTORY, run_program
 
 
 @pytest.mark.usefixtures("require_namespaces")
-@pytest.mark.parametrize("trial", ["beamline", "controller"])
+@pytest.mark.parametrize("trial", ["beamline", "cluster", "controller"])
 def test_scan_succeeds_during_a_cut(tmp_path, trial):
     command = make_isolated_command(sys.executable, "-m", "faults.pipeline_link_trial", tmp_path, trial)
     run_program(*command, cwd=REPOSITORY_DIRECTORY / "tests", timeout_seconds=600)

@@ -1,5 +1,7 @@
 #include "ptycho/gateway/detector_capture.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <thread>
 #include <zmq_addon.hpp>
 
@@ -194,6 +196,33 @@ TEST_F(DetectorCaptureTest, DetectorClosesTheConnectionOfASilentGateway) {
       DetectorConnection::open(*parse_tcp_address(options_.address), false, [] { return false; });
   ASSERT_OK(connection->receive_messages());
   EXPECT_TRUE(zmq::multipart_t().recv(monitor));
+}
+
+// Known issue: a detector cannot tell a gateway without CPU time from a destroyed one, and discards its
+// queue.
+TEST_F(DetectorCaptureTest, GatewayThatIsStarvedBeyondTheTimeToLiveLosesNoMessage) {
+  bind_detector();
+  ASSERT_EQ(zmq_socket_monitor(detector_.handle(), "inproc://events", ZMQ_EVENT_DISCONNECTED), 0);
+  zmq::socket_t monitor(context_, zmq::socket_type::pair);
+  monitor.set(zmq::sockopt::rcvtimeo, static_cast<int>(kTestTimeout / 1ms));
+  monitor.connect("inproc://events");
+  auto connection =
+      DetectorConnection::open(*parse_tcp_address(options_.address), false, [] { return false; });
+  size_t unreceived_count = 0;
+  // The first PING starts the time to live, so the messages must follow it at once.
+  std::vector<zmq::message_t> messages(64);
+  for (zmq::message_t& message : messages) message = zmq::message_t(std::string(size_t{1} << 20, 'a'));
+  ASSERT_OK(connection->receive_messages());
+  detector_.set(zmq::sockopt::sndtimeo, 1000);
+  for (zmq::message_t& message : messages) {
+    ++unreceived_count;
+    if (!detector_.send(message, zmq::send_flags::none)) break;
+  }
+  std::ignore = zmq::multipart_t().recv(monitor);
+  for (Result<MessageBatch> batch = MessageBatch(); batch.ok() && unreceived_count > 0;
+       batch = connection->receive_messages())
+    unreceived_count -= batch->messages.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreceived_count, 0), "unreceived_count");
 }
 
 TEST_F(DetectorCaptureTest, ReportsTheWrongSocketTypeAndStops) {

@@ -2,8 +2,10 @@
 #include "ptycho/gateway/detector_connection.h"
 
 #include <arpa/inet.h>
+#include <gtest/gtest-spi.h>
 
 #include <future>
+#include <thread>
 
 #include "support/status_matchers.h"
 
@@ -25,17 +27,23 @@ struct Exchange {
   std::string gateway_bytes;
 };
 
-/// Connects to a peer that sends `peer_bytes` one at a time, and then ends its stream.
-Exchange run_exchange(const std::string& peer_bytes) {
-  const FileDescriptor listener(::socket(AF_INET, SOCK_STREAM, 0));
+/// Returns a listening socket on a free loopback port, and its address.
+std::pair<FileDescriptor, TcpAddress> open_listener() {
+  FileDescriptor listener(::socket(AF_INET, SOCK_STREAM, 0));
   sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   auto* generic_address = reinterpret_cast<sockaddr*>(&address);
   socklen_t address_size = sizeof(address);
   LOCKSTEP_CHECK(::bind(listener.get(), generic_address, address_size) == 0 &&
                  ::listen(listener.get(), 1) == 0 &&
                  ::getsockname(listener.get(), generic_address, &address_size) == 0);
+  return {std::move(listener), TcpAddress{"127.0.0.1", std::to_string(ntohs(address.sin_port))}};
+}
+
+/// Connects to a peer that sends `peer_bytes` one at a time, and then ends its stream.
+Exchange run_exchange(const std::string& peer_bytes) {
+  const auto listener = open_listener();
   auto gateway_bytes = std::async(std::launch::async, [&] {
-    const FileDescriptor peer(::accept(listener.get(), nullptr, nullptr));
+    const FileDescriptor peer(::accept(listener.first.get(), nullptr, nullptr));
     for (const char byte : peer_bytes) ::send(peer.get(), &byte, 1, MSG_NOSIGNAL);
     ::shutdown(peer.get(), SHUT_WR);
     std::string bytes;
@@ -45,8 +53,7 @@ Exchange run_exchange(const std::string& peer_bytes) {
   Exchange exchange;
   exchange.end_status = [&]() -> Status {
     LOCKSTEP_ASSIGN_OR_RETURN(DetectorConnection connection,
-                              DetectorConnection::open({"127.0.0.1", std::to_string(ntohs(address.sin_port))},
-                                                       false, [] { return false; }));
+                              DetectorConnection::open(listener.second, false, [] { return false; }));
     while (true) {
       LOCKSTEP_ASSIGN_OR_RETURN(const MessageBatch batch, connection.receive_messages());
       for (const std::vector<ByteSpan>& parts : batch.messages) {
@@ -65,6 +72,37 @@ TEST(DetectorConnectionTest, SendsHeartbeatsToVersion31ButNotToVersion30) {
     EXPECT_THAT(exchange.messages, ElementsAre("a;"));
     EXPECT_EQ(exchange.gateway_bytes.find("PING") != std::string::npos, minor_version == 1);
   }
+}
+
+// Known issue: ZMTP before 3.1 has no command that makes a sender close the connection of a destroyed
+// gateway.
+TEST(DetectorConnectionTest, GivesVersion30ATimeToLive) {
+  const bool has_time_to_live =
+      run_exchange(make_push_handshake(0) + "\0\1a"s).gateway_bytes.find("PING") != std::string::npos;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_time_to_live), "has_time_to_live");
+}
+
+// Known issue: the PING that cancels the time to live makes a closed sender's kernel discard its backlog.
+TEST(DetectorConnectionTest, ReceivesTheBacklogOfAClosedSender) {
+  const auto [listener, address] = open_listener();
+  auto opening =
+      std::async(std::launch::async, DetectorConnection::open, address, false, [] { return false; });
+  FileDescriptor peer(::accept(listener.get(), nullptr, nullptr));
+  const std::string handshake = make_push_handshake(1);
+  ASSERT_GT(::send(peer.get(), handshake.data(), handshake.size(), 0), 0);
+  DetectorConnection connection = opening.get().value();
+  ASSERT_OK(connection.receive_messages());
+  for (char byte = 0; ::recv(peer.get(), &byte, 1, MSG_DONTWAIT) == 1;) continue;
+  const std::string message = "\0\x7F"s + std::string(0x7F, 'a');
+  size_t unreceived_count = 0;
+  while (::send(peer.get(), message.data(), message.size(), MSG_DONTWAIT) == std::ssize(message))
+    ++unreceived_count;
+  peer = FileDescriptor();
+  std::this_thread::sleep_for(kHeartbeatTimeToLive / 2);
+  connection.keep_alive();
+  for (auto batch = connection.receive_messages(); batch.ok(); batch = connection.receive_messages())
+    unreceived_count -= batch->messages.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreceived_count, 0), "unreceived_count");
 }
 
 TEST(DetectorConnectionTest, ReceivesFromVersion20) {

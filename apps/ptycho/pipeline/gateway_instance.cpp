@@ -25,7 +25,8 @@ constexpr Duration kShortClusterStopSilence = 1s;
 constexpr Duration kSpoolAlarmLifetime = 1s;
 /// A spool does not keep up if a message has waited this long for it, or a quarter of that in a full queue.
 constexpr double kSpoolDelaySeconds = 2;
-/// Scans do not wait for the messages that a failed spool has refused for this time.
+/// Scans do not wait for the messages that a failed spool has refused for this time. On a PUSH socket,
+/// that time begins with the last of them.
 constexpr double kBlockedSeconds = 5;
 /// An acquisition without an end message can be handed over after this time without a position.
 constexpr Duration kAcquisitionPause = 1s;
@@ -321,10 +322,13 @@ void GatewayInstance::update_report() {
   report_.is_position_source_connected = heartbeat_.is_position_source_connected != 0;
   const double spooled_until_time =
       std::min(frame_state_.spooled_until_time, position_state_.spooled_until_time);
-  report_.is_blocked =
-      has_spool_failed() && policy_.has_successor() && get_unix_time() > spooled_until_time + kBlockedSeconds;
+  report_.is_blocked = has_spool_failed() && policy_.has_successor() &&
+                       get_unix_time() > spooled_until_time + kBlockedSeconds &&
+                       (options_.subscribes() || !is_recent(message_time_, from_seconds(kBlockedSeconds)));
   report_.position_error = position_state_.error;
-  if (detector_) report_.message_count = frame_state_.message_count;
+  if (detector_ &&
+      std::exchange(report_.message_count, frame_state_.message_count) != frame_state_.message_count)
+    message_time_ = Clock::now();
   update_warnings();
   link_.set_local_state({report_,
                          {detector_ != nullptr, frame_state_.spooled_until_time},

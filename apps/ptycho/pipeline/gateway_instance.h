@@ -76,6 +76,7 @@ class GatewayInstance {
   Heartbeat heartbeat_;  ///< What this gateway tells its peers.
   PeerTimes peer_times_;
   TimePoint spool_alarm_time_;
+  TimePoint message_time_;  ///< Of the detector's latest message.
   TimePoint detector_close_time_;
   const TimePoint start_time_ = Clock::now();
   TimePoint evidence_time_ = start_time_;

@@ -172,6 +172,7 @@ void upload_part(ForwardingContext& context, PartId id) {
     const Part* part = context.table.find_part(id);
     return context.is_closing || part == nullptr || part->is_stored;
   };
+  std::map<std::string, TimePoint> refusal_times;  // Of the first refusal by each sealed stream.
   while (!is_finished()) {
     const std::string stream_name = context.table.get_upload_stream(id);
     if (!stream_name.empty()) {
@@ -183,6 +184,9 @@ void upload_part(ForwardingContext& context, PartId id) {
         context.upload_errors[id] = fmt::format("cannot forward to {}: {}", stream_name, status.message());
       } else if (context.content == SpoolContent::kPositions) {
         context.table.handle_part_stored(id);
+      } else if (Clock::now() >
+                 refusal_times.try_emplace(stream_name, Clock::now()).first->second + kWriterTimeout) {
+        context.upload_errors[id] = fmt::format("{} refuses its frames: {}", stream_name, status.message());
       }
     }
     context.changed.wait_for(lock, kRetryDelay, [&] {

@@ -20,7 +20,8 @@ StatefulServiceStage::StatefulServiceStage(const StageDefinition& definition, co
     : StageController(definition, std::nullopt),
       state_directory_name_(make_state_directory_name(job.user(), spec_.stateful_service().state_name())),
       required_labels_(spec_.stateful_service().required_labels().begin(),
-                       spec_.stateful_service().required_labels().end()) {
+                       spec_.stateful_service().required_labels().end()),
+      return_timeout_(from_seconds(job.spec().queue_timeout_seconds())) {
   const double timeout_seconds = job.spec().queue_timeout_seconds();
   queue_timeout_.start(from_seconds(timeout_seconds), [this, timeout_seconds] {
     owner_.fail_job(make_error(ErrorCode::kDeadlineExceeded,
@@ -36,12 +37,28 @@ void StatefulServiceStage::plan_work() {
 
 void StatefulServiceStage::update_placement() {
   if (is_committed_) return;
-  placement_call_.start(kServicePlacementInterval, [this] { update_placement(); });
+  placement_call_.start(kServicePlacementInterval, [this] {
+    if (const Status status = check_lost_instances(); !status.ok()) return owner_.fail_job(status);
+    update_placement();
+  });
   stop_drained_instances();
   if (!inputs_.are_readable(kAllPartitions)) return;
   if (!is_finishing_) launch_missing_instances();
   for (const WorkerId worker_id : list_workers_with_unused_state())
     launch_attempt({.worker_id = worker_id, .is_stopping = true});
+}
+
+Status StatefulServiceStage::check_lost_instances() {
+  for (const auto& [worker_id, loss_time] : unfinished_loss_times_) {
+    if (context_.membership.is_live(worker_id)) {
+      request_plan();
+    } else if (context_.clock.get_active_time() - loss_time > return_timeout_) {
+      return make_error(ErrorCode::kUnavailable,
+                        "worker {} was lost before its instance of stage \"{}\" returned", worker_id,
+                        spec_.name());
+    }
+  }
+  return {};
 }
 
 void StatefulServiceStage::launch_missing_instances() {
@@ -199,13 +216,18 @@ void StatefulServiceStage::handle_failure(const proto::TaskFinished& finished) {
 }
 
 // The instance may still run on a worker that is cut off, so this does not count as a failure.
-void StatefulServiceStage::handle_attempt_lost(AttemptId attempt_id, WorkerId /*worker_id*/,
+void StatefulServiceStage::handle_attempt_lost(AttemptId attempt_id, WorkerId worker_id,
                                                const Status& /*cause*/) {
+  if (is_finishing_ && !attempts_.at(attempt_id).is_stopping)
+    unfinished_loss_times_[worker_id] = context_.clock.get_active_time();
   remove_attempt(attempt_id);
 }
 
 void StatefulServiceStage::commit_output() {
-  if (is_committed_ || !is_finishing_ || !attempts_.empty()) return;
+  // A worker's registration reports its instance again.
+  std::erase_if(unfinished_loss_times_,
+                [this](const auto& entry) { return context_.membership.is_live(entry.first); });
+  if (is_committed_ || !is_finishing_ || !attempts_.empty() || !unfinished_loss_times_.empty()) return;
   end_time_ = context_.clock.get_unix_time();
   context_.writer.put_record(get_record_key(), proto::TaskStageRecord());
   mark_committed();

@@ -46,6 +46,8 @@ class StatefulServiceStage final : public StageController {
   void update_placement();
   void launch_missing_instances();
   void stop_drained_instances();
+  /// Returns an error if a worker of `unfinished_loss_times_` has not returned within the queue timeout.
+  Status check_lost_instances();
   /// Returns the live workers whose state directory has content that no attempt has handled.
   std::vector<WorkerId> list_workers_with_unused_state() const;
   bool can_launch_on(WorkerId worker_id) const;
@@ -60,6 +62,7 @@ class StatefulServiceStage final : public StageController {
 
   const std::string state_directory_name_;
   const std::vector<std::string> required_labels_;
+  const Duration return_timeout_;
   std::map<AttemptId, Attempt> attempts_;
   /// The workers on which the latest attempt has succeeded, whatever state it has left.
   std::set<WorkerId> finished_workers_;
@@ -70,6 +73,8 @@ class StatefulServiceStage final : public StageController {
   Duration last_failure_time_{};
   /// A worker on which an attempt has failed gets no attempt before this time.
   std::map<WorkerId, Duration> retry_times_;
+  /// When each worker was lost with an active instance that is not replaced, because the stage was finishing.
+  std::map<WorkerId, Duration> unfinished_loss_times_;
   ScheduledCall placement_call_{context_.clock};
   ScheduledCall queue_timeout_{context_.clock};
 };

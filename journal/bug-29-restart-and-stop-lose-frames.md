@@ -1,0 +1,17 @@
+# A rolling restart or a stop lost frames
+
+**Found by** the detector and capture testers: 72 of 75 frames after a rolling restart, 83 of 200 after `pipeline stop`, and half of the positions
+after a stop that directly followed a scan.
+
+**Cause.** A shutdown waited at most 2 s for a successor, and a stop 1 s for a pause. The position source closed with the detector.
+
+**Fix.** A leaving gateway needs recent evidence of a successor until it closes, and stays if that evidence ends. Only a stop of the whole cluster needs
+none. The gateway recognizes that by the absence of coordinators or of other workers, because a signal from `cluster stop` would not cover systemd. A stop waits for
+the series that had begun, and keeps the position source open until that scan is paired.
+
+**Cost.** SIGTERM to the only worker that can run a gateway waits for another one, a stop or a second signal. Stopping during an abandoned series takes
+`idle_timeout`. `cluster stop` takes up to 4 s longer with a single gateway.
+
+**Limits.** A series that follows the one in progress without a pause of 0.25 s is truncated, since a stop would otherwise never end. `cluster stop` still waits only 10 s.
+
+**Tests.** `test_worker_shutdown_waits_for_a_successor`, `test_shutdown_of_all_workers_needs_no_successor`, `test_stop_waits_for_the_series_in_progress_and_its_positions`.
