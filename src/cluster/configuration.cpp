@@ -14,6 +14,7 @@ namespace lockstep {
 namespace {
 
 constexpr std::chrono::seconds kMaximumTokenLifetime = std::chrono::days(365);
+constexpr Duration kMaximumWorkerTimeout = std::chrono::seconds(7);
 
 std::string get_host_name() {
   char name[HOST_NAME_MAX + 1] = {};
@@ -67,16 +68,17 @@ IsolationMode read_isolation_mode(TomlReader& reader) {
 }
 
 HealthTimeouts read_timeouts(TomlReader& reader) {
-  const auto read_timeout = [&](const std::string& key, Duration minimum, Duration default_value) {
+  const auto read_timeout = [&](const std::string& key, Duration minimum, Duration maximum,
+                                Duration default_value) {
     constexpr std::chrono::milliseconds kUnit(1);
-    return kUnit *
-           reader.get_integer(key, minimum / kUnit, kMaximumLinkTimeout / kUnit, default_value / kUnit);
+    return kUnit * reader.get_integer(key, minimum / kUnit, maximum / kUnit, default_value / kUnit);
   };
   HealthTimeouts timeouts;
-  timeouts.worker_timeout =
-      read_timeout("worker_timeout_milliseconds", kMinimumWorkerTimeout, timeouts.worker_timeout);
-  timeouts.link_timeout = read_timeout("link_timeout_milliseconds", timeouts.worker_timeout,
-                                       std::max(timeouts.link_timeout, timeouts.worker_timeout));
+  timeouts.worker_timeout = read_timeout("worker_timeout_milliseconds", kMinimumWorkerTimeout,
+                                         kMaximumWorkerTimeout, timeouts.worker_timeout);
+  timeouts.link_timeout =
+      read_timeout("link_timeout_milliseconds", timeouts.worker_timeout, kMaximumLinkTimeout,
+                   std::max(timeouts.link_timeout, timeouts.worker_timeout));
   return timeouts;
 }
 

@@ -49,6 +49,21 @@ bool is_serving(const std::optional<MemberStatus>& status) {
   return status && status->state == MemberState::kServing;
 }
 
+Status make_stopped_member_error(const EtcdMember& member) {
+  return make_error(ErrorCode::kFailedPrecondition, "start {} with `lockstep etcd run` first", member.name);
+}
+
+/// A guard still reports kServing while its etcd is paused or cut off, so each peer must also apply a write.
+Status check_peers_serving(const EtcdConfiguration& configuration, const TlsContext& context) {
+  for (const EtcdMember& member : configuration.members) {
+    if (&member == &configuration.get_own_member()) continue;
+    if (!is_serving(query_member_status(context, member))) return make_stopped_member_error(member);
+    LOCKSTEP_RETURN_IF_ERROR(
+        commit_empty_write(configuration, member).with_context(member.name + " does not apply writes"));
+  }
+  return {};
+}
+
 /// Returns the other member whose data is in the own member's directory, or nullptr.
 const EtcdMember* find_foreign_owner(const EtcdConfiguration& configuration) {
   const Result<std::string> name =
@@ -169,8 +184,8 @@ class Guard {
   Status supervise(const ProcessHandle& etcd) {
     bool is_ready = false;
     while (!etcd.wait_for_exit({})) {
-      has_stopped_for_replacement_ =
-          has_marker(configuration_, kReplacementMarkerName) && are_peers_serving();
+      has_stopped_for_replacement_ = has_marker(configuration_, kReplacementMarkerName) &&
+                                     check_peers_serving(configuration_, context_).ok();
       if (has_stopped_for_replacement_) break;
       if (!is_serving(status_) && commit_empty_write(configuration_, configuration_.get_own_member()).ok()) {
         LOCKSTEP_RETURN_IF_ERROR(remove_marker(configuration_, kBootstrapMarkerName));
@@ -189,12 +204,6 @@ class Guard {
           wait_for_signal(is_serving(status_) ? kServingPollInterval : kStartingPollInterval));
     }
     return {};
-  }
-
-  bool are_peers_serving() const {
-    return std::ranges::all_of(configuration_.members, [this](const EtcdMember& member) {
-      return &member == &configuration_.get_own_member() || is_serving(query_member_status(context_, member));
-    });
   }
 
   /// Returns whether no request is outstanding. During a NOSPACE alarm, it fails until `etcd reclaim` has
@@ -294,14 +303,9 @@ Status request_replacement(const EtcdConfiguration& configuration, Duration time
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const TlsContext context, TlsContext::load(configuration.credentials));
   const EtcdMember& own_member = configuration.get_own_member();
-  for (const EtcdMember& member : configuration.members) {
-    const std::optional<MemberStatus> status = query_member_status(context, member);
-    if (&member == &own_member ? !status : !is_serving(status)) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "cannot replace {}: start {} with `lockstep etcd run` first", own_member.name,
-                        member.name);
-    }
-  }
+  const Status status = query_member_status(context, own_member) ? check_peers_serving(configuration, context)
+                                                                 : make_stopped_member_error(own_member);
+  LOCKSTEP_RETURN_IF_ERROR(status.with_context("cannot replace " + own_member.name));
   LOCKSTEP_RETURN_IF_ERROR(create_marker(configuration, kReplacementMarkerName));
   for (const TimePoint deadline = Clock::now() + timeout; Clock::now() < deadline;) {
     if (!has_marker(configuration, kReplacementMarkerName) &&

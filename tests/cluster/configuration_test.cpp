@@ -27,6 +27,16 @@ class ConfigurationTest : public testing::Test {
                                 .failure_domain_count = 3};
 };
 
+TEST_F(ConfigurationTest, WorkerTimeoutEndsAtItsDocumentedMaximum) {
+  const std::filesystem::path path = get_node_file(directory_.path(), "coordinator-1");
+  const std::string content = *read_file(path, 4096);
+  for (const int milliseconds : {7000, 7001}) {
+    ASSERT_OK(write_file_atomically(
+        path, fmt::format("worker_timeout_milliseconds = {}\n{}", milliseconds, content)));
+    EXPECT_EQ(load_coordinator_configuration(path).ok(), milliseconds == 7000);
+  }
+}
+
 TEST_F(ConfigurationTest, GeneratedFilesAgree) {
   const auto coordinator = *load_coordinator_configuration(get_node_file(directory_.path(), "coordinator-3"));
   const auto etcd = *load_etcd_configuration(get_node_file(directory_.path(), "etcd-2"));

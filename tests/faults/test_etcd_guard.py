@@ -2,12 +2,15 @@
 
 import os
 import shutil
+import signal
 import socket
 
 import pytest
 
 from faults.etcd_client import EtcdClient
-from support.cluster import is_process_running, make_environment, run_lockstep, run_program, wait_until
+from support.cluster import (
+    is_process_running, list_child_pids, make_environment, run_lockstep, run_program, wait_until
+)
 from support.python_client import connect_test_module
 
 KEY = "test/acknowledged"
@@ -90,6 +93,14 @@ def test_simultaneous_replacements_run_one_after_the_other(cluster):
     assert_all_members_have_the_key(etcd)
     for number, old_id, error in zip((2, 3), old_ids, errors):
         assert (wait_until(lambda: etcd.get_member_id(number)) != old_id) == (error == "")
+
+
+def test_replacement_is_refused_while_the_etcd_of_another_member_is_paused(cluster):
+    [pid] = list_child_pids(cluster.get_node_pid("etcd-3"))
+    os.kill(pid, signal.SIGSTOP)
+    result = run_lockstep("etcd", "replace", "--config", cluster.directory / "nodes/etcd-1.toml", check=False)
+    assert "does not apply writes" in result.stderr
+    wait_until(lambda: EtcdClient(cluster.directory).put_key(1, KEY))
 
 
 def test_member_with_a_copy_of_another_members_directory_is_replaced(cluster):
