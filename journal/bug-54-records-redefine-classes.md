@@ -30,3 +30,9 @@ Stored datasets still hold one definition per batch, including the globals of it
 ## Test
 
 tests/integration/test_python_classes.py, which includes seeded random programs against plain Python.
+
+## What the first fix broke
+
+The tester of the fix found that building new classes for each task broke imported modules that keep instances or register subclasses: a filter counted
+10 instead of 40. Classes now last as long as the process, and only their attributes are reset. It also found that a dataclass that had gained `slots=True`
+read its field names as values, so the script's class is used only if the stored state fits it.

@@ -19,9 +19,13 @@ importing the modules again would repeat their registrations.
 
 ## Cost
 
-Each task unpickles the job's functions and runs one garbage collection. A cache in the script's globals lasts for one task. Ranks that relied on equal
-numbers from one captured generator must create it in the gang function.
+Each task unpickles the job's functions and runs one garbage collection. A cache in the script's globals lasts for one task.
 
 ## Test
 
 tests/integration/test_python_random_numbers.py.
+
+## What the first fix broke
+
+It also reseeded a captured `default_rng(0)` in each rank. The tester of the fix showed that this silently spoils the usual way to shard a shuffled epoch,
+`permutation(100)[rank::rank_count]`. Ranks now keep a generator that has a seed. A NumPy generator without one is reseeded wherever it is held, also in a list.

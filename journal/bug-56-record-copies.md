@@ -19,3 +19,8 @@ A join copies its values once for each result, also a large broadcast value.
 ## Test
 
 tests/integration/test_python_record_copies.py.
+
+## What the first fix broke
+
+It copied the keys of dictionaries, so a key that compares by identity was no longer found, and it failed on objects that pickle but cannot be rebuilt. The tester
+of the fix also measured the join's cost: 11 s instead of 0.7 s for 2,000 matches with one table of 20,000 entries.

@@ -16,6 +16,7 @@ class ClassReference(NamedTuple):
     digest: bytes
     is_top_level: bool
     field_names: tuple[str, ...]
+    has_slots: bool
     origin: str  # Empty for a class of keys, whose instances must be equal whoever wrote them.
 
 
@@ -26,7 +27,9 @@ _known_classes: weakref.WeakValueDictionary[ClassIdentity, type] = weakref.WeakV
 # The classes that this process lacked, and rebuilt from the definitions in records.
 _rebuilt_classes: weakref.WeakValueDictionary[ClassReference, type] = weakref.WeakValueDictionary()
 _incomplete_classes: weakref.WeakSet[type] = weakref.WeakSet()
-_job_classes: dict[int, type] = {}
+# They last as long as the process, because an imported module may keep them or their instances.
+_job_classes: dict[int, tuple[type, set[str]]] = {}  # With the names of their attributes at their creation.
+_loaded_job_class_ids: set[int] = set()  # By the current task.
 # On a worker, a function that returns each of the job's classes. With an empty digest, it returns the class
 # that had this name in the script at the submission.
 job_class_loaders: dict[ClassIdentity, Callable[[], type]] = {}
@@ -35,7 +38,7 @@ job_class_loaders: dict[ClassIdentity, Callable[[], type]] = {}
 def clear_classes() -> None:
     _known_classes.clear()
     _rebuilt_classes.clear()
-    _job_classes.clear()
+    _loaded_job_class_ids.clear()
     job_class_loaders.clear()
 
 
@@ -58,16 +61,20 @@ def list_field_names(attributes: Any) -> tuple[str, ...]:
     )
 
 
-def accepts_fields(candidate: type, field_names: tuple[str, ...]) -> bool:
+def accepts_fields(candidate: type, field_names: tuple[str, ...], has_slots: bool) -> bool:
     """Whether instances that were written with `field_names` keep their meaning in `candidate`."""
     own_names = list_field_names(candidate)
+    if has_slots != ("__slots__" in vars(candidate)):
+        return False
     if not own_names or not field_names:
         return own_names == field_names
-    if issubclass(candidate, enum.Flag) or issubclass(candidate, tuple):
-        return own_names[: len(field_names)] == field_names
+    if issubclass(candidate, (enum.Flag, tuple)) and own_names[: len(field_names)] != field_names:
+        return False
     if issubclass(candidate, enum.Enum):
         return not set(own_names).isdisjoint(field_names)
-    return set(own_names).issuperset(field_names)
+    # An added field needs a default that an instance gets without its constructor.
+    defaults = getattr(candidate, "_field_defaults", () if has_slots else dir(candidate))
+    return set(field_names) <= set(own_names) <= {*field_names, *defaults}
 
 
 def register_class(value: type) -> ClassReference:
@@ -81,6 +88,7 @@ def register_class(value: type) -> ClassReference:
             compute_class_digest(value),
             find_top_level_class(*name) is value,
             list_field_names(value),
+            "__slots__" in vars(value),
             origin,
         )
     reference = _references[value]
@@ -122,7 +130,7 @@ def find_class(reference: ClassReference) -> type | None:
         return load_class()
     if reference.is_top_level:
         found = find_top_level_class(*reference[:2])
-        if found is not None and accepts_fields(found, reference.field_names):
+        if found is not None and accepts_fields(found, reference.field_names, reference.has_slots):
             return found
     found = _rebuilt_classes.get(reference)
     return _find_local_class(reference) if found is None else found
@@ -137,10 +145,17 @@ def define_job_class(
 ) -> type:
     """`class_id` identifies a class that several pickles of one job contain."""
     if class_id not in _job_classes:
-        defined = _job_classes[class_id] = _known_classes[reference[:3]] = factory(*arguments)
+        defined = factory(*arguments)
+        _job_classes[class_id] = defined, set(vars(defined))
         _references[defined] = reference._replace(origin=reference.origin and ORIGIN)
+    defined, initial_names = _job_classes[class_id]
+    if class_id not in _loaded_job_class_ids:
+        _loaded_job_class_ids.add(class_id)
+        for name in vars(defined).keys() - initial_names:
+            type.__delattr__(defined, name)
+        _known_classes[reference[:3]] = defined
         _incomplete_classes.add(defined)
-    return _job_classes[class_id]
+    return defined
 
 
 def define_absent_class(reference: ClassReference, factory: Callable[..., type], *arguments: Any) -> type:

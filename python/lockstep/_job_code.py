@@ -8,21 +8,24 @@ from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cache, partial
+from itertools import filterfalse
 from types import FunctionType
 from typing import Any
 
 from . import _classes, _native
 from ._local_modules import list_module_variables
-from ._namespaces import job_namespaces, share_globals
+from ._namespaces import clear_job_globals, share_globals
 from ._pickler import Pickler, Reduction
 from ._plan import StageCode
 from ._random_generators import (
     draw_seed,
     find_shared_generators,
     is_generator,
+    is_unseeded,
     seed_generator,
     seed_global_generators,
 )
+from ._record_pickler import clear_definitions
 
 
 @dataclass
@@ -30,7 +33,9 @@ class CodeIndex:
     """Follows pickled code, and refers to its objects."""
 
     seed: int = field(default_factory=lambda: secrets.randbits(128))  # Of the tasks' global generators.
-    generators: list[Any] = field(default_factory=list)
+    unseeded_generators: list[Any] = field(default_factory=list)
+    # Ranks keep these as they are, because a fixed seed is the usual way to give them equal numbers.
+    seeded_generators: list[Any] = field(default_factory=list)
     classes: dict[_classes.ClassIdentity, type] = field(default_factory=dict)
     # The classes that only the input may use: each is pickled by itself, or has the text of that error.
     input_classes: dict[_classes.ClassIdentity, bytes | str] = field(default_factory=dict)
@@ -62,13 +67,18 @@ class _CodePickler(Pickler):
         return share_globals(value, reduction, is_job_code=True)
 
     def reduce_instance(self, value: object) -> Any:
-        self._has_generator = self._has_generator or is_generator(value)
+        if is_generator(value):
+            self._has_generator = True
+            if is_unseeded(value):
+                self.index.unseeded_generators.append(value)
         return NotImplemented
 
     def append_index(self) -> bytes:
         """Return everything that was pickled."""
         if self._has_generator:
-            self.index.generators = find_shared_generators(self._variables)
+            self.index.seeded_generators = list(
+                filterfalse(is_unseeded, find_shared_generators(self._variables))
+            )
         self.dump(self.index)
         return self._content.getvalue()
 
@@ -112,7 +122,9 @@ class JobCode:
     def __init__(self, content: bytes) -> None:
         self._content = content
         self._sequence_key = (0, 0)  # The stage index, and the task index or rank.
-        self._unseeded_generators: list[Any] = []
+        self._is_rank = False
+        self._pending_indexes: list[CodeIndex] = []  # Their generators still have the script's state.
+        self._used_input_classes: dict[bytes, None] = {}
         self._unused_stages, index = self._load_code(content)
         self._seed = index.seed
         self._module_seeds = [
@@ -124,25 +136,31 @@ class JobCode:
         stage_index = int(context.parameters)
         process_index = context.task_index if isinstance(context, _native.Task) else context.communicator.rank
         self._sequence_key = (stage_index, process_index)
+        self._is_rank = isinstance(context, _native.Gang)
         self._seed_generators()
         for generator, seed in self._module_seeds:
-            seed_generator(generator, seed, self._sequence_key)
+            if is_unseeded(generator) or not self._is_rank:
+                seed_generator(generator, seed, self._sequence_key)
         if isinstance(context, _native.Task):
             seed_global_generators(self._seed, self._sequence_key)
         stages[stage_index].run(context)
 
     def _reload_stages(self) -> Any:
-        job_namespaces.clear()
+        clear_job_globals()
+        clear_definitions()
         _classes.clear_classes()
         gc.collect()  # The previous copy's functions and globals form cycles.
-        return self._load_code(self._content)[0]
+        stages, _ = self._load_code(self._content)
+        for content in self._used_input_classes:
+            self._load_code(content)
+        return stages
 
     def _load_code(self, content: bytes) -> tuple[Any, CodeIndex]:
         unpickler = pickle.Unpickler(io.BytesIO(content))
         code, index = unpickler.load(), CodeIndex()
         with suppress(EOFError):  # The stored job of an earlier release has no index.
             index = unpickler.load()
-        self._unseeded_generators += index.generators
+        self._pending_indexes.append(index)
         load_class = cache(self._load_input_class)
         for identity in index.classes:
             _classes.job_class_loaders.setdefault(identity, partial(index.classes.__getitem__, identity))
@@ -153,13 +171,14 @@ class JobCode:
     def _load_input_class(self, content: bytes | str) -> Any:
         if isinstance(content, str):
             raise TypeError(content)
+        self._used_input_classes[content] = None
         loaded, _ = self._load_code(content)
         self._seed_generators()
         return loaded
 
     def _seed_generators(self) -> None:
         """The job's first task continues the script's sequences, as a call in the script would."""
-        if any(self._sequence_key):
-            for generator in self._unseeded_generators:
+        for index in self._pending_indexes if any(self._sequence_key) else ():
+            for generator in index.unseeded_generators + ([] if self._is_rank else index.seeded_generators):
                 seed_generator(generator, draw_seed(generator), self._sequence_key)
-        self._unseeded_generators.clear()
+        self._pending_indexes.clear()

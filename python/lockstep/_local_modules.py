@@ -8,7 +8,7 @@ import zipfile
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
-from types import CodeType
+from types import CodeType, FunctionType
 
 
 def _find_script_directory() -> str:
@@ -128,8 +128,19 @@ def install_archive(archive_path: Path) -> None:
 
 
 def list_module_variables() -> Iterator[object]:
-    """Yield the values of the globals of the modules that were imported from the archive."""
+    """Yield the globals, class attributes and captured values of the modules from the archive."""
     for module in list(sys.modules.values()):
         variables = getattr(module, "__dict__", {})
         if isinstance(variables.get("__loader__"), _ArchivedSourceLoader):
-            yield from (value for name, value in list(variables.items()) if not name.startswith("__"))
+            values = [value for name, value in variables.items() if not name.startswith("__")]
+            for value in list(values):
+                if isinstance(value, type) and value.__module__ == module.__name__:
+                    values += vars(value).values()
+            for value in list(values):
+                if isinstance(value, FunctionType):
+                    values += [
+                        *(value.__defaults__ or ()),
+                        *(value.__kwdefaults__ or {}).values(),
+                        *(value.__closure__ or ()),
+                    ]
+            yield from values

@@ -35,6 +35,12 @@ def find_namespace(key: NamespaceKey, default: dict[str, Any], is_job_code: bool
     return job_namespaces.get(key, default)
 
 
+def clear_job_globals() -> None:
+    for namespace in job_namespaces.values():
+        for name in namespace.keys() - {"__builtins__", "__file__", "__name__", "__package__", "__path__"}:
+            del namespace[name]
+
+
 def set_function_state(function: FunctionType, arguments: tuple[Callable[..., None], FunctionState]) -> None:
     """Apply cloudpickle's state, except for the globals that this process already has."""
     set_state, (attributes, slots) = arguments

@@ -18,6 +18,13 @@ def is_generator(value: object) -> bool:
     return type(value) is getattr(sys.modules.get("torch"), "Generator", None)
 
 
+def is_unseeded(generator: Any) -> bool:
+    """Whether NumPy took the seed of `generator` from the operating system. Only NumPy records that."""
+    sequence = getattr(getattr(generator, "_bit_generator", generator), "_seed_seq", None)
+    entropy = getattr(sequence, "entropy", None)
+    return isinstance(entropy, int) and entropy.bit_length() > 64
+
+
 def find_shared_generators(variables: Iterable[object]) -> list[Any]:
     """Return the generators that `variables` hold, except those of a collection of several generators.
 
@@ -68,7 +75,7 @@ def seed_generator(generator: Any, seed: int, sequence_key: tuple[int, ...]) -> 
     if isinstance(generator, np.random.RandomState):
         generator.set_state(type(source)(sequence).state)  # It also discards a cached normal deviate.
     elif isinstance(source, np.random.BitGenerator):
-        source.state = type(source)(sequence).state
+        source.__setstate__(type(source)(sequence).__getstate__())  # In NumPy 2, it also affects `spawn`.
     else:
         set_seed = generator.seed if isinstance(generator, random.Random) else generator.manual_seed
         set_seed(int(sequence.generate_state(1, np.uint64)[0]))

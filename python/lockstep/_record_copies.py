@@ -39,9 +39,9 @@ _PRIMITIVE_TYPES = frozenset(
 class _CopyPickler(pickle.Pickler):
     """Omits the parts that have no value to copy, such as modules, open files and generators."""
 
-    def __init__(self, file: io.BytesIO) -> None:
+    def __init__(self, file: io.BytesIO, shared_objects: dict[int, object]) -> None:
         super().__init__(file, pickle.HIGHEST_PROTOCOL)
-        self.shared_objects: dict[int, object] = {}
+        self.shared_objects = shared_objects
 
     def persistent_id(self, value: object) -> int | None:
         value_type = type(value)
@@ -49,9 +49,10 @@ class _CopyPickler(pickle.Pickler):
             return None
         if isinstance(value, (memoryview, *_VIEW_TYPES)):
             return None
-        if not isinstance(value, _SHARED_TYPES):
+        if not isinstance(value, _SHARED_TYPES) and id(value) not in self.shared_objects:
             try:
                 value.__reduce_ex__(pickle.HIGHEST_PROTOCOL)
+                copy.copy(value)  # Some objects can be pickled but not rebuilt.
                 return None
             except (TypeError, RuntimeError, ValueError, pickle.PicklingError):
                 pass
@@ -73,7 +74,7 @@ class _CopyUnpickler(pickle.Unpickler):
 
 def _copy_by_pickling(value: object) -> tuple[object, int]:
     content = io.BytesIO()
-    pickler = _CopyPickler(content)
+    pickler = _CopyPickler(content, _find_keys(value))
     pickler.dump(value)
     content.seek(0)
     unpickler = _CopyUnpickler(content)
@@ -81,9 +82,22 @@ def _copy_by_pickling(value: object) -> tuple[object, int]:
     return unpickler.load(), content.tell()
 
 
+def _find_keys(record: object) -> dict[int, Any]:
+    """Return the keys of the dictionaries in nested built-in containers. A copy may be another key."""
+    keys, visited_ids, pending = {}, set(), [record]
+    while pending:
+        value: Any = pending.pop()
+        if type(value) in (tuple, list, dict) and id(value) not in visited_ids:
+            visited_ids.add(id(value))
+            if type(value) is dict:
+                keys.update({id(key): key for key in value})
+            pending += value.values() if type(value) is dict else value
+    return keys
+
+
 def _copy_object(value: object) -> tuple[object, int]:
     """Return a copy and an estimate of its size in bytes."""
-    copies: dict[int, Any] = {}
+    copies = _find_keys(value)
     try:
         result = copy.deepcopy(value, copies)
     except (TypeError, RuntimeError, ValueError, pickle.PicklingError):

@@ -40,6 +40,10 @@ def _serialize_definition(value: object) -> bytes:
     return content.getvalue()
 
 
+def clear_definitions() -> None:
+    _definitions.clear()
+
+
 def resolve_class(serialized_reference: bytes, definition: bytes) -> type:
     """Return this process's class. Only a reader that lacks it loads `definition`."""
     reference = DeterministicUnpickler(io.BytesIO(serialized_reference)).load()
@@ -120,7 +124,8 @@ def _set_version_1_state(
     if value not in script_classes:
         set_state(value, state)
     elif state[0].get("__module__") != value.__module__ or not (
-        issubclass(value, enum.Enum) or _classes.accepts_fields(value, _classes.list_field_names(attributes))
+        issubclass(value, enum.Enum)
+        or _classes.accepts_fields(value, _classes.list_field_names(attributes), "__slots__" in state[0])
     ):
         raise DifferentClassError
 

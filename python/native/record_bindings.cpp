@@ -97,10 +97,9 @@ class RecordCopier {
 
   py::object copy_dictionary(const py::dict& value, int depth, Traversal& traversal) {
     py::dict copy;
-    for (const auto& [original_key, original] : value) {
-      const py::object key = copy_value(original_key, depth + 1, traversal);
+    for (const auto& [key, original] : value) {
       const py::object element = copy_value(original, depth + 1, traversal);
-      if (!key || !element) return {};
+      if (!element) return {};
       copy[key] = element;
     }
     return copy;

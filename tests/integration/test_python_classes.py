@@ -212,3 +212,27 @@ def test_random_programs_agree_with_plain_python(run_source):
             check_equal(sorted(dataset.collect(), key=repr), sorted(rows, key=repr))
     """,
     )
+
+
+def test_tasks_of_one_process_share_its_classes_but_not_their_changes(run_source, tmp_path):
+    (tmp_path / "tables.py").write_text("kinds = {}")
+    run_source(
+        CLASSES,
+        """
+        import tables
+
+        def inspect_classes(_):
+            is_same_class = tables.kinds.setdefault(0, Kind.DARK) is Kind.DARK
+            result = is_same_class, Peak.threshold, hasattr(Peak, "width")
+            Peak.threshold = Peak.width = 5
+            return result
+
+        check_equal(set(client.parallelize(range(40), 40).map(inspect_classes).collect()), {(True, 0, False)})
+    """,
+    )
+
+
+def test_class_with_another_layout_does_not_read_saved_records(run_source):
+    run_source(CLASSES, "client.parallelize(peaks).save('plain')")
+    check = "check_equal([peak.count for peak in client.load_dataset('plain').collect()], [1, 2, 3])"
+    run_source(CLASSES.replace("frozen=True", "frozen=True, slots=True"), check)

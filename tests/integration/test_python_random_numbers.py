@@ -19,29 +19,28 @@ DRAW_NUMBERS = """
 
 @pytest.fixture(autouse=True)
 def write_module(tmp_path):
-    (tmp_path / "noise.py").write_text("import numpy\ndraw = numpy.random.default_rng(2).random")
+    (tmp_path / "noise.py").write_text(
+        "import numpy\ndraw = numpy.random.default_rng(2).random\n"
+        "def draw_unseeded(generator=numpy.random.default_rng()): return generator.random()"
+    )
 
 
-def test_ranks_and_tasks_draw_different_numbers(run_source):
+def test_only_ranks_with_a_fixed_seed_draw_equal_numbers(run_source):
     run_source(
         DRAW_NUMBERS,
         """
         source = connect_client().parallelize(range(3), 3)
-        for dataset in source.flat_map(draw_numbers), source.map_gang(draw_numbers, 3):
-            numbers = dataset.collect()
-            check_equal(len(set(numbers)), 18)
-            check_equal(numbers[2], np.random.default_rng(1).random())
+        numbers = source.flat_map(draw_numbers).collect()
+        check_equal((len(set(numbers)), numbers[2]), (18, np.random.default_rng(1).random()))
+        numbers = source.map_gang(draw_numbers, 3).collect()
+        check_equal([len(set(numbers[index::6])) for index in range(6)], [3, 3, 1, 1, 1, 1])
+
+        unseeded = [np.random.default_rng(), np.random.RandomState()]
+        def draw_unseeded(*_):
+            return [*(generator.random() for generator in unseeded), noise.draw_unseeded()]
+        for dataset in source.flat_map(draw_unseeded), source.map_gang(draw_unseeded, 3):
+            check_equal(len(set(dataset.collect())), 9)
     """,
-    )
-
-
-def test_collection_of_generators_keeps_its_sequences(run_source):
-    run_source(
-        """
-        generators = [np.random.default_rng(seed) for seed in range(3)]
-        numbers = connect_client().parallelize(range(3), 3).map(lambda index: generators[index].random())
-        check_equal(numbers.collect(), [generator.random() for generator in generators])
-    """
     )
 
 

@@ -73,3 +73,12 @@ def test_shuffle_buffer_is_bounded_after_small_records(combiner):
     for _ in bucket_pairs(yield_pairs(), 1, combiner, 0):
         read_counts.append(0)
     assert sum(read_counts) == 60 and max(read_counts) <= 17
+
+
+def test_copy_keeps_keys_and_parts_that_cannot_be_rebuilt():
+    class FrameError(Exception):
+        def __init__(self, index, reason):
+            super().__init__(f"{index}: {reason}")
+
+    key, error = object(), FrameError(1, "blank")
+    assert list(copy_records([{key: 1}, {key: error}])) == [{key: 1}, {key: error}]

@@ -31,10 +31,11 @@ def test_correct_scan_keeps_its_scale_and_axes(reconstruct, record_property, see
     assert (report["model"]["position_scale"], report["model"]["position_axes"]) == (1, "x,y")
 
 
-def test_absorption_selects_the_mirrored_axis_for_a_probe_without_curvature(reconstruct):
-    scan = make_scan(1, **dict(PLAIN_SCAN, sample="spheres", beam="pinhole"))
-    scan.positions = scan.positions * (-1, 1)
-    assert reconstruct(scan)["model"]["position_axes"] == "x,-y"
+@pytest.mark.parametrize("signs, expected", [((-1, 1), "x,-y"), ((1, -1), "-x,y")])
+def test_absorption_selects_the_mirrored_axis_for_a_probe_without_curvature(reconstruct, signs, expected):
+    scan = make_scan(2, **dict(PLAIN_SCAN, sample="spheres", beam="pinhole"))
+    scan.positions = scan.positions * signs
+    assert reconstruct(scan)["model"]["position_axes"] == expected
 
 
 @pytest.mark.xfail(
