@@ -26,6 +26,16 @@ Job make_sleeping_task_job(std::span<const Duration> durations) {
   return job;
 }
 
+Job make_plain_gang_job(uint32_t rank_count, Duration duration) {
+  Job job{.name = "sleep"};
+  job.add_stage(
+      {.name = "sleep",
+       .kind = StageKind::kGang,
+       .program = {.executable = {}, .arguments = {"sleep", format_seconds(duration)}, .uses_runtime = false},
+       .process_count = rank_count});
+  return job;
+}
+
 Job make_sleeping_gang_job(uint32_t rank_count, Duration duration) {
   Job job{.name = kSleepFunction};
   job.add_stage({.kind = StageKind::kGang,

@@ -8,6 +8,8 @@ namespace lockstep::load {
 
 /// Returns a job with one task for each of `durations`.
 Job make_sleeping_task_job(std::span<const Duration> durations);
+/// Its ranks do not use the runtime, like those of an MPI program.
+Job make_plain_gang_job(uint32_t rank_count, Duration duration);
 /// These two run the calling program, which passes make_load_function_registry() to serve_functions.
 Job make_sleeping_gang_job(uint32_t rank_count, Duration duration);
 Job make_empty_task_job(uint32_t task_count);

@@ -14,7 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kScenarioTimeout = 40s;
-constexpr Duration kSmallGangDuration = 5s;
+constexpr Duration kSmallGangDuration = 2s;
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kRecoveryLimit = 10s;
 constexpr Duration kSteadyDuration = 10s;
@@ -61,7 +61,7 @@ class ScenarioRunner {
   Outcome run_large_gang_among_small_jobs() {
     std::atomic<bool> is_supplying = true;
     auto supply = std::async(std::launch::async, [&] { return supply_small_gangs(is_supplying); });
-    std::this_thread::sleep_for(kSmallGangDuration);
+    std::this_thread::sleep_for(2 * kSmallGangDuration);
     const Result<double> queue_seconds = run_whole_gang(client_, large_rank_count_);
     is_supplying = false;
     LOCKSTEP_ASSIGN_OR_RETURN(const size_t small_gang_count, supply.get());
@@ -160,7 +160,7 @@ class ScenarioRunner {
 
   /// Returns the queue time in seconds. Fails if the gang ever holds only some of its slots, or is aborted.
   Result<double> run_whole_gang(Client& user, uint32_t rank_count) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const JobId job_id, user.submit_job(make_sleeping_gang_job(rank_count, 2s)));
+    LOCKSTEP_ASSIGN_OR_RETURN(const JobId job_id, user.submit_job(make_plain_gang_job(rank_count, 2s)));
     const auto is_partial = [&](const JobInfo& job) {
       return job.used_slot_count != 0 && job.used_slot_count != rank_count;
     };
@@ -189,7 +189,7 @@ class ScenarioRunner {
     for (TimePoint time = Clock::now(); is_supplying; std::this_thread::sleep_until(time += interval)) {
       LOCKSTEP_ASSIGN_OR_RETURN(
           const JobId job_id,
-          get_user(job_ids.size()).submit_job(make_sleeping_gang_job(rank_count, kSmallGangDuration)));
+          get_user(job_ids.size()).submit_job(make_plain_gang_job(rank_count, kSmallGangDuration)));
       job_ids.push_back(job_id);
     }
     for (size_t index = 0; index < job_ids.size(); ++index)

@@ -9,6 +9,7 @@ from itertools import pairwise
 
 from faults import oracle
 
+QUARANTINE_DELAY_SECONDS = 60  # For the tests of a suspected worker.
 ABORT_LIMIT_SECONDS = 10
 # Ranks and coordinators on separate machines use separate clocks.
 CLOCK_TOLERANCE_SECONDS = 0.25
@@ -245,7 +246,11 @@ def check_causes(faults, aborts, quarantines):
             yield f"an attempt of job {abort['job_id']} was aborted without a failure: {abort['reason']}"
     for quarantine in quarantines:
         worker = f"worker-{quarantine['worker_id']}"
-        if not any(worker in fault["workers"] and fault["time"] <= quarantine["time"] for fault in faults):
+        if not any(
+            worker in fault["workers"]
+            and fault["time"] <= quarantine["time"] <= fault["end_time"] + QUARANTINE_DELAY_SECONDS
+            for fault in faults
+        ):
             yield f"{worker} was quarantined without a fault: {quarantine['reason']}"
 
 

@@ -190,3 +190,14 @@ def test_requires_a_fault_of_a_worker_that_the_abort_names(worker_id, expected_c
     fault = dict(scope="worker", job_id=1, workers=["worker-3"], time=100, end_time=110)
     abort = dict(time=105, job_id=1, reason=f"worker {worker_id} is unreachable from worker 5")
     assert len(list(check_causes([fault], [abort], []))) == expected_count
+
+
+def test_old_fault_explains_no_quarantine():
+    fault = dict(scope="worker", job_id=1, workers=["worker-3"], time=100, end_time=110)
+    assert list(check_causes([fault], [], [dict(time=200, worker_id=3, reason="")]))
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="any fault of a coordinator excuses the abort of any gang")
+def test_failover_explains_no_abort_of_a_running_gang():
+    fault = dict(scope="coordinator", job_id=1, workers=[], time=100, end_time=110)
+    assert list(check_causes([fault], [dict(time=105, job_id=1, reason="rank 0 was killed")], []))

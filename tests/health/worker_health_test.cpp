@@ -1,6 +1,7 @@
 #include "health/worker_health.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -152,6 +153,12 @@ TEST_F(WorkerHealthTest, DegradesWorkerWithSlowLinksButNoneOnSlowNetwork) {
 TEST_F(WorkerHealthTest, DegradesWorkerThatLosesOnePercentInEachDirection) {
   report_ring(6, [](bool is_lossy, auto& link) { link.set_lost_packet_count(is_lossy ? 2 : 0); });
   EXPECT_THAT(list_degraded(), ElementsAre(7));
+}
+
+// A known issue: the threshold exceeds this loss.
+TEST_F(WorkerHealthTest, DegradesWorkerThatLosesOnePercentInOneDirection) {
+  report_ring(6, [](bool is_lossy, auto& link) { link.set_lost_packet_count(is_lossy ? 1 : 0); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_degraded(), ElementsAre(7)), "list_degraded");
 }
 
 TEST_F(WorkerHealthTest, DegradesWorkersWhoseLinksAreSlowInOneDirection) {
