@@ -9,6 +9,9 @@ using namespace std::chrono_literals;
 
 constexpr Duration kRateWindow = 400ms;
 constexpr uint32_t kRequiredSlowCount = 2;
+/// Nodes on one host compete for its cores, so only a larger and longer difference is a defect of one.
+constexpr double kSharedHostSlowFactor = 4;
+constexpr uint32_t kSharedHostSlowCount = 10;
 constexpr size_t kNodesPerStraggler = 10;
 /// One rate below the first fraction of the best, or two below the second, start a test of the links.
 constexpr double kSlowdownFraction = 0.6;
@@ -47,13 +50,14 @@ bool StragglerDetector::record_progress(uint64_t completed_count, uint64_t total
   return !starts_phase;
 }
 
-void StragglerDetector::record_work(WorkerId worker_id, const proto::WorkReport& report) {
+void StragglerDetector::record_work(WorkerId worker_id, const proto::WorkReport& report, bool shares_host) {
   const double seconds_per_unit = report.busy_seconds() / report.work_amount();
   if (!std::isfinite(seconds_per_unit) || seconds_per_unit <= 0 || report.elapsed_seconds() <= 0) return;
   NodeWork& work = node_work_[worker_id];
   work.seconds_per_unit = seconds_per_unit;
   work.busy_fraction = std::clamp(report.busy_seconds() / report.elapsed_seconds(), 0.0, 1.0);
   work.is_evaluated = false;
+  work.shares_host = shares_host;
 }
 
 std::vector<Finding> StragglerDetector::find_slow_processors() {
@@ -75,10 +79,12 @@ std::vector<Finding> StragglerDetector::find_slow_processors() {
     if (std::exchange(work.is_evaluated, true)) continue;
     // Fixed costs inflate the time per unit of a node with little work.
     const double factor = work.seconds_per_unit / median_unit_time;
-    const bool is_slow =
-        !is_overloaded && factor > kSlowProcessorFactor && work.busy_fraction > median_busy_fraction;
+    const bool is_slow = !is_overloaded &&
+                         factor > (work.shares_host ? kSharedHostSlowFactor : kSlowProcessorFactor) &&
+                         work.busy_fraction > median_busy_fraction;
     work.consecutive_slow_count = is_slow ? work.consecutive_slow_count + 1 : 0;
-    if (work.consecutive_slow_count < kRequiredSlowCount) continue;
+    if (work.consecutive_slow_count < (work.shares_host ? kSharedHostSlowCount : kRequiredSlowCount))
+      continue;
     findings.push_back({worker_id, proto::WORKER_DEFECT_SLOW_PROCESSOR,
                         fmt::format("its ranks need {:.1f} times the median time per unit of work", factor)});
   }
@@ -106,7 +112,9 @@ double StragglerDetector::find_maximum_busy_fraction(std::span<const Finding> ex
 }
 
 bool StragglerDetector::is_communication_bound() const {
-  return !node_work_.empty() && find_maximum_busy_fraction() < kComputeBoundFraction;
+  const auto has_own_host = [](const auto& entry) { return !entry.second.shares_host; };
+  return std::ranges::any_of(node_work_, has_own_host) &&
+         find_maximum_busy_fraction() < kComputeBoundFraction;
 }
 
 double StragglerDetector::estimate_lost_fraction(std::span<const Finding> stragglers) const {

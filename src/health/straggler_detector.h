@@ -23,7 +23,7 @@ class StragglerDetector {
   /// A `total_count` of 0 is unknown. Returns whether the call has completed a measurement of the rate.
   bool record_progress(uint64_t completed_count, uint64_t total_count, Duration now);
   void record_checkpoint() { checkpoint_count_ = completed_count_; }
-  void record_work(WorkerId worker_id, const proto::WorkReport& report);
+  void record_work(WorkerId worker_id, const proto::WorkReport& report, bool shares_host = false);
 
   /// Returns the workers whose time per unit of work was far above the median in consecutive reports.
   std::vector<Finding> find_slow_processors();
@@ -37,6 +37,7 @@ class StragglerDetector {
     double seconds_per_unit = 0;
     double busy_fraction = 0;
     bool is_evaluated = false;
+    bool shares_host = false;  ///< With another node of the gang.
     uint32_t consecutive_slow_count = 0;
   };
 

@@ -24,13 +24,13 @@ class StragglerDetectorTest : public testing::Test {
   }
 
   /// Workers 2 to 5 compute 100 units in 0.12 s.
-  void report_work(double first_work_amount, double first_busy_seconds) {
+  void report_work(double first_work_amount, double first_busy_seconds, bool shares_host = false) {
     for (uint32_t worker_id = 1; worker_id <= 5; ++worker_id) {
       proto::WorkReport report;
       report.set_work_amount(worker_id == 1 ? first_work_amount : 100);
       report.set_busy_seconds(worker_id == 1 ? first_busy_seconds : 0.12);
       report.set_elapsed_seconds(0.5);
-      detector_.record_work({worker_id}, report);
+      detector_.record_work({worker_id}, report, shares_host);
     }
   }
 
@@ -131,6 +131,15 @@ TEST_F(StragglerDetectorTest, TestsLinksAfterSlowdownWithBackoff) {
     if (detector_.take_link_test_request(now_)) test_steps.push_back(step);
   }
   EXPECT_THAT(test_steps, testing::ElementsAre(0, 5, 15));
+}
+
+TEST_F(StragglerDetectorTest, FindsOnlyALargeAndLastingSlowdownOnASharedHost) {
+  for (int report_index = 0; report_index < 29; ++report_index) {
+    report_work(report_index < 20 ? 100 : 50, 0.45, /*shares_host=*/true);
+    ASSERT_THAT(detector_.find_slow_processors(), IsEmpty());
+  }
+  report_work(50, 0.45, /*shares_host=*/true);
+  EXPECT_EQ(detector_.find_slow_processors().size(), 1U);
 }
 
 }  // namespace

@@ -47,14 +47,15 @@ void GangHealthMonitor::start_attempt(std::vector<WorkerSlots> nodes) {
   std::map<std::string_view, std::vector<WorkerId>> workers_by_host;
   for (const WorkerSlots& node : nodes_)
     workers_by_host[context_.membership.get_address(node.worker_id).host()].push_back(node.worker_id);
-  compared_workers_.clear();
+  workers_with_own_host_.clear();
   for (const auto& [host, worker_ids] : workers_by_host) {
-    if (worker_ids.size() == 1) compared_workers_.insert(worker_ids.front());
+    if (worker_ids.size() == 1) workers_with_own_host_.insert(worker_ids.front());
   }
 }
 
 void GangHealthMonitor::record_work(WorkerId worker_id, const proto::WorkReport& report) {
-  if (detector_ && compared_workers_.contains(worker_id)) detector_->record_work(worker_id, report);
+  if (detector_)
+    detector_->record_work(worker_id, report, /*shares_host=*/!workers_with_own_host_.contains(worker_id));
 }
 
 std::optional<Finding> GangHealthMonitor::record_progress(WorkerId worker_id,

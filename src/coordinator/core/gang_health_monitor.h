@@ -30,7 +30,7 @@ class GangHealthMonitor {
   const proto::Stage& spec_;
   ScheduledCall reservation_test_;
   std::vector<WorkerSlots> nodes_;
-  std::set<WorkerId> compared_workers_;        ///< Those that share their host with no other node.
+  std::set<WorkerId> workers_with_own_host_;   ///< Those that share their host with no other node.
   std::optional<StragglerDetector> detector_;  ///< Only with Stage::replaces_stragglers.
   bool has_progress_reports_ = false;          ///< Otherwise the checkpoints' rounds measure the rate.
 };
