@@ -190,7 +190,7 @@ class GangCommunicator final : public RuntimeCommunicator {
   }
 
   Result<RegionPlanId> plan_region_allreduce(std::span<const RegionDeclaration> arrays) override {
-    LOCKSTEP_ASSIGN_OR_RETURN(RankRegions regions, divide_into_tiles(arrays, *context_.memory));
+    LOCKSTEP_ASSIGN_OR_RETURN(RankRegions regions, divide_into_tiles(arrays, *context_.memory, local_rank()));
     LOCKSTEP_RETURN_IF_ERROR(check_aliasing(regions));
     Operation operation;
     operation.record.arguments = {.kind = OperationKind::kRegionPlan, .count = regions.grid.get_digest()};
@@ -387,7 +387,8 @@ class GangCommunicator final : public RuntimeCommunicator {
     Task task = wait_for_callers(pending);
     if (region) {
       const TileProgress* progress = pending.tile_progress ? &*pending.tile_progress : nullptr;
-      task = region->execute_plan(context_, operation.record, offset_bytes, progress, std::move(task));
+      task = region->execute_plan(context_, operation.record, offset_bytes, node_calls_.rank_count(),
+                                  progress, std::move(task));
     } else {
       co_await task;
       task = reduce_node_values(context_, operation);

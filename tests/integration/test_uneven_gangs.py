@@ -86,6 +86,29 @@ def test_region_sum_has_the_order_of_the_ranks_whichever_allocates_first(run_gan
     assert run_gang(sum_patches, 4) == [1.0] * 4
 
 
+@pytest.mark.parametrize("data_type", [np.int32, np.float32])
+def test_region_sum_omits_the_private_patches_of_idle_ranks(run_gang, data_type):
+    def sum_on_first_ranks(gang, _):
+        values = gang.allocate_array((32, 32), data_type)
+        values[:] = 1 << gang.rank
+        # Only the idle rank 1 and the other node use the second tile.
+        patch = lockstep.Patch(32 * (gang.rank in (1, 8)), 0, values)
+        plan = gang.plan_region_allreduce(lockstep.RegionArray((64, 32), data_type, [patch]))
+        gang.run_on_first_ranks(1, plan.run)
+        yield int(values[0, 0])
+
+    assert run_gang(sum_on_first_ranks, TWO_NODE_RANK_COUNT) == [1 << rank for rank in range(9)]
+
+
+def test_stall_timeout_applies_after_the_other_ranks_have_finished(run_gang):
+    def hang_in_last_rank(gang, _):
+        gang.set_stall_timeout(0.5 * gang.rank)
+        time.sleep(30 * gang.rank)
+
+    with pytest.raises(lockstep.JobFailedError, match="rank 1 stayed in user code while rank 0 waited"):
+        run_gang(hang_in_last_rank, 2)
+
+
 def test_refused_plan_and_refused_allocation_have_no_effect(run_gang):
     def make_invalid_calls(gang, _):
         values = gang.allocate_array((32, 64), np.int32)

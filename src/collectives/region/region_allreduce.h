@@ -14,7 +14,7 @@ class RegionAllreduce {
   /// Runs on the node's driver, after `arrival`. Executions with equal `offset_bytes` run one at a time, in
   /// call order. `progress` is null unless the execution is incremental.
   Task execute_plan(Context& context, const OperationRecord& record, size_t offset_bytes,
-                    const TileProgress* progress, Task arrival);
+                    uint32_t active_rank_count, const TileProgress* progress, Task arrival);
 
  private:
   struct ExecutionCounts {

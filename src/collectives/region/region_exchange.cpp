@@ -103,8 +103,9 @@ Status RegionExchange::store_sums(const Message& message) {
 }
 
 Task RegionExchange::exchange_tiles(const OperationRecord& record, size_t offset_bytes,
-                                    const TileProgress* progress) {
+                                    uint32_t active_rank_count, const TileProgress* progress) {
   progress_ = progress;
+  codec_.set_active_rank_count(active_rank_count);
   codec_.set_base_address(context_.memory->get_address(offset_bytes));
   const auto post_receives = [&](std::vector<Message>& messages, uint64_t tag) {
     for (Message& message : messages) {

@@ -14,7 +14,8 @@ class RegionExchange {
 
   /// Sums the patches, whose addresses are increased by `offset_bytes`. Without `progress`, all tiles are
   /// finished.
-  Task exchange_tiles(const OperationRecord& record, size_t offset_bytes, const TileProgress* progress);
+  Task exchange_tiles(const OperationRecord& record, size_t offset_bytes, uint32_t active_rank_count,
+                      const TileProgress* progress);
 
  private:
   struct Message {

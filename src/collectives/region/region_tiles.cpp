@@ -55,7 +55,7 @@ Status retain_memory(ByteSpan bytes, NodeMemory& memory, std::vector<SharedBuffe
 }
 
 Status add_patch(const RegionDeclaration& array, size_t array_index, const ArrayPatch& patch, bool is_needed,
-                 NodeMemory& memory, RankRegions& regions) {
+                 NodeMemory& memory, uint32_t local_rank, RankRegions& regions) {
   LOCKSTEP_ASSIGN_OR_RETURN(const Rectangle area, clip_rectangle(patch.rectangle, array));
   if (area.is_empty()) return {};
   const size_t element_size = get_element_size(array.type) * array.channel_count;
@@ -75,10 +75,11 @@ Status add_patch(const RegionDeclaration& array, size_t array_index, const Array
       std::min<size_t>(regions.maximum_offset_bytes,
                        std::to_address(regions.buffers.back().bytes().end()) - std::to_address(bytes.end()));
   regions.offset_alignment_bytes = std::max(regions.offset_alignment_bytes, get_element_size(array.type));
+  const auto owner_local_rank = static_cast<uint16_t>(memory.may_be_node_buffer(offset) ? 0 : local_rank);
   for (int64_t row = area.row; row < area.end_row(); row += array.tile_size) {
     for (int64_t column = area.column; column < area.end_column(); column += array.tile_size) {
       regions.uses.push_back({regions.grid.get_tile_index(array_index, row, column), is_needed,
-                              get_offset(row, column), patch.row_stride_bytes});
+                              owner_local_rank, get_offset(row, column), patch.row_stride_bytes});
       if (!is_needed) regions.contributed_indices.push_back(regions.uses.back().tile_index);
     }
   }
@@ -161,13 +162,14 @@ TileShape TileGrid::get_shape(uint32_t tile_index) const {
       array.type};
 }
 
-Result<RankRegions> divide_into_tiles(std::span<const RegionDeclaration> arrays, NodeMemory& memory) {
+Result<RankRegions> divide_into_tiles(std::span<const RegionDeclaration> arrays, NodeMemory& memory,
+                                      uint32_t local_rank) {
   RankRegions regions;
   LOCKSTEP_ASSIGN_OR_RETURN(regions.grid, TileGrid::create(arrays));
   for (size_t index = 0; index < arrays.size(); ++index) {
     for (const bool is_needed : {false, true}) {
       for (const ArrayPatch& patch : is_needed ? arrays[index].needed : arrays[index].contributed) {
-        const Status status = add_patch(arrays[index], index, patch, is_needed, memory, regions);
+        const Status status = add_patch(arrays[index], index, patch, is_needed, memory, local_rank, regions);
         if (status.ok()) continue;
         const Rectangle& area = patch.rectangle;
         return status.with_context(fmt::format("the patch of {} x {} elements at ({}, {}) of array {}",

@@ -41,8 +41,9 @@ class TileGrid {
 /// The memory that a patch has for one tile.
 struct TileUse {
   uint32_t tile_index;
-  uint32_t is_needed;  ///< 0 if it is contributed.
-  uint64_t offset;     ///< In the node's memory.
+  uint16_t is_needed;         ///< 0 if it is contributed.
+  uint16_t owner_local_rank;  ///< 0 for a node buffer.
+  uint64_t offset;            ///< In the node's memory.
   uint64_t row_stride_bytes;
 };
 
@@ -56,7 +57,8 @@ struct RankRegions {
   size_t offset_alignment_bytes = 1;
 };
 
-Result<RankRegions> divide_into_tiles(std::span<const RegionDeclaration> arrays, NodeMemory& memory);
+Result<RankRegions> divide_into_tiles(std::span<const RegionDeclaration> arrays, NodeMemory& memory,
+                                      uint32_t local_rank);
 
 /// Fails unless the patches can be shifted by `offset_bytes`.
 Status check_patch_offset(const RankRegions& regions, size_t offset_bytes);

@@ -59,22 +59,25 @@ StridedRows TileCodec::get_buffer_rows(const NodeTile& tile) {
 
 StridedRows TileCodec::gather_terms(const NodeTile& tile) {
   const StridedRows sum = get_buffer_rows(tile);
-  if (tile.contributed.empty()) {
-    std::memset(sum.data, 0, tile.shape.get_size_bytes());
-    return sum;
-  }
-  copy_rows(get_patch_rows(tile, tile.contributed.front()), sum);
-  for (const TileUse& use : tile.contributed.subspan(1)) {
+  bool has_term = false;
+  for (const TileUse& use : tile.contributed) {
+    if (!is_active(use)) continue;
+    if (!std::exchange(has_term, true)) {
+      copy_rows(get_patch_rows(tile, use), sum);
+      continue;
+    }
     for (size_t row = 0; row < sum.row_count; ++row) {
       accumulate_bytes(tile.kernel, {sum.data + row * sum.stride_bytes, sum.row_size_bytes},
                        base_ + use.offset + row * use.row_stride_bytes);
     }
   }
+  if (!has_term) std::memset(sum.data, 0, tile.shape.get_size_bytes());
   return sum;
 }
 
 StridedRows TileCodec::read_terms(const NodeTile& tile) {
-  const bool is_direct = is_packed_by_rows(tile) && tile.contributed.size() == 1;
+  const bool is_direct =
+      is_packed_by_rows(tile) && tile.contributed.size() == 1 && is_active(tile.contributed.front());
   return is_direct ? get_patch_rows(tile, tile.contributed.front()) : gather_terms(tile);
 }
 
@@ -84,6 +87,7 @@ StridedRows TileCodec::begin_sum(const NodeTile& tile) {
 
 void TileCodec::store_sum(const NodeTile& tile, const StridedRows& sum) const {
   for (const TileUse& use : tile.needed) {
+    if (!is_active(use)) continue;
     if (const StridedRows rows = get_patch_rows(tile, use); rows.data != sum.data) copy_rows(sum, rows);
   }
 }
@@ -100,8 +104,9 @@ bool TileCodec::add_terms(const NodeTile& tile, ByteSpan& input, const StridedRo
 }
 
 bool TileCodec::decode_sum(const NodeTile& tile, ByteSpan& input) {
-  const StridedRows sum =
-      is_packed_by_rows(tile) ? get_patch_rows(tile, tile.needed.front()) : get_buffer_rows(tile);
+  const StridedRows sum = is_packed_by_rows(tile) && is_active(tile.needed.front())
+                              ? get_patch_rows(tile, tile.needed.front())
+                              : get_buffer_rows(tile);
   if (!decode_tile(tile, input, sum, UnpackMode::kReplace)) return false;
   store_sum(tile, sum);
   return true;

@@ -13,6 +13,8 @@ class TileCodec {
 
   /// Sets the address to which TileUse::offset is added.
   void set_base_address(std::byte* base) { base_ = base; }
+  /// The private patches of the other ranks are neither read nor written.
+  void set_active_rank_count(uint32_t rank_count) { active_rank_count_ = rank_count; }
 
   /// Returns the sum of this node's contributions, which the caller must not modify.
   StridedRows read_terms(const NodeTile& tile);
@@ -28,11 +30,13 @@ class TileCodec {
   bool decode_sum(const NodeTile& tile, ByteSpan& input);
 
  private:
+  bool is_active(const TileUse& use) const { return use.owner_local_rank < active_rank_count_; }
   StridedRows get_patch_rows(const NodeTile& tile, const TileUse& use) const;
   StridedRows get_buffer_rows(const NodeTile& tile);
   StridedRows gather_terms(const NodeTile& tile);
 
   std::byte* base_ = nullptr;
+  uint32_t active_rank_count_ = UINT32_MAX;
   std::vector<std::byte> buffer_;
 };
 

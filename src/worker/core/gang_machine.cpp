@@ -53,6 +53,7 @@ void GangMachine::handle_tick(TimePoint now) {
   for (const StallReport& child_report : child_stall_reports_) {
     for (const proto::StalledRanks& group : child_report) add_stalled_ranks(report, group);
   }
+  if (votes_.is_awaiting_acknowledgement()) commit_wait_time_ = clock_.get_active_time();
   if (auto failure = detect_silence()) return handle_failure(std::move(*failure));
   if (auto failure = detect_stall(report)) return handle_failure(std::move(*failure));
   if (topology_.is_root()) report_blocked_ranks(report);
@@ -111,8 +112,10 @@ std::optional<proto::Failure> GangMachine::detect_stall(const StallReport& repor
     return votes_.get_mismatch();
   if (!topology_.is_root()) return std::nullopt;
   const double timeout_seconds = definition_->stage().collective_timeout_seconds();
-  return diagnose_stall(report,
-                        timeout_seconds > 0 ? from_seconds(timeout_seconds) : kDefaultCollectiveTimeout);
+  const Duration timeout = timeout_seconds > 0 ? from_seconds(timeout_seconds) : kDefaultCollectiveTimeout;
+  // A gang waits for a coordinator without a limit.
+  const bool has_waited_for_commit = commit_wait_time_ && active_time - *commit_wait_time_ < timeout;
+  return diagnose_stall(report, has_waited_for_commit ? Duration::max() : timeout);
 }
 
 void GangMachine::send_ping(uint32_t node_index, StallReport report) {

@@ -92,9 +92,8 @@ class GangMachine {
   const proto::DefineStage& definition() const { return *definition_; }
   const GangTopology& topology() const { return topology_; }
   const proto::GangLaunched& get_launch_report() const { return launch_report_; }
-  bool has_isolation_failure() const {
-    return failure_ && failure_->cause().kind() == proto::AbortCause::KIND_WORKER_ISOLATED;
-  }
+  /// Whether the attempt has ended with a failure that the coordinator has not ordered.
+  bool has_failure() const { return failure_.has_value(); }
 
  private:
   std::optional<proto::Failure> detect_silence();
@@ -144,6 +143,7 @@ class GangMachine {
   VoteCollector votes_;
   bool has_restored_output_ = false;
   Duration commit_request_time_{};
+  std::optional<Duration> commit_wait_time_;  ///< Of the latest tick in which a commit was unacknowledged.
   std::optional<Duration> vote_mismatch_time_;
 
   GangPeers peers_;

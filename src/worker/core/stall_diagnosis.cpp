@@ -186,8 +186,10 @@ std::optional<proto::Failure> find_blocked_transfer(const StallReport& report,
       status.awaited_rank());
 }
 
+/// A finished rank waits for the commit of the output.
 bool is_waiting_for_ranks(const proto::RankState& state) {
-  return state.collectives().is_waiting() || state.is_in_fence() || state.has_pending_checkpoint();
+  return state.collectives().is_waiting() || state.is_in_fence() || state.has_pending_checkpoint() ||
+         state.has_finished();
 }
 
 bool has_exceeded_stall_timeout(const proto::RankState& state) {
@@ -242,7 +244,7 @@ std::string describe_blocked_ranks(const StallReport& report) {
   if (blocked.ranks().empty()) return {};
   const proto::StalledRanks waiting = select_ranks(report, is_waiting_for_ranks);
   const proto::StalledRanks finished = select_ranks(report, std::mem_fn(&proto::RankState::has_finished));
-  if (waiting.ranks().empty() && finished.ranks().empty()) return {};
+  if (waiting.ranks().empty()) return {};
   return fmt::format("the gang waits for user code in {}{}", describe_ranks(blocked),
                      finished.ranks().empty() ? "" : fmt::format("; {} finished", describe_ranks(finished)));
 }

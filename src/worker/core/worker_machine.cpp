@@ -43,10 +43,9 @@ void WorkerMachine::handle_tick(TimePoint now) {
     event.mutable_heartbeat()->set_leader_seconds(leader_seconds_);
     session_.send_event(std::move(event));
   }
-  // The next leader must learn of an abort for isolation, because it uses none of the stage's retries.
-  std::erase_if(gangs_, [this](const auto& entry) {
-    return entry.second.state() == GangMachine::State::kReleased &&
-           (!entry.second.has_isolation_failure() || isolation_.has_leader());
+  // A failure is kept until a leader answers a heartbeat, because it decides which retry limit applies.
+  std::erase_if(gangs_, [](const auto& entry) {
+    return entry.second.state() == GangMachine::State::kReleased && !entry.second.has_failure();
   });
   isolation_.handle_tick(
       now, std::ranges::any_of(gangs_, [](const auto& entry) { return entry.second.is_active(); }));
@@ -62,7 +61,7 @@ Duration WorkerMachine::get_tick_interval() const {
 void WorkerMachine::handle_connected() {
   proto::RegisterWorker registration = description_;
   for (const auto& [attempt_id, gang] : gangs_) {
-    if (gang.state() != GangMachine::State::kReleased || gang.has_isolation_failure())
+    if (gang.state() != GangMachine::State::kReleased || gang.has_failure())
       *registration.add_gangs() = gang.get_launch_report();
   }
   for (const auto& [attempt_id, task] : running_tasks_) *registration.add_running_tasks() = task.attempt();
@@ -120,8 +119,7 @@ void WorkerMachine::handle_accepted(const proto::WorkerAccepted& acceptance) {
     send_event(std::move(event));
   for (auto& [attempt_id, gang] : gangs_) {
     gang.repeat_reports();
-    if (gang.state() == GangMachine::State::kReleased && gang.has_isolation_failure())
-      report_gang_released(attempt_id);
+    if (gang.state() == GangMachine::State::kReleased && gang.has_failure()) report_gang_released(attempt_id);
   }
 }
 
@@ -142,6 +140,8 @@ void WorkerMachine::execute_command(proto::Command& command, TimePoint now) {
   switch (command.command_case()) {
     case proto::Command::kHeartbeat:
       leader_seconds_ = command.heartbeat().leader_seconds();
+      std::erase_if(gangs_,
+                    [](const auto& entry) { return entry.second.state() == GangMachine::State::kReleased; });
       isolation_.record_leader_answer(from_seconds(command.heartbeat().confirmation_age_seconds()));
       for (const uint32_t peer_id : command.heartbeat().unreachable_worker_ids())
         monitor_.confirm_failure({peer_id});

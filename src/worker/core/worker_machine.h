@@ -54,7 +54,7 @@ class WorkerMachine {
   void send_event(proto::WorkerEvent event);
   bool is_registered() const { return session_.is_registered(); }
 
-  /// Returns nullptr for an unknown attempt. The result is valid until the tick after its release.
+  /// Returns nullptr for an unknown attempt. The result is valid until the tick or message after its release.
   GangMachine* find_gang(AttemptId attempt_id);
   /// Whether the attempt has ended here or was aborted before its launch.
   bool has_attempt_ended(AttemptId attempt_id) const;

@@ -143,7 +143,7 @@ class WorkerServer final : public WorkerHost {
       });
     });
   } catch (const std::system_error& error) {
-    log_warning("cannot start the calibration thread: reason={:?}", error.what());
+    log_warning("cannot start the calibration thread: reason={:?}", error.code().message());
     loop_.post([this] { machine_->handle_machine_measured({}); });
   }
 

@@ -391,6 +391,20 @@ TEST_F(RunningGangTest, BlamesAFinishedSenderOnlyAfterItsMessagesHaveArrived) {
             "rank 0 exited with status 0 while rank 19 waited for it in a send or receive");
 }
 
+TEST_F(RunningGangTest, WaitForACoordinatorDoesNotCountTowardsTheCollectiveTimeout) {
+  for (GangMachine& node : gang_.nodes) {
+    node.handle_checkpoint(0, make_checkpoint(50, 5));
+    store_one_part(node);
+    enter_collective(*gang_.hosts[node.topology().node_index()], 1, "checkpoint(round=60)");
+  }
+  gang_.advance_time(1min);
+  gang_.nodes[0].handle_commit_result(make_commit_result(1));
+  gang_.advance_time(19s);
+  EXPECT_EQ(gang_.get_failure_message(), "");
+  gang_.advance_time(2s);
+  EXPECT_THAT(gang_.get_failure_message(), HasSubstr("collective timeout"));
+}
+
 TEST(KeyValueExchangeTest, RefusesAFenceBeyondTheSizeLimit) {
   InMemoryGang gang(1, 1);
   gang.launch_all_ranks();

@@ -167,6 +167,22 @@ TEST_F(WorkerMachineTest, RegistersTheWorkThatContinuedWithoutACoordinator) {
   EXPECT_TRUE(machine_.find_gang({kTestAttemptId})->is_active());
 }
 
+TEST_F(WorkerMachineTest, KeepsAGangsFailureUntilALeaderHasAnswered) {
+  GangMachine& gang = *launch_gang();
+  machine_.handle_disconnected();
+  gang.handle_failure({});
+  gang.handle_ranks_stopped();
+  advance_time(3s);
+  machine_.handle_connected();
+  EXPECT_EQ(last_event_.register_worker().gangs_size(), 1);
+  accept_worker();
+  EXPECT_TRUE(last_event_.has_gang_released());
+  proto::Command command;
+  command.mutable_heartbeat();
+  send_command(command);
+  EXPECT_EQ(machine_.find_gang({kTestAttemptId}), nullptr);
+}
+
 TEST_F(WorkerMachineTest, ReportsATaskThatFinishesDuringRegistration) {
   launch_task(1);
   reconnect();
