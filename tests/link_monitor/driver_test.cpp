@@ -64,21 +64,26 @@ TEST_F(HealthDriverTest, IgnoresADatagramWithAnotherKey) {
   EXPECT_THAT(probe_ids, testing::ElementsAre(2));
 }
 
+Duration measure_stall(ConnectionProgress& progress, const FileDescriptor& socket, Duration active_time) {
+  progress.add_sample(sample_connection(socket), active_time);
+  return progress.get_stall_duration();
+}
+
 TEST_F(HealthDriverTest, AConnectionWhoseSegmentsAreDroppedStalls) {
   connect_sockets();
-  ConnectionProgress progress{*sender_.duplicate()};
-  progress.measure_stall(0s);
-  EXPECT_EQ(progress.measure_stall(60s), 0s);
+  ConnectionProgress progress;
+  measure_stall(progress, sender_, 0s);
+  EXPECT_EQ(measure_stall(progress, sender_, 60s), 0s);
   sock_filter drop_packet = BPF_STMT(BPF_RET | BPF_K, 0);
   const sock_fprog program{1, &drop_packet};
   ASSERT_EQ(::setsockopt(receiver_.get(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program)), 0);
   ASSERT_EQ(::send(sender_.get(), "x", 1, 0), 1);
-  EXPECT_EQ(progress.measure_stall(69s), 9s);
+  EXPECT_EQ(measure_stall(progress, sender_, 69s), 9s);
 }
 
 TEST_F(HealthDriverTest, AReceiverThatDoesNotReadCausesNoStall) {
   connect_sockets();
-  ConnectionProgress progress{*sender_.duplicate()};
+  ConnectionProgress progress;
   const std::string bytes(size_t{1} << 16, 'x');
   Duration active_time{};
   int healthy_sample_count = 0;
@@ -86,7 +91,8 @@ TEST_F(HealthDriverTest, AReceiverThatDoesNotReadCausesNoStall) {
   Timer sample_timer(loop_);
   sample_timer.start_periodic(10ms, [&] {
     while (::send(sender_.get(), bytes.data(), bytes.size(), 0) > 0) healthy_sample_count = 0;
-    healthy_sample_count = progress.measure_stall(active_time += 10s) == 0s ? healthy_sample_count + 1 : 0;
+    healthy_sample_count =
+        measure_stall(progress, sender_, active_time += 10s) == 0s ? healthy_sample_count + 1 : 0;
   });
   EXPECT_TRUE(loop_.run_until([&] { return healthy_sample_count >= 30; }, kTestTimeout));
 }

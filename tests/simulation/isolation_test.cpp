@@ -8,10 +8,14 @@ namespace {
 class IsolationTest : public testing::Test {
  protected:
   IsolationTest() {
-    scan_.kernel.run_for(kScanDuration - 1s);
-    worker_id_ = {scan_.wait_for_launch().at(0)};
-    scan_.kernel.run_for(500ms);
-    world_.slowdowns[worker_id_].cpu_factor = 10'000;
+    const auto find_gang_worker = [this] {
+      return std::ranges::any_of(scan_.cluster.workers, [this](const auto& entry) {
+        worker_id_ = entry.first;
+        return has_gang();
+      });
+    };
+    EXPECT_TRUE(scan_.kernel.run_until(find_gang_worker, 3 * kScanDuration));
+    world_.slowdowns[worker_id_].cpu_factor = 100'000;
     scan_.kernel.run_for(2s);
     for (const auto& [worker_id, worker] : scan_.cluster.workers)
       world_.causes.record_fault(CauseChecker::Severity::kFailure, {worker_id}, kFaultDuration);
@@ -22,7 +26,7 @@ class IsolationTest : public testing::Test {
 
   bool has_gang() const {
     return std::ranges::any_of(scan_.cluster.workers.at(worker_id_)->get_gang_nodes(),
-                               [](const auto& entry) { return entry.second->is_active(); });
+                               [](const auto& entry) { return entry.second->is_running(); });
   }
 
   void cut_from_other_workers(MachineId machine, Duration duration) {
@@ -60,7 +64,8 @@ TEST_F(IsolationTest, LeaderOnTheMinoritySideDoesNotDelayTheStop) {
 
 TEST_F(IsolationTest, GangSurvivesAnOutageOfTheCoordinatorAndOfTwoWorkers) {
   scan_.cluster.crash_coordinator(0, 60s);
-  for (const uint32_t worker_id : {5, 6}) scan_.cluster.crash_worker({worker_id}, kFaultDuration);
+  for (const uint32_t offset : {0, 1})
+    scan_.cluster.crash_worker({(worker_id_.value + offset) % 6 + 1}, kFaultDuration);
   scan_.kernel.run_for(80s);
   EXPECT_EQ(scan_.get_gang_stage().attempts(0).state(), proto::ATTEMPT_STATE_RUNNING);
 }

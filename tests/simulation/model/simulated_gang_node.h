@@ -20,7 +20,7 @@ class SimulatedGangNode final : public GangHost {
 
   void attach_peer(uint32_t node_index, std::unique_ptr<Socket> socket);
   void crash_rank();
-  bool is_active() const { return machine_.is_active(); }
+  bool is_running() const { return machine_.state() == GangMachine::State::kRunning; }
   /// Delivers the next fence result from the parent, as it would be in another attempt.
   void deliver_foreign_message();
 
