@@ -16,6 +16,7 @@ Status restore_array_after_worker_loss(Gang& gang);
 /// Shuffles combined pairs in every round, with a checkpoint after each. The parameters hold a signal, as
 /// above.
 Status write_pairs_with_checkpoints(Gang& gang);
+Status write_header_and_rounds(Gang& gang);
 
 inline int64_t parse_number(std::string_view text) { return std::stoll(std::string(text)); }
 

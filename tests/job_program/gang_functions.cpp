@@ -78,6 +78,7 @@ void register_gang_functions(FunctionRegistry& registry) {
                              {"repeat_allreduce_in_first_attempt", repeat_allreduce_in_first_attempt},
                              {"restore_array_after_worker_loss", restore_array_after_worker_loss},
                              {"write_pairs_with_checkpoints", write_pairs_with_checkpoints},
+                             {"write_header_and_rounds", write_header_and_rounds},
                              {"iterate_with_checkpoints", iterate_with_checkpoints}};
 }
 
