@@ -30,3 +30,8 @@ A scan with a proposal runs three or four more trials of 300 rounds on a few hun
 ## Test
 
 tests/ptycho_solver/test_model_scans.py. The existing tests of corrections pass unchanged.
+
+## What the first fix broke
+
+The tester of the fix found two wrong axes that stayed uncorrected with an exact probe. The stated axes were offered the twin of the proposal's probe, which
+contradicts a given curvature; and an error that was still falling fast was extrapolated below zero. The extrapolation now ends at half the error.

@@ -21,3 +21,8 @@ A second pass and allreduce in the screening, for normalized frames only.
 ## Test
 
 `BeamLocatorTest.IgnoresTheUnitAndAFaintBackground` and `InputScreeningTest.ExcludesTheSamePixelsAndFramesInEveryUnit`.
+
+## What the first fix broke
+
+The tester of the fix found that a hot cluster of 4 x 4 pixels set the beam's intensity, so the square's side is now 6. The gain also amplified the read noise of
+frames in photons, and now applies only below a total of 1,000.

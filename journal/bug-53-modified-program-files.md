@@ -17,7 +17,8 @@ program is linked, after its check, because the kernel refuses writes to it whil
 
 ## Cost
 
-A launch reads the program once and writes its other files once, on the worker's disk thread. Each running Python executor holds its own copy on disk.
+A launch reads the program once and writes its other files once, on the worker's disk thread.
+The first fix also copied a Python job's code for each executor. The tester of the fix filled a disk with that, so those files are now checked and linked.
 
 ## Test
 

@@ -77,10 +77,17 @@ def accepts_fields(candidate: type, field_names: tuple[str, ...], has_slots: boo
     return set(field_names) <= set(own_names) <= {*field_names, *defaults}
 
 
+def _find_class_name(value: type) -> str:
+    """Classes that one function has made have equal names, but may be different variables of the script."""
+    variables: dict[str, object] = getattr(sys.modules.get(value.__module__), "__dict__", {})
+    names = [name for name, candidate in variables.copy().items() if candidate is value]
+    return names[0] if names and "<locals>" in value.__qualname__ else value.__qualname__
+
+
 def register_class(value: type) -> ClassReference:
     """Return the reference to `value`, which from now on resolves to it."""
     if value not in _references:
-        name = value.__module__, value.__qualname__
+        name = value.__module__, _find_class_name(value)
         is_frozen = getattr(getattr(value, "__dataclass_params__", None), "frozen", False)
         origin = "" if is_frozen or issubclass(value, enum.Enum) else ORIGIN
         _references[value] = ClassReference(

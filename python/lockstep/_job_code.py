@@ -91,9 +91,7 @@ def list_script_classes() -> list[type]:
             if issubclass(type(value), type) and value.__module__ == "__main__" and value not in classes:
                 classes.append(value)
                 owners.append(value)
-    return [
-        value for value in classes if _classes.find_top_level_class("__main__", value.__qualname__) is value
-    ]
+    return classes
 
 
 def serialize_stages(stages: list[StageCode], input_classes: Iterable[type]) -> bytes:

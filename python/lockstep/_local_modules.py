@@ -105,6 +105,7 @@ class _ArchivedSourceLoader(importlib.machinery.SourceFileLoader):
 
 class _ArchiveFinder:
     def __init__(self, archive_path: Path) -> None:
+        self._archive_path = archive_path
         with zipfile.ZipFile(archive_path) as archive:
             entries = [entry for entry in archive.infolist() if entry.comment]
             self._sources = {
@@ -116,9 +117,12 @@ class _ArchiveFinder:
     ) -> importlib.machinery.ModuleSpec | None:
         stem = name.replace(".", "/")
         if entry := self._sources.get(f"{stem}/__init__.py") or self._sources.get(f"{stem}.py"):
-            return importlib.util.spec_from_file_location(
+            specification = importlib.util.spec_from_file_location(
                 name, entry[0], loader=_ArchivedSourceLoader(name, *entry)
             )
+            if specification and specification.submodule_search_locations:
+                specification.submodule_search_locations.append(str(self._archive_path / stem))
+            return specification
         return None
 
 

@@ -20,16 +20,20 @@ job_namespaces: dict[NamespaceKey, dict[str, Any]] = {}
 
 @dataclass
 class _NamespaceReference:
-    arguments: tuple[NamespaceKey, dict[str, Any], bool]
+    arguments: tuple[NamespaceKey, dict[str, Any], bool, str]
 
     def __reduce__(self) -> tuple[Any, ...]:
         return find_namespace, self.arguments
 
 
-def find_namespace(key: NamespaceKey, default: dict[str, Any], is_job_code: bool) -> dict[str, Any]:
+def find_namespace(
+    key: NamespaceKey, default: dict[str, Any], is_job_code: bool, writer_origin: str
+) -> dict[str, Any]:
     origin, module_name = key
     if is_job_code:
         return job_namespaces.setdefault(key, default)
+    if writer_origin not in (ORIGIN, origin):
+        return default  # A result of another job keeps the globals with which it was computed.
     if origin == ORIGIN and module_name in sys.modules:
         return vars(sys.modules[module_name])
     return job_namespaces.get(key, default)
@@ -61,5 +65,5 @@ def share_globals(function: FunctionType, reduction: tuple[Any, ...], is_job_cod
     if key is None:
         return reduction
     factory, (code, namespace, *arguments), state, _, _, set_state = reduction
-    reference = _NamespaceReference((key, namespace, is_job_code))
+    reference = _NamespaceReference((key, namespace, is_job_code, ORIGIN))
     return factory, (code, reference, *arguments), (set_state, state), None, None, set_function_state

@@ -236,3 +236,23 @@ def test_class_with_another_layout_does_not_read_saved_records(run_source):
     run_source(CLASSES, "client.parallelize(peaks).save('plain')")
     check = "check_equal([peak.count for peak in client.load_dataset('plain').collect()], [1, 2, 3])"
     run_source(CLASSES.replace("frozen=True", "frozen=True, slots=True"), check)
+
+
+def test_classes_of_one_factory_stay_distinct_and_a_returned_function_keeps_its_globals(run_source):
+    run_source(
+        """
+        def make_class():
+            class Label:
+                pass
+            return Label
+
+        def classify_record(record):
+            global offset
+            offset = [Dark, Bright].index(type(record)) + 5
+            return lambda: offset
+
+        Dark, Bright, offset = make_class(), make_class(), 0
+        functions = connect_client().parallelize([Dark(), Bright()], 2).map(classify_record).collect()
+        check_equal([function() for function in functions], [5, 6])
+    """
+    )

@@ -61,7 +61,15 @@ def test_edit_of_a_module_takes_effect_at_its_reload(run_source, tmp_path):
 
 
 def test_modules_travel_after_a_path_insertion_and_from_a_namespace_package(run_source, tmp_path):
-    write_files(tmp_path, {"model.py": "gain = 2", "helpers/detector.py": "gain = 3"})
+    write_files(
+        tmp_path,
+        {
+            "model.py": "gain = 2",
+            "helpers/detector.py": "gain = 3",
+            "steps/__init__.py": "",
+            "steps/crop.py": "",
+        },
+    )
     run_source(
         """
         sys.path.insert(0, "library")
@@ -71,6 +79,12 @@ def test_modules_travel_after_a_path_insertion_and_from_a_namespace_package(run_
         shutil.rmtree("helpers")
         gains = connect_client().parallelize([0]).map(lambda _: model.gain * detector.gain)
         check_equal(gains.collect(), [6])
+
+        import pkgutil, steps
+        def list_steps(_):
+            shutil.rmtree("steps")
+            return [module.name for module in pkgutil.iter_modules(steps.__path__)]
+        check_equal(connect_client().parallelize([0]).flat_map(list_steps).collect(), ["crop"])
     """
     )
 

@@ -25,6 +25,7 @@ std::optional<Position> locate_beam(Position center, const std::function<double(
       auto count = static_cast<float>(
           random.draw_poisson(0.01 + get_mean_count(std::hypot(row - center.row, column - center.column))));
       if (column == 5 || index == 29'000) count = 1e8;
+      if (gain != 1 && row / 4 == 30 && column / 4 == 45) count = 1e6;  // A cluster of hot pixels.
       count = gain * (count + (column < kShape.width / 2 ? 0 : right_half_offset));
       if (row / 4 == 11) count = kInvalidIntensity;
       if (count != 0) pixels.push_back({index, count});

@@ -19,7 +19,7 @@ constexpr double kToleranceWidthFraction = 0.05;
 constexpr double kMinimumTolerancePixels = 1.5;
 /// The beam's intensity is the highest that all corners of a square with this side reach. A hot pixel, a
 /// small cluster or a hot line covers only some of them.
-constexpr size_t kCornerDistance = 3;
+constexpr size_t kCornerDistance = 6;
 constexpr float kUnitIntensityFraction = 1.0F / 256;
 constexpr float kBrightUnitIntensityFraction = 1.0F / 8;
 /// A centre that is further from that of the bright pixels, relative to their width, is a background's.
@@ -143,7 +143,8 @@ void BeamProfile::add_frame(std::span<const NonzeroPixel> pixels) {
         --line->pixel_count;
       } else {
         line->weight += compute_weight(intensity, unit_intensity);
-        line->bright_weight += compute_weight(intensity, bright_unit_intensity);
+        line->bright_weight += std::min(compute_weight(intensity, bright_unit_intensity),
+                                        compute_weight(1, kBrightUnitIntensityFraction));
       }
     }
   }

@@ -10,7 +10,8 @@ namespace lockstep::ptycho {
 struct LineSums {
   uint64_t weight = 0;  ///< The logarithms of the intensities, on which a hot pixel has little effect.
   uint64_t pixel_count = 0;
-  uint64_t bright_weight = 0;  ///< Like `weight`, but only of pixels that are nearly as bright as the beam.
+  uint64_t bright_weight = 0;  ///< Like `weight`, but only of pixels that are nearly as bright as the beam,
+                               ///< and at most its weight.
 };
 
 /// The sums are integers, so the order of the frames has no effect.

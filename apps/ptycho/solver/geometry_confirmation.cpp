@@ -31,8 +31,10 @@ Result<GeometryEvidence> confirm_geometry(Gang& gang, const TrialSample& sample,
                             run_long_trials(gang, sample, mode_count, proposed));
   double halfway_error = stated_trial.halfway_error;
   LOCKSTEP_RETURN_IF_ERROR(gang.communicator().broadcast(std::span(&halfway_error, 1), 0));
-  // With more rounds, the error may fall by as much as it changed in the second half of the trial.
-  const double attainable_error = stated_trial.error - std::abs(halfway_error - stated_trial.error);
+  // With more rounds, the error may fall by as much as it changed in the second half of the trial, and at
+  // most by half.
+  const double attainable_error = std::max(stated_trial.error - std::abs(halfway_error - stated_trial.error),
+                                           std::min(stated_trial.error, halfway_error) / 2);
   if (kErrorTolerance * proposed_trial.error < attainable_error) return GeometryEvidence::kConfirmed;
   LOCKSTEP_ASSIGN_OR_RETURN(const ObjectFocus focus, find_trial_focus(gang, stated_trial));
   const bool is_undecided =

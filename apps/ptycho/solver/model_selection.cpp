@@ -51,14 +51,15 @@ Result<Validation> compare_axes(const TrialSample& sample, double input_error, b
 /// Returns `best` if it has the input's axes or long trials confirm its own, and otherwise the input's
 /// validation. `get_probe` returns the probe with which the trial of some axes ended.
 Result<Validation> confirm_axes(Gang& gang, const TrialSample& sample, const TrialOptions& options,
-                                double input_error, const Validation& best,
+                                double input_error, const Validation& best, bool is_curvature_known,
                                 const std::function<Probe(AxisMapping)>& get_probe) {
   if (!best.better_axes) return best;
   GeometryCandidate proposed{options.placement, {get_probe(*best.better_axes)}};
   proposed.placement.axes = *best.better_axes;
   // The other axes may only have led to a better probe, or to the twin of one.
   const Probe twin = gang.rank() == 0 ? make_twin_probe(proposed.probes[0]) : Probe();
-  const GeometryCandidate stated{options.placement, {get_probe({}), proposed.probes[0], twin}};
+  GeometryCandidate stated{options.placement, {get_probe({})}};
+  if (!is_curvature_known) stated.probes.insert(stated.probes.end(), {proposed.probes[0], twin});
   LOCKSTEP_ASSIGN_OR_RETURN(const GeometryEvidence evidence,
                             confirm_geometry(gang, sample, options.mode_count, stated, proposed));
   return evidence == GeometryEvidence::kConfirmed ? best : make_validation(sample, input_error, {});
@@ -89,7 +90,8 @@ Result<Probe> select_probe_and_axes(Gang& gang, const TrialSample& sample, const
   const TrialOptions options{{PositionMode::kWhole, {}, model.placement.pixel_aspect_ratio},
                              kSearchModeCount};
   const auto get_probe = [&](AxisMapping axes) { return estimates[pack_axis_mapping(axes)].trial.probe; };
-  LOCKSTEP_ASSIGN_OR_RETURN(best, confirm_axes(gang, sample, options, input_error, best, get_probe));
+  LOCKSTEP_ASSIGN_OR_RETURN(best, confirm_axes(gang, sample, options, input_error, best,
+                                               parameters.normalized_defocus.has_value(), get_probe));
   set_validation(parameters, sample, input_error, best, model);
   ProbeEstimate& estimate = estimates[pack_axis_mapping(model.placement.axes)];
   model.normalized_defocus = estimate.normalized_defocus;
@@ -230,8 +232,8 @@ Status validate_model(Gang& gang, const TrialSample& sample, const SolverParamet
   LOCKSTEP_ASSIGN_OR_RETURN(Validation best,
                             compare_axes(sample, input_error, /*is_curvature_known=*/true, compute_error));
   const auto get_probe = [&](AxisMapping axes) { return probes[pack_axis_mapping(axes)]; };
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      best, confirm_axes(gang, sample, {model.placement, model.mode_count}, input_error, best, get_probe));
+  LOCKSTEP_ASSIGN_OR_RETURN(best, confirm_axes(gang, sample, {model.placement, model.mode_count}, input_error,
+                                               best, /*is_curvature_known=*/true, get_probe));
   if (best.better_axes && model.absorption_correlation) {
     // The given probe is nearly its own twin, so the opposite axes fit as well, and the absorption decides.
     ScanModel candidate = model;

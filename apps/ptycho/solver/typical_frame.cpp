@@ -17,6 +17,8 @@ constexpr float kHotPixelContrast = 10;
 constexpr float kDeadPixelNeighbourIntensity = 10;
 constexpr float kLitLineIntensity = 1;
 constexpr int kGainExponentCount = 48;
+/// A brighter frame is in photons, and its small values are read noise.
+constexpr double kMaximumNormalizedTotal = 1000;
 /// A simulated frame without noise has arbitrarily small pixels.
 constexpr double kMaximumAmplifiedTotal = 4e6;
 
@@ -43,7 +45,7 @@ uint32_t find_gain_exponent(std::span<const NonzeroPixel> pixels) {
     total += pixel.intensity;
     ++counts[std::clamp<int>(-std::ilogb(pixel.intensity), 0, kGainExponentCount - 1)];
   }
-  uint32_t exponent = find_median_index(counts);
+  uint32_t exponent = total < kMaximumNormalizedTotal ? find_median_index(counts) : 0;
   while (exponent > 0 && std::ldexp(total, static_cast<int>(exponent)) > kMaximumAmplifiedTotal) --exponent;
   return exponent;
 }

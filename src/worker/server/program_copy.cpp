@@ -17,9 +17,12 @@ constexpr size_t kChunkSizeBytes = size_t{1} << 20;
 /// A copy's times lie this far in the past, so that a write changes them at any timestamp resolution.
 constexpr auto kTimestampOffset = std::chrono::seconds(10);
 
-/// The kernel refuses writes to a running executable, so all processes can share its file and its pages.
-bool is_running_executable(const proto::Program& program, const proto::ProgramFile& file) {
-  return program.uses_runtime() && !program.arguments().empty() && program.arguments(0) == file.name();
+/// Whether user code does not write to `file`, so that all processes can share it. The kernel refuses writes
+/// to a running executable, and the other two files belong to the Python package.
+bool is_shared_file(const proto::Program& program, const proto::ProgramFile& file) {
+  return program.uses_runtime() && !program.arguments().empty() &&
+         (file.name() == program.arguments(0) || file.name() == "stages.pickle" ||
+          file.name() == "modules.zip");
 }
 
 /// Writes the content of `path` to `output` if that is valid.
@@ -48,7 +51,7 @@ Status copy_program_files(const proto::Program& program, const fs::path& source,
   const auto modification_time = fs::file_time_type::clock::now() - kTimestampOffset;
   for (const proto::ProgramFile& file : program.files()) {
     const fs::path path = destination / file.name();
-    if (is_running_executable(program, file)) {
+    if (is_shared_file(program, file)) {
       LOCKSTEP_RETURN_IF_ERROR(verify_file(file, source / file.name(), {}));
       fs::create_hard_link(source / file.name(), path);
       continue;

@@ -58,7 +58,17 @@ Hdf5Handle make_link_access_properties(const std::filesystem::path& file_path) {
   H5Pset_elink_acc_flags(properties.get(), H5F_ACC_RDONLY | H5F_ACC_SWMR_READ);
   const auto check_target = [](const char* parent_path, const char*, const char* name, const char*, unsigned*,
                                hid_t, void*) -> herr_t {
-    if (find_linked_file(parent_path, name)) return 0;
+    // HDF5 looks for a relative name with directories below the parent's directory and then the working
+    // directory.
+    const std::filesystem::path link(name);
+    const std::optional<std::filesystem::path> target = find_linked_file(parent_path, link);
+    std::error_code error;
+    if (target && (link.is_absolute() ||
+                   std::filesystem::exists(
+                       std::filesystem::canonical(parent_path, error).parent_path() / link, error) ||
+                   std::filesystem::exists(std::filesystem::path(parent_path).parent_path() / link, error) ||
+                   std::filesystem::equivalent(*target, link, error)))
+      return 0;
     H5Epush2(H5E_DEFAULT, "", "", 0, H5E_ERR_CLS, H5E_LINK, H5E_NOTFOUND, "the linked file %s is absent",
              name);
     return -1;

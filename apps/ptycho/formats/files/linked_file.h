@@ -12,8 +12,11 @@ inline std::optional<std::filesystem::path> find_linked_file(const std::filesyst
                                                              const std::filesystem::path& name) {
   std::error_code error;
   const std::filesystem::path directory = std::filesystem::canonical(parent_path, error).parent_path();
-  // An absolute name is out of date after the scan has been moved.
-  const std::filesystem::path relative_name = name.is_absolute() ? name.filename() : name;
+  // The scan may have been moved, or the name may be relative to the working directory of its writer.
+  const bool names_own_directory =
+      name.is_absolute() ||
+      directory.native().ends_with("/" + name.lexically_normal().parent_path().native());
+  const std::filesystem::path relative_name = names_own_directory ? name.filename() : name;
   for (const auto& path :
        {directory / name, directory / relative_name, parent_path.parent_path() / relative_name}) {
     if (std::filesystem::exists(path, error) || error) return path;

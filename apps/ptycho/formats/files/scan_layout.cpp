@@ -65,9 +65,15 @@ Result<ScanLayout> detect_scan_layout(const Hdf5Reader& file) {
   const std::string default_entry = file.read_text_attribute("/", "default");
   prefer_paths(entries,
                [&](const std::string& entry) { return entry.substr(1) == trim_text(default_entry, "/"); });
-  // A CXI file can have a link with the NeXus name of its entry.
-  if (std::ranges::any_of(
-          entries, [&](const std::string& entry) { return !file.is_same_object(entry, entries.front()); })) {
+  // A CXI file can have a NeXus entry that links to the same frames.
+  const auto find_frames = [&](const std::string& entry) {
+    const Result<ScanLayout> layout = make_layout(file, entry);
+    const auto paths = layout.ok() ? list_frame_datasets(file, *layout) : layout.status();
+    return paths.ok() ? paths->front() : entry;
+  };
+  if (entries.size() > 1 && std::ranges::any_of(entries, [&](const std::string& entry) {
+        return !file.is_same_object(find_frames(entry), find_frames(entries.front()));
+      })) {
     return make_input_error(
         "the file has several scans: {}; name one in the root group's attribute \"default\"",
         fmt::join(entries, ", "));
