@@ -25,6 +25,8 @@ constexpr uint32_t kGatewaysPerSocket = 2;
 constexpr Duration kStandbyStartTimeout = std::chrono::seconds(10);
 /// A gateway can leave without a loss only at a pause of the detector, however late that comes.
 constexpr Duration kGatewayShutdownTimeout = std::chrono::days(365);
+/// The failure of the job would kill the gateways that capture through an outage of the other workers.
+constexpr Duration kPipelineQueueTimeout = std::chrono::days(365);
 constexpr uint32_t kStandingPipelineFailureLimit = 1'000'000;
 
 bool uploads_position_file(const PipelineOptions& options) {
@@ -105,7 +107,8 @@ Status attach_files(Program& program, PipelineOptions& options) {
 
 Result<Job> make_pipeline_job(PipelineOptions options, std::map<std::string, std::string> further_files) {
   Job job{.name = std::string(kPipelineJobNamePrefix) + options.name,
-          .required_labels = options.reconstruction.labels};
+          .required_labels = options.reconstruction.labels,
+          .queue_timeout = kPipelineQueueTimeout};
   Stage stage{.kind = StageKind::kService, .program = {.files = std::move(further_files)}};
   LOCKSTEP_RETURN_IF_ERROR(attach_files(stage.program, options));
   stage.max_infrastructure_failures = kStandingPipelineFailureLimit;

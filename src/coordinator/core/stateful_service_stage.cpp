@@ -13,6 +13,7 @@ namespace {
 
 /// After this time without a failure, the failure counts start again.
 constexpr Duration kFailureResetDuration = std::chrono::seconds(60);
+constexpr Duration kMaximumReturnTimeout = std::chrono::hours(1);
 
 }  // namespace
 
@@ -21,7 +22,7 @@ StatefulServiceStage::StatefulServiceStage(const StageDefinition& definition, co
       state_directory_name_(make_state_directory_name(job.user(), spec_.stateful_service().state_name())),
       required_labels_(spec_.stateful_service().required_labels().begin(),
                        spec_.stateful_service().required_labels().end()),
-      return_timeout_(from_seconds(job.spec().queue_timeout_seconds())) {
+      return_timeout_(std::min(from_seconds(job.spec().queue_timeout_seconds()), kMaximumReturnTimeout)) {
   const double timeout_seconds = job.spec().queue_timeout_seconds();
   queue_timeout_.start(from_seconds(timeout_seconds), [this, timeout_seconds] {
     owner_.fail_job(make_error(ErrorCode::kDeadlineExceeded,

@@ -46,7 +46,7 @@ class StatefulServiceStage final : public StageController {
   void update_placement();
   void launch_missing_instances();
   void stop_drained_instances();
-  /// Returns an error if a worker of `unfinished_loss_times_` has not returned within the queue timeout.
+  /// Returns an error if a worker of `unfinished_loss_times_` has not returned within `return_timeout_`.
   Status check_lost_instances();
   /// Returns the live workers whose state directory has content that no attempt has handled.
   std::vector<WorkerId> list_workers_with_unused_state() const;
