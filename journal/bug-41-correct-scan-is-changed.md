@@ -35,3 +35,4 @@ tests/ptycho_solver/test_model_scans.py. The existing tests of corrections pass 
 
 The tester of the fix found two wrong axes that stayed uncorrected with an exact probe. The stated axes were offered the twin of the proposal's probe, which
 contradicts a given curvature; and an error that was still falling fast was extrapolated below zero. The extrapolation now ends at half the error.
+It also found a lattice with a very inexact probe that still got the scale 0.557, with a poor fit at both scales. A new scale must now fit well.

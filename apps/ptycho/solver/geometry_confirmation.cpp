@@ -29,6 +29,11 @@ Result<GeometryEvidence> confirm_geometry(Gang& gang, const TrialSample& sample,
                             run_long_trials(gang, sample, mode_count, stated));
   LOCKSTEP_ASSIGN_OR_RETURN(const TrialResult proposed_trial,
                             run_long_trials(gang, sample, mode_count, proposed));
+  // If no scale fits, the cause is another, such as a wrong probe, for which a wrong scale can partly
+  // compensate.
+  if (proposed.placement.position_scale != stated.placement.position_scale &&
+      !sample.error_scale.is_good_fit(proposed_trial.error))
+    return GeometryEvidence::kNone;
   double halfway_error = stated_trial.halfway_error;
   LOCKSTEP_RETURN_IF_ERROR(gang.communicator().broadcast(std::span(&halfway_error, 1), 0));
   // With more rounds, the error may fall by as much as it changed in the second half of the trial, and at
