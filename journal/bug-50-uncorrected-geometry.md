@@ -11,6 +11,9 @@ The frames of a weak sample under a defocused beam hardly depend on the scale, a
 A scale that the focus suggests but the fit cannot confirm is now reported as uncertain. A low-dose scan can still keep a wrong scale without a warning, and the
 refinement has not been investigated.
 
+The tester of the solver's fixes found one more form, which the stricter confirmation of a change of axes caused: with both axes negated and a stated Gaussian probe, the axes now
+stay wrong and the result has the warning of a poor fit. We kept the confirmation, because without it correct scans were mirrored without any sign of a poor fit.
+
 ## Cost
 
 None yet.
