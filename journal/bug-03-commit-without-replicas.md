@@ -22,6 +22,10 @@ attempt if one is unreadable or after 60 s. Task output and saves wait likewise,
 The writing worker could announce its blocks, but it does not know when a later checkpoint has replaced them. Surplus
 replicas of an unpublished block are not deleted: a slow writer would see each new target vanish.
 
+The first version only waited for the ordinary repair, which starts after 10 s. The tester of the fix thereby failed a finished job
+with a queue timeout of 5 s. Awaited copies now start at once, and have at least 10 minutes
+(`LateWorkerTest.OutputThatACommitAwaitsIsRepairedAtOnce`).
+
 ## Cost
 
 A commit waits for the holders' reports, which they send before they acknowledge the write. If a holder fails just then,

@@ -118,5 +118,17 @@ TEST(LateWorkerTest, DivergedAncestorDoesNotFailAJobWhoseReplicatedInputReturns)
   EXPECT_EQ(cluster.find_gang().value().data().restored_round(), 7);
 }
 
+TEST(LateWorkerTest, OutputThatACommitAwaitsIsRepairedAtOnce) {
+  ScriptedCluster cluster;
+  const uint64_t job_id = *cluster.submit_job(make_job({{.process_count = 2, .is_output = true}}));
+  const std::vector<RunningTask> tasks = cluster.list_tasks(0);
+  cluster.finish_task(tasks.at(0), {{0, "output"}});
+  uint32_t holder_id = 1;
+  while (holder_id == tasks.at(1).worker_id || cluster.get_worker(holder_id).blocks.empty()) ++holder_id;
+  cluster.crash_worker(holder_id);
+  cluster.finish_task(tasks.at(1));
+  EXPECT_EQ(cluster.get_job(job_id).state(), proto::JOB_STATE_SUCCEEDED);
+}
+
 }  // namespace
 }  // namespace lockstep

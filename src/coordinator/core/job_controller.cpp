@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kReleaseTimeout = std::chrono::seconds(15);
 constexpr Duration kRestoredDataCheckInterval = std::chrono::seconds(5);
+// Copies take time even if the job's queue_timeout is short.
+constexpr Duration kMinimumReplicaTimeout = std::chrono::minutes(10);
 constexpr int kStageIndexBitCount = 16;
 
 std::set<uint32_t> list_gang_input_stages(const proto::JobSpec& spec) {
@@ -229,9 +231,10 @@ void JobController::set_awaited_output(const JobDataset* output) {
   replica_wait_reason_ = fmt::format("{} needs replicas in {} failure domains", output->get_description(),
                                      output->get_policy().replication_factor);
   if (replica_timeout_.is_pending()) return;
-  replica_timeout_.start(from_seconds(record_.spec().queue_timeout_seconds()), [this] {
-    fail_job({ErrorCode::kUnavailable, replica_wait_reason_});
-  });
+  replica_timeout_.start(
+      std::max(from_seconds(record_.spec().queue_timeout_seconds()), kMinimumReplicaTimeout), [this] {
+        fail_job({ErrorCode::kUnavailable, replica_wait_reason_});
+      });
 }
 
 bool JobController::commit_results() {

@@ -102,9 +102,11 @@ std::optional<Fingerprint> JobDataset::get_fingerprint(PartitionSelection select
 }
 
 bool JobDataset::await_durability() {
-  return std::all_of(fragments_.rbegin(), fragments_.rend(), [this](const Fragment& fragment) {
-    return fragment.data == nullptr || fragment.data->await_durability(job_id_);
-  });
+  bool is_durable = true;
+  for (const Fragment& fragment : fragments_) {
+    if (fragment.data != nullptr) is_durable &= fragment.data->await_durability(job_id_);
+  }
+  return is_durable;
 }
 
 proto::Manifest JobDataset::make_manifest(PartitionSelection selection) {

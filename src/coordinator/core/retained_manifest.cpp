@@ -30,6 +30,7 @@ void RetainedManifest::require_verified_replicas() {
 
 bool RetainedManifest::await_durability(JobId job_id) {
   if (is_durable()) return true;
+  context_.catalog->expedite_repair(retention_id_);
   awaiting_job_id_ = job_id;
   return false;
 }

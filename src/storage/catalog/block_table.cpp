@@ -95,6 +95,12 @@ void BlockTable::release_retention(RetentionId retention_id) {
   }
 }
 
+void BlockTable::expedite_repair(RetentionId retention_id) {
+  Retention& retention = retentions_.at(retention_id);
+  if (retention.underreplicated_block_count > 0 && !std::exchange(retention.is_urgent, true))
+    changed_blocks_.insert(retention.keys.begin(), retention.keys.end());
+}
+
 bool BlockTable::is_readable(RetentionId retention_id) const {
   return retentions_.at(retention_id).unreadable_block_count == 0;
 }

@@ -67,6 +67,7 @@ class BlockTable {
   RetentionId retain_manifest(const proto::Manifest& manifest, const ReplicationPolicy& policy);
   RetentionId retain_block(const proto::BlockRef& block, const ReplicationPolicy& policy);
   void release_retention(RetentionId retention_id);
+  void expedite_repair(RetentionId retention_id);
   bool is_readable(RetentionId retention_id) const;
   bool is_durable(RetentionId retention_id) const;
   std::string describe_unreadable_block(RetentionId retention_id) const;

@@ -168,6 +168,7 @@ class Catalog final : public StorageCatalog {
     blocks_.release_retention(retention_id);
   }
 
+  void expedite_repair(RetentionId retention_id) override { blocks_.expedite_repair(retention_id); }
   bool is_readable(RetentionId retention_id) const override { return blocks_.is_readable(retention_id); }
   bool is_durable(RetentionId retention_id) const override { return blocks_.is_durable(retention_id); }
 

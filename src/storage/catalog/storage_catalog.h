@@ -172,6 +172,8 @@ class StorageCatalog {
   /// Whether every block is fsynced in replication_factor failure domains. To make task output durable,
   /// retain it again with a nonzero factor, which starts the copies at once, and wait for this.
   virtual bool is_durable(RetentionId retention_id) const = 0;
+  /// Starts the copies that is_durable needs at once, without the repair delay and the rate limit.
+  virtual void expedite_repair(RetentionId retention_id) = 0;
   /// Names an unreadable block and its last known holders. Empty if is_readable.
   virtual std::string describe_unreadable_block(RetentionId retention_id) const = 0;
   /// Replaces every BlockRef.worker_ids and Manifest.workers with the current locations.
