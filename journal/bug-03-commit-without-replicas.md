@@ -26,6 +26,9 @@ The first version only waited for the ordinary repair, which starts after 10 s. 
 with a queue timeout of 5 s. Awaited copies now start at once, and have at least 10 minutes
 (`LateWorkerTest.OutputThatACommitAwaitsIsRepairedAtOnce`).
 
+After a pause of 3 s, a commit also waited behind the verification of a worker's 4.2 GB, and its attempt was fenced. An awaited
+copy now overtakes that queue (`StorageCatalogTest.ExpeditedRepairRepeatsAQueuedCopyAsUrgent`).
+
 ## Cost
 
 A commit waits for the holders' reports, which they send before they acknowledge the write. If a holder fails just then,

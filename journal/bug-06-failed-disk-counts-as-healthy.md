@@ -12,7 +12,7 @@ whole.
 
 ## Fix
 
-A replica that cannot be read does not count until it is read. Each worker syncs its storage directory every 5 s; after
+A replica that cannot be read does not count until it is read. Each worker writes and syncs a small file every 5 s; after
 two errors the catalog counts none of its replicas, repairs them elsewhere and warns. From the tester's leads: a
 transient read error no longer shortens a replica, and a verification rewrites a corrupt header.
 
@@ -20,9 +20,12 @@ transient read error no longer shortens a replica, and a verification rewrites a
 
 Marking the replica as corrupt would destroy it after a mere shortage of descriptors.
 
+The first probe only synced the directory. The tester of the fix showed that this can succeed while all file operations fail
+(`BlockStoreTest.DiskProbeFailsIfOnlyFilesFail`).
+
 ## Cost
 
-One directory sync for each worker every 5 s. A disk that works again is read completely.
+One small synced write for each worker every 5 s. A disk that works again is read completely.
 
 ## Tests
 

@@ -232,5 +232,11 @@ TEST_F(BlockStoreTest, VerificationRewritesACorruptHeader) {
   EXPECT_EQ(probe_replica().size_bytes(), 3);
 }
 
+TEST_F(BlockStoreTest, DiskProbeFailsIfOnlyFilesFail) {
+  EXPECT_OK(store_->probe_disk());
+  disk_.fails_opens = true;
+  EXPECT_FALSE(store_->probe_disk().ok());
+}
+
 }  // namespace
 }  // namespace lockstep::storage

@@ -570,5 +570,20 @@ TEST_F(StorageCatalogTest, RepairKeepsTryingEveryWorkerAfterAllHaveFailed) {
               testing::UnorderedElementsAre(2, 3, 4));
 }
 
+TEST_F(StorageCatalogTest, ExpeditedRepairRepeatsAQueuedCopyAsUrgent) {
+  for (const uint32_t worker_id : {1, 4}) report_replica(worker_id);
+  const RetentionId retention_id = catalog_->retain_manifest(make_manifest(), {.replication_factor = 2});
+  catalog_->disconnect_worker({4});
+  connect_holder(4);
+  advance_time(2s);
+  ASSERT_THAT(copying_worker_ids_, ElementsAre(4));
+  catalog_->expedite_repair(retention_id);
+  const CatalogEffects effects = catalog_->take_effects();
+  ASSERT_EQ(effects.commands.size(), 1);
+  EXPECT_TRUE(parse_envelope<wire::WorkerStorageCommand>(effects.commands[0].command).copies(0).is_urgent());
+  advance_time(5s);
+  EXPECT_THAT(copying_worker_ids_, ElementsAre(4));
+}
+
 }  // namespace
 }  // namespace lockstep::storage

@@ -113,11 +113,19 @@ void ReplicaRepair::start_copies(BlockKey key, const BlockEntry& block) {
   schedule_repair(key, context_.uptime + kRetryInterval);
 
   const BlockRequirement requirement = blocks_.get_requirement(block);
-  for (const WorkerEntry* target : select_copy_targets(key, block, requirement.policy)) {
+  std::vector<const WorkerEntry*> targets = select_copy_targets(key, block, requirement.policy);
+  // A copy that has become urgent is ordered again, so that it overtakes the worker's rate-limited ones.
+  for (auto copy = copies_in_flight_.lower_bound({key, {}});
+       requirement.is_urgent && copy != copies_in_flight_.end() && copy->first == key; ++copy) {
+    if (copy_queues_.at(copy->second).background_keys.erase(key) > 0)
+      targets.push_back(context_.workers.find_worker(copy->second));
+  }
+  for (const WorkerEntry* target : targets) {
     copies_in_flight_.emplace(key, target->get_id());
     CopyQueue& queue = copy_queues_[target->get_id()];
     if (queue.keys.empty()) queue.last_progress_time = context_.uptime;
     queue.keys.insert(key);
+    if (!requirement.is_urgent) queue.background_keys.insert(key);
     queue.largest_size_bytes = std::max(queue.largest_size_bytes, block.size_bytes);
     wire::CopyBlock& copy = *context_.workers.get_command(target->get_id()).add_copies();
     *copy.mutable_block()->mutable_id() = to_block_id(key);
@@ -138,6 +146,7 @@ void ReplicaRepair::handle_copy_result(WorkerId worker_id, const wire::CopyResul
   CopyQueue& queue = copy_queues_.at(worker_id);
   queue.last_progress_time = context_.uptime;
   queue.keys.erase(key);
+  queue.background_keys.erase(key);
   if (queue.keys.empty()) copy_queues_.erase(worker_id);
   if (result.error().code() != 0) return record_failure(key, worker_id);
   ++completed_copy_count_;

@@ -36,6 +36,7 @@ class ReplicaRepair {
   /// The copies in flight to one worker, which executes only a few at a time.
   struct CopyQueue {
     std::set<BlockKey> keys;
+    std::set<BlockKey> background_keys;  ///< Those of `keys` that were not ordered as urgent.
     uint64_t largest_size_bytes = 0;
     Duration last_progress_time{};
   };

@@ -280,6 +280,15 @@ void BlockStore::delete_replica(BlockKey key) {
   report_replica(key);
 }
 
+Status BlockStore::probe_disk() {
+  const std::string name = "probe";
+  Result<std::unique_ptr<DiskFile>> file = disk_->open_file(name, OpenMode::kWrite);
+  if (file.status().code() == ErrorCode::kNotFound) file = disk_->open_file(name, OpenMode::kCreate);
+  LOCKSTEP_RETURN_IF_ERROR(file.status());
+  LOCKSTEP_RETURN_IF_ERROR((*file)->write_range(0, to_bytes(name)));
+  return (*file)->sync_data();
+}
+
 void BlockStore::reset_verification() {
   for (auto& [key, entry] : entries_) entry.needs_verification = entry.is_verified;
 }

@@ -45,8 +45,8 @@ class BlockStore {
   Status install_copy(BlockKey temporary_key, BlockKey key, uint64_t first_sequence_number);
   /// Makes every replica count as unsynced until verify_replica has read it again. Reports nothing.
   void reset_verification();
-  /// Fails if the file system no longer works.
-  Status probe_disk() { return disk_->sync_names(); }
+  /// Fails if the file system or its device no longer works.
+  Status probe_disk();
   void delete_replica(BlockKey key);
   void probe_replica(BlockKey key);
   void fence_segment(const wire::FenceSegment& fence);

@@ -36,9 +36,10 @@ void DiskWatchdog::start_probe() {
 void DiskWatchdog::handle_probe_result(const Status& status) {
   unanswered_interval_count_ = 0;
   // A lack of space or of descriptors says nothing about the stored replicas.
-  if (status.code() == ErrorCode::kResourceExhausted) return;
-  consecutive_error_count_ = status.ok() ? 0 : consecutive_error_count_ + 1;
-  if (status.ok() || consecutive_error_count_ >= kConsecutiveErrorLimit) set_status(status);
+  const bool has_failed = !status.ok() && status.code() != ErrorCode::kResourceExhausted;
+  consecutive_error_count_ = has_failed ? consecutive_error_count_ + 1 : 0;
+  if (!has_failed) set_status({});
+  if (consecutive_error_count_ >= kConsecutiveErrorLimit) set_status(status);
 }
 
 void DiskWatchdog::set_status(Status status) {

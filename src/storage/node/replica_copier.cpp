@@ -17,6 +17,12 @@ constexpr double kBackgroundBytesPerSecond = 50e6;
 }  // namespace
 
 void ReplicaCopier::add_copy(const wire::CopyBlock& command) {
+  if (command.is_urgent()) {
+    std::erase_if(background_commands_,
+                  [key = to_block_key(command.block().id())](const wire::CopyBlock& queued) {
+                    return to_block_key(queued.block().id()) == key;
+                  });
+  }
   (command.is_urgent() ? urgent_commands_ : background_commands_).push_back(command);
   start_queued_copies();
 }

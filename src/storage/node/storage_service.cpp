@@ -86,6 +86,7 @@ class Service final : public StorageService {
     std::unique_ptr<Disk> disk = open_local_disk(options_.directory);
     const BlockStoreOptions store_options{generate_random_id(), disk_id, options_.quota_bytes};
     LOCKSTEP_ASSIGN_OR_RETURN(BlockStore store, BlockStore::open(*disk, store_options));
+    std::ignore = store.probe_disk();  // Creates the probe's file. The watchdog reports errors.
     node_.emplace(network_loop_, options_, std::move(disk), std::move(store),
                   std::bind_front(&Service::post_report, this));
     LOCKSTEP_ASSIGN_OR_RETURN(
