@@ -96,6 +96,7 @@ std::string GangStage::describe_lost_data() const {
 void GangStage::launch_attempt(const GangPlacement& placement) {
   LOCKSTEP_CHECK(!is_committed_ && !attempts_.has_active_attempt());
   record_start();
+  record_uncommitted_inputs();
   stall_description_.clear();
   const AttemptId attempt_id = attempts_.start_attempt(
       placement, inputs_.compute_fingerprint(kAllPartitions).value(), std::exchange(ready_time_, 0));
@@ -230,7 +231,7 @@ Result<bool> GangStage::check_deferred_commit() {
   for (const StageInput& input : inputs_.edges) {
     // A restored attempt needs exactly this input.
     if (!commit.is_output() && input.producer != nullptr && !input.producer->is_committed())
-      is_durable = is_durable && input.dataset->await_durability();
+      is_durable &= input.dataset->await_durability();
   }
   if (is_durable || commit_timeout_.is_pending()) return is_durable;
   return make_error(ErrorCode::kUnavailable, "its blocks or its input have lacked replicas for {} s",

@@ -73,6 +73,12 @@ void StageController::commit_producers() {
   }
 }
 
+void StageController::record_uncommitted_inputs() {
+  for (const StageInput& input : inputs_.edges) {
+    if (input.producer != nullptr) input.producer->record_uncommitted_output();
+  }
+}
+
 void StageController::mark_committed() {
   is_committed_ = true;
   context_.writer.call_when_durable([this] {

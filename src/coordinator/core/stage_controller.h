@@ -61,6 +61,8 @@ class StageController {
   virtual void plan_work() = 0;
   /// Fixes the output of the stage and of its ancestors. Does nothing if it is incomplete or committed.
   virtual void commit_output() {}
+  /// Lets the next leader find the complete output of the stage and of its ancestors, without fixing it.
+  virtual void record_uncommitted_output() {}
   /// Lets a task of a narrow edge start without a new plan.
   virtual void handle_partition_ready(uint32_t /*partition_index*/) {}
   /// The worker no longer has processes of the attempt, or is lost.
@@ -118,6 +120,7 @@ class StageController {
   bool can_commit_producers() const;
   const JobDataset* find_underreplicated_ancestor_output() const;
   void commit_producers();
+  void record_uncommitted_inputs();
   /// Call after queuing the record that commits the stage.
   void mark_committed();
   std::string get_record_key() const;

@@ -306,6 +306,7 @@ void TaskStage::accept_output(const Attempt& attempt, Fingerprint input_fingerpr
   }
   tasks_[task_index].input_fingerprint = input_fingerprint;
   tasks_[task_index].is_needed = false;
+  is_record_current_ = false;
   // It must outlive write_record, which replaces the record that names it.
   const std::unique_ptr<RetainedManifest> previous_data =
       output_.set_fragment(task_index, std::move(manifest));
@@ -334,11 +335,24 @@ void TaskStage::commit_output() {
   mark_committed();
 }
 
-void TaskStage::write_record() {
+void TaskStage::record_uncommitted_output() {
+  if (is_committed_ || is_record_current_ || !output_.get_fingerprint(kAllPartitions)) return;
+  record_uncommitted_inputs();
+  write_record(/*is_uncommitted=*/true);
+  is_record_current_ = true;
+}
+
+void TaskStage::write_record(bool is_uncommitted) {
+  // After one consumer has committed, the others need exactly this content, which a task may not reproduce.
+  const bool stores_outputs = output_.get_policy().replication_factor > 0 ||
+                              (!is_uncommitted && consumers_.size() > 1 &&
+                               output_.get_manifest_size_bytes() <= kMaximumCoordinatorMessageSizeBytes);
   proto::TaskStageRecord record;
+  record.set_is_uncommitted(is_uncommitted);
   for (uint32_t index = 0; index < tasks_.size(); ++index) {
     record.add_output_fingerprints(output_.get_fragment_fingerprint(index).value());
-    if (output_.get_policy().replication_factor == 0) continue;
+    if (is_uncommitted) record.add_input_fingerprints(tasks_[index].input_fingerprint);
+    if (!stores_outputs) continue;
     const RetainedManifest* data = output_.get_fragment_data(index);
     *record.add_outputs() = data == nullptr ? proto::Manifest() : data->get_manifest();
   }

@@ -35,6 +35,7 @@ class TaskStage final : public StageController {
   void discard_stale_work() override;
   void plan_work() override;
   void commit_output() override;
+  void record_uncommitted_output() override;
   void handle_partition_ready(uint32_t partition_index) override;
   void handle_planned_stop(AttemptId attempt_id, WorkerId worker_id, const Status& cause) override;
   void handle_attempt_lost(AttemptId attempt_id, WorkerId worker_id, const Status& cause) override;
@@ -98,7 +99,8 @@ class TaskStage final : public StageController {
   void accept_reported_result(const proto::TaskFinished& finished);
   void verify_adopted_output(uint32_t task_index);
   void clear_reported_results();
-  void write_record();
+  void count_reported_failures();
+  void write_record(bool is_uncommitted = false);
 
   /// Repeats itself. A service instance would otherwise never leave a draining worker.
   void evict_drained_instances();
@@ -120,6 +122,9 @@ class TaskStage final : public StageController {
   std::set<uint32_t> protected_tasks_;  ///< As in TaskRetries::protected_task_count.
   std::map<uint32_t, proto::Progress> progress_by_task_;
   std::vector<proto::TaskFinished> reported_results_;
+  std::map<std::pair<uint32_t, uint32_t>, proto::Failure>
+      reported_failures_;  ///< By task index and attempt number.
+  bool is_record_current_ = false;
   std::vector<uint32_t> diverged_tasks_;
   ScheduledCall divergence_timeout_;
   ScheduledCall drain_check_{context_.clock};

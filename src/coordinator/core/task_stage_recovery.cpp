@@ -191,6 +191,8 @@ Status TaskStage::restore_record(const RecordSnapshot& snapshot) {
   tasks_.resize(task_count);
   output_.set_fragment_count(task_count, /*is_final=*/true);
   for (int index = 0; index < record.output_fingerprints_size(); ++index) {
+    if (index < record.input_fingerprints_size())
+      tasks_[index].input_fingerprint = record.input_fingerprints(index);
     const Fingerprint fingerprint = record.output_fingerprints(index);
     if (index < record.outputs_size() && compute_fingerprint(record.outputs(index)) == fingerprint) {
       output_.set_fragment(index, std::move(*record.mutable_outputs(index)));
@@ -198,7 +200,8 @@ Status TaskStage::restore_record(const RecordSnapshot& snapshot) {
       output_.reset_fragment(index, fingerprint);
     }
   }
-  is_committed_ = is_commit_durable_ = true;
+  is_committed_ = is_commit_durable_ = !record.is_uncommitted();
+  if (!is_committed_) record_start();
   return {};
 }
 
@@ -223,6 +226,11 @@ void TaskStage::add_reported_result(const proto::TaskFinished& finished) {
   record_start();
   Task& task = tasks_[finished.attempt().task_index()];
   task.attempt_count = std::max(task.attempt_count, finished.attempt().attempt_number());
+  // Any other failure may be a kill or an eviction that an earlier leader ordered.
+  if (finished.failure().is_user_failure() && !finished.failure().is_killed() && !is_service()) {
+    reported_failures_[{finished.attempt().task_index(), finished.attempt().attempt_number()}] =
+        truncate_failure(finished.failure());
+  }
   if (finished.has_failure()) return;
   context_.catalog->add_writer(finished.attempt().attempt_id(), output_.get_policy());
   reported_results_.push_back(finished);
@@ -235,6 +243,20 @@ void TaskStage::finish_recovery() {
   });
   for (const proto::TaskFinished& finished : reported_results_) accept_reported_result(finished);
   clear_reported_results();
+  count_reported_failures();
+}
+
+void TaskStage::count_reported_failures() {
+  for (const auto& [key, failure] : std::exchange(reported_failures_, {})) {
+    const auto [task_index, attempt_number] = key;
+    Task& task = tasks_[task_index];
+    if (attempt_number == task.attempt_count && task.state == TaskState::kIdle &&
+        !output_.is_fragment_readable(task_index)) {
+      handle_failure({.task_index = task_index, .worker_id = {failure.reporting_worker_id()}}, failure);
+    } else {
+      task.failure_counts.add_failure(failure, task.kill_count);
+    }
+  }
 }
 
 void TaskStage::accept_reported_result(const proto::TaskFinished& finished) {

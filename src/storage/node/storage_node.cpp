@@ -14,6 +14,12 @@ constexpr uint64_t kScrubBudgetBytes = uint64_t{32} << 20;
 /// Beyond it, the oldest unanswered lookup fails.
 constexpr size_t kMaximumLookupCount = 4096;
 
+proto::StorageReport make_report_envelope(const wire::WorkerStorageReport& report) {
+  proto::StorageReport envelope;
+  envelope.set_body(report.SerializeAsString());
+  return envelope;
+}
+
 }  // namespace
 
 StorageNode::StorageNode(EventLoop& loop, const StorageServiceOptions& options, std::unique_ptr<Disk> disk,
@@ -48,8 +54,9 @@ void StorageNode::handle_coordinator_connected(uint64_t connection_number) {
                            [this, pages, connection_number] {
                              connection_number_ = connection_number;
                              for (const wire::WorkerStorageReport& page : *pages) send_report(page);
-                             for (const auto& [lookup_id, entry] : lookups_) send_lookup(entry.first);
                            });
+  lookup_connection_number_ = connection_number;
+  for (const auto& [lookup_id, entry] : lookups_) send_lookup(entry.first);
 }
 
 void StorageNode::handle_command(const proto::StorageCommand& envelope) {
@@ -153,13 +160,11 @@ void StorageNode::add_lookup(wire::Lookup lookup, LookupCallback on_result) {
 void StorageNode::send_lookup(const wire::Lookup& lookup) {
   wire::WorkerStorageReport report;
   *report.add_lookups() = lookup;
-  send_report(report);
+  send_report_(lookup_connection_number_, make_report_envelope(report));
 }
 
 void StorageNode::send_report(const wire::WorkerStorageReport& report) {
-  proto::StorageReport envelope;
-  envelope.set_body(report.SerializeAsString());
-  send_report_(connection_number_, std::move(envelope));
+  send_report_(connection_number_, make_report_envelope(report));
 }
 
 }  // namespace lockstep::storage

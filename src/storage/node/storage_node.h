@@ -39,6 +39,7 @@ class StorageNode {
   EventLoop& loop_;
   ReportSender send_report_;
   uint64_t connection_number_ = 0;
+  uint64_t lookup_connection_number_ = 0;  ///< Lookups do not wait for the inventory, which needs the disk.
   std::map<uint64_t, std::pair<wire::Lookup, LookupCallback>> lookups_;
   uint64_t last_lookup_id_ = 0;
   std::set<BlockKey> queued_verifications_;

@@ -24,6 +24,8 @@ constexpr Duration kTargetRefreshInterval = std::chrono::seconds(2);
 // A write fails after this time without progress.
 constexpr Duration kFullDiskTimeout = std::chrono::seconds(10);
 constexpr Duration kWriteTimeout = std::chrono::seconds(60);
+/// A lookup that is this late shows that the worker has no coordinator.
+constexpr Duration kLookupDelayThreshold = std::chrono::seconds(1);
 /// A worker that reaches none of this many targets tries no further ones.
 constexpr size_t kIsolationTargetCount = 3;
 
@@ -301,6 +303,11 @@ class ReplicatedWrite final : public Operation {
     }
     const bool is_disk_full = last_error_.code() == ErrorCode::kResourceExhausted;
     const bool is_writing = std::ranges::count(targets_, TargetState::kWriting, &Target::state) > 0;
+    // An attempt waits for a coordinator as long as necessary, also if it needs one to learn its targets.
+    if (context_.peers.get_local_worker_id() != 0 && is_lookup_in_flight_ &&
+        elapsed_ >= next_lookup_time_ + kLookupDelayThreshold) {
+      last_progress_time_ += kStallCheckInterval;
+    }
     if (elapsed_ - last_progress_time_ >= (is_disk_full && !is_writing ? kFullDiskTimeout : kWriteTimeout)) {
       return finish_write(make_error(is_disk_full ? ErrorCode::kResourceExhausted : ErrorCode::kUnavailable,
                                      "cannot store a block of {} bytes in {} failure domains: {}",
