@@ -14,7 +14,7 @@ seen earlier.
 
 A worker reports the checksum of a replica that it knows to be complete. If no manifest names such a block after 2 s,
 and an attempt or lease protects it, the catalog repairs and counts it; a new leader learns this from the inventories. A
-gang's commit waits until the catalog sees all its blocks durable, with the input that a restore needs, and fails the
+gang's commit waits until the catalog sees all its blocks durable, and fails the
 attempt if one is unreadable or after 60 s. Task output and saves wait likewise, up to the queue timeout.
 
 ## Alternatives and wrong guesses
@@ -28,6 +28,9 @@ with a queue timeout of 5 s. Awaited copies now start at once, and have at least
 
 After a pause of 3 s, a commit also waited behind the verification of a worker's 4.2 GB, and its attempt was fenced. An awaited
 copy now overtakes that queue (`StorageCatalogTest.ExpeditedRepairRepeatsAQueuedCopyAsUrgent`).
+
+A first checkpoint also waited for the second replica of the gang's input. On nearly full disks the tester's gang could then never
+save one. The checkpoint does not name those blocks, which are counted and repaired anyway, so they only have to be readable.
 
 ## Cost
 

@@ -22,6 +22,8 @@ Refusing only while a recovery is reported as stalled leaves the first 35 s afte
 
 Reading a stream that is being written takes up to one writer heartbeat, 0.5 s, longer.
 
+After a writer's failure, reads fail until its segments have all their replicas, which needs as many workers as the replication factor.
+
 ## Tests
 
 The two `StorageCatalogTest.ReadOfAnOpenStream` tests. `StorageClientTest.EndSegmentPublishesExactlyTheEarlierRecords`

@@ -227,14 +227,10 @@ Result<bool> GangStage::check_deferred_commit() {
   }
   if (!context_.is_recovering && !data->is_readable())
     return Status(ErrorCode::kUnavailable, data->describe_unreadable_block());
-  bool is_durable = data->await_durability(key_.job_id) && find_underreplicated_ancestor_output() == nullptr;
-  for (const StageInput& input : inputs_.edges) {
-    // A restored attempt needs exactly this input.
-    if (!commit.is_output() && input.producer != nullptr && !input.producer->is_committed())
-      is_durable &= input.dataset->await_durability();
-  }
+  const bool is_durable =
+      data->await_durability(key_.job_id) && find_underreplicated_ancestor_output() == nullptr;
   if (is_durable || commit_timeout_.is_pending()) return is_durable;
-  return make_error(ErrorCode::kUnavailable, "its blocks or its input have lacked replicas for {} s",
+  return make_error(ErrorCode::kUnavailable, "its blocks have lacked replicas for {} s",
                     to_seconds(kCommitTimeout));
 }
 

@@ -59,7 +59,7 @@ class GangStage final : public StageController {
 
   void add_details(DescriptionOptions options, proto::StageInfo& info) const override;
   std::string describe_retry() const override {
-    if (deferred_commit_) return "a commit waits for the replicas of its blocks or of its input";
+    if (deferred_commit_) return "a commit waits for the replicas of its blocks";
     return attempts_.has_active_attempt() ? stall_description_ : "";
   }
 
