@@ -212,6 +212,25 @@ TEST_F(HealthServiceTest, CheckpointResetsFailureCountsButNotMaxAttempts) {
   EXPECT_EQ(cluster_.get_job(job_id_).state(), proto::JOB_STATE_FAILED);
 }
 
+TEST_F(HealthServiceTest, RetryKeepsTheWorkerThatReportsACrashBeforeTheLeaderSeesIt) {
+  spec_.mutable_stages(0)->set_process_count(8);
+  spec_.mutable_stages(0)->set_minimum_rank_count(2);
+  submit_job();
+  proto::WorkerEvent event;
+  event.mutable_gang_failed()->set_attempt_id(wire_up_gang().attempt_id());
+  proto::Failure& failure = *event.mutable_gang_failed()->mutable_failure();
+  failure.set_reporting_worker_id(1);
+  failure.set_suspect_worker_id(4);
+  failure.mutable_cause()->set_kind(proto::AbortCause::KIND_CONNECTION_FAILED);
+  cluster_.get_worker(4).is_silent = true;
+  cluster_.send_event(1, event);
+  cluster_.advance_time(100ms);
+  cluster_.crash_worker(4);
+  cluster_.advance_time(1s);
+  EXPECT_EQ(cluster_.find_gang().value().attempt_number(), 2);
+  EXPECT_THAT(list_gang_workers(), testing::UnorderedElementsAre(1, 2, 3));
+}
+
 TEST_F(HealthServiceTest, AbortForIsolationUsesNoRetry) {
   spec_.mutable_stages(0)->set_max_attempts(1);
   spec_.mutable_stages(0)->set_max_infrastructure_failures(1);

@@ -357,7 +357,11 @@ void GangStage::fail_attempt(const proto::Failure& failure) {
   retry_policy_.count_failure(failure, attempts_.get_history());
   attempts_.fence_attempt(failure);
   retry_delay_.start(retry_policy_.get_retry_delay(), [this] { request_plan(); });
-  if (!failure.has_suspect_worker_id() && !attempts_.is_released({attempts_.get_last_attempt().attempt_id()}))
+  // A silent suspect never reports its release. One that has closed a connection does, or is about to be
+  // lost, and until then the reporter is degraded too.
+  const bool is_suspect_silent =
+      failure.has_suspect_worker_id() && failure.cause().kind() != proto::AbortCause::KIND_CONNECTION_FAILED;
+  if (!is_suspect_silent && !attempts_.is_released({attempts_.get_last_attempt().attempt_id()}))
     release_wait_.start(kMaximumReleaseWait, [this] { request_plan(); });
   request_plan();
 }
