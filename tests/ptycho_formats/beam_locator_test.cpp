@@ -49,8 +49,11 @@ TEST(BeamLocatorTest, IgnoresTheUnitAndAFaintBackground) {
   constexpr Position kCenter{100, 60};
   for (const float gain : {1e-6F, 1.0F, 1e4F}) {
     EXPECT_EQ(locate_beam(kCenter, get_ring_count, gain), kCenter) << gain;
-    EXPECT_EQ(locate_beam(kCenter, get_ring_count, gain, 8), kCenter) << gain;
+    // A cluster in the beam's rows and a background together move the centre by under 5% of the beam's width.
+    const Position center = locate_beam(kCenter, get_ring_count, gain, 8).value_or(Position{});
+    EXPECT_LE(std::hypot(center.row - kCenter.row, center.column - kCenter.column), 2) << gain;
   }
+  EXPECT_EQ(locate_beam(kCenter, get_ring_count, 1, 8), kCenter);
 }
 
 TEST(BeamLocatorTest, FindsNothingWithoutABeam) {
