@@ -1,6 +1,6 @@
-# A resumed gang repeats or loses records
+# A resumed gang repeats or loses records (open)
 
-Status: fixed in Python except for the cases under "What stays open"; in C++, only the first form is fixed.
+Status: open. One fix was built, and removed because it broke correct programs.
 
 ## How it showed
 
@@ -29,9 +29,9 @@ after checkpoint 2 is acknowledged. `rounds` starts after the restored round.
 
 Each B follows the manual, so neither another output nor an error is allowed for these calls. A fix needs more information.
 
-## Fix
+## The attempted fix
 
-A checkpoint now has an optional section per rank, the annotation. Old checkpoints have none and are restored as before.
+Commit 4065c4a gave a checkpoint an optional section per rank, the annotation.
 
 **Python** sees the call stack and the bytecode. The annotation holds the position of the save call, and the retry classifies each record
 with the control-flow graph until its first save:
@@ -57,21 +57,16 @@ communication. Its records up to then are discarded if their CRC equals the anno
 | Store only rank 0's position | Ranks may save in different loops |
 | Parse the source | Workers get pickled functions without source |
 
-## What stays open
+## Why it was removed
 
-- C++ programs of the three pairs above. Form 1 includes a header after an earlier communication, a restore by a rank other than 0, and
-  pairs that a `PairWriter` still buffers. The last two could be decided: by a further field of the votes, and by a flush before the first communication.
-- Python records of an outer loop that has no integer counter, where the retry cannot tell whether it continues the iteration; and a helper's
-  `write_output` after the save that no attempt ran before the restored checkpoint or runs after it. After a save outside every loop, only the
-  function that calls it is checked, because its callers usually run again.
-- A Python program that writes its first round out before the loop, with a record equal to one of its first records, looks exactly like one
-  with a header, and now loses that record. With another record it now fails. Headers are far more common.
+The tester of the fix wrote 14 programs that resume correctly without it. With it, one killed rank failed 13 of them, among them the manual's own
+`if gang.rank == 0: yield` in an outer loop. The other, which first finishes its interrupted epoch, succeeded with 16 of 18 records.
+The analysis took missing evidence for a loss, and a call site that precedes the save for a header. The original bug needs a program that breaks a
+documented rule, and these programs follow it, so the fix was worse than the bug.
 
-## Cost
-
-Not timed. A Python rank that writes records during its rounds adds a section of up to about 2.5 KB to each checkpoint, and every Python
-rank holds up to 4 MiB of its first output until its first checkpoint. A retry inspects the stack for each record until its first save.
+What is left to try: fail only on a write after the save that really ran, and drop only a record that the same code position wrote in an earlier attempt.
+The C++ part had no reported fault, but covered only one form.
 
 ## Tests
 
-`tests/integration/test_resumed_output.py`. Its three strict expected failures show forms 2 and 3 in C++, and the outer loop without a counter.
+`tests/integration/test_resumed_output.py` has each form as an expected failure in both languages, and correct programs that a fix must not break.

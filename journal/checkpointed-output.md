@@ -35,4 +35,3 @@ broadcast the state, and a program that never restores starts again and needs no
 The engine cannot know what code after the restore means. A record that is written there unconditionally appears once for each
 resumed attempt, like an unconditional increment of restored state. So does a header of a rank that leaves the restore to another rank.
 Dropping records that equal earlier ones was rejected, because rounds may produce equal records.
-[A later change](bug-58-resumed-gang-records.md) decides most of these cases from the position of the code that writes a record.

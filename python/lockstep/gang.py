@@ -1,6 +1,5 @@
 """One rank's view of a gang attempt."""
 import io
-import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
@@ -11,7 +10,6 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from . import _native
-from ._resumed_output import ResumedOutput
 from ._serialization import deserialize_records, deserialize_value, serialize_records, serialize_value
 from .collectives import Array, Collectives, Reduction, RegionArray, RegionPlan, Request
 from .errors import FailedPreconditionError
@@ -50,7 +48,6 @@ class Gang(Collectives[Array]):
         self._rank_state_buffer = io.BytesIO()
         self._output_batch: list[Any] = []
         self._assigned_partitions: list[int] | None = None  # By map_gang's partitioner.
-        self._resumed_output = ResumedOutput(context, sys._getframe(1))
 
     def __enter__(self) -> "Gang":
         return self
@@ -59,8 +56,6 @@ class Gang(Collectives[Array]):
         try:
             while error_type is None and self._pending_requests:
                 self._pending_requests.pop().wait()
-            if error_type is None:
-                self._resumed_output.check_final_output(self.allreduce)
         finally:
             _abandoned_requests.extend(self._pending_requests)
             self._handles = None
@@ -95,7 +90,6 @@ class Gang(Collectives[Array]):
         Other collectives raise FailedPreconditionError.
         """
         self._flush_output()  # An idle rank takes part in checkpoints without running Python code.
-        self._context.set_annotation(self._resumed_output.make_annotation(None))
         self._communicator.run_on_first_ranks(active_rank_count, body)
 
     def set_background_progress(self, is_enabled: bool) -> None:
@@ -159,7 +153,6 @@ class Gang(Collectives[Array]):
         The checkpoint includes the records that the ranks have yielded or written so far.
         """
         self._flush_output()
-        self._context.set_annotation(self._resumed_output.make_annotation(round_number))
         shared_content = rank_content = b""
         if self.rank == 0:
             shared_content = serialize_value(shared_state, self._shared_state_buffer, is_job_local=True)
@@ -181,7 +174,6 @@ class Gang(Collectives[Array]):
         The checkpoint's output records replace those that this rank has yielded or written so far.
         """
         self._flush_output()
-        self._resumed_output.handle_restore()
         if self._context.restored_round == 0:
             return Checkpoint(0, shared_state, rank_state)
         rank_content = self._context.restore_rank_state()
@@ -208,21 +200,16 @@ class Gang(Collectives[Array]):
     def write_output(self, records: Iterable[Any], *, is_raw: bool = False) -> None:
         """Append to this rank's partition of the stage output, which is committed when all ranks succeed."""
         self._flush_output()
-        records = self._resumed_output.filter_records(records, is_raw)
         for record in records if is_raw else serialize_records(records, self._output_batch):
-            self._write_record(record, is_raw)
+            self._context.write_record(record, None)
 
     def report_progress(self, completed_count: int, total_count: int, **metrics: float) -> None:
         self._context.report_progress(completed_count, total_count, metrics)
 
     def _flush_output(self) -> None:
         if self._output_batch:
-            self._write_record(serialize_value(self._output_batch), is_raw=False)
+            self._context.write_record(serialize_value(self._output_batch), None)
             self._output_batch.clear()
-
-    def _write_record(self, content: bytes, is_raw: bool) -> None:
-        self._context.write_record(content, None)
-        self._resumed_output.first_records.add_content(content, is_raw)
 
     def _get_handles(self) -> tuple[_native.Gang, _native.Communicator]:
         if self._handles is None:

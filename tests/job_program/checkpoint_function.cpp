@@ -117,17 +117,10 @@ Status write_pairs_with_checkpoints(Gang& gang) {
 
 Status write_header_and_rounds(Gang& gang) {
   const std::string_view mode = gang.parameters();
-  if (mode != "late_header")
-    LOCKSTEP_RETURN_IF_ERROR(write_numbers(gang, mode == "changed_header" ? gang.attempt_number() : 0));
+  if (mode != "late_header") LOCKSTEP_RETURN_IF_ERROR(write_numbers(gang, 0));
   uint64_t round = gang.rank() == 0 ? gang.restored_round() : 0;
-  const std::span<uint64_t> values(&round, 1);
   Communicator& communicator = gang.communicator();
-  if (mode == "send") {
-    LOCKSTEP_RETURN_IF_ERROR(gang.rank() == 0 ? communicator.send(std::span<const uint64_t>(values), 1)
-                                              : communicator.receive(values, 0));
-  } else {
-    LOCKSTEP_RETURN_IF_ERROR(communicator.broadcast(values, /*root=*/0));
-  }
+  LOCKSTEP_RETURN_IF_ERROR(communicator.broadcast(std::span(&round, 1), /*root=*/0));
   if (mode == "late_header") LOCKSTEP_RETURN_IF_ERROR(write_numbers(gang, 0));
   while (++round <= kRoundCount) {
     if (mode != "trailing_record") LOCKSTEP_RETURN_IF_ERROR(write_numbers(gang, round));
