@@ -24,3 +24,5 @@ A gang that yielded one record in each round resumed at round 10 and succeeded w
 
 **Still open.** A gang of 0.1.0 that wrote records before the restored round, and writes none between its later checkpoints, succeeds without them. So does a C++ program
 that is linked with that release's runtime. **Test:** `test_resumed_gang_does_not_succeed_without_earlier_records`, whose case `first_rounds` is an expected failure for 0.1.0.
+
+The tester of the storage fixes showed a cost: a gang of release 0.1.0 that resumes after its last checkpoint fails even if it wrote no earlier record. Nothing stored tells the two apart.

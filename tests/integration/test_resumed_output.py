@@ -182,3 +182,21 @@ def test_each_record_appears_once(run_gang, function, expected):
 def test_each_record_of_cpp_gang_appears_once(shared_cluster, mode):
     job = SubmittedJob(shared_cluster, "write_header_and_rounds", mode, RANK_COUNT)
     assert job.read_rows() == [(value,) for value in range(10)] * RANK_COUNT
+
+
+@pytest.mark.xfail(reason="shared state brings rank 0's definition of a local class", raises=AssertionError)
+def test_restored_state_keeps_the_closure_of_each_rank(run_gang):
+    def yield_rank_through_state(gang, _):
+        rank = gang.rank
+
+        class Model:
+            def get_rank(self):
+                return rank
+
+        restored_round, model, _ = gang.restore_checkpoint(Model())
+        if restored_round == 0:
+            gang.save_checkpoint(2, model)
+            inject_failure(gang, 2)
+        yield model.get_rank()
+
+    assert run_gang(yield_rank_through_state) == [0, 1]
