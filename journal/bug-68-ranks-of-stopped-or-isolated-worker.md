@@ -23,6 +23,9 @@ Three details came from cases that broke the first design on paper:
 The simulator then found a needless abort: a gang that was launched just after an outage of etcd inherited the expired lease. A launch now
 starts a lease for its own attempt.
 
+Witnesses were first chosen only on other hosts. A tester showed that four workers on one machine then stopped when the coordinator's
+machine failed with the fifth, so every worker now counts equally.
+
 A timer in each rank was rejected because it does not survive `exec`.
 
 ## Cost

@@ -11,6 +11,9 @@ A library may use another network than the workers do, and may also talk to serv
 distributes all IP addresses of the gang's machines, and only connections to those count. Duplicating the ranks' descriptors was
 rejected, because a library's `close` would then not end its connection.
 
+A tester of this fix found that a listener with a full accept queue, which ignores SYNs, aborted its gang. A connection that has had no
+data acknowledged now counts as stalled only if the worker's own connection to that address gets no answer either.
+
 The manual's allowance of 3 s more for an idle link was obsolete and is deleted.
 
 The cost is the socket dump, only for plain programs on several hosts. A TCP-only block is still noticed only from the next send.

@@ -6,7 +6,8 @@ Both were documented limits; the engine and capture testers reproduced them.
   blocked rank for 15 s, the scan now gets that reason as a warning and no longer counts as an earlier scan. A default stall timeout was
   rejected: it would fail correct solvers in which one rank computes for long.
 - A scan that waited for its positions kept its reservation after it had lost its turn. A reserving gang that has its input now takes the
-  slots of the same user's reservation that lacks its input.
+  slots of the same user's reservation that lacks its input and runs no task. Without the last condition, a tester saw later jobs evict an
+  earlier job's own tasks without limit.
 
 The blocked gang keeps its slots, so later scans pass only if another gang fits, as it does with the default size. With `reuse_probe`,
 a scan that passes uses an older probe.

@@ -7,6 +7,7 @@ Found by the tester of scheduling: over 20 later gangs overtook a blocked one un
 - Only one gang in the cluster could accumulate, even if it waited for a single GPU. A later gang now accumulates too if the earlier ones
   have other labels or wait for devices that it does not need. An earlier gang can take its slots, so there is no deadlock.
 
-While a large rank waits, fewer later gangs start; tasks still borrow the slots.
+While a rank as large as a worker waits, no later gang starts: a tester saw 9 of 12 slots unused by gangs. Tasks still borrow them. Claiming
+only some workers was rejected, because all of those may run endless jobs.
 
 `StarvationTest` shows both.

@@ -209,7 +209,9 @@ class SchedulingPass {
     if (!gang.request.is_ready || !gang.request.reserves_slots) return false;
     std::vector<Reservation*> donors = later_reservations_;
     std::ranges::copy_if(unready_reservations_, std::back_inserter(donors), [&](const Reservation* other) {
-      return other->job->share == gang.job->share && other->job->policy.priority == gang.job->policy.priority;
+      // A job's own tasks have no protection against evictions from its reservation.
+      return other->job->used_slot_count == 0 && other->job->share == gang.job->share &&
+             other->job->policy.priority == gang.job->policy.priority;
     });
     if (donors.size() == later_reservations_.size() ||
         !can_complete_reservation(gang, {workers_, tiers, donors}))

@@ -54,8 +54,12 @@ def main():
     if os.getppid() != 1:
         command = make_isolated_command(sys.executable, "-m", __spec__.name, *sys.argv[1:])
         os.execvp(command[0], command)
-    cluster = NamespaceCluster(Path(sys.argv[1]), worker_count=6, slot_count=1)
+    cluster = NamespaceCluster(Path(sys.argv[1]), worker_count=8, slot_count=1)
+    command = [sys.executable, Path(__file__).with_name("late_accept_program.py")]
+    healthy_job_id = cluster.submit_program("--ranks", 2, "--max-attempts", 1, "--", *command)
     print(json.dumps(measure_abort_seconds(cluster)))
+    healthy_job = cluster.wait_for_job(healthy_job_id)
+    assert healthy_job["state"] == "succeeded", healthy_job["error_message"]
 
 
 if __name__ == "__main__":

@@ -75,6 +75,17 @@ TEST_F(StarvationTest, ReadyReservationTakesTheSlotsOnlyOfItsUsersUnreadyOne) {
   expect_gang_start(submit_gang({.rank_count = 4, .reserves_slots = true}, {.user = "scan"}));
 }
 
+TEST_F(StarvationTest, ReadyReservationEvictsNoTaskOfAnEarlierOne) {
+  add_workers({4});
+  const StageKey producer = add_job();
+  scheduler_.request_gang({producer.job_id, 1}, {.rank_count = 4, .is_ready = false, .reserves_slots = true});
+  make_decisions();
+  scheduler_.set_task_demand(producer, 2);
+  make_decisions();
+  submit_gang({.rank_count = 4, .reserves_slots = true});
+  EXPECT_THAT(make_decisions().evictions, IsEmpty());
+}
+
 TEST_F(StarvationTest, OnlyAHigherPriorityPrecedesARetry) {
   add_workers({2});
   const StageKey running = expect_gang_start(submit_gang({2})).stage;

@@ -19,14 +19,10 @@ void WitnessTable::remove_worker(WorkerId worker_id) {
 
 std::optional<proto::WitnessList> WitnessTable::take_update(WorkerId worker_id) {
   if (!updated_worker_ids_.insert(worker_id).second) return std::nullopt;
-  std::vector<const proto::WorkerAddress*> local_workers;
-  std::vector<const proto::WorkerAddress*> remote_workers;
-  const std::string& host = addresses_.at(worker_id).host();
+  std::vector<const proto::WorkerAddress*> candidates;
   for (const auto& [other_id, address] : addresses_) {
-    if (other_id != worker_id) (address.host() == host ? local_workers : remote_workers).push_back(&address);
+    if (other_id != worker_id) candidates.push_back(&address);
   }
-  // The workers of one host are cut off together.
-  const auto& candidates = remote_workers.empty() ? local_workers : remote_workers;
   const size_t count = std::min(candidates.size(), kMaximumWitnessCount);
   proto::WitnessList list;
   // Consecutive identifiers often share a rack, so the sample is evenly spaced.

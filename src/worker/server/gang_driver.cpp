@@ -194,7 +194,7 @@ class GangDriver final : public GangHost {
     launch.environment["LOCKSTEP_ATTEMPT_NUMBER"] = std::to_string(machine_.launch().attempt_number());
     if (!definition.program().uses_runtime() &&
         count_host_ranks(machine_.launch()) < machine_.topology().rank_count())
-      library_connections_.emplace(machine_, [this] { return list_running_pids(); });
+      library_connections_.emplace(context_.loop, machine_, [this] { return list_running_pids(); });
     const auto create_launcher =
         definition.program().uses_runtime() ? create_template_launcher : create_plain_launcher;
     launcher_ = create_launcher(std::move(launch));

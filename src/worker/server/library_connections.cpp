@@ -1,5 +1,7 @@
 #include "worker/server/library_connections.h"
 
+#include <set>
+
 #include "common/log.h"
 #include "net/endpoint.h"
 #include "process/process_inspection.h"
@@ -7,12 +9,26 @@
 
 namespace lockstep {
 
-LibraryConnections::LibraryConnections(GangMachine& machine,
+LibraryConnections::LibraryConnections(EventLoop& loop, GangMachine& machine,
                                        std::function<std::vector<pid_t>()> list_rank_pids)
-    : machine_(machine),
+    : loop_(loop),
+      machine_(machine),
       list_rank_pids_(std::move(list_rank_pids)),
       local_addresses_(list_interface_addresses()) {
   for (const std::string& address : local_addresses_) machine.add_local_address(address);
+}
+
+bool LibraryConnections::probe_path(const std::string& address, uint32_t node_index, Duration timeout) {
+  PathProbe& probe = path_probes_[address];
+  if (probe.operation) return probe.is_answered;
+  const auto port = static_cast<uint16_t>(machine_.launch().nodes(node_index).address().gang_port());
+  probe.operation =
+      connect_tcp(loop_, {address, port}, timeout, [&probe](const Result<FileDescriptor>& socket) {
+        // The peer's worker may listen only on another of its machine's addresses.
+        probe.is_answered =
+            socket.ok() || socket.status().message().ends_with(std::generic_category().message(ECONNREFUSED));
+      });
+  return false;
 }
 
 std::optional<uint32_t> LibraryConnections::find_stalled_connection(Duration active_time, Duration timeout) {
@@ -26,14 +42,23 @@ std::optional<uint32_t> LibraryConnections::find_stalled_connection(Duration act
   }
   std::erase_if(connections_, [&](const auto& entry) { return !sockets->contains(entry.first); });
   std::map<uint64_t, uint32_t> stalled_node_indices;
+  std::set<std::string> probed_addresses;
   for (const auto& [inode, socket] : *sockets) {
     const std::optional<uint32_t> node_index = machine_.find_node_with_address(socket.peer_address);
     if (!node_index || std::ranges::count(local_addresses_, socket.peer_address) > 0) continue;
     ConnectionProgress& progress = connections_[inode];
     progress.add_sample(socket.sample, active_time);
+    // A listener with a full accept queue ignores the SYN or what follows it, which is no cut.
+    if (socket.sample.acknowledged_size_bytes <= 1 && progress.get_stall_duration() >= timeout / 4) {
+      probed_addresses.insert(socket.peer_address);
+      if (probe_path(socket.peer_address, *node_index, timeout)) progress = {};
+    }
     if (progress.get_stall_duration() > Duration{}) next_sample_time_ = active_time;
     if (progress.get_stall_duration() >= timeout) stalled_node_indices[inode] = *node_index;
   }
+  std::erase_if(path_probes_, [&](const auto& entry) {
+    return entry.second.is_answered || !probed_addresses.contains(entry.first);
+  });
   if (stalled_node_indices.empty()) return std::nullopt;
   for (const pid_t pid : list_rank_pids_()) {
     for (const uint64_t inode : list_socket_inodes(pid)) {

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "health/driver/connection_progress.h"
+#include "net/tcp.h"
 
 namespace lockstep {
 
@@ -15,16 +16,27 @@ class GangMachine;
 class LibraryConnections {
  public:
   /// Passes this machine's addresses to `machine`. `list_rank_pids` returns the local ranks that run.
-  LibraryConnections(GangMachine& machine, std::function<std::vector<pid_t>()> list_rank_pids);
+  LibraryConnections(EventLoop& loop, GangMachine& machine,
+                     std::function<std::vector<pid_t>()> list_rank_pids);
 
   /// Like GangHost::find_stalled_connection.
   std::optional<uint32_t> find_stalled_connection(Duration active_time, Duration timeout);
 
  private:
+  struct PathProbe {
+    PendingOperation operation;
+    bool is_answered = false;
+  };
+
+  /// Returns whether the worker's own connection to `address` has been accepted or refused.
+  bool probe_path(const std::string& address, uint32_t node_index, Duration timeout);
+
+  EventLoop& loop_;
   const GangMachine& machine_;
   std::function<std::vector<pid_t>()> list_rank_pids_;
   std::vector<std::string> local_addresses_;
   std::map<uint64_t, ConnectionProgress> connections_;  ///< By inode number, also those of other programs.
+  std::map<std::string, PathProbe> path_probes_;        ///< By address.
   Duration next_sample_time_{};
   bool has_logged_error_ = false;
 };
