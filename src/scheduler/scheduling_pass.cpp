@@ -123,7 +123,8 @@ class SchedulingPass {
   uint64_t count_usable_slots(const WaitingGang& gang) const {
     const std::span<const WorkerTier> tiers = gang.job->pool->tiers;
     // A gang that has had its slots does not wait for other jobs again.
-    const bool starts_at_once = gang.request.is_ready && (gang.request.is_retry || gang.was_complete);
+    const bool starts_at_once =
+        gang.request.is_ready && (gang.request.is_retry || gang.was_complete || gang.request.shrinks_at_once);
     uint64_t count = starts_at_once
                          ? count_obtainable_slots(gang, {workers_, tiers.first(1), later_reservations_})
                          : count_capacity_slots(gang, workers_, tiers.first(1));

@@ -68,6 +68,9 @@ struct GangRequest {
   /// A gang with a minimum shrinks instead of using a degraded worker of at least this severity.
   uint32_t shrink_severity = std::numeric_limits<uint32_t>::max();
   RankResources rank_resources;
+  /// A ready gang with a minimum does not wait for other jobs' slots, as if its reservation had been
+  /// complete.
+  bool shrinks_at_once = false;
 };
 
 /// The waiting tasks of a stage that have failed before, and the workers on which they failed.

@@ -1,6 +1,9 @@
 """Scans with default settings on a cluster that other work fills."""
 
+import contextlib
 import time
+
+import pytest
 
 from support.cluster import REPOSITORY_DIRECTORY, wait_until
 from support.python_client import connect_test_module
@@ -66,3 +69,27 @@ def test_later_scan_passes_one_with_a_blocked_rank(start_cluster, start_detector
     (tmp_path / "release").touch()
     for scan in pipeline.wait_for_scans(2):
         assert scan["state"] == "succeeded" and "user code" not in scan["warning"]
+
+
+KEEPS_ITS_SIZE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it needs minimum_ranks")
+
+
+@pytest.mark.parametrize("has_own_solver", [False, pytest.param(True, marks=KEEPS_ITS_SIZE)])
+def test_default_scan_shrinks_to_the_slots_that_another_gang_leaves(
+    start_cluster, start_detector, small_scan, tmp_path, has_own_solver
+):
+    def list_attempts():
+        return cluster.get_job(pipeline.get_status()["scans"][0]["job_id"])["stages"][-1]["attempts"]
+
+    cluster, detector = start_cluster(worker_count=2, slot_count=5), start_detector()
+    cluster.wait_for_running_attempt(cluster.submit_program("--ranks", 8, "--", "sleep", 600))
+    settings = small_scan.get_settings(detector=detector.address, rounds=2)
+    del settings["ranks"]
+    if has_own_solver:
+        settings["solver"] = f"{REPOSITORY_DIRECTORY}/examples/numpy_solver.py:solve_scan"
+    pipeline = Pipeline(cluster, tmp_path, settings)
+    detector.send_series(1)
+    pipeline.wait_for_frames(100)
+    with contextlib.suppress(TimeoutError):
+        wait_until(list_attempts, timeout_seconds=3 if has_own_solver else 90)
+    assert [len(attempt["ranks"]) for attempt in list_attempts()] in ([1], [2])

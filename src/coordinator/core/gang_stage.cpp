@@ -73,7 +73,8 @@ void GangStage::request_slots() {
                       .minimum_rank_count = spec_.minimum_rank_count(),
                       // This and every worse defect delays all ranks.
                       .shrink_severity = proto::WORKER_DEFECT_SLOW_PROCESSOR,
-                      .rank_resources = get_rank_resources(spec_)};
+                      .rank_resources = get_rank_resources(spec_),
+                      .shrinks_at_once = spec_.defers_reservation()};
   health_monitor_.set_reservation_testing(request.reserves_slots && !is_readable);
   connection_preparer_.set_enabled(request.reserves_slots && !is_readable);
   if (request.is_ready || request.reserves_slots) {
