@@ -121,10 +121,36 @@ def test_pipeline_page_shows_every_scan(cluster, browser, tmp_path):
     assert (succeeded["State"], succeeded["Frames"], succeeded["Missing"]) == ("succeeded", "97", "3")
     assert re.fullmatch(r"[0-9.]+ m?s", succeeded["Time to result"])
     assert browser.execute_script(COUNT_PREVIEW_LEVELS)[0] > 10
+    assert succeeded["Rejected"] == "0"
+    browser.get(f"{link.partition('#')[0]}#job={statuses[0]['job_id']}")
+    wait_until(lambda: re.search(r"(?i)expected frames\s*100\s*missing frames\s*3", get_page_text(browser)))
 
     run_lockstep("cluster", "add-user", "--directory", cluster.directory, "other")
     other_url = ClusterClient(cluster.directory / "users/other/client.toml").get_status()["dashboard_url"]
     assert json.loads(fetch_resource(other_url, f"api/streams?prefix={pipeline.name}/")[1])["streams"] == []
+
+
+def test_pipeline_page_agrees_with_the_status(cluster, browser, tmp_path):
+    url = cluster.get_status()["dashboard_url"]
+    with contextlib.closing(ScriptedDetector(SmallScan.write_files(tmp_path).read_frames())) as detector:
+        pipeline = Pipeline(cluster, tmp_path, {"detector": detector.address})
+        detector.send_series(1, range(60))
+        wait_until(lambda: [scan["state"] for scan in pipeline.get_status()["scans"]] == ["stored"])
+        detector.send_frames(1, range(50, 90))
+        detector.socket.send(b"no message")
+        browser.get(f"{url}&pipeline={pipeline.name}")
+        wait_for_texts(browser, "only 90 of 100 frames are stored", "1 malformed", "running")
+    cluster.run("job", "cancel", pipeline.job_id)
+    wait_for_texts(browser, "stopped", "the job was cancelled")
+    cluster.submit_program("--ranks", 1, "--name", f"pipeline {pipeline.name}", "--", "true")
+    browser.get(url)
+    wait_for_texts(browser, "Scans of", "succeeded")
+    row = browser.execute_script("return document.querySelector('[href*=pipeline]').closest('tr').innerText")
+    assert row.split()[-1] == "cancelled"
+    browser.get(f"{url}&job=abc")
+    wait_for_texts(browser, '"abc" is not a job ID')
+    browser.get(f"{url}%E2%80%A6")
+    wait_for_texts(browser, "the access token has an invalid character")
 
 
 @pytest.mark.parametrize("fault", ["kill_node", "pause_node"])

@@ -25,6 +25,10 @@ function openCoordinator(address) {
 
 /** Throws the server's message after an error. Navigates to the leader if this coordinator is a standby. */
 export async function fetchResource(path) {
+  if (/[^ -~]/.test(getAccessToken())) {
+    throw Object.assign(new Error("the access token has an invalid character; open the URL from `lockstep status`"),
+                        {status: 401});
+  }
   const options = {
     headers: {Authorization: `Bearer ${getAccessToken()}`},
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS),
@@ -36,7 +40,7 @@ export async function fetchResource(path) {
   if (response.ok) return response;
   const leaderAddress = response.headers.get("X-Leader-Address");
   if (leaderAddress) openCoordinator(leaderAddress);
-  throw Object.assign(new Error(await response.text()), {status: response.status});
+  throw Object.assign(new Error(await response.text() || `HTTP status ${response.status}`), {status: response.status});
 }
 
 export async function fetchJson(path) {

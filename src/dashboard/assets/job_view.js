@@ -6,12 +6,12 @@ import {
   formatDuration, formatNumber, formatPercentage,
 } from "./dom.js";
 import {createMetricPlot, loadPreview} from "./figures.js";
-import {createPipelineLink} from "./pipeline_view.js";
+import {createPipelineLink, loadScanCounts} from "./pipeline_view.js";
 
 const PLOTTED_METRIC_PATTERN = /(error|loss)$/;
 const MAXIMUM_LOG_LINE_COUNT = 1000;
 
-function createSummary(job) {
+function createSummary(job, scanCounts) {
   return createElement("section", {},
     createElement("h1", {}, `Job ${job.job_id}: ${job.name}`),
     createDefinitionList([
@@ -20,6 +20,7 @@ function createSummary(job) {
       ["Priority", job.priority],
       ["Slots", formatNumber(job.used_slot_count)],
       ["Duration", formatDuration((job.end_time || job.time) - job.submit_time)],
+      ...scanCounts,
     ]),
     createPipelineLink(job),
     job.wait_reason && createElement("p", {}, job.wait_reason),
@@ -122,7 +123,7 @@ export async function loadJobView(jobId) {
   const job = await fetchJson(`jobs/${jobId}`);
   const liveSections = await Promise.all(job.stages.map((stage, index) => loadLiveSection(job, stage, index)));
   return [
-    createSummary(job),
+    createSummary(job, await loadScanCounts(job)),
     ...liveSections.filter((section) => section !== null),
     createStageList(job),
     createTimeline(job),

@@ -11,7 +11,9 @@ const REFRESH_INTERVAL_MILLISECONDS = 1000;
 const displayedView = {fragment: null, updateTime: 0};
 
 function loadView(parameters) {
-  if (parameters.has("job")) return loadJobView(Number(parameters.get("job")));
+  const jobId = parameters.get("job");
+  if (jobId !== null && !/^\d{1,15}$/.test(jobId)) throw new Error(`"${jobId}" is not a job ID`);
+  if (jobId !== null) return loadJobView(Number(jobId));
   return parameters.has("pipeline") ? loadPipelineView(parameters.get("pipeline")) : loadOverview();
 }
 

@@ -5,7 +5,7 @@ import {
   createDefinitionList, createElement, createLegend, createSection, createStateLabel, createTable,
   formatDuration, formatNumber, formatPercentage,
 } from "./dom.js";
-import {createPipelineLink} from "./pipeline_view.js";
+import {createPipelineLink, listPipelineJobs} from "./pipeline_view.js";
 
 // Consecutive multiples of the golden angle are distant hues.
 const HUE_STEP_DEGREES = 137.5;
@@ -34,9 +34,8 @@ function createSummary({metrics, coordinator_count, replication_factor}) {
   ]));
 }
 
-function createPipelineList({jobs}) {
-  const latestJobs = new Map(jobs.filter(createPipelineLink).map((job) => [job.name, job]));
-  const rows = [...latestJobs.values()].map((job) => [createPipelineLink(job), job.user, createStateLabel(job.state)]);
+function createPipelineList({pipelineJobs}) {
+  const rows = pipelineJobs.map((job) => [createPipelineLink(job), job.user, createStateLabel(job.state)]);
   return createSection("Pipelines", createTable(["Pipeline", "User", "Job state"], rows, "No pipeline runs."));
 }
 
@@ -105,6 +104,7 @@ function createJobList({jobs, time}) {
 
 export async function loadOverview() {
   const overview = await fetchJson("overview");
+  overview.pipelineJobs = await listPipelineJobs(overview.jobs);
   return [createSummary, createPipelineList, createSlotBar, createWorkerGrid, createQueue, createJobList]
     .map((createPart) => createPart(overview));
 }

@@ -1,20 +1,52 @@
-// A detector pipeline's scans, from the attributes of their streams (docs/formats/stored-scan.md).
+// A detector pipeline's state and scans.
 
 import {fetchJson} from "./api.js";
 import {
   createDefinitionList, createElement, createSection, createStateLabel, createTable, formatDuration, formatNumber,
 } from "./dom.js";
 import {loadPreviewCanvas} from "./figures.js";
+import {countFrames, findJob, listStreams, loadPipelineState, parseScans} from "./pipeline_state.js";
 
 const JOB_NAME_PREFIX = "pipeline ";
 const MAXIMUM_SCAN_COUNT = 50;
 
 // The preview of the phase, or null, of each job that has ended. It no longer changes.
 const finalPreviews = new Map();
+// By job ID, whether the job runs a pipeline's services.
+const verifiedJobs = new Map();
+
+/** Any user can give a job a pipeline's name. */
+function isPipelineJob(job) {
+  return job.name.startsWith(JOB_NAME_PREFIX) &&
+    job.stages.some(({kind, name}) => kind === "service" && name === "control");
+}
+
+/** Returns the latest job of each user's pipelines. `jobs` need no stages. */
+export async function listPipelineJobs(jobs) {
+  const candidates = jobs.filter(({name}) => name.startsWith(JOB_NAME_PREFIX));
+  for (const {job_id} of candidates.filter(({job_id}) => !verifiedJobs.has(job_id))) {
+    const job = await findJob(job_id);
+    verifiedJobs.set(job_id, job !== null && isPipelineJob(job));
+  }
+  const pipelineJobs = candidates.filter(({job_id}) => verifiedJobs.get(job_id));
+  return [...new Map(pipelineJobs.map((job) => [JSON.stringify([job.name, job.user]), job])).values()];
+}
+
+/** Returns the definitions that the page of `job` shows about the pipeline's scan that it reconstructs. */
+export async function loadScanCounts(job) {
+  const [, scanName] = job.name.match(/^reconstruct ([^/]+\/\d[^/]*)/) ?? [];
+  if (!scanName) return [];
+  const {streams} = await fetchJson(`streams?${new URLSearchParams({prefix: scanName})}`);
+  const [scan] = parseScans(streams.filter(({name}) => name === scanName));
+  if (scan?.["job_id.value"] !== job.job_id) return [];
+  const {expected, missing} = countFrames(scan);
+  return [["Expected frames", expected], ["Missing frames", missing]]
+    .flatMap(([term, count]) => count === null ? [] : [[term, formatNumber(count)]]);
+}
 
 /** Returns null unless `job` runs a pipeline's services. */
 export function createPipelineLink(job) {
-  if (!job.name.startsWith(JOB_NAME_PREFIX)) return null;
+  if (!(verifiedJobs.get(job.job_id) ?? isPipelineJob(job))) return null;
   const pipeline = job.name.slice(JOB_NAME_PREFIX.length);
   return createElement("a", {href: `#${new URLSearchParams({pipeline})}`}, `Scans of ${pipeline}`);
 }
@@ -25,21 +57,6 @@ function compareArrival(first, second) {
   // `sources` is a list of [gateway ID, source]. The messages of one read from a socket have the same time.
   const getSequenceNumber = (scan) => scan.sources?.[0]?.[1].first_sequence_number ?? 0;
   return getStartTime(first) - getStartTime(second) || getSequenceNumber(first) - getSequenceNumber(second);
-}
-
-async function listScans(pipelineName) {
-  const streams = [];
-  let firstName = "";
-  do {
-    const page = await fetchJson(`streams?${new URLSearchParams({prefix: `${pipelineName}/`, first: firstName})}`);
-    streams.push(...page.streams);
-    firstName = page.next_name;
-  } while (firstName !== "");
-  const scans = streams.flatMap(({attributes, ...stream}) => {
-    const key = Object.keys(attributes).filter((name) => name.startsWith("status/")).sort().at(-1);
-    return key ? [{...JSON.parse(attributes[key]), ...stream}] : [];
-  });
-  return scans.sort((first, second) => compareArrival(second, first)).slice(0, MAXIMUM_SCAN_COUNT);
 }
 
 function getScanState(scan) {
@@ -71,24 +88,22 @@ async function loadPicture(jobId) {
   }
 }
 
-function countMissingFrames(scan) {
-  if (scan.result?.is_delivered) return scan.result.frame_counts.missing;
-  // record_count belongs to the stream of version 1.
-  if (!scan.seal_time || !scan.announced_frame_count || scan.version > 1) return null;
-  return Math.max(0, scan.announced_frame_count - scan.record_count);
-}
-
 async function loadScanRow(scan) {
   const jobId = scan["job_id.value"];
   const result = scan.result?.is_delivered ? scan.result : null;
-  const missingCount = countMissingFrames(scan);
-  const warnings = (result ?? scan).warnings ?? [];
+  const {expected, stored, rejected, missing} = countFrames(scan);
+  const warnings = [
+    ...(result ?? scan).warnings ?? [],
+    !result && missing > 0 && `only ${stored} of ${expected} frames are stored`,
+    !result && scan.is_provisional && scan.is_finished && "provisional: a gateway may hold further input",
+  ].filter(Boolean);
   return [
     jobId > 0 ? createElement("a", {href: `#job=${jobId}`}, scan.name) : scan.name,
     createStateLabel(getScanState(scan)),
     jobId > 0 && await loadPicture(jobId),
-    formatNumber(result ? result.frame_counts.expected - missingCount : scan.record_count),
-    missingCount !== null && createElement("span", {class: missingCount > 0 ? "failure" : ""}, missingCount),
+    formatNumber(stored),
+    rejected !== null && formatNumber(rejected),
+    missing !== null && createElement("span", {class: missing > 0 ? "failure" : ""}, missing),
     result?.scan_to_result_seconds > 0 && formatDuration(result.scan_to_result_seconds),
     [Boolean(scan.error) && createElement("div", {class: "failure"}, scan.error),
      warnings.map((warning) => createElement("div", {class: "warning"}, warning))],
@@ -96,14 +111,20 @@ async function loadScanRow(scan) {
 }
 
 export async function loadPipelineView(pipelineName) {
-  const scans = await listScans(pipelineName);
+  const streams = await listStreams(`${pipelineName}/`);
+  const pipeline = await loadPipelineState(pipelineName, streams);
+  const scans = parseScans(streams).sort((first, second) => compareArrival(second, first))
+    .slice(0, MAXIMUM_SCAN_COUNT);
   const rows = [];
   for (const scan of scans) rows.push(await loadScanRow(scan));
   const states = scans.map(getScanState);
   const counts = [...new Set(states)].sort().map((state) => [state, states.filter((other) => other === state).length]);
-  const headings = ["Scan", "State", "Phase", "Frames", "Missing", "Time to result", "Problems"];
+  const headings = ["Scan", "State", "Phase", "Frames", "Rejected", "Missing", "Time to result", "Problems"];
   return [
-    createElement("section", {}, createElement("h1", {}, `Pipeline ${pipelineName}`), createDefinitionList(counts)),
+    createElement("section", {}, createElement("h1", {}, `Pipeline ${pipelineName}`),
+      createDefinitionList([...(pipeline ? [["State", createStateLabel(pipeline.state)]] : []), ...counts]),
+      (pipeline?.errors ?? []).map((error) => createElement("p", {class: "failure"}, error)),
+      (pipeline?.warnings ?? []).map((warning) => createElement("p", {class: "warning"}, warning))),
     createSection("Newest scans", createTable(headings, rows, "The pipeline has no scans that you may read.")),
   ];
 }
