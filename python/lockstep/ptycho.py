@@ -18,6 +18,7 @@ from .errors import DeadlineExceededError, InvalidArgumentError, LockstepError, 
 __all__ = ["Frame", "Geometry", "Pipeline", "Scan", "Solution", "StoredScan", "start_pipeline"]
 
 POLL_INTERVAL_SECONDS = 0.25
+FINAL_SCAN_STATES = ("succeeded", "failed", "stored")
 
 
 class StoredScan:
@@ -82,9 +83,8 @@ class Pipeline:
         status = _run_pipeline_command(self._client, "status", self.name, "--limit=0")
         while True:
             for scan in status["scans"]:
-                # A new scan can have the name of a deleted one.
-                version = (scan["name"], scan["creation_time"], scan["version"], scan["state"])
-                if scan["state"] in ("succeeded", "failed", "stored") and version not in seen_versions:
+                version = (_identify_scan(scan), scan["version"], scan["state"])
+                if scan["state"] in FINAL_SCAN_STATES and version not in seen_versions:
                     seen_versions.add(version)
                     yield scan | {"metadata": self._read_metadata(scan["name"])}
                     deadline = time.monotonic() + timeout_seconds
@@ -95,11 +95,21 @@ class Pipeline:
             if time.monotonic() >= deadline:
                 raise DeadlineExceededError(f"no scan of {self.name} finished within {timeout_seconds} s")
             time.sleep(POLL_INTERVAL_SECONDS)
-            status = self.get_status()
+            status = self._read_next_status(status["scans"])
 
     def stop(self) -> None:
         """Stop receiving, and return when the received scans have finished."""
         _run_pipeline_command(self._client, "stop", self.name)
+
+    def _read_next_status(self, previous_scans: list[dict[str, Any]]) -> dict[str, Any]:
+        """Return a status that omits no scan that is newer than `previous_scans`, or unfinished in them."""
+        status = self.get_status()
+        unfinished_scans = [scan for scan in previous_scans if scan["state"] not in FINAL_SCAN_STATES]
+        required_ids = set(map(_identify_scan, unfinished_scans + previous_scans[-1:]))
+        is_sufficient = required_ids and required_ids <= set(map(_identify_scan, status["scans"]))
+        if "omits_older_scans" in status and (status["state"] == "stopped" or not is_sufficient):
+            return _run_pipeline_command(self._client, "status", self.name, "--limit=0")
+        return status
 
     def _read_metadata(self, scan_name: str) -> dict[str, Any]:
         try:
@@ -111,6 +121,11 @@ class Pipeline:
 def start_pipeline(client: Client, definition_path: PathLike) -> Pipeline:
     """Start the pipeline that a TOML file defines."""
     return Pipeline(client, _run_pipeline_command(client, "start", os.fspath(definition_path))["name"])
+
+
+def _identify_scan(scan: dict[str, Any]) -> tuple[str, float]:
+    """A new scan can have the name of a deleted one."""
+    return scan["name"], scan["creation_time"]
 
 
 def _run_pipeline_command(client: Client, command: str, *operands: str) -> dict[str, Any]:

@@ -79,9 +79,17 @@ TEST(JsonPositionParserTest, ContinuesAfterAMalformedMessage) {
   EXPECT_THAT(parser->parse_input(to_bytes("[]")), IsInputError("not a JSON object"));
   EXPECT_THAT(parser->parse_input(to_bytes(make_nsls2_message(0, "1,2", "1"))),
               IsInputError("x has 2 samples"));
-  EXPECT_THAT(parser->parse_input(to_bytes(make_nsls2_message(0, "null", "1"))),
+  EXPECT_THAT(parser->parse_input(to_bytes(make_nsls2_message(0, "\"NaN\"", "1"))),
               IsInputError("not an array of numbers"));
   EXPECT_EQ(describe_events(parse_inputs(*parser, {make_nsls2_message(1, "1", "2")})), "1:(1000,2000)");
+}
+
+TEST(JsonPositionParserTest, AbsentSampleCostsOnlyItsFrame) {
+  for (const char* samples : {"null,1", "NaN,1", "-Infinity,1"}) {
+    const auto parser = *make_json_position_parser({});
+    EXPECT_EQ(describe_events(parse_inputs(*parser, {make_nsls2_message(0, samples, "5,2")})),
+              "1:(1000,2000)");
+  }
 }
 
 TEST_F(MeasuredDataTest, ReadsMaxIvCapture) {

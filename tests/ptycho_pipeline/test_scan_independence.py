@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import sys
 
 import h5py
 import numpy as np
@@ -130,7 +131,9 @@ def test_deletion_does_not_change_the_next_scan(start_detector, start_pipeline, 
 def test_previous_geometry_is_not_presented_as_the_scans_own(start_detector, start_pipeline, tmp_path):
     detector = start_detector()
     (tmp_path / "solver.py").write_text(METADATA_SOLVER)
-    pipeline = start_pipeline(detector=detector.address, distance=2.0, solver="solver.py:solve_scan", ranks=1)
+    (tmp_path / "python").symlink_to(sys.executable)
+    settings = {"distance": 2.0, "solver": "solver.py:solve_scan", "python": "./python", "ranks": 1}
+    pipeline = start_pipeline(detector=detector.address, **settings)
     detector.send_start(1, user_data={"angle": 30})
     for series_number in (1, 2):
         detector.send_frames(series_number, range(100))
@@ -199,3 +202,19 @@ def test_new_version_keeps_the_result_file_of_another_pipeline(
     detector.send_frames(1, [99])
     scan = wait_for_scan(pipeline, "1-test", version=2)
     assert read_image(path) == other_image and read_image(scan["result_file"]) == expected_image
+
+
+def test_watcher_gets_every_scan_with_its_exact_metadata(start_detector, shared_cluster, tmp_path):
+    detector, user_data = start_detector(), {"encoder": -2**60 - 1, "filters": {}, "operator": None}
+    pipeline = Pipeline(shared_cluster, tmp_path, {"detector": detector.address})
+    with connect_test_module(shared_cluster, __name__) as client:
+        watcher = ptycho.Pipeline(client, pipeline.name)
+        watcher.get_status = lambda: shared_cluster.run_json("pipeline", "status", pipeline.name, "--limit=2")
+        scans = watcher.watch_scans(60)
+        detector.send_start(0, user_data=user_data)
+        detector.send_frames(0, range(100))
+        metadata = next(scans)["metadata"]
+        for series_number in range(1, 6):
+            detector.send_series(series_number, [0])
+        watcher.stop()
+        assert (len(list(scans)), {key: metadata.get(key, "absent") for key in user_data}) == (5, user_data)

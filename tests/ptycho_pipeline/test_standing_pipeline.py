@@ -260,6 +260,8 @@ def test_scan_survives_the_leader_and_the_worker_of_its_gateway(
         ("name = ", "line 1"),
         ('name = "a"', "detector is required"),
         ('name = "a"\ndetector = "eiger"\nranks = 0', "ranks"),
+        ('name = "a"\nretention_days = nan', "line 2: retention_days: expected a finite number"),
+        ('name = "a"\ndetector = "eiger"\ndistance = 0', "distance"),
     ],
 )
 def test_invalid_definition_names_the_cause(tmp_path, text, expected_error):

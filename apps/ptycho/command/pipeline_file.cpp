@@ -3,6 +3,8 @@
 
 #include <toml++/toml.h>
 
+#include <cmath>
+
 #include "ptycho/command/command_options.h"
 #include "ptycho/command/shared_options.h"
 #include "ptycho/formats/files/file_io.h"
@@ -28,6 +30,8 @@ Status append_arguments(const std::string& option, const toml::node& node,
   std::string text = node.value_or("");
   if (node.is_boolean()) text = fmt::format("{}", node.ref<bool>());
   if (node.is_integer()) text = fmt::format("{}", node.ref<int64_t>());
+  if (node.is_floating_point() && !std::isfinite(node.ref<double>()))
+    return make_input_error("expected a finite number");
   if (node.is_floating_point()) text = fmt::format("{}", node.ref<double>());
   if (text.empty()) return make_input_error("expected a nonempty string, a number, a boolean or an array");
   arguments.push_back(option.empty() ? text : option + "=" + text);
@@ -58,8 +62,13 @@ Result<PipelineOptions> parse_pipeline(std::string_view text) {
   parser.add_option("--output-directory", options.output_directory);
   parser.add_flag("--reuse-probe", options.reuses_probe);
   parser
-      .add_option_function<double>(
-          "--retention-days", [&](double days) { options.retention = from_seconds(days * kSecondsPerDay); })
+      .add_option_function<double>("--retention-days",
+                                   [&](double days) {
+                                     if (std::isnan(days))
+                                       throw CLI::ValidationError("retention_days",
+                                                                  "expected a finite number");
+                                     options.retention = from_seconds(days * kSecondsPerDay);
+                                   })
       ->check(CLI::Range(1 / kSecondsPerDay, kMaximumRetentionDays));
   add_concurrent_scans_option(parser, options.concurrent_scan_count);
   add_pipeline_options(parser, options);
@@ -90,6 +99,7 @@ Result<PipelineOptions> read_pipeline_file(const std::filesystem::path& path) {
                       &options->output_directory, &code.solver.file_path, &code.filter.file_path}) {
     if (!entry->empty()) *entry = directory / *entry;
   }
+  if (code.interpreter.find('/') != std::string::npos) code.interpreter = directory / code.interpreter;
   if (!options->positions.empty() && !is_position_url(options->positions))
     options->positions = directory / options->positions;
   return options;

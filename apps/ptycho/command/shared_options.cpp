@@ -41,9 +41,11 @@ void add_geometry_options(CLI::App& command, GeometryOptions& options) {
   command
       .add_option("--crop", options.crop_size, "The side of the square around the beam; 0 keeps the frame")
       ->check(CLI::Range(0u, kMaximumFrameSide));
-  command.add_option("--energy", options.photon_energy_ev, "The photon energy in eV");
-  command.add_option("--distance", options.detector_distance, "From the sample to the detector, in m");
-  command.add_option("--pixel-size", options.pixel_size, "Of the detector, in m");
+  command.add_option("--energy", options.photon_energy_ev, "The photon energy in eV")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--distance", options.detector_distance, "From the sample to the detector, in m")
+      ->check(CLI::PositiveNumber);
+  command.add_option("--pixel-size", options.pixel_size, "Of the detector, in m")->check(CLI::PositiveNumber);
   command
       .add_option_function<std::pair<double, double>>(
           "--beam-center",
@@ -64,7 +66,8 @@ void add_filter_options(CLI::App& command, ReconstructionOptions& options) {
   command.add_option("--saturation-value", filter.saturation_value, "The largest valid pixel value");
   command.add_option("--maximum-saturated-fraction", filter.maximum_saturated_fraction,
                      "A frame with more saturated pixels is rejected");
-  command.add_option("--skip-frames", filter.skipped_frame_count, "The number of leading frames to reject");
+  command.add_option("--skip-frames", filter.skipped_frame_count, "The number of leading frames to reject")
+      ->check(CLI::NonNegativeNumber);
   command.add_flag("--keep-outliers", options.parameters.solver.screening.keeps_outliers,
                    "Use the pixels and frames that the scan's statistics would exclude");
 }

@@ -73,6 +73,7 @@ cbor_callbacks make_callbacks() {
   callbacks.indef_array_start = set_indefinite_container<Kind::kArray>;
   callbacks.map_start = set_container<Kind::kMap>;
   callbacks.indef_map_start = set_indefinite_container<Kind::kMap>;
+  callbacks.null = [](void* context) { get_token(context).item = {.kind = Kind::kNull}; };
   callbacks.boolean = [](void* context, bool value) {
     get_token(context).item = {.kind = Kind::kBoolean, .integer = value};
   };

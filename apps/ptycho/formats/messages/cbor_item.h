@@ -9,7 +9,7 @@
 namespace lockstep::ptycho {
 
 struct CborItem {
-  enum class Kind { kOther, kUnsigned, kNumber, kBoolean, kBytes, kText, kArray, kMap, kTag };
+  enum class Kind { kOther, kNull, kUnsigned, kNumber, kBoolean, kBytes, kText, kArray, kMap, kTag };
 
   /// Each accessor returns a kOther item, or nothing, if this item has another kind or lacks the element.
   const CborItem& get_field(std::string_view key) const;

@@ -1,3 +1,5 @@
+#include <cmath>
+
 #include "ptycho/formats/messages/json_message.h"
 #include "ptycho/formats/messages/position_samples.h"
 
@@ -8,6 +10,26 @@ struct Channel {
   uint64_t first_sample_index;
   const Json& samples;
 };
+
+/// Python's json module writes a number that is not finite as a word that JSON lacks.
+std::string replace_non_finite_numbers(std::string_view text) {
+  constexpr std::string_view kWords[] = {"NaN", "Infinity", "-Infinity"};
+  std::string replaced;
+  for (bool is_in_string = false; !text.empty();) {
+    const auto word =
+        std::ranges::find_if(kWords, [&](std::string_view entry) { return text.starts_with(entry); });
+    const bool is_replaced = !is_in_string && word != std::end(kWords);
+    const std::string_view token = is_replaced ? *word : text.substr(0, text[0] == '\\' ? 2 : 1);
+    is_in_string ^= token == "\"";
+    replaced += is_replaced ? "null" : token;
+    text.remove_prefix(token.size());
+  }
+  return replaced;
+}
+
+double get_sample(const Channel& channel, size_t index) {
+  return channel.samples[index].is_null() ? NAN : channel.samples[index].get<double>();
+}
 
 /// NSLS-II has an object per channel under "datasets". MAX IV has an array per channel at the top level.
 Result<Channel> find_channel(const Json& message, std::string_view name) {
@@ -23,8 +45,9 @@ Result<Channel> find_channel(const Json& message, std::string_view name) {
     return make_absent_channel_error(name, names);
   }
   const Json& samples = has_datasets ? get_json_field(channel, "data") : channel;
-  if (!samples.is_array() ||
-      !std::ranges::all_of(samples, [](const Json& sample) { return sample.is_number(); })) {
+  if (!samples.is_array() || !std::ranges::all_of(samples, [](const Json& sample) {
+        return sample.is_number() || sample.is_null();
+      })) {
     return make_input_error("channel {} is not an array of numbers", quote_input(name));
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t first_sample_index,
@@ -46,7 +69,8 @@ class JsonPositionParser final : public PositionParser {
 
  private:
   Status parse_message(ByteSpan input, std::vector<PositionEvent>& events) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const Json message, parse_json_object(input));
+    LOCKSTEP_ASSIGN_OR_RETURN(const Json message,
+                              parse_json_object(to_bytes(replace_non_finite_numbers(to_string_view(input)))));
     const std::string_view type =
         get_json_text(message, message.contains("msg_type") ? "msg_type" : "message_type");
     if (type == "data") return parse_data(message, events);
@@ -74,8 +98,7 @@ class JsonPositionParser final : public PositionParser {
     }
     const double factor = options_.metres_per_unit.value_or(1);
     for (size_t index = 0; index < x.samples.size(); ++index) {
-      const Translation sample{x.samples[index].get<double>() * factor,
-                               y.samples[index].get<double>() * factor};
+      const Translation sample{get_sample(x, index) * factor, get_sample(y, index) * factor};
       LOCKSTEP_RETURN_IF_ERROR(averager_.add_sample(x.first_sample_index + index, sample, events));
     }
     for (PositionEvent& event : events) event.series_number = series_number;

@@ -43,10 +43,11 @@ Json convert_to_json(const CborItem& item) {
       for (const CborItem& element : item.children) value.push_back(convert_to_json(element));
       return value;
     case Kind::kMap:
+      if (item.children.empty()) value = Json::object();
       for (size_t index = 0; index < item.children.size(); index += 2) {
         const CborItem& key = item.children[index];
         Json element = convert_to_json(item.children[index + 1]);
-        if (element.is_null()) continue;
+        if (element.is_null() && item.children[index + 1].kind != Kind::kNull) continue;
         value[key.get_number() ? fmt::to_string(*key.get_number()) : std::string(key.get_text())] =
             std::move(element);
       }
