@@ -84,6 +84,12 @@ class ModelSpool {
 
   bool is_empty() const { return next_index_ == messages_.size() && table_.get_report().parts.empty(); }
 
+  /// Returns whether the last message is so old that the controller has drawn its conclusions.
+  bool is_idle() const {
+    return messages_.empty() ||
+           table_.get_report().indexed_until_time > messages_.back().summary.arrival_time + 3;
+  }
+
   Extent compute_extent(size_t scan_index, double until_time = HUGE_VAL) const {
     Extent extent;
     for (const auto& [summary, index] : messages_) {
@@ -213,12 +219,15 @@ class Simulation {
                           std::back_inserter(operations));
       }
     }
+    for (const auto& [index, outcome] : wrong_outcomes_)
+      outcomes_[index] = outcome == 'R' && outcomes_[index] != 'E' ? 'W' : outcome;
     return outcomes_;
   }
 
  private:
   bool is_finished() const {
-    return record_.active_scan_names.empty() && std::ranges::all_of(frame_spools_, &ModelSpool::is_empty);
+    return record_.active_scan_names.empty() && std::ranges::all_of(frame_spools_, &ModelSpool::is_empty) &&
+           std::ranges::all_of(position_spools_, &ModelSpool::is_idle);
   }
 
   void publish_report(size_t index, double time) {
@@ -244,12 +253,17 @@ class Simulation {
     const ScanStatus& scan = operation.scan;
     Outcome outcome{.job_id = {1}, .result = {.is_delivered = true}};
     if (operation.step == Step::kSaveRecord) record_ = operation.record;
+    if (operation.step == Step::kLoadScan) outcome.scans = {statuses_.at(scan.name)};
     if (operation.step == Step::kSealFrames)
       outcome.frame_count = scan.frame_count + streams_[scan.get_stream_name()].size();
     if (operation.step == Step::kStorePositions) {
-      outcome.has_positions = true;
+      if (scan.position_stream_names.empty()) return outcome;
       record_outcome(scan, check_positions(scan));
+      outcome.has_positions = outcomes_[scan.series.number] != 'E';
+      if (!outcome.has_positions) outcome.status = {ErrorCode::kInvalidArgument, "the positions differ"};
     }
+    if (operation.step == Step::kDeliverResult && outcomes_[scan.series.number] == '~')
+      outcome.result.frame_counts.rejected_by_reason["no_position"] = 1;
     if (operation.step == Step::kSaveStatus) {
       (statuses_[scan.name] = scan).is_sealed = scan.seal_time > 0;
       if (scan.is_paired && scan.position_stream_names.empty()) record_outcome(scan, 'E');
@@ -263,8 +277,10 @@ class Simulation {
   }
 
   void record_outcome(const ScanStatus& scan, char outcome) {
-    char& recorded = outcomes_[scan.series.number];
-    if (outcome == 'W' || (recorded != 'W' && recorded != 'w' && recorded != 'U')) recorded = outcome;
+    outcomes_[scan.series.number] = outcome;
+    if (std::string_view("WwUR").find(outcome) == std::string_view::npos) return;
+    char& recorded = wrong_outcomes_[scan.series.number];
+    if (recorded != 'W' && recorded != 'w') recorded = outcome;
   }
 
   bool has_frames(size_t scan_index) const {
@@ -272,22 +288,22 @@ class Simulation {
         frame_spools_, [&](const ModelSpool& spool) { return !spool.compute_extent(scan_index).is_empty(); });
   }
 
-  /// Implements the rule for 'U' in beamline_model.h.
-  bool is_undecidable(size_t scan_index, size_t other_index, uint64_t frame_index) const {
-    if (model_.sends_series_id) return false;
+  /// Returns 'U' or 'R' as defined in beamline_model.h, or else 'W'.
+  char classify_wrong_pairing(size_t scan_index, size_t other_index) const {
+    if (model_.sends_series_id) return 'W';
+    const auto has_no_evidence = [&](double time) {
+      return count_arrived_entries(position_spools_, scan_index, time) == 0 &&
+             count_arrived_entries(frame_spools_, other_index, time) == 0;
+    };
     for (size_t index = 0; index < frame_spools_.size(); ++index) {
       const Extent frames = frame_spools_[index].compute_extent(scan_index);
       const double tolerance = 1 + (frames.last_time - frames.first_time) / (kModelFrameCount - 1);
       const double other_end_time = position_spools_[index].compute_extent(other_index).last_time;
       if (frames.is_empty() || std::abs(other_end_time - frames.last_time) > tolerance) continue;
       const double decision_time = frames.last_time + 2 * tolerance - model_.gateways[index].clock_error;
-      if (count_arrived_entries(position_spools_, scan_index, decision_time) <= frame_index &&
-          (count_arrived_entries(frame_spools_, other_index, decision_time) == 0 ||
-           is_paired_elsewhere(other_index, scan_index))) {
-        return true;
-      }
+      if (has_no_evidence(decision_time)) return has_no_evidence(HUGE_VAL) ? 'U' : 'R';
     }
-    return false;
+    return 'W';
   }
 
   /// Returns the greatest end index that any gateway has of the scan at `time`, which has no clock error.
@@ -297,17 +313,6 @@ class Simulation {
       extent.merge_extent(
           spools[index].compute_extent(scan_index, time + model_.gateways[index].clock_error));
     return extent.end_index;
-  }
-
-  /// Returns whether scan `other_index` has its positions from a gateway with no frame of scan `scan_index`.
-  bool is_paired_elsewhere(size_t other_index, size_t scan_index) const {
-    for (size_t index = 0; index < frame_spools_.size(); ++index) {
-      if (frame_spools_[index].compute_extent(scan_index).is_empty() &&
-          !position_spools_[index].compute_extent(other_index).is_empty()) {
-        return outcomes_[other_index] == '+';
-      }
-    }
-    return false;
   }
 
   char check_positions(const ScanStatus& scan) {
@@ -325,9 +330,13 @@ class Simulation {
     }
     for (const auto& [frame_index, source_index] : scan_indices_by_frame) {
       if (source_index == scan_index && model_.scans[scan_index].missed_trigger_count == 0) continue;
-      return is_undecidable(scan_index, source_index, frame_index) ? 'U'
-             : scan.pairing_warning.empty()                        ? 'W'
-                                                                   : 'w';
+      if (!scan.pairing_warning.empty()) return 'w';
+      const auto concerns_pairing = [](const std::string& warning) {
+        return warning.find("paired") != std::string::npos;
+      };
+      return std::ranges::any_of(scan.warnings, concerns_pairing)
+                 ? classify_wrong_pairing(scan_index, source_index)
+                 : 'W';
     }
     if (scan_indices_by_frame.size() < model_.scans[scan_index].trigger_count) return '~';
     return scan.pairing_warning.empty() ? '+' : '!';
@@ -341,7 +350,8 @@ class Simulation {
   ControllerRecord record_;
   std::map<std::string, ScanStatus> statuses_;
   std::map<std::string, std::vector<const Message*>> streams_;
-  std::string outcomes_;
+  std::string outcomes_;  ///< Of the latest versions.
+  std::map<size_t, char> wrong_outcomes_;
 };
 
 }  // namespace

@@ -49,13 +49,13 @@ struct BeamlineModel {
   bool has_standby = false;
 };
 
-/// Returns a character for each scan: '+' for all its own positions, '!' for those with a warning, '~' for
-/// some of them, 'E' for an error, '?' if it got no answer, and '.' if no frame arrived. If any version of
-/// the scan had a wrong position, the character is 'w' with a warning and 'W' without. 'U' replaces both if
-/// the messages until the decision equal those of a scan that has its own positions: no gateway had the
-/// series' own sample, the other scan's acquisition ended together with the series, and no series lacked that
-/// acquisition. The last holds if no gateway had a frame of the other scan, or if that scan was paired on a
-/// gateway that did not receive this series.
+/// Returns a character for each scan: '+' for all its own positions, '!' for those with a warning about a
+/// late source, '~' for some of them, 'E' for an error, '?' if it got no answer, and '.' if no frame arrived.
+///
+/// If any version of the scan had a wrong position, the character is 'w' with that warning and 'W' without.
+/// There are two exceptions, in both of which the other scan's acquisition ended together with the series,
+/// and the scan had a warning. 'U': nothing ever arrived of the series' own acquisition or of the other
+/// series. 'R': those messages arrived only after the decision, and a later version withdrew the result.
 std::string run_beamline_model(const BeamlineModel& model);
 
 }  // namespace lockstep::ptycho

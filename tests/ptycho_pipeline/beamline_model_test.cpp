@@ -1,5 +1,6 @@
 #include "ptycho_pipeline/beamline_model.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -131,6 +132,39 @@ TEST(BeamlineModelTest, PositionsSentInAdvanceNeedASeriesId) {
   }
 }
 
+TEST(BeamlineModelTest, WarningAboutALateSourceLastsUntilAPause) {
+  BeamlineModel model = make_regular_model(60, 4, 6);
+  model.scans[1].has_acquisition = false;
+  model.scans.back().start_time += 60;
+  EXPECT_EQ(run_beamline_model(model), "+E" + std::string(57, '!') + "+");
+}
+
+TEST(BeamlineModelTest, SurplusAcquisitionWithdrawsTheScansSinceAnAbsentOne) {
+  BeamlineModel model = make_regular_model(20, 4, 6);
+  model.scans[1].has_acquisition = false;
+  model.scans.back().has_series = false;
+  EXPECT_EQ(run_beamline_model(model), "+" + std::string(18, 'E') + ".");
+}
+
+TEST(BeamlineModelTest, LatePositionsGiveANewVersion) {
+  for (const double cut_time : {14.6, 16.0}) {
+    BeamlineModel model = make_regular_model(1, 4, 0);
+    model.sends_series_id = true;
+    model.position_latency = 4.5;
+    model.gateways[0].faults = {{kPartition, cut_time, 80}};
+    EXPECT_EQ(run_beamline_model(model), "+") << cut_time;
+  }
+}
+
+TEST(BeamlineModelTest, ScanKeepsItsPositionsThroughAPauseBeyondTheIdleTimeout) {
+  for (const bool sends_series_id : {false, true}) {
+    BeamlineModel model = make_regular_model(1, 8, 0);
+    model.sends_series_id = sends_series_id;
+    model.gateways[0].faults = {{kStall, 14, 100}};
+    EXPECT_EQ(run_beamline_model(model), "+") << sends_series_id;
+  }
+}
+
 class ModelGenerator {
  public:
   explicit ModelGenerator(uint32_t seed) : generator_(seed) {}
@@ -219,8 +253,9 @@ void check_seed(uint32_t seed, std::map<char, int>& counts) {
 TEST(BeamlineModelTest, NoSeriesGetsOtherPositionsUnderRareCombinationsOfFaults) {
   std::map<char, int> counts;
   for (const uint32_t seed :
-       {8309,  11461, 13849, 19012, 22765, 27845,  36152,  37929,  39924,  49881,  50239, 71957,
-        78607, 92129, 42629, 46219, 80542, 203136, 222282, 274708, 400564, 428055, 479205})
+       {8309,  11461, 13849, 19012, 22765, 27845,  36152,  37929,  39924,  49881,  50239,  71957,
+        78607, 92129, 42629, 46219, 80542, 203136, 222282, 274708, 400564, 428055, 479205, 27933,
+        28153, 28177, 31971, 32067, 53918, 56726,  65585,  71860,  76112,  77509,  109571})
     check_seed(seed, counts);
   EXPECT_EQ(counts['U'], 0);
 }
@@ -249,13 +284,38 @@ TEST(BeamlineModelTest, RefusesADelayedCopyIfTheStandbyHasTheSeriesWithoutSample
   EXPECT_EQ(outcomes.find_first_of("WwU?"), std::string::npos) << outcomes;
 }
 
-TEST(BeamlineModelTest, SeriesIdResolvesTheUndecidableCombinations) {
+TEST(BeamlineModelTest, MessagesOfAnotherGatewayOrOfALaterTimeRefuteAPairing) {
   for (const uint32_t seed : {405905, 423133}) {
     BeamlineModel model = generate_model_with_standby(seed);
-    EXPECT_EQ(std::ranges::count(run_beamline_model(model), 'U'), 1) << seed;
+    EXPECT_EQ(run_beamline_model(model).find_first_of("WwU?"), std::string::npos) << seed;
     model.sends_series_id = true;
     EXPECT_EQ(run_beamline_model(model).find_first_not_of("+E"), std::string::npos) << seed;
   }
+}
+
+// Known issue: these messages equal those of one correct scan.
+TEST(BeamlineModelTest, DelayedAcquisitionDoesNotReplaceAnAbsentOne) {
+  BeamlineModel model = make_regular_model(2, 4, 6);
+  model.batch_size = kModelFrameCount;
+  model.scans[0].has_series = model.scans[1].has_acquisition = false;
+  model.gateways[0].faults = {{kStall, 13, 20, false, true}};
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_beamline_model(model), ".E"), ".U");
+}
+
+// Known issue: a source that falls one scan behind sends the messages of this model too.
+TEST(BeamlineModelTest, SourceThatFallsAScanBehindFailsTheLaterScans) {
+  BeamlineModel model = make_regular_model(4, 4, 6);
+  model.scans[1].has_acquisition = false;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_beamline_model(model), "+EEE"), "+E!!");
+}
+
+// Known issue: each of these correct scans has the messages of one with wrong positions.
+TEST(BeamlineModelTest, AmbiguousButCorrectScansSucceed) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_beamline_model(make_regular_model(3, 0.5, 0.9)), "+++"), "EEE");
+  BeamlineModel model = make_regular_model(1, 4, 0);
+  model.batch_size = kModelFrameCount;
+  model.position_latency = -4.1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_beamline_model(model), "+"), "\"E\"");
 }
 
 // LOCKSTEP_FIRST_SEED and LOCKSTEP_SEED_COUNT select a longer run.
@@ -266,7 +326,7 @@ TEST(BeamlineModelTest, NoSeriesGetsOtherPositions) {
     check_seed(first_seed + index, counts);
   for (const auto& [outcome, count] : counts) std::cout << outcome << ' ' << count << '\n';
   const int correct_count = counts['+'] + counts['!'];
-  EXPECT_LT(counts['U'], correct_count / 5000);
+  EXPECT_LT(counts['U'] + counts['R'], correct_count / 5000);
   EXPECT_GT(correct_count, counts['E']);
 }
 

@@ -35,8 +35,11 @@ class PositionPairingTest : public testing::Test {
   }
 
   std::optional<Pairing> pair_scan(const ScanStatus& scan) {
-    evidence_.acquisitions = acquisitions_;
-    return pair_positions(scan, evidence_);
+    PairingEvidence evidence = evidence_;
+    evidence.acquisitions = acquisitions_;
+    if (std::ranges::count(evidence.waiting_scans, &scan) == 0) evidence.waiting_scans.push_back(&scan);
+    const ArrivalMatching matching(evidence);
+    return pair_positions(matching, *matching.find_series(scan.name), has_timed_out_);
   }
 
   std::vector<std::string> get_paired_names(const ScanStatus& scan) {
@@ -46,6 +49,7 @@ class PositionPairingTest : public testing::Test {
   }
 
   std::vector<Acquisition> acquisitions_;
+  bool has_timed_out_ = false;
   PairingEvidence evidence_{.observed_until_time = 1e6, .idle_timeout_seconds = 60};
 };
 
@@ -130,6 +134,14 @@ TEST_F(PositionPairingTest, JoinsThePartsOfARestartAndATakeover) {
   EXPECT_THAT(get_paired_names(scan), ElementsAre("a", "b", "c"));
 }
 
+TEST_F(PositionPairingTest, UsesTheShortHeadFromBeforeAHandover) {
+  ScanStatus scan = make_scan(1, {0, 100, 100, 100.5});
+  scan.merge_part(kGateway + 1, 0, {.series = {1}, .data = {100, 400, 102, 104.5}});
+  add_acquisition("head", {0, 100, 100, 100.5}, PartEnd::kInterrupted);
+  add_acquisition("tail", {100, 400, 102, 104.5}, PartEnd::kEndMessage, kGateway + 1);
+  EXPECT_THAT(get_paired_names(scan), ElementsAre("head", "tail"));
+}
+
 TEST_F(PositionPairingTest, IgnoresTheNextAcquisitionInTheBacklogOfAPausedGateway) {
   ScanStatus scan = make_scan(1, {0, 74, 100, 107});
   scan.merge_part(kGateway + 1, 0, {.series = {1}, .data = {72, 100, 102, 103}});
@@ -145,6 +157,8 @@ TEST_F(PositionPairingTest, EarlierSeriesOfAnotherGatewayIsNotUnpaired) {
   ScanStatus scan{.name = "2"};
   scan.merge_part(kGateway + 1, 0, {.series = {2}, .data = {0, 100, 104, 104.5}});
   add_acquisition("b", {0, 100, 104, 104.5}, PartEnd::kEndMessage, kGateway + 1);
+  EXPECT_THAT(pair_scan(scan).value().error, HasSubstr("delayed copy"));
+  acquisitions_.back().connection_time = 102;
   EXPECT_THAT(get_paired_names(scan), ElementsAre("b"));
 }
 
@@ -168,7 +182,7 @@ TEST_F(PositionPairingTest, RepeatedSeriesNumberBelongsToTheNearerSeries) {
   ScanStatus repeated = make_scan(1, {0, 100, 130, 140});
   repeated.name = "1_2";
   evidence_.waiting_scans = {&repeated};
-  evidence_.has_timed_out = true;
+  has_timed_out_ = true;
   add_named_acquisition("a", {0, 100, 130, 140}, 1);
   EXPECT_THAT(pair_scan(make_scan(1, {0, 100, 100, 110})).value().error, HasSubstr("no positions arrived"));
   EXPECT_THAT(get_paired_names(repeated), ElementsAre("a"));

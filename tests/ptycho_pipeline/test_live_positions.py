@@ -1,5 +1,7 @@
 """Live positions in a pipeline. position_pairing_test.cpp tests the pairing rule."""
 
+import os
+import signal
 import socket
 import struct
 import time
@@ -164,10 +166,77 @@ def test_failed_scan_keeps_its_positions(start_beamline, publisher, reconstruct_
 
 
 def test_wrong_channel_is_the_error_of_the_scan(start_beamline, publisher):
-    detector, pipeline = start_beamline(x_channel="z")
+    detector, pipeline = start_beamline(x_channel="z", idle_timeout=3)
     publisher.send_batches([0])
     detector.send_series(1)
     assert 'no channel "z"; the channels are ["x", "y"]' in pipeline.wait_for_scans(1)[0]["error"]
+
+
+def test_malformed_message_does_not_fail_the_next_scan(start_beamline, publisher):
+    detector, pipeline = start_beamline()
+    publisher.socket.send(b"{not json")
+    detector.send_series(1)
+    wait_until(lambda: [scan for scan in pipeline.get_status()["scans"] if scan["state"] != "receiving"])
+    time.sleep(1)  # The delay of the source.
+    publisher.send_batches(ALL_BATCHES, series_id=1)
+    assert [(scan["version"], scan["error"]) for scan in pipeline.wait_for_scans(1)] == [(1, "")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a source that missed triggers")
+def test_lost_last_message_costs_only_its_frames(start_beamline, publisher):
+    detector, pipeline = start_beamline()
+    detector.send_series(1)
+    publisher.send_batches(ALL_BATCHES[:-1], series_id=1)
+    publisher.socket.send_json({"message_type": "series-end"})
+    assert pipeline.wait_for_scans(1)[0]["frame_counts"]["used"] == 90
+
+
+def test_combined_scans_use_all_positions(start_beamline, publisher, reconstruct_again, expected_image):
+    detector, pipeline = start_beamline()
+    for series_number, indices in enumerate([range(50), range(50, 100)]):
+        detector.send_series(series_number, indices)
+        publisher.send_batches(indices[::10], series_id=series_number)
+    first, second = pipeline.wait_for_scans(2)
+    assert reconstruct_again(first, second["name"]) == expected_image
+
+
+def test_positions_of_a_paused_gateway_give_a_new_version(start_beamline, publisher, expected_image):
+    def list_final_scans():
+        return [scan for scan in pipeline.wait_for_scans(1) if not scan["is_provisional"]]
+
+    detector, pipeline = start_beamline(idle_timeout=5)
+    gateway_pid = pipeline.get_status()["gateways"][0]["pid"]
+    publisher.send_batches(ALL_BATCHES[:5], series_id=1)
+    detector.send_series(1)
+    pipeline.wait_for_frames(100)
+    wait_until(lambda: [stream["record_count"] for stream in pipeline.list_position_streams()] == [5])
+    os.kill(gateway_pid, signal.SIGSTOP)
+    try:
+        publisher.send_batches(ALL_BATCHES[5:], series_id=1)
+        (scan,) = pipeline.wait_for_scans(1)
+    finally:
+        os.kill(gateway_pid, signal.SIGCONT)
+    assert scan["is_provisional"] == ("frames have no position" in scan["warning"])
+    assert read_image(wait_until(list_final_scans)[0]["result_file"]) == expected_image
+
+
+def test_surplus_acquisition_withdraws_a_pairing_by_end_time(
+    start_beamline, publisher, reconstruct_again, expected_image
+):
+    detector, pipeline = start_beamline()
+    detector.send_start(1)
+    detector.send_frames(1, range(99))
+    pipeline.wait_for_frames(99)
+    detector.send_frames(1, [99])
+    publisher.send_batches(ALL_BATCHES)
+    assert "only by their end time" in pipeline.wait_for_scans(1)[0]["warning"]
+    publisher.send_batches(ALL_BATCHES, scale=-1)
+    publisher.socket.send_json({"message_type": "series-end"})
+    (scan,) = wait_until(lambda: [scan for scan in pipeline.wait_for_scans(1) if scan["version"] == 2])
+    assert "withdrawn" in scan["error"] and list(pipeline.output_directory.iterdir()) == []
+    arguments = ["reconstruct", scan["name"], "--output", pipeline.output_directory / "again.h5"]
+    assert "--positions is required" in pipeline.cluster.run(*arguments, check=False).stderr
+    assert reconstruct_again(scan, "--positions", f"{pipeline.name}/positions/1") == expected_image
 
 
 def send_timed_series(detector, publisher, series_number, batch_indices=ALL_BATCHES):

@@ -1,33 +1,24 @@
 #include "ptycho/control/acquisition_routing.h"
 
-#include <cmath>
+#include <memory>
+
+#include "ptycho/control/scan_selection.h"
 
 namespace lockstep::ptycho {
 namespace {
 
-/// Older acquisitions stay stored, but are no longer paired.
-constexpr size_t kMaximumAcquisitionCount = 128;
+using Series = ArrivalMatching::Series;
 
-bool has_claimed(const ActiveScan& scan, const Acquisition& acquisition) {
-  return std::ranges::count(scan.get_status().position_stream_names, acquisition.stream_name) > 0;
-}
+/// Older acquisitions stay stored, but are no longer paired.
+constexpr size_t kMaximumAcquisitionCount = 160;
+/// With this many, the positions that arrived after the latest routed frames wait in their spool.
+constexpr size_t kBacklogAcquisitionCount = 64;
 
 double get_first_unrouted_time(const GatewayReport& report, const Routes& routes) {
   for (const Part& part : report.frames.parts) {
     if (!routes.contains(part.id)) return part.start_time;
   }
   return HUGE_VAL;
-}
-
-double get_observed_until_time(const GatewayTable& gateways, const Routes& routes) {
-  double time = HUGE_VAL;
-  for (const auto& [id, gateway] : gateways) {
-    const GatewayReport& report = gateway.report;
-    if (report.socket_index != 0 || !report.is_capturing || !gateway.is_reachable()) continue;
-    time = std::min({time, report.frames.indexed_until_time, report.positions.indexed_until_time});
-    time = std::min(time, get_first_unrouted_time(report, routes));
-  }
-  return time;
 }
 
 std::string get_position_error(const GatewayTable& gateways) {
@@ -38,104 +29,217 @@ std::string get_position_error(const GatewayTable& gateways) {
   return {};
 }
 
-/// Returns whether a gateway still adds positions to a stream that an earlier version of `scan` has claimed.
-bool is_uploading_claim(const ActiveScan& scan, const GatewayTable& gateways, const Routes& routes) {
-  for (const auto& [id, gateway] : gateways) {
-    for (const Part& part : gateway.report.positions.parts) {
-      if (gateway.is_reachable() && !part.is_stored && has_claimed(scan, {routes.at(part.id).stream_name}))
-        return true;
-    }
-  }
-  return false;
+bool has_idle_timeout_passed(const PairingEvidence& evidence, const Series& series) {
+  return !std::isinf(evidence.observed_until_time) &&
+         evidence.observed_until_time >= series.get_frames().last_time + evidence.idle_timeout_seconds;
 }
 
 }  // namespace
 
-void route_acquisitions(const ControllerOptions& options, const GatewayTable& gateways,
-                        std::span<ActiveScan* const> scans, ControllerRecord& record) {
-  std::vector<Acquisition>& acquisitions = record.acquisitions;
-  const double observed_until_time = get_observed_until_time(gateways, record.routes);
-  for (const auto& [id, gateway] : gateways) {
+void AcquisitionRouter::measure_clocks(const GatewayReports& reports, double now) {
+  for (const auto& [id, report] : reports) {
+    // The first report that a controller sees can have any age.
+    const auto known = gateways_.find(id);
+    if (report.socket_index != 0 || known == gateways_.end() ||
+        known->second.report.revision == report.revision)
+      continue;
+    double& offset = clock_offsets_.try_emplace(id, -HUGE_VAL).first->second;
+    offset = std::max(offset,
+                      std::max(report.frames.indexed_until_time, report.positions.indexed_until_time) - now);
+  }
+}
+
+double AcquisitionRouter::get_clock_lag_seconds(GatewayId gateway_id) const {
+  const auto own = clock_offsets_.find(gateway_id);
+  if (own == clock_offsets_.end()) return 0;
+  double lag_seconds = 0;
+  for (const auto& [id, offset] : clock_offsets_) lag_seconds = std::max(lag_seconds, offset - own->second);
+  // A greater lag is that of a gateway that has so far reported only its backlog.
+  return lag_seconds <= kClockToleranceSeconds + kBufferingSeconds ? lag_seconds : 0;
+}
+
+double AcquisitionRouter::get_observed_until_time() const {
+  double time = HUGE_VAL;
+  for (const auto& [id, gateway] : gateways_) {
+    const GatewayReport& report = gateway.report;
+    if (report.socket_index != 0 || !gateway.is_reachable()) continue;
+    double own_time = get_first_unrouted_time(report, record_.routes);
+    if (report.is_capturing)
+      own_time = std::min({own_time, report.frames.indexed_until_time, report.positions.indexed_until_time});
+    time = std::min(time, own_time + get_clock_lag_seconds(id));
+  }
+  return time;
+}
+
+void AcquisitionRouter::route_acquisitions() {
+  std::vector<Acquisition>& acquisitions = record_.acquisitions;
+  const double observed_until_time = get_observed_until_time();
+  for (const auto& [id, gateway] : gateways_) {
     for (const Part& part : gateway.report.positions.parts) {
-      Route& route = record.routes[part.id];
+      Route& route = record_.routes[part.id];
       route.is_released |= part.is_stored || (!part.is_open() && part.data.is_empty());
       // After an outage, positions upload faster than frames, and would displace those of earlier series.
       const bool must_wait =
-          acquisitions.size() >= kMaximumAcquisitionCount / 2 && part.start_time > observed_until_time;
+          acquisitions.size() >= kBacklogAcquisitionCount && part.start_time > observed_until_time;
       if (route.stream_name.empty() && !part.data.is_empty() && !must_wait) {
-        route.stream_name = fmt::format("{}/positions/{}", options.pipeline_name, ++record.acquisition_count);
-        acquisitions.push_back({route.stream_name, id});
+        route.stream_name =
+            fmt::format("{}/positions/{}", options_.pipeline_name, ++record_.acquisition_count);
+        const double connection_time =
+            std::max(gateway.report.start_time, options_.subscribes ? 0 : gateway.takeover_time);
+        acquisitions.push_back(
+            {route.stream_name, id, part, connection_time <= part.start_time ? connection_time : 0});
       }
       const auto entry = std::ranges::find(acquisitions, route.stream_name, &Acquisition::stream_name);
       if (entry != acquisitions.end()) entry->part = part;
     }
   }
-  for (const ActiveScan* scan : scans) {
-    if (!scan->get_status().position_stream_names.empty())
-      record_series_ends(scan->get_status(), record.pairing_history);
-  }
-  std::erase_if(acquisitions, [&](const Acquisition& acquisition) {
-    return std::ranges::any_of(scans, [&](const ActiveScan* scan) {
-      // A later version checks the samples that an unreachable gateway has added since the claim.
-      return has_claimed(*scan, acquisition) && scan->is_saved() && acquisition.part.is_stored &&
-             may_belong_to(acquisition, scan->get_status());
-    });
-  });
   // A gateway that was cut off reports old acquisitions after another has reported new ones.
   const auto get_end_time = [](const Acquisition& acquisition) { return acquisition.part.end_time; };
   while (acquisitions.size() > kMaximumAcquisitionCount)
     acquisitions.erase(std::ranges::min_element(acquisitions, {}, get_end_time));
 }
 
-std::optional<Pairing> claim_acquisitions(const ControllerOptions& options, const GatewayTable& gateways,
-                                          std::span<ActiveScan* const> scans, const ActiveScan& scan,
-                                          ControllerRecord& record, double observed_time) {
-  std::vector<Acquisition> unclaimed = record.acquisitions;
-  PairingEvidence evidence{.observed_until_time = get_observed_until_time(gateways, record.routes),
-                           .history = record.pairing_history,
-                           .idle_timeout_seconds = options.idle_timeout_seconds};
-  // After an outage, the spool of positions may be further behind than the spool of frames.
-  if (evidence.observed_until_time < scan.get_status().end_time) return std::nullopt;
-  if (is_uploading_claim(scan, gateways, record.routes)) return std::nullopt;
-  for (const ActiveScan* other : scans) {
-    if (other->needs_pairing()) evidence.waiting_scans.push_back(&other->get_status());
-    std::erase_if(unclaimed,
-                  [&](const Acquisition& acquisition) { return has_claimed(*other, acquisition); });
+PairingEvidence AcquisitionRouter::collect_evidence(std::span<ActiveScan* const> scans) const {
+  PairingEvidence evidence{.acquisitions = record_.acquisitions,
+                           .observed_until_time = get_observed_until_time(),
+                           .history = record_.pairing_history,
+                           .idle_timeout_seconds = options_.idle_timeout_seconds,
+                           .has_pandabox = options_.has_pandabox};
+  for (const ActiveScan* scan : scans) {
+    if (scan->needs_pairing()) evidence.waiting_scans.push_back(&scan->get_status());
   }
-  evidence.acquisitions = unclaimed;
-  std::ranges::copy_if(record.acquisitions, std::back_inserter(evidence.claimed_acquisitions),
-                       [&](const Acquisition& acquisition) { return has_claimed(scan, acquisition); });
-  for (const auto& [id, gateway] : gateways) {
+  for (const auto& [id, offset] : clock_offsets_)
+    evidence.coverage_by_gateway[id] = {get_clock_lag_seconds(id)};
+  for (const auto& [id, gateway] : gateways_) {
+    if (gateway.report.socket_index != 0 || !gateway.report.may_hold_messages() || gateway.is_reachable())
+      continue;
     GatewayCoverage& coverage = evidence.coverage_by_gateway[id];
-    if (!options.subscribes) coverage.takeover_time = gateway.takeover_time;
-    if (gateway.report.is_capturing && !gateway.is_reachable())
-      coverage.unreachable_time = gateway.report.positions.indexed_until_time;
-    coverage.first_unrouted_time = get_first_unrouted_time(gateway.report, record.routes);
+    coverage.unreachable_time = gateway.report.positions.indexed_until_time + coverage.clock_lag_seconds;
   }
-  const std::string source_error = get_position_error(gateways);
-  evidence.has_timed_out = scan.get_idle_seconds(observed_time) >= options.idle_timeout_seconds ||
-                           (record.is_stopping && std::isinf(evidence.observed_until_time)) ||
-                           (unclaimed.empty() && !source_error.empty()) ||
-                           !scan.get_status().position_stream_names.empty();
-  std::optional<Pairing> pairing = pair_positions(scan.get_status(), evidence);
-  if (!pairing) return std::nullopt;
-  if (!pairing->error.empty() && !source_error.empty()) pairing->error += ": " + source_error;
+  return evidence;
+}
+
+void AcquisitionRouter::record_series(const ScanStatus& status, bool is_new_decision) {
+  PairingHistory& history = record_.pairing_history;
+  const auto entry = std::ranges::find(history.recent_series, status.name, &SeriesSummary::scan_name);
+  if (entry != history.recent_series.end()) {
+    *entry = summarize_series(status);
+    return;
+  }
+  // The previous controller may have saved the decision in the scan's status, but not in its record.
+  const auto is_recent = [&](const auto& source) {
+    return source.second.frames.is_empty() || source.second.frames.last_time > history.last_paired_time;
+  };
+  if (is_new_decision || (status.is_paired && std::ranges::all_of(status.sources, is_recent)))
+    history.recent_series.push_back(summarize_series(status));
+}
+
+void AcquisitionRouter::handle_deleted_scan(const std::string& scan_name) {
+  for (SeriesSummary& series : record_.pairing_history.recent_series) {
+    if (series.scan_name != scan_name) continue;
+    series.scan_name.clear();
+    series.is_paired = true;
+  }
+}
+
+bool AcquisitionRouter::ensure_parts_stored(const ArrivalMatching& matching, const Series& series,
+                                            const Pairing& pairing) {
   bool is_stored = true;
-  for (const Acquisition& acquisition : unclaimed) {
-    const auto route = record.routes.find(acquisition.part.id);
-    if (route == record.routes.end() ||
-        std::ranges::count(pairing->stream_names, acquisition.stream_name) == 0)
-      continue;
+  for (const Chain& chain : matching.get_chains()) {
     // The positions that an error offers must be complete, unless they are those of a later scan.
-    if (!pairing->error.empty() &&
-        (acquisition.part.has_series || !may_belong_to(acquisition, scan.get_status())))
+    if (!pairing.error.empty() &&
+        (chain.names_series() || !series.interval.contains(chain.get_gateway_id(), chain.samples)))
       continue;
-    route->second.has_ended = true;
-    is_stored &= acquisition.part.is_stored || !gateways.at(acquisition.gateway_id).is_reachable();
+    for (const Acquisition* acquisition : chain.parts) {
+      const auto route = record_.routes.find(acquisition->part.id);
+      if (route == record_.routes.end() ||
+          std::ranges::count(pairing.stream_names, acquisition->stream_name) == 0)
+        continue;
+      route->second.has_ended = true;
+      is_stored &= acquisition->part.is_stored || !gateways_.at(acquisition->gateway_id).is_reachable();
+    }
   }
-  if (!is_stored) return std::nullopt;
-  record.pairing_history = extend_history(scan.get_status(), evidence, *pairing);
+  return is_stored;
+}
+
+std::optional<Pairing> AcquisitionRouter::claim_acquisitions(const ArrivalMatching& matching,
+                                                             const ActiveScan& scan, double observed_time) {
+  const PairingEvidence& evidence = matching.get_evidence();
+  const Series* series = matching.find_series(scan.get_status().name);
+  if (series == nullptr) return Pairing{.error = "the arrival times of the frames are unknown"};
+  // After an outage, the spool of positions may be further behind than the spool of frames.
+  if (evidence.observed_until_time < series->get_frames().last_time) return std::nullopt;
+  const bool has_timed_out = scan.get_idle_seconds(observed_time) >= options_.idle_timeout_seconds ||
+                             has_idle_timeout_passed(evidence, *series) ||
+                             (record_.is_stopping && std::isinf(evidence.observed_until_time));
+  std::optional<Pairing> pairing = pair_positions(matching, *series, has_timed_out);
+  if (!pairing || !ensure_parts_stored(matching, *series, *pairing)) return std::nullopt;
+  const std::string source_error = get_position_error(gateways_);
+  if (!pairing->error.empty() && !source_error.empty()) pairing->error += ": " + source_error;
+  record_.pairing_history.source_timing = infer_source_timing(matching, *series, *pairing);
   return pairing;
+}
+
+std::vector<std::string> AcquisitionRouter::find_changed_pairings(const ArrivalMatching& matching) {
+  const PairingEvidence& evidence = matching.get_evidence();
+  provisional_scan_names_.clear();
+  std::vector<std::string> changed_names;
+  for (const Series& series : matching.get_series()) {
+    const SeriesSummary& decision = series.summary;
+    if (!decision.is_paired || decision.scan_name.empty() ||
+        (decision.stream_names.empty() && !decision.lacks_positions))
+      continue;
+    const std::optional<Pairing> pairing =
+        pair_positions(matching, series, has_idle_timeout_passed(evidence, series));
+    record_.is_pairing |= !pairing;
+    const bool has_new_candidate = pairing && decision.stream_names.empty() && !pairing->is_absent;
+    if (pairing && (has_new_candidate || pairing->error.empty() || pairing->withdraws_claim)) {
+      const bool has_changed = has_new_candidate || pairing->withdraws_claim ||
+                               (!decision.has_warning && !pairing->warning.empty()) ||
+                               (decision.lacks_positions && pairing->sample_count > decision.sample_count);
+      const bool is_uploading =
+          (has_changed || decision.lacks_positions) && !ensure_parts_stored(matching, series, *pairing);
+      if (has_changed && !is_uploading) changed_names.push_back(decision.scan_name);
+      if (has_changed || is_uploading) provisional_scan_names_.insert(decision.scan_name);
+    }
+    const auto may_hold_positions = [&](const auto& entry) {
+      return entry.second.unreachable_time < series.get_frames().last_time + evidence.idle_timeout_seconds;
+    };
+    if (decision.lacks_positions && std::ranges::any_of(evidence.coverage_by_gateway, may_hold_positions))
+      provisional_scan_names_.insert(decision.scan_name);
+  }
+  return changed_names;
+}
+
+std::vector<std::string> AcquisitionRouter::pair_scans(
+    std::span<ActiveScan* const> scans, double observed_time,
+    const std::function<bool(const ScanStatus&)>& is_selected) {
+  for (const ActiveScan* scan : scans) record_series(scan->get_status(), false);
+  PairingEvidence evidence = collect_evidence(scans);
+  auto matching = std::make_unique<ArrivalMatching>(evidence);
+  record_.is_pairing = false;
+  for (ActiveScan* scan : scans) {
+    if (!scan->needs_pairing() || scan->get_status().seal_time == 0) continue;
+    const std::optional<Pairing> pairing = claim_acquisitions(*matching, *scan, observed_time);
+    record_.is_pairing |= !pairing;
+    if (!pairing) continue;
+    scan->apply_pairing(*pairing, is_selected(scan->get_status()));
+    record_series(scan->get_status(), true);
+    evidence = collect_evidence(scans);
+    matching = std::make_unique<ArrivalMatching>(evidence);
+  }
+  std::vector<std::string> changed_names = find_changed_pairings(*matching);
+  std::set<GatewayId> reading_gateway_ids;
+  for (const auto& [id, gateway] : gateways_) {
+    if (gateway.report.socket_index == 0 && gateway.report.may_hold_messages())
+      reading_gateway_ids.insert(id);
+  }
+  if (changed_names.empty()) retire_oldest_series(*matching, reading_gateway_ids, record_);
+  for (ActiveScan* scan : scans) {
+    if (std::erase(changed_names, scan->get_status().name) > 0 && scan->get_status().is_finished)
+      scan->begin_next_version(observed_time);
+  }
+  return changed_names;
 }
 
 }  // namespace lockstep::ptycho

@@ -1,19 +1,53 @@
 // Keeps the controller's list of live positions, and hands them to their scans.
 #pragma once
 
+#include <functional>
+
 #include "ptycho/control/active_scan.h"
 #include "ptycho/control/gateway_table.h"
 
 namespace lockstep::ptycho {
 
-/// Gives each reported part with positions a stream, and an entry in `record.acquisitions` until one of
-/// `scans` has saved its claim.
-void route_acquisitions(const ControllerOptions& options, const GatewayTable& gateways,
-                        std::span<ActiveScan* const> scans, ControllerRecord& record);
+class AcquisitionRouter {
+ public:
+  /// The references must stay valid.
+  AcquisitionRouter(const ControllerOptions& options, const GatewayTable& gateways, ControllerRecord& record)
+      : options_(options), gateways_(gateways), record_(record) {}
 
-/// Returns the pairing of `scan`, which is one of `scans`, once it is decided and its positions are stored.
-std::optional<Pairing> claim_acquisitions(const ControllerOptions& options, const GatewayTable& gateways,
-                                          std::span<ActiveScan* const> scans, const ActiveScan& scan,
-                                          ControllerRecord& record, double observed_time);
+  /// Compares the gateways' clocks. Call it before `reports` enter the table.
+  void measure_clocks(const GatewayReports& reports, double now);
+  /// Gives each reported part with positions a stream and an entry in ControllerRecord::acquisitions.
+  void route_acquisitions();
+  /// Pairs the sealed `scans`, and gives a finished one a new version if its pairing has changed. Returns the
+  /// names of the inactive scans whose pairing has changed.
+  std::vector<std::string> pair_scans(std::span<ActiveScan* const> scans, double observed_time,
+                                      const std::function<bool(const ScanStatus&)>& is_selected);
+  /// Returns whether, at the last pairing, a gateway could have positions that the scan lacks.
+  bool may_get_positions(const std::string& scan_name) const {
+    return provisional_scan_names_.contains(scan_name);
+  }
+  void handle_deleted_scan(const std::string& scan_name);
+
+ private:
+  double get_clock_lag_seconds(GatewayId gateway_id) const;
+  double get_observed_until_time() const;
+  PairingEvidence collect_evidence(std::span<ActiveScan* const> scans) const;
+  void record_series(const ScanStatus& status, bool is_new_decision);
+  /// Ends the parts that `pairing` needs, and returns whether the reachable gateways have stored them.
+  bool ensure_parts_stored(const ArrivalMatching& matching, const ArrivalMatching::Series& series,
+                           const Pairing& pairing);
+  /// Returns the pairing of `scan` once it is decided and its positions are stored.
+  std::optional<Pairing> claim_acquisitions(const ArrivalMatching& matching, const ActiveScan& scan,
+                                            double observed_time);
+  std::vector<std::string> find_changed_pairings(const ArrivalMatching& matching);
+
+  const ControllerOptions& options_;
+  const GatewayTable& gateways_;
+  ControllerRecord& record_;
+  /// A report takes time to arrive, so each is the highest difference between a report's time and its
+  /// arrival.
+  std::map<GatewayId, double> clock_offsets_;
+  std::set<std::string> provisional_scan_names_;
+};
 
 }  // namespace lockstep::ptycho

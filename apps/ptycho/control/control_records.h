@@ -16,6 +16,10 @@ struct Extent {
   uint64_t end_index = 0;
   double first_time = 0;
   double last_time = 0;
+  // The longest time between two consecutive messages, and the index and time of the second.
+  double pause_seconds = 0;
+  uint64_t pause_end_index = 0;
+  double pause_end_time = 0;
 
   bool is_empty() const { return end_index == 0; }
   void merge_extent(const Extent& other);
@@ -135,20 +139,24 @@ struct Route {
 
 using Routes = std::map<PartId, Route>;
 
-/// A part with positions that no scan has claimed.
+/// A part with positions.
 struct Acquisition {
   std::string stream_name;
   GatewayId gateway_id = 0;
   Part part;
+  double connection_time = 0;  ///< The gateway cannot have received what the source sent before this time.
 
   friend bool operator==(const Acquisition&, const Acquisition&) = default;
 };
 
-/// A series that got no live positions, and might be the owner of a later acquisition.
+/// A series or an acquisition without a partner, after which one source may be a scan late.
 struct UnpairedSeries {
-  uint64_t end_index = 0;  ///< Of its received frames.
-  uint64_t announced_frame_count = 0;
-  double end_time = 0;
+  uint64_t end_index = 0;              ///< Of its received frames or samples.
+  uint64_t announced_frame_count = 0;  ///< For an acquisition with an end message, its length.
+  double end_time = 0;                 ///< Of the last series that has followed it without a long pause.
+  double duration_seconds = 0;
+  bool is_acquisition = false;
+  bool is_isolated = false;  ///< The other source sent nothing meanwhile.
 
   friend bool operator==(const UnpairedSeries&, const UnpairedSeries&) = default;
 };
@@ -160,20 +168,33 @@ enum class SourceTiming {
   kMayBeLate = 2,  ///< None has, and one ended without any positions.
 };
 
-/// When one gateway received the last frame of a series that has its positions.
-struct SeriesEnd {
-  std::string scan_name;
-  GatewayId gateway_id = 0;
-  double time = 0;
+/// What the pairing of live positions needs to know about a scan.
+struct SeriesSummary {
+  std::string scan_name;  ///< Empty once the scan is deleted.
+  uint64_t number = 0;
+  uint64_t announced_frame_count = 0;
+  std::map<GatewayId, Extent> frames_by_gateway;  ///< Of the first socket.
+  Extent further_frames;                          ///< Of the other sockets.
+  bool has_ended = false;
+  bool is_paired = false;  ///< The fields below describe that decision.
 
-  friend bool operator==(const SeriesEnd&, const SeriesEnd&) = default;
+  std::vector<std::string> stream_names;
+  uint64_t sample_count = 0;
+  bool has_warning = false;
+  bool lacks_positions = false;  ///< Further samples would improve its result.
+
+  friend bool operator==(const SeriesSummary&, const SeriesSummary&) = default;
 };
 
+/// Times outside `recent_series` are on the clock of the gateway that is furthest ahead.
 struct PairingHistory {
   SourceTiming source_timing = SourceTiming::kUnknown;
-  std::vector<UnpairedSeries> unpaired_series;  ///< The latest one of each length.
-  std::vector<SeriesEnd> series_ends;           ///< The latest few.
-  double last_paired_time = 0;  ///< Of the latest series that got its positions without a warning.
+  std::vector<SeriesSummary> recent_series;  ///< Later messages can change their pairings.
+  std::vector<UnpairedSeries>
+      unpaired_series;  ///< From before `recent_series`: the latest one of each length.
+  double last_paired_time =
+      0;                    ///< An acquisition that ended earlier belongs to no series of `recent_series`.
+  double restart_time = 0;  ///< A series that ended earlier does not count as unpaired.
 
   friend bool operator==(const PairingHistory&, const PairingHistory&) = default;
 };
@@ -219,9 +240,18 @@ struct ControllerRecord {
 
 inline void Extent::merge_extent(const Extent& other) {
   if (other.is_empty()) return;
-  *this = is_empty() ? other
-                     : Extent{std::min(first_index, other.first_index), std::max(end_index, other.end_index),
-                              std::min(first_time, other.first_time), std::max(last_time, other.last_time)};
+  if (is_empty()) *this = other;
+  const auto add_pause = [this](double seconds, uint64_t index, double time) {
+    if (seconds > pause_seconds)
+      std::tie(pause_seconds, pause_end_index, pause_end_time) = std::tuple(seconds, index, time);
+  };
+  add_pause(other.pause_seconds, other.pause_end_index, other.pause_end_time);
+  add_pause(other.first_time - last_time, other.first_index, other.first_time);
+  add_pause(first_time - other.last_time, first_index, first_time);
+  first_index = std::min(first_index, other.first_index);
+  end_index = std::max(end_index, other.end_index);
+  first_time = std::min(first_time, other.first_time);
+  last_time = std::max(last_time, other.last_time);
 }
 
 }  // namespace lockstep::ptycho

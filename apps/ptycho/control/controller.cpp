@@ -1,6 +1,5 @@
 #include "ptycho/control/controller.h"
 
-#include "ptycho/control/acquisition_routing.h"
 #include "ptycho/control/options_periods.h"
 
 namespace lockstep::ptycho {
@@ -28,13 +27,17 @@ std::vector<Operation> Controller::handle_reports(const GatewayReports& reports,
   observed_time_ += elapsed_seconds;
   record_.is_stopping = is_stopping;
   update_options_periods(options_.position_origin, reports, record_);
+  acquisition_router_.measure_clocks(reports, now);
   update_gateway_table(gateways_, reports, saved_record_, elapsed_seconds);
+  is_pairing_due_ = true;
   return advance_state();
 }
 
 std::vector<Operation> Controller::handle_outcome(const Operation& operation, const Outcome& outcome,
                                                   double now) {
   const OperationKey key = get_key(operation.step, operation.scan.name);
+  is_pairing_due_ |= operation.step == Step::kSealFrames || operation.step == Step::kCleanUp ||
+                     operation.step == Step::kLoadScan;
   running_operations_.erase(key);
   retries_.erase(key);
   if (!apply_outcome(operation, outcome, now)) {
@@ -68,6 +71,7 @@ bool Controller::apply_outcome(const Operation& operation, const Outcome& outcom
   const bool needs_stream = operation.step == Step::kLoadScan || operation.step == Step::kSaveStatus;
   if (needs_stream && outcome.status.code() == ErrorCode::kNotFound) {
     remove_scan(name);  // A user has deleted it.
+    acquisition_router_.handle_deleted_scan(name);
     return true;
   }
   if (operation.step <= Step::kSaveStatus) {
@@ -89,10 +93,11 @@ bool Controller::apply_outcome(const Operation& operation, const Outcome& outcom
 std::vector<Operation> Controller::advance_state() {
   if (load_active_scans()) {
     route_parts();
-    pair_scans();
-    retry_failed_scan();
-    advance_scans();
-    advance_pipeline();
+    if (pair_scans()) {
+      retry_failed_scan();
+      advance_scans();
+      advance_pipeline();
+    }
   }
   record_.error.clear();
   for (const auto& [key, retry] : retries_) {
@@ -160,6 +165,7 @@ std::optional<Route> Controller::select_route(const ReportedPart& reported) {
                                           generations.empty() ? 1 : generations.rbegin()->first + 1);
   // A step of a deleted scan of this name may still be running.
   if (scans_.size() >= kMaximumActiveScanCount || !can_start(Step::kCreateStream, name)) return std::nullopt;
+  acquisition_router_.handle_deleted_scan(name);
   activate_scan({.name = name}, false);
   return Route{name};
 }
@@ -221,18 +227,16 @@ bool Controller::is_selected(const ScanStatus& status) const {
          (status.frame_count > 0 && !status.previous_scan_name.empty());
 }
 
-void Controller::pair_scans() {
+bool Controller::pair_scans() {
   std::vector<ActiveScan*> scans;
   scans.reserve(scans_.size());
   for (const std::string& name : record_.active_scan_names) scans.push_back(&scans_.at(name).scan);
-  route_acquisitions(options_, gateways_, scans, record_);
-  record_.is_pairing = false;
-  for (ActiveScan* scan : scans) {
-    if (!scan->needs_pairing() || scan->get_status().seal_time == 0) continue;
-    const auto pairing = claim_acquisitions(options_, gateways_, scans, *scan, record_, observed_time_);
-    if (pairing) scan->apply_pairing(*pairing, is_selected(scan->get_status()));
-    record_.is_pairing |= !pairing;
-  }
+  acquisition_router_.route_acquisitions();
+  if (!std::exchange(is_pairing_due_, false)) return true;
+  const std::vector<std::string> changed_names = acquisition_router_.pair_scans(
+      scans, observed_time_, [this](const ScanStatus& status) { return is_selected(status); });
+  std::ranges::copy(changed_names, std::back_inserter(record_.active_scan_names));
+  return load_active_scans();
 }
 
 void Controller::record_sealed_series(const ScanStatus& status) {
@@ -263,6 +267,8 @@ bool Controller::advance_scan(Entry& entry, ScanContext context) {
     scan.set_provisional(true);
     if (status.is_finished) scan.begin_next_version(observed_time_);
     context.completeness = Completeness::kIncomplete;
+  } else if (acquisition_router_.may_get_positions(status.name)) {
+    scan.set_provisional(true);
   } else if (scan.is_sealing() && (context.completeness == Completeness::kComplete ||
                                    (status.result.is_delivered && status.result.frame_counts.missing == 0))) {
     scan.set_provisional(false);

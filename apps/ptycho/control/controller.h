@@ -2,6 +2,7 @@
 // (docs/formats/pipeline-protocol.md).
 #pragma once
 
+#include "ptycho/control/acquisition_routing.h"
 #include "ptycho/control/scan_input.h"
 
 namespace lockstep::ptycho {
@@ -53,7 +54,8 @@ class Controller {
   void route_parts();
   void attach_part(Entry& entry, const ReportedPart& reported);
   bool is_selected(const ScanStatus& status) const;
-  void pair_scans();
+  /// Returns false if further scans must be loaded first.
+  bool pair_scans();
   void record_sealed_series(const ScanStatus& status);
   /// Returns whether the scan stays active.
   bool advance_scan(Entry& entry, ScanContext context);
@@ -66,6 +68,7 @@ class Controller {
   ControllerRecord record_;
   ControllerRecord saved_record_;
   GatewayTable gateways_;
+  AcquisitionRouter acquisition_router_{options_, gateways_, record_};
   std::map<std::string, Entry> scans_;
   /// The stored generations of each series with a part that has no route, by the name of its first
   /// generation. Empty until they are loaded.
@@ -75,6 +78,7 @@ class Controller {
   std::vector<Operation> new_operations_;
   std::optional<double> last_report_time_;
   double observed_time_ = 0;
+  bool is_pairing_due_ = false;
 };
 
 }  // namespace lockstep::ptycho

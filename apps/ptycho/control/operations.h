@@ -15,6 +15,7 @@ struct ControllerOptions {
   double idle_timeout_seconds = 60;
   uint32_t concurrent_scan_count = 1;
   bool stops_after_first_scan = false;
+  bool has_pandabox = false;  ///< As the position source.
 };
 
 enum class Step {

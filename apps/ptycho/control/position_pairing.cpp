@@ -1,384 +1,411 @@
 #include "ptycho/control/position_pairing.h"
 
-#include <cmath>
-
-#include "ptycho/control/arrival_times.h"
-
 namespace lockstep::ptycho {
 namespace {
 
-/// For this time, a series or an acquisition without a partner may mean that one source is a scan late.
+using Series = ArrivalMatching::Series;
+using MatchedChain = ArrivalMatching::MatchedChain;
+using Orphan = ArrivalMatching::Orphan;
+
+/// A pause of this length between two series lets a late source catch up.
 constexpr double kSuspicionSeconds = 60;
+/// The time by which the first frame of a very short series may follow its last sample.
+constexpr double kDetectorLatencySeconds = 0.25;
 constexpr size_t kMaximumUnpairedSeriesCount = 64;
-constexpr size_t kMaximumSeriesEndCount = 8;
+constexpr size_t kMaximumRecentSeriesCount = 32;
 constexpr size_t kNearestAcquisitionCount = 3;
-constexpr char kRestartError[] =
-    "the gateway restarted during the acquisition, whose parts may be those of two scans";
 
-Extent merge_frame_extents(const ScanStatus& scan) {
-  Extent frames;
-  for (const auto& [id, source] : scan.sources) frames.merge_extent(source.frames);
-  return frames;
+bool has_claimed(const Series& series, const Acquisition& acquisition) {
+  return std::ranges::count(series.summary.stream_names, acquisition.stream_name) > 0;
 }
 
-UnpairedSeries summarize_series(const ScanStatus& scan) {
-  return {merge_frame_extents(scan).end_index, scan.announced_frame_count, scan.end_time};
-}
-
-struct Match {
-  const Chain* chain = nullptr;
-  std::string message;  ///< A warning, or without `chain` the error.
-  bool is_by_end_time = false;
-  bool is_absent = false;  ///< No acquisition fits, and none can arrive in time.
+/// The acquisitions of one series, at most one of each gateway.
+struct Selection {
+  std::vector<const Chain*> chains;
+  Pairing pairing;
 };
 
-/// Searches the acquisitions of one gateway.
-class ChainMatcher {
+/// Accepts an acquisition without a series number only if the messages allow no second pairing.
+class SeriesPairer {
  public:
-  ChainMatcher(const ScanStatus& scan, const PairingEvidence& evidence, GatewayId gateway_id,
-               std::span<const Chain> chains)
-      : scan_(scan),
-        evidence_(evidence),
-        gateway_id_(gateway_id),
-        chains_(chains),
-        series_(scan, gateway_id),
-        coverage_(evidence.coverage_by_gateway.contains(gateway_id)
-                      ? evidence.coverage_by_gateway.at(gateway_id)
-                      : GatewayCoverage()) {}
+  SeriesPairer(const ArrivalMatching& matching, const Series& series, bool has_timed_out)
+      : matching_(matching),
+        evidence_(matching.get_evidence()),
+        series_(series),
+        frames_(series.get_frames()),
+        has_timed_out_(has_timed_out) {}
 
-  /// Returns nothing while later messages can change the result.
-  std::optional<Match> find_match() const {
-    if (Match match = match_by_number(); match.chain != nullptr || !match.message.empty()) return match;
-    if (std::ranges::all_of(chains_, &Chain::names_series) || !has_frames(scan_, gateway_id_)) return Match();
-    const auto concurrent = select_chains(
-        [&](const Chain& chain) { return !chain.names_series() && series_.is_concurrent_with(chain); });
-    if (concurrent.size() > 1) return Match{nullptr, "several acquisitions arrived during the series"};
-    if (concurrent.size() == 1) {
-      if (!evidence_.has_timed_out &&
-          coverage_.first_unrouted_time <= concurrent[0]->samples.last_time + kBacklogSeconds)
-        return {};
-      if (fits_later_series(concurrent[0]->samples))
-        return Match{nullptr, "the frames arrived late, and a later series fits the same acquisition"};
-      if (concurrent[0]->spans_restart() &&
-          concurrent[0]->get_last_part().data.first_time > series_.get_frames().last_time)
-        return Match{nullptr, kRestartError};
-      return check_earlier_input({concurrent[0]});
+  std::optional<Pairing> decide_pairing() const {
+    std::optional<Selection> selection = select_by_number();
+    if (!selection) selection = select_by_time();
+    if (!selection) return std::nullopt;
+    Pairing& pairing = selection->pairing;
+    if (!pairing.error.empty()) return make_failure(pairing.error, pairing.is_absent);
+    Extent samples;
+    for (const Chain* chain : selection->chains) {
+      samples.merge_extent(chain->samples);
+      for (const Acquisition* acquisition : chain->parts) {
+        pairing.stream_names.push_back(acquisition->stream_name);
+        if (acquisition->part.is_stored) pairing.sample_count += acquisition->part.rising_count;
+      }
     }
-    if (!evidence_.has_timed_out && evidence_.observed_until_time < series_.get_decision_time()) return {};
-    return match_by_end_time();
+    const bool is_short = samples.end_index < frames_.end_index;
+    if (is_short && !has_timed_out_ && std::ranges::all_of(selection->chains, &Chain::may_continue))
+      return std::nullopt;
+    const uint64_t frame_count = std::max(series_.summary.announced_frame_count, frames_.end_index);
+    if (samples.end_index > frame_count ||
+        (is_short && std::ranges::any_of(selection->chains, &Chain::has_end_message)))
+      return make_failure(fmt::format("the series has {} frames, but its acquisition has {} positions",
+                                      frame_count, samples.end_index));
+    if (omits_claim(pairing.stream_names))
+      return make_failure("a part of its positions may be those of another scan");
+    return pairing;
   }
 
  private:
-  template <typename Predicate>
-  std::vector<const Chain*> select_chains(const Predicate& predicate) const {
-    std::vector<const Chain*> selected;
-    for (const Chain& chain : chains_) {
-      if (predicate(chain)) selected.push_back(&chain);
+  bool is_claimed_by_other(const Chain& chain) const {
+    return std::ranges::any_of(matching_.get_series(), [&](const Series& other) {
+      return &other != &series_ && std::ranges::any_of(chain.parts, [&](const Acquisition* part) {
+        return has_claimed(other, *part);
+      });
+    });
+  }
+
+  /// Returns whether an earlier version has claimed by its arrival time a stream that is not in
+  /// `stream_names`.
+  bool omits_claim(const std::vector<std::string>& stream_names) const {
+    return std::ranges::any_of(evidence_.acquisitions, [&](const Acquisition& acquisition) {
+      return !acquisition.part.has_series && has_claimed(series_, acquisition) &&
+             std::ranges::count(stream_names, acquisition.stream_name) == 0;
+    });
+  }
+
+  Pairing make_failure(std::string error, bool is_absent = false) const {
+    std::multimap<double, std::string> names_by_distance;
+    for (const Chain& chain : matching_.get_chains()) {
+      if (is_claimed_by_other(chain)) continue;
+      for (const Acquisition* part : chain.parts)
+        names_by_distance.emplace(std::abs(chain.samples.last_time - frames_.last_time), part->stream_name);
     }
-    return selected;
+    Pairing pairing{.error = std::move(error), .withdraws_claim = omits_claim({}), .is_absent = is_absent};
+    for (const auto& [distance, name] : names_by_distance) {
+      if (pairing.stream_names.size() < kNearestAcquisitionCount) pairing.stream_names.push_back(name);
+    }
+    return pairing;
   }
 
-  template <typename Predicate>
-  bool has_other_scan(const Predicate& predicate) const {
-    return std::ranges::any_of(evidence_.waiting_scans, [&](const ScanStatus* other) {
-      return other->name != scan_.name && predicate(*other, SeriesInterval(*other, gateway_id_));
-    });
+  /// Returns nothing if no acquisition has the series' number.
+  std::optional<Selection> select_by_number() const {
+    const uint64_t number = series_.summary.number;
+    std::map<GatewayId, std::vector<const Chain*>> chains_by_gateway;
+    for (const Chain& chain : matching_.get_chains()) {
+      if (!chain.names_series() || chain.get_last_part().series.number != number ||
+          is_claimed_by_other(chain))
+        continue;
+      const double distance = series_.interval.get_distance_seconds(chain.samples);
+      const auto is_nearer = [&](const Series& other) {
+        return other.summary.number == number &&
+               other.interval.get_distance_seconds(chain.samples) < distance &&
+               (!other.summary.is_paired || other.interval.get_distance_seconds(chain.samples) == 0);
+      };
+      if (distance <= evidence_.idle_timeout_seconds &&
+          std::ranges::none_of(matching_.get_series(), is_nearer))
+        chains_by_gateway[chain.get_gateway_id()].push_back(&chain);
+    }
+    if (chains_by_gateway.empty()) return std::nullopt;
+    Selection selection;
+    for (auto& [id, chains] : chains_by_gateway) {
+      if (chains.size() > 1)
+        std::erase_if(chains, [&](const Chain* chain) {
+          return !series_.interval.contains(chain->get_gateway_id(), chain->samples);
+        });
+      if (chains.size() == 1) selection.chains.push_back(chains[0]);
+    }
+    if (selection.chains.empty())
+      selection.pairing.error = fmt::format("several acquisitions have series_id {}", number);
+    return selection;
   }
 
-  /// A series whose last frames are delayed seems to last through the acquisition of the next one.
-  bool fits_later_series(const Extent& samples) const {
-    const double distance_limit = series_.get_end_distance_seconds(samples) + kBacklogSeconds;
-    const auto is_nearer = [&](const SeriesEnd& end) {
-      return end.scan_name != scan_.name && end.gateway_id == gateway_id_ &&
-             end.time >= series_.get_frames().last_time &&
-             std::abs(end.time - samples.last_time) <= distance_limit;
+  std::optional<Selection> select_by_time() const {
+    Selection selection{.pairing = {.is_by_end_time = true}};
+    Pairing& pairing = selection.pairing;
+    const bool is_due =
+        has_timed_out_ || evidence_.observed_until_time >= series_.interval.get_decision_time();
+    bool is_complete = false;
+    bool uses_arrival_times = false;
+    for (const MatchedChain& chain : matching_.get_chains()) {
+      const bool is_reported = matching_.get_coverage(chain.get_gateway_id()).unreachable_time >=
+                               series_.interval.get_decision_time();
+      uses_arrival_times |= !chain.names_series() && chain.samples.last_time > evidence_.history.restart_time;
+      const Coincidence coincidence = matching_.get_coincidence(series_, chain);
+      const bool is_concurrent = coincidence == Coincidence::kConcurrent;
+      if (coincidence == Coincidence::kNone ||
+          !(is_concurrent || (is_due && is_reported) || has_claimed(series_, *chain.parts[0])))
+        continue;
+      if (std::string rival = describe_rival(chain, coincidence); !rival.empty()) {
+        pairing.error = std::move(rival);
+        continue;
+      }
+      selection.chains.push_back(&chain);
+      pairing.is_by_end_time &= !is_concurrent;
+      is_complete |= is_concurrent && chain.samples.last_time <= evidence_.observed_until_time &&
+                     chain.samples.first_index <= frames_.first_index &&
+                     chain.samples.end_index >= frames_.end_index;
+    }
+    if (!is_due && !is_complete) return std::nullopt;
+    if (!selection.chains.empty()) {
+      // The backlog of a gateway that returns later does not put a pairing in doubt.
+      if (!pairing.is_by_end_time || !series_.summary.stream_names.empty()) pairing.error.clear();
+      const auto has_frames = [&](const Chain* chain) {
+        return series_.summary.frames_by_gateway.contains(chain->get_gateway_id());
+      };
+      if (pairing.is_by_end_time && std::ranges::none_of(selection.chains, has_frames))
+        pairing.error = "only a gateway without frames of the series received an acquisition with it";
+      if (!check_orphans(selection)) return std::nullopt;
+    } else if (pairing.error.empty()) {
+      if (!uses_arrival_times && !has_timed_out_ && series_.summary.stream_names.empty()) return std::nullopt;
+      pairing.is_absent = true;
+      pairing.error = uses_arrival_times ? "no acquisition arrived together with the series"
+                                         : "no positions arrived for the series";
+    }
+    return selection;
+  }
+
+  /// Returns why the messages of the chain's gateway give the series or the chain a second partner, if they
+  /// do.
+  std::string describe_rival(const MatchedChain& chain, Coincidence coincidence) const {
+    const GatewayId gateway_id = chain.get_gateway_id();
+    const auto has_better_partner = [&](const MatchedChain& other) {
+      return other.partner != nullptr && other.partner != &series_ &&
+             matching_.get_coincidence(*other.partner, other) > coincidence;
     };
-    return std::ranges::any_of(evidence_.history.series_ends, is_nearer) ||
-           has_other_scan([&](const ScanStatus&, const SeriesInterval& other) {
-             // The last frames of the later series may follow its last sample.
-             return other.get_frames().first_time > series_.get_frames().first_time &&
-                    4 * other.get_frames().end_index >= 3 * samples.end_index &&
-                    other.get_end_distance_seconds(samples) <= distance_limit;
-           });
-  }
-
-  Match match_by_number() const {
-    auto chains = select_chains([&](const Chain& chain) {
-      const double distance = series_.get_distance_seconds(chain.samples);
-      return chain.names_series() && chain.get_last_part().series.number == scan_.series.number &&
-             distance <= evidence_.idle_timeout_seconds &&
-             !has_other_scan([&](const ScanStatus& other, const SeriesInterval& interval) {
-               return other.series.number == scan_.series.number &&
-                      interval.get_distance_seconds(chain.samples) < distance;
-             });
-    });
-    if (chains.empty()) return {};
-    if (chains.size() > 1)
-      std::erase_if(chains, [&](const Chain* chain) { return !series_.contains(chain->samples); });
-    if (chains.size() == 1) return {chains[0]};
-    return {nullptr, fmt::format("several acquisitions have series_id {}", scan_.series.number)};
-  }
-
-  Match match_by_end_time() const {
-    if (has_better_end_time(scan_, gateway_id_)) return {};
-    const Extent& frames = series_.get_frames();
-    const auto chains = select_chains(
-        [&](const Chain& chain) { return !chain.names_series() && series_.overlaps_end(chain.samples); });
-    // The times are comparable only if the last frame and the last sample have nearly the same index.
-    const auto ends_with_series = [&](const Chain* chain) {
-      return series_.ends_with(chain->samples) && chain->samples.first_index <= frames.first_index &&
-             10 * (frames.end_index + 1) >= 9 * chain->samples.end_index &&
-             10 * (chain->samples.end_index + 1) >= 9 * frames.end_index;
+    const bool is_by_end_time = coincidence == Coincidence::kByEndTime;
+    const double tolerance = series_.interval.get_tolerance_seconds();
+    for (const MatchedChain& other : matching_.get_chains()) {
+      // Its last samples may be delayed, or it may be a part of the same backlog.
+      const Extent& samples = other.samples;
+      const bool spans_end =
+          is_by_end_time &&
+          ((samples.first_time < frames_.last_time && samples.last_time > frames_.last_time) ||
+           (!other.get_last_part().is_open() &&
+            std::abs(samples.last_time - chain.samples.last_time) <= kBufferingSeconds));
+      if (&other != &chain && other.get_gateway_id() == gateway_id &&
+          (matching_.get_coincidence(series_, other) >= coincidence || spans_end) &&
+          !has_better_partner(other))
+        return "several acquisitions arrived together with the series";
+    }
+    const auto get_end_distance = [&](const Series& series) {
+      return std::abs(series.get_frames().last_time - chain.samples.last_time);
     };
-    if (std::ranges::none_of(chains, ends_with_series)) return {.is_absent = true};
-    if (chains.size() > 1) return {nullptr, "several acquisitions ended together with the series"};
-    const auto ends_together = [&](const SeriesEnd& end) {
-      return end.scan_name != scan_.name && end.gateway_id == gateway_id_ &&
-             std::abs(end.time - chains[0]->samples.last_time) <= kBufferingSeconds;
-    };
-    if (std::ranges::any_of(evidence_.history.series_ends, ends_together) ||
-        has_other_scan([&](const ScanStatus& other, const SeriesInterval& interval) {
-          return interval.ends_with(chains[0]->samples) || have_close_ends(scan_, other);
-        }))
-      return {nullptr, "another series ended together with the same acquisition"};
-    if (chains[0]->spans_restart()) return {nullptr, kRestartError};
-    if (is_followed_by_backlog(*chains[0]))
-      return {nullptr, "several delayed acquisitions arrived at once just after the series"};
-    // A gateway knows of no competing series from before its takeover, and may not have reported a later
-    // acquisition.
-    if (coverage_.takeover_time > chains[0]->samples.last_time - kBufferingSeconds)
-      return {.is_absent = true};
-    if (coverage_.unreachable_time < series_.get_decision_time()) return {};
-    return check_earlier_input({.chain = chains[0], .is_by_end_time = true});
+    for (const Series& other : matching_.get_series()) {
+      const auto partner = other.partners.find(gateway_id);
+      // The chain's last samples may be those of the other series.
+      const bool may_own_end =
+          other.partners.empty() && 4 * other.get_frames().end_index >= 3 * chain.samples.end_index &&
+          get_end_distance(other) <=
+              (is_by_end_time ? tolerance : std::min(tolerance, get_end_distance(series_)));
+      if (&other != &series_ && (matching_.get_coincidence(other, chain) >= coincidence || may_own_end) &&
+          (partner == other.partners.end() || partner->second == &chain ||
+           !has_better_partner(*partner->second)))
+        return "another series arrived together with the same acquisition";
+    }
+    if (is_claimed_by_other(chain)) return "another series has got the same acquisition";
+    if (!is_by_end_time) return {};
+    if (chain.samples.last_time + (tolerance - kBufferingSeconds) <
+        frames_.first_time - kDetectorLatencySeconds)
+      return "the acquisition ended before the series began, so it may be that of the previous scan";
+    for (const Series& later : std::span(&series_ + 1, &matching_.get_series().back() + 1)) {
+      if (later.get_frames().last_time < chain.samples.last_time && !later.partners.contains(gateway_id) &&
+          later.get_frames().first_time - tolerance < chain.samples.first_time &&
+          chain.fits_length(later.get_length()))
+        return "the last frames arrived late, and the acquisition may be that of a later series";
+    }
+    for (const Series* earlier = &series_; earlier != matching_.get_series().data();) {
+      --earlier;
+      const auto partner = earlier->partners.find(gateway_id);
+      if ((partner != earlier->partners.end() &&
+           matching_.get_coincidence(*earlier, *partner->second) != Coincidence::kNone) ||
+          earlier->get_frames().last_time <=
+              std::max(chain.connection_time, frames_.first_time - kSuspicionSeconds))
+        break;
+      if (!earlier->partners.empty() && chain.fits_length(earlier->get_length()))
+        return "the acquisition may be a delayed copy of the previous one, which only another gateway has "
+               "received";
+    }
+    return {};
   }
 
-  /// The first acquisition of a backlog may have ended together with the series too.
-  bool is_followed_by_backlog(const Chain& candidate) const {
-    const auto later = select_chains([&](const Chain& chain) {
-      return !chain.names_series() && chain.samples.last_time > candidate.samples.last_time &&
-             chain.samples.last_time <= series_.get_decision_time();
-    });
-    return later.size() > 1 && later[1]->samples.last_time - later[0]->samples.last_time <= kBacklogSeconds;
+  /// Returns the times of the long pauses before and after the series.
+  std::pair<double, double> find_run_limits() const {
+    double first_time = frames_.first_time;
+    double last_time = frames_.last_time;
+    const std::vector<Series>& all_series = matching_.get_series();
+    for (size_t index = 0; index < all_series.size(); ++index) {
+      const Extent& earlier = all_series[all_series.size() - 1 - index].get_frames();
+      if (earlier.last_time > first_time - kSuspicionSeconds)
+        first_time = std::min(first_time, earlier.first_time);
+      const Extent& later = all_series[index].get_frames();
+      if (later.first_time < last_time + kSuspicionSeconds) last_time = std::max(last_time, later.last_time);
+    }
+    return {first_time - kSuspicionSeconds, last_time + kSuspicionSeconds};
   }
 
-  Match check_earlier_input(Match match) const {
-    if (!follows_unpaired_input(*match.chain)) return match;
+  /// Returns whether the lengths allow that `orphan` takes the place of the series or of its acquisition.
+  bool fits_length(const Orphan& orphan, std::span<const Chain* const> chains) const {
+    if (!orphan.is_acquisition)
+      return std::ranges::any_of(chains, [&](const Chain* chain) { return chain->fits_length(orphan); });
+    const uint64_t announced_count = series_.summary.announced_frame_count;
+    return (orphan.end_index >= frames_.end_index || orphan.announced_frame_count == 0) &&
+           (announced_count == 0 || orphan.end_index <= std::max(announced_count, frames_.end_index));
+  }
+
+  /// A series or an acquisition without a partner allows a second pairing, in which one source is a scan
+  /// late.
+  /// Returns false while the partner of one that has ended may still arrive.
+  bool check_orphans(Selection& selection) const {
+    Pairing& pairing = selection.pairing;
+    const SourceTiming timing = evidence_.history.source_timing;
+    const auto [first_time, last_time] = find_run_limits();
+    const double tolerance = series_.interval.get_tolerance_seconds();
+    // A program that sends the previous scan's samples is late after any pause, and at any speed.
+    const bool may_repeat_samples = !evidence_.has_pandabox;
+    std::vector<const Orphan*> earlier_orphans;
+    std::vector<const Orphan*> later_orphans;
+    for (const Orphan& orphan : matching_.get_orphans()) {
+      if (!fits_length(orphan, selection.chains)) continue;
+      if (orphan.start_time > frames_.first_time && orphan.end_time > frames_.last_time) {
+        if (pairing.is_by_end_time && !has_timed_out_ && orphan.has_ended && !orphan.is_certain &&
+            orphan.end_time <= series_.interval.get_decision_time())
+          return false;
+        if (orphan.is_certain && orphan.start_time < last_time) later_orphans.push_back(&orphan);
+      } else if (orphan.end_time > first_time || (timing == SourceTiming::kMayBeLate && may_repeat_samples)) {
+        earlier_orphans.push_back(&orphan);
+      }
+    }
+    const double next_end_time =
+        &series_ == &matching_.get_series().back() ? HUGE_VAL : (&series_ + 1)->get_frames().last_time;
     const std::string cause =
-        "an earlier series or acquisition of this length has no partner, so one source may be a scan late";
-    // A backlog arrives at once, so two streams that were on time and still run together are both live.
-    if (!match.is_by_end_time && !begins_in_earlier_series(match.chain->samples) &&
-        evidence_.history.source_timing == SourceTiming::kOnTime)
-      return {match.chain, "the positions were paired by their arrival times, but " + cause};
-    return {nullptr, cause + " (if none is, `lockstep pipeline update` restarts the pairing)"};
-  }
-
-  /// Lost messages can join the head of that series' acquisition with the tail of the next.
-  bool begins_in_earlier_series(const Extent& samples) const {
-    const auto overlaps = [&](double end_time) {
-      return samples.first_time <= end_time && end_time <= series_.get_frames().first_time;
-    };
-    return std::ranges::any_of(evidence_.history.unpaired_series, overlaps, &UnpairedSeries::end_time) ||
-           has_other_scan(
-               [&](const auto&, const auto& other) { return overlaps(other.get_frames().last_time); });
-  }
-
-  /// Limits `last_paired_time`, which may be from a clock that is ahead, by this gateway's end time of the
-  /// last paired series.
-  double get_last_paired_time() const {
-    const PairingHistory& history = evidence_.history;
-    for (const SeriesEnd& end : history.series_ends) {
-      if (end.gateway_id == gateway_id_ && end.scan_name == history.series_ends.front().scan_name)
-        return std::min(history.last_paired_time, end.time + kBufferingSeconds);
+        " series or acquisition of this length has no partner, so one source may be a scan late";
+    for (const Orphan* later : later_orphans) {
+      const auto completes_shift = [&](const Orphan* earlier) {
+        return earlier->is_isolated && later->is_isolated && earlier->is_acquisition != later->is_acquisition;
+      };
+      const bool is_next = later->start_time <= next_end_time + (later->is_acquisition ? tolerance : 0);
+      if ((pairing.is_by_end_time && is_next) || std::ranges::any_of(earlier_orphans, completes_shift))
+        pairing.error = "a later" + cause;
     }
-    return history.last_paired_time;
+    for (const Orphan* earlier : earlier_orphans) {
+      const bool has_same_duration =
+          std::abs(earlier->duration_seconds - (frames_.last_time - frames_.first_time)) <= tolerance;
+      pairing.warning = "the positions were paired by their arrival times, but an earlier" + cause;
+      if (pairing.is_by_end_time ||
+          (timing != SourceTiming::kOnTime && (may_repeat_samples || has_same_duration)))
+        pairing.error =
+            "an earlier" + cause + " (if none is, `lockstep pipeline update` restarts the pairing)";
+    }
+    return true;
   }
 
-  bool follows_unpaired_input(const Chain& candidate) const {
-    const Extent& frames = series_.get_frames();
-    const auto is_recent = [&](double time) {
-      return time > 0 && time > frames.first_time - kSuspicionSeconds && time <= frames.last_time;
-    };
-    const auto is_unpaired_chain = [&](const Chain& chain) {
-      // A gateway that was cut off reports its copies of acquisitions whose series are already paired.
-      return chain.samples.first_time > get_last_paired_time() && is_recent(chain.samples.last_time) &&
-             chain.fits_length(summarize_series(scan_)) && !series_.is_concurrent_with(chain) &&
-             !series_.ends_with(chain.samples) && !has_other_scan([&](const auto&, const auto& interval) {
-               return interval.contains(chain.samples);
-             });
-    };
-    const auto is_unpaired_series = [&](const ScanStatus& other, const SeriesInterval& interval) {
-      if (!other.position_stream_names.empty()) return false;  // An earlier version has claimed them.
-      const auto fits_series = [&](const Acquisition& entry) { return interval.contains(entry.part.data); };
-      if (!has_frames(other, gateway_id_) && std::ranges::any_of(evidence_.acquisitions, fits_series))
-        return false;
-      return is_recent(interval.get_frames().last_time) && candidate.fits_length(summarize_series(other)) &&
-             std::ranges::none_of(chains_,
-                                  [&](const Chain& chain) { return interval.contains(chain.samples); });
-    };
-    const auto may_own_candidate = [&](const UnpairedSeries& series) {
-      // A later series may have failed first, and its time then hides those of the earlier failures.
-      return candidate.fits_length(series) && (evidence_.history.source_timing == SourceTiming::kMayBeLate ||
-                                               is_recent(std::min(series.end_time, frames.last_time)));
-    };
-    return std::ranges::any_of(evidence_.history.unpaired_series, may_own_candidate) ||
-           std::ranges::any_of(chains_, is_unpaired_chain) || has_other_scan(is_unpaired_series);
-  }
-
-  const ScanStatus& scan_;
+  const ArrivalMatching& matching_;
   const PairingEvidence& evidence_;
-  const GatewayId gateway_id_;
-  const std::span<const Chain> chains_;
-  const SeriesInterval series_;
-  const GatewayCoverage coverage_;
+  const Series& series_;
+  const Extent& frames_;
+  const bool has_timed_out_;
 };
 
-/// Returns whether a gateway has the whole series but no samples from that time. Those of another gateway
-/// may then be its delayed copy of an earlier acquisition.
-bool has_gateway_without_samples(const ScanStatus& scan, std::span<const Acquisition> acquisitions) {
-  const Extent frames = merge_frame_extents(scan);
-  return std::ranges::any_of(scan.sources, [&](const auto& entry) {
-    const ScanSource& source = entry.second;
-    const SeriesInterval series(scan, entry.first);
-    // The gateways of a PUSH socket get alternate messages, so only one of them has the start message.
-    const bool spans_series = !source.frames.is_empty() &&
-                              source.frames.first_index <= frames.first_index + 1 &&
-                              source.frames.end_index + 1 >= frames.end_index;
-    return source.socket_index == 0 && (spans_series || (source.has_start && source.has_ended)) &&
-           std::ranges::none_of(acquisitions, [&](const Acquisition& acquisition) {
-             return acquisition.gateway_id == entry.first && series.contains(acquisition.part.data);
-           });
-  });
-}
-
-/// Returns whether a gateway without frames of the series has an acquisition that also ends with it, and that
-/// is no copy of `samples`.
-bool has_competing_acquisition(const ScanStatus& scan, const Extent& samples,
-                               std::span<const Acquisition> acquisitions) {
-  return std::ranges::any_of(acquisitions, [&](const Acquisition& other) {
-    return !has_frames(scan, other.gateway_id) &&
-           SeriesInterval(scan, other.gateway_id).ends_with(other.part.data) &&
-           std::abs(other.part.data.last_time - samples.last_time) > kBacklogSeconds;
-  });
-}
-
-Pairing make_failure(std::string error, const Extent& frames, std::span<const Acquisition> acquisitions) {
-  std::multimap<double, std::string> names_by_distance;
-  for (const Acquisition& acquisition : acquisitions)
-    names_by_distance.emplace(std::abs(acquisition.part.data.last_time - frames.last_time),
-                              acquisition.stream_name);
-  Pairing pairing{.error = std::move(error)};
-  for (const auto& [distance, name] : names_by_distance) {
-    if (pairing.stream_names.size() < kNearestAcquisitionCount) pairing.stream_names.push_back(name);
+/// Keeps the orphans up to the end of `frames` in the history, for as long as series follow without a long
+/// pause.
+void record_orphans(std::span<const Orphan> orphans, const Extent& frames, PairingHistory& history) {
+  std::vector<UnpairedSeries> entries;
+  for (const Orphan& orphan : orphans) {
+    const bool is_recent = orphan.end_time > frames.first_time - kSuspicionSeconds;
+    const bool stays_in_record =
+        orphan.start_time > 0 && (orphan.is_acquisition ? orphan.end_time > history.last_paired_time
+                                                        : orphan.start_time > frames.first_time);
+    if (stays_in_record || (!is_recent && history.source_timing != SourceTiming::kMayBeLate)) continue;
+    const auto get_key = [](const UnpairedSeries& entry) {
+      return std::tuple(entry.end_index, entry.announced_frame_count, entry.is_acquisition, entry.is_isolated,
+                        std::round(entry.duration_seconds));
+    };
+    const auto position = std::ranges::find(entries, get_key(orphan), get_key);
+    UnpairedSeries& entry = position == entries.end()
+                                ? entries.emplace_back(static_cast<const UnpairedSeries&>(orphan))
+                                : *position;
+    entry.end_time = std::max({entry.end_time, orphan.end_time, is_recent ? frames.last_time : 0});
   }
-  return pairing;
+  if (entries.size() > kMaximumUnpairedSeriesCount)
+    entries.erase(entries.begin(), entries.end() - kMaximumUnpairedSeriesCount);
+  history.unpaired_series = std::move(entries);
 }
 
 }  // namespace
 
-std::optional<Pairing> pair_positions(const ScanStatus& scan, const PairingEvidence& evidence) {
-  const Extent frames = merge_frame_extents(scan);
-  for (const Acquisition& claimed : evidence.claimed_acquisitions) {
-    if (may_belong_to(claimed, scan)) continue;
-    return Pairing{
-        .error = "the acquisition continued after the series, perhaps with samples of the next scan",
-        .stream_names = scan.position_stream_names,
-        .withdraws_claim = true};
-  }
-  Pairing pairing;
-  Extent samples;
-  bool has_ended = false;
-  bool has_end_message = false;
-  bool is_by_end_time = true;
-  bool is_absent = false;
-  std::string error;
-  for (const auto& [gateway_id, chains] : join_parts(evidence.acquisitions)) {
-    const std::optional<Match> match = ChainMatcher(scan, evidence, gateway_id, chains).find_match();
-    if (!match) return std::nullopt;
-    if (!match->message.empty()) (match->chain == nullptr ? error : pairing.warning) = match->message;
-    is_absent |= match->is_absent;
-    if (match->chain == nullptr) continue;
-    if (match->is_by_end_time && has_gateway_without_samples(scan, evidence.acquisitions)) {
-      error = "only one of the gateways that received the series received an acquisition with it";
-      continue;
-    }
-    if (match->is_by_end_time &&
-        has_competing_acquisition(scan, match->chain->samples, evidence.acquisitions)) {
-      error = "another gateway received a second acquisition that ended together with the series";
-      continue;
-    }
-    for (const Acquisition* part : match->chain->parts) pairing.stream_names.push_back(part->stream_name);
-    samples.merge_extent(match->chain->samples);
-    has_end_message |= match->chain->get_last_part().end == PartEnd::kEndMessage;
-    is_by_end_time &= match->is_by_end_time;
-    has_ended |= !match->chain->may_continue();
-  }
-  if (samples.is_empty()) {
-    if (error.empty() && is_absent) error = "no acquisition arrived together with the series";
-    if (error.empty() && !evidence.has_timed_out) return std::nullopt;
-    return make_failure(error.empty() ? "no positions arrived for the series" : error, frames,
-                        evidence.acquisitions);
-  }
-  if (is_by_end_time && !error.empty())
-    return make_failure("for one of the gateways, " + error, frames, evidence.acquisitions);
-  const bool is_short = samples.end_index < frames.end_index;
-  if (is_short && !has_ended && !evidence.has_timed_out) return std::nullopt;
-  const uint64_t frame_count = std::max(scan.announced_frame_count, frames.end_index);
-  if (samples.end_index > frame_count || (is_short && has_end_message)) {
-    return make_failure(fmt::format("the series has {} frames, but its acquisition has {} positions",
-                                    frame_count, samples.end_index),
-                        frames, evidence.acquisitions);
-  }
-  return pairing;
+std::optional<Pairing> pair_positions(const ArrivalMatching& matching, const Series& series,
+                                      bool has_timed_out) {
+  return SeriesPairer(matching, series, has_timed_out).decide_pairing();
 }
 
-bool may_belong_to(const Acquisition& acquisition, const ScanStatus& scan) {
-  return acquisition.part.has_series ||
-         SeriesInterval(scan, acquisition.gateway_id).contains(acquisition.part.data);
-}
-
-void record_series_ends(const ScanStatus& scan, PairingHistory& history) {
-  std::vector<SeriesEnd>& ends = history.series_ends;
-  std::erase_if(ends, [&](const SeriesEnd& end) { return end.scan_name == scan.name; });
-  for (const auto& [id, source] : scan.sources) {
-    if (source.socket_index == 0 && !source.frames.is_empty())
-      ends.push_back({scan.name, id, source.frames.last_time});
-  }
-  std::ranges::sort(ends, std::greater(),
-                    [](const SeriesEnd& end) { return std::tie(end.time, end.scan_name, end.gateway_id); });
-  ends.resize(std::min(ends.size(), kMaximumSeriesEndCount));
-}
-
-PairingHistory extend_history(const ScanStatus& scan, const PairingEvidence& evidence,
-                              const Pairing& pairing) {
-  PairingHistory history = evidence.history;
-  if (pairing.error.empty()) {
-    history.source_timing = SourceTiming::kOnTime;
-    record_series_ends(scan, history);
-    if (pairing.warning.empty()) history.last_paired_time = std::max(history.last_paired_time, scan.end_time);
-    return history;
-  }
-  // A later version that finds no further positions still has those of the earlier ones.
-  if (!scan.position_stream_names.empty()) return history;
-  const auto arrived_with_series = [&](const Acquisition& acquisition) {
-    return SeriesInterval(scan, acquisition.gateway_id).contains(acquisition.part.data);
+SourceTiming infer_source_timing(const ArrivalMatching& matching, const Series& series,
+                                 const Pairing& pairing) {
+  if (pairing.error.empty() && pairing.warning.empty()) return SourceTiming::kOnTime;
+  const SourceTiming timing = matching.get_evidence().history.source_timing;
+  const auto arrived_with_series = [&](const Chain& chain) {
+    return series.interval.contains(chain.get_gateway_id(), chain.samples);
   };
-  if (history.source_timing == SourceTiming::kUnknown &&
-      std::ranges::none_of(evidence.acquisitions, arrived_with_series)) {
-    history.source_timing = SourceTiming::kMayBeLate;
+  const bool has_no_positions = pairing.is_absent && series.summary.stream_names.empty() &&
+                                std::ranges::none_of(matching.get_chains(), arrived_with_series);
+  return timing == SourceTiming::kUnknown && has_no_positions ? SourceTiming::kMayBeLate : timing;
+}
+
+void retire_oldest_series(const ArrivalMatching& matching, const std::set<GatewayId>& reading_gateway_ids,
+                          ControllerRecord& record) {
+  constexpr size_t kSuccessorCount = 2;
+  PairingHistory& history = record.pairing_history;
+  const std::vector<Series>& all_series = matching.get_series();
+  const auto is_paired = [](const Series& series) { return series.summary.is_paired; };
+  const auto oldest = std::ranges::find_if(all_series, is_paired);
+  if (static_cast<size_t>(all_series.end() - oldest) <= kSuccessorCount) return;
+  const Extent& frames = oldest->get_frames();
+  const double observed_until_time = matching.get_evidence().observed_until_time;
+  const bool is_old = observed_until_time > frames.last_time + kSuspicionSeconds;
+  const auto may_deliver_copy = [&](GatewayId id) {
+    return matching.get_coverage(id).unreachable_time < HUGE_VAL ||
+           (!is_old && !oldest->partners.empty() && !oldest->partners.contains(id));
+  };
+  const bool may_change = std::ranges::any_of(reading_gateway_ids, may_deliver_copy) ||
+                          (oldest->summary.lacks_positions && !is_old) ||
+                          (oldest->summary.has_warning && !matching.get_orphans().empty()) ||
+                          observed_until_time < oldest[kSuccessorCount].interval.get_decision_time() ||
+                          !std::all_of(all_series.begin(), oldest + kSuccessorCount + 1, is_paired);
+  if (may_change && history.recent_series.size() <= kMaximumRecentSeriesCount) return;
+
+  // A gateway that was cut off may still report its copy of the acquisition.
+  history.last_paired_time = std::max(
+      history.last_paired_time, std::min(frames.last_time + kBufferingSeconds,
+                                         std::max(frames.last_time, oldest[1].get_frames().first_time)));
+  record_orphans(matching.get_orphans(), frames, history);
+  std::set<std::string> stream_names(oldest->summary.stream_names.begin(),
+                                     oldest->summary.stream_names.end());
+  for (const auto& [id, chain] : oldest->partners) {
+    for (const Acquisition* part : chain->parts) stream_names.insert(part->stream_name);
   }
-  std::vector<UnpairedSeries>& entries = history.unpaired_series;
-  const UnpairedSeries series = summarize_series(scan);
-  const auto entry = std::ranges::find_if(entries, [&](const UnpairedSeries& other) {
-    return other.end_index == series.end_index && other.announced_frame_count == series.announced_frame_count;
-  });
-  if (entry == entries.end()) {
-    entries.push_back(series);
-  } else {
-    entry->end_time = std::max(entry->end_time, series.end_time);
+  std::erase(history.recent_series, oldest->summary);
+  std::erase_if(record.acquisitions,
+                [&](const Acquisition& entry) { return stream_names.contains(entry.stream_name); });
+}
+
+void restart_pairing(ControllerRecord& record) {
+  PairingHistory& history = record.pairing_history;
+  history.source_timing = SourceTiming::kUnknown;
+  history.unpaired_series.clear();
+  double time = history.last_paired_time;
+  for (const Acquisition& acquisition : record.acquisitions) time = std::max(time, acquisition.part.end_time);
+  for (const SeriesSummary& series : history.recent_series) {
+    time = std::max(time, series.further_frames.last_time);
+    for (const auto& [id, frames] : series.frames_by_gateway) time = std::max(time, frames.last_time);
   }
-  if (entries.size() > kMaximumUnpairedSeriesCount)
-    entries.erase(std::ranges::min_element(entries, {}, &UnpairedSeries::end_time));
-  return history;
+  // The common clock is an estimate.
+  history.restart_time = history.last_paired_time = time + kBufferingSeconds;
 }
 
 }  // namespace lockstep::ptycho

@@ -1,30 +1,11 @@
-// Decides which live positions belong to a series (docs/beamline.md, journal/live-positions.md).
+// Decides which live positions belong to a series (docs/live-positions.md, journal/live-positions.md).
 #pragma once
 
-#include <cmath>
+#include <set>
 
-#include "ptycho/control/scan_status.h"
+#include "ptycho/control/arrival_matching.h"
 
 namespace lockstep::ptycho {
-
-/// The limits of what the controller knows about the messages of one gateway.
-struct GatewayCoverage {
-  double takeover_time = 0;
-  double unreachable_time = HUGE_VAL;
-  double first_unrouted_time = HUGE_VAL;  ///< Of a series that has no scan yet.
-};
-
-struct PairingEvidence {
-  std::span<const Acquisition> acquisitions;  ///< Unclaimed, and for each gateway in the order of arrival.
-  std::vector<Acquisition> claimed_acquisitions;  ///< Of an earlier version of the scan.
-  std::vector<const ScanStatus*> waiting_scans;   ///< The scans without a decision.
-  /// The two lists have every message that arrived before this time.
-  double observed_until_time = 0;
-  std::map<GatewayId, GatewayCoverage> coverage_by_gateway;
-  PairingHistory history;
-  double idle_timeout_seconds = 0;
-  bool has_timed_out = false;  ///< The scan cannot wait for further positions.
-};
 
 struct Pairing {
   std::string error;  ///< Why the series has no positions.
@@ -32,20 +13,26 @@ struct Pairing {
   std::vector<std::string> stream_names;
   std::string warning;
   bool withdraws_claim = false;  ///< The error also concerns the positions of an earlier version.
+  bool is_absent = false;        ///< The error is that no acquisition fits.
+  bool is_by_end_time = false;   ///< There is no better evidence than Coincidence::kByEndTime.
+  uint64_t sample_count = 0;     ///< Of the stored parts among the series' acquisitions.
 };
 
-/// `scan` must have ended, with at least one frame. Returns nothing while later messages can change the
-/// result.
-std::optional<Pairing> pair_positions(const ScanStatus& scan, const PairingEvidence& evidence);
+/// `series` must have ended. Returns nothing while messages that are still due can change the result, unless
+/// the scan `has_timed_out`. Call it again when overdue messages arrive.
+std::optional<Pairing> pair_positions(const ArrivalMatching& matching, const ArrivalMatching::Series& series,
+                                      bool has_timed_out);
 
-/// Returns false if `acquisition` names no series and has samples from outside the time of `scan`.
-bool may_belong_to(const Acquisition& acquisition, const ScanStatus& scan);
+/// Returns what the source's timing is known to be after the decision `pairing` about `series`.
+SourceTiming infer_source_timing(const ArrivalMatching& matching, const ArrivalMatching::Series& series,
+                                 const Pairing& pairing);
 
-/// Keeps other series from claiming another gateway's copy of the positions of `scan`. It can be repeated.
-void record_series_ends(const ScanStatus& scan, PairingHistory& history);
+/// Removes the oldest of the recent series and its acquisitions from `record`, if no further message should
+/// concern it. `reading_gateway_ids` may read the position source. This invalidates `matching`.
+void retire_oldest_series(const ArrivalMatching& matching, const std::set<GatewayId>& reading_gateway_ids,
+                          ControllerRecord& record);
 
-/// Returns `evidence.history` with the final decision about `scan`.
-PairingHistory extend_history(const ScanStatus& scan, const PairingEvidence& evidence,
-                              const Pairing& pairing);
+/// Makes the pairing ignore that any earlier series or acquisition has no partner.
+void restart_pairing(ControllerRecord& record);
 
 }  // namespace lockstep::ptycho

@@ -5,7 +5,8 @@
 namespace lockstep::ptycho {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SeriesId, number, unique_id)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Extent, first_index, end_index, first_time, last_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Extent, first_index, end_index, first_time, last_time,
+                                                pause_seconds, pause_end_index, pause_end_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PartId, spool_id, first_sequence_number)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Part, id, end_sequence_number, has_series, series, has_start,
                                                 announced_frame_count, start_time, end_time, data,
@@ -20,11 +21,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     malformed_message_count, malformed_message_error, forwarding_error, position_error, spool_bytes,
     spool_free_bytes, spool_capacity_seconds, warnings, is_blocked)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Route, scan_name, stream_name, has_ended, is_released)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Acquisition, stream_name, gateway_id, part)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UnpairedSeries, end_index, announced_frame_count, end_time)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SeriesEnd, scan_name, gateway_id, time)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PairingHistory, source_timing, unpaired_series, series_ends,
-                                                last_paired_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Acquisition, stream_name, gateway_id, part, connection_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UnpairedSeries, end_index, announced_frame_count, end_time,
+                                                duration_seconds, is_acquisition, is_isolated)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SeriesSummary, scan_name, number, announced_frame_count,
+                                                frames_by_gateway, further_frames, has_ended, is_paired,
+                                                stream_names, sample_count, has_warning, lacks_positions)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PairingHistory, source_timing, recent_series, unpaired_series,
+                                                last_paired_time, restart_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OptionsPeriod, job_id.value, start_time, position_origin)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ControllerRecord, job_id.value, socket_count,
                                                 active_scan_names, deferred_scan_names, routes, query_number,
@@ -43,8 +47,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     ScanStatus, series, sources, announced_frame_count, start_time, end_time, has_metadata, has_end_message,
     has_all_frames, options_job_id.value, position_origin, previous_scan_name, version, job_id.value,
     seal_time, distinct_frame_count, error, warnings, is_provisional, is_paired, has_positions,
-    position_stream_names, pairing_warning, position_file_time, is_queued, follows_gateway_failure,
-    is_retryable, retry_count, selected_result_file, result, is_finished)
+    position_stream_names, claimed_sample_count, withdrawn_stream_names, lacks_acquisition, pairing_warning,
+    position_file_time, is_queued, follows_gateway_failure, is_retryable, retry_count, selected_result_file,
+    result, is_finished)
 
 template <typename Record>
 std::string encode_control_record(const Record& record) {

@@ -56,17 +56,21 @@ struct ScanStatus {
   PositionOrigin position_origin = PositionOrigin::kFile;  ///< In the options of that job.
   std::string previous_scan_name;                          ///< Whose geometry replaces a lost start message.
 
-  uint32_t version = 1;  ///< Rises when frames arrive after the seal.
+  uint32_t version = 1;  ///< Rises when input arrives after the seal.
   JobId job_id;          ///< 0 until the job of this version is submitted.
   double seal_time = 0;
   uint64_t distinct_frame_count =
       0;  ///< Exact for a finished scan without a result, otherwise an upper bound.
   std::string error;
   std::vector<std::string> warnings;
-  bool is_provisional = false;  ///< A gateway may hold frames that this version lacks.
+  bool is_provisional = false;  ///< A gateway may hold input that this version lacks.
   bool is_paired = false;       ///< This version has decided about its live positions.
   bool has_positions = false;
   std::vector<std::string> position_stream_names;  ///< Of the live positions that it has claimed.
+  uint64_t claimed_sample_count = 0;               ///< Of those streams that were complete at the claim.
+  std::vector<std::string>
+      withdrawn_stream_names;      ///< Of an earlier version's claim that later messages have put in doubt.
+  bool lacks_acquisition = false;  ///< The pairing failed because none fits.
   std::string pairing_warning;
   int64_t position_file_time = 0;  ///< Identifies the version of the series' own position file.
   bool is_queued = false;          ///< At the seal, earlier scans still needed the solver.

@@ -39,7 +39,8 @@ ControllerOptions make_controller_options(const PipelineOptions& options) {
                                                                   : PositionOrigin::kFile,
           .idle_timeout_seconds = to_seconds(options.gateway.idle_timeout),
           .concurrent_scan_count = options.concurrent_scan_count,
-          .stops_after_first_scan = options.stops_after_first_scan};
+          .stops_after_first_scan = options.stops_after_first_scan,
+          .has_pandabox = options.positions.starts_with("pandabox://")};
 }
 
 Progress make_progress(const PipelineState& state) {
@@ -184,13 +185,7 @@ Status control_pipeline(Task& task, const PipelineOptions& options) {
   if (record.job_id == JobId()) {
     LOCKSTEP_ASSIGN_OR_RETURN(record.acquisition_count, find_last_acquisition_number(*client, options.name));
   }
-  if (std::exchange(record.job_id, task.job_id()) != task.job_id()) {
-    record.pairing_history = {};
-    // The unused positions of the previous job raise no suspicion either.
-    for (const Acquisition& acquisition : record.acquisitions)
-      record.pairing_history.last_paired_time =
-          std::max(record.pairing_history.last_paired_time, acquisition.part.end_time);
-  }
+  if (std::exchange(record.job_id, task.job_id()) != task.job_id()) restart_pairing(record);
   record.socket_count = options.get_socket_count();
   record.is_stopping = record.is_drained = record.has_stopped = false;
   // The job keeps the epochs in the scans' statuses rising after the pipeline's state was deleted.

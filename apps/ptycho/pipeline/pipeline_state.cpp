@@ -274,11 +274,14 @@ Result<SubmittedScan> read_submitted_scan(Client& client, const ScanStatus& stat
 
 bool mark_if_provisional(const ScanStatus& status, ScanResult& result) {
   const bool is_outdated = status.job_id != result.scan.job_id;
-  if (!(status.is_provisional || is_outdated) || result.solution.frame_accounting.missing_indices.empty())
+  const FrameAccounting& frames = result.solution.frame_accounting;
+  if (!(status.is_provisional || is_outdated) ||
+      (frames.missing_indices.empty() && !frames.rejected_indices.contains("no_position")))
     return false;
-  result.warnings.emplace_back(
-      "the result is provisional: a gateway may hold the missing frames, and the scan is solved again if "
-      "they arrive");
+  result.warnings.push_back(
+      fmt::format("the result is provisional: a gateway may hold the missing {}, and the scan is solved "
+                  "again if they arrive",
+                  frames.missing_indices.empty() ? "positions" : "frames"));
   return true;
 }
 

@@ -88,4 +88,12 @@ Result<std::filesystem::path> write_scan_result_files(const ScanStatus& status, 
   return Status(ErrorCode::kInternal, path.status().message());
 }
 
+void remove_scan_result_files(ScanStatus status) {
+  const std::filesystem::path path = status.result.file = status.selected_result_file;
+  if (path.empty() || !is_own_file(path, status)) return;
+  std::error_code error;  // The scan's status says that the result is withdrawn.
+  std::filesystem::remove(get_picture_path(path), error);
+  std::filesystem::remove(path, error);
+}
+
 }  // namespace lockstep::ptycho
