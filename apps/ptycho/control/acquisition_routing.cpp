@@ -183,6 +183,8 @@ std::optional<Pairing> AcquisitionRouter::claim_acquisitions(const ArrivalMatchi
 std::vector<std::string> AcquisitionRouter::find_changed_pairings(const ArrivalMatching& matching) {
   const PairingEvidence& evidence = matching.get_evidence();
   provisional_scan_names_.clear();
+  for (const auto& orphan : matching.get_orphans())
+    record_.is_pairing |= orphan.has_ended && !orphan.is_certain;
   std::vector<std::string> changed_names;
   for (const Series& series : matching.get_series()) {
     const SeriesSummary& decision = series.summary;
@@ -205,7 +207,8 @@ std::vector<std::string> AcquisitionRouter::find_changed_pairings(const ArrivalM
     const auto may_hold_positions = [&](const auto& entry) {
       return entry.second.unreachable_time < series.get_frames().last_time + evidence.idle_timeout_seconds;
     };
-    if (decision.lacks_positions && std::ranges::any_of(evidence.coverage_by_gateway, may_hold_positions))
+    if (decision.lacks_positions &&
+        (!pairing || std::ranges::any_of(evidence.coverage_by_gateway, may_hold_positions)))
       provisional_scan_names_.insert(decision.scan_name);
   }
   return changed_names;
