@@ -1,0 +1,16 @@
+# Correct scans failed although their frames and positions were stored
+
+**Found by** the detector and capture testers. The bug is partly open.
+
+**Cause.** A malformed position message ended the wait for the next scan's positions. A lost PandABox connection passed for an end message, a full
+disk shifted arrival times, and `reconstruct` did not wait for a gateway. After a first series without positions, no pause restored the pairing.
+
+**Fix.** Each of those is fixed, the last for a PandABox: a delay keeps an acquisition's duration, so a test exposure of another duration cannot own
+it. Four cases stay open, because accepting them would accept wrong positions with the same messages: scans under 1.3 s apart, positions before the
+scan, and a JSON source that may repeat the previous scan's samples, all without `series_id`; and a lost last message, which equals an acquisition
+that missed its first triggers, since a stop message has no count. Such a scan fails with the names of its positions.
+
+**Cost.** A wrong channel name now fails a scan after `idle_timeout` instead of at once.
+
+**Tests.** `test_malformed_message_does_not_fail_the_next_scan`. Expected failures: `test_lost_last_message_costs_only_its_frames` and
+`AmbiguousButCorrectScansSucceed`.
