@@ -71,25 +71,26 @@ void ArrivalMatching::join_parts() {
     const GatewayId id = acquisition.gateway_id;
     const double lag_seconds = get_coverage(id).clock_lag_seconds;
     const Extent samples = shift_times(acquisition.part.data, lag_seconds);
-    const auto continues_chain = [&](const Chain& chain) {
-      // Without a series number, only a series that lasts through the interruption connects the parts.
-      const auto spans_interruption = [&](const Series& series) {
-        return series.interval.contains(
-            id, {.first_time = chain.samples.last_time, .last_time = samples.first_time});
-      };
-      const auto begins_in_interruption = [&](const Series& series) {
-        const double time = series.get_frames().first_time;
-        return chain.samples.last_time + series.interval.get_tolerance_seconds() < time &&
-               time <= samples.first_time;
-      };
-      return chain.may_continue() && chain.get_last_part().series == acquisition.part.series &&
-             samples.first_index >= chain.samples.end_index &&
-             (chain.names_series() || (std::ranges::any_of(series_, spans_interruption) &&
-                                       std::ranges::none_of(series_, begins_in_interruption)));
+    const Chain* previous = last_indices.contains(id) ? &chains_[last_indices[id]] : nullptr;
+    const bool continues_indices = previous != nullptr && previous->may_continue() &&
+                                   previous->get_last_part().series == acquisition.part.series &&
+                                   samples.first_index >= previous->samples.end_index;
+    // Without a series number, only a single series that lasts through the interruption connects the parts.
+    const auto spans_interruption = [&](const Series& series) {
+      return series.interval.contains(
+          id, {.first_time = previous->samples.last_time, .last_time = samples.first_time});
     };
-    if (!last_indices.contains(id) || !continues_chain(chains_[last_indices[id]])) {
+    const auto begins_in_interruption = [&](const Series& series) {
+      const double time = series.get_frames().first_time;
+      return previous->samples.last_time + series.interval.get_tolerance_seconds() < time &&
+             time <= samples.first_time;
+    };
+    if (!continues_indices ||
+        (!previous->names_series() && (std::ranges::none_of(series_, spans_interruption) ||
+                                       std::ranges::any_of(series_, begins_in_interruption)))) {
       last_indices[id] = chains_.size();
       chains_.emplace_back().connection_time = acquisition.connection_time + lag_seconds;
+      chains_.back().may_be_tail = continues_indices;
     }
     Chain& chain = chains_[last_indices[id]];
     chain.parts.push_back(&acquisition);

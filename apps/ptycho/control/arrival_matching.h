@@ -41,6 +41,7 @@ class ArrivalMatching {
 
   struct MatchedChain : Chain {
     double connection_time = 0;
+    bool may_be_tail = false;  ///< Its indices continue those of its gateway's previous, interrupted chain.
     std::vector<Coincidence> coincidences;  ///< With each series.
     /// It coincides with this series, or is a delayed or partial copy of another gateway's chain that does.
     const Series* partner = nullptr;

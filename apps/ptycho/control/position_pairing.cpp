@@ -156,11 +156,13 @@ class SeriesPairer {
     if (!selection.chains.empty()) {
       // The backlog of a gateway that returns later does not put a pairing in doubt.
       if (!pairing.is_by_end_time || !series_.summary.stream_names.empty()) pairing.error.clear();
-      const auto has_frames = [&](const Chain* chain) {
-        return series_.summary.frames_by_gateway.contains(chain->get_gateway_id());
+      const auto covers_frames = [&](const Chain* chain) {
+        const auto frames = series_.summary.frames_by_gateway.find(chain->get_gateway_id());
+        return frames != series_.summary.frames_by_gateway.end() &&
+               chain->samples.first_index <= frames->second.first_index;
       };
-      if (pairing.is_by_end_time && std::ranges::none_of(selection.chains, has_frames))
-        pairing.error = "only a gateway without frames of the series received an acquisition with it";
+      if (pairing.is_by_end_time && std::ranges::none_of(selection.chains, covers_frames))
+        pairing.error = "no gateway received both frames of the series and an acquisition that covers them";
       if (!check_orphans(selection)) return std::nullopt;
     } else if (pairing.error.empty()) {
       if (!uses_arrival_times && !has_timed_out_ && series_.summary.stream_names.empty()) return std::nullopt;
@@ -211,6 +213,7 @@ class SeriesPairer {
     }
     if (is_claimed_by_other(chain)) return "another series has got the same acquisition";
     if (!is_by_end_time) return {};
+    if (chain.may_be_tail) return "the samples may be the delayed end of the previous acquisition";
     if (chain.samples.last_time + (tolerance - kBufferingSeconds) <
         frames_.first_time - kDetectorLatencySeconds)
       return "the acquisition ended before the series began, so it may be that of the previous scan";
