@@ -17,3 +17,7 @@ All keys with a custom equality go to one reducer.
 ## Test
 
 `test_hash_of_a_key_follows_its_equality`.
+
+The client tester found a form that stays open: equal `datetime64` values in different units have different hashes in Debian's NumPy, so a join omits them, as a `dict` would.
+We first dismissed it for that reason; a reviewer disagreed, because the keys compare equal. Converting them to one unit would change the keys that users get back.
+`test_equal_times_in_different_units_are_one_key` is an expected failure.

@@ -123,3 +123,11 @@ def test_another_interpreter_imports_its_own_packages(client, tmp_path):
     options = lockstep.JobOptions(interpreter=str(tmp_path / "bin/python"), max_user_failures=1)
     job = client.parallelize([0]).map(inspect_packages).submit(options)
     assert job.collect() == [(str(tmp_path), "other", None)]
+
+
+@pytest.mark.xfail(
+    np.lib.NumpyVersion(np.__version__) < "2.2.0", reason="their hashes differ", raises=AssertionError
+)
+def test_equal_times_in_different_units_are_one_key(client):
+    left, right = (client.parallelize([(np.datetime64("2027-01-08", unit), 1)]) for unit in ("s", "ms"))
+    assert left.join(right).count() == 1
