@@ -14,8 +14,8 @@ frames by a power of two that makes their median positive pixel one count.
 Our first unit, an eighth of the beam's intensity, moved the measured Siemens star's centre from column 64 to 67.5, because its beam is uneven. At 1/256 it
 is 66.0, within the tolerance, but a drift counts again. Both profiles are now summed, and the coarse one is used only if they disagree.
 
-A cluster of 4 by 4 hot pixels in the beam's rows, together with a background on half of the detector, still moves the centre of a ring of 56 pixels by 2 pixels.
-Limiting a pixel's weight to that of the beam made it worse: the error became too small for the fallback to the bright pixels.
+A cluster of 4 by 4 hot pixels in the beam's rows moved the centre of a ring of 56 pixels by 3 pixels. With a pixel's weight limited to that of the beam, it moves it by 1.
+We removed that limit once, after running a test program that had not been rebuilt.
 
 ## Cost
 

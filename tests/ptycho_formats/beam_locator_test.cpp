@@ -14,7 +14,8 @@ constexpr Position kDefaultCenter{75, 100};
 
 /// The detector has a module gap at rows 44 to 47, a hot column and a hot pixel.
 std::optional<Position> locate_beam(Position center, const std::function<double(double)>& get_mean_count,
-                                    float gain = 1, float right_half_offset = 0) {
+                                    float gain = 1, float right_half_offset = 0,
+                                    bool has_hot_cluster = false) {
   RandomGenerator random(1, 0);
   BeamProfile profile(kShape);
   for (int frame_index = 0; frame_index < 64; ++frame_index) {
@@ -25,7 +26,7 @@ std::optional<Position> locate_beam(Position center, const std::function<double(
       auto count = static_cast<float>(
           random.draw_poisson(0.01 + get_mean_count(std::hypot(row - center.row, column - center.column))));
       if (column == 5 || index == 29'000) count = 1e8;
-      if (gain != 1 && row / 4 == 30 && column / 4 == 45) count = 1e6;  // A cluster of hot pixels.
+      if (has_hot_cluster && row / 4 == 30 && column / 4 == 45) count = 1e6;
       count = gain * (count + (column < kShape.width / 2 ? 0 : right_half_offset));
       if (row / 4 == 11) count = kInvalidIntensity;
       if (count != 0) pixels.push_back({index, count});
@@ -49,11 +50,12 @@ TEST(BeamLocatorTest, IgnoresTheUnitAndAFaintBackground) {
   constexpr Position kCenter{100, 60};
   for (const float gain : {1e-6F, 1.0F, 1e4F}) {
     EXPECT_EQ(locate_beam(kCenter, get_ring_count, gain), kCenter) << gain;
-    // A cluster in the beam's rows and a background together move the centre by under 5% of the beam's width.
-    const Position center = locate_beam(kCenter, get_ring_count, gain, 8).value_or(Position{});
-    EXPECT_LE(std::hypot(center.row - kCenter.row, center.column - kCenter.column), 2) << gain;
+    EXPECT_EQ(locate_beam(kCenter, get_ring_count, gain, 8), kCenter) << gain;
+    for (const float offset : {0.0F, 8.0F}) {
+      const Position center = locate_beam(kCenter, get_ring_count, gain, offset, true).value_or(Position{});
+      EXPECT_LE(std::hypot(center.row - kCenter.row, center.column - kCenter.column), 1) << gain;
+    }
   }
-  EXPECT_EQ(locate_beam(kCenter, get_ring_count, 1, 8), kCenter);
 }
 
 TEST(BeamLocatorTest, FindsNothingWithoutABeam) {

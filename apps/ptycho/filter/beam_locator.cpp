@@ -100,8 +100,10 @@ std::optional<Peak> find_beam_peak(std::span<const LineSums> lines) {
   return offset <= kMaximumOffsetWidthFraction * bright_peak->width ? peak : bright_peak;
 }
 
-uint64_t compute_weight(float intensity, float unit_intensity) {
-  return std::bit_width(static_cast<uint32_t>(std::min(intensity / unit_intensity + 0.5F, 0x1p31F)));
+/// A hot pixel weighs no more than one of the beam, whose intensity is `unit_intensity / unit_fraction`.
+uint64_t compute_weight(float intensity, float unit_intensity, float unit_fraction) {
+  return std::bit_width(
+      static_cast<uint32_t>(std::min(intensity / unit_intensity + 0.5F, 1 / unit_fraction)));
 }
 
 bool is_valid_intensity(float intensity) { return intensity > 0 && !is_possible_flag(intensity); }
@@ -142,9 +144,8 @@ void BeamProfile::add_frame(std::span<const NonzeroPixel> pixels) {
       if (!is_valid_intensity(intensity)) {
         --line->pixel_count;
       } else {
-        line->weight += compute_weight(intensity, unit_intensity);
-        line->bright_weight += std::min(compute_weight(intensity, bright_unit_intensity),
-                                        compute_weight(1, kBrightUnitIntensityFraction));
+        line->weight += compute_weight(intensity, unit_intensity, kUnitIntensityFraction);
+        line->bright_weight += compute_weight(intensity, bright_unit_intensity, kBrightUnitIntensityFraction);
       }
     }
   }
