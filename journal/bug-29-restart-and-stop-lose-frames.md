@@ -12,6 +12,9 @@ the series that had begun, and keeps the position source open until that scan is
 **Cost.** SIGTERM to the only worker that can run a gateway waits for another one, a stop or a second signal. Stopping during an abandoned series takes
 `idle_timeout`. `cluster stop` takes up to 4 s longer with a single gateway.
 
-**Limits.** A series that follows the one in progress without a pause of 0.25 s is truncated, since a stop would otherwise never end. `cluster stop` still waits only 10 s.
+**Limits.** A series that follows the one in progress without a pause of 0.25 s is truncated, since a stop would otherwise never end.
+
+**Open.** `job cancel`, a second SIGTERM and, after 10 s, `cluster stop` kill a gateway during a series.
+`test_cancellation_waits_for_the_series_in_progress` is an expected failure.
 
 **Tests.** `test_worker_shutdown_waits_for_a_successor`, `test_shutdown_of_all_workers_needs_no_successor`, `test_stop_waits_for_the_series_in_progress_and_its_positions`.

@@ -161,6 +161,19 @@ def test_restored_gateway_of_an_ended_job_takes_no_frames(start_cluster, start_d
     assert not any(spool.glob("*.records"))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cancellation kills the gateways at once")
+def test_cancellation_waits_for_the_series_in_progress(shared_cluster, start_detector, tmp_path):
+    detector = start_detector()
+    pipeline = Pipeline(shared_cluster, tmp_path, {"detector": detector.address})
+    detector.send_start(1)
+    detector.send_frames(1, range(50))
+    wait_until(lambda: list_frame_counts(pipeline) == [50])
+    shared_cluster.run("job", "cancel", pipeline.job_id)
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: not detector.socket.poll(0, zmq.POLLOUT))
+        raise AssertionError("no gateway accepts the remaining 50 frames")
+
+
 def test_reconstruct_ends_if_a_gateway_stays_lost(start_cluster, start_detector, small_scan, result_path):
     cluster, detector = start_cluster(slot_count=3), start_detector()
     arguments = small_scan.get_arguments(output=result_path, name="live")

@@ -158,7 +158,7 @@ def test_repeated_series_number_needs_a_new_position_file(
 
 def test_stop_during_a_scan_reconstructs_its_frames(start_detector, start_pipeline):
     detector = start_detector()
-    pipeline = start_pipeline(detector=detector.address, idle_timeout=5)
+    pipeline = start_pipeline(detector=detector.address)
     detector.send_start(1)
     detector.send_frames(1, range(50))
     pipeline.wait_for_frames(50)
