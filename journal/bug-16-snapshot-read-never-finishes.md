@@ -21,3 +21,4 @@ More requests for the same keys. The duration of a failover still grows with the
 ## Tests
 
 `test_new_leader_finishes_its_read_while_etcd_compacts_revisions`.
+`FailoverStateTest.RecordsThatPrecedeLeadershipDoNotGrowWithTheSealedDatasets` is the expected failure for that duration.

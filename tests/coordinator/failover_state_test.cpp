@@ -1,4 +1,6 @@
 // What a new leader knows about tasks that ended before it, or before their workers reported to it.
+#include <gtest/gtest-spi.h>
+
 #include "coordinator/scripted_cluster.h"
 #include "support/status_matchers.h"
 
@@ -56,6 +58,20 @@ TEST(FailoverStateTest, ProgramFailureDuringAFailoverCounts) {
   cluster.fail_task(task, {ErrorCode::kInternal, "second"}, /*is_user_failure=*/true);
   ASSERT_OK(cluster.fail_over());
   EXPECT_THAT(cluster.get_job(job_id).error().message(), testing::EndsWith("second"));
+}
+
+// An expected failure: a coordinator loads and verifies every key under "storage/" before it leads.
+TEST(FailoverStateTest, RecordsThatPrecedeLeadershipDoNotGrowWithTheSealedDatasets) {
+  ScriptedCluster cluster;
+  std::vector<size_t> key_counts;
+  for (int index = 0; index < 20; ++index) {
+    proto::JobSpec spec = make_job({{.process_count = 1}});
+    spec.mutable_stages(0)->set_saved_name(std::to_string(index));
+    ASSERT_OK(cluster.submit_job(spec));
+    cluster.finish_task(cluster.list_tasks(0).at(0), {{0, "scan"}});
+    key_counts.push_back(cluster.get_database().read_prefix("storage/").entries.size());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(key_counts.back(), key_counts.front()), "key_counts");
 }
 
 }  // namespace

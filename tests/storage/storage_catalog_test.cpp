@@ -338,7 +338,8 @@ TEST_F(StorageCatalogTest, WriterThatResumesBeyondItsRecoveredRecordsReportsThei
   open.set_first_sequence_number(3);
   send_request(request);
   advance_time(1s);
-  EXPECT_THAT(catalog_->find_dataset("scan")->error,
+  EXPECT_OK(catalog_->find_dataset("scan")->error);
+  EXPECT_THAT(to_status(responses_.back().error()),
               HasError(ErrorCode::kDataLoss, "writer 'receiver' from sequence number 0"));
 }
 
@@ -583,6 +584,28 @@ TEST_F(StorageCatalogTest, ExpeditedRepairRepeatsAQueuedCopyAsUrgent) {
   EXPECT_TRUE(parse_envelope<wire::WorkerStorageCommand>(effects.commands[0].command).copies(0).is_urgent());
   advance_time(5s);
   EXPECT_THAT(copying_worker_ids_, ElementsAre(4));
+}
+
+TEST_F(StorageCatalogTest, WriterThatIsAheadOfARestoredCatalogIsRecovered) {
+  answers_fences_ = true;
+  segment_record_counts_ = {{1, 5}, {2, 5}, {3, 5}, {4, 5}};
+  for (const bool is_closing : {true, false}) {
+    open_stream_writer(/*acknowledged_sequence_number=*/5);
+    wire::CatalogRequest request;
+    request.set_dataset_name("scan");
+    wire::UpdateWriter& update = *request.mutable_update_writer();
+    update.set_writer_name("receiver");
+    update.set_is_closing(is_closing);
+    update.set_confirmed_sequence_number(is_closing ? 5 : 8);
+    update.set_acknowledged_sequence_number(is_closing ? 5 : 9);
+    send_request(request);
+    advance_time(1s);
+    EXPECT_THAT(to_status(responses_.back().error()), HasErrorCode(ErrorCode::kAborted));
+    EXPECT_OK(catalog_->find_dataset("scan")->error);
+    EXPECT_EQ(catalog_->find_dataset("scan")->manifest.parts_size(), 1);
+    request.set_delete_dataset(true);
+    send_request(request);
+  }
 }
 
 }  // namespace

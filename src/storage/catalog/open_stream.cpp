@@ -15,6 +15,19 @@ constexpr size_t kMaximumSegmentCount = 500'000;
 /// Longer than the lease of a failed writer and the recovery of its segments.
 constexpr Duration kWaitingReadTimeout = std::chrono::seconds(15);
 
+/// Whether the writer has had responses whose changes `record` lacks, as after a restore from a backup.
+bool is_ahead_of_record(const wire::UpdateWriter& request, const wire::WriterRecord& record) {
+  return request.confirmed_sequence_number() > record.acknowledged_sequence_number() ||
+         request.next_segment_index() > record.next_segment_index() ||
+         std::ranges::any_of(request.seals(), [&](const wire::SegmentSeal& seal) {
+           return seal.index() >= record.next_segment_index();
+         });
+}
+
+Status make_fenced_writer_error(std::string_view stream_name) {
+  return make_error(ErrorCode::kAborted, "the writer of stream '{}' is fenced", stream_name);
+}
+
 }  // namespace
 
 Status make_sealed_stream_error(std::string_view name) {
@@ -88,11 +101,10 @@ Result<wire::CatalogResponse> OpenStream::admit_writer(Writer& writer, const wir
   wire::WriterRecord& record = writer.record;
   const uint64_t sequence_number = request.first_sequence_number();
   if (request.previous_stream_writer_id() != 0 && sequence_number > record.next_sequence_number()) {
-    constexpr std::string_view kCause = "has no replica with all fsynced records";
-    // The writer knows of acknowledgements that the catalog lacks only if the metadata store has lost writes.
-    if (sequence_number - record.next_sequence_number() > request.unacknowledged_record_count())
-      record_data_loss(writer, kCause);
-    return make_data_loss_error(writer, kCause);
+    // The stream has all records that the catalog has acknowledged, so only this writer fails.
+    store_writer(writer, {}, {});
+    return make_data_loss_error(writer,
+                                "has no replica with all fsynced records, or was restored from a backup");
   }
   if (record.first_sequence_number() == record.next_sequence_number()) {
     record.set_first_sequence_number(sequence_number);
@@ -176,7 +188,11 @@ Result<wire::CatalogResponse> OpenStream::update_writer(const wire::UpdateWriter
   Writer* writer = find_value(writers_, request.writer_name());
   if (writer == nullptr || writer->record.stream_writer_id() != request.stream_writer_id() ||
       !writer->record.is_open() || writer->recoveries || writer->record.has_missing_records()) {
-    return make_error(ErrorCode::kAborted, "the writer of stream '{}' is fenced", dataset_.record.name());
+    return make_fenced_writer_error(dataset_.record.name());
+  }
+  if (is_ahead_of_record(request, writer->record)) {
+    start_recovery(*writer);
+    return make_fenced_writer_error(dataset_.record.name());
   }
   writer->last_update_time = context_.uptime;
   const bool has_new_records =
@@ -203,6 +219,13 @@ Result<wire::CatalogResponse> OpenStream::update_writer(const wire::UpdateWriter
     // If this seal does not become durable, the next recovery may find a copy of the segment.
     blocks_.set_first_sequence_number(closed_keys.back(), seal.prefix().first_sequence_number());
     segments.erase(segment);
+  }
+  if (request.is_closing() &&
+      writer->record.next_sequence_number() < writer->record.acknowledged_sequence_number()) {
+    // The segments that a close would discard hold acknowledged records.
+    store_writer(*writer, std::move(parts), std::move(closed_keys));
+    start_recovery(*writer);
+    return make_fenced_writer_error(dataset_.record.name());
   }
   if (request.is_closing()) {
     close_writer(*writer, std::move(parts), std::move(closed_keys));
@@ -314,12 +337,6 @@ Status OpenStream::make_data_loss_error(const Writer& writer, std::string_view c
                     "stream '{}' {}; records of writer '{}' from sequence number {} on may be missing",
                     dataset_.record.name(), cause, writer.record.name(),
                     writer.record.next_sequence_number());
-}
-
-void OpenStream::record_data_loss(const Writer& writer, std::string_view cause) {
-  if (dataset_.record.has_error()) return;
-  *dataset_.record.mutable_error() = to_proto(make_data_loss_error(writer, cause));
-  datasets_.store_record(dataset_);
 }
 
 void OpenStream::update_missing_records_error() {

@@ -69,7 +69,6 @@ class OpenStream {
   void start_recovery(Writer& writer);
   void advance_recovery(Writer& writer);
   Status make_data_loss_error(const Writer& writer, std::string_view cause) const;
-  void record_data_loss(const Writer& writer, std::string_view cause);
   /// Stores the error of the first writer with missing records, or its absence.
   void update_missing_records_error();
   void answer_waiting_reads();

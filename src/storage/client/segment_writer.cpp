@@ -298,7 +298,6 @@ std::optional<wire::CatalogRequest> SegmentWriter::poll_request() {
   open.set_stream_writer_id(stream_writer_id_);
   open.set_previous_stream_writer_id(previous_stream_writer_id_);
   open.set_first_sequence_number(synced_sequence_number_);
-  open.set_unacknowledged_record_count(synced_sequence_number_ - acknowledged_sequence_number_);
   return request;
 }
 
@@ -311,6 +310,8 @@ void SegmentWriter::fill_update(wire::UpdateWriter& update) {
   for (const auto& [worker_id, end_time] : avoidance_end_times_) update.add_avoided_worker_ids(worker_id);
   update.set_is_active(std::exchange(was_active_, !batches_.empty()));
   update.set_acknowledged_sequence_number(synced_sequence_number_);
+  update.set_confirmed_sequence_number(acknowledged_sequence_number_);
+  update.set_next_segment_index(next_segment_index_);
   update.set_is_closing(phase_ == Phase::kClosing);
 }
 
@@ -358,6 +359,7 @@ void SegmentWriter::reopen_writer() {
   abandon_segments();
   seals_.clear();
   spare_segments_.clear();
+  next_segment_index_ = 0;
   previous_stream_writer_id_ = std::exchange(stream_writer_id_, std::max<uint64_t>(stream_writer_id_ + 1, 1));
   phase_ = Phase::kOpening;
   is_fenced_ = false;
