@@ -9,6 +9,9 @@ Both were documented limits; the engine and capture testers reproduced them.
   slots of the same user's reservation that lacks its input and runs no task. Without the last condition, a tester saw later jobs evict an
   earlier job's own tasks without limit.
 
+A tester of this fix blocked all ranks, so that none waited and none was named. Ranks that use the runtime are now also named when all of
+them sleep in their own code (`BlockedRanksTest.NamesAllRanksIfNoneComputes`). If all loop endlessly, they look like ranks that compute.
+
 The blocked gang keeps its slots, so later scans pass only if another gang fits, as it does with the default size. With `reuse_probe`,
 a scan that passes uses an older probe.
 

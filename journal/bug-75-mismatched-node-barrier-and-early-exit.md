@@ -7,7 +7,8 @@ Found by the tester of collectives, and in a recheck of earlier fixes.
 `node_barrier`, `allocate_node_buffer` and `run_on_first_ranks` have no sequence number, so no rule of the stall diagnosis saw them. They cannot
 get one, because nodes may call them a different number of times. Each rank now publishes its step in the node's barrier. The worker names
 a rank that is behind, and the root fails the attempt after 2 s if that rank has finished or waits in a later collective.
-`test_mismatched_node_barrier_names_both_ranks` shows it.
+`test_mismatched_node_barrier_names_both_ranks` shows it. The first version also timed a node barrier out while the awaited rank made
+progress, which a tester found (`BlockedRanksTest.NodeBarrierTimesOutOnlyIfTheAwaitedRankMakesNoProgress`).
 
 ## PyTorch: open
 

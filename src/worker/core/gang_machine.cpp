@@ -68,7 +68,9 @@ void GangMachine::handle_tick(TimePoint now) {
 
 void GangMachine::report_blocked_ranks(const StallReport& report) {
   // It is repeated in every tick, so that a new leader learns of it.
-  const std::string description = describe_blocked_ranks(report);
+  // The ranks of a plain program are always in their own code.
+  const std::string description = describe_blocked_ranks(
+      report, definition_->program().uses_runtime() ? std::optional(topology_.rank_count()) : std::nullopt);
   if (!std::exchange(has_blocked_ranks_, !description.empty()) && description.empty()) return;
   proto::WorkerEvent event;
   event.mutable_gang_stalled()->set_attempt_id(launch_.attempt_id());

@@ -28,6 +28,8 @@ StallReport RankProgress::collect_stalls(const GangHost& host, Duration active_t
     const RankActivity activity = rank.has_finished ? RankActivity() : host.get_rank_activity(local_rank);
     measure_user_code(rank, activity, tick_duration);
     group.mutable_state()->set_is_blocked_in_user_code(rank.user_code_duration >= kBlockedRankDuration);
+    if (group.state().is_blocked_in_user_code())
+      group.mutable_state()->mutable_collectives()->set_is_runnable(activity.is_runnable);
     if (activity.stall_timeout > Duration() && rank.user_code_duration >= activity.stall_timeout)
       group.mutable_state()->set_exceeded_stall_timeout_seconds(to_seconds(activity.stall_timeout));
     if (rank.has_finished) {

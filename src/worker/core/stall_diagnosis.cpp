@@ -170,6 +170,11 @@ std::optional<proto::Failure> find_blocked_transfer(const StallReport& report,
   }
   if (!status.node_call().empty()) {
     if (auto failure = find_node_call_mismatch(report, group)) return failure;
+    const auto has_awaited_rank_timed_out = [&](const proto::StalledRanks& other) {
+      return other.stalled_seconds() >= to_seconds(timeout) &&
+             std::ranges::count(other.ranks(), status.awaited_rank()) > 0;
+    };
+    if (std::ranges::none_of(report, has_awaited_rank_timed_out)) return std::nullopt;
   } else if (group.stalled_seconds() >= kFinishedPeerTimeoutSeconds && !status.is_runnable() &&
              find_rank_state(report, status.awaited_rank()).has_delivered_messages()) {
     return make_user_failure(
@@ -238,13 +243,16 @@ std::optional<proto::Failure> diagnose_stall(const StallReport& report, Duration
   return find_exceeded_stall_timeout(report);
 }
 
-std::string describe_blocked_ranks(const StallReport& report) {
+std::string describe_blocked_ranks(const StallReport& report, std::optional<uint32_t> rank_count) {
   const proto::StalledRanks blocked =
       select_ranks(report, std::mem_fn(&proto::RankState::is_blocked_in_user_code));
   if (blocked.ranks().empty()) return {};
   const proto::StalledRanks waiting = select_ranks(report, is_waiting_for_ranks);
   const proto::StalledRanks finished = select_ranks(report, std::mem_fn(&proto::RankState::has_finished));
-  if (waiting.ranks().empty()) return {};
+  const proto::StalledRanks sleeping = select_ranks(report, [](const proto::RankState& state) {
+    return state.is_blocked_in_user_code() && !state.collectives().is_runnable();
+  });
+  if (waiting.ranks().empty() && rank_count != static_cast<uint32_t>(sleeping.ranks_size())) return {};
   return fmt::format("the gang waits for user code in {}{}", describe_ranks(blocked),
                      finished.ranks().empty() ? "" : fmt::format("; {} finished", describe_ranks(finished)));
 }

@@ -24,6 +24,7 @@ std::optional<proto::Failure> diagnose_stall(const StallReport& report, Duration
 
 /// Names the ranks that are blocked in their own code while others wait or have finished. Empty if there is
 /// none.
-std::string describe_blocked_ranks(const StallReport& report);
+/// With the gang's `rank_count`, it also names them if all ranks are blocked and sleep.
+std::string describe_blocked_ranks(const StallReport& report, std::optional<uint32_t> rank_count = {});
 
 }  // namespace lockstep

@@ -34,14 +34,14 @@ void CauseChecker::check_cause(const proto::LaunchGang& launch, const proto::Fai
     has_failure = has_recent_failure(std::nullopt);
   }
   if (cause.kind() == proto::AbortCause::KIND_WORKER_ISOLATED) {
-    // A healthy worker also stops if the coordinators and its witnesses fail together.
-    const auto has_recent_fault = [this](bool affects_workers) {
-      return std::ranges::any_of(faults_, [&](const Fault& fault) {
-        return fault.severity == Severity::kFailure && kernel_.get_time() <= fault.end_time + kAbortLimit &&
-               fault.worker_ids.empty() != affects_workers;
-      });
-    };
-    has_failure |= has_recent_fault(/*affects_workers=*/true) && has_recent_fault(/*affects_workers=*/false);
+    // A healthy worker also stops if the coordinators and half of the workers fail together.
+    size_t failed_worker_count = 0;
+    for (uint32_t worker_id = 1; worker_id <= worker_count_; ++worker_id)
+      failed_worker_count += has_recent_failure(WorkerId{worker_id}) ? 1 : 0;
+    has_failure |=
+        2 * failed_worker_count >= worker_count_ && std::ranges::any_of(faults_, [this](const Fault& fault) {
+          return fault.worker_ids.empty() && kernel_.get_time() <= fault.end_time + kAbortLimit;
+        });
   }
   kernel_.check_invariant(has_failure, "attempt {} of job {} blames healthy workers: {}",
                           launch.attempt_number(), launch.job_id(), failure.error().message());

@@ -13,7 +13,7 @@ class CauseChecker {
  public:
   enum class Severity { kSlowdown, kFailure };
 
-  explicit CauseChecker(Kernel& kernel) : kernel_(kernel) {}
+  CauseChecker(Kernel& kernel, size_t worker_count) : kernel_(kernel), worker_count_(worker_count) {}
 
   /// `worker_ids` is empty for a fault of a coordinator, the metadata store or a client.
   void record_fault(Severity severity, std::set<WorkerId> worker_ids, Duration duration);
@@ -37,6 +37,7 @@ class CauseChecker {
   bool has_recent_failure(std::optional<WorkerId> worker_id) const;
 
   Kernel& kernel_;
+  size_t worker_count_;
   std::vector<Fault> faults_;
   std::set<std::pair<uint64_t, uint64_t>> replaced_attempts_;  ///< Their job_id and attempt_number.
 };

@@ -38,7 +38,7 @@ struct World {
   const ClusterShape shape;
   Network network{kernel};
   PromiseChecker checker{kernel};
-  CauseChecker causes{kernel};
+  CauseChecker causes{kernel, shape.slot_counts.size()};
   std::map<WorkerId, Slowdown> slowdowns;
   MemoryDatabase metadata;
   /// The probability that a transaction is slow, and that its outcome is unknown.

@@ -26,5 +26,30 @@ TEST(BlockedRanksTest, NamesABlockedRankOnlyWhileOthersWaitAndAlsoInAFullReport)
   EXPECT_EQ(describe_blocked_ranks(report), "the gang waits for user code in rank 1000");
 }
 
+TEST(BlockedRanksTest, NamesAllRanksIfNoneComputes) {
+  StallReport report;
+  proto::StalledRanks& blocked = *report.Add();
+  for (const uint32_t rank : {0, 1}) blocked.add_ranks(rank);
+  blocked.mutable_state()->set_is_blocked_in_user_code(true);
+  EXPECT_EQ(describe_blocked_ranks(report, 2), "the gang waits for user code in ranks 0, 1");
+  EXPECT_EQ(describe_blocked_ranks(report, 3), "");
+  blocked.mutable_state()->mutable_collectives()->set_is_runnable(true);
+  EXPECT_EQ(describe_blocked_ranks(report, 2), "");
+}
+
+TEST(BlockedRanksTest, NodeBarrierTimesOutOnlyIfTheAwaitedRankMakesNoProgress) {
+  StallReport report;
+  proto::StalledRanks& waiting = *report.Add();
+  waiting.add_ranks(1);
+  waiting.set_stalled_seconds(60);
+  waiting.mutable_state()->mutable_collectives()->set_awaited_rank(0);
+  waiting.mutable_state()->mutable_collectives()->set_node_call("node_barrier");
+  proto::StalledRanks& awaited = *report.Add();
+  awaited.add_ranks(0);
+  EXPECT_FALSE(diagnose_stall(report, std::chrono::seconds(8)));
+  awaited.set_stalled_seconds(8);
+  EXPECT_TRUE(diagnose_stall(report, std::chrono::seconds(8)));
+}
+
 }  // namespace
 }  // namespace lockstep
