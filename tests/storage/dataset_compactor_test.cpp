@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "common/checksum.h"
 #include "common/record_format.h"
 #include "storage/loopback_cluster.h"
@@ -141,6 +143,40 @@ TEST_F(DatasetCompactorTest, FailoversAtVariousTimesLoseNoRecordAndLeaveNoGarbag
   EXPECT_TRUE(wait_until(
       [&] { return cluster_.count_block_files() == 2 * (1 + kIndexBlockCount) * streams.size(); }));
   for (const auto& [name, records] : streams) EXPECT_TRUE(read_dataset(name) == records);
+}
+
+// An expected failure: an index is adopted only if it covers all parts and no job reads the stream.
+TEST_F(DatasetCompactorTest, RestoredStreamThatIsUsedBeforeItsHoldersReturnFindsTheMergedBlocks) {
+  write_stream("scan", 6, 10);
+  const MemoryDatabase backup = cluster_.back_up_metadata();
+  ASSERT_OK(client_->seal_stream("scan"));
+  ASSERT_TRUE(wait_for_part_count("scan", 1));
+  ASSERT_TRUE(wait_until([&] {
+    return cluster_.count_block_files() == 2 * (1 + kIndexBlockCount) &&
+           cluster_.get_metric("replicas") == 2 * (1 + kIndexBlockCount);
+  }));
+  const auto locate_first_block = [&] {
+    proto::Manifest manifest = get_manifest("scan");
+    cluster_.use_catalog([&](StorageCatalog& catalog) { catalog.fill_locations(manifest); });
+    return manifest.parts(0).block();
+  };
+  const proto::BlockRef merged_block = locate_first_block();
+
+  for (const bool is_pinned : {true, false}) {
+    for (const uint32_t worker_id : merged_block.worker_ids()) cluster_.stop_worker(worker_id);
+    cluster_.restore_metadata(backup);
+    if (is_pinned) {
+      cluster_.use_catalog(
+          [](StorageCatalog& catalog) { catalog.set_dataset_pinned("scan", JobId{1}, true); });
+    } else {
+      write_stream("scan", 1, 10);
+    }
+    ASSERT_OK(client_->seal_stream("scan"));
+    for (const uint32_t worker_id : merged_block.worker_ids()) cluster_.start_worker(worker_id);
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+    const bool is_readable = locate_first_block().worker_ids_size() > 0;
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+  }
 }
 
 }  // namespace
