@@ -146,6 +146,17 @@ TEST(BeamlineModelTest, SurplusAcquisitionWithdrawsTheScansSinceAnAbsentOne) {
   EXPECT_EQ(run_beamline_model(model), "+" + std::string(18, 'E') + ".");
 }
 
+TEST(BeamlineModelTest, NextScanThatArrivesAtItsOwnPaceWithdrawsNoPairingByEndTime) {
+  for (const double duration : {0.5, 4.0}) {
+    for (const ModelScan next : {ModelScan{20, duration, false}, ModelScan{20, duration, true, false},
+                                 ModelScan{20, duration, true, true, 8, 1}}) {
+      const BeamlineModel model{.scans = {{10, duration}, next},
+                                .batch_size = duration > 1 && next.has_series ? kModelFrameCount : 1};
+      EXPECT_EQ(run_beamline_model(model).front(), '+') << duration << ' ' << next.trigger_count;
+    }
+  }
+}
+
 TEST(BeamlineModelTest, LatePositionsGiveANewVersion) {
   for (const double cut_time : {14.6, 16.0}) {
     BeamlineModel model = make_regular_model(1, 4, 0);
@@ -257,7 +268,7 @@ TEST(BeamlineModelTest, NoSeriesGetsOtherPositionsUnderRareCombinationsOfFaults)
         92129, 42629, 46219, 80542, 203136, 222282, 274708, 400564, 428055, 479205,  27933,  28153, 28177,
         31971, 32067, 53918, 56726, 65585,  71860,  76112,  77509,  109571, 1001469, 1137745})
     check_seed(seed, counts);
-  EXPECT_EQ(counts['U'], 0);
+  EXPECT_EQ(counts['U'] + counts['R'], 0);
 }
 
 BeamlineModel generate_model_with_standby(uint32_t seed) {
@@ -275,19 +286,19 @@ TEST(BeamlineModelTest, RefusesAnEarlierAcquisitionIfOnlyTheStandbyHasTheRightOn
 TEST(BeamlineModelTest, ClockErrorDoesNotHideAnUnpairedAcquisition) {
   const std::string outcomes = run_beamline_model(ModelGenerator(620140).generate_model());
   EXPECT_EQ(outcomes.substr(0, 5), "+++E.");
-  EXPECT_EQ(outcomes.find_first_of("WwU?"), std::string::npos) << outcomes;
+  EXPECT_EQ(outcomes.find_first_of("WwUR?"), std::string::npos) << outcomes;
 }
 
 TEST(BeamlineModelTest, RefusesADelayedCopyIfTheStandbyHasTheSeriesWithoutSamples) {
   const std::string outcomes = run_beamline_model(generate_model_with_standby(640261));
   EXPECT_EQ(outcomes.substr(0, 3), "++E");
-  EXPECT_EQ(outcomes.find_first_of("WwU?"), std::string::npos) << outcomes;
+  EXPECT_EQ(outcomes.find_first_of("WwUR?"), std::string::npos) << outcomes;
 }
 
 TEST(BeamlineModelTest, MessagesOfAnotherGatewayOrOfALaterTimeRefuteAPairing) {
   for (const uint32_t seed : {405905, 423133}) {
     BeamlineModel model = generate_model_with_standby(seed);
-    EXPECT_EQ(run_beamline_model(model).find_first_of("WwU?"), std::string::npos) << seed;
+    EXPECT_EQ(run_beamline_model(model).find_first_of("WwUR?"), std::string::npos) << seed;
     model.sends_series_id = true;
     EXPECT_EQ(run_beamline_model(model).find_first_not_of("+E"), std::string::npos) << seed;
   }

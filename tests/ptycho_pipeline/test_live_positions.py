@@ -230,10 +230,12 @@ def test_surplus_acquisition_withdraws_a_pairing_by_end_time(
     detector.send_frames(1, [99])
     publisher.send_batches(ALL_BATCHES)
     assert "only by their end time" in pipeline.wait_for_scans(1)[0]["warning"]
-    publisher.send_batches(ALL_BATCHES, scale=-1)
+    x, y = (-publisher.translations).T.tolist()
+    publisher.socket.send_json({"message_type": "data", "frame_number": 0, "x": x, "y": y})
     publisher.socket.send_json({"message_type": "series-end"})
     (scan,) = wait_until(lambda: [scan for scan in pipeline.wait_for_scans(1) if scan["version"] == 2])
-    assert "withdrawn" in scan["error"] and list(pipeline.output_directory.iterdir()) == []
+    assert "withdrawn" in scan["error"]
+    assert [path.suffix for path in pipeline.output_directory.iterdir()] == [".withdrawn"] * 2
     arguments = ["reconstruct", scan["name"], "--output", pipeline.output_directory / "again.h5"]
     assert "--positions is required" in pipeline.cluster.run(*arguments, check=False).stderr
     assert reconstruct_again(scan, "--positions", f"{pipeline.name}/positions/1") == expected_image

@@ -68,6 +68,10 @@ def test_stored_scan_has_one_name_and_accepts_another_unit(
     shared_cluster.run(*command, "um")
     assert read_image(result_path) == expected_image
     assert "check the units" in shared_cluster.run(*command, "nm", check=False).stderr
+    path.write_text(path.read_text().replace("x,y", "x (um),y (um)"))
+    shared_cluster.run("reconstruct", small_scan.scan_path, *arguments, "--name=stated", "--positions", path)
+    shared_cluster.run("reconstruct", "stated", *arguments, "--position-unit=um")
+    assert read_image(result_path) == expected_image
 
 
 def test_one_of_several_reconstructions_gets_a_name(shared_cluster, small_scan, expected_image, tmp_path):

@@ -13,6 +13,7 @@
 #include "ptycho/pipeline/stored_acquisition.h"
 #include "ptycho/positions/position_source.h"
 #include "ptycho/stages/filter_stage.h"
+#include "ptycho/stages/position_checks.h"
 #include "utilities/core_count.h"
 
 namespace lockstep::ptycho {
@@ -88,6 +89,14 @@ void add_recorded_geometry(const GeometryOptions& recorded, GeometryOptions& opt
   if (!options.position_axes) options.position_axes = recorded.position_axes;
 }
 
+/// Returns whether `translations` pass the checks of a reconstruction, which they do in at most one unit.
+bool have_plausible_scale(const ScanMetadata& metadata, const GeometryOptions& options,
+                          std::vector<Translation> translations) {
+  std::erase_if(translations, [](Translation translation) { return std::isnan(translation.x); });
+  const Result<ScanGeometry> geometry = make_scan_geometry(metadata, options);
+  return geometry.ok() && check_positions(convert_to_positions(*geometry, translations), *geometry).ok();
+}
+
 /// Converts stored translations as if their scan had been stored with `metres_per_unit`.
 Status replace_position_unit(const Settings& recorded, double metres_per_unit,
                              std::vector<Translation>& translations) {
@@ -135,7 +144,11 @@ Result<ScanResult> reconstruct_stored_scan(const GlobalOptions& global, std::vec
         (options.positions.empty() || is_stored_acquisition_name(options.positions))) {
       LOCKSTEP_ASSIGN_OR_RETURN(const ScanDescription description, scan.read_description());
       if (translations.empty()) translations = description.translations;
-      LOCKSTEP_RETURN_IF_ERROR(replace_position_unit(recorded, *metres_per_unit, translations));
+      // Without a recorded unit, the source may have stated its own, which is already applied.
+      if (recorded.contains("position_unit") ||
+          !have_plausible_scale(description.metadata, options.reconstruction.parameters.geometry,
+                                translations))
+        LOCKSTEP_RETURN_IF_ERROR(replace_position_unit(recorded, *metres_per_unit, translations));
       if (!translations.empty())
         translations.resize(std::max(translations.size(), description.metadata.frame_count), {NAN, NAN});
     }

@@ -133,7 +133,8 @@ void ArrivalMatching::find_orphans() {
   const PairingHistory& history = evidence_.history;
   for (const UnpairedSeries& entry : history.unpaired_series) orphans_.push_back({entry, 0, true, true});
   const auto have_overlap = [](const Series& series, const Chain& chain) {
-    return series.interval.get_distance_seconds(chain.samples) == 0;
+    return series.interval.get_distance_seconds(chain.samples) == 0 ||
+           series.interval.contains(chain.get_gateway_id(), chain.samples);
   };
   for (const Series& series : series_) {
     const Extent& frames = series.get_frames();

@@ -11,6 +11,8 @@ using Orphan = ArrivalMatching::Orphan;
 constexpr double kSuspicionSeconds = 60;
 /// The time by which the first frame of a very short series may follow its last sample.
 constexpr double kDetectorLatencySeconds = 0.25;
+/// The messages of a short backlog arrive within this time.
+constexpr double kBacklogSeconds = 0.2;
 constexpr size_t kMaximumUnpairedSeriesCount = 64;
 constexpr size_t kMaximumRecentSeriesCount = 32;
 constexpr size_t kNearestAcquisitionCount = 3;
@@ -294,7 +296,13 @@ class SeriesPairer {
         return earlier->is_isolated && later->is_isolated && earlier->is_acquisition != later->is_acquisition;
       };
       const bool is_next = later->start_time <= next_end_time + (later->is_acquisition ? tolerance : 0);
-      if ((pairing.is_by_end_time && is_next) || std::ranges::any_of(earlier_orphans, completes_shift))
+      // Beyond the tolerance, the orphan can belong to an earlier time only if it arrived as a backlog.
+      const bool may_be_backlog =
+          later->is_isolated &&
+          later->duration_seconds <= std::max(kBacklogSeconds, (frames_.last_time - frames_.first_time) / 4);
+      if ((pairing.is_by_end_time && is_next &&
+           (may_be_backlog || later->end_time <= frames_.last_time + tolerance)) ||
+          std::ranges::any_of(earlier_orphans, completes_shift))
         pairing.error = "a later" + cause;
     }
     for (const Orphan* earlier : earlier_orphans) {

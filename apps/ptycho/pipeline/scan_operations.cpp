@@ -281,7 +281,7 @@ Status ScanOperations::clean_up(const ScanStatus& status, Outcome& outcome) {
   }
   if (!status.withdrawn_stream_names.empty()) {
     const std::lock_guard lock(hdf5_mutex_);
-    remove_scan_result_files(status);
+    withdraw_scan_result_files(status);
   }
   LOCKSTEP_RETURN_IF_ERROR(record_series(status));
   LOCKSTEP_RETURN_IF_ERROR(ignore_not_found(client_.delete_dataset(scan.get_probe_name())));

@@ -17,7 +17,8 @@ Result<std::filesystem::path> write_scan_result_files(const ScanStatus& status, 
                                                       const std::string& command,
                                                       const std::function<Status()>& check_controller);
 
-/// Removes the files of the scan's earlier version. No other thread may be inside HDF5.
-void remove_scan_result_files(ScanStatus status);
+/// Appends ".withdrawn" to the names of the files of the scan's earlier version. No other thread may be
+/// inside HDF5.
+void withdraw_scan_result_files(ScanStatus status);
 
 }  // namespace lockstep::ptycho
