@@ -108,7 +108,6 @@ class RecordCopier {
   py::function copy_object_;
   py::object array_type_ = py::module_::import("numpy").attr("ndarray");
   py::object numpy_number_type_ = py::module_::import("numpy").attr("number");
-  size_t payload_size_bytes_ = 0;
 };
 
 }  // namespace
