@@ -25,7 +25,12 @@ class PositionPairingTest : public testing::Test {
  protected:
   Part& add_acquisition(const std::string& name, Extent samples, PartEnd end = PartEnd::kEndMessage,
                         GatewayId gateway_id = kGateway) {
-    return acquisitions_.emplace_back(Acquisition{name, gateway_id, {.data = samples, .end = end}}).part;
+    return acquisitions_
+        .emplace_back(Acquisition{
+            name,
+            gateway_id,
+            {.data = samples, .rising_count = samples.end_index - samples.first_index, .end = end}})
+        .part;
   }
 
   void add_named_acquisition(const std::string& name, Extent samples, uint64_t series_number) {
@@ -140,6 +145,12 @@ TEST_F(PositionPairingTest, UsesTheShortHeadFromBeforeAHandover) {
   add_acquisition("head", {0, 100, 100, 100.5}, PartEnd::kInterrupted);
   add_acquisition("tail", {100, 400, 102, 104.5}, PartEnd::kEndMessage, kGateway + 1);
   EXPECT_THAT(get_paired_names(scan), ElementsAre("head", "tail"));
+}
+
+TEST_F(PositionPairingTest, UsesBothSharesOfAPushSourceDuringAHandover) {
+  add_acquisition("head", {0, 110, 100, 101}, PartEnd::kInterrupted).rising_count = 60;
+  add_acquisition("tail", {10, 200, 100.1, 102}, PartEnd::kEndMessage, kGateway + 1).rising_count = 140;
+  EXPECT_THAT(get_paired_names(make_scan(1, {0, 200, 100, 102})), ElementsAre("tail", "head"));
 }
 
 TEST_F(PositionPairingTest, IgnoresTheNextAcquisitionInTheBacklogOfAPausedGateway) {

@@ -151,10 +151,10 @@ class SeriesPairer {
       selection.chains.push_back(&chain);
       pairing.is_by_end_time &= !is_concurrent;
       is_complete |= is_concurrent && chain.samples.last_time <= evidence_.observed_until_time &&
-                     chain.samples.first_index <= frames_.first_index &&
-                     chain.samples.end_index >= frames_.end_index;
+                     chain.received_count >= frames_.end_index;
     }
     if (!is_due && !is_complete) return std::nullopt;
+    add_complement(selection.chains);
     if (!selection.chains.empty()) {
       // The backlog of a gateway that returns later does not put a pairing in doubt.
       if (!pairing.is_by_end_time || !series_.summary.stream_names.empty()) pairing.error.clear();
@@ -173,6 +173,24 @@ class SeriesPairer {
                                          : "no positions arrived for the series";
     }
     return selection;
+  }
+
+  /// During a handover, two gateways divide the messages of a PUSH source. Adds the chain that has exactly
+  /// the samples that one of `chains` lacks.
+  void add_complement(std::vector<const Chain*>& chains) const {
+    for (const Chain& other : matching_.get_chains()) {
+      const auto is_completed = [&](const Chain* chain) {
+        Extent samples = chain->samples;
+        samples.merge_extent(other.samples);
+        return chain->received_count + other.received_count == samples.end_index &&
+               samples.end_index >= frames_.end_index && samples.first_index == 0;
+      };
+      if (!other.names_series() && std::ranges::any_of(chains, is_completed) &&
+          std::ranges::count(chains, other.get_gateway_id(), &Chain::get_gateway_id) == 0 &&
+          series_.interval.contains(other.get_gateway_id(), other.samples) &&
+          series_.interval.get_distance_seconds(other.samples) == 0 && !is_claimed_by_other(other))
+        chains.push_back(&other);
+    }
   }
 
   /// Returns why the messages of the chain's gateway give the series or the chain a second partner, if they
@@ -291,26 +309,38 @@ class SeriesPairer {
         &series_ == &matching_.get_series().back() ? HUGE_VAL : (&series_ + 1)->get_frames().last_time;
     const std::string cause =
         " series or acquisition of this length has no partner, so one source may be a scan late";
+    const double duration_seconds = frames_.last_time - frames_.first_time;
+    const auto has_same_length = [&](const Orphan* orphan) {
+      return orphan->is_isolated && 10 * (std::min(orphan->end_index, frames_.end_index) + 1) >=
+                                        9 * std::max(orphan->end_index, frames_.end_index);
+    };
+    const auto has_same_duration = [&](const Orphan* orphan) {
+      return std::abs(orphan->duration_seconds - duration_seconds) <= tolerance;
+    };
+    const auto may_be_delayed = [](const Extent& extent) {
+      return extent.last_time - extent.first_time <= kBacklogSeconds ||
+             extent.pause_seconds > kBacklogSeconds;
+    };
     for (const Orphan* later : later_orphans) {
       const auto completes_shift = [&](const Orphan* earlier) {
-        return earlier->is_isolated && later->is_isolated && earlier->is_acquisition != later->is_acquisition;
+        return earlier->is_acquisition != later->is_acquisition && has_same_length(earlier) &&
+               has_same_length(later) && has_same_duration(earlier) && has_same_duration(later);
       };
       const bool is_next = later->start_time <= next_end_time + (later->is_acquisition ? tolerance : 0);
-      // Beyond the tolerance, the orphan can belong to an earlier time only if it arrived as a backlog.
+      // Beyond the tolerance, the orphan and its predecessor from the same source must both be backlogs.
       const bool may_be_backlog =
-          later->is_isolated &&
-          later->duration_seconds <= std::max(kBacklogSeconds, (frames_.last_time - frames_.first_time) / 4);
+          has_same_length(later) &&
+          later->duration_seconds <= std::max(kBacklogSeconds, duration_seconds / 4) &&
+          may_be_delayed(later->is_acquisition ? selection.chains[0]->samples : frames_);
       if ((pairing.is_by_end_time && is_next &&
            (may_be_backlog || later->end_time <= frames_.last_time + tolerance)) ||
           std::ranges::any_of(earlier_orphans, completes_shift))
         pairing.error = "a later" + cause;
     }
     for (const Orphan* earlier : earlier_orphans) {
-      const bool has_same_duration =
-          std::abs(earlier->duration_seconds - (frames_.last_time - frames_.first_time)) <= tolerance;
       pairing.warning = "the positions were paired by their arrival times, but an earlier" + cause;
       if (pairing.is_by_end_time ||
-          (timing != SourceTiming::kOnTime && (may_repeat_samples || has_same_duration)))
+          (timing != SourceTiming::kOnTime && (may_repeat_samples || has_same_duration(earlier))))
         pairing.error =
             "an earlier" + cause + " (if none is, `lockstep pipeline update` restarts the pairing)";
     }
