@@ -19,8 +19,11 @@ struct Heartbeat {
   uint32_t is_detector_closed = 0;  ///< It could capture, but the detector has no open socket.
   uint32_t reaches_positions = 0;   ///< Its link to the position source, if any, has not failed.
   uint32_t is_position_source_connected = 0;
-  uint32_t is_receiving_positions = 0;  ///< An acquisition is in progress on its connection.
+  uint32_t is_receiving_positions = 0;  ///< An acquisition is in progress, or may be about to begin.
   uint32_t is_shutting_down = 0;
+  uint32_t defers_positions = 0;  ///< It has yet to connect to a pushed position source.
+
+  friend bool operator==(const Heartbeat&, const Heartbeat&) = default;
 
   bool can_capture() const {
     return (is_connected != 0 || is_detector_closed != 0) && reaches_positions != 0;

@@ -30,6 +30,8 @@ constexpr double kSpoolDelaySeconds = 2;
 constexpr double kBlockedSeconds = 5;
 /// An acquisition without an end message can be handed over after this time without a position.
 constexpr Duration kAcquisitionPause = 1s;
+/// Later in a short pause, the next acquisition would begin before this gateway has closed its connection.
+constexpr Duration kPositionHandoverWindow = 100ms;
 /// A new subscriber that is the standby leaves a pushed position source to its primary for this time.
 constexpr Duration kPrimaryStartTimeout = 3s;
 /// A subscriber that hands over keeps reading for this time, to get what was published before its successor
@@ -104,6 +106,8 @@ void GatewayInstance::inspect_captures() {
   const bool keeps_messages = !has_spool_failed() && !is_spool_slow();
   const LinkHealth& positions = position_state_.link_health;
   const bool keeps_positions = positions.is_connected() && !has_spool_failed();
+  const bool is_after_end =
+      !position_state_.is_acquisition_open && is_recent(position_state_.event_time, kPositionHandoverWindow);
   heartbeat_ = {.job_id = report_.job_id,
                 .is_standby = report_.is_standby,
                 .is_connected = frame_state_.is_connected && keeps_messages,
@@ -112,21 +116,26 @@ void GatewayInstance::inspect_captures() {
                 .reaches_positions =
                     !positions_ || positions.is_connected() || positions.is_sender_closed(Clock::now()),
                 .is_position_source_connected = keeps_positions,
-                .is_receiving_positions = keeps_positions && position_state_.is_acquisition_open &&
+                .is_receiving_positions = keeps_positions && !is_after_end &&
                                           is_recent(position_state_.event_time, kAcquisitionPause),
-                .is_shutting_down = shutdown_time_.has_value()};
+                .is_shutting_down = shutdown_time_.has_value(),
+                .defers_positions = has_position_source() && !positions_};
 }
 
 void GatewayInstance::handle_heartbeat(const Heartbeat& peer, JobId current_job_id,
                                        CaptureEvidence& evidence) {
   const TimePoint now = Clock::now();
-  if (peer.is_receiving_positions != 0) peer_times_.receiving_positions = now;
+  if (peer.is_position_source_connected != 0)
+    peer_times_.receiving_positions = peer.is_receiving_positions != 0 ? now : TimePoint();
   if (peer.is_shutting_down != 0) peer_times_.shutting_down = now;
   if (peer.is_staying == 0 || peer.job_id < current_job_id) return;
   if (peer.is_position_source_connected != 0) peer_times_.positions_connected = now;
-  // A peer replaces this gateway only if it gets all the messages that this one does.
+  if (peer.defers_positions != 0 && peer.is_standby == 0) peer_times_.deferring_positions = now;
+  // A peer replaces this gateway only if it gets all the messages that this one does. Pairing by time needs
+  // the frames and the positions on one gateway.
   if ((frame_state_.is_connected && peer.is_connected == 0) ||
-      (position_state_.link_health.is_connected() && peer.reaches_positions == 0))
+      (position_state_.link_health.is_connected() &&
+       (peer.reaches_positions == 0 || peer.defers_positions != 0)))
     return;
   evidence.has_heard_successor = true;
   if (!peer.can_capture()) return;
@@ -152,7 +161,8 @@ void GatewayInstance::inspect_peers(const ClusterView& view, CaptureEvidence& ev
     revisions[id] = peer.revision;
     const bool is_new_report = peer_revisions_.contains(id) && peer_revisions_[id] != peer.revision;
     if (!is_new_report || !peer.is_capturing || peer.job_id < current_job_id) continue;
-    evidence.has_heard_successor |= peer.is_connected || !frame_state_.is_connected;
+    evidence.has_heard_successor |=
+        (peer.is_connected || !frame_state_.is_connected) && !is_recent(peer_times_.deferring_positions);
     if (peer.is_position_source_connected) peer_times_.positions_connected = Clock::now();
   }
   peer_revisions_ = std::move(revisions);
@@ -337,11 +347,14 @@ void GatewayInstance::update_report() {
 }
 
 void GatewayInstance::send_heartbeats(const ClusterView& view) {
-  if (!view.heartbeat_socket || Clock::now() < next_heartbeat_time_) return;
+  // A change is sent at once, so that a handover of positions fits between two acquisitions.
+  const bool has_changed = std::exchange(sent_heartbeat_, heartbeat_) != heartbeat_;
+  if (!view.heartbeat_socket || (!has_changed && Clock::now() < next_heartbeat_time_)) return;
   next_heartbeat_time_ = Clock::now() + kHeartbeatInterval;
   for (const auto& [id, address] : view.peer_addresses) {
-    heartbeat_.receiver_id = id;
-    view.heartbeat_socket->send_heartbeat(address, heartbeat_);
+    Heartbeat heartbeat = heartbeat_;
+    heartbeat.receiver_id = id;
+    view.heartbeat_socket->send_heartbeat(address, heartbeat);
   }
 }
 

@@ -35,6 +35,7 @@ class GatewayInstance {
     TimePoint positions_connected;  ///< Stays, and is connected to the position source.
     TimePoint receiving_positions;
     TimePoint shutting_down;
+    TimePoint deferring_positions;
   };
 
   /// Updates `frame_state_`, `position_state_` and `heartbeat_`.
@@ -74,6 +75,7 @@ class GatewayInstance {
   CaptureStatistics frame_state_;
   PositionCaptureState position_state_;
   Heartbeat heartbeat_;  ///< What this gateway tells its peers.
+  Heartbeat sent_heartbeat_;
   PeerTimes peer_times_;
   TimePoint spool_alarm_time_;
   TimePoint message_time_;  ///< Of the detector's latest message.
