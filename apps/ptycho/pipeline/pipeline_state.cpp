@@ -203,7 +203,14 @@ Status PipelineStore::delete_report(GatewayId gateway_id) const {
   return ignore_not_found(client_->delete_dataset(get_gateway_name(gateway_id)));
 }
 
-Status PipelineStore::delete_state() const { return delete_datasets_with_prefix(*client_, prefix_); }
+Status PipelineStore::delete_state() const {
+  LOCKSTEP_RETURN_IF_ERROR(delete_datasets_with_prefix(*client_, get_series_index_prefix(name_)));
+  return delete_datasets_with_prefix(*client_, prefix_);
+}
+
+std::string get_series_index_prefix(std::string_view pipeline_name) {
+  return fmt::format("{}/series-numbers/", pipeline_name);
+}
 
 Result<ScanStatus> read_scan_status(Client& client, const std::string& scan_name) {
   LOCKSTEP_ASSIGN_OR_RETURN(const DatasetInfo stream, client.get_dataset(scan_name));

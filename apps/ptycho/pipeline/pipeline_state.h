@@ -26,7 +26,8 @@ struct PipelineState {
 /// A handle to the state of one pipeline, which must not outlive its Client.
 class PipelineStore {
  public:
-  PipelineStore(Client& client, const std::string& name) : client_(&client), prefix_(name + "/control/") {}
+  PipelineStore(Client& client, const std::string& name)
+      : client_(&client), name_(name), prefix_(name + "/control/") {}
 
   Result<PipelineState> read_state() const;
   /// Returns once the state has changed since the previous call, or after `timeout`. Not thread-safe.
@@ -56,10 +57,14 @@ class PipelineStore {
   Status merge_dataset(const DatasetInfo& dataset, PipelineState& state) const;
 
   Client* client_;
+  std::string name_;
   std::string prefix_;
   DatasetCursor cursor_;
   std::map<std::string, DatasetInfo> watched_datasets_;
 };
+
+/// The prefix of the streams that record when each series number was used.
+std::string get_series_index_prefix(std::string_view pipeline_name);
 
 Result<ScanStatus> read_scan_status(Client& client, const std::string& scan_name);
 /// Readers use the status with the highest `controller_epoch`.

@@ -10,7 +10,7 @@ namespace {
 
 std::string get_index_name(std::string_view pipeline_name, uint64_t series_number) {
   constexpr uint64_t kNumbersPerStream = 256;
-  return fmt::format("{}/series-numbers/{}", pipeline_name, series_number / kNumbersPerStream);
+  return get_series_index_prefix(pipeline_name) + std::to_string(series_number / kNumbersPerStream);
 }
 
 bool is_same_series(const ScanStatus& recorded, const ScanStatus& scan) {
