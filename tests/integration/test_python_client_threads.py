@@ -34,7 +34,8 @@ def test_script_ends_while_a_daemon_thread_waits(run_source):
 def test_interrupt_during_the_submission_cancels_the_job(run_source):
     run_source(
         """
-        import _thread, threading, time
+        import _thread, signal, threading, time
+        signal.signal(signal.SIGINT, signal.default_int_handler)  # A background shell job ignores SIGINT.
         client = connect_client(name="interrupted-submission")
         dataset = client.parallelize([bytes(20 << 20)]).map(lambda _: time.sleep(600))
         build_job, is_built = lockstep.job._build_job, threading.Event()
