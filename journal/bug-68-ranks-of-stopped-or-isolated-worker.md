@@ -32,6 +32,7 @@ A timer in each rank was rejected because it does not survive `exec`.
 
 One more small process per worker. A gang whose worker has no leader for 9 s and reaches at most half of the workers now restarts from its
 checkpoint. A side of a partition with most workers but no leader looks like an outage, so gangs that are wholly on it continue.
+`IsolationTest.GangStopsOnTheSideOfAPartitionWithMostWorkers` is the expected failure.
 
 That restart is an exception to the promise that gangs wait at their commit while no coordinator runs. Such a worker cannot rule out a retry
 elsewhere, and the promise to abort within 10 s takes precedence.

@@ -10,7 +10,8 @@ Both were documented limits; the engine and capture testers reproduced them.
   earlier job's own tasks without limit.
 
 A tester of this fix blocked all ranks, so that none waited and none was named. Ranks that use the runtime are now also named when all of
-them sleep in their own code (`BlockedRanksTest.NamesAllRanksIfNoneComputes`). If all loop endlessly, they look like ranks that compute.
+them sleep in their own code (`BlockedRanksTest.NamesAllRanksIfNoneComputes`). If all loop endlessly, they look like ranks that compute;
+`BlockedRanksTest.StallTimeoutEndsAGangWhoseRanksAllLoop` is the expected failure.
 
 The blocked gang keeps its slots, so later scans pass only if another gang fits, as it does with the default size. With `reuse_probe`,
 a scan that passes uses an older probe.

@@ -1,4 +1,6 @@
 // Gangs whose workers have no leader.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/simulated_scan.h"
 
 namespace lockstep::simulation {
@@ -60,6 +62,20 @@ TEST_F(IsolationTest, LeaderOnTheMinoritySideDoesNotDelayTheStop) {
   world_.network.isolate_machine(kMetadataMachine, kFaultDuration);
   scan_.kernel.run_for(kAbortLimit);
   EXPECT_FALSE(has_gang());
+}
+
+// Known issue: the workers of this side cannot tell the partition from an outage of the coordinators.
+TEST_F(IsolationTest, GangStopsOnTheSideOfAPartitionWithMostWorkers) {
+  for (const auto& [worker_id, worker] : scan_.cluster.workers) {
+    const MachineId minority_machine = get_worker_machine({worker_id_.value % 6 + 1});
+    if (get_worker_machine(worker_id) == minority_machine) continue;
+    for (const MachineId machine : {minority_machine, get_coordinator_machine(0)}) {
+      world_.network.cut_link(get_worker_machine(worker_id), machine, kFaultDuration);
+      world_.network.cut_link(machine, get_worker_machine(worker_id), kFaultDuration);
+    }
+  }
+  scan_.kernel.run_for(kAbortLimit);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_gang()), "has_gang");
 }
 
 TEST_F(IsolationTest, GangSurvivesAnOutageOfTheCoordinatorAndOfTwoWorkers) {

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "worker/core/stall_diagnosis.h"
@@ -35,6 +36,18 @@ TEST(BlockedRanksTest, NamesAllRanksIfNoneComputes) {
   EXPECT_EQ(describe_blocked_ranks(report, 3), "");
   blocked.mutable_state()->mutable_collectives()->set_is_runnable(true);
   EXPECT_EQ(describe_blocked_ranks(report, 2), "");
+}
+
+// Known issue: ranks that all compute are neither named nor timed out, because no rank waits for them.
+TEST(BlockedRanksTest, StallTimeoutEndsAGangWhoseRanksAllLoop) {
+  StallReport report;
+  proto::StalledRanks& looping = *report.Add();
+  for (const uint32_t rank : {0, 1}) looping.add_ranks(rank);
+  looping.set_stalled_seconds(3600);
+  looping.mutable_state()->set_is_blocked_in_user_code(true);
+  looping.mutable_state()->set_exceeded_stall_timeout_seconds(5);
+  looping.mutable_state()->mutable_collectives()->set_is_runnable(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(diagnose_stall(report, std::chrono::minutes(30))), "diagnose_stall");
 }
 
 TEST(BlockedRanksTest, NodeBarrierTimesOutOnlyIfTheAwaitedRankMakesNoProgress) {

@@ -405,6 +405,12 @@ TEST_F(RunningGangTest, WaitForACoordinatorDoesNotCountTowardsTheCollectiveTimeo
   EXPECT_THAT(gang_.get_failure_message(), HasSubstr("collective timeout"));
 }
 
+TEST_F(RunningGangTest, PmiBarrierEndsAtTheCollectiveTimeout) {
+  for (uint32_t index = 1; index < kNodeCount; ++index) gang_.nodes[index].handle_fence(0, {});
+  gang_.advance_time(22s);
+  EXPECT_EQ(gang_.get_failure_message(), "collective timeout of 20 s: rank 0 did not enter fence 1");
+}
+
 TEST(KeyValueExchangeTest, RefusesAFenceBeyondTheSizeLimit) {
   InMemoryGang gang(1, 1);
   gang.launch_all_ranks();
