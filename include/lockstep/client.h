@@ -49,7 +49,7 @@ class Client {
   /// Connects in the background to the workers of a running gang stage, so that a later open_output needs no
   /// new connection. Unused connections close after 20 s, so repeat the call while the gang runs.
   virtual Status prepare_output(JobId job_id, StageIndex stage_index) = 0;
-  /// Reads a saved dataset, or the sealed segments of a stream without duplicates.
+  /// Reads a saved dataset, or the acknowledged records of a stream without duplicates.
   virtual Result<std::unique_ptr<RecordReader>> open_dataset(std::string_view name) = 0;
   /// Like open_dataset, but omits the records that have no intact replica, and passes each such kDataLoss
   /// error to `handle_loss`.
