@@ -1,5 +1,6 @@
 """Commands that fail, overlap or meet corrupt data leave stored scans and files intact."""
 
+import os
 import signal
 import struct
 
@@ -7,6 +8,7 @@ import cbor2
 import h5py
 import numpy as np
 import pytest
+import zmq
 
 import lockstep
 from lockstep import ptycho
@@ -132,3 +134,22 @@ def test_corrupt_frames_give_a_warning_and_hide_no_others(start_detector, start_
             frame_indices.extend(index for index, _ in ptycho.StoredScan(client, scan["name"]).read_frames())
     expected_warning = "20 of 100 frames were rejected: 20 corrupt"
     assert (scan["warning"].split(";")[0], sorted(frame_indices)) == (expected_warning, list(range(20, 100)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the result file is not written again")
+def test_final_result_file_is_not_called_provisional(start_detector, start_pipeline):
+    detector = start_detector(zmq.XPUB)
+    detector.socket.xpub_verbose = True
+    pipeline = start_pipeline(detector=detector.address, socket_type="pub")
+    for _ in range(2):
+        detector.socket.recv()
+    gateway_pid = pipeline.get_status()["gateways"][0]["pid"]
+    os.kill(gateway_pid, signal.SIGSTOP)
+    try:
+        detector.send_series(1, range(90))
+        (scan,) = pipeline.wait_for_scans(1)
+    finally:
+        os.kill(gateway_pid, signal.SIGCONT)
+    wait_until(lambda: not pipeline.wait_for_scans(1)[0]["is_provisional"])
+    with h5py.File(scan["result_file"]) as result:
+        assert "provisional" not in " ".join(result["entry_1/process_1/warnings"].asstr()[()])
