@@ -12,6 +12,9 @@ divided a PUSH source, and closed the source at a stop.
 index, and is read again when frames exceed it. A combined frame has the position of its own scan. One gateway reads a PUSH source, and a stop waits
 for the positions. Any `no_position` frame gives a warning with the count.
 
+The tester of this fix showed that a handover still left the shorter share of a PUSH source unused. A share that has exactly the missing number of samples is
+now claimed too (`UsesBothSharesOfAPushSourceDuringAHandover`).
+
 **Cost.** The clean-up reads the positions again. Samples without `series_id` that a paused gateway delivers in one backlog with their frames'
 beginning cannot be dated, so they stay unused and stored.
 

@@ -25,6 +25,9 @@ has one new class, for messages that arrive after the decision, which requires t
 | Drop the old condition that the samples cover the first frame | 6 of about 100,000: the delayed end of the previous acquisition |
 | Withdraw whenever the next series has no partner, and delete the file | The tester lost correct results to an aborted scan and to a live view. The later one must now have the same length and be a possible backlog, and the file is renamed |
 
+The final rule ran once on 85,000 fresh seeds from 2,000,000 on; there was no time for the planned 200,000. 757,742 series got their own positions, 487,599 an error, and
+18 the first wrong pairing below. There was no other wrong pairing, but each earlier set of fresh seeds had shown new ones.
+
 **What cannot be decided.** Two wrong pairings have exactly the messages of correct scans.
 
 - Scan 1 has no frames, scan 2 has no acquisition, and that of scan 1 is delayed until scan 2 ends. The gateway sees one series and one acquisition

@@ -5,7 +5,7 @@ The clients and operations testers found these.
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | `pipeline delete 2027/wafer` deleted `2027/wafer-annealed` | Any only dataset `NAME-*` passed for a scan with a unique ID | The name must end in a series number, and the match must have a status | `test_stored_scan_has_one_name_and_accepts_another_unit` |
-| `reconstruct SCAN --position-unit` had no effect | The unit applied only to files | Stored positions are converted from the recorded unit | The same |
+| `reconstruct SCAN --position-unit` had no effect | The unit applied only to files | Stored positions are converted from the recorded unit. Without one, they are converted only if their scale is implausible; my first version converted a source's own unit twice | The same |
 | `watch_scans` ended without the last scan | The status read the scans before the job's state | It reads the job first | Only the tester's script, which delays requests |
 | `watch_scans` skipped scans beyond the newest 1,000 | Only its first poll listed all | It lists all when a poll may have omitted one | `test_watcher_gets_every_scan_with_its_exact_metadata` |
 | Nulls and empty maps vanished from Stream V2 metadata | They looked like omitted binary data | Null is a kind of CBOR item | The same |
