@@ -40,3 +40,6 @@ tests/integration/test_python_classes.py, which includes seeded random programs 
 The tester of the fix found that building new classes for each task broke imported modules that keep instances or register subclasses: a filter counted
 10 instead of 40. Classes now last as long as the process, and only their attributes are reset. It also found that a dataclass that had gained `slots=True`
 read its field names as values, so the script's class is used only if the stored state fits it.
+
+A later tester found that naming a factory's class after its variable let any later value of that variable replace it. Such a class now also needs an equal digest:
+`test_reused_variable_does_not_change_the_class_of_saved_records`.

@@ -138,7 +138,9 @@ def find_class(reference: ClassReference) -> type | None:
     if reference.is_top_level:
         found = find_top_level_class(*reference[:2])
         if found is not None and accepts_fields(found, reference.field_names, reference.has_slots):
-            return found
+            # A variable that held one class of a factory function may now hold an unrelated one.
+            if "<locals>" not in found.__qualname__ or register_class(found).digest == reference.digest:
+                return found
     found = _rebuilt_classes.get(reference)
     return _find_local_class(reference) if found is None else found
 

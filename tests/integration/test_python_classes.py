@@ -256,3 +256,24 @@ def test_classes_of_one_factory_stay_distinct_and_a_returned_function_keeps_its_
         check_equal([function() for function in functions], [5, 6])
     """
     )
+
+
+def test_reused_variable_does_not_change_the_class_of_saved_records(run_source):
+    run_source(
+        """
+        def make_scaler(factor):
+            class Scaler:
+                def get_factor(self):
+                    return factor
+
+            return Scaler
+
+        client = connect_client()
+        model = make_scaler(10)
+        client.parallelize([0]).map(lambda _: model()).save("saved-scalers")
+        saved = client.load_dataset("saved-scalers")
+        assert isinstance(saved.collect()[0], model)
+        model = make_scaler(1000)
+        check_equal(saved.map(lambda scaler: scaler.get_factor()).collect(), [10])
+    """
+    )
