@@ -93,7 +93,8 @@ def register_class(value: type) -> ClassReference:
         _references[value] = ClassReference(
             *name,
             compute_class_digest(value),
-            find_top_level_class(*name) is value,
+            # A variable that holds one class of a factory function may later hold an unrelated one.
+            "<locals>" not in value.__qualname__ and find_top_level_class(*name) is value,
             list_field_names(value),
             "__slots__" in vars(value),
             origin,
@@ -135,12 +136,11 @@ def find_class(reference: ClassReference) -> type | None:
         return found
     if load_class := job_class_loaders.get(reference[:3]):
         return load_class()
-    if reference.is_top_level:
-        found = find_top_level_class(*reference[:2])
-        if found is not None and accepts_fields(found, reference.field_names, reference.has_slots):
-            # A variable that held one class of a factory function may now hold an unrelated one.
-            if "<locals>" not in found.__qualname__ or register_class(found).digest == reference.digest:
-                return found
+    if (found := find_top_level_class(*reference[:2])) is not None:
+        if reference.is_top_level and accepts_fields(found, reference.field_names, reference.has_slots):
+            return found
+        if register_class(found).digest == reference.digest:
+            return found
     found = _rebuilt_classes.get(reference)
     return _find_local_class(reference) if found is None else found
 
