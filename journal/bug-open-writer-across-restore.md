@@ -25,3 +25,7 @@ Records written after the backup can be missing, as after any restore. Only the 
 `StorageCatalogTest.WriterThatIsAheadOfARestoredCatalogIsRecovered`.
 `WriterThatResumesBeyondItsRecoveredRecordsReportsTheirLoss` now expects the error in the writer's response instead of
 the stream.
+
+A reviewer noted a cost of recovering a writer that is ahead of the catalog. If it resumes beyond the recovered records, only the writer gets the error; readers get
+the shorter stream, where they used to get an error. That is right after a restore, but the code does not check that there was one, so a
+[rollback that goes unnoticed](bug-20-single-member-rollback-unnoticed.md) has the same effect. `WriterThatResumesBeyondItsRecoveredRecordsReportsTheirLoss` is weaker in that respect.
