@@ -11,7 +11,7 @@ waited for its host's CPUs for 426 to 657 s in each run, against about 1,700 s o
 ## Fix
 
 The scenario has its plain gangs of 2 s again. Two competing gangs finished in one of three runs, and the gang of 3,200 ranks in two, after 14 and 26 s.
-No run passed every scenario.
+No run passed every scenario. With the earlier gangs, which use the runtime, one run on a quiet machine passed every scenario at both 9997787 and f0eea0e.
 
 ## Cost
 

@@ -1,0 +1,15 @@
+# What the correctness fixes cost
+
+Commit 9997787 against the fixes, alternating on one virtual machine with 32 cores.
+
+| Quantity | 9997787 | With the fixes | Commit and runs |
+|---|---|---|---|
+| `bench scan --preset host`, scan end to image; the third run destroys a worker | 36.6, 28.6, 33.2 s | 32.1, 29.9, 32.6 s | 375a48b, three |
+| Its peak memory | 14.5 to 15.6 GB | 15.9 to 16.8 GB | f0eea0e, three |
+| Its `drain` phase | 0.03 s | 0.12 to 0.24 s | f0eea0e, three |
+| `bench ingest` with 5 GB/s offered on one socket | 2.7 to 3.2 GB/s | 2.8 to 2.9 GB/s | 375a48b, three |
+| Starts of empty tasks at 1,400 workers | 24,300 a second | 20,500 a second | f0eea0e, one |
+| Leader killed, until a new job has finished | 3.8 s | 4.3 s | f0eea0e, one |
+
+The first scan at 375a48b failed: its sender fell 0.5 s behind and dropped about 200 frames while the machine waited for its host's CPUs. We did not prove that
+this was the cause. The other five scans with the fixes passed, with the image hashes of 9997787.
