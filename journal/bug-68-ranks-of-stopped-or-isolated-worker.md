@@ -40,3 +40,6 @@ elsewhere, and the promise to abort within 10 s takes precedence.
 ## Tests
 
 `IsolationTest` in the simulator, and `test_all_ranks_exit_after_their_worker_is_stopped_or_cut_off`.
+
+The fix breaks the promise that gangs wait for a coordinator: in an outage, a gang whose workers reach at most half of the others restarts. We first added that exception
+to the guarantees. The promise stands, so it is an open bug, which has no expected-failure test yet.
