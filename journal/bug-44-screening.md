@@ -1,20 +1,37 @@
-# Screening rejects bright frames of a sample, and keeps frames without a beam (open)
+# Screening rejected bright frames of a sample, and kept frames without a beam
 
-The file tester found both. In our own random scans, frames of about 10 photons behind a thick sample were also rejected as blank.
+The file tester found both. Beside a sample that transmits 3%, every frame in air was an `outlier`. After a loss of the beam in the first half of a scan, an integrating
+detector's noise frames were used. In our own random scans, frames of about 10 photons behind a thick sample were also rejected as blank.
 
 ## Cause
 
-The classifier sees only the histogram of the frames' totals, and takes the median frame for one with a beam.
+The classifier saw only the histogram of the frames' totals, in which a raster's columns sample an edge at a few discrete levels. It also took the median frame for one with a beam,
+unless the pixels were photon counts.
 
 ## Fix
 
-Not attempted yet. The totals alone cannot tell an edge from a change of the exposure; the classifier needs the totals of each frame's neighbours.
-`--keep-outliers` avoids the first form.
+The histogram now only proposes bright and blank frames. sample_regions.cpp joins them into regions, by each frame's nearest neighbour in four directions, and keeps a region that the sample explains.
+
+- Overlapping frames see a hole from two lines and two columns, so a bright region needs a frame with a similar neighbour along each axis.
+- Adjacency alone would keep an overexposed first frame of each line, or a longer exposure in the last lines. An edge, however, covers a part of the beam, which changes the pattern, while an exposure multiplies it.
+  By calculation, a shadow image that is 10% to 50% open at a transmission of 3% has a squared Hellinger distance of about 0.2; the limit is 0.03, and twice the scan's median.
+  A total that rises in several steps counts too, because a strong scatterer raises that median.
+- The signal decreases gradually towards an opaque area, and abruptly at a loss of the beam.
+
+A frame is now *flat* if its signal is within the measured variance of its own background, which needs no unit. If the flat frames have under a tenth of the others' signal, the others set the
+medians, however few they are (at least 4).
+
+The new tests showed the same mistake for pixels: speckles of a frame in a hole were outliers against the nearly empty typical frame, and the frame then counted as saturated. The limit now follows the frame's own total.
+
+## What the data do not decide
+
+A frame with twice the exposure equals a frame of twice the transmission, so a wrong exposure within the range of the sample's totals is still used. A crop of zeros is
+still `blank`, because a detector's dropout gives the same frame as an opaque area.
 
 ## Cost
 
-None yet.
+One multiplication for each nonzero pixel. A scan whose signals differ by over 30% adds a small allreduce. If it also has bright or blank frames, each node gathers 32 bytes for each frame of the scan.
 
 ## Test
 
-Expected failures: `test_frames_beside_an_absorbing_sample_are_used` and `test_frames_after_an_early_beam_loss_are_rejected`.
+tests/ptycho_solver/test_frame_screening.py, and `KeepsTheBrightFramesBesideAnEdgeOnEveryPlacement`.

@@ -67,7 +67,9 @@ class InputScreeningTest : public testing::Test {
       RankInput input;
       std::string record;
       for (size_t index = communicator.rank(); index < frames_.size(); index += communicator.rank_count()) {
-        encode_frame_record(index, {}, kShape, frames_[index], record);
+        const auto [row, column] = std::div(static_cast<int>(index), 10);
+        encode_frame_record(index, {raster_step_ * row, raster_step_ * column}, kShape, frames_[index],
+                            record);
         OwnedInputRecord& frame = input.frames.emplace_back();
         std::ranges::copy(to_bytes(record), std::back_inserter(frame.bytes));
         frame.view = *parse_input_record(frame.bytes);
@@ -101,6 +103,7 @@ class InputScreeningTest : public testing::Test {
 
   ScreeningOptions options_{.rejects_blank_frames = true, .maximum_saturated_fraction = 0.01};
   std::vector<std::vector<float>> frames_;
+  double raster_step_ = 0;  ///< Of a raster with 10 frames in each line.
   std::minstd_rand random_;
 };
 
@@ -226,6 +229,15 @@ TEST_F(InputScreeningTest, KeepsTheFramesOfAStronglyAbsorbingSample) {
       scale_frame(index, 0.01F + 1 / (1 + std::exp(static_cast<float>(index) - edge_index)));
     expect_no_exclusion();
   }
+}
+
+TEST_F(InputScreeningTest, KeepsTheBrightFramesBesideAnEdgeOnEveryPlacement) {
+  simulate_frames();
+  raster_step_ = 10;
+  for (size_t index = 0; index < frames_.size(); ++index) {
+    if (index % 10 < 9 && index != 23) scale_frame(index, index % 10 < 8 ? 0.02F : 0.4F);
+  }
+  EXPECT_EQ(screen_frames().reasons, (Reasons{{23, "outlier"}}));
 }
 
 TEST_F(InputScreeningTest, KeepsTheSinglePhotonsOfAnIntegratingDetector) {

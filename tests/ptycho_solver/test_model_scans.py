@@ -25,9 +25,10 @@ def reconstruct(shared_cluster, tmp_path):
 
 
 @pytest.mark.parametrize("seed, settings", MISLEADING_SCANS + [(seed, {}) for seed in SEEDS])
-def test_correct_scan_keeps_its_scale_and_axes(reconstruct, record_property, seed, settings):
-    report = reconstruct(make_scan(seed, **settings))
-    record_property("rejected_count", report["frame_counts"]["rejected"])
+def test_correct_scan_keeps_its_scale_and_axes(reconstruct, seed, settings):
+    scan = make_scan(seed, **settings)
+    report = reconstruct(scan)
+    assert report["frame_counts"]["used"] == scan.frames.any((1, 2)).sum()
     assert (report["model"]["position_scale"], report["model"]["position_axes"]) == (1, "x,y")
 
 
@@ -38,9 +39,6 @@ def test_absorption_selects_the_mirrored_axis_for_a_probe_without_curvature(reco
     assert reconstruct(scan)["model"]["position_axes"] == expected
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="bright frames beside an absorbing sample are rejected as outliers"
-)
 def test_frames_beside_an_absorbing_sample_are_used(reconstruct):
     scan = make_scan(0, **PLAIN_SCAN)
     transmissions = np.array([0.03] * 9 + [0.15, 0.6, 1])
@@ -48,9 +46,6 @@ def test_frames_beside_an_absorbing_sample_are_used(reconstruct):
     assert reconstruct(scan, "--rounds", 1)["frame_counts"]["used"] == 144
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="an integrating detector's frames are used after an early beam loss"
-)
 def test_frames_after_an_early_beam_loss_are_rejected(reconstruct):
     scan = make_scan(0, **PLAIN_SCAN)
     scan.frames[60:] = 0

@@ -3,6 +3,7 @@
 #include "ptycho/solver/frame_classifier.h"
 #include "ptycho/solver/isolated_pixels.h"
 #include "ptycho/solver/reduce_fields.h"
+#include "ptycho/solver/sample_regions.h"
 #include "ptycho/solver/typical_frame.h"
 
 namespace lockstep::ptycho {
@@ -17,6 +18,10 @@ constexpr double kMinimumSpikeFraction = 1e-3;
 constexpr double kCommonSpikeRatio = 8;
 /// A frame with more outlier pixels is an outlier as a whole.
 constexpr size_t kMaximumOutlierPixelCount = 100;
+/// The fraction by which an inexact dark frame can raise the background in the beam's area.
+constexpr double kBackgroundDrift = 0.25;
+/// Patterns are compared in this many cells along each axis, which averages out speckles and photon noise.
+constexpr size_t kPatternCellCount = 16;
 
 struct ScanDistribution {
   FrameDistribution frames;
@@ -48,7 +53,42 @@ class FrameInspector {
     if (typical_.gain != 1) {
       for (NonzeroPixel& pixel : pixels_) pixel.intensity *= typical_.gain;
     }
-    return ScreenedFrame{measure_pixels(frame.kind == InputRecordKind::kCountFrame), find_spikes()};
+    ScreenedFrame screened{measure_pixels(frame.kind == InputRecordKind::kCountFrame), find_spikes()};
+    // A frame beside an opaque sample has speckles that are bright only compared with the typical frame.
+    double regular_total = screened.measurement.total;
+    for (const NonzeroPixel spike : screened.spikes) regular_total -= spike.intensity;
+    if (regular_total > kUpperGapRatio * typical_total_) {
+      std::erase_if(screened.spikes, [&](NonzeroPixel spike) {
+        return spike.intensity <= kMinimumSpikeFraction * regular_total;
+      });
+    }
+    return screened;
+  }
+
+  /// Returns FrameSummary::pattern_distance.
+  Result<double> measure_pattern_distance(const InputRecord& frame) {
+    LOCKSTEP_RETURN_IF_ERROR(decode_nonzero_pixels(frame, pixels_));
+    expand_pixels();
+    const auto [height, width] = typical_.shape;
+    std::array<std::pair<double, double>, kPatternCellCount * kPatternCellCount> cells{};
+    for (size_t row = 0, index = 0; row < height; ++row) {
+      const size_t first_cell = row * kPatternCellCount / height * kPatternCellCount;
+      for (size_t column = 0; column < width; ++column, ++index) {
+        if (intensities_[index] < 0 || typical_.intensities[index] < 0) continue;
+        auto& [sum, typical_sum] = cells[first_cell + column * kPatternCellCount / width];
+        sum += intensities_[index];
+        typical_sum += typical_.intensities[index];
+      }
+    }
+    double overlap = 0;
+    double total = 0;
+    double typical_total = 0;
+    for (const auto& [sum, typical_sum] : cells) {
+      overlap += std::sqrt(sum * typical_sum);
+      total += sum;
+      typical_total += typical_sum;
+    }
+    return overlap > 0 ? 1 - overlap / std::sqrt(total * typical_total) : 1;
   }
 
   /// The new record equals that of a frame whose `indices` were masked.
@@ -74,6 +114,7 @@ class FrameInspector {
     FrameMeasurement measurement;
     double beam_total = 0;
     double pair_count = 0;
+    double background_square_sum = 0;
     double invalid_count = 0;
     for (const auto [index, intensity] : pixels_) {
       measurement.valid_total += std::max(intensity, 0.0f);
@@ -84,13 +125,20 @@ class FrameInspector {
       invalid_count += intensity < 0 ? 1 : 0;
       measurement.total += value;
       beam_total += is_in_beam_[index] ? value : 0;
+      background_square_sum += is_in_beam_[index] ? 0 : value * value;
       pair_count += value * (value - 1) / 2;
     }
     measurement.valid_total /= typical_.gain;
-    const double area_ratio = beam_pixel_count_ / std::max(valid_pixel_count_ - beam_pixel_count_, 1.0);
+    const double background_pixel_count = std::max(valid_pixel_count_ - beam_pixel_count_, 1.0);
+    const double area_ratio = beam_pixel_count_ / background_pixel_count;
     const double background = area_ratio * (measurement.total - beam_total);
     measurement.signal = beam_total - background;
     measurement.background_variance = (1 + area_ratio) * background;
+    const double pixel_mean = (measurement.total - beam_total) / background_pixel_count;
+    const double pixel_variance =
+        std::max(background_square_sum / background_pixel_count - pixel_mean * pixel_mean, 0.0);
+    const double signal_noise = std::sqrt((1 + area_ratio) * beam_pixel_count_ * pixel_variance);
+    measurement.is_flat = measurement.signal <= kSignificance * signal_noise + kBackgroundDrift * background;
     measurement.saturated_fraction = invalid_count / static_cast<double>(typical_.intensities.size());
     if (has_photon_counts) {
       // Under a uniform background of any level, the pair count has this mean and an equal variance.
@@ -158,15 +206,33 @@ Status exclude_spikes(double threshold, FrameInspector& inspector, OwnedInputRec
   return {};
 }
 
-std::optional<std::string_view> find_rejection_reason(const ScreenedFrame& screened,
-                                                      const FrameClassifier& classifier,
+Result<std::vector<FrameSummary>> summarize_frames(std::span<const OwnedInputRecord> frames,
+                                                   std::span<const ScreenedFrame> screened,
+                                                   const FrameClassifier& classifier,
+                                                   FrameInspector& inspector) {
+  std::vector<FrameSummary> summaries;
+  for (size_t index = 0; index < frames.size(); ++index) {
+    const InputRecord& frame = frames[index].view;
+    const FrameMeasurement& measurement = screened[index].measurement;
+    double distance = 0;
+    if (classifier.has_bright_frames()) {
+      LOCKSTEP_ASSIGN_OR_RETURN(distance, inspector.measure_pattern_distance(frame));
+    }
+    summaries.push_back({frame.frame_index, frame.position, static_cast<float>(measurement.total),
+                         static_cast<float>(measurement.signal), static_cast<float>(distance),
+                         classifier.classify_frame(measurement)});
+  }
+  return summaries;
+}
+
+std::optional<std::string_view> find_rejection_reason(const ScreenedFrame& screened, FrameClass frame_class,
                                                       const ScreeningOptions& options) {
   const FrameMeasurement& frame = screened.measurement;
   if (screened.spikes.size() > kMaximumOutlierPixelCount) return kOutlierReason;
   if (frame.saturated_fraction > options.maximum_saturated_fraction) return "saturated";
-  if (classifier.is_blank(frame)) {
+  if (frame_class == FrameClass::kBlank) {
     if (options.rejects_blank_frames) return "blank";
-  } else if (!options.keeps_outliers && classifier.is_outlier(frame)) {
+  } else if (!options.keeps_outliers && frame_class != FrameClass::kRegular) {
     return kOutlierReason;
   }
   return std::nullopt;
@@ -203,9 +269,18 @@ Result<ExcludedPixels> screen_input(Communicator& communicator, ScreeningOptions
   }
 
   const FrameClassifier classifier(distribution.frames, scan_has_pattern);
+  std::vector<uint64_t> sample_indices;
+  if (classifier.has_strong_contrast()) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto summaries,
+                              summarize_frames(frames, screened, classifier, inspector));
+    LOCKSTEP_ASSIGN_OR_RETURN(sample_indices, find_sample_frames(communicator, summaries, shape));
+  }
   for (size_t index = 0; index < frames.size(); ++index) {
     const uint64_t frame_index = frames[index].view.frame_index;
-    if (const auto reason = find_rejection_reason(screened[index], classifier, options)) {
+    const FrameClass frame_class = std::ranges::binary_search(sample_indices, frame_index)
+                                       ? FrameClass::kRegular
+                                       : classifier.classify_frame(screened[index].measurement);
+    if (const auto reason = find_rejection_reason(screened[index], frame_class, options)) {
       input.rejected_frames.push_back({frame_index, std::string(*reason)});
       continue;
     }

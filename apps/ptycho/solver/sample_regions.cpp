@@ -1,0 +1,204 @@
+#include "ptycho/solver/sample_regions.h"
+
+#include <numeric>
+
+#include "ptycho/solver/frame_neighbours.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+// journal/bug-44-screening.md has the reasons for these values.
+
+/// The pattern distance of a partly covered beam exceeds this value, and this multiple of the median.
+constexpr double kMinimumPatternDistance = 0.03;
+constexpr double kPatternDistanceRatio = 2;
+/// A frame shows the beam if signal / total is at least this fraction of its median.
+constexpr double kMinimumConcentrationRatio = 0.1;
+/// The fraction of an opaque area's border at which the signal decreases gradually.
+constexpr double kMinimumGradualFraction = 0.75;
+
+bool is_candidate(const FrameSummary& frame) {
+  return frame.frame_class == FrameClass::kBright || frame.frame_class == FrameClass::kBlank;
+}
+
+std::vector<Position> collect_positions(std::span<const FrameSummary> frames) {
+  std::vector<Position> positions(frames.size());
+  std::ranges::transform(frames, positions.begin(), &FrameSummary::position);
+  return positions;
+}
+
+struct RegionMember {
+  const FrameSummary* frame;
+  FrameNeighbours neighbours;
+};
+
+/// Connected frames of one class.
+using Region = std::vector<RegionMember>;
+
+class RegionAnalysis {
+ public:
+  RegionAnalysis(std::span<const FrameSummary> frames, FrameShape shape)
+      : frames_(frames),
+        index_(collect_positions(frames), std::max(shape.height, shape.width) / 2.0),
+        median_distance_(compute_regular_median([](const auto& frame) { return frame.pattern_distance; })),
+        median_concentration_(compute_regular_median(
+            [](const auto& frame) { return frame.total > 0 ? frame.signal / frame.total : 0; })) {}
+
+  std::vector<uint64_t> find_explained_frames() const {
+    std::vector<uint64_t> frame_indices;
+    for (const auto& [root, region] : find_regions()) {
+      const bool is_bright = frames_[root].frame_class == FrameClass::kBright;
+      if (!is_bright && !is_opaque_area(region)) continue;
+      const double maximum_total = is_bright ? kUpperGapRatio * find_explained_total(region) : HUGE_VAL;
+      for (const RegionMember& member : region) {
+        if (member.frame->total <= maximum_total) frame_indices.push_back(member.frame->frame_index);
+      }
+    }
+    std::ranges::sort(frame_indices);
+    return frame_indices;
+  }
+
+ private:
+  double compute_regular_median(float (*get_value)(const FrameSummary&)) const {
+    std::vector<float> values;
+    for (const FrameSummary& frame : frames_) {
+      if (frame.frame_class == FrameClass::kRegular) values.push_back(get_value(frame));
+    }
+    if (values.empty()) return 0;
+    const auto middle = values.begin() + std::ssize(values) / 2;
+    std::ranges::nth_element(values, middle);
+    return *middle;
+  }
+
+  /// The key of a region is the index of one of its frames.
+  std::map<uint32_t, Region> find_regions() const {
+    std::vector<uint32_t> parents(frames_.size());
+    std::iota(parents.begin(), parents.end(), 0);
+    const auto find_root = [&](uint32_t index) {
+      while (parents[index] != index) index = parents[index] = parents[parents[index]];
+      return index;
+    };
+    std::vector<std::pair<uint32_t, FrameNeighbours>> candidates;
+    for (uint32_t index = 0; index < frames_.size(); ++index) {
+      if (!is_candidate(frames_[index])) continue;
+      for (const auto neighbour : candidates.emplace_back(index, index_.find_neighbours(index)).second) {
+        if (neighbour && frames_[*neighbour].frame_class == frames_[index].frame_class)
+          parents[find_root(index)] = find_root(*neighbour);
+      }
+    }
+    std::map<uint32_t, Region> regions;
+    for (const auto& [index, neighbours] : candidates)
+      regions[find_root(index)].push_back({&frames_[index], neighbours});
+    return regions;
+  }
+
+  int64_t count_neighbours(const RegionMember& member, FrameClass frame_class) const {
+    return std::ranges::count_if(member.neighbours, [&](std::optional<uint32_t> neighbour) {
+      return neighbour && frames_[*neighbour].frame_class == frame_class;
+    });
+  }
+
+  /// Returns whether `member` shows the beam, and has a neighbour with a similar total along each axis. The
+  /// boundary of the scan may replace one of the two.
+  bool is_corroborated(const RegionMember& member) const {
+    if (member.frame->signal < kMinimumConcentrationRatio * median_concentration_ * member.frame->total)
+      return false;
+    std::array<bool, 2> has_similar_total{};
+    std::array<bool, 2> is_at_boundary{};
+    for (size_t direction = 0; direction < member.neighbours.size(); ++direction) {
+      const std::optional<uint32_t> neighbour = member.neighbours[direction];
+      is_at_boundary[direction / 2] |= !neighbour;
+      has_similar_total[direction / 2] |=
+          neighbour && kUpperGapRatio * frames_[*neighbour].total >= member.frame->total;
+    }
+    return has_similar_total[0] ? has_similar_total[1] || is_at_boundary[1]
+                                : has_similar_total[1] && is_at_boundary[0];
+  }
+
+  /// Returns whether most frames at the border have another pattern than the typical frame, as they do if an
+  /// edge covers a part of the beam. Another exposure only multiplies the pattern.
+  bool has_partly_covered_border(const Region& region) const {
+    const double limit = std::max(kMinimumPatternDistance, kPatternDistanceRatio * median_distance_);
+    int64_t vote_sum = 0;
+    for (const RegionMember& member : region) {
+      if (count_neighbours(member, FrameClass::kRegular) > 0)
+        vote_sum += member.frame->pattern_distance > limit ? 1 : -1;
+    }
+    return vote_sum > 0;
+  }
+
+  /// Returns whether the total continues to rise behind most of the border. Another exposure is a single
+  /// step.
+  bool has_gradual_border(const Region& region) const {
+    int64_t vote_sum = 0;
+    for (const RegionMember& member : region) {
+      for (size_t direction = 0; direction < member.neighbours.size(); ++direction) {
+        const std::optional<uint32_t> outer = member.neighbours[direction];
+        const std::optional<uint32_t> inner = member.neighbours[direction ^ 1];
+        if (!outer || frames_[*outer].frame_class == FrameClass::kBright) continue;
+        vote_sum += inner && member.frame->total < kAttenuatedFraction * frames_[*inner].total ? 1 : -1;
+      }
+    }
+    return vote_sum > 0;
+  }
+
+  /// Returns the greatest total in a bright `region` that the sample explains, or 0.
+  double find_explained_total(const Region& region) const {
+    float peak_total = 0;
+    for (const RegionMember& member : region) {
+      if (is_corroborated(member)) peak_total = std::max(peak_total, member.frame->total);
+    }
+    return has_partly_covered_border(region) || has_gradual_border(region) ? peak_total : 0;
+  }
+
+  /// Returns whether the signal decreases gradually towards a blank `region`. A loss of the beam is abrupt.
+  bool is_opaque_area(const Region& region) const {
+    double border_count = 0;
+    double gradual_count = 0;
+    for (const RegionMember& member : region) {
+      for (size_t direction = 0; direction < member.neighbours.size(); ++direction) {
+        const std::optional<uint32_t> neighbour = member.neighbours[direction];
+        if (!neighbour || frames_[*neighbour].frame_class == FrameClass::kBlank) continue;
+        const double signal = std::max(frames_[*neighbour].signal, 0.0F);
+        const bool is_significant = exceeds_photon_noise(signal - member.frame->signal, signal);
+        const std::optional<uint32_t> next = index_.find_neighbours(*neighbour)[direction];
+        if (is_significant && !next) continue;
+        ++border_count;
+        if (!is_significant || (next && signal < kAttenuatedFraction * frames_[*next].signal))
+          ++gradual_count;
+      }
+    }
+    return gradual_count > 0 && gradual_count >= kMinimumGradualFraction * border_count;
+  }
+
+  std::span<const FrameSummary> frames_;
+  NeighbourIndex index_;
+  double median_distance_;
+  double median_concentration_;
+};
+
+}  // namespace
+
+Result<std::vector<uint64_t>> find_sample_frames(Communicator& communicator,
+                                                 std::span<const FrameSummary> frames, FrameShape shape) {
+  const bool has_candidates = std::ranges::any_of(frames, is_candidate);
+  uint32_t candidate_rank_count = has_candidates;
+  LOCKSTEP_RETURN_IF_ERROR(
+      communicator.allreduce<uint32_t>(std::span(&candidate_rank_count, 1), Reduction::kSum));
+  if (candidate_rank_count == 0) return std::vector<uint64_t>();
+
+  const size_t size_bytes = frames.size_bytes();
+  std::vector<size_t> sizes(communicator.rank_count());
+  LOCKSTEP_RETURN_IF_ERROR(communicator.allgather<size_t>(std::span(&size_bytes, 1), sizes));
+  LOCKSTEP_ASSIGN_OR_RETURN(const SharedBuffer buffer,
+                            communicator.allocate_node_buffer(std::reduce(sizes.begin(), sizes.end())));
+  LOCKSTEP_RETURN_IF_ERROR(communicator.allgather_v<std::byte>(std::as_bytes(frames), buffer.bytes(), sizes));
+  const std::span<FrameSummary> scan_frames = buffer.as_span<FrameSummary>();
+  LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
+  if (communicator.local_rank() == 0) std::ranges::sort(scan_frames, {}, &FrameSummary::frame_index);
+  LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
+  if (!has_candidates) return std::vector<uint64_t>();
+  return RegionAnalysis(scan_frames, shape).find_explained_frames();
+}
+
+}  // namespace lockstep::ptycho

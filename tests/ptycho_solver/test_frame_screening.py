@@ -1,0 +1,86 @@
+"""Screening keeps the frames of a sample's holes and opaque areas, and rejects those of a fault."""
+
+import h5py
+import numpy as np
+import pytest
+
+from support.forward_model import SIDE, ModelScan, make_probe, make_sample, reconstruct_scan
+
+LINE_LENGTH, STEP = 16, 4
+POSITIONS = np.indices((LINE_LENGTH, LINE_LENGTH)).reshape(2, -1).T * STEP
+FRAME_COUNT = len(POSITIONS)
+ROWS, COLUMNS = np.indices((96, 96)) - SIDE // 2  # Relative to the centre of the first frame.
+OPEN_AREAS = {
+    "last_columns": COLUMNS > 51,
+    "last_column": COLUMNS > 62,
+    "last_rows": ROWS > 53,
+    "corner": ROWS + COLUMNS > 95,
+    "small_hole": np.hypot(ROWS - 30, COLUMNS - 29) < 3,
+    "large_hole": np.hypot(ROWS - 32, COLUMNS - 32) < 9,
+    "most_columns": COLUMNS > 18,
+}
+EXPOSURE_FAULTS = {
+    "first_frame": [0],
+    "part_of_a_line": range(35, 43),
+    "first_line": range(LINE_LENGTH),
+    "start_of_each_line": range(0, FRAME_COUNT, LINE_LENGTH),
+    "last_lines": range(FRAME_COUNT - 3 * LINE_LENGTH, FRAME_COUNT),
+    "random_frames": sorted(np.random.default_rng(0).permutation(FRAME_COUNT)[:40]),
+}
+
+
+def simulate_frames(transmission=1, beam="lens"):
+    generator = np.random.default_rng(0)
+    sample = make_sample("texture", 0.5, len(ROWS), generator) * np.sqrt(transmission)
+    patches = np.lib.stride_tricks.sliding_window_view(sample, (SIDE, SIDE))[tuple(POSITIONS.T)]
+    probe = make_probe(beam, 1)
+    waves = np.fft.fft2(1000 * probe / np.linalg.norm(probe) * patches, norm="ortho")
+    return generator.poisson(np.fft.fftshift(abs(waves) ** 2, (1, 2)) + 0.02).astype(np.uint32)
+
+
+def add_read_noise(frames):
+    return np.float32(4 * frames + np.random.default_rng(0).normal(size=frames.shape))
+
+
+@pytest.fixture
+def find_rejected_frames(shared_cluster, tmp_path):
+    def screen_frames(frames):
+        scan = ModelScan({}, frames, POSITIONS, make_probe("lens", 1))
+        reconstruct_scan(shared_cluster, scan, tmp_path, "--rounds", 1)
+        with h5py.File(tmp_path / "result.h5") as result:
+            return {reason: list(indices) for reason, indices in result["entry_1/frames/rejected"].items()}
+
+    return screen_frames
+
+
+@pytest.mark.parametrize("beam", ["lens", "pinhole"])
+@pytest.mark.parametrize("area", OPEN_AREAS)
+def test_frames_beside_an_absorbing_sample_are_used(find_rejected_frames, area, beam):
+    assert find_rejected_frames(simulate_frames(np.where(OPEN_AREAS[area], 1, 0.01), beam)) == {}
+
+
+@pytest.mark.parametrize("convert_frames", [np.uint32, add_read_noise])
+@pytest.mark.parametrize("area", ["large_hole", "most_columns"])
+def test_frames_behind_an_opaque_sample_are_used(find_rejected_frames, area, convert_frames):
+    assert find_rejected_frames(convert_frames(simulate_frames(np.where(OPEN_AREAS[area], 1, 3e-6)))) == {}
+
+
+@pytest.mark.parametrize("fault", EXPOSURE_FAULTS)
+def test_overexposed_frames_are_rejected(find_rejected_frames, fault):
+    frames, indices = simulate_frames(), list(EXPOSURE_FAULTS[fault])
+    frames[indices] *= 6
+    assert find_rejected_frames(frames) == {"outlier": indices}
+
+
+def test_faults_are_rejected_on_both_sides_of_an_absorbing_edge(find_rejected_frames):
+    frames = simulate_frames(np.where(OPEN_AREAS["last_columns"], 1, 0.01))
+    frames[95] *= 10
+    frames[100:104] = simulate_frames(0)[:4]
+    assert find_rejected_frames(frames) == {"outlier": [95], "blank": [100, 101, 102, 103]}
+
+
+@pytest.mark.parametrize("exposed_count", [20, 50, 110, 200])
+def test_noise_frames_after_a_beam_loss_are_rejected(find_rejected_frames, exposed_count):
+    frames = simulate_frames()
+    frames[exposed_count:] = 0
+    assert find_rejected_frames(add_read_noise(frames)) == {"blank": list(range(exposed_count, FRAME_COUNT))}
