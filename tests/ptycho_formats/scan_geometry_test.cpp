@@ -14,12 +14,13 @@ TEST(ScanGeometryTest, RowIsYAndColumnIsX) {
   EXPECT_EQ(geometry.convert_to_position({.x = 1e-7, .y = -2e-7}), (Position{-10, 2.5}));
 }
 
-TEST(ScanGeometryTest, PositionAxesApplyBeforeDetectorAxes) {
+TEST(ScanGeometryTest, DetectorAxesOrientTheFramesAndNotThePositions) {
   ScanMetadata metadata = make_metadata({100, 200});
   metadata.detector_axes = *parse_axis_mapping("Y, +X");
   GeometryOptions options{.position_axes = *parse_axis_mapping("-x,y")};
   const ScanGeometry geometry = *make_scan_geometry(metadata, options);
-  EXPECT_EQ(geometry.convert_to_position({2e-8, 6e-8}), (Position{-1, 3}));
+  EXPECT_EQ(geometry.convert_to_position({2e-8, 6e-8}), (Position{3, -1}));
+  EXPECT_EQ(geometry.frame_shape, (FrameShape{200, 100}));
   EXPECT_EQ(geometry.convert_to_position(geometry.convert_to_translation({2827, 13})), (Position{2827, 13}));
   options.detector_orientation = AxisMapping{};
   EXPECT_EQ(make_scan_geometry(metadata, options)->convert_to_position({2e-8, 6e-8}), (Position{3, -1}));

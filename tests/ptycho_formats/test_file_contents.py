@@ -150,11 +150,36 @@ def test_transposed_raster_and_absent_link_are_refused(reconstruct, tmp_path):
     assert "data_000002" in reconstruct(path, "--positions", write_positions(tmp_path), expects_failure=True)
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="with flipped basis_vectors, the result has the detector's axes"
-)
-def test_coordinates_of_the_result_are_those_of_the_translations(reconstruct, tmp_path):
-    basis_vectors = np.array([[0, -1, 0], [1, 0, 0]]) * PIXEL_SIZE
-    with h5py.File(reconstruct(write_cxi(tmp_path, {DETECTOR + "basis_vectors": basis_vectors}))) as result:
+@pytest.mark.parametrize("is_transposed", [False, True])
+@pytest.mark.parametrize("row_sign, column_sign", [(1, 1), (1, -1), (-1, 1), (-1, -1)])
+def test_coordinates_of_the_result_are_those_of_the_translations(
+    reconstruct, assert_reference_image, tmp_path, row_sign, column_sign, is_transposed
+):
+    frames, mask = FRAMES[:, ::row_sign, ::column_sign], MASK[::row_sign, ::column_sign]
+    basis_vectors = np.array([[0, -row_sign, 0], [-column_sign, 0, 0]]) * PIXEL_SIZE
+    if is_transposed:
+        frames, mask, basis_vectors = frames.swapaxes(1, 2), mask.T, basis_vectors[::-1]
+    changes = {DETECTOR + "data": frames, DETECTOR + "mask": mask, DETECTOR + "basis_vectors": basis_vectors}
+    result_path = reconstruct(write_cxi(tmp_path, changes))
+    assert_reference_image(result_path)
+    with h5py.File(result_path) as result:
         columns = result["entry_1/frames/position"][:, 1].astype(int)
         assert np.corrcoef(result["entry_1/object/col_coords"][()][columns], TRANSLATIONS[:, 0])[0, 1] > 0.9
+
+
+def test_export_keeps_the_orientation_and_the_position_axes(
+    reconstruct, assert_reference_image, shared_cluster, tmp_path
+):
+    changes = {
+        DETECTOR + "data": FRAMES[:, ::-1],
+        DETECTOR + "mask": MASK[::-1],
+        DETECTOR + "basis_vectors": np.array([[0, 1, 0], [-1, 0, 0]]) * PIXEL_SIZE,
+        TRANSLATION: TRANSLATIONS * [-1, 1, 1],
+        "entry_1/process_1/configuration/position_axes": "-x,y",
+    }
+    assert_reference_image(reconstruct(write_cxi(tmp_path, changes), "--name", "oriented"))
+    shared_cluster.run("pipeline", "export", "oriented", "--frames", "--output", tmp_path / "export.cxi")
+    result_path = reconstruct(tmp_path / "export.cxi")
+    assert_reference_image(result_path)
+    with h5py.File(result_path) as result:
+        assert result["entry_1/process_1/model/position_axes"][()] == b"-x,y"

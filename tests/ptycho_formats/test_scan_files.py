@@ -26,7 +26,8 @@ CXI_DEVIATIONS = {
     "energy_in_ev_per_frame": {SOURCE + "energy": np.full(scan.FRAME_COUNT, scan.ENERGY_EV)},
     "rotated_basis_vectors": {
         DETECTOR + "basis_vectors": scan.PIXEL_SIZE * np.array([[1, 0, 0], [0, -1, 0]]).T,
-        TRANSLATION: TRANSLATIONS[:, [1, 0]] * [-1, 1],
+        DETECTOR + "data": np.rot90(FRAMES, axes=(1, 2)),
+        DETECTOR + "mask": np.rot90(MASK),
     },
     "corner_position_off_the_beam": {
         DETECTOR + "distance": None,

@@ -119,10 +119,9 @@ ScanGeometry move_beam(ScanGeometry geometry, Position beam_center) {
 }
 
 Result<ScanGeometry> make_scan_geometry(const ScanMetadata& metadata, const GeometryOptions& options) {
-  const AxisMapping detector_axes = options.detector_orientation ? AxisMapping{} : metadata.detector_axes;
-  ScanGeometry geometry{.detector_orientation = options.detector_orientation.value_or(AxisMapping{}),
-                        .translation_axes = compose_axis_mappings(
-                            options.position_axes.value_or(AxisMapping{}), detector_axes)};
+  ScanGeometry geometry{
+      .detector_orientation = options.detector_orientation.value_or(metadata.detector_axes.get_inverse()),
+      .translation_axes = options.position_axes.value_or(metadata.position_axes)};
   LOCKSTEP_ASSIGN_OR_RETURN(
       geometry.frame_shape,
       select_frame_shape(metadata.detector_shape, options.crop_size, geometry.detector_orientation));
@@ -133,9 +132,9 @@ Result<ScanGeometry> make_scan_geometry(const ScanMetadata& metadata, const Geom
 }
 
 AxisConvention make_axis_convention(const ScanGeometry& geometry, const GeometryOptions& options) {
-  const AxisMapping inverse = options.position_axes.value_or(AxisMapping{}).get_inverse();
-  return {options.position_axes, compose_axis_mappings(inverse, geometry.translation_axes),
-          geometry.object_pixel_height / geometry.object_pixel_width};
+  const bool has_position_axes = options.position_axes || geometry.translation_axes != AxisMapping{};
+  return {.position_axes = has_position_axes ? std::optional(geometry.translation_axes) : std::nullopt,
+          .pixel_aspect_ratio = geometry.object_pixel_height / geometry.object_pixel_width};
 }
 
 }  // namespace lockstep::ptycho

@@ -80,6 +80,7 @@ std::string encode_scan_metadata(const ScanMetadata& metadata) {
   }
   writer.write_values(uint8_t{metadata.is_beam_center_inferred});
   writer.write_array(metadata.user_metadata);
+  if (metadata.position_axes != AxisMapping{}) writer.write_values(pack_axis_mapping(metadata.position_axes));
   return record;
 }
 
@@ -103,11 +104,14 @@ Result<ScanMetadata> decode_scan_metadata(ByteSpan record) {
     reader.read_values(series.number);
     reader.read_array(series.unique_id);
   }
-  // A stored record may end before either of the following fields.
+  // A stored record may end before any of the following fields.
   uint8_t is_inferred = 0;
   if (!reader.get_remaining_bytes().empty()) reader.read_values(is_inferred);
   metadata.is_beam_center_inferred = is_inferred != 0;
   if (!reader.get_remaining_bytes().empty()) reader.read_array(metadata.user_metadata);
+  uint8_t position_axis_bits = 0;
+  if (!reader.get_remaining_bytes().empty()) reader.read_values(position_axis_bits);
+  metadata.position_axes = unpack_axis_mapping(position_axis_bits);
   LOCKSTEP_RETURN_IF_ERROR(reader.get_status("scan metadata"));
   LOCKSTEP_RETURN_IF_ERROR(validate_scan_metadata(metadata));
   return metadata;

@@ -61,6 +61,7 @@ struct ScanMetadata {
   /// A JSON object about the experiment, such as the sample and its angle, or else empty. It has no effect on
   /// the image.
   std::string user_metadata;
+  AxisMapping position_axes;  ///< The default of that option, which an exported scan records.
 
   friend bool operator==(const ScanMetadata&, const ScanMetadata&) = default;
 };

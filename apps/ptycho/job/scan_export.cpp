@@ -16,7 +16,8 @@ namespace {
 /// For a scan whose pipeline has recorded the geometry but not the options that led to it.
 void apply_geometry(const ScanGeometry& geometry, ScanMetadata& metadata) {
   const AxisMapping orientation = geometry.detector_orientation;
-  metadata.detector_axes = compose_axis_mappings(geometry.translation_axes, orientation.get_inverse());
+  metadata.detector_axes = orientation.get_inverse();
+  metadata.position_axes = geometry.translation_axes;
   if (const std::optional<double> pixel_size =
           orientation.swaps_axes ? metadata.pixel_width : metadata.pixel_height) {
     const double distance =
@@ -46,7 +47,7 @@ ScanMetadata make_effective_metadata(const ScanDescription& description, const S
   if (options.detector_distance) metadata.detector_distance = options.detector_distance;
   if (options.pixel_size) metadata.pixel_height = metadata.pixel_width = options.pixel_size;
   if (options.beam_center) metadata.beam_center = options.beam_center;
-  // The file has the frames as the detector sent them, so it maps the translations instead.
+  // The file has the frames as the detector sent them, so its basis vectors state the orientation.
   if (options.detector_orientation) metadata.detector_axes = options.detector_orientation->get_inverse();
   return metadata;
 }
@@ -97,7 +98,10 @@ Result<ExportSummary> export_stored_frames(Client& client, const std::string& na
   LOCKSTEP_ASSIGN_OR_RETURN(const std::string version, StoredScan(client, name).find_latest_version());
   const StoredScan scan(client, version);
   LOCKSTEP_ASSIGN_OR_RETURN(const ScanDescription description, scan.read_description(handle_loss));
-  LOCKSTEP_ASSIGN_OR_RETURN(const Settings settings, read_own_settings(client, name, description));
+  LOCKSTEP_ASSIGN_OR_RETURN(Settings settings, read_own_settings(client, name, description));
+  const ScanMetadata metadata = make_effective_metadata(description, settings);
+  if (metadata.position_axes != AxisMapping{})
+    settings.emplace("position_axes", format_axis_mapping(metadata.position_axes));
   LOCKSTEP_ASSIGN_OR_RETURN(const auto reader, scan.open_frames(handle_loss));
   FrameCopier copier;
   uint64_t omitted_count = 0;
@@ -117,8 +121,7 @@ Result<ExportSummary> export_stored_frames(Client& client, const std::string& na
   const auto write_file = [&](const std::filesystem::path& temporary_path) -> Status {
     LOCKSTEP_ASSIGN_OR_RETURN(
         missing_indices,
-        write_scan_file(temporary_path, {make_effective_metadata(description, settings),
-                                         description.translations, name, settings, visit_frames}));
+        write_scan_file(temporary_path, {metadata, description.translations, name, settings, visit_frames}));
     return {};
   };
   LOCKSTEP_RETURN_IF_ERROR(create_file_exclusively(path, write_file));

@@ -272,8 +272,7 @@ Status read_scan_metadata(const Hdf5Reader& file, const ScanLayout& layout, cons
   const std::vector<double> corner = ignore_optional_error(read_corner_position(file, layout), warnings);
   if (!corner.empty()) apply_corner_position(corner, select_pixel_size(metadata, options), metadata);
   if (!options.position_axes) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const AxisMapping position_axes, read_exported_position_axes(file));
-    metadata.detector_axes = compose_axis_mappings(position_axes, metadata.detector_axes);
+    LOCKSTEP_ASSIGN_OR_RETURN(metadata.position_axes, read_exported_position_axes(file));
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const auto dark_frames, find_array(file, layout.dark_frames));
   if (dark_frames) {
