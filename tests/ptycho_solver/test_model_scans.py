@@ -5,7 +5,7 @@ import os
 import numpy as np
 import pytest
 
-from support.forward_model import make_scan, reconstruct_scan
+from support.forward_model import make_probe, make_scan, reconstruct_scan
 
 SEEDS = range(*map(int, os.environ.get("LOCKSTEP_MODEL_SEEDS", "0,4").split(",")))
 THICK_SAMPLE = dict(sample="smooth", phase=2.0, path="raster")
@@ -61,10 +61,28 @@ def test_undecided_scale_is_kept_and_reported(reconstruct):
     assert any("the scale of the image is uncertain" in warning for warning in report["warnings"])
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="a wrong scale of a weak, low-dose scan is neither corrected nor reported"
-)
 def test_wrong_scale_at_a_low_dose_is_corrected_or_reported(reconstruct):
     scan = make_scan(3)
     scan.positions = scan.positions * 0.7
     assert any("scale" in warning for warning in reconstruct(scan, "--rounds", 100)["warnings"])
+
+
+@pytest.mark.parametrize("seed, factor", [(31, 0.8), (31, 1.3), (21, 0.8)])
+def test_scale_at_a_low_dose_is_corrected_if_the_frames_determine_it(reconstruct, seed, factor):
+    scan = make_scan(seed, photon_count=1e3)
+    assert not any("scale" in warning for warning in reconstruct(scan)["warnings"])
+    scan.positions = scan.positions * factor
+    assert reconstruct(scan)["model"]["position_scale"] * factor == pytest.approx(1, abs=0.06)
+
+
+@pytest.mark.parametrize("seed", [5, 6])
+def test_two_negated_axes_are_corrected_with_a_gaussian_probe(reconstruct, seed):
+    scan = make_scan(seed, beam="gaussian", defocus_factor=1, path="raster")
+    scan.positions = -scan.positions
+    assert reconstruct(scan)["model"]["position_axes"] == "-x,-y"
+
+
+def test_correct_axes_are_kept_if_the_given_probe_has_the_opposite_curvature(reconstruct):
+    scan = make_scan(6, beam="gaussian", path="raster")
+    scan.given_probe = make_probe("gaussian", -1)
+    assert reconstruct(scan)["model"]["position_axes"] == "x,y"

@@ -85,7 +85,8 @@ bool FitQuality::needs_validation(uint32_t round_count) const {
   return error_scale.get_unexplained_fraction(error) > kMaximumTrustedFraction ||
          coverage < kMinimumCoverage ||
          (round_count >= kMinimumScaleCheckRoundCount &&
-          !is_within_ratio(coverage / given_coverage.value_or(coverage), kCoverageTolerance));
+          (is_curvature_reversed || error_scale.is_dominated_by_noise() ||
+           !is_within_ratio(coverage / given_coverage.value_or(coverage), kCoverageTolerance)));
 }
 
 double compute_beam_area(std::span<const float> probe_intensity) {
@@ -124,11 +125,11 @@ std::vector<std::string> diagnose_fit(const FitQuality& fit, const ScanModel& mo
   if (validation.better_axes) warnings.push_back(describe_axes(model, parameters.axis_convention));
   if (model.placement.position_scale != 1) warnings.push_back(describe_scale(model.placement.position_scale));
   if (validation.better_scale) {
-    warnings.push_back(
-        fmt::format("the scale of the image is uncertain: the frames fit at least as well if the positions "
-                    "are multiplied by {:.3f}. The image uses the stated scale; check the positions, the "
-                    "detector distance and the energy",
-                    *validation.better_scale));
+    warnings.push_back(fmt::format(
+        "the scale of the image is uncertain: the frames fit about as well, or better, if the positions "
+        "are multiplied by {:.3f}. The image uses the stated scale; check the positions, the "
+        "detector distance and the energy",
+        *validation.better_scale));
   }
   if (symptom.empty() && !parameters.axis_convention.position_axes &&
       classify_phase_sign(model.absorption_correlation) == PhaseSign::kContradicted)

@@ -13,9 +13,11 @@ struct FitQuality {
   double coverage = 0;  ///< From compute_coverage, for the final probe.
   /// The same for the given probe. Wrong positions shrink the final one.
   std::optional<double> given_coverage;
+  /// Whether the rounds reversed the curvature of the given probe, which compensates for a negated axis.
+  bool is_curvature_reversed = false;
 
   /// Whether the error is high, a small probe lets the frames fit independently of each other, or the probe
-  /// has another size than the given one.
+  /// has another size or curvature than the given one. At a low dose, a low error proves nothing.
   bool needs_validation(uint32_t round_count) const;
 };
 

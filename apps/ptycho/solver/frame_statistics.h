@@ -14,6 +14,9 @@ struct ErrorScale {
   /// `error` does not explain: 0 for a perfect model, and about 1 or more for one without any information.
   double get_unexplained_fraction(double error) const;
   bool is_good_fit(double error) const;
+  /// Returns whether noise causes so much of the differences between the frames that it can hide a wrong
+  /// model.
+  bool is_dominated_by_noise() const { return noise_floor > featureless_error / 4; }
 };
 
 struct FrameStatistics {

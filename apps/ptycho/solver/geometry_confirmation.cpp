@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ptycho/solver/propagation.h"
+
 namespace lockstep::ptycho {
 namespace {
 
@@ -10,6 +12,8 @@ namespace {
 constexpr uint32_t kRoundCount = 300;
 /// Noise can explain a ratio of two errors up to this one.
 constexpr double kErrorTolerance = 1.03;
+/// The noise that a right model has fitted raises its held-out error up to this multiple of the noise floor.
+constexpr double kMaximumOverfittingRatio = 1.25;
 
 Result<TrialResult> run_long_trials(Gang& gang, const TrialSample& sample, uint32_t mode_count,
                                     const GeometryCandidate& candidate) {
@@ -32,7 +36,8 @@ Result<GeometryEvidence> confirm_geometry(Gang& gang, const TrialSample& sample,
   // If no scale fits, the cause is another, such as a wrong probe, for which a wrong scale can partly
   // compensate.
   if (proposed.placement.position_scale != stated.placement.position_scale &&
-      !sample.error_scale.is_good_fit(proposed_trial.error))
+      !sample.error_scale.is_good_fit(proposed_trial.error) &&
+      proposed_trial.error > kMaximumOverfittingRatio * sample.error_scale.noise_floor)
     return GeometryEvidence::kNone;
   double halfway_error = stated_trial.halfway_error;
   LOCKSTEP_RETURN_IF_ERROR(gang.communicator().broadcast(std::span(&halfway_error, 1), 0));
@@ -41,6 +46,12 @@ Result<GeometryEvidence> confirm_geometry(Gang& gang, const TrialSample& sample,
   const double attainable_error = std::max(stated_trial.error - std::abs(halfway_error - stated_trial.error),
                                            std::min(stated_trial.error, halfway_error) / 2);
   if (kErrorTolerance * proposed_trial.error < attainable_error) return GeometryEvidence::kConfirmed;
+  if (proposed.placement.axes == negate_both_axes(stated.placement.axes)) {
+    uint32_t is_twin = gang.rank() == 0 && has_reversed_curvature(stated_trial.probe, proposed_trial.probe) &&
+                       proposed_trial.error <= kErrorTolerance * stated_trial.error;
+    LOCKSTEP_RETURN_IF_ERROR(gang.communicator().broadcast(std::span(&is_twin, 1), 0));
+    return is_twin != 0 ? GeometryEvidence::kUndecided : GeometryEvidence::kNone;
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(const ObjectFocus focus, find_trial_focus(gang, stated_trial));
   const bool is_undecided =
       proposed_trial.error <= kErrorTolerance * stated_trial.error && focus.is_out_of_focus() &&

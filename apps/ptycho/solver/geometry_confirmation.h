@@ -12,7 +12,7 @@ struct GeometryCandidate {
 
 enum class GeometryEvidence : uint8_t {
   kNone,
-  /// Both scales fit equally well, and the proposed one brings the object into focus.
+  /// Both fit equally well: two scales, or two opposite pairs of axes with twin probes.
   kUndecided,
   /// The proposal predicts the held-out frames better, by more than noise or a slower convergence can
   /// explain.

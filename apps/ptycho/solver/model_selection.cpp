@@ -31,9 +31,10 @@ Validation make_validation(const TrialSample& sample, double error, std::optiona
 /// Negating both axes is equivalent to conjugating the far field of the probe. Unless the user has determined
 /// the probe's curvature, only one mapping of each such pair needs a trial.
 Result<Validation> compare_axes(const TrialSample& sample, double input_error, bool is_curvature_known,
+                                double conclusive_fraction,
                                 const std::function<Result<double>(AxisMapping)>& compute_error) {
   Validation best = make_validation(sample, input_error, {});
-  if (best.unexplained_fraction <= kConclusiveFraction) return best;
+  if (best.unexplained_fraction <= conclusive_fraction) return best;
   // Above 1, a lower fraction shows less overfitting but no better prediction.
   double limit = kRequiredAxesRatio * std::min(best.unexplained_fraction, 1.0);
   for (uint8_t index = 1; index < kAxisMappingCount; ++index) {
@@ -48,21 +49,19 @@ Result<Validation> compare_axes(const TrialSample& sample, double input_error, b
   return best;
 }
 
-/// Returns `best` if it has the input's axes or long trials confirm its own, and otherwise the input's
-/// validation. `get_probe` returns the probe with which the trial of some axes ended.
-Result<Validation> confirm_axes(Gang& gang, const TrialSample& sample, const TrialOptions& options,
-                                double input_error, const Validation& best, bool is_curvature_known,
-                                const std::function<Probe(AxisMapping)>& get_probe) {
-  if (!best.better_axes) return best;
+/// Compares the axes of `best` with the input's by long trials. `get_probe` returns the probe with which the
+/// short trial of some axes ended.
+Result<GeometryEvidence> confirm_axes(Gang& gang, const TrialSample& sample, const TrialOptions& options,
+                                      const Validation& best, bool is_curvature_known,
+                                      const std::function<Probe(AxisMapping)>& get_probe) {
+  if (!best.better_axes) return GeometryEvidence::kNone;
   GeometryCandidate proposed{options.placement, {get_probe(*best.better_axes)}};
   proposed.placement.axes = *best.better_axes;
   // The other axes may only have led to a better probe, or to the twin of one.
   const Probe twin = gang.rank() == 0 ? make_twin_probe(proposed.probes[0]) : Probe();
   GeometryCandidate stated{options.placement, {get_probe({})}};
   if (!is_curvature_known) stated.probes.insert(stated.probes.end(), {proposed.probes[0], twin});
-  LOCKSTEP_ASSIGN_OR_RETURN(const GeometryEvidence evidence,
-                            confirm_geometry(gang, sample, options.mode_count, stated, proposed));
-  return evidence == GeometryEvidence::kConfirmed ? best : make_validation(sample, input_error, {});
+  return confirm_geometry(gang, sample, options.mode_count, stated, proposed);
 }
 
 void set_validation(const SolverParameters& parameters, const TrialSample& sample, double input_error,
@@ -84,14 +83,16 @@ Result<Probe> select_probe_and_axes(Gang& gang, const TrialSample& sample, const
     return estimate.trial.error;
   };
   LOCKSTEP_ASSIGN_OR_RETURN(const double input_error, compute_error({}));
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      Validation best,
-      compare_axes(sample, input_error, parameters.normalized_defocus.has_value(), compute_error));
+  LOCKSTEP_ASSIGN_OR_RETURN(Validation best,
+                            compare_axes(sample, input_error, parameters.normalized_defocus.has_value(),
+                                         kConclusiveFraction, compute_error));
   const TrialOptions options{{PositionMode::kWhole, {}, model.placement.pixel_aspect_ratio},
                              kSearchModeCount};
   const auto get_probe = [&](AxisMapping axes) { return estimates[pack_axis_mapping(axes)].trial.probe; };
-  LOCKSTEP_ASSIGN_OR_RETURN(best, confirm_axes(gang, sample, options, input_error, best,
-                                               parameters.normalized_defocus.has_value(), get_probe));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const GeometryEvidence evidence,
+      confirm_axes(gang, sample, options, best, parameters.normalized_defocus.has_value(), get_probe));
+  if (evidence != GeometryEvidence::kConfirmed) best = make_validation(sample, input_error, {});
   set_validation(parameters, sample, input_error, best, model);
   ProbeEstimate& estimate = estimates[pack_axis_mapping(model.placement.axes)];
   model.normalized_defocus = estimate.normalized_defocus;
@@ -215,8 +216,17 @@ Result<ObjectFocus> measure_object_focus(Gang& gang, const TrialSample& sample, 
   return find_trial_focus(gang, trial);
 }
 
+Result<bool> detect_reversed_curvature(Gang& gang, const Probe& given_probe, const Probe& final_probe) {
+  uint32_t is_reversed = gang.rank() == 0 && !given_probe.values.empty() &&
+                         !resembles_twin_probe(given_probe) &&
+                         has_reversed_curvature(final_probe, given_probe);
+  LOCKSTEP_RETURN_IF_ERROR(gang.communicator().broadcast(std::span(&is_reversed, 1), 0));
+  return is_reversed != 0;
+}
+
 Status validate_model(Gang& gang, const TrialSample& sample, const SolverParameters& parameters,
-                      const Probe& initial_probe, const Probe& final_probe, ScanModel& model) {
+                      const Probe& initial_probe, const Probe& final_probe, const FitQuality& fit,
+                      ScanModel& model) {
   std::vector<Probe> probes(kAxisMappingCount);
   const auto compute_error = [&](AxisMapping axes) -> Result<double> {
     TrialOptions options{model.placement, model.mode_count, kShortTrialRoundCount};
@@ -230,18 +240,41 @@ Status validate_model(Gang& gang, const TrialSample& sample, const SolverParamet
   };
   LOCKSTEP_ASSIGN_OR_RETURN(const double input_error, compute_error({}));
   LOCKSTEP_ASSIGN_OR_RETURN(Validation best,
-                            compare_axes(sample, input_error, /*is_curvature_known=*/true, compute_error));
+                            compare_axes(sample, input_error, /*is_curvature_known=*/true,
+                                         fit.is_curvature_reversed ? 0 : kConclusiveFraction, compute_error));
   const auto get_probe = [&](AxisMapping axes) { return probes[pack_axis_mapping(axes)]; };
-  LOCKSTEP_ASSIGN_OR_RETURN(best, confirm_axes(gang, sample, {model.placement, model.mode_count}, input_error,
-                                               best, /*is_curvature_known=*/true, get_probe));
+  const auto measure_phase_sign = [&](AxisMapping axes) -> Result<PhaseSign> {
+    ScanModel candidate = model;
+    candidate.placement.axes = axes;
+    LOCKSTEP_ASSIGN_OR_RETURN(const ObjectFocus focus,
+                              measure_object_focus(gang, sample, candidate, get_probe(axes)));
+    return classify_phase_sign(focus.absorption_correlation);
+  };
+  LOCKSTEP_ASSIGN_OR_RETURN(const GeometryEvidence evidence,
+                            confirm_axes(gang, sample, {model.placement, model.mode_count}, best,
+                                         /*is_curvature_known=*/true, get_probe));
+  bool is_accepted = evidence == GeometryEvidence::kConfirmed;
+  if (best.better_axes == negate_both_axes({}) && evidence != GeometryEvidence::kNone &&
+      !model.absorption_correlation) {
+    // The input's axes fit equally well with the twin of the given probe, so either the axes or the probe are
+    // wrong. The absorption decides, unless only the other axes give a good fit with the given probe.
+    LOCKSTEP_ASSIGN_OR_RETURN(const PhaseSign sign, measure_phase_sign(*best.better_axes));
+    const bool is_poor_fit = !fit.error_scale.is_good_fit(fit.error);
+    is_accepted = sign == PhaseSign::kContradicted
+                      ? is_accepted && is_poor_fit
+                      : is_accepted || is_poor_fit || sign == PhaseSign::kConfirmed;
+  }
+  if (!is_accepted) best = make_validation(sample, input_error, {});
   if (best.better_axes && model.absorption_correlation) {
     // The given probe is nearly its own twin, so the opposite axes fit as well, and the absorption decides.
-    ScanModel candidate = model;
-    candidate.placement.axes = *best.better_axes;
+    LOCKSTEP_ASSIGN_OR_RETURN(const PhaseSign sign, measure_phase_sign(*best.better_axes));
+    if (sign == PhaseSign::kContradicted) best.better_axes = negate_both_axes(*best.better_axes);
+  }
+  if (!best.better_axes && fit.is_curvature_reversed) {
+    // The given curvature has not determined the sign of the phase.
     LOCKSTEP_ASSIGN_OR_RETURN(const ObjectFocus focus,
-                              measure_object_focus(gang, sample, candidate, get_probe(*best.better_axes)));
-    if (classify_phase_sign(focus.absorption_correlation) == PhaseSign::kContradicted)
-      best.better_axes = negate_both_axes(*best.better_axes);
+                              measure_object_focus(gang, sample, model, final_probe));
+    model.absorption_correlation = focus.absorption_correlation;
   }
   set_validation(parameters, sample, input_error, best, model);
   if (parameters.round_count < kMinimumScaleCheckRoundCount) return {};

@@ -1,6 +1,7 @@
 // Selects the probe, the mode count, the position mode, the axes and the scale by trials (docs/solver.md).
 #pragma once
 
+#include "ptycho/solver/fit_diagnosis.h"
 #include "ptycho/solver/object_focus.h"
 #include "ptycho/solver/scan_model.h"
 #include "ptycho/solver/trial_sample.h"
@@ -17,10 +18,14 @@ Result<Probe> select_model(Gang& gang, const TrialSample& sample, const SolverPa
 Result<ObjectFocus> measure_object_focus(Gang& gang, const TrialSample& sample, const ScanModel& model,
                                          const Probe& probe);
 
+/// Collective. Returns FitQuality::is_curvature_reversed for rank 0's probes. `given_probe` may be empty.
+Result<bool> detect_reversed_curvature(Gang& gang, const Probe& given_probe, const Probe& final_probe);
+
 /// Collective. Tests a reconstruction that turned rank 0's `initial_probe` into its `final_probe`, and sets
 /// the validation of `model`. Also corrects its position scale and, if `parameters` allow it, its axes.
 /// Requires sample.supports_trials().
 Status validate_model(Gang& gang, const TrialSample& sample, const SolverParameters& parameters,
-                      const Probe& initial_probe, const Probe& final_probe, ScanModel& model);
+                      const Probe& initial_probe, const Probe& final_probe, const FitQuality& fit,
+                      ScanModel& model);
 
 }  // namespace lockstep::ptycho

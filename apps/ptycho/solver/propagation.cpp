@@ -26,7 +26,7 @@ std::vector<Complex> make_transfer_function(uint32_t size, double distance) {
   return factors;
 }
 
-/// A weighted regression of the rays' offsets from the frame's centre on their frequencies, along one axis.
+/// A weighted regression of the rays' offsets from the frame's centre along one axis on their frequencies.
 struct RaySums {
   double weight = 0;
   double frequency = 0;
@@ -34,12 +34,12 @@ struct RaySums {
   double square_frequency = 0;
   double product = 0;
 
-  /// The phase difference between the far field's values at `index` and at the next index is a ray's offset.
-  void add_ray(Complex value, Complex next_value, uint32_t index, uint32_t size) {
+  /// The phase difference between adjacent values of the far field, along an axis of `size`, is a ray's
+  /// offset.
+  void add_ray(Complex value, Complex next_value, double ray_frequency, uint32_t size) {
     const std::complex<double> difference =
         -std::complex<double>(value) * std::conj(std::complex<double>(next_value));
     const double ray_weight = std::abs(difference);
-    const double ray_frequency = get_frequency(index, size);
     const double ray_offset = std::arg(difference) * size / (2 * pi);
     weight += ray_weight;
     frequency += ray_weight * ray_frequency;
@@ -47,7 +47,47 @@ struct RaySums {
     square_frequency += ray_weight * ray_frequency * ray_frequency;
     product += ray_weight * ray_frequency * ray_offset;
   }
+
+  double get_covariance() const { return weight > 0 ? product - frequency * offset / weight : 0; }
 };
+
+/// Returns the sums for the row offsets and the column offsets. With `is_crossed`, each has the frequencies
+/// of the other axis.
+std::array<RaySums, 2> sum_rays(const Probe& probe, bool is_crossed) {
+  const auto [height, width] = probe.shape;
+  FourierTransform transform(probe.shape);
+  std::array<RaySums, 2> axes;
+  for (size_t mode = 0; mode < probe.mode_count; ++mode) {
+    compute_far_field(std::span(probe.values).subspan(mode * probe.shape.pixel_count()), transform);
+    for (uint32_t row = 0; row < height; ++row) {
+      for (uint32_t column = 0; column < width; ++column) {
+        const Complex value = transform.get_row(row)[column];
+        std::array<double, 2> frequencies{get_frequency(row, height), get_frequency(column, width)};
+        if (is_crossed) std::swap(frequencies[0], frequencies[1]);
+        axes[0].add_ray(value, transform.get_row((row + 1) % height)[column], frequencies[0], height);
+        axes[1].add_ray(value, transform.get_row(row)[(column + 1) % width], frequencies[1], width);
+      }
+    }
+  }
+  return axes;
+}
+
+/// The symmetric matrix of the covariances of the rays' offsets and frequencies.
+struct Curvature {
+  double row = 0;
+  double column = 0;
+  double cross = 0;
+
+  /// Returns the number of principal axes along which the beam diverges.
+  int count_diverging_axes() const { return row * column < cross * cross ? 1 : row + column > 0 ? 2 : 0; }
+};
+
+Curvature measure_curvature(const Probe& probe) {
+  const auto [row, column] = sum_rays(probe, /*is_crossed=*/false);
+  const auto [upper, lower] = sum_rays(probe, /*is_crossed=*/true);
+  return {row.get_covariance(), column.get_covariance(),
+          (upper.get_covariance() + lower.get_covariance()) / 2};
+}
 
 }  // namespace
 
@@ -74,25 +114,17 @@ Probe propagate_probe(Probe probe, double distance) {
   return probe;
 }
 
+bool has_reversed_curvature(const Probe& probe, const Probe& reference) {
+  return measure_curvature(probe).count_diverging_axes() !=
+         measure_curvature(reference).count_diverging_axes();
+}
+
 double measure_defocus(const Probe& probe) {
-  const auto [height, width] = probe.shape;
-  FourierTransform transform(probe.shape);
-  std::array<RaySums, 2> axes;
-  for (size_t mode = 0; mode < probe.mode_count; ++mode) {
-    compute_far_field(std::span(probe.values).subspan(mode * probe.shape.pixel_count()), transform);
-    for (uint32_t row = 0; row < height; ++row) {
-      for (uint32_t column = 0; column < width; ++column) {
-        const Complex value = transform.get_row(row)[column];
-        axes[0].add_ray(value, transform.get_row((row + 1) % height)[column], row, height);
-        axes[1].add_ray(value, transform.get_row(row)[(column + 1) % width], column, width);
-      }
-    }
-  }
   double covariance = 0;
   double variance = 0;
-  for (const RaySums& sums : axes) {
+  for (const RaySums& sums : sum_rays(probe, /*is_crossed=*/false)) {
     if (sums.weight == 0) continue;
-    covariance += sums.product - sums.frequency * sums.offset / sums.weight;
+    covariance += sums.get_covariance();
     variance += sums.square_frequency - sums.frequency * sums.frequency / sums.weight;
   }
   return variance > 0 ? covariance / variance : 0;

@@ -16,6 +16,9 @@ Probe propagate_probe(Probe probe, double distance);
 /// Returns the distance of `probe` downstream of the plane in which it is narrowest.
 double measure_defocus(const Probe& probe);
 
+/// Returns whether `probe` converges along a principal axis where `reference` diverges, or the reverse.
+bool has_reversed_curvature(const Probe& probe, const Probe& reference);
+
 /// Returns the probe that gives the same frames if both position axes are negated: `probe`, conjugated and
 /// rotated by 180 degrees.
 Probe make_twin_probe(const Probe& probe);

@@ -21,6 +21,14 @@ constexpr double kDescentStepRatios[] = {1.12, 1.04, 1.013};
 constexpr double kDescentTolerance = 1.05;
 constexpr double kRequiredErrorRatio = 0.9;
 
+// journal/bug-50-uncorrected-geometry.md has the measurements behind these values, which apply at a low dose.
+
+constexpr double kRequiredLowDoseErrorRatio = 0.97;
+/// The frames determine a scale if a change by this ratio in each direction raises the error by the second
+/// one.
+constexpr double kAlternativeScaleRatio = 1.25;
+constexpr double kMinimumErrorIncrease = 1.02;
+
 Probe multiply_defocus(const Gang& gang, const Probe& probe, double factor) {
   return gang.rank() == 0 ? propagate_probe(probe, (factor - 1) * measure_defocus(probe)) : probe;
 }
@@ -62,6 +70,18 @@ class ScaleSearch {
     return estimate;
   }
 
+  /// Returns a clearly different scale that fits about as well as that of `estimate`, if there is one.
+  Result<std::optional<ScaleEstimate>> find_alternative_scale(const ScaleEstimate& estimate) const {
+    LOCKSTEP_ASSIGN_OR_RETURN(const ScaleEstimate control, multiply_scale(estimate, 1));
+    LOCKSTEP_ASSIGN_OR_RETURN(ScaleEstimate larger, multiply_scale(estimate, kAlternativeScaleRatio));
+    LOCKSTEP_ASSIGN_OR_RETURN(ScaleEstimate smaller, multiply_scale(estimate, 1 / kAlternativeScaleRatio));
+    ScaleEstimate& best = larger.trial.error < smaller.trial.error ? larger : smaller;
+    if (best.trial.error >= kMinimumErrorIncrease * control.trial.error)
+      return std::optional<ScaleEstimate>();
+    best.evidence = GeometryEvidence::kUndecided;
+    return std::optional(std::move(best));
+  }
+
   /// Runs a trial whose scale and defocus are `factor` times those of `estimate`. The error of a scale
   /// outside the range is infinite.
   Result<ScaleEstimate> multiply_scale(const ScaleEstimate& estimate, double factor) const {
@@ -81,11 +101,8 @@ class ScaleSearch {
 };
 
 /// Returns a scale that short trials prefer.
-Result<std::optional<ScaleEstimate>> propose_scale(Gang& gang, const TrialSample& sample,
-                                                   const TrialOptions& options, const Probe& probe) {
-  const ScaleSearch search(gang, sample, options);
-  ScaleEstimate input;
-  LOCKSTEP_ASSIGN_OR_RETURN(input.trial, run_trial(gang, sample, options, probe));
+Result<std::optional<ScaleEstimate>> propose_scale(const TrialSample& sample, const ScaleSearch& search,
+                                                   const ScaleEstimate& input) {
   LOCKSTEP_ASSIGN_OR_RETURN(ScaleEstimate best, search.focus_object(input));
   if (!is_within_ratio(best.position_scale, kScaleTolerance)) return std::optional(std::move(best));
 
@@ -94,10 +111,32 @@ Result<std::optional<ScaleEstimate>> propose_scale(Gang& gang, const TrialSample
   // Each step has also improved the probe, which by itself may explain the lower error.
   LOCKSTEP_ASSIGN_OR_RETURN(const ScaleEstimate control,
                             search.multiply_scale(best, 1 / best.position_scale));
-  if (best.trial.error > kRequiredErrorRatio * std::min(input.trial.error, control.trial.error) ||
+  const double required_ratio =
+      sample.error_scale.is_dominated_by_noise() ? kRequiredLowDoseErrorRatio : kRequiredErrorRatio;
+  if (best.trial.error > required_ratio * std::min(input.trial.error, control.trial.error) ||
       sample.error_scale.get_unexplained_fraction(best.trial.error) > kMaximumHeldOutFraction)
     return std::optional<ScaleEstimate>();
   return std::optional(std::move(best));
+}
+
+/// `probe` has been fitted with the stated scale.
+Result<GeometryEvidence> confirm_scale(Gang& gang, const TrialSample& sample, const TrialOptions& options,
+                                       const Probe& probe, const ScaleEstimate& estimate) {
+  if (sample.error_scale.is_dominated_by_noise()) {
+    // A smaller object fits less noise, so the error of a correct scan can decrease down to the smallest
+    // scale.
+    if (!is_within_ratio(estimate.position_scale, kMaximumPositionScale / kAlternativeScaleRatio))
+      return GeometryEvidence::kNone;
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto alternative,
+                              ScaleSearch(gang, sample, options).find_alternative_scale(estimate));
+    if (alternative) return GeometryEvidence::kNone;
+  }
+  GeometryCandidate proposed{options.placement, {estimate.trial.probe}};
+  proposed.placement.position_scale = estimate.position_scale;
+  // The search has also improved the probe, and the stated scale gets the same benefit.
+  const GeometryCandidate stated{
+      options.placement, {probe, multiply_defocus(gang, estimate.trial.probe, 1 / estimate.position_scale)}};
+  return confirm_geometry(gang, sample, options.mode_count, stated, proposed);
 }
 
 }  // namespace
@@ -107,18 +146,21 @@ Result<std::optional<ScaleEstimate>> search_position_scale(Gang& gang, const Tri
   // Rounding would favour the scales at which a raster's step is a whole number of pixels.
   options.placement.position_mode = PositionMode::kSubpixel;
   options.returns_object = true;
-  LOCKSTEP_ASSIGN_OR_RETURN(std::optional<ScaleEstimate> estimate,
-                            propose_scale(gang, sample, options, probe));
-  if (!estimate) return estimate;
-  GeometryCandidate proposed{options.placement, {estimate->trial.probe}};
-  proposed.placement.position_scale = estimate->position_scale;
-  // The search has also improved the probe, and the stated scale gets the same benefit.
-  const GeometryCandidate stated{
-      options.placement,
-      {probe, multiply_defocus(gang, estimate->trial.probe, 1 / estimate->position_scale)}};
-  LOCKSTEP_ASSIGN_OR_RETURN(estimate->evidence,
-                            confirm_geometry(gang, sample, options.mode_count, stated, proposed));
-  return estimate;
+  const ScaleSearch search(gang, sample, options);
+  ScaleEstimate input;
+  LOCKSTEP_ASSIGN_OR_RETURN(input.trial, run_trial(gang, sample, options, probe));
+  LOCKSTEP_ASSIGN_OR_RETURN(std::optional<ScaleEstimate> estimate, propose_scale(sample, search, input));
+  if (estimate) {
+    LOCKSTEP_ASSIGN_OR_RETURN(estimate->evidence, confirm_scale(gang, sample, options, probe, *estimate));
+    if (estimate->evidence != GeometryEvidence::kNone) return estimate;
+  }
+  if (!sample.error_scale.is_dominated_by_noise()) return estimate;
+  // Noise can hide a wrong scale, so the stated one needs evidence too.
+  LOCKSTEP_ASSIGN_OR_RETURN(const ObjectFocus focus, find_trial_focus(gang, input.trial));
+  if (is_within_ratio(focus.position_scale, kDescentTolerance) &&
+      classify_phase_sign(focus.absorption_correlation) != PhaseSign::kUndetermined)
+    return estimate;
+  return search.find_alternative_scale(input);
 }
 
 }  // namespace lockstep::ptycho

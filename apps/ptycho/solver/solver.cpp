@@ -118,15 +118,13 @@ struct SolverInput : LoadedScan {
 
 /// Returns the model of `state`, with the results of the trials that `fit` and the given probe call for.
 Result<ScanModel> review_model(Gang& gang, const SolverInput& input, const NodeState& state,
-                               const FitQuality& fit) {
+                               const Probe& final_probe, const FitQuality& fit) {
   ScanModel model = state.model;
   const bool needs_validation = !model.validation && fit.needs_validation(input.parameters.round_count);
   if (!needs_validation && !input.given.resembles_twin) return model;
   LOCKSTEP_ASSIGN_OR_RETURN(const TrialSample sample,
                             select_trial_sample(gang.communicator(), input.frames, input.statistics));
   if (!sample.supports_trials()) return model;
-  const Probe final_probe =
-      gang.rank() == 0 ? convert_to_probe(state.probe, input.frames.scan.frame_shape) : Probe();
   if (input.given.resembles_twin) {
     LOCKSTEP_ASSIGN_OR_RETURN(const ObjectFocus focus,
                               measure_object_focus(gang, sample, model, final_probe));
@@ -134,7 +132,7 @@ Result<ScanModel> review_model(Gang& gang, const SolverInput& input, const NodeS
   }
   if (!needs_validation) return model;
   LOCKSTEP_RETURN_IF_ERROR(
-      validate_model(gang, sample, input.parameters, input.given.probe, final_probe, model));
+      validate_model(gang, sample, input.parameters, input.given.probe, final_probe, fit, model));
   return model;
 }
 
@@ -156,10 +154,14 @@ Result<std::optional<StartingPoint>> reconstruct_scan(Gang& gang, SolverInput& i
   LOCKSTEP_ASSIGN_OR_RETURN(input.statistics, input.pending_statistics.wait());
 
   LOCKSTEP_RETURN_IF_ERROR(run_rounds(gang, state, reconstruction, timer));
+  const Probe final_probe =
+      gang.rank() == 0 ? convert_to_probe(state.probe, input.frames.scan.frame_shape) : Probe();
+  LOCKSTEP_ASSIGN_OR_RETURN(const bool is_curvature_reversed,
+                            detect_reversed_curvature(gang, input.given.probe, final_probe));
   const FitQuality fit{reconstruction.get_final_error(), input.statistics.error_scale,
                        compute_coverage(input.frames.scan, compute_beam_area(state.probe_intensity)),
-                       input.given.coverage};
-  LOCKSTEP_ASSIGN_OR_RETURN(ScanModel model, review_model(gang, input, state, fit));
+                       input.given.coverage, is_curvature_reversed};
+  LOCKSTEP_ASSIGN_OR_RETURN(ScanModel model, review_model(gang, input, state, final_probe, fit));
   timer.end_phase("setup");
   if (model.placement != state.model.placement) {
     model.discarded_round_count = input.parameters.round_count;

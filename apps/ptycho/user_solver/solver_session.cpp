@@ -43,10 +43,11 @@ Result<Probe> broadcast_probe(Communicator& communicator, const StartingPoint& s
 
 /// Collective. Like validate_model, but only names better axes or a better scale, because the image is final.
 Status validate_final_model(Gang& gang, const TrialSample& sample, SolverParameters parameters,
-                            const Probe& initial_probe, const Probe& final_probe, ScanModel& model) {
+                            const Probe& initial_probe, const Probe& final_probe, const FitQuality& fit,
+                            ScanModel& model) {
   std::optional<AxisMapping>& axes = parameters.axis_convention.position_axes;
   axes = axes.value_or(AxisMapping{});
-  LOCKSTEP_RETURN_IF_ERROR(validate_model(gang, sample, parameters, initial_probe, final_probe, model));
+  LOCKSTEP_RETURN_IF_ERROR(validate_model(gang, sample, parameters, initial_probe, final_probe, fit, model));
   if (model.placement.position_scale != 1)
     model.validation->better_scale = std::exchange(model.placement.position_scale, 1);
   return {};
@@ -125,6 +126,8 @@ Status SolverSession::write_output(std::span<const Position> positions, SolverRe
   FitQuality fit = state.fit;
   fit.error = values[0];
   fit.coverage = compute_coverage(state.scan, values[1]);
+  LOCKSTEP_ASSIGN_OR_RETURN(fit.is_curvature_reversed,
+                            detect_reversed_curvature(gang, state.given.probe, summary.probe));
   ScanModel model = state.model;
   const SolverParameters& parameters = share_.parameters;
   if (state.sample.supports_trials() && state.given.resembles_twin) {
@@ -134,7 +137,7 @@ Status SolverSession::write_output(std::span<const Position> positions, SolverRe
   }
   if (state.sample.supports_trials() && fit.needs_validation(parameters.round_count)) {
     LOCKSTEP_RETURN_IF_ERROR(
-        validate_final_model(gang, state.sample, parameters, state.given.probe, summary.probe, model));
+        validate_final_model(gang, state.sample, parameters, state.given.probe, summary.probe, fit, model));
   }
   if (gang.rank() != 0) return {};
 
