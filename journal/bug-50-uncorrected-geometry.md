@@ -1,23 +1,49 @@
-# A wrong scale or wrong axes stay uncorrected (open)
+# A wrong scale or wrong axes stay uncorrected (partly fixed)
 
 A review of the journal listed it: a scale error at a low dose, two negated axes of a pure phase object, and position refinement that diverges with too few modes.
+The tester of the solver's fixes added two negated axes with a stated Gaussian probe, and `-y,-x` with that probe, which gave no warning.
 
 ## Cause
 
-The frames of a weak sample under a defocused beam hardly depend on the scale, and the twin gives exactly the same frames.
+- At a low dose, the error is mostly noise. A wrong scale passed as a good fit, so no trial ran; a right one could not lower the error by the required 10%; and fitted noise made it a poor fit.
+- A smooth probe can reverse its curvature along one or both axes, which compensates for negated axes. The long trial of the stated axes found the twin probe and refuted the right axes, although the
+  reconstruction itself had not found it.
 
 ## Fix
 
-A scale that the focus suggests but the fit cannot confirm is now reported as uncertain. A low-dose scan can still keep a wrong scale without a warning, and the
-refinement has not been investigated.
+Trials now also run at a low dose and after a reversed curvature. If the stated axes fit only with the twin of the given probe, the absorption decides.
+Our first attempt looked for the twin in the reconstruction's probe, and missed the tester's case.
 
-The tester of the solver's fixes found one more form, which the stricter confirmation of a change of axes caused: with both axes negated and a stated Gaussian probe, the axes now
-stay wrong and the result has the warning of a poor fit. We kept the confirmation, because without it correct scans were mirrored without any sign of a poor fit.
+The change of the held-out error in percent, at 1,000 photons per frame, for seeds of tests/support/forward_model.py:
+
+| Seed | Right factor | 0.64 | 0.8 | 1.25 | 1.56 |
+|---|---|---|---|---|---|
+| 31, strong grating | 1 | +43.5 | +23.7 | +20.2 | +41.0 |
+| 31 | 1.25 | +16.4 | +14.2 | -19.9 | -3.9 |
+| 35, texture | 1 | +14.6 | +5.5 | +3.9 | +13.1 |
+| 35 | 1.25 | +13.8 | +7.6 | -4.9 | -1.8 |
+| 29, weak mixture | 1 | -2.7 | -1.9 | +4.0 | +7.5 |
+| 29 | 1.25 | -0.6 | +0.5 | +2.7 | +5.0 |
+| 34, weak fly scan | 1 | +0.1 | +0.1 | +0.2 | +0.4 |
+| 34 | 1.25 | +0.3 | +0.1 | +0.1 | +0.2 |
+
+A gain of 3% now suffices at a low dose, but only for a minimum that is 2% below the errors at 1.25 times and 0.8 times its scale.
+
+## What the data do not decide
+
+- For seeds 29 and 34, the error has no minimum at the right scale, and a correct scan prefers a smaller object, which fits less noise. Such a scan keeps the stated scale, and a warning calls it uncertain.
+- Negated axes with the right probe, and right axes with the twin probe and the twin object, are the same input. Without absorption, both objects are physical. The result then has `phase_sign = undetermined`,
+  or a warning that names both pairs of axes.
+
+## Still open
+
+Of 52 random scans of all doses with a factor of 0.8, 1.3 or 1.1, 27 were rescaled, 16 were reported as uncertain, and 9 kept their scale without a warning about it (5 of the 12 with 1.1).
+These have a good fit at the wrong scale, so either no trial runs or the short trials' gain is below the limit. Position refinement with too few modes has not been investigated.
 
 ## Cost
 
-None yet.
+A low-dose scan with `--probe` now runs trials after its rounds. A correct scan whose frames do not determine the scale gets the warning too. Every scan adds one broadcast of 4 bytes.
 
 ## Test
 
-`test_undecided_scale_is_kept_and_reported`. Expected failure: `test_wrong_scale_at_a_low_dose_is_corrected_or_reported`.
+The tests of scales and axes in tests/ptycho_solver/test_model_scans.py. Expected failure: `test_wrong_scale_with_a_good_fit_is_corrected_or_reported`.

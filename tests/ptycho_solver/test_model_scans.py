@@ -86,3 +86,10 @@ def test_correct_axes_are_kept_if_the_given_probe_has_the_opposite_curvature(rec
     scan = make_scan(6, beam="gaussian", path="raster")
     scan.given_probe = make_probe("gaussian", -1)
     assert reconstruct(scan)["model"]["position_axes"] == "x,y"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a wrong scale that fits well starts no trial")
+def test_wrong_scale_with_a_good_fit_is_corrected_or_reported(reconstruct):
+    scan = make_scan(304)
+    scan.positions = scan.positions * 0.8
+    assert any("scale" in warning for warning in reconstruct(scan)["warnings"])
