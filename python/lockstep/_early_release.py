@@ -1,50 +1,84 @@
-"""Refuses gangs of release 0.1.0 that would lose records, because its checkpoints do not include any."""
+"""Gives the gangs of release 0.1.0 their whole output, although its checkpoints do not include records.
+
+Such a gang resumes only from a checkpoint that no record precedes. Release 0.1.0 did not store whether one
+does, so the rounds before its checkpoint are computed again to find out.
+"""
 import inspect
+import sys
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from . import _native
-from .errors import FailedPreconditionError
+import numpy as np
 
-REFUSAL_MESSAGE = (
-    "this gang was submitted with release 0.1.0 of the lockstep package, whose checkpoints omit the records "
-    "written before them, and {cause}; upgrade the package and submit the job again"
+from . import _native
+from ._serialization import deserialize_records
+
+# Precedes the shared state of a checkpoint that is known to follow no record.
+VERIFIED_PREFIX = b"no earlier records\0"
+SKIPPED_CHECKPOINT_MESSAGE = (
+    "this gang saves no checkpoint from round {} on: it has written records, which the checkpoints of "
+    "release 0.1.0 of the lockstep package omit; upgrade the package that submits it"
 )
 
 
-class RecordOrderCheck:
-    """Wraps a gang's context, and fails if a record precedes a checkpoint."""
+class ReplayFinished(BaseException):
+    """The gang function has reached the restored round again without writing a record."""
+
+
+class EarlyReleaseContext:
+    """Wraps a gang's context."""
 
     def __init__(self, context: _native.Gang) -> None:
         self._context = context
         self._has_record = False
-        self._has_saved_checkpoint = False
+        self._skips_checkpoints = False
+        self._is_replaying = context.restored_round > 0 and not (
+            context.restore_shared_state().startswith(VERIFIED_PREFIX)
+        )
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._context, name)
 
-    def write_record(self, record: bytes, partition_index: int | None) -> None:
+    @property
+    def restored_round(self) -> int:
+        return 0 if self._is_replaying else self._context.restored_round
+
+    def restore_shared_state(self) -> bytes:
+        return self._context.restore_shared_state().removeprefix(VERIFIED_PREFIX)
+
+    def write_record(self, *arguments: Any) -> None:
         self._has_record = True
-        self._context.write_record(record, partition_index)
+        self._context.write_record(*arguments)
 
-    def save_checkpoint(self, round_number: int, *arguments: Any) -> None:
-        if self._has_record:
-            cause = f"it writes a record before the checkpoint of round {round_number}"
-            raise FailedPreconditionError(REFUSAL_MESSAGE.format(cause=cause))
-        self._has_saved_checkpoint = True
-        self._context.save_checkpoint(round_number, *arguments)
+    def save_checkpoint(self, round_number: int, shared_state: bytes, *arguments: Any) -> None:
+        if self._skips_checkpoints:
+            return
+        flags = np.array([self._has_record], dtype=np.int32)
+        self._context.communicator.run(_native.Collective("allreduce", flags, flags, "maximum"))
+        if flags[0]:
+            self._skips_checkpoints = True
+            if self._context.communicator.rank == 0:
+                print(SKIPPED_CHECKPOINT_MESSAGE.format(round_number), file=sys.stderr)
+        elif not self._is_replaying:
+            self._context.save_checkpoint(round_number, VERIFIED_PREFIX + shared_state, *arguments)
+        elif round_number >= self._context.restored_round:
+            raise ReplayFinished
 
-    def run_function(self, function: Callable[..., Any], *inputs: Iterator[Any]) -> Iterator[Any]:
-        for record in function(self, *inputs):
-            self._has_record = True
-            yield record
-        if self._context.restored_round > 0 and not self._has_saved_checkpoint:
-            cause = f"it may have written records before the restored round {self._context.restored_round}"
-            raise FailedPreconditionError(REFUSAL_MESSAGE.format(cause=cause))
+    def run_function(self, function: Callable[..., Any], records: Iterator[Any]) -> Iterator[Any]:
+        try:
+            for record in function(self, records):
+                self._has_record = True
+                yield record
+            return
+        except ReplayFinished:
+            self._is_replaying = False
+        reader = self._context.open_input(0)
+        is_raw = isinstance(records, type(reader))
+        yield from self.run_function(function, reader if is_raw else deserialize_records(reader))
 
 
 def add_record_order_check(function: Callable[..., Any]) -> Callable[..., Any]:
     """Wrap `function` if it is the gang operator of release 0.1.0, the only one that is a generator."""
     if not inspect.isgeneratorfunction(function) or getattr(function, "__name__", "") != "run_rank":
         return function
-    return lambda context, *inputs: RecordOrderCheck(context).run_function(function, *inputs)
+    return lambda context, records: EarlyReleaseContext(context).run_function(function, records)

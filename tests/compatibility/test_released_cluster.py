@@ -74,15 +74,8 @@ def test_stored_scan_gives_the_image_of_its_frames(cluster, snapshot):
 
 
 @pytest.mark.parametrize("name, last_round", [("all_rounds", 10), ("first_rounds", 3)])
-def test_resumed_gang_does_not_succeed_without_earlier_records(cluster, snapshot, request, name, last_round):
-    has_checkpointed_records = request.node.callspec.params["snapshot"] != "0.1.0"
-    if not has_checkpointed_records and name == "first_rounds":
-        reason = "no later round shows that the gang wrote records before its checkpoint"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+def test_resumed_gang_does_not_succeed_without_earlier_records(cluster, snapshot, name, last_round):
     job = cluster.wait_for_job(snapshot[f"{name}_job_id"])
-    if not has_checkpointed_records and job["state"] == "failed":
-        assert "upgrade the package and submit the job again" in job["error_message"]
-        return
     assert job["state"] == "succeeded", job
     with lockstep.connect(cluster.client_file) as client:
         assert client.load_dataset(name).collect() == list(range(1, last_round + 1))
