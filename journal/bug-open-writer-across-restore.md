@@ -23,9 +23,11 @@ Records written after the backup can be missing, as after any restore. Only the 
 ## Tests
 
 `StorageCatalogTest.WriterThatIsAheadOfARestoredCatalogIsRecovered`.
-`WriterThatResumesBeyondItsRecoveredRecordsReportsTheirLoss` now expects the error in the writer's response instead of
-the stream.
 
-A reviewer noted a cost of recovering a writer that is ahead of the catalog. If it resumes beyond the recovered records, only the writer gets the error; readers get
-the shorter stream, where they used to get an error. That is right after a restore, but the code does not check that there was one, so a
-[rollback that goes unnoticed](bug-20-single-member-rollback-unnoticed.md) has the same effect. `WriterThatResumesBeyondItsRecoveredRecordsReportsTheirLoss` is weaker in that respect.
+## A regression of that fix
+
+The reviewer of the changed tests saw that only the writer got the error, also without a restore. After a
+[rollback that goes unnoticed](bug-20-single-member-rollback-unnoticed.md), readers would silently get the shorter stream.
+A writer's record now has the generation of its admission. Unless an operator has accepted a loss since then, missing acknowledged records
+are the stream's error again. `WriterThatResumesBeyondItsRecoveredRecordsReportsTheirLoss` has its original assertion, and
+`OnlyARestoreAfterTheWritersAdmissionExcusesItsAcknowledgedRecords` covers both sides of a restore.

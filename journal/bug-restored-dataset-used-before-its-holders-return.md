@@ -1,4 +1,4 @@
-# Use of a restored dataset before its holders return keeps it unreadable
+# Use of a restored dataset before its holders returned kept it unreadable
 
 ## How it showed
 
@@ -8,20 +8,25 @@ blocked all its readers while it waited, and a job on a saved dataset kept waiti
 
 ## Cause
 
-The catalog adopts a compaction's index only if it covers all parts of the dataset and no job has pinned it. A job keeps
+The catalog adopted a compaction's index only if it covered all parts of the dataset and no job had pinned it. A job kept
 the manifest that it saw first.
 
 ## Fix
 
-Open. The merged blocks stay on their disks. Start all workers before clients after a restore, and cancel and resubmit a
-job that waits for such blocks.
+The outcome no longer depends on who comes first. Writers and new jobs wait until a restored stream has adopted an index, or has a
+replica of each of its own blocks, which shows that it was not compacted. Its record stores that, so later failovers do not wait again.
+A restored job that reads a compacted stream fails at once: it had ended, or the stream would not have been compacted. A stage that has
+not started gets the new manifest of a saved dataset, which has the same partition count, and the job's record is written again.
 
 ## Alternatives and wrong guesses
 
-Considered but not built: keeping the new parts after those of the index. The index has no sequence numbers, so records
-that a writer repeats after the restore would appear twice. Adopting despite a job changes that job's partitions.
+Considered but not built: accepting records at once, after those of the index. The index has no sequence numbers, so records
+that a writer repeats would appear twice; with them, new records that reuse a number of the lost history would be dropped.
+
+## Cost
+
+A restored stream whose blocks are gone accepts no records; its writers time out with that reason. One etcd write and up to 0.1 s for the first use of a restored stream.
 
 ## Tests
 
-`DatasetCompactorTest.RestoredStreamThatIsUsedBeforeItsHoldersReturnFindsTheMergedBlocks` is the expected failure for
-the two stream cases.
+`RestoredInputTest` and `DatasetCompactorTest.RestoredStreamThatIsUsedBeforeItsHoldersReturnFindsTheMergedBlocks`.

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "common/checksum.h"
 #include "common/record_format.h"
 #include "storage/loopback_cluster.h"
@@ -145,9 +143,8 @@ TEST_F(DatasetCompactorTest, FailoversAtVariousTimesLoseNoRecordAndLeaveNoGarbag
   for (const auto& [name, records] : streams) EXPECT_TRUE(read_dataset(name) == records);
 }
 
-// An expected failure: an index is adopted only if it covers all parts and no job reads the stream.
 TEST_F(DatasetCompactorTest, RestoredStreamThatIsUsedBeforeItsHoldersReturnFindsTheMergedBlocks) {
-  write_stream("scan", 6, 10);
+  const Records records = write_stream("scan", 6, 10);
   const MemoryDatabase backup = cluster_.back_up_metadata();
   ASSERT_OK(client_->seal_stream("scan"));
   ASSERT_TRUE(wait_for_part_count("scan", 1));
@@ -169,13 +166,13 @@ TEST_F(DatasetCompactorTest, RestoredStreamThatIsUsedBeforeItsHoldersReturnFinds
       cluster_.use_catalog(
           [](StorageCatalog& catalog) { catalog.set_dataset_pinned("scan", JobId{1}, true); });
     } else {
-      write_stream("scan", 1, 10);
+      EXPECT_THAT(client_->open_stream_writer("scan", {.timeout = std::chrono::seconds(1)}).status(),
+                  HasErrorCode(ErrorCode::kDeadlineExceeded));
     }
     ASSERT_OK(client_->seal_stream("scan"));
     for (const uint32_t worker_id : merged_block.worker_ids()) cluster_.start_worker(worker_id);
-    std::this_thread::sleep_for(std::chrono::seconds(1));
-    const bool is_readable = locate_first_block().worker_ids_size() > 0;
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+    ASSERT_TRUE(wait_for_part_count("scan", 1));
+    EXPECT_EQ(read_dataset("scan"), records);
   }
 }
 

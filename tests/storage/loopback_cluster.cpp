@@ -116,6 +116,7 @@ std::promise<void> LoopbackCluster::hang_disk(uint32_t worker_id) {
 void LoopbackCluster::fail_over_catalog() {
   run_on_loop(loop_, [this] {
     catalog_ = elect_catalog(database_, transaction_writer_, catalog_options_, Clock::now());
+    if (generation_ > 0) catalog_->set_generation(generation_);
     for (auto& [worker_id, worker] : workers_) {
       if (worker.service) connect_worker(worker);
     }
@@ -132,7 +133,7 @@ void LoopbackCluster::restore_metadata(const MemoryDatabase& backup) {
   run_on_loop(loop_, [&] {
     database_ = backup;
     catalog_ = elect_catalog(database_, transaction_writer_, catalog_options_, Clock::now());
-    catalog_->recover_compactions();
+    catalog_->set_generation(++generation_);
     for (auto& [worker_id, worker] : workers_) {
       if (worker.service) connect_worker(worker);
     }

@@ -74,6 +74,7 @@ class LoopbackCluster {
   std::map<uint32_t, Worker> workers_;
   std::map<uint64_t, StorageClientOptions::ResponseCallback> response_callbacks_;
   uint64_t last_request_id_ = 0;
+  uint64_t generation_ = 0;
   std::pair<StorageCaller, proto::StorageRequest> last_request_;
   Timer timer_{loop_};
   std::thread thread_;

@@ -338,9 +338,77 @@ TEST_F(StorageCatalogTest, WriterThatResumesBeyondItsRecoveredRecordsReportsThei
   open.set_first_sequence_number(3);
   send_request(request);
   advance_time(1s);
-  EXPECT_OK(catalog_->find_dataset("scan")->error);
+  EXPECT_THAT(catalog_->find_dataset("scan")->error,
+              HasError(ErrorCode::kDataLoss, "writer 'receiver' from sequence number 0"));
   EXPECT_THAT(to_status(responses_.back().error()),
               HasError(ErrorCode::kDataLoss, "writer 'receiver' from sequence number 0"));
+}
+
+TEST_F(StorageCatalogTest, OnlyARestoreAfterTheWritersAdmissionExcusesItsAcknowledgedRecords) {
+  answers_fences_ = true;
+  wire::CatalogRequest request;
+  request.set_dataset_name("scan");
+  request.mutable_create_stream();
+  send_request(request);
+  wire::OpenWriter& open = *request.mutable_open_writer();
+  open.set_stream_writer_id(1);
+  open.set_writer_name("before");
+  send_request(request);
+  apply_effects();
+  fail_over_catalog();
+  catalog_->set_generation(1);
+  open.set_writer_name("after");
+  send_request(request);
+
+  open.set_previous_stream_writer_id(1);
+  open.set_stream_writer_id(2);
+  open.set_first_sequence_number(3);
+  for (const auto& [name, unacknowledged_count, is_readable] :
+       {std::tuple("before", 0, true), {"after", 3, true}, {"after", 2, false}}) {
+    open.set_writer_name(name);
+    open.set_unacknowledged_record_count(unacknowledged_count);
+    send_request(request);
+    advance_time(1s);
+    EXPECT_THAT(to_status(responses_.back().error()), HasErrorCode(ErrorCode::kDataLoss));
+    EXPECT_EQ(catalog_->find_dataset("scan")->error.ok(), is_readable) << name;
+  }
+}
+
+TEST_F(StorageCatalogTest, UploadIsRepairedOnlyOnWorkersWithItsLabelsAlsoAfterAFailover) {
+  wire::CatalogRequest request;
+  request.mutable_leases()->add_writer_ids(kKey.writer_id);
+  wire::LabeledUploads& uploads = *request.mutable_leases()->add_labeled_uploads();
+  uploads.add_required_labels("private");
+  uploads.add_writer_ids(kKey.writer_id);
+  send_request(request);
+  apply_effects();
+  fail_over_catalog();
+  wire::WorkerStorageReport report;
+  report.mutable_inventory();
+  catalog_->connect_worker(make_worker_address(3), {"private"});
+  catalog_->handle_report({3}, make_envelope<proto::StorageReport>(report));
+  wire::Replica& replica = *report.add_replicas();
+  *replica.mutable_id() = to_block_id(kKey);
+  replica.set_size_bytes(kSizeBytes);
+  replica.set_state(wire::REPLICA_STATE_DURABLE);
+  replica.set_final_crc32c(1);
+  catalog_->connect_worker(make_worker_address(1), {"private"});
+  catalog_->handle_report({1}, make_envelope<proto::StorageReport>(report));
+  advance_time(12s);
+  EXPECT_THAT(copying_worker_ids_, ElementsAre(3));
+}
+
+TEST_F(StorageCatalogTest, DrainingWorkerVerifiesItsReplicaAfterItsReturn) {
+  for (uint32_t worker_id = 1; worker_id <= 4; ++worker_id) report_replica(worker_id);
+  catalog_->retain_manifest(make_manifest(), {4});
+  wire::CatalogRequest request;
+  request.mutable_set_draining()->set_worker_id(2);
+  request.mutable_set_draining()->set_is_draining(true);
+  catalog_->handle_request({.is_administrator = true}, make_envelope<proto::StorageRequest>(request));
+  catalog_->disconnect_worker({2});
+  connect_holder(2);
+  advance_time(5s);
+  EXPECT_THAT(copying_worker_ids_, ElementsAre(2));
 }
 
 TEST_F(StorageCatalogTest, UnsyncedReplicasNeverJustifyDeletingADurableOne) {

@@ -10,8 +10,10 @@ namespace {
 
 constexpr Duration kReleaseTimeout = std::chrono::seconds(15);
 constexpr Duration kRestoredDataCheckInterval = std::chrono::seconds(5);
-// Copies take time even if the job's queue_timeout is short.
-constexpr Duration kMinimumReplicaTimeout = std::chrono::minutes(10);
+// Copies start only once a silent holder is declared lost.
+constexpr Duration kMinimumReplicaTimeout = std::chrono::seconds(10);
+// While its output is being copied, a job may exceed a queue_timeout that is shorter than this.
+constexpr Duration kCopyTimeout = std::chrono::minutes(10);
 constexpr int kStageIndexBitCount = 16;
 
 std::set<uint32_t> list_gang_input_stages(const proto::JobSpec& spec) {
@@ -23,6 +25,14 @@ std::set<uint32_t> list_gang_input_stages(const proto::JobSpec& spec) {
     }
   }
   return stage_indices;
+}
+
+bool is_being_copied(const JobDataset& dataset) {
+  for (uint32_t index = 0; index < dataset.get_fragment_count(); ++index) {
+    const RetainedManifest* data = dataset.get_fragment_data(index);
+    if (data != nullptr && data->is_being_copied()) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -84,6 +94,8 @@ StageInputs JobController::connect_inputs(proto::Stage& stage) {
       edge.dataset = &sources_.add_manifest(
           fmt::format("input {} of stage \"{}\"", inputs.edges.size(), stage.name()), input.uploaded());
       *input.mutable_uploaded() = proto::Manifest();  // DefineStage does not carry it.
+      uploaded_inputs_.push_back(
+          {static_cast<int>(stages_.size()), static_cast<int>(inputs.edges.size()), edge.dataset});
     }
     inputs.edges.push_back(edge);
   }
@@ -122,6 +134,7 @@ void JobController::start() {
 
 void JobController::update_streams() {
   if (!is_running()) return;
+  update_saved_inputs();
   const Result<bool> needs_plan = sources_.update_streams();
   if (!needs_plan.ok()) {
     fail_job(needs_plan.status());
@@ -129,6 +142,32 @@ void JobController::update_streams() {
   }
   if (*needs_plan) context_.jobs_to_plan.insert(get_job_id());
   for (auto& [index, stage] : task_stages_) stage.update_task_count();
+}
+
+void JobController::update_saved_inputs() {
+  bool has_changed = false;
+  for (const proto::JobRecord::SavedInput& saved_input : record_.saved_inputs()) {
+    const DatasetView* view = context_.catalog->find_dataset(saved_input.name());
+    if (view == nullptr || view->dataset_id != saved_input.dataset_id() || view->adoption_generation == 0 ||
+        compute_fingerprint(view->manifest) == saved_input.fingerprint())
+      continue;
+    for (const auto& [stage_index, input_index, dataset] : uploaded_inputs_) {
+      const StageController& reader = *stages_[stage_index];
+      if (dataset->get_fragment_fingerprint(0) != saved_input.fingerprint() ||
+          dataset->is_fragment_readable(0) || reader.has_started() || reader.is_committed())
+        continue;
+      dataset->set_fragment(0, view->manifest);
+      has_changed = true;
+    }
+  }
+  if (!has_changed) return;
+  proto::JobRecord record = copy_without_locations(record_);
+  for (const auto& [stage_index, input_index, dataset] : uploaded_inputs_) {
+    *record.mutable_spec()->mutable_stages(stage_index)->mutable_inputs(input_index)->mutable_uploaded() =
+        dataset->make_manifest(kAllPartitions);
+  }
+  context_.writer.put_record(make_job_key(get_job_id()), record);
+  context_.jobs_to_plan.insert(get_job_id());
 }
 
 void JobController::prepare_workers(const GangPlacement& reservation) {
@@ -224,6 +263,7 @@ std::string JobController::describe_unreachable_replicas(uint32_t stage_index) c
 }
 
 void JobController::set_awaited_output(const JobDataset* output) {
+  awaited_output_ = output;
   if (output == nullptr) {
     replica_wait_reason_.clear();
     return replica_timeout_.cancel();
@@ -231,10 +271,17 @@ void JobController::set_awaited_output(const JobDataset* output) {
   replica_wait_reason_ = fmt::format("{} needs replicas in {} failure domains", output->get_description(),
                                      output->get_policy().replication_factor);
   if (replica_timeout_.is_pending()) return;
-  replica_timeout_.start(
-      std::max(from_seconds(record_.spec().queue_timeout_seconds()), kMinimumReplicaTimeout), [this] {
-        fail_job({ErrorCode::kUnavailable, replica_wait_reason_});
-      });
+  const Duration timeout =
+      std::max(from_seconds(record_.spec().queue_timeout_seconds()), kMinimumReplicaTimeout);
+  start_replica_timeout(timeout, timeout);
+}
+
+void JobController::start_replica_timeout(Duration delay, Duration waited_duration) {
+  replica_timeout_.start(delay, [this, waited_duration] {
+    if (waited_duration < kCopyTimeout && is_being_copied(*awaited_output_))
+      return start_replica_timeout(kMinimumReplicaTimeout, waited_duration + kMinimumReplicaTimeout);
+    fail_job({ErrorCode::kUnavailable, replica_wait_reason_});
+  });
 }
 
 bool JobController::commit_results() {

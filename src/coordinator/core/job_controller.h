@@ -56,6 +56,13 @@ class JobController final : private StageOwner {
   proto::EndedJobRecord make_ended_record();
 
  private:
+  /// An input whose manifest is part of the job's record.
+  struct UploadedInput {
+    int stage_index = 0;
+    int input_index = 0;
+    JobDataset* dataset = nullptr;
+  };
+
   void define_stage(WorkerId worker_id, uint32_t stage_index) override {
     distributor_.define_stage(worker_id, stage_index);
   }
@@ -71,6 +78,8 @@ class JobController final : private StageOwner {
   StageInputs connect_inputs(proto::Stage& stage);
   void add_stage(uint32_t stage_index, ReplicationPolicy output_policy);
 
+  /// Replaces the unreadable manifests of restored datasets whose compaction the catalog has found since.
+  void update_saved_inputs();
   void plan_stages();
   void check_lost_data();
   /// Fails a job of an earlier generation whose blocks were deleted by the writes that the recovery lost.
@@ -79,6 +88,8 @@ class JobController final : private StageOwner {
   bool commit_results();
   /// Starts or, without `output`, ends the wait for the replicas that a commit needs.
   void set_awaited_output(const JobDataset* output);
+  /// `waited_duration` includes `delay`.
+  void start_replica_timeout(Duration delay, Duration waited_duration);
   void end_job();
   proto::JobInfo make_job_info() const;
 
@@ -90,6 +101,7 @@ class JobController final : private StageOwner {
   std::map<uint32_t, GangStage> gang_stages_;
   std::map<uint32_t, StatefulServiceStage> stateful_stages_;
   std::vector<StageController*> stages_;
+  std::vector<UploadedInput> uploaded_inputs_;
 
   bool is_started_ = false;
   Status error_;
@@ -101,6 +113,7 @@ class JobController final : private StageOwner {
   ScheduledCall lost_data_timeout_;
   ScheduledCall release_timeout_;
   ScheduledCall restored_data_check_{context_.clock};
+  const JobDataset* awaited_output_ = nullptr;
   std::string replica_wait_reason_;
   ScheduledCall replica_timeout_{context_.clock};
 };

@@ -29,14 +29,29 @@ Result<bool> JobSources::update_streams() {
   const std::string previous_wait_reason = std::exchange(stream_wait_reason_, {});
   for (const proto::JobRecord::Stream& stream : record_.streams()) {
     JobDataset& dataset = get_stream(stream.name());
-    if (dataset.is_fragment_count_final()) continue;
     const DatasetView* view = context_.catalog->find_dataset(stream.name());
+    // A generation is at least the ID of each earlier job, and a pinned stream is never compacted.
+    if (view != nullptr && record_.job_id() <= view->adoption_generation) {
+      return make_error(
+          ErrorCode::kDataLoss,
+          "the job was restored from earlier metadata, but had ended before its input {} was compacted",
+          dataset.get_description());
+    }
+    if (dataset.is_fragment_count_final()) continue;
     if (view == nullptr || view->dataset_id != stream.dataset_id()) {
       return make_error(ErrorCode::kNotFound, "input {} was deleted", dataset.get_description());
     }
     LOCKSTEP_RETURN_IF_ERROR(
         context_.catalog->check_dataset_readable({record_.user(), !record_.needs_sharing()}, stream.name()));
     LOCKSTEP_RETURN_IF_ERROR(view->error.with_context(dataset.get_description()));
+    const uint64_t generation = context_.rollback_detector.get_generation();
+    if (view->verified_generation != generation && record_.job_id() > generation) {
+      stream_wait_reason_ = fmt::format(
+          "{} was restored from earlier metadata, and has blocks without an intact replica on a connected "
+          "worker",
+          dataset.get_description());
+      continue;
+    }
     const uint32_t first_new_index = dataset.get_fragment_count();
     dataset.set_fragment_count(view->manifest.parts_size(), view->is_sealed);
     for (uint32_t index = first_new_index; index < dataset.get_fragment_count(); ++index) {
@@ -68,6 +83,18 @@ proto::Manifest make_program_manifest(const proto::Program& program) {
   for (const proto::ProgramFile& file : program.files())
     *manifest.add_parts()->mutable_block() = file.block();
   return manifest;
+}
+
+proto::JobRecord copy_without_locations(proto::JobRecord record) {
+  for (proto::Program& program : *record.mutable_spec()->mutable_programs()) {
+    for (proto::ProgramFile& file : *program.mutable_files()) file.mutable_block()->clear_worker_ids();
+  }
+  for (proto::Stage& stage : *record.mutable_spec()->mutable_stages()) {
+    for (proto::StageInput& input : *stage.mutable_inputs()) {
+      if (input.has_uploaded()) clear_locations(*input.mutable_uploaded());
+    }
+  }
+  return record;
 }
 
 }  // namespace lockstep::coordinator

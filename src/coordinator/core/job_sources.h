@@ -34,5 +34,6 @@ class JobSources {
 
 /// Returns a manifest with one part for each file of `program`.
 proto::Manifest make_program_manifest(const proto::Program& program);
+proto::JobRecord copy_without_locations(proto::JobRecord record);
 
 }  // namespace lockstep::coordinator

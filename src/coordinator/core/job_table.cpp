@@ -44,18 +44,6 @@ void remove_private_text(const Principal& principal, proto::JobInfo& info) {
   }
 }
 
-proto::JobRecord copy_without_locations(proto::JobRecord record) {
-  for (proto::Program& program : *record.mutable_spec()->mutable_programs()) {
-    for (proto::ProgramFile& file : *program.mutable_files()) file.mutable_block()->clear_worker_ids();
-  }
-  for (proto::Stage& stage : *record.mutable_spec()->mutable_stages()) {
-    for (proto::StageInput& input : *stage.mutable_inputs()) {
-      if (input.has_uploaded()) clear_locations(*input.mutable_uploaded());
-    }
-  }
-  return record;
-}
-
 /// Adds the Progress::metrics of the job's services whose names Prometheus accepts.
 void add_service_metrics(const JobController& job, proto::ClusterInfo& cluster) {
   if (!job.is_started() || job.has_ended() ||
@@ -143,6 +131,8 @@ JobController& JobTable::add_controller(proto::JobRecord record) {
   job_ids_by_submission_key_[{record.user(), record.submission_key()}] = job_id;
   for (const proto::JobRecord::Stream& stream : record.streams())
     stream_readers_.emplace(stream.name(), job_id);
+  for (const proto::JobRecord::SavedInput& input : record.saved_inputs())
+    stream_readers_.emplace(input.name(), job_id);
   set_datasets_pinned(record, true);
   budget_.add_job(record);
   return *(controllers_[job_id] = std::make_unique<JobController>(context_, std::move(record)));
@@ -207,6 +197,8 @@ void JobTable::remove_controller(JobController& job) {
   job.release_workers();
   for (const proto::JobRecord::Stream& stream : job.get_record().streams())
     stream_readers_.erase({stream.name(), job_id});
+  for (const proto::JobRecord::SavedInput& input : job.get_record().saved_inputs())
+    stream_readers_.erase({input.name(), job_id});
   controllers_.erase(job_id);
   budget_.remove_job(job_id);
   context_.updated_jobs.insert(job_id);

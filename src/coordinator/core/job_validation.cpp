@@ -257,6 +257,10 @@ class JobValidator {
     if (dataset == nullptr)
       return make_error(ErrorCode::kNotFound, "no dataset or stream is named \"{}\"", name);
     if (!dataset->is_stream) {
+      proto::JobRecord::SavedInput& saved_input = *record_.add_saved_inputs();
+      saved_input.set_name(name);
+      saved_input.set_dataset_id(dataset->dataset_id);
+      saved_input.set_fingerprint(compute_fingerprint(dataset->manifest));
       *input.mutable_uploaded() = dataset->manifest;
       return validate_upload(input.uploaded());
     }

@@ -20,6 +20,7 @@ class RetainedManifest {
   const proto::Manifest& get_manifest() const { return manifest_; }
   bool is_readable() const { return is_readable_; }
   bool is_durable() const { return context_.catalog->is_durable(retention_id_); }
+  bool is_being_copied() const { return context_.catalog->is_being_copied(retention_id_); }
   std::string describe_unreadable_block() const {
     return context_.catalog->describe_unreadable_block(retention_id_);
   }

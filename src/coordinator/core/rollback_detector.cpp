@@ -49,7 +49,7 @@ Status RollbackDetector::start_term(const RecordSnapshot& snapshot) {
     outbox_.add_log_line(fmt::format("metadata recovery accepted: generation={}", get_generation()));
   }
   outbox_.set_generation(get_generation());
-  if (get_generation() > 0) catalog_.recover_compactions();
+  if (get_generation() > 0) catalog_.set_generation(get_generation());
   writer_.put_record(kTermHistoryKey, history_);
   if (snapshot.recovery_request) {
     writer_.delete_record(kRollbackKey);

@@ -34,6 +34,21 @@ StatefulServiceStage::StatefulServiceStage(const StageDefinition& definition, co
 void StatefulServiceStage::plan_work() {
   inputs_.request_partitions(kAllPartitions);
   update_placement();
+  if (is_finishing_ && !is_committed_) record_finished_instances();
+}
+
+void StatefulServiceStage::record_finished_instances() {
+  std::set<WorkerId> unfinished_worker_ids;
+  for (const auto& [worker_id, loss_time] : unfinished_loss_times_) unfinished_worker_ids.insert(worker_id);
+  for (const auto& [attempt_id, attempt] : attempts_) {
+    if (!attempt.is_stopping) unfinished_worker_ids.insert(attempt.worker_id);
+  }
+  proto::TaskStageRecord record;
+  record.set_is_uncommitted(true);
+  for (const WorkerId worker_id : finished_workers_) record.add_finished_worker_ids(worker_id.value);
+  for (const WorkerId worker_id : unfinished_worker_ids) record.add_unfinished_worker_ids(worker_id.value);
+  const std::string content = record.SerializeAsString();
+  if (std::exchange(stored_record_, content) != content) context_.writer.put_record(get_record_key(), record);
 }
 
 void StatefulServiceStage::update_placement() {
@@ -234,8 +249,15 @@ void StatefulServiceStage::commit_output() {
   mark_committed();
 }
 
-Status StatefulServiceStage::restore_record(const RecordSnapshot& /*snapshot*/) {
-  is_committed_ = is_commit_durable_ = true;
+Status StatefulServiceStage::restore_record(const RecordSnapshot& snapshot) {
+  proto::TaskStageRecord record;
+  LOCKSTEP_RETURN_IF_ERROR(snapshot.parse_record(get_record_key(), record));
+  is_finishing_ = true;
+  is_committed_ = is_commit_durable_ = !record.is_uncommitted();
+  if (!is_committed_) record_start();
+  for (const uint32_t worker_id : record.finished_worker_ids()) finished_workers_.insert({worker_id});
+  for (const uint32_t worker_id : record.unfinished_worker_ids())
+    unfinished_loss_times_[{worker_id}] = context_.clock.get_active_time();
   queue_timeout_.cancel();
   return {};
 }

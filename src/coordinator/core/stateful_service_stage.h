@@ -44,6 +44,8 @@ class StatefulServiceStage final : public StageController {
 
   /// Repeats itself every kServicePlacementInterval.
   void update_placement();
+  /// Stores which instances have succeeded and which are awaited, if that has changed.
+  void record_finished_instances();
   void launch_missing_instances();
   void stop_drained_instances();
   /// Returns an error if a worker of `unfinished_loss_times_` has not returned within `return_timeout_`.
@@ -75,6 +77,7 @@ class StatefulServiceStage final : public StageController {
   std::map<WorkerId, Duration> retry_times_;
   /// When each worker was lost with an active instance that is not replaced, because the stage was finishing.
   std::map<WorkerId, Duration> unfinished_loss_times_;
+  std::string stored_record_;  ///< The last serialized record of record_finished_instances.
   ScheduledCall placement_call_{context_.clock};
   ScheduledCall queue_timeout_{context_.clock};
 };

@@ -76,6 +76,8 @@ void TaskStage::plan_work() {
   if (end_time_ == 0 && output_.get_fingerprint(kAllPartitions)) end_time_ = context_.clock.get_unix_time();
   // The tasks that a stream will add need the broadcast inputs.
   if (!output_.is_fragment_count_final()) inputs_.request_partitions(output_.get_fragment_count());
+  // A worker forgets the success of an instance when it restarts.
+  if (is_service() && output_.get_fingerprint_count() > 0) record_uncommitted_output();
   update_demand();
 }
 
@@ -320,7 +322,7 @@ void TaskStage::accept_output(const Attempt& attempt, Fingerprint input_fingerpr
 
   const bool is_complete = output_.get_fingerprint(kAllPartitions).has_value();
   if (is_complete && !previous) end_time_ = context_.clock.get_unix_time();
-  if (has_changed || (is_complete && !previous) || output_.is_readable(kAllPartitions) ||
+  if (is_service() || has_changed || (is_complete && !previous) || output_.is_readable(kAllPartitions) ||
       !output_.is_fragment_readable(task_index)) {
     request_plan();
   } else if (output_.is_narrow()) {
@@ -336,7 +338,8 @@ void TaskStage::commit_output() {
 }
 
 void TaskStage::record_uncommitted_output() {
-  if (is_committed_ || is_record_current_ || !output_.get_fingerprint(kAllPartitions)) return;
+  if (is_committed_ || is_record_current_ || !output_.is_fragment_count_final()) return;
+  if (!is_service() && !output_.get_fingerprint(kAllPartitions)) return;
   record_uncommitted_inputs();
   write_record(/*is_uncommitted=*/true);
   is_record_current_ = true;
@@ -350,7 +353,9 @@ void TaskStage::write_record(bool is_uncommitted) {
   proto::TaskStageRecord record;
   record.set_is_uncommitted(is_uncommitted);
   for (uint32_t index = 0; index < tasks_.size(); ++index) {
-    record.add_output_fingerprints(output_.get_fragment_fingerprint(index).value());
+    const std::optional<Fingerprint> fingerprint = output_.get_fragment_fingerprint(index);
+    if (!fingerprint) record.add_unfinished_task_indices(index);
+    record.add_output_fingerprints(fingerprint.value_or(0));
     if (is_uncommitted) record.add_input_fingerprints(tasks_[index].input_fingerprint);
     if (!stores_outputs) continue;
     const RetainedManifest* data = output_.get_fragment_data(index);

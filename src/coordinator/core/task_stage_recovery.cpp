@@ -191,6 +191,7 @@ Status TaskStage::restore_record(const RecordSnapshot& snapshot) {
   tasks_.resize(task_count);
   output_.set_fragment_count(task_count, /*is_final=*/true);
   for (int index = 0; index < record.output_fingerprints_size(); ++index) {
+    if (std::ranges::binary_search(record.unfinished_task_indices(), static_cast<uint32_t>(index))) continue;
     if (index < record.input_fingerprints_size())
       tasks_[index].input_fingerprint = record.input_fingerprints(index);
     const Fingerprint fingerprint = record.output_fingerprints(index);

@@ -94,6 +94,7 @@ class BlockTable {
   /// Orders the worker to delete its replica.
   void delete_replica(BlockKey key, WorkerId worker_id);
 
+  const std::vector<BlockKey>& get_retained_keys(RetentionId id) const { return retentions_.at(id).keys; }
   const BlockEntry* find_block(BlockKey key) const;
   BlockRequirement get_requirement(const BlockEntry& block) const;
   std::vector<BlockKey> list_unretained_blocks(uint64_t writer_id) const;

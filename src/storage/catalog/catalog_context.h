@@ -28,6 +28,7 @@ struct CatalogContext {
   /// The catalog's clock: the time since it was loaded, without the pauses of its own process.
   Duration uptime{};
   double unix_time_seconds = options.unix_time_seconds;
+  uint64_t generation = 0;   ///< See StorageCatalog::set_generation.
   bool has_started = false;  ///< The owner has called advance_time, so it has restored its own records.
 };
 

@@ -35,8 +35,8 @@ std::string encode_compaction_index(const proto::Manifest& sources, const wire::
 
 void CompactionRecovery::await_indexes() {
   for (const auto& [name, dataset] : datasets_.get_entries()) {
-    if (dataset.has_index_block) continue;
-    awaited_datasets_[dataset.id] = {.name = name};
+    if (dataset.has_index_block || dataset.record.creation_generation() == context_.generation) continue;
+    awaited_datasets_[dataset.id] = name;
     add_writers(dataset.id);
   }
 }
@@ -54,10 +54,6 @@ void CompactionRecovery::remove_writers(uint64_t dataset_id) {
 
 void CompactionRecovery::remove_dataset(uint64_t dataset_id) {
   if (awaited_datasets_.erase(dataset_id) > 0) remove_writers(dataset_id);
-}
-
-void CompactionRecovery::record_new_writer(uint64_t dataset_id) {
-  if (AwaitedDataset* dataset = find_value(awaited_datasets_, dataset_id)) dataset->has_new_writer = true;
 }
 
 void CompactionRecovery::examine_block(BlockKey key) {
@@ -101,8 +97,11 @@ void CompactionRecovery::retry_candidates() {
 bool CompactionRecovery::can_adopt_index(const DatasetEntry& dataset,
                                          const wire::CompactionIndex& index) const {
   const DatasetView* view = datasets_.find_view(dataset.record.name());
-  if (view == nullptr || std::cmp_not_equal(view->manifest.parts_size(), dataset.part_count) ||
-      datasets_.find_pinning_job(dataset.record.name()))
+  if (view == nullptr || std::cmp_not_equal(view->manifest.parts_size(), dataset.part_count)) return false;
+  // Jobs and writers can depend on the manifest of a verified stream.
+  if (dataset.record.verified_generation() == context_.generation &&
+      (dataset.record.state() != wire::DATASET_STATE_SEALED ||
+       datasets_.find_pinning_job(dataset.record.name())))
     return false;
   std::unordered_set<uint64_t> covered_ids(index.source_unique_ids().begin(),
                                            index.source_unique_ids().end());
@@ -120,25 +119,25 @@ bool CompactionRecovery::can_adopt_index(const DatasetEntry& dataset,
 }
 
 void CompactionRecovery::adopt_index_if_possible(BlockKey key, const Candidate& candidate) {
-  const AwaitedDataset* awaited = find_value(awaited_datasets_, get_index_writer_id(key.writer_id));
-  if (awaited == nullptr || !candidate.index) return;
-  DatasetEntry& dataset = *datasets_.find_entry(awaited->name);
-  const bool is_sealed = dataset.record.state() == wire::DATASET_STATE_SEALED;
-  if ((awaited->has_new_writer && !is_sealed) || !can_adopt_index(dataset, *candidate.index)) return;
+  const std::string* name = find_value(awaited_datasets_, get_index_writer_id(key.writer_id));
+  if (name == nullptr || !candidate.index) return;
+  DatasetEntry& dataset = *datasets_.find_entry(*name);
+  if (!can_adopt_index(dataset, *candidate.index)) return;
 
-  // Only a sealed dataset is compacted, so the index has all the records of a stream that was restored as
-  // open.
-  close_stream_(dataset);
   wire::PartsRecord parts;
   *parts.mutable_parts() = candidate.index->parts();
   *parts.mutable_index_block() = candidate.block;
   dataset.record_count = 0;
   for (const proto::Part& part : parts.parts()) dataset.record_count += count_distinct_records(part);
-  datasets_.replace_parts(dataset, parts);
   dataset.record.set_state(wire::DATASET_STATE_SEALED);
   dataset.record.clear_error();
   dataset.record.clear_missing_records_error();
-  datasets_.store_record(dataset);
+  dataset.record.set_verified_generation(context_.generation);
+  dataset.record.set_adoption_generation(context_.generation);
+  datasets_.replace_parts(dataset, parts);
+  // Only a sealed dataset is compacted, so the index has all the records of a stream that was restored as
+  // open.
+  close_stream_(dataset);
   datasets_.set_wait_reason(dataset, "");
   remove_dataset(dataset.id);
 }

@@ -32,8 +32,6 @@ class CompactionRecovery {
   void remove_writers(uint64_t dataset_id);
   /// The dataset is deleted or compacted, so its index is no longer awaited.
   void remove_dataset(uint64_t dataset_id);
-  /// The stream can now have acknowledged records that are in no index and in no part.
-  void record_new_writer(uint64_t dataset_id);
 
   /// Requests the content of a changed block if it is an awaited index.
   void examine_block(BlockKey key);
@@ -42,10 +40,6 @@ class CompactionRecovery {
   void retry_candidates();
 
  private:
-  struct AwaitedDataset {
-    std::string name;
-    bool has_new_writer = false;
-  };
   /// An interrupted compaction can leave an index whose blocks are deleted, so a dataset may have several.
   struct Candidate {
     proto::BlockRef block;
@@ -62,7 +56,7 @@ class CompactionRecovery {
   GarbageCollector& collector_;
   DatasetTable& datasets_;
   std::function<void(const DatasetEntry&)> close_stream_;
-  std::unordered_map<uint64_t, AwaitedDataset> awaited_datasets_;
+  std::unordered_map<uint64_t, std::string> awaited_datasets_;  ///< Their names, by dataset ID.
   std::map<BlockKey, Candidate> candidates_;
   Duration next_retry_time_{};
 };

@@ -126,11 +126,18 @@ void DatasetService::handle_stream_request(DatasetEntry& dataset, const Request&
   if (stream == nullptr) {
     return respond(to_response(request.has_seal_stream() ? Status() : make_sealed_stream_error(name)));
   }
+  // A compacted stream is sealed, and its index cannot deduplicate the records of further writers.
+  if (!request.has_seal_stream() && !verify_restored_stream(dataset)) {
+    return respond(
+        make_error(ErrorCode::kUnavailable,
+                   "stream '{}' was restored from earlier metadata, and accepts no records until the "
+                   "workers with its blocks have returned",
+                   name));
+  }
   switch (request.request_case()) {
     case Request::kUpdateWriter:
       return respond(stream->update_writer(request.update_writer()));
     case Request::kOpenWriter:
-      compaction_recovery_.record_new_writer(dataset.id);
       stream->open_writer(request.open_writer(), std::move(respond));
       return advance_stream(dataset.id);
     case Request::kSealStream:
@@ -256,12 +263,34 @@ void DatasetService::advance_all_streams() {
     context_.log.submit_mutation({.deletes = {make_writers_deletion(dataset_id)}});
   }
   compaction_recovery_.retry_candidates();
+  verify_pinned_streams();
   compactor_.advance_compactions();
   for (auto entry = open_streams_.begin(); entry != open_streams_.end();) advance_stream((entry++)->first);
 }
 
 void DatasetService::advance_recovering_streams() {
   for (const uint64_t dataset_id : to_vector(recovering_stream_ids_)) advance_stream(dataset_id);
+}
+
+bool DatasetService::verify_restored_stream(DatasetEntry& dataset) {
+  if (dataset.record.verified_generation() == context_.generation) return true;
+  // A compaction deletes the blocks of all sealed and open segments.
+  const OpenStream* stream = find_value(open_streams_, dataset.id);
+  if (stream != nullptr && stream->lacks_segment_replicas()) return false;
+  if (!dataset.has_index_block &&
+      !std::ranges::all_of(dataset.retention_ids, std::bind_front(&BlockTable::is_readable, &blocks_)))
+    return false;
+  dataset.record.set_verified_generation(context_.generation);
+  datasets_.store_record(dataset);
+  return true;
+}
+
+void DatasetService::verify_pinned_streams() {
+  if (context_.generation == 0) return;
+  for (const auto& [name, job_id] : datasets_.get_pins()) {
+    DatasetEntry* dataset = datasets_.find_entry(name);
+    if (dataset != nullptr && dataset->record.is_stream()) verify_restored_stream(*dataset);
+  }
 }
 
 void DatasetService::close_stream(const DatasetEntry& dataset) {

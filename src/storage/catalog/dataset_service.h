@@ -46,6 +46,10 @@ class DatasetService {
   Status delete_requested_datasets(const Principal& principal, const wire::DeleteDatasets& request);
   Status delete_datasets(const std::vector<DatasetEntry*>& datasets);
   void advance_stream(uint64_t dataset_id);
+  /// Returns whether the stream's manifest is known not to predate a compaction, and records when that
+  /// begins.
+  bool verify_restored_stream(DatasetEntry& dataset);
+  void verify_pinned_streams();
   void close_stream(const DatasetEntry& dataset);
 
   CatalogContext& context_;

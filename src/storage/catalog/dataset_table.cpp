@@ -91,6 +91,8 @@ ReplicationPolicy DatasetTable::get_policy(const DatasetEntry& dataset) const {
 
 DatasetEntry& DatasetTable::create_dataset(wire::DatasetRecord record, const proto::Manifest& manifest) {
   record.set_creation_time(context_.unix_time_seconds);
+  record.set_creation_generation(context_.generation);
+  record.set_verified_generation(context_.generation);
   record.set_partition_count(manifest.partition_count());
   DatasetEntry& dataset = entries_[record.name()] = {.id = context_.generate_id(), .record = record};
 
@@ -196,11 +198,14 @@ void DatasetTable::replace_parts(DatasetEntry& dataset, const wire::PartsRecord&
   // The view changes at once, because the record of a job that is submitted now follows this mutation.
   DatasetView& view = views_.at(dataset.record.name()).parse_parts();
   view.manifest = proto::Manifest();
+  view.adoption_generation = dataset.record.adoption_generation();
   view.manifest.set_partition_count(dataset.record.partition_count());
   publish_parts(dataset.record.name(), parts);
   context_.log.submit_mutation(
-      {.puts = {make_merged_parts_put(dataset.id, parts)}, .deletes = {make_parts_deletion(dataset.id)}},
-      [this, old_retention_ids] {
+      {.puts = {make_dataset_put(dataset.id, dataset.record), make_merged_parts_put(dataset.id, parts)},
+       .deletes = {make_parts_deletion(dataset.id)}},
+      [this, old_retention_ids, dataset_id = dataset.id, record = dataset.record] {
+        publish_record(dataset_id, record);
         for (const RetentionId id : old_retention_ids) blocks_.release_retention(id);
       });
 }
@@ -242,6 +247,9 @@ void DatasetTable::publish_record(uint64_t dataset_id, const wire::DatasetRecord
   DatasetView& view = views_[record.name()].view;
   view.dataset_id = dataset_id;
   view.source_id = record.source_id();
+  view.verified_generation = record.verified_generation();
+  // replace_parts sets it before earlier records are published.
+  view.adoption_generation = std::max(view.adoption_generation, record.adoption_generation());
   view.is_stream = record.is_stream();
   view.is_sealed = record.state() == wire::DATASET_STATE_SEALED;
   view.error = to_status(record.has_error() ? record.error() : record.missing_records_error());

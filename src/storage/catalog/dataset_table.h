@@ -56,12 +56,13 @@ class DatasetTable {
   void store_record(const DatasetEntry& dataset);
   /// Retains `parts` and appends them to the manifest, atomically with `mutation`.
   void append_parts(DatasetEntry& dataset, wire::PartsRecord parts, Mutation mutation);
-  /// Replaces the manifest of a durably sealed, unpinned dataset. `parts` are durable and have the same
-  /// records.
+  /// Replaces the manifest of a sealed dataset, and persists `dataset.record` in the same transaction.
+  /// `parts` have the same records.
   void replace_parts(DatasetEntry& dataset, const wire::PartsRecord& parts);
 
   void set_pinned(const std::string& name, JobId job_id, bool is_pinned);
   std::optional<JobId> find_pinning_job(const std::string& name) const;
+  const std::set<std::pair<std::string, JobId>>& get_pins() const { return pins_; }
 
  private:
   /// A parsed part takes eight times the memory, and most old datasets are never read.

@@ -12,7 +12,8 @@ constexpr Duration kSessionLeaseDuration = std::chrono::seconds(60);
 constexpr Duration kConnectedSessionLeaseDuration = std::chrono::hours(1);
 /// Most blocks are complete on all their workers, and retained, within this time.
 constexpr Duration kProvisionalRepairDelay = std::chrono::seconds(2);
-constexpr size_t kMaximumStoredWriterCount = 100'000;
+/// Suffices for 100,000 writers without labels.
+constexpr size_t kMaximumLeaseRecordSizeBytes = 800'024;
 constexpr Duration kManifestLeaseDuration = std::chrono::seconds(5);
 constexpr int kMaximumLeasedWriterCount = 1'000'000;
 constexpr size_t kMaximumCollectionBlockCount = 10'000;
@@ -31,19 +32,25 @@ void GarbageCollector::remove_writer(uint64_t writer_id) {
 }
 
 void GarbageCollector::restore_lease(const wire::LeaseRecord& record) {
-  acquire_lease(session_leases_[record.session_id()] = {.expiry_time = kSessionLeaseDuration,
-                                                        .writer_ids = to_vector(record.writer_ids()),
-                                                        .sequence_number = record.sequence_number(),
-                                                        .is_incomplete = record.is_incomplete()});
+  acquire_lease(
+      session_leases_[record.session_id()] = {.expiry_time = kSessionLeaseDuration,
+                                              .writer_ids = to_vector(record.writer_ids()),
+                                              .labeled_uploads = to_vector(record.labeled_uploads()),
+                                              .sequence_number = record.sequence_number(),
+                                              .is_incomplete = record.is_incomplete()});
 }
 
 void GarbageCollector::store_lease(uint64_t session_id, const Lease& lease) {
   wire::LeaseRecord record;
   record.set_session_id(session_id);
   record.set_sequence_number(lease.sequence_number);
-  record.set_is_incomplete(lease.writer_ids.size() > kMaximumStoredWriterCount);
-  if (!record.is_incomplete())
-    record.mutable_writer_ids()->Add(lease.writer_ids.begin(), lease.writer_ids.end());
+  record.mutable_writer_ids()->Add(lease.writer_ids.begin(), lease.writer_ids.end());
+  record.mutable_labeled_uploads()->Add(lease.labeled_uploads.begin(), lease.labeled_uploads.end());
+  if (record.ByteSizeLong() > kMaximumLeaseRecordSizeBytes) {
+    record.set_is_incomplete(true);
+    record.clear_writer_ids();
+    record.clear_labeled_uploads();
+  }
   const PutOperation put = make_lease_put(record);
   context_.log.submit_mutation(lease.writer_ids.empty() ? Mutation{.deletes = {{.key = put.key}}}
                                                         : Mutation{.puts = {put}});
@@ -68,6 +75,7 @@ Status GarbageCollector::renew_session(const StorageCaller& caller, const wire::
       caller.connection_id != 0 ? kConnectedSessionLeaseDuration : kSessionLeaseDuration;
   const Lease previous = std::exchange(lease, {.expiry_time = context_.uptime + duration,
                                                .writer_ids = to_vector(leases.writer_ids()),
+                                               .labeled_uploads = to_vector(leases.labeled_uploads()),
                                                .sequence_number = leases.sequence_number(),
                                                .connection_id = caller.connection_id});
   if (previous.is_incomplete || previous.writer_ids != lease.writer_ids)
@@ -86,12 +94,20 @@ void GarbageCollector::lease_manifest(const proto::Manifest& manifest) {
 
 void GarbageCollector::acquire_lease(const Lease& lease) {
   for (const uint64_t writer_id : lease.writer_ids) ++lease_counts_[writer_id];
+  for (const wire::LabeledUploads& uploads : lease.labeled_uploads) {
+    const auto policy = std::make_shared<const ReplicationPolicy>(
+        ReplicationPolicy{context_.options.replication_factor, to_vector(uploads.required_labels())});
+    for (const uint64_t writer_id : uploads.writer_ids()) {
+      if (lease_counts_.contains(writer_id)) upload_policies_.try_emplace(writer_id, policy);
+    }
+  }
 }
 
 void GarbageCollector::release_lease(const Lease& lease) {
   for (const uint64_t writer_id : lease.writer_ids) {
     if (--lease_counts_.at(writer_id) > 0) continue;
     lease_counts_.erase(writer_id);
+    upload_policies_.erase(writer_id);
     for (const BlockKey key : blocks_.list_unretained_blocks(writer_id)) examine_block(key);
   }
 }
@@ -128,6 +144,7 @@ std::shared_ptr<const ReplicationPolicy> GarbageCollector::find_provisional_poli
   }
   if (block->unretained_policy) return block->unretained_policy;
   if (const auto* policy = find_value(writer_policies_, key.writer_id)) return *policy;
+  if (const auto* policy = find_value(upload_policies_, key.writer_id)) return *policy;
   return std::make_shared<ReplicationPolicy>(ReplicationPolicy{context_.options.replication_factor});
 }
 

@@ -33,6 +33,7 @@ class GarbageCollector {
   struct Lease {
     Duration expiry_time{};
     std::vector<uint64_t> writer_ids;
+    std::vector<wire::LabeledUploads> labeled_uploads;
     uint64_t sequence_number = 0;
     uint64_t connection_id = 0;  ///< Of the last renewal, while that connection is open.
     bool is_incomplete = false;  ///< Restored from a record that lacks some of the writers.
@@ -55,6 +56,8 @@ class GarbageCollector {
   std::map<uint64_t, Lease> session_leases_;
   std::deque<Lease> manifest_leases_;                  ///< In order of expiry.
   std::unordered_map<uint64_t, size_t> lease_counts_;  ///< By writer identifier.
+  /// Of the leased writers that have required labels.
+  std::unordered_map<uint64_t, std::shared_ptr<const ReplicationPolicy>> upload_policies_;
   std::set<BlockKey> candidates_;
   Duration next_collection_time_{};
   bool is_suspended_ = false;

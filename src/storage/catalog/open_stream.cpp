@@ -49,6 +49,17 @@ void OpenStream::restore_writer(const wire::WriterRecord& record) {
   }
 }
 
+bool OpenStream::lacks_segment_replicas() const {
+  return std::ranges::any_of(writers_, [this](const auto& entry) {
+    const wire::WriterRecord& record = entry.second.record;
+    return record.next_sequence_number() < record.acknowledged_sequence_number() &&
+           std::ranges::none_of(record.segments(), [this](const wire::OpenSegment& segment) {
+             const BlockEntry* block = blocks_.find_block(to_block_key(segment.id()));
+             return block != nullptr && !block->replicas.empty();
+           });
+  });
+}
+
 Status OpenStream::check_open_request(const wire::OpenWriter& request) const {
   const std::string& stream_name = dataset_.record.name();
   if (dataset_.record.state() != wire::DATASET_STATE_OPEN) return make_sealed_stream_error(stream_name);
@@ -82,6 +93,7 @@ void OpenStream::open_writer(const wire::OpenWriter& request, Responder respond)
   if (is_new) {
     writer.record.set_name(request.writer_name());
     writer.record.set_index(writers_.size() - 1);
+    writer.record.set_generation(dataset_.record.creation_generation());
   } else if (writer.record.stream_writer_id() == request.stream_writer_id()) {
     // A repeated request. If the lease has expired meanwhile, the writer's first update tells it so.
     writer.last_update_time = context_.uptime;
@@ -101,10 +113,18 @@ Result<wire::CatalogResponse> OpenStream::admit_writer(Writer& writer, const wir
   wire::WriterRecord& record = writer.record;
   const uint64_t sequence_number = request.first_sequence_number();
   if (request.previous_stream_writer_id() != 0 && sequence_number > record.next_sequence_number()) {
-    // The stream has all records that the catalog has acknowledged, so only this writer fails.
+    const bool is_restored = record.generation() < context_.generation;
+    Status error = make_data_loss_error(
+        writer, is_restored ? "was restored from a backup" : "has no replica with all fsynced records");
+    // The writer knows of acknowledgements that the catalog lacks only if the metadata store has lost writes.
+    // Readers must learn of that, unless an operator has accepted the loss.
+    if (!is_restored && !dataset_.record.has_error() &&
+        sequence_number - record.next_sequence_number() > request.unacknowledged_record_count()) {
+      *dataset_.record.mutable_error() = to_proto(error);
+      datasets_.store_record(dataset_);
+    }
     store_writer(writer, {}, {});
-    return make_data_loss_error(writer,
-                                "has no replica with all fsynced records, or was restored from a backup");
+    return error;
   }
   if (record.first_sequence_number() == record.next_sequence_number()) {
     record.set_first_sequence_number(sequence_number);
@@ -119,6 +139,7 @@ Result<wire::CatalogResponse> OpenStream::admit_writer(Writer& writer, const wir
   }
   record.set_stream_writer_id(request.stream_writer_id());
   record.set_is_open(true);
+  record.set_generation(context_.generation);
   record.set_acknowledged_sequence_number(sequence_number);
   writer.last_update_time = context_.uptime;
   const Status placement_status =

@@ -36,6 +36,8 @@ class OpenStream {
   bool has_missing_records() const { return dataset_.record.has_missing_records_error(); }
   const DatasetEntry& get_dataset() const { return dataset_; }
   bool has_writer_records() const { return !writers_.empty(); }
+  /// Whether a writer has acknowledged records in open segments, and none of these has a known replica.
+  bool lacks_segment_replicas() const;
   bool has_recovery() const { return recovering_writer_count_ > 0; }
 
  private:

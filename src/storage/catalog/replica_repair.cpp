@@ -74,21 +74,27 @@ std::vector<const WorkerEntry*> ReplicaRepair::select_copy_targets(BlockKey key,
   };
   for (auto copy = copies_in_flight_.lower_bound({key, {}});
        copy != copies_in_flight_.end() && copy->first == key; ++copy) {
-    add_holder(workers.find_worker(copy->second));
+    if (!workers.is_draining(copy->second)) add_holder(workers.find_worker(copy->second));
   }
+  std::vector<const WorkerEntry*> targets;
   std::vector<const WorkerEntry*> unsynced_holders;
   for (const ReplicaEntry& replica : block.replicas) {
-    if (!block.is_complete(replica) || workers.is_draining(replica.worker_id)) continue;
+    if (!block.is_complete(replica)) continue;
     const WorkerEntry* holder = workers.find_worker(replica.worker_id);
     if (holder->has_failed_disk) continue;
-    if (replica.is_durable || replica.is_assumed || !holder->has_inventory) {
+    const bool needs_verification = !replica.is_durable && !replica.is_assumed && holder->has_inventory;
+    if (workers.is_draining(replica.worker_id)) {
+      // The replica counts for commits until another worker has a copy.
+      if (needs_verification && block.durable_domain_count < policy.replication_factor &&
+          !copies_in_flight_.contains({key, replica.worker_id}))
+        targets.push_back(holder);
+    } else if (!needs_verification) {
       add_holder(holder);
     } else if (!contains_value(failed_worker_ids, replica.worker_id.value)) {
       unsynced_holders.push_back(holder);
     }
   }
 
-  std::vector<const WorkerEntry*> targets;
   for (const WorkerEntry* holder : unsynced_holders) {
     if (holders.size() < policy.replication_factor && add_holder(holder)) targets.push_back(holder);
   }
@@ -205,6 +211,11 @@ void ReplicaRepair::schedule_repair(BlockKey key, Duration due_time) {
 
 void ReplicaRepair::forget_repair(BlockKey key) {
   if (const auto node = repairs_.extract(key)) schedule_.erase({node.mapped().due_time, key});
+}
+
+bool ReplicaRepair::is_being_copied(BlockKey key) const {
+  const auto copy = copies_in_flight_.lower_bound({key, {}});
+  return copy != copies_in_flight_.end() && copy->first == key;
 }
 
 void ReplicaRepair::add_metrics(std::map<std::string, double>& metrics) const {

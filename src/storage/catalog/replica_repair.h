@@ -23,6 +23,7 @@ class ReplicaRepair {
   /// Ends that delay, once the worker's new inventory has shown which replicas it has kept.
   void resume_repairs(WorkerId worker_id);
 
+  bool is_being_copied(BlockKey key) const;
   void add_metrics(std::map<std::string, double>& metrics) const;
 
  private:

@@ -155,7 +155,10 @@ class Catalog final : public StorageCatalog {
   void add_writer(uint64_t writer_id, const ReplicationPolicy& policy) override {
     collector_.add_writer(writer_id, policy);
   }
-  void recover_compactions() override { datasets_.get_compaction_recovery().await_indexes(); }
+  void set_generation(uint64_t generation) override {
+    context_.generation = generation;
+    datasets_.get_compaction_recovery().await_indexes();
+  }
   void remove_writer(uint64_t writer_id) override { collector_.remove_writer(writer_id); }
 
   RetentionId retain_manifest(const proto::Manifest& manifest, const ReplicationPolicy& policy) override {
@@ -171,6 +174,11 @@ class Catalog final : public StorageCatalog {
   void expedite_repair(RetentionId retention_id) override { blocks_.expedite_repair(retention_id); }
   bool is_readable(RetentionId retention_id) const override { return blocks_.is_readable(retention_id); }
   bool is_durable(RetentionId retention_id) const override { return blocks_.is_durable(retention_id); }
+
+  bool is_being_copied(RetentionId retention_id) const override {
+    return std::ranges::any_of(blocks_.get_retained_keys(retention_id),
+                               std::bind_front(&ReplicaRepair::is_being_copied, &repair_));
+  }
 
   std::string describe_unreadable_block(RetentionId retention_id) const override {
     return blocks_.describe_unreadable_block(retention_id);

@@ -78,6 +78,10 @@ struct DatasetView {
   proto::Manifest manifest;
   Status error;             ///< kDataLoss while no replica of an open segment has its acknowledged records.
   std::string wait_reason;  ///< Set while the segments of a failed writer cannot be recovered. Not durable.
+  /// A job may read a stream only if this is the current generation. Otherwise the manifest was restored, and
+  /// that of a later compaction may still replace it. The catalog verifies pinned streams.
+  uint64_t verified_generation = 0;
+  uint64_t adoption_generation = 0;  ///< In which that replacement has happened.
 };
 
 struct AttributedStream {
@@ -152,9 +156,9 @@ class StorageCatalog {
 
   /// While `is_suspended`, no block is deleted as garbage.
   virtual void set_deletion_suspended(bool is_suspended) = 0;
-  /// Call before the first report if the store has ever lost writes. A dataset whose compaction was lost then
-  /// gets the merged blocks.
-  virtual void recover_compactions() = 0;
+  /// Call before the first report if an operator has ever accepted the loss of writes, which increases
+  /// `generation`. A dataset whose compaction was lost then gets the merged blocks.
+  virtual void set_generation(uint64_t generation) = 0;
   /// Protects the blocks of an attempt that were never retained. Call before launching the attempt.
   /// Those that it has completed are repaired according to `policy`.
   virtual void add_writer(uint64_t writer_id, const ReplicationPolicy& policy = {}) = 0;
@@ -174,6 +178,8 @@ class StorageCatalog {
   virtual bool is_durable(RetentionId retention_id) const = 0;
   /// Starts the copies that is_durable needs at once, without the repair delay and the rate limit.
   virtual void expedite_repair(RetentionId retention_id) = 0;
+  /// Whether a worker is copying one of the blocks.
+  virtual bool is_being_copied(RetentionId retention_id) const = 0;
   /// Names an unreadable block and its last known holders. Empty if is_readable.
   virtual std::string describe_unreadable_block(RetentionId retention_id) const = 0;
   /// Replaces every BlockRef.worker_ids and Manifest.workers with the current locations.

@@ -81,9 +81,12 @@ std::future<Result<wire::CatalogResponse>> ClientSession::start_request(const wi
   });
 }
 
-std::shared_ptr<const void> ClientSession::acquire_lease(std::set<uint64_t> writer_ids) {
+std::shared_ptr<const void> ClientSession::acquire_lease(std::set<uint64_t> writer_ids,
+                                                         const std::vector<std::string>& required_labels) {
   const std::lock_guard lock(leases_->mutex);
   leases_->writer_ids.insert(writer_ids.begin(), writer_ids.end());
+  if (!required_labels.empty())
+    leases_->writer_ids_by_labels[required_labels].insert(writer_ids.begin(), writer_ids.end());
   return {leases_.get(), [leases = leases_, writer_ids = std::move(writer_ids)](const void*) {
             const std::lock_guard release_lock(leases->mutex);
             for (const uint64_t writer_id : writer_ids)
@@ -99,6 +102,15 @@ std::optional<wire::CatalogRequest> ClientSession::make_renewal(bool releases_al
   wire::SessionLeases& renewal = *request.mutable_leases();
   renewal.set_sequence_number(++leases_->sequence_number);
   if (has_leases) renewal.mutable_writer_ids()->Add(leases_->writer_ids.begin(), leases_->writer_ids.end());
+  for (auto& [labels, writer_ids] : leases_->writer_ids_by_labels) {
+    std::erase_if(writer_ids, [&](uint64_t writer_id) {
+      return !has_leases || !leases_->writer_ids.contains(writer_id);
+    });
+    if (writer_ids.empty()) continue;
+    wire::LabeledUploads& uploads = *renewal.add_labeled_uploads();
+    uploads.mutable_required_labels()->Add(labels.begin(), labels.end());
+    uploads.mutable_writer_ids()->Add(writer_ids.begin(), writer_ids.end());
+  }
   return request;
 }
 

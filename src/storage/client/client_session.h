@@ -46,8 +46,9 @@ class ClientSession {
   /// Executes a request that changes something. Its repetitions after a lost response have no effect.
   Status execute_request_once(wire::CatalogRequest request);
   /// Protects the blocks of `writer_ids` from the next renewal on, until the result is destroyed.
-  /// The result may outlive the session.
-  std::shared_ptr<const void> acquire_lease(std::set<uint64_t> writer_ids);
+  /// The result may outlive the session. `required_labels` restrict the repair of an upload.
+  std::shared_ptr<const void> acquire_lease(std::set<uint64_t> writer_ids,
+                                            const std::vector<std::string>& required_labels = {});
   /// Waits until the catalog knows all current leases.
   Status renew_leases();
   /// Ends all leases, before the session is destroyed.
@@ -57,6 +58,7 @@ class ClientSession {
   struct LeaseSet {
     std::mutex mutex;
     std::multiset<uint64_t> writer_ids;
+    std::map<std::vector<std::string>, std::set<uint64_t>> writer_ids_by_labels;
     uint64_t sequence_number = 0;
     bool is_known_to_catalog = false;  ///< The last renewal was not empty.
   };

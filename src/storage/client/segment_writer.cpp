@@ -298,6 +298,7 @@ std::optional<wire::CatalogRequest> SegmentWriter::poll_request() {
   open.set_stream_writer_id(stream_writer_id_);
   open.set_previous_stream_writer_id(previous_stream_writer_id_);
   open.set_first_sequence_number(synced_sequence_number_);
+  open.set_unacknowledged_record_count(synced_sequence_number_ - acknowledged_sequence_number_);
   return request;
 }
 

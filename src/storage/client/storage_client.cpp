@@ -54,7 +54,7 @@ class BlockingClient final : public StorageClient {
     // The lease precedes the first replica, which would otherwise be garbage.
     const std::string secret = generate_random_bytes(kUploadSecretSizeBytes);
     const uint64_t writer_id = derive_upload_writer_id(secret);
-    UploadedBlock upload{.lease = session_->acquire_lease({writer_id})};
+    UploadedBlock upload{.lease = session_->acquire_lease({writer_id}, required_labels)};
     LOCKSTEP_RETURN_IF_ERROR(session_->renew_leases());
 
     wire::CatalogRequest request;
