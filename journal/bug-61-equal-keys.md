@@ -18,6 +18,7 @@ All keys with a custom equality go to one reducer.
 
 `test_hash_of_a_key_follows_its_equality`.
 
-The client tester found a form that stays open: equal `datetime64` values in different units have different hashes in Debian's NumPy, so a join omits them, as a `dict` would.
+The client tester found another form: equal `datetime64` values in different units have different hashes in Debian's NumPy, so a join omitted them, as a `dict` would.
 We first dismissed it for that reason; a reviewer disagreed, because the keys compare equal. Converting them to one unit would change the keys that users get back.
-`test_equal_times_in_different_units_are_one_key` is an expected failure.
+A time is now hashed by its exact count of attoseconds, and each reducer replaces it with the first equal key of its bucket, as a `dict` does with 1 and 1.0:
+`test_equal_times_in_different_units_are_one_key`.

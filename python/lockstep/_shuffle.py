@@ -3,13 +3,13 @@
 Keys are hashed into many more buckets than there are partitions. The engine routes, groups and spills
 batches by bucket, so a reducer holds one bucket in memory and no key is serialized by itself.
 """
-from collections import defaultdict
+from collections import ChainMap, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import count
 from typing import Any
 
 from . import _native
-from ._keys import PRIMITIVE_KEY_TYPES, hash_key, normalize_key, normalize_keys
+from ._keys import PRIMITIVE_KEY_TYPES, TimeTable, hash_key, normalize_key, normalize_keys
 from ._record_copies import copy_batch
 from ._serialization import BATCH_SIZE_BYTES, copy_records, deserialize_batch, serialize_value
 
@@ -46,9 +46,9 @@ def buffer_pairs(pairs: Iterator[Pair], combiner: Combiner | None, buffer_length
             break
         keys, values = zip(*batch, strict=True)
         if combiner is None:
-            buffered += zip(normalize_keys(keys), values)
+            buffered += zip(normalize_keys(keys, {}), values)
         else:
-            combine_pairs(zip(normalize_keys(keys), values), combiner, combined)
+            combine_pairs(zip(normalize_keys(keys, {}), values), combiner, combined)
         size_bytes += batch_size_bytes * (len(buffered) + len(combined) - length) // len(batch)
     return buffered or combined.items()
 
@@ -81,7 +81,8 @@ def read_buckets(*readers: _native.RecordReader) -> Iterator[Iterator[tuple[int,
     groups = _native.group_pairs(readers)
     while groups.advance_key():
         batches = map(deserialize_batch, groups)
-        yield ((input_index, normalize_keys(keys), values) for input_index, keys, values in batches)
+        times: TimeTable = {}
+        yield ((input_index, normalize_keys(keys, times), values) for input_index, keys, values in batches)
 
 
 def reduce_buckets(reader: _native.RecordReader, combiner: Combiner) -> Iterator[Pair]:
@@ -122,9 +123,12 @@ def join_buckets(left_reader: _native.RecordReader, right_reader: _native.Record
 
 def join_broadcast(left_pairs: Iterable[Pair], right_pairs: Iterable[Pair]) -> Iterator[Pair]:
     right_groups: dict[Any, list[Any]] = defaultdict(list)
+    times: TimeTable = {}
     for key, value in right_pairs:
-        right_groups[normalize_key(key)].append(value)
-    return match_pairs(((normalize_key(key), value) for key, value in left_pairs), right_groups)
+        right_groups[normalize_key(key, times)].append(value)
+    # The left side is streamed, so its times must not accumulate.
+    pairs = ((normalize_key(key, ChainMap({}, times) if times else {}), value) for key, value in left_pairs)
+    return match_pairs(pairs, right_groups)
 
 
 def write_partitions(

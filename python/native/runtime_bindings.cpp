@@ -5,6 +5,7 @@
 #include "lockstep/collectives.h"
 #include "lockstep/program.h"
 #include "lockstep/shuffle.h"
+#include "runtime/checkpoint_annotations.h"
 
 namespace lockstep::python {
 namespace {
@@ -70,6 +71,17 @@ void bind_gang(py::module_& module) {
                                                    .rank_state = to_bytes(rank_state),
                                                    .maximum_pending_count = maximum_pending_count});
              });
+           })
+      .def("set_annotation",
+           [](Gang& gang, std::string annotation) {
+             dynamic_cast<CheckpointAnnotations&>(gang).set_annotation(std::move(annotation));
+           })
+      .def("read_annotations",
+           [](Gang& gang) {
+             const RestoredAnnotations annotations = call_without_gil(
+                 [&] { return dynamic_cast<CheckpointAnnotations&>(gang).read_annotations(); });
+             return py::make_tuple(annotations.rank_annotation, annotations.root_annotation,
+                                   annotations.has_checkpoint_output);
            })
       .def("wait_for_checkpoint", wrap_method(&Gang::wait_for_checkpoint))
       .def("restore_shared_state", wrap_bytes_method(&Gang::restore_shared_state))

@@ -23,6 +23,7 @@ std::string encode_checkpoint_header(uint32_t rank_count, std::span<const TileGr
 Result<CheckpointHeader> decode_checkpoint_header(ByteSpan content);
 
 inline uint64_t get_rank_state_key(uint32_t rank) { return uint64_t{1} + rank; }
+inline uint64_t get_annotation_key(uint32_t rank) { return (uint64_t{1} << 48) + rank; }
 
 /// Returns the key of tile 0 of grids[array_index]. The array's other tiles follow it.
 uint64_t get_first_tile_key(uint32_t rank_count, std::span<const TileGrid> grids, size_t array_index);

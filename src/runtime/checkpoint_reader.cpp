@@ -1,5 +1,7 @@
 #include "runtime/checkpoint_reader.h"
 
+#include <array>
+
 #include "runtime/section_reader.h"
 
 namespace lockstep {
@@ -7,17 +9,27 @@ namespace lockstep {
 Result<CheckpointReader> CheckpointReader::open(WorkerChannel& channel, Communicator& communicator) {
   CheckpointReader reader(channel, communicator);
   std::string content;
+  std::string annotation;
   if (communicator.rank() == 0) {
     LOCKSTEP_ASSIGN_OR_RETURN(content, reader.read_section(kCheckpointHeaderKey));
+    LOCKSTEP_ASSIGN_OR_RETURN(annotation, reader.read_annotation());
   }
-  uint64_t size_bytes = content.size();
-  LOCKSTEP_RETURN_IF_ERROR(communicator.broadcast(std::span(&size_bytes, 1), /*root=*/0));
+  content += annotation;
+  std::array<uint64_t, 2> sizes_bytes{content.size(), annotation.size()};
+  LOCKSTEP_RETURN_IF_ERROR(communicator.broadcast(std::span<uint64_t>(sizes_bytes), /*root=*/0));
+  const auto [size_bytes, annotation_size_bytes] = sizes_bytes;
   LOCKSTEP_ASSIGN_OR_RETURN(reader.header_content_, communicator.allocate_node_buffer(size_bytes));
   const MutableByteSpan shared_content = reader.header_content_.bytes();
   std::copy_n(to_bytes(content).begin(), content.size(), shared_content.begin());
   LOCKSTEP_RETURN_IF_ERROR(communicator.broadcast(shared_content, /*root=*/0));
-  LOCKSTEP_ASSIGN_OR_RETURN(reader.header_, decode_checkpoint_header(shared_content));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      reader.header_, decode_checkpoint_header(shared_content.first(size_bytes - annotation_size_bytes)));
+  reader.root_annotation_ = to_string_view(shared_content.last(annotation_size_bytes));
   return reader;
+}
+
+Result<std::string> CheckpointReader::read_annotation() const {
+  return read_section(get_annotation_key(communicator_.rank()));
 }
 
 Result<std::string> CheckpointReader::restore_rank_state() const {

@@ -16,6 +16,8 @@ class CheckpointReader {
   std::string restore_shared_state() const { return std::string(to_string_view(header_.shared_state)); }
   Result<std::string> restore_rank_state() const;
   Status restore_array(size_t array_index, std::span<const ArrayPatch> patches) const;
+  Result<std::string> read_annotation() const;
+  std::string_view root_annotation() const { return root_annotation_; }
 
  private:
   CheckpointReader(WorkerChannel& channel, const Communicator& communicator)
@@ -28,6 +30,7 @@ class CheckpointReader {
   const Communicator& communicator_;
   SharedBuffer header_content_;
   CheckpointHeader header_;
+  std::string_view root_annotation_;  // Points into header_content_.
 };
 
 }  // namespace lockstep

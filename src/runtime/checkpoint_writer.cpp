@@ -28,11 +28,7 @@ Status CheckpointWriter::save_checkpoint(uint64_t round, const CheckpointState& 
   LOCKSTEP_RETURN_IF_ERROR(wait_for_commits(state.maximum_pending_count - 1));
   communicator_.complete_runtime_collective(sequence_number);
 
-  proto::ProcessMessage message;
-  LOCKSTEP_ASSIGN_OR_RETURN(*message.mutable_write(), copy_sections(state));
-  if (const int descriptor = buffer_.file.get(); !message.write().sections().empty()) {
-    LOCKSTEP_RETURN_IF_ERROR(channel_.send_message(message, {&descriptor, 1}));
-  }
+  LOCKSTEP_RETURN_IF_ERROR(send_sections(state));
   // Rank 0 counts the tiles of all ranks, so that the commit detects a tile that its owner did not write.
   return request_commit(
       round, communicator_.collective_hash(),
@@ -48,7 +44,18 @@ Status CheckpointWriter::vote_as_idle_rank(const OperationRecord& checkpoint) {
         communicator_.rank(), owned_tiles_.size(), round);
   }
   LOCKSTEP_RETURN_IF_ERROR(wait_for_commits(kMaximumPendingCheckpointCount - 1));
+  LOCKSTEP_RETURN_IF_ERROR(send_sections({}));
   return request_commit(round, checkpoint.hash, 0);
+}
+
+Status CheckpointWriter::send_sections(const CheckpointState& state) {
+  LOCKSTEP_RETURN_IF_ERROR(output_.finish_header());
+  annotation_ = output_.make_annotation();
+  proto::ProcessMessage message;
+  LOCKSTEP_ASSIGN_OR_RETURN(*message.mutable_write(), copy_sections(state));
+  if (message.write().sections().empty()) return {};
+  const int descriptor = buffer_.file.get();
+  return channel_.send_message(message, {&descriptor, 1});
 }
 
 Status CheckpointWriter::request_commit(uint64_t round, uint64_t collective_hash,
@@ -58,7 +65,7 @@ Status CheckpointWriter::request_commit(uint64_t round, uint64_t collective_hash
   proto::Checkpoint& checkpoint = *message.mutable_checkpoint();
   checkpoint.set_round(round);
   checkpoint.set_collective_hash(collective_hash);
-  checkpoint.set_expected_key_count(expected_key_count);
+  checkpoint.set_expected_key_count(expected_key_count + (annotation_.empty() ? 0 : 1));
   last_round_ = round;
   LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t request_id, channel_.send_request(std::move(message)));
   pending_commits_.push_back({request_id, std::exchange(buffer_, {})});
@@ -134,7 +141,7 @@ Result<proto::Write> CheckpointWriter::copy_sections(const CheckpointState& stat
   const std::string header =
       is_root ? encode_checkpoint_header(communicator_.rank_count(), layout_.grids) : "";
   const size_t header_size_bytes = is_root ? header.size() + state.shared_state.size() : 0;
-  size_t size_bytes = header_size_bytes + state.rank_state.size();
+  size_t size_bytes = header_size_bytes + state.rank_state.size() + annotation_.size();
   for (const OwnedTile& tile : owned_tiles_)
     size_bytes += layout_.grids[tile.array_index].get_tile_size_bytes(tile.tile_index);
   LOCKSTEP_RETURN_IF_ERROR(buffer_.reserve_bytes(size_bytes));
@@ -165,6 +172,10 @@ Result<proto::Write> CheckpointWriter::copy_sections(const CheckpointState& stat
     finish_section(
         get_first_tile_key(communicator_.rank_count(), layout_.grids, tile.array_index) + tile.tile_index,
         grid.get_tile_size_bytes(tile.tile_index));
+  }
+  if (!annotation_.empty()) {
+    std::ranges::copy(to_bytes(annotation_), position);
+    finish_section(get_annotation_key(communicator_.rank()), annotation_.size());
   }
   return write;
 }

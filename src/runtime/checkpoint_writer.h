@@ -57,6 +57,7 @@ class CheckpointWriter {
   Status request_commit(uint64_t round, uint64_t collective_hash, uint64_t expected_key_count);
   Status vote_as_idle_rank(const OperationRecord& checkpoint);
   Status assign_tiles(size_t array_index);
+  Status send_sections(const CheckpointState& state);
   Result<proto::Write> copy_sections(const CheckpointState& state);
 
   WorkerChannel& channel_;
@@ -64,6 +65,7 @@ class CheckpointWriter {
   CheckpointedOutput& output_;
   std::deque<PendingCommit> pending_commits_;
   uint64_t last_round_;
+  std::string annotation_;  // Of the latest checkpoint.
   Layout layout_;
   std::vector<OwnedTile> owned_tiles_;
   size_t stored_tile_count_ = 0;  // Over all ranks.

@@ -3,6 +3,7 @@
 #include <functional>
 #include <utility>
 
+#include "runtime/header_tracker.h"
 #include "runtime/output_writer.h"
 
 namespace lockstep {
@@ -23,8 +24,26 @@ class CheckpointedOutput {
     return std::exchange(flush_callback_, std::move(callback));
   }
 
+  void track_header(const RuntimeCommunicator& communicator, const CheckpointAnnotations& annotations) {
+    header_tracker_.emplace(output_, communicator, annotations);
+  }
+  void handle_record(ByteSpan record) {
+    if (header_tracker_) header_tracker_->handle_record(record);
+  }
+  Status finish_header() { return header_tracker_ ? header_tracker_->finish_header() : Status(); }
+
+  /// A language binding that sets annotations finds repeated headers itself.
+  void set_annotation(std::string annotation) {
+    header_tracker_.reset();
+    annotation_ = std::move(annotation);
+  }
+  std::string make_annotation() const {
+    return header_tracker_ ? header_tracker_->make_annotation() : annotation_;
+  }
+
   /// Restores the output, unless the rank has reached `phase` before.
   void restore_output(Phase phase) {
+    if (header_tracker_ && phase_ != Phase::kHasSaved) header_tracker_->handle_restore();
     if (phase <= phase_ || !has_checkpoint_output_) return;
     phase_ = phase;
     if (flush_callback_) static_cast<void>(flush_callback_());  // These records are replaced too.
@@ -45,6 +64,8 @@ class CheckpointedOutput {
   bool is_shuffle_;
   Phase phase_ = Phase::kStarted;
   std::function<Status()> flush_callback_;
+  std::optional<HeaderTracker> header_tracker_;
+  std::string annotation_;
 };
 
 }  // namespace lockstep

@@ -79,7 +79,7 @@ Status run_gang_function(const std::function<Status(Gang&)>& function) {
   if (!command.content.has_start_rank()) return misuse;
   // After any message, the worker treats an exit without a Finish as a failure.
   LOCKSTEP_RETURN_IF_ERROR(channel.send_message(proto::ProcessMessage()));
-  return run_rank(channel, std::move(command), function);
+  return run_rank(channel, std::move(command), function, /*has_external_communication=*/true);
 }
 
 }  // namespace lockstep

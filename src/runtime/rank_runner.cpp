@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "runtime/checkpoint_annotations.h"
 #include "runtime/checkpoint_reader.h"
 #include "runtime/checkpoint_writer.h"
 #include "runtime/process_context.h"
@@ -17,7 +18,7 @@ constexpr size_t kMaximumValueSizeBytes = size_t{1} << 20;
 // The worker's timeout must expire first, because its error names the missing ranks.
 constexpr Duration kTimeoutMargin = std::chrono::seconds(5);
 
-class GangContext final : public ProcessContext<Gang> {
+class GangContext final : public ProcessContext<Gang>, public CheckpointAnnotations {
  public:
   GangContext(WorkerChannel& channel, const proto::StartRank& command, RuntimeCommunicator& communicator)
       : ProcessContext(channel, command, command.rank()),
@@ -26,16 +27,28 @@ class GangContext final : public ProcessContext<Gang> {
         checkpointed_output_(output(), command),
         checkpoint_writer_(channel, communicator, checkpointed_output_, command.restored_round()) {}
 
-  Status run_function(const std::function<Status(Gang&)>& function) {
+  Status run_function(const std::function<Status(Gang&)>& function, bool has_external_communication) {
     if (command_.has_checkpoint()) {
       LOCKSTEP_ASSIGN_OR_RETURN(CheckpointReader reader, CheckpointReader::open(channel(), communicator_));
       checkpoint_reader_.emplace(std::move(reader));
     }
+    if (!has_external_communication) checkpointed_output_.track_header(communicator_, *this);
     const Status outcome = call_user_function<Gang>(function, *this);
     communicator_.flush_timeline();
     LOCKSTEP_RETURN_IF_ERROR(outcome);
+    LOCKSTEP_RETURN_IF_ERROR(checkpointed_output_.finish_header());
     LOCKSTEP_RETURN_IF_ERROR(flush_output());
     return wait_for_checkpoint();
+  }
+
+  Status write_record(ByteSpan record) override {
+    checkpointed_output_.handle_record(record);
+    return ProcessContext::write_record(record);
+  }
+
+  Status write_record(uint32_t partition_index, ByteSpan record) override {
+    checkpointed_output_.handle_record(record);
+    return ProcessContext::write_record(partition_index, record);
   }
 
   uint32_t rank() const override { return command_.rank(); }
@@ -153,6 +166,19 @@ class GangContext final : public ProcessContext<Gang> {
     return checkpoint_reader_->restore_array(array_index, patches);
   }
 
+  void set_annotation(std::string annotation) override {
+    checkpointed_output_.set_annotation(std::move(annotation));
+  }
+
+  Result<RestoredAnnotations> read_annotations() const override {
+    RestoredAnnotations annotations;
+    if (!checkpoint_reader_) return annotations;
+    LOCKSTEP_ASSIGN_OR_RETURN(annotations.rank_annotation, checkpoint_reader_->read_annotation());
+    annotations.root_annotation = checkpoint_reader_->root_annotation();
+    annotations.has_checkpoint_output = command_.has_checkpoint_output();
+    return annotations;
+  }
+
  private:
   uint32_t get_partition_count(size_t input_index) const {
     return command_.inputs(static_cast<int>(input_index)).partition_record_counts_size();
@@ -170,9 +196,9 @@ class GangContext final : public ProcessContext<Gang> {
   }
 
   Status begin_restore() {
+    checkpointed_output_.restore_output(CheckpointedOutput::Phase::kHasReadState);
     if (!checkpoint_reader_)
       return make_error(ErrorCode::kNotFound, "the stage has no acknowledged checkpoint");
-    checkpointed_output_.restore_output(CheckpointedOutput::Phase::kHasReadState);
     if (checkpoint_writer_.last_round() == restored_round()) return {};
     return make_error(ErrorCode::kFailedPrecondition, "the checkpoint of round {} is replaced by round {}",
                       restored_round(), checkpoint_writer_.last_round());
@@ -213,13 +239,14 @@ CommunicatorOptions make_communicator_options(WorkerChannel& channel, const prot
 }  // namespace
 
 Status run_rank(WorkerChannel& channel, WorkerChannel::Message command,
-                const std::function<Status(Gang&)>& function) {
+                const std::function<Status(Gang&)>& function, bool has_external_communication) {
   const proto::StartRank& start = command.content.start_rank();
   const auto communicator =
       create_communicator(make_communicator_options(channel, start, std::move(command.descriptors)));
-  const Status outcome = communicator.ok()
-                             ? GangContext(channel, start, **communicator).run_function(function)
-                             : communicator.status();
+  const Status outcome =
+      communicator.ok()
+          ? GangContext(channel, start, **communicator).run_function(function, has_external_communication)
+          : communicator.status();
   LOCKSTEP_RETURN_IF_ERROR(
       send_finish(channel, outcome, outcome.ok() ? (*communicator)->collective_hash() : 0));
   return outcome;

@@ -6,8 +6,8 @@
 namespace lockstep {
 
 /// Calls `function` for the rank that the StartRank in `command` describes, reports the outcome to the worker
-/// and returns it.
+/// and returns it. `has_external_communication` means that the ranks may use MPI or PyTorch.
 Status run_rank(WorkerChannel& channel, WorkerChannel::Message command,
-                const std::function<Status(Gang&)>& function);
+                const std::function<Status(Gang&)>& function, bool has_external_communication = false);
 
 }  // namespace lockstep

@@ -125,9 +125,10 @@ def test_another_interpreter_imports_its_own_packages(client, tmp_path):
     assert job.collect() == [(str(tmp_path), "other", None)]
 
 
-@pytest.mark.xfail(
-    np.lib.NumpyVersion(np.__version__) < "2.2.0", reason="their hashes differ", raises=AssertionError
-)
 def test_equal_times_in_different_units_are_one_key(client):
-    left, right = (client.parallelize([(np.datetime64("2027-01-08", unit), 1)]) for unit in ("s", "ms"))
-    assert left.join(right).count() == 1
+    dates = [np.datetime64("2027-01-01").astype(f"M8[{unit}]") for unit in ("Y", "D", "s", "10ms", "ns")]
+    durations = [("a", np.timedelta64(*value)) for value in ((1, "W"), (168, "h"), (604_800_000, "ms"))]
+    pairs = client.parallelize([(key, 1) for key in (*dates, *durations, dates[2] + 1)], 3)
+    assert sorted(count for _, count in pairs.reduce_by_key(int.__add__).collect()) == [1, 3, 5]
+    right = client.parallelize([(dates[3], 1), (durations[1], 1)])
+    assert pairs.join(right).count() == pairs.join(right, is_broadcast=True).count() == 8

@@ -1,0 +1,58 @@
+#include "runtime/header_tracker.h"
+
+#include "common/checksum.h"
+
+namespace lockstep {
+namespace {
+
+constexpr std::string_view kRestoringAnnotation = "restores";
+
+}  // namespace
+
+HeaderTracker::HeaderTracker(OutputWriter& output, const RuntimeCommunicator& communicator,
+                             const CheckpointAnnotations& annotations)
+    : output_(output),
+      communicator_(communicator),
+      annotations_(annotations),
+      initial_communication_count_(communicator.communication_count()) {}
+
+void HeaderTracker::handle_record(ByteSpan record) {
+  if (is_header_finished_) return;
+  if (communicator_.communication_count() == initial_communication_count_) {
+    header_crc64_ = compute_crc64(record, header_crc64_.value_or(0));
+  } else {
+    static_cast<void>(finish_header());  // A later restore call clears the error.
+  }
+}
+
+void HeaderTracker::handle_restore() {
+  has_restored_ = is_header_finished_ = true;
+  error_ = {};
+}
+
+Status HeaderTracker::finish_header() {
+  if (std::exchange(is_header_finished_, true)) return error_;
+  if (communicator_.communication_count() == initial_communication_count_) header_crc64_.reset();
+  if (header_crc64_) error_ = discard_repeated_header();
+  return error_;
+}
+
+std::string HeaderTracker::make_annotation() const {
+  if (has_restored_) return std::string(communicator_.rank() == 0 ? kRestoringAnnotation : "");
+  return header_crc64_ ? fmt::format("{:016x}", *header_crc64_) : "";
+}
+
+Status HeaderTracker::discard_repeated_header() {
+  LOCKSTEP_ASSIGN_OR_RETURN(const RestoredAnnotations restored, annotations_.read_annotations());
+  if (restored.root_annotation != kRestoringAnnotation || restored.rank_annotation.empty()) return {};
+  if (restored.rank_annotation != make_annotation()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the records that rank {} wrote before its first communication differ from those in "
+                      "the restored checkpoint; call restored_round in every rank after writing them",
+                      communicator_.rank());
+  }
+  output_.restore_output();
+  return {};
+}
+
+}  // namespace lockstep
