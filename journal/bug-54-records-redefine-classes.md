@@ -23,9 +23,10 @@ dictionary of globals in each process. The sentinels of `dataclasses` are pickle
 The fallback definition is a nested pickle with interned strings. Pickle writes a string again or refers to it depending on its identity,
 which differs between a process's first and later copies of the code.
 
-The tester of resumed gangs found one form that stays open. If the class of the shared state is local to the gang function and its methods capture a rank's data,
-each rank's class has another digest, so a retry rebuilds rank 0's. Ignoring captured values would confuse the classes that one factory makes with different arguments.
-`test_restored_state_keeps_the_closure_of_each_rank` is an expected failure. The same tester noted that a checkpoint no longer restores class attributes; that is now an upgrade step.
+The tester of resumed gangs found another form. If the class of the shared state is local to the gang function and its methods capture a rank's data,
+each rank's class has another digest, so a retry rebuilt rank 0's. Ignoring captured values would confuse the classes that one factory makes with different arguments.
+A factory has returned by then, however, so a restore now prefers the class of a function that is still running: `test_restored_state_keeps_the_closure_of_each_rank`.
+The same tester noted that a checkpoint no longer restores class attributes; that is now an upgrade step.
 
 ## Cost
 

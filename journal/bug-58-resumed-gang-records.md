@@ -1,6 +1,6 @@
-# A resumed gang repeats or loses records (open)
+# A resumed gang repeats or loses records (partly fixed)
 
-Status: open. One fix was built, and removed because it broke correct programs.
+The first fix broke correct programs and was removed. The second covers all three forms in Python, and the first form in C++.
 
 ## How it showed
 
@@ -29,7 +29,7 @@ after checkpoint 2 is acknowledged. `rounds` starts after the restored round.
 
 Each B follows the manual, so neither another output nor an error is allowed for these calls. A fix needs more information.
 
-## The attempted fix
+## The first fix
 
 Commit 4065c4a gave a checkpoint an optional section per rank, the annotation.
 
@@ -64,9 +64,31 @@ The tester of the fix wrote 14 programs that resume correctly without it. With i
 The analysis took missing evidence for a loss, and a call site that precedes the save for a header. The original bug needs a program that breaks a
 documented rule, and these programs follow it, so the fix was worse than the bug.
 
-What is left to try: fail only on a write after the save that really ran, and drop only a record that the same code position wrote in an earlier attempt.
-The C++ part had no reported fault, but covered only one form.
+## The second fix
+
+It keeps the annotations and the C++ part. Python now acts only on what really ran.
+
+- **Headers.** The first attempt records the call stack and digest of each record that precedes the loop of the saves, in a function that runs once,
+  under no condition but the rank. A retry drops a record only if both are equal. If a loop writes an equal record, it is no header: it may be a first
+  round that precedes the loop.
+- **Records after a save.** Each attempt notes whether a record followed every save in the same iteration. The retry traces its lines, with `sys.settrace`,
+  from the restore call until the loop first reaches the line of the save. If the counter is then beyond the saved one, and the program has
+  written nothing new meanwhile, the job fails with the remedy. The lost record cannot be recomputed without redoing an acknowledged round.
+
+Counting the records between saves was considered instead of tracing. A correct loop that saves at its top and writes only in some rounds can have the same counts.
+
+The tester's 14 programs pass.
+
+### Cost
+
+A rank pickles its first 256 records twice. Each save reads the call stack, and stores a few hundred bytes for rank 0 and for each rank that writes records in its rounds.
+
+## What stays open
+
+In C++, forms 2 and 3, and form 1 under MPI: the engine sees only the calls, and the table above shows that they cannot decide.
+In Python, a header whose value or condition depends on other variables, and a record that follows only some saves or lies in an outer loop. The same lines
+and values occur in correct programs, such as `yield_restored_round_again` and `yield_marker_of_each_pair` in the tests. Outer loops were not attempted again.
 
 ## Tests
 
-`tests/integration/test_resumed_output.py` has each form as an expected failure in both languages, and correct programs that a fix must not break.
+`tests/integration/test_resumed_output.py` has each form in both languages, the open ones as expected failures, and the correct programs that a fix must not break.

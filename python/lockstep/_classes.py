@@ -2,10 +2,12 @@
 import enum
 import functools
 import sys
+import traceback
 import weakref
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
+from ._code_position import read_variables
 from ._namespaces import ORIGIN
 from ._pickler import compute_class_digest
 
@@ -128,6 +130,17 @@ def _find_local_class(reference: ClassReference) -> type | None:
             if compute_class_digest(candidate) == reference.digest:
                 register_class(candidate)
                 return candidate
+    return None
+
+
+def find_class_of_running_function(reference: ClassReference) -> type | None:
+    """Its methods refer to this call's variables, so its digest differs between ranks and rounds."""
+    function_name, _, class_name = reference.qualified_name.rpartition(".<locals>.")
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        if frame.f_code.co_name == function_name.rpartition(".")[2]:
+            found = read_variables(frame).get(class_name)
+            if isinstance(found, type) and found.__qualname__.endswith(f".<locals>.{class_name}"):
+                return found
     return None
 
 

@@ -44,9 +44,11 @@ def clear_definitions() -> None:
     _definitions.clear()
 
 
-def resolve_class(serialized_reference: bytes, definition: bytes) -> type:
+def resolve_class(serialized_reference: bytes, definition: bytes, is_checkpoint: bool = False) -> type:
     """Return this process's class. Only a reader that lacks it loads `definition`."""
     reference = DeterministicUnpickler(io.BytesIO(serialized_reference)).load()
+    if is_checkpoint and (running_class := _classes.find_class_of_running_function(reference)) is not None:
+        return running_class
     with _definition_lock:
         found = _classes.find_class(reference)
         if found is not None and _classes.is_class_complete(found):
@@ -88,12 +90,15 @@ class RecordPickler(Pickler):
 class RecordUnpickler(pickle.Unpickler):
     """Also reads records of format version 1, which hold cloudpickle's own definitions of their classes."""
 
-    def __init__(self, file: io.BytesIO) -> None:
+    def __init__(self, file: io.BytesIO, is_checkpoint: bool) -> None:
         super().__init__(file)
+        self._is_checkpoint = is_checkpoint
         self._script_classes: set[type] = set()
 
     def find_class(self, module_name: str, name: str) -> Any:
         found = super().find_class(module_name, name)
+        if found is resolve_class and self._is_checkpoint:
+            return partial(resolve_class, is_checkpoint=True)
         adapter = _VERSION_1_ADAPTERS.get(name) if module_name.startswith("cloudpickle.") else None
         return partial(adapter, self._script_classes, found) if adapter else found
 

@@ -28,9 +28,9 @@ def serialize_value(
     return content.getvalue()
 
 
-def deserialize_value(content: bytes) -> Any:
+def deserialize_value(content: bytes, *, is_checkpoint: bool = False) -> Any:
     try:
-        return RecordUnpickler(io.BytesIO(content)).load()
+        return RecordUnpickler(io.BytesIO(content), is_checkpoint).load()
     except DifferentClassError:
         return pickle.loads(content)
 

@@ -1,5 +1,6 @@
 """One rank's view of a gang attempt."""
 import io
+import sys
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
@@ -10,6 +11,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from . import _native
+from ._resumed_output import ResumedOutput
 from ._serialization import deserialize_records, deserialize_value, serialize_records, serialize_value
 from .collectives import Array, Collectives, Reduction, RegionArray, RegionPlan, Request
 from .errors import FailedPreconditionError
@@ -48,6 +50,7 @@ class Gang(Collectives[Array]):
         self._rank_state_buffer = io.BytesIO()
         self._output_batch: list[Any] = []
         self._assigned_partitions: list[int] | None = None  # By map_gang's partitioner.
+        self._resumed_output = ResumedOutput(context, sys._getframe(1))
 
     def __enter__(self) -> "Gang":
         return self
@@ -56,7 +59,10 @@ class Gang(Collectives[Array]):
         try:
             while error_type is None and self._pending_requests:
                 self._pending_requests.pop().wait()
+            if error_type is None:
+                self._resumed_output.check_output()
         finally:
+            self._resumed_output.close()
             _abandoned_requests.extend(self._pending_requests)
             self._handles = None
 
@@ -90,6 +96,7 @@ class Gang(Collectives[Array]):
         Other collectives raise FailedPreconditionError.
         """
         self._flush_output()  # An idle rank takes part in checkpoints without running Python code.
+        self._context.set_annotation(self._resumed_output.make_annotation(is_idle=True))
         self._communicator.run_on_first_ranks(active_rank_count, body)
 
     def set_background_progress(self, is_enabled: bool) -> None:
@@ -153,6 +160,8 @@ class Gang(Collectives[Array]):
         The checkpoint includes the records that the ranks have yielded or written so far.
         """
         self._flush_output()
+        self._resumed_output.handle_save(int(round_number))
+        self._context.set_annotation(self._resumed_output.make_annotation(is_idle=False))
         shared_content = rank_content = b""
         if self.rank == 0:
             shared_content = serialize_value(shared_state, self._shared_state_buffer, is_job_local=True)
@@ -174,13 +183,15 @@ class Gang(Collectives[Array]):
         The checkpoint's output records replace those that this rank has yielded or written so far.
         """
         self._flush_output()
-        if self._context.restored_round == 0:
+        restored_round = self._context.restored_round
+        self._resumed_output.handle_restore()
+        if restored_round == 0:
             return Checkpoint(0, shared_state, rank_state)
         rank_content = self._context.restore_rank_state()
         return Checkpoint(
-            self._context.restored_round,
-            deserialize_value(self._context.restore_shared_state()),
-            deserialize_value(rank_content) if rank_content else None,
+            restored_round,
+            deserialize_value(self._context.restore_shared_state(), is_checkpoint=True),
+            deserialize_value(rank_content, is_checkpoint=True) if rank_content else None,
         )
 
     def read_input(self, input_index: int = 0, *, is_raw: bool = False) -> Iterator[Any]:
@@ -200,6 +211,7 @@ class Gang(Collectives[Array]):
     def write_output(self, records: Iterable[Any], *, is_raw: bool = False) -> None:
         """Append to this rank's partition of the stage output, which is committed when all ranks succeed."""
         self._flush_output()
+        records = self._resumed_output.filter_records(records)
         for record in records if is_raw else serialize_records(records, self._output_batch):
             self._context.write_record(record, None)
 

@@ -80,8 +80,7 @@ void bind_gang(py::module_& module) {
            [](Gang& gang) {
              const RestoredAnnotations annotations = call_without_gil(
                  [&] { return dynamic_cast<CheckpointAnnotations&>(gang).read_annotations(); });
-             return py::make_tuple(annotations.rank_annotation, annotations.root_annotation,
-                                   annotations.has_checkpoint_output);
+             return py::make_tuple(annotations.rank_annotation, annotations.root_annotation);
            })
       .def("wait_for_checkpoint", wrap_method(&Gang::wait_for_checkpoint))
       .def("restore_shared_state", wrap_bytes_method(&Gang::restore_shared_state))

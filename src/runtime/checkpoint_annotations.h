@@ -10,7 +10,6 @@ namespace lockstep {
 struct RestoredAnnotations {
   std::string rank_annotation;  ///< Of the calling rank.
   std::string root_annotation;  ///< Of rank 0.
-  bool has_checkpoint_output = false;
 };
 
 /// Lets a language binding store its own data in checkpoints. The Gang of run_rank implements it.

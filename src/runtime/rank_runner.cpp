@@ -175,7 +175,6 @@ class GangContext final : public ProcessContext<Gang>, public CheckpointAnnotati
     if (!checkpoint_reader_) return annotations;
     LOCKSTEP_ASSIGN_OR_RETURN(annotations.rank_annotation, checkpoint_reader_->read_annotation());
     annotations.root_annotation = checkpoint_reader_->root_annotation();
-    annotations.has_checkpoint_output = command_.has_checkpoint_output();
     return annotations;
   }
 

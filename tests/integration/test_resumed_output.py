@@ -2,6 +2,7 @@
 
 import itertools
 
+import lockstep
 import pytest
 
 from support.cluster import get_gang_stage
@@ -138,6 +139,81 @@ def finish_interrupted_epoch(gang, _):
         yield from run_epoch(3 * epoch)
 
 
+def yield_header_by_rank(gang, _):
+    restored_round = gang.restore_checkpoint().round_number
+    if gang.rank < 2:
+        yield "header"
+    yield from yield_rounds(gang, restored_round)
+
+
+def yield_header_with_attempt_number(gang, _):
+    restored_round = gang.restore_checkpoint().round_number
+    yield -gang.attempt_number
+    yield from yield_rounds(gang, restored_round)
+
+
+def yield_first_round_before_loop(gang, _):
+    first_round = gang.restore_checkpoint().round_number + 1
+    if first_round > 6:
+        return
+    yield "equal"
+    save_round(gang, first_round)
+    for round_number in ROUNDS[first_round:]:
+        yield "equal"
+        save_round(gang, round_number)
+
+
+def yield_restored_round_again(gang, _):
+    restored_round = gang.restore_checkpoint().round_number
+    yield restored_round
+    for round_number in ROUNDS[restored_round:]:
+        save_round(gang, round_number)
+        yield round_number
+
+
+def yield_marker_of_each_pair(gang, _):
+    restored_round = gang.restore_checkpoint().round_number
+    if restored_round % 2 == 0:
+        yield "pair"
+    for round_number in ROUNDS[restored_round:]:
+        yield round_number
+        if round_number % 2 == 0:
+            save_round(gang, round_number)
+            yield "pair"
+
+
+def save_with_relative_counter(gang, _):
+    restored_round = gang.restore_checkpoint().round_number
+    for index, text in enumerate("123456"[restored_round:]):
+        if index > 0:
+            save_round(gang, restored_round + index)
+        yield int(text)
+
+
+def write_in_last_rank_after_sparse_saves(gang, _):
+    round_number = broadcast_round(gang)
+    while round_number < 6:
+        round_number += 1
+        if round_number != 3:
+            save_round(gang, round_number)
+        if gang.rank == 1:
+            write_value(gang, round_number)
+
+
+def yield_after_last_save(gang, _):
+    for round_number in range(gang.restore_checkpoint().round_number + 1, 3):
+        save_round(gang, round_number)
+        yield round_number
+    yield "result"
+
+
+def yield_after_first_save(gang, _):
+    for round_number in range(gang.restore_checkpoint().round_number + 1, 11):
+        if round_number % 2 == 0:
+            save_round(gang, round_number)
+        yield round_number
+
+
 @pytest.fixture
 def run_gang(shared_cluster):
     with connect_test_module(shared_cluster, __name__, max_user_failures=5) as client:
@@ -160,9 +236,14 @@ def mark_ambiguous(*values):
 @pytest.mark.parametrize(
     "function, expected",
     [
-        mark_ambiguous(yield_header_before_broadcast, ["header", *ROUNDS]),
-        mark_ambiguous(yield_headers_after_restore, [*"abcd", *ROUNDS, "a"]),
-        mark_ambiguous(yield_after_save, ROUNDS),
+        (yield_header_before_broadcast, ["header", *ROUNDS]),
+        (yield_headers_after_restore, [*"abcd", *ROUNDS, "a"]),
+        mark_ambiguous(yield_header_with_attempt_number, [-1, *ROUNDS]),
+        (yield_header_by_rank, ["header", *ROUNDS]),
+        (yield_first_round_before_loop, ["equal"] * 6),
+        (yield_restored_round_again, [0, *ROUNDS]),
+        (yield_marker_of_each_pair, ["pair", 1, 2, "pair", 3, 4, "pair", 5, 6, "pair"]),
+        (save_with_relative_counter, ROUNDS),
         (yield_conditional_header, ["header", *ROUNDS]),
         (finish_interrupted_epoch, ["equal"] * 6),
         (save_before_next_round, ROUNDS),
@@ -178,13 +259,21 @@ def test_each_record_appears_once(run_gang, function, expected):
     assert run_gang(function) == expected * RANK_COUNT
 
 
-@pytest.mark.parametrize("mode", map(mark_ambiguous, ["early_header", "late_header", "trailing_record"]))
+@pytest.mark.parametrize(
+    "function",
+    [yield_after_save, write_in_last_rank_after_sparse_saves, yield_after_last_save, yield_after_first_save],
+)
+def test_retry_that_skips_records_fails_with_the_remedy(run_gang, function):
+    with pytest.raises(lockstep.JobFailedError, match="records before its save_checkpoint"):
+        run_gang(function)
+
+
+@pytest.mark.parametrize("mode", ["early_header", *map(mark_ambiguous, ["late_header", "trailing_record"])])
 def test_each_record_of_cpp_gang_appears_once(shared_cluster, mode):
     job = SubmittedJob(shared_cluster, "write_header_and_rounds", mode, RANK_COUNT)
     assert job.read_rows() == [(value,) for value in range(10)] * RANK_COUNT
 
 
-@pytest.mark.xfail(reason="shared state brings rank 0's definition of a local class", raises=AssertionError)
 def test_restored_state_keeps_the_closure_of_each_rank(run_gang):
     def yield_rank_through_state(gang, _):
         rank = gang.rank

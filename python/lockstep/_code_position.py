@@ -1,0 +1,113 @@
+"""Call stacks of a gang function, and the loops and conditions around their lines."""
+import dis
+import functools
+import inspect
+from collections.abc import Iterable
+from types import CodeType, FrameType, GeneratorType
+from typing import Any, NamedTuple
+
+
+class Position(NamedTuple):
+    code: CodeType
+    line: int
+
+
+class Jump(NamedTuple):
+    offset: int
+    target_offset: int
+    line: int
+
+
+class Loop(NamedTuple):
+    first_line: int
+    last_line: int
+    assigned_names: frozenset[str]
+
+
+def list_user_frames(owner: FrameType | None, records: object = None) -> list[FrameType]:
+    """Return the frames below `owner`, outermost first, and then those of the generator `records`."""
+    frames: list[FrameType] = []
+    frame = inspect.currentframe()
+    while frame is not None and frame is not owner:
+        if frame.f_globals.get("__package__") != __package__:
+            frames.insert(0, frame)
+        frame = frame.f_back
+    while isinstance(records, GeneratorType) and records.gi_frame is not None:
+        frames.append(records.gi_frame)
+        records = records.gi_yieldfrom
+    return frames
+
+
+def read_variables(frame: FrameType) -> dict[str, Any]:
+    """Not for a trace function, whose changes of `f_locals` Python applies to the frame."""
+    snapshot = frame.f_locals
+    variables = dict(snapshot)
+    if isinstance(snapshot, dict) and frame.f_code.co_flags & inspect.CO_OPTIMIZED:
+        snapshot.clear()  # Before Python 3.13, the frame keeps this copy, and with it the user's arrays.
+    return variables
+
+
+def list_positions(frames: Iterable[FrameType]) -> list[Position]:
+    return [Position(frame.f_code, frame.f_lineno) for frame in frames]
+
+
+def format_function(code: CodeType) -> str:
+    """Return a name that is equal in all attempts, whose file names may differ."""
+    return f"{code.co_name}:{code.co_firstlineno}"
+
+
+def format_stack(stack: list[Position]) -> str:
+    return " ".join(f"{format_function(code)}:{line}" for code, line in stack)
+
+
+@functools.lru_cache
+def _list_instructions(code: CodeType) -> list[tuple[int, dis.Instruction]]:
+    lines = {offset: line for start, end, line in code.co_lines() for offset in range(start, end, 2)}
+    return [(lines.get(instruction.offset) or 0, instruction) for instruction in dis.get_instructions(code)]
+
+
+def _list_jumps(code: CodeType) -> list[Jump]:
+    return [
+        Jump(instruction.offset, instruction.argval, line)
+        for line, instruction in _list_instructions(code)
+        if instruction.opcode in dis.hasjrel + dis.hasjabs
+        and instruction.opname not in ("SEND", "JUMP_BACKWARD_NO_INTERRUPT")  # These implement `yield from`.
+    ]
+
+
+def _list_names(instruction: dis.Instruction) -> tuple[str, ...]:
+    if instruction.opcode not in dis.haslocal + dis.hasfree + dis.hasname:
+        return ()
+    return instruction.argval if isinstance(instruction.argval, tuple) else (instruction.argval,)
+
+
+@functools.lru_cache
+def list_enclosing_loops(position: Position) -> list[Loop]:
+    """Return the loops around `position`, innermost first."""
+    jumps = _list_jumps(position.code)
+    end_offsets = {jump.target_offset: jump.offset for jump in jumps if jump.target_offset <= jump.offset}
+    loops = []
+    for start, end in sorted(end_offsets.items(), reverse=True):
+        body = [entry for entry in _list_instructions(position.code) if start <= entry[1].offset <= end]
+        lines = {line for line, _ in body if line}
+        if position.line in lines:
+            stores = (_list_names(instruction) for _, instruction in body if "STORE" in instruction.opname)
+            loops.append(Loop(min(lines), max(lines), frozenset().union(*stores)))
+    return loops
+
+
+def list_condition_names(position: Position) -> set[str]:
+    """Return the variables and attributes that decide whether `position` runs. `a.b` counts as `b`."""
+    instructions = _list_instructions(position.code)
+    offsets = [instruction.offset for line, instruction in instructions if line == position.line]
+    condition_lines = {
+        jump.line
+        for jump in _list_jumps(position.code)
+        if any(jump.offset < offset < jump.target_offset for offset in offsets)
+    }
+    return {
+        name
+        for (line, instruction), (_, successor) in zip(instructions, instructions[1:])
+        if line in condition_lines and "LOAD" in instruction.opname and successor.opname != "LOAD_ATTR"
+        for name in _list_names(instruction)
+    }
