@@ -20,9 +20,10 @@ A gang that yielded one record in each round resumed at round 10 and succeeded w
 | Option | Result |
 |---|---|
 | Fail or restart every such gang | Rejected: it breaks the promise that a version 1 checkpoint is restored, for the usual gang that writes only at its end |
-| Fail a gang of that package as soon as a record precedes a checkpoint, or if it ends without a further checkpoint | Chosen. It also covers new jobs from a client of that release |
+| Fail a gang of that package as soon as a record precedes a checkpoint, or if it ends without a further checkpoint | Built first. It missed a gang that wrote records only in its first rounds, and failed one that resumed after its last checkpoint |
+| Compute the rounds before such a checkpoint again | Chosen for Python. If no rank writes a record in them, the gang resumes from the checkpoint. Otherwise it continues without checkpoints |
 
-**Still open.** A gang of 0.1.0 that wrote records before the restored round, and writes none between its later checkpoints, succeeds without them. So does a C++ program
-that is linked with that release's runtime. **Test:** `test_resumed_gang_does_not_succeed_without_earlier_records`, whose case `first_rounds` is an expected failure for 0.1.0.
+**Cost.** A Python gang of 0.1.0 repeats its acknowledged rounds, with their side effects, and does so in each retry once it has written a record.
+**Test:** `test_resumed_gang_does_not_succeed_without_earlier_records`.
 
-The tester of the storage fixes showed a cost: a gang of release 0.1.0 that resumes after its last checkpoint fails even if it wrote no earlier record. Nothing stored tells the two apart.
+**Still open.** A C++ program that is linked with that release's runtime succeeds without its earlier records.
