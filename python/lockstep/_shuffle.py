@@ -126,9 +126,14 @@ def join_broadcast(left_pairs: Iterable[Pair], right_pairs: Iterable[Pair]) -> I
     times: TimeTable = {}
     for key, value in right_pairs:
         right_groups[normalize_key(key, times)].append(value)
-    # The left side is streamed, so its times must not accumulate.
-    pairs = ((normalize_key(key, ChainMap({}, times) if times else {}), value) for key, value in left_pairs)
-    return match_pairs(pairs, right_groups)
+
+    def normalize_pair(pair: Pair) -> Pair:
+        key, value = pair
+        if not times:
+            return normalize_key(key, {}), value
+        return normalize_key(key, ChainMap({}, times)), value  # A streamed side's times must not accumulate.
+
+    return match_pairs(map(normalize_pair, left_pairs), right_groups)
 
 
 def write_partitions(
