@@ -21,9 +21,13 @@ TEST(ScanGeometryTest, DetectorAxesOrientTheFramesAndNotThePositions) {
   const ScanGeometry geometry = *make_scan_geometry(metadata, options);
   EXPECT_EQ(geometry.convert_to_position({2e-8, 6e-8}), (Position{3, -1}));
   EXPECT_EQ(geometry.frame_shape, (FrameShape{200, 100}));
+  EXPECT_EQ(geometry.detector_orientation, *parse_axis_mapping("y,x"));
   EXPECT_EQ(geometry.convert_to_position(geometry.convert_to_translation({2827, 13})), (Position{2827, 13}));
   options.detector_orientation = AxisMapping{};
-  EXPECT_EQ(make_scan_geometry(metadata, options)->convert_to_position({2e-8, 6e-8}), (Position{3, -1}));
+  const ScanGeometry overridden_geometry = *make_scan_geometry(metadata, options);
+  EXPECT_EQ(overridden_geometry.convert_to_position({2e-8, 6e-8}), (Position{3, -1}));
+  EXPECT_EQ(overridden_geometry.frame_shape, (FrameShape{100, 200}));
+  EXPECT_EQ(overridden_geometry.detector_orientation, AxisMapping{});
 }
 
 TEST(ScanGeometryTest, OptionsOverrideMetadata) {

@@ -1,0 +1,20 @@
+# Review of tests that were changed with a fix
+
+A test that is changed together with the code can hide a regression. A reviewer who wrote none of these changes compared each with its predecessor.
+
+## Changes from bb3321a to 272e9be
+
+| Test | Change | Verdict |
+|---|---|---|
+| `scan_geometry_test.cpp` | `basis_vectors` orient the frames, not the positions | Right, but **weaker**. Both of its cases now expect the same position, so nothing showed that `detector_orientation` overrides `basis_vectors`. It now checks the frames' orientation in both |
+| `test_scan_files.py` | The frames are rotated instead of the translations | Right. By CXI's definition, rows along +x and columns along -y are the default frame after `rot90`. The old case expected an image in the detector's axes. Both compare with the reference image |
+| `test_file_contents.py` | One expected failure became all eight orientations | Stricter: it also compares the image |
+| `dataset_compactor_test.cpp` | A writer that precedes the holders gets a timeout instead of appending | Right: the old test expected that append to make the stream unreadable. Stricter, as it compares the records instead of asking for one location |
+| `loopback_cluster.cpp` | A restore sets a generation instead of calling the recovery | Right: the coordinator does the same |
+| `storage_catalog_test.cpp` | The loss is the stream's error again | Stricter: the original assertion |
+| `test_model_scans.py` | Three expected failures pass; the rejected count is asserted | Stricter |
+| `input_screening_test.cpp` | Frames have raster positions | Equal: the step is 0 in the existing tests |
+| `test_released_cluster.py` | A failed job is no longer accepted | Stricter |
+| `test_python_values.py` | More units, and three operations | Stricter. The old pair of units is among them |
+| `test_resumed_output.py` | `yield_after_save` expects an error instead of all records | Right: the record cannot be recomputed without redoing an acknowledged round. The other cases only lost their expected failure |
+| `test_service_completion.py` | A job runs before the crash, so that the success is durable | Narrower, but right. Nothing distinguishes a crash before that write from one before the instance's return, and the manual says so. A success that is only in memory still fails it |
