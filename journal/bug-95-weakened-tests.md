@@ -1,20 +1,24 @@
-# Other tests lost strength, or no longer run the default settings (open)
+# Other tests lost strength, or no longer ran the default settings
 
-A review of the tests' history found eleven. For example, the disk fault tests use two replicas although streams have three, and the test of very large sums uses synchronous rounds.
-One weakened test hides a defect: a worker that loses 1% of its packets in one direction is not degraded.
+A review of the tests' history found eleven.
 
 ## Cause
 
-When a default or a threshold changed, the test was pinned to the earlier value or given an easier input.
+When a default, a threshold or a design changed, the test was pinned to the earlier value or given an easier input.
 
-## Fix
+## Fix and tests
 
-Not attempted yet.
+| Weakened test | Now | What it showed |
+|---|---|---|
+| 1% packet loss became 2% | `DegradesWorkerThatLosesOnePercentInOneDirection` | A threshold that was [too high](bug-81-health-decisions.md) |
+| Momentum and 150,000 coincident frames ran only synchronous rounds | Both also run the default, pipelined rounds | No defect. With its momentum of 0.93 the default oscillates at first: an error of 0.014 after 8 rounds, and 7e-6 after 60. It gets 60 for the same limit |
+| The mirrored axis got a larger scan | Both scans | Both pass |
+| Disk faults ran with two stream replicas | The default of three. Old disks run with both | No defect |
+| Real stalled connections were only simulated | `test_stalled_connections.py`, for a gateway and its standby | No defect |
+| Two sockets sent no frame before the start or after the end message | `test_joins_frames_before_the_start_and_after_the_end_message` | The original input sent frames and then their start message on one socket. That stood for several receivers; on an ordered socket it is by design the tail of one series and the start of another. The other socket now sends the early frames |
+| A frame was resent until the standby had it | It is sent once, after a barrier in the sender's libzmq | No defect |
+| Clock errors were capped at 5 s | `ClockErrorOfALongPeriodGivesNoSeriesOtherPositions` | **Wrong positions without a warning** in 29 of 10,000 seeds, for sources without `series_id`. It is an expected failure |
 
 ## Cost
 
-None yet.
-
-## Test
-
-Expected failure: `WorkerHealthTest.DegradesWorkerThatLosesOnePercentInOneDirection`.
+About 30 s of one core in the solver's tests, and 20 s in the pipeline's.

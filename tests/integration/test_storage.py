@@ -12,9 +12,9 @@ import pytest
 
 from support.cluster import get_gang_stage, run_cluster, run_program, wait_until
 
-WORKER_NAMES = [f"worker-{number}" for number in range(1, 6)]
+WORKER_NAMES = [f"worker-{number}" for number in range(1, 7)]  # Enough to replace every holder of a block.
 DATASET_REPLICA_COUNT = 3
-STREAM_REPLICA_COUNT = 2
+STREAM_REPLICA_COUNT = 3
 BLOCK_HEADER_SIZE_BYTES = 64
 
 # Dies right after the acknowledgement of its records, while their segment is open.
@@ -123,10 +123,7 @@ def generate_records(record_count, size_bytes=100_000):
 @pytest.fixture(scope="module")
 def module_cluster(tmp_path_factory):
     """One cluster serves all tests, because a new leader neither repairs nor deletes for 10 s."""
-    arguments = ["--stream-replication-factor", STREAM_REPLICA_COUNT]
-    with run_cluster(
-        tmp_path_factory, worker_count=len(WORKER_NAMES), slot_count=2, start_arguments=arguments
-    ) as cluster:
+    with run_cluster(tmp_path_factory, worker_count=len(WORKER_NAMES), slot_count=2) as cluster:
         yield cluster
 
 
@@ -171,14 +168,14 @@ def test_corrupt_replica_is_never_returned_and_is_repaired(storage):
         worker_name = storage.list_holders()[block][replica_index]
         storage.corrupt_replica(worker_name, block)
         assert storage.export_records() == records
-        # The export may have read the other replica. A restarted worker verifies all of its own.
+        # The export may have read another replica. A restarted worker verifies all of its own.
         storage.cluster.restart_node(worker_name)
         wait_until(lambda: storage.read_replicas(block) == intact_replicas)
 
 
 def test_worker_with_an_old_disk_neither_revives_deleted_data_nor_loses_newer_data(storage, tmp_path):
     storage.write_stream(generate_records(1), "old")
-    old_block, (worker_name, _) = storage.wait_for_only_block()
+    old_block, (worker_name, *_) = storage.wait_for_only_block()
     directory = storage.cluster.get_data_directory(worker_name) / "storage"
     storage.cluster.kill_node(worker_name)
     shutil.copytree(directory, tmp_path / "snapshot")
@@ -223,7 +220,7 @@ def test_stream_continues_while_a_replica_holder_is_paused(storage):
     with storage.client.create_stream("scan", is_raw=True).open_writer() as writer:
         writer.append(records[0])
         writer.flush()
-        _, (worker_name, _) = storage.wait_for_only_block()
+        _, (worker_name, *_) = storage.wait_for_only_block()
         storage.cluster.pause_node(worker_name)
         for record in records[1:]:
             writer.append(record)
@@ -327,11 +324,13 @@ def test_open_segment_is_recovered_after_every_node_crashes(start_cluster, tmp_p
     assert storage.export_records() == CRASHING_WRITER_RECORDS
 
 
-@pytest.mark.parametrize("old_disk_count", [1, STREAM_REPLICA_COUNT])
-def test_open_segment_on_old_disks_is_recovered_or_reported_lost(start_cluster, tmp_path, old_disk_count):
-    cluster = start_cluster(worker_count=3)
+@pytest.mark.parametrize("replica_count, old_disk_count", [(2, 1), (2, 2), (3, 2), (3, 3)])
+def test_open_segment_on_old_disks_is_recovered_or_reported_lost(
+    start_cluster, tmp_path, replica_count, old_disk_count
+):
+    cluster = start_cluster(worker_count=replica_count + 1)  # The default factor leaves one worker spare.
     storage = Storage(cluster, tmp_path)
-    for worker_name in WORKER_NAMES[:3]:
+    for worker_name in WORKER_NAMES[: replica_count + 1]:
         shutil.copytree(cluster.get_data_directory(worker_name) / "storage", tmp_path / worker_name)
     storage.run_crashing_writer()
     for node_name in cluster.list_node_names():
@@ -343,7 +342,7 @@ def test_open_segment_on_old_disks_is_recovered_or_reported_lost(start_cluster, 
     storage.client.create_stream("scan").seal()
 
     result = storage.run_export(check=False)
-    if old_disk_count == STREAM_REPLICA_COUNT and result.returncode != 0:
+    if old_disk_count == replica_count and result.returncode != 0:
         assert "records of writer 'receiver' from sequence number" in result.stderr
     else:  # A writer that found a replica slow may have repeated its records on other workers.
         assert result.returncode == 0, result.stderr

@@ -180,7 +180,7 @@ class ModelGenerator {
  public:
   explicit ModelGenerator(uint32_t seed) : generator_(seed) {}
 
-  BeamlineModel generate_model() {
+  BeamlineModel generate_model(double maximum_clock_error = 5) {
     const double duration = draw_value({0.02, 0.5, 1.5, 3.0, 8.0});
     const double period = duration + draw_value({0.1, 0.6, 1.5, 2.5, 4.0, 7.0});
     BeamlineModel model = make_regular_model(10, duration, period);
@@ -188,7 +188,7 @@ class ModelGenerator {
     model.sends_series_id = draw_boolean(0.2);
     model.position_latency = draw_number(0.3) - draw_value({0.0, duration / kModelFrameCount});
     if (draw_boolean(0.2)) {
-      const double shift = std::min(period, 5.0);
+      const double shift = std::min(period, maximum_clock_error);
       model.gateways.push_back({.clock_error = draw_value({0.0, -shift, shift, draw_number(6) - 3})});
     }
     for (ModelScan& scan : model.scans) {
@@ -269,6 +269,17 @@ TEST(BeamlineModelTest, NoSeriesGetsOtherPositionsUnderRareCombinationsOfFaults)
         31971, 32067, 53918, 56726, 65585,  71860,  76112,  77509,  109571, 1001469, 1137745})
     check_seed(seed, counts);
   EXPECT_EQ(counts['U'] + counts['R'], 0);
+}
+
+// Known issue: the controller takes a clock error of over 5 s for a backlog, and does not correct it.
+TEST(BeamlineModelTest, ClockErrorOfALongPeriodGivesNoSeriesOtherPositions) {
+  std::vector<uint32_t> failed_seeds;
+  for (uint32_t seed = 0; seed < 3000; ++seed) {
+    const BeamlineModel model = ModelGenerator(seed).generate_model(/*maximum_clock_error=*/15);
+    if (std::abs(model.gateways.back().clock_error) <= 5) continue;
+    if (run_beamline_model(model).find_first_of("WwUR?") != std::string::npos) failed_seeds.push_back(seed);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_seeds, std::vector<uint32_t>()), "failed_seeds");
 }
 
 BeamlineModel generate_model_with_standby(uint32_t seed) {

@@ -165,14 +165,8 @@ def test_result_is_provisional_while_a_paused_gateway_may_hold_frames(
     with pause_process(pipeline.get_status()["gateways"][0]["pid"]):
         detector.wait_for_connections(1)
         detector.wait_for_disconnections(1)
-
-        # libzmq reports a disconnection before it stops queueing messages for that connection.
-        def reaches_standby():
-            detector.send_frames(1, [50])
-            return pipeline.get_status()["scans"][0]["frame_count"] > 40
-
-        wait_until(reaches_standby)
-        detector.send_frames(1, range(51, 100))
+        detector.drop_closed_connections()
+        detector.send_frames(1, range(50, 100))
         detector.send_end(1)
         (scan,) = pipeline.wait_for_scans(1)
         assert scan["is_provisional"] and scan["frame_counts"]["missing"] == 10

@@ -2,7 +2,8 @@
 
 import pytest
 
-from support.cluster import ClusterClient, kill_process, run_lockstep
+from support.cluster import ClusterClient, kill_process, run_lockstep, wait_until
+from support.gateways import list_frame_counts
 from support.scans import SMALL_SCAN_ARGUMENTS, read_image, start_simulator, wait_for_failure, wait_for_report
 
 
@@ -42,6 +43,22 @@ def test_joins_unordered_and_repeated_frames_of_two_sockets(
     second.send_series(1, range(57, 100))
     assert wait_for_report(process)["frame_counts"]["duplicate"] == 3
     assert read_image(result_path) == expected_image
+
+
+def test_joins_frames_before_the_start_and_after_the_end_message(
+    start_detector, start_pipeline, expected_image
+):
+    first, second = start_detector(), start_detector()
+    pipeline = start_pipeline(detector=[first.address, second.address])
+    second.send_frames(1, range(57, 100))
+    wait_until(lambda: list_frame_counts(pipeline) == [43])
+    first.send_series(1, [*range(10), *reversed(range(15, 60))])
+    first.send_frames(1, range(10, 15))
+    second.send_end(1)
+    wait_until(lambda: pipeline.wait_for_scans(1)[0]["frame_counts"]["used"] == 100)
+    (scan,) = pipeline.wait_for_scans(1)
+    assert scan["frame_counts"]["duplicate"] == 3
+    assert read_image(scan["result_file"]) == expected_image
 
 
 def test_skips_an_earlier_series_and_ends_without_an_end_message(start_detector, start_reconstruction):

@@ -56,6 +56,16 @@ class SolverTest : public testing::Test {
                         partition.emplace_back());
   }
 
+  void mirror_columns() {
+    for (std::vector<std::string>& partition : stage_.inputs[0].partitions) {
+      for (std::string& record : partition) {
+        const InputRecord frame = parse_input_record(to_bytes(record)).value();
+        if (frame.kind != InputRecordKind::kRejection)
+          set_frame_record_position({frame.position.row, -frame.position.column}, record);
+      }
+    }
+  }
+
   TemporaryDirectory directory_;
   StandaloneStage stage_{.inputs = {{std::vector<std::vector<std::string>>(1)}},
                          .directory = directory_.path()};
@@ -71,10 +81,12 @@ TEST_F(SolverTest, RecoversTheObjectWithAGivenAndWithAnEstimatedProbe) {
 
 TEST_F(SolverTest, ConvergesFasterWithMomentum) {
   simulate_scan(100, 128, 290);
-  SolverParameters parameters{.round_count = 80, .schedule = kSynchronousSchedule};
-  const double error_without_momentum = get_image_error(run_gang({2}, parameters).value());
-  parameters.momentum = 0.9;
-  EXPECT_LT(get_image_error(run_gang({2}, parameters).value()), 0.8 * error_without_momentum);
+  for (const UpdateSchedule& schedule : {kSynchronousSchedule, UpdateSchedule{}}) {
+    SolverParameters parameters{.round_count = 80, .momentum = 0, .schedule = schedule};
+    const double error_without_momentum = get_image_error(run_gang({2}, parameters).value());
+    parameters.momentum = 0.9;
+    EXPECT_LT(get_image_error(run_gang({2}, parameters).value()), 0.8 * error_without_momentum);
+  }
 }
 
 TEST_F(SolverTest, StaysStableWithMoreProbeModesThanTheBeamHas) {
@@ -111,13 +123,13 @@ TEST_F(SolverTest, CorrectsAWrongPosition) {
 
 TEST_F(SolverTest, CorrectsAMirroredAxisThatAnotherProbeNearlyFits) {
   simulate_scan(200, 128, 330);
-  for (std::vector<std::string>& partition : stage_.inputs[0].partitions) {
-    for (std::string& record : partition) {
-      const InputRecord frame = parse_input_record(to_bytes(record)).value();
-      if (frame.kind != InputRecordKind::kRejection)
-        set_frame_record_position({frame.position.row, -frame.position.column}, record);
-    }
-  }
+  mirror_columns();
+  EXPECT_LT(get_image_error(run_gang({1}, {}).value()), 0.06);
+}
+
+TEST_F(SolverTest, CorrectsAMirroredAxisThatANarrowerProbeNearlyFits) {
+  simulate_scan(100, 128, 270);
+  mirror_columns();
   EXPECT_LT(get_image_error(run_gang({1}, {}).value()), 0.06);
 }
 
@@ -168,9 +180,12 @@ TEST_F(SolverTest, ConvergesWith150000CoincidentFrames) {
   for (int index = 0; index < 150'000; ++index) add_uniform_frame({}, {1, 2}, 60'000);
   // This probe's far field is far from uniform, so all frames add large, equal terms.
   stage_.inputs.push_back({{{encode_probe_record({1, {1, 2}, {1, 0.9f}})}}});
-  const SolverResult result = run_gang({2, 1}, {.round_count = 8, .schedule = kSynchronousSchedule}).value();
-  EXPECT_GT(result.error_history[0], 0.4);
-  EXPECT_LT(result.error, 1e-4);
+  for (const SolverParameters& parameters :
+       {SolverParameters{.round_count = 8, .schedule = kSynchronousSchedule}, {.round_count = 60}}) {
+    const SolverResult result = run_gang({2, 1}, parameters).value();
+    EXPECT_GT(result.error_history[0], 0.4);
+    EXPECT_LT(result.error, 1e-4);
+  }
 }
 
 TEST(QuantizationTest, KeepsTheLargestSumWithin32Bits) {

@@ -3,6 +3,7 @@
 import dataclasses
 import json
 from pathlib import Path
+from socket import create_connection
 
 import cbor2
 import h5py
@@ -117,6 +118,16 @@ class ScriptedDetector:
 
     def wait_for_disconnections(self, connection_count):
         self._consume_events(zmq.EVENT_DISCONNECTED, connection_count)
+
+    def drop_closed_connections(self):
+        """libzmq reports a disconnection before it stops queueing messages for that connection.
+
+        Its I/O thread executes commands in order, so it has done that when it reports a later one.
+        """
+        host, port = self.address.removeprefix("tcp://").split(":")
+        create_connection((host, int(port))).close()
+        self.wait_for_disconnections(1)
+        self.socket.getsockopt(zmq.EVENTS)  # Makes the socket process that thread's commands.
 
     def send_start(self, series_number, **fields):
         frame_count, height, width = self.frames.shape
