@@ -1,7 +1,10 @@
-# Request timeout overflow (open)
+# A timeout of `Duration::max()` expired at once
 
-The operations tester found it. In C++, `request_timeout = Duration::max()` overflows and fails `wait_for_job`.
+**Found by** the operations tester: with `ClientOptions::request_timeout = Duration::max()`, `wait_for_job` failed with a negative timeout.
 
-Cause, from reading the code: `call_coordinator` adds two durations.
+**Cause.** The client added the duration of its long poll to the timeout, which overflowed. `start_local_cluster` had the same mistake with `start_timeout`.
+The coordinator limits the timeouts of a job, and the other timeouts of the API are only compared.
 
-There is no fix and no test yet.
+**Fix.** The client limits its timeout so that the sum fits, and the launcher compares the elapsed time. It costs nothing.
+
+**Test.** `UnlimitedTimeoutTest` in tests/client.

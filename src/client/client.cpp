@@ -47,7 +47,7 @@ class ClusterClient final : public Client, public ProcessBound<ClusterClient> {
  public:
   ClusterClient(const ClientConfiguration& configuration, const TlsContext& tls_context,
                 const proto::OpenSession& session, Duration request_timeout)
-      : request_timeout_(request_timeout),
+      : request_timeout_(std::min(request_timeout, Duration::max() - kMaximumPollDuration)),
         channel_(loop_, configuration.coordinators, tls_context, session),
         loop_thread_(start_thread_without_signals([this] { loop_.run(); })) {}
 
@@ -290,7 +290,7 @@ class ClusterClient final : public Client, public ProcessBound<ClusterClient> {
                           });
   }
 
-  const Duration request_timeout_;
+  const Duration request_timeout_;  ///< Adding kMaximumPollDuration to it does not overflow.
   EventLoop loop_;
   CoordinatorChannel channel_;
   std::thread loop_thread_;

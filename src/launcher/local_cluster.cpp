@@ -110,7 +110,7 @@ Result<fs::path> find_program(std::string_view name) { return locate_executable(
 Result<fs::path> start_local_cluster(const fs::path& relative_directory, const LocalClusterOptions& options) {
   if (relative_directory.empty())
     return make_error(ErrorCode::kInvalidArgument, "the directory name is empty");
-  const TimePoint deadline = Clock::now() + options.start_timeout;
+  const TimePoint start_time = Clock::now();
   const fs::path directory = fs::absolute(relative_directory);
   LOCKSTEP_ASSIGN_OR_RETURN(const fs::path executable,
                             options.executable.empty() ? find_program("lockstep") : options.executable);
@@ -126,7 +126,7 @@ Result<fs::path> start_local_cluster(const fs::path& relative_directory, const L
       // A node that was killed just before this call can appear to be running during the first launch.
       if (std::exchange(has_relaunched, true)) return Status(ErrorCode::kInternal, status.message());
       LOCKSTEP_RETURN_IF_ERROR(launch_in_new_session(executable, directory));
-    } else if (Clock::now() >= deadline) {
+    } else if (Clock::now() - start_time >= options.start_timeout) {
       return make_error(ErrorCode::kDeadlineExceeded, "the cluster in {} is not ready after {:g} s: {}",
                         directory.string(), to_seconds(options.start_timeout), status.message());
     }
