@@ -25,5 +25,16 @@ TEST(DiskWatchdogTest, ReplicasOnAHungDiskCountAgainOnlyAfterTheirVerification) 
   }));
 }
 
+TEST(DiskWatchdogTest, OperationThatWaitsForAHungDiskFails) {
+  LoopbackCluster cluster(3);
+  cluster.stop_worker(1);
+  cluster.start_worker(1, /*disk_probe_interval=*/std::chrono::milliseconds(250));
+  const std::string content = generate_content(1000);
+  const std::promise<void> hang = cluster.hang_disk(1);
+  EXPECT_THAT(
+      cluster.write_block(1, {.writer_id = 7, .ranges = {to_bytes(content)}, .replication_factor = 0}),
+      HasError(ErrorCode::kUnavailable, "the disk of worker 1 hangs"));
+}
+
 }  // namespace
 }  // namespace lockstep::storage

@@ -103,7 +103,7 @@ class LeaderCore final : public CoordinatorCore {
                        [this] { context_.writer.submit_barrier([this] { schedule_store_check(); }); });
   }
 
-  /// A running gang needs no local disk, and its launch has a timeout.
+  /// A running gang may need no local disk. Its worker fails the reads and writes that wait for a hung one.
   void fail_tasks_on_failed_disks() {
     for (const auto& [worker_id, error] : context_.catalog->get_disk_errors()) {
       for (const AttemptId attempt_id : context_.attempts.list_attempts(worker_id)) {

@@ -26,6 +26,8 @@ DiskWatchdog::DiskWatchdog(EventLoop& loop, DiskThread& disk_thread, Duration pr
   });
 }
 
+bool DiskWatchdog::is_disk_hung() const { return unanswered_interval_count_ > kUnansweredIntervalLimit; }
+
 void DiskWatchdog::start_probe() {
   auto on_result = guard_callback(lifetime_, [this](const Status& status) { handle_probe_result(status); });
   disk_thread_.submit_urgent_work([&loop = loop_, on_result](BlockStore& store) {

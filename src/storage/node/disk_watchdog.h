@@ -14,6 +14,8 @@ class DiskWatchdog {
   DiskWatchdog(EventLoop& loop, DiskThread& disk_thread, Duration probe_interval, Callback on_changed);
 
   const Status& get_status() const { return status_; }
+  /// Whether the disk has failed and its latest probe is still unanswered.
+  bool is_disk_hung() const;
 
  private:
   void start_probe();

@@ -169,10 +169,18 @@ class Service final : public StorageService {
   /// The worker's handle of an operation that runs on the network thread.
   template <typename Outcome>
   struct OperationHandle final : Operation {
+    explicit OperationHandle(EventLoop& loop) : disk_timer(loop) {}
     ~OperationHandle() override { cancel(); }
+
+    void complete_operation(Outcome outcome) {
+      disk_timer.cancel();
+      std::exchange(cancel, [] {})();
+      if (on_done) std::exchange(on_done, nullptr)(std::move(outcome));
+    }
 
     Callback cancel;
     std::function<void(Outcome)> on_done;
+    Timer disk_timer;
     Lifetime lifetime;
   };
 
@@ -183,12 +191,18 @@ class Service final : public StorageService {
     const Callback destroy_operation = [this, operation_id] {
       network_loop_.post([this, operation_id] { operations_.erase(operation_id); });
     };
-    auto handle = std::make_unique<OperationHandle<Outcome>>();
+    auto handle = std::make_unique<OperationHandle<Outcome>>(worker_loop_);
     handle->cancel = destroy_operation;
     handle->on_done = std::move(on_done);
     auto deliver = guard_callback(handle->lifetime, [&target = *handle](Outcome& outcome) {
       target.cancel = [] {};
-      std::exchange(target.on_done, nullptr)(std::move(outcome));
+      target.complete_operation(std::move(outcome));
+    });
+    // The network thread reads from the disk, so a hung disk also stops the operation's own timeouts.
+    handle->disk_timer.start_periodic(options_.disk_probe_interval, [this, &target = *handle] {
+      if (!watchdog_->is_disk_hung()) return;
+      target.complete_operation(
+          Outcome{make_error(ErrorCode::kUnavailable, "the disk of worker {} hangs", options_.worker_id)});
     });
     std::function<void(Outcome)> post_outcome = [this, destroy_operation, deliver](Outcome outcome) {
       worker_loop_.post(
