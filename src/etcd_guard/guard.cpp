@@ -11,6 +11,7 @@
 #include "etcd_guard/backup.h"
 #include "etcd_guard/etcd_command.h"
 #include "etcd_guard/installation_check.h"
+#include "etcd_guard/member_comparison.h"
 #include "etcd_guard/membership.h"
 #include "etcd_guard/status_service.h"
 #include "etcd_guard/write_ahead_log.h"
@@ -161,6 +162,9 @@ class Guard {
     for (size_t index = 0; index < statuses.size() && !status.ok(); ++index) {
       const EtcdMember& server = configuration_.members[index];
       if (is_serving(statuses[index]) && commit_empty_write(configuration_, server).ok()) {
+        // A new member copies one of the others, which would then outvote the third.
+        if (status_.position.is_empty() && std::ranges::count_if(statuses, is_serving) > 1)
+          LOCKSTEP_RETURN_IF_ERROR(compare_peers(configuration_));
         const bool needs_replacement =
             status_.position.is_empty() || has_marker(configuration_, kReplacementMarkerName);
         status = needs_replacement ? replace_member(server) : Status();
@@ -183,6 +187,7 @@ class Guard {
   /// Returns success when etcd has exited or a requested replacement can begin.
   Status supervise(const ProcessHandle& etcd) {
     bool is_ready = false;
+    std::jthread comparison_thread;
     while (!etcd.wait_for_exit({})) {
       has_stopped_for_replacement_ = has_marker(configuration_, kReplacementMarkerName) &&
                                      check_peers_serving(configuration_, context_).ok();
@@ -195,6 +200,9 @@ class Guard {
         }
         status_.is_bootstrapping = false;
         set_state(MemberState::kServing);
+        if (configuration_.members.size() > 1)
+          comparison_thread =
+              std::jthread([this](const std::stop_token& token) { replace_if_corrupt(token); });
       }
       if (is_serving(status_) && !is_ready && complete_recovery_request()) {
         is_ready = true;
@@ -204,6 +212,14 @@ class Guard {
           wait_for_signal(is_serving(status_) ? kServingPollInterval : kStartingPollInterval));
     }
     return {};
+  }
+
+  /// Runs on its own thread.
+  void replace_if_corrupt(const std::stop_token& stop_token) const {
+    if (!wait_for_corruption(configuration_, stop_token)) return;
+    log_warning("etcd member is corrupt: member={}", configuration_.get_own_member().name);
+    if (const Status status = create_marker(configuration_, kReplacementMarkerName); !status.ok())
+      log_warning("replacement request failed: reason={:?}", status.message());
   }
 
   /// Returns whether no request is outstanding. During a NOSPACE alarm, it fails until `etcd reclaim` has
@@ -306,6 +322,7 @@ Status request_replacement(const EtcdConfiguration& configuration, Duration time
   const Status status = query_member_status(context, own_member) ? check_peers_serving(configuration, context)
                                                                  : make_stopped_member_error(own_member);
   LOCKSTEP_RETURN_IF_ERROR(status.with_context("cannot replace " + own_member.name));
+  LOCKSTEP_RETURN_IF_ERROR(compare_peers(configuration).with_context("cannot replace " + own_member.name));
   LOCKSTEP_RETURN_IF_ERROR(create_marker(configuration, kReplacementMarkerName));
   for (const TimePoint deadline = Clock::now() + timeout; Clock::now() < deadline;) {
     if (!has_marker(configuration, kReplacementMarkerName) &&

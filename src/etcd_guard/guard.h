@@ -16,7 +16,7 @@ Status bootstrap_member(const EtcdConfiguration& configuration);
 Status run_member(const EtcdConfiguration& configuration, bool forces_new_cluster);
 
 /// Makes the running guard on this machine discard the member's data and rejoin, and waits until it serves.
-/// Returns kFailedPrecondition unless all other members are serving.
+/// Returns kFailedPrecondition unless all other members are serving, and kDataLoss if their data differ.
 Status request_replacement(const EtcdConfiguration& configuration, Duration timeout);
 
 }  // namespace lockstep::etcd_guard

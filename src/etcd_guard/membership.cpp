@@ -13,23 +13,11 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr Duration kRequestTimeout = std::chrono::seconds(3);
 constexpr Duration kMaintenanceTimeout = std::chrono::minutes(10);
-
-Result<std::unique_ptr<etcd::MemberConnection>> connect_to_member(const EtcdConfiguration& configuration,
-                                                                  const EtcdMember& server,
-                                                                  Duration timeout = kRequestTimeout) {
-  const EtcdOptions options{.endpoints = {{server.client_endpoint.host, server.client_endpoint.port}},
-                            .authority_file = configuration.credentials.ca_file,
-                            .certificate_file = configuration.credentials.certificate_file,
-                            .key_file = configuration.credentials.private_key_file};
-  return etcd::MemberConnection::create(options, 0, timeout);
-}
 
 Result<std::string> replace_member(etcd::MemberConnection& connection, const EtcdMember& own_member) {
   const std::string own_url = format_url(own_member.peer_endpoint);
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::string listing,
-                            connection.send_request("/v3/cluster/member/list", "{}"));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string listing, connection.send_request(etcd::kMemberListPath, "{}"));
   const Json old_members = Json::parse(listing).at("members");
   for (const Json& member : old_members) {
     // A member has no name until its first start.
@@ -73,6 +61,16 @@ Status make_response_error(const EtcdMember& server, const Json::exception& erro
 }
 
 }  // namespace
+
+Result<std::unique_ptr<etcd::MemberConnection>> connect_to_member(const EtcdConfiguration& configuration,
+                                                                  const EtcdMember& server,
+                                                                  Duration timeout) {
+  const EtcdOptions options{.endpoints = {{server.client_endpoint.host, server.client_endpoint.port}},
+                            .authority_file = configuration.credentials.ca_file,
+                            .certificate_file = configuration.credentials.certificate_file,
+                            .key_file = configuration.credentials.private_key_file};
+  return etcd::MemberConnection::create(options, 0, timeout);
+}
 
 Status commit_empty_write(const EtcdConfiguration& configuration, const EtcdMember& server) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto connection, connect_to_member(configuration, server));

@@ -2,8 +2,15 @@
 #pragma once
 
 #include "cluster/etcd_configuration.h"
+#include "metadata/etcd_connection.h"
 
 namespace lockstep::etcd_guard {
+
+inline constexpr Duration kRequestTimeout = std::chrono::seconds(3);
+
+Result<std::unique_ptr<etcd::MemberConnection>> connect_to_member(const EtcdConfiguration& configuration,
+                                                                  const EtcdMember& server,
+                                                                  Duration timeout = kRequestTimeout);
 
 /// Returns once `server` has applied a new log entry, which changes no key.
 Status commit_empty_write(const EtcdConfiguration& configuration, const EtcdMember& server);

@@ -10,6 +10,8 @@ namespace {
 
 using Json = nlohmann::json;
 
+constexpr size_t kTargetPageSizeBytes = size_t{3} << 20;
+
 std::string encode_base64(std::string_view bytes) {
   // EVP_EncodeBlock also writes a terminating null character.
   std::string text(4 * ((bytes.size() + 2) / 3) + 1, '\0');
@@ -77,7 +79,7 @@ auto decode_response(const std::string& body, Decode decode) -> Result<decltype(
 
 }  // namespace
 
-std::string encode_transaction(const Transaction& transaction) {
+std::string encode_transaction(const Transaction& transaction, Revision read_revision) {
   Json json = Json::object();
   for (const Comparison& comparison : transaction.comparisons)
     json["compare"].push_back(encode_comparison(comparison));
@@ -91,8 +93,11 @@ std::string encode_transaction(const Transaction& transaction) {
     if (operation.is_prefix) request["range_end"] = encode_base64(compute_range_end(operation.key));
   }
   for (const std::string& key : transaction.reads) {
-    for (const char* branch : {"success", "failure"})
-      json[branch].emplace_back()["request_range"]["key"] = encode_base64(key);
+    for (const char* branch : {"success", "failure"}) {
+      Json& request = json[branch].emplace_back()["request_range"];
+      request["key"] = encode_base64(key);
+      if (read_revision != 0) request["revision"] = std::to_string(read_revision);
+    }
   }
   return json.dump();
 }
@@ -121,14 +126,17 @@ std::string encode_range_request(const RangeRequest& request) {
 }
 
 Result<RangePage> decode_range_page(const std::string& body) {
-  return decode_response(body, [](const Json& json) {
+  return decode_response(body, [&](const Json& json) {
     return RangePage{decode_integer(json.at("header"), "revision"), decode_entries(json),
-                     json.value("more", false)};
+                     json.value("more", false), body.size()};
   });
 }
 
-bool advance_range_request(RangeRequest& request, const RangePage& page, std::string_view prefix) {
+bool advance_range_request(RangeRequest& request, const RangePage& page, std::string_view prefix,
+                           uint32_t maximum_key_count) {
   if (page.has_more) {
+    request.key_limit = std::clamp<size_t>(request.key_limit * kTargetPageSizeBytes / page.encoded_size_bytes,
+                                           1, std::min(2 * request.key_limit, maximum_key_count));
     const std::string& last_key = page.entries.back().key;
     request.prefix.assign(last_key.begin(), std::ranges::mismatch(last_key, page.entries.front().key).in1);
     request.first_key = last_key + '\0';
@@ -138,6 +146,18 @@ bool advance_range_request(RangeRequest& request, const RangePage& page, std::st
   if (request.first_key.size() <= prefix.size() || request.first_key == compute_range_end("")) return false;
   request.prefix.assign(request.first_key, 0, request.first_key.size() - 1);
   return true;
+}
+
+bool is_future_revision_error(const Status& status) {
+  return status.message().find("is a future revision") != std::string::npos;
+}
+
+bool is_response_size_error(const Status& status) {
+  return status.message().find("larger than max") != std::string::npos;
+}
+
+Result<size_t> decode_member_count(const std::string& body) {
+  return decode_response(body, [](const Json& json) { return json.at("members").size(); });
 }
 
 Result<MemberStatus> decode_member_status(const std::string& body) {

@@ -1,8 +1,12 @@
 // A member forwards a write to its Raft leader. If that leader has failed, the write is dropped and etcd
 // answers only after 7 s. The store therefore polls every member's status, sends requests to the Raft leader,
 // and abandons a request as soon as the term changes or only other members answer.
+//
+// Raft replicates requests, but each member evaluates their comparisons on its own database, which has no
+// checksums. The store therefore returns the reads of a transaction only if a second member confirms them.
 #include "metadata/etcd_store.h"
 
+#include <algorithm>
 #include <atomic>
 #include <condition_variable>
 #include <deque>
@@ -22,9 +26,11 @@ constexpr Duration kStatusInterval = std::chrono::milliseconds(200);
 constexpr Duration kStatusIntervalWithoutLeader = std::chrono::milliseconds(25);
 constexpr Duration kStatusTimeout = std::chrono::milliseconds(1500);
 
-// etcd limits a page only by its number of keys, which therefore follows the size of the previous page.
-constexpr uint32_t kFirstPageKeyCount = 16;
-constexpr size_t kTargetPageSizeBytes = size_t{3} << 20;
+/// After this time, which doubles with each attempt, the store asks the other member for a confirmation.
+constexpr Duration kFirstConfirmationTimeout = std::chrono::milliseconds(200);
+/// How long other members get the requests after one has returned a result that they contradict.
+constexpr Duration kSuspicionDuration = std::chrono::seconds(10);
+
 constexpr int kMaximumPageFailureCount = 5;
 
 /// The member that gets the requests.
@@ -32,17 +38,20 @@ struct Route {
   size_t member_index = 0;
   uint64_t term = 0;
   bool is_leader = false;
+  TimePoint interruption_time = TimePoint::max();  ///< Of a request in progress.
 };
 
 struct Member {
   std::unique_ptr<MemberConnection> status_connection;
   Result<etcd::MemberStatus> status = Status(ErrorCode::kUnavailable, "no response yet");
+  TimePoint suspicion_end_time = TimePoint::min();
 };
 
 /// The state of one thread that executes requests.
 struct Channel {
   std::vector<std::unique_ptr<MemberConnection>> connections;  ///< By member index.
   std::optional<Route> active_route;
+  size_t last_member_index = 0;  ///< Of the latest request.
 };
 
 /// Executes a request on a channel, and returns the function that delivers its result.
@@ -162,7 +171,84 @@ class EtcdStore final : public MetadataStore {
     Result<TransactionResult> result =
         body.ok() ? etcd::decode_transaction_result(*body, transaction.reads.size()) : body.status();
     if (!result.ok()) return {.outcome = TransactionOutcome::kUnknown, .error = result.status()};
+    if (members_.size() > 1 && !transaction.reads.empty()) {
+      if (Status status = confirm_result(channel, transaction, *result); !status.ok())
+        return {.outcome = TransactionOutcome::kUnknown, .error = std::move(status)};
+    }
     return *std::move(result);
+  }
+
+  /// Succeeds if another member than the one that has returned `result` has its reads at its revision.
+  Status confirm_result(Channel& channel, const Transaction& transaction, const TransactionResult& result) {
+    const size_t source_index = channel.last_member_index;
+    const TimePoint deadline = Clock::now() + options_.request_timeout;
+    if (is_only_member(channel, source_index, deadline)) return {};
+    const bool is_read_only = transaction.puts.empty() && transaction.deletes.empty();
+    Transaction confirmation{.reads = transaction.reads};
+    if (is_read_only) confirmation.comparisons = transaction.comparisons;
+    const std::string request = etcd::encode_transaction(confirmation, result.revision);
+
+    bool is_contradicted = false;
+    std::deque<size_t> indices = list_confirming_members(source_index);
+    for (Duration timeout = kFirstConfirmationTimeout; !indices.empty() && Clock::now() < deadline;
+         timeout *= 2) {
+      const size_t index = indices.front();
+      indices.pop_front();
+      const TimePoint interruption_time = indices.empty() ? deadline : Clock::now() + timeout;
+      const Result<std::string> body =
+          send_request(channel, etcd::kTransactionPath, request, deadline, index, interruption_time);
+      const Result<TransactionResult> answer =
+          body.ok() ? etcd::decode_transaction_result(*body, transaction.reads.size()) : body.status();
+      if (answer.ok() && answer->reads == result.reads &&
+          (!is_read_only || answer->outcome == result.outcome)) {
+        confirming_member_index_ = index;
+        return {};
+      }
+      if (answer.ok() || etcd::is_future_revision_error(answer.status())) {
+        is_contradicted = true;
+      } else if (Clock::now() >= interruption_time) {
+        indices.push_back(index);
+      }
+    }
+    if (is_contradicted) suspect_member(source_index);
+    return make_error(ErrorCode::kUnavailable, "no second etcd member confirms the result at revision {}",
+                      result.revision);
+  }
+
+  /// After --force-new-cluster, one member is the whole cluster until the others join it.
+  bool is_only_member(Channel& channel, size_t member_index, TimePoint deadline) {
+    {
+      const std::scoped_lock lock(mutex_);
+      if (std::ranges::count_if(members_, [](const Member& member) { return member.status.ok(); }) > 1)
+        return false;
+    }
+    const Result<std::string> body =
+        send_request(channel, etcd::kMemberListPath, "{}", deadline, member_index);
+    const Result<size_t> member_count = body.ok() ? etcd::decode_member_count(*body) : body.status();
+    return member_count.ok() && *member_count == 1;
+  }
+
+  /// Returns the members other than `source_index`, beginning with the one that is most likely to answer.
+  std::deque<size_t> list_confirming_members(size_t source_index) {
+    const std::scoped_lock lock(mutex_);
+    std::deque<size_t> indices;
+    for (size_t index = 0; index < members_.size(); ++index) {
+      if (index != source_index) indices.push_back(index);
+    }
+    std::ranges::sort(indices, std::greater(),
+                      [&, preferred = confirming_member_index_.load()](size_t index) {
+                        return std::pair(members_[index].status.ok(), index == preferred);
+                      });
+    return indices;
+  }
+
+  void suspect_member(size_t member_index) {
+    const EtcdEndpoint& endpoint = options_.endpoints[member_index];
+    log_warning("etcd result is contradicted by another member: etcd_member={}:{}", endpoint.host,
+                endpoint.port);
+    const std::scoped_lock lock(mutex_);
+    members_[member_index].suspicion_end_time = Clock::now() + kSuspicionDuration;
+    update_route();
   }
 
   /// With an `attempt_index`, it implements read_constant_prefix.
@@ -177,13 +263,11 @@ class EtcdStore final : public MetadataStore {
     MetadataSnapshot snapshot;
     etcd::RangeRequest request{.prefix = prefix,
                                .first_key = prefix,
-                               .key_limit = std::min(kFirstPageKeyCount, options_.page_key_count)};
+                               .key_limit = std::min(etcd::kFirstPageKeyCount, options_.page_key_count)};
     for (int failure_count = 0;;) {
       const Result<std::string> body = send_request(
           channel, etcd::kRangePath, etcd::encode_range_request(request), deadline, member_index);
-      // Before etcd 3.4.17, the JSON gateway limits a response to 4 MiB.
-      const bool is_repeatable =
-          attempt_index || body.status().message().find("larger than max") != std::string::npos;
+      const bool is_repeatable = attempt_index || etcd::is_response_size_error(body.status());
       if (!body.ok() && is_repeatable && ++failure_count < kMaximumPageFailureCount) {
         request.key_limit = 1;
         continue;
@@ -196,11 +280,7 @@ class EtcdStore final : public MetadataStore {
         return make_error(ErrorCode::kDataLoss, "the keys after {:?} in etcd are corrupt", request.first_key);
       if (snapshot.revision == 0) snapshot.revision = page.current_revision;
       if (!attempt_index) request.revision = snapshot.revision;
-      if (page.has_more) {
-        request.key_limit = std::clamp<size_t>(request.key_limit * kTargetPageSizeBytes / body->size(), 1,
-                                               std::min(2 * request.key_limit, options_.page_key_count));
-      }
-      const bool has_next_page = etcd::advance_range_request(request, page, prefix);
+      const bool has_next_page = etcd::advance_range_request(request, page, prefix, options_.page_key_count);
       std::ranges::move(page.entries, std::back_inserter(snapshot.entries));
       if (!has_next_page) return snapshot;
     }
@@ -208,12 +288,15 @@ class EtcdStore final : public MetadataStore {
 
   /// `deadline` bounds the wait for a route. `member_index` replaces the member of the route.
   Result<std::string> send_request(Channel& channel, const char* path, const std::string& body,
-                                   TimePoint deadline, std::optional<size_t> member_index = std::nullopt) {
+                                   TimePoint deadline, std::optional<size_t> member_index = std::nullopt,
+                                   TimePoint interruption_time = TimePoint::max()) {
     std::unique_lock lock(mutex_);
     route_changed_.wait_until(lock, deadline, [&] { return is_stopping_ || route_; });
     if (is_stopping_ || !route_) return describe_missing_route();
     channel.active_route = route_;
     channel.active_route->member_index = member_index.value_or(route_->member_index);
+    channel.active_route->interruption_time = interruption_time;
+    channel.last_member_index = channel.active_route->member_index;
     MemberConnection& connection = *channel.connections[channel.active_route->member_index];
     lock.unlock();
     Result<std::string> response = connection.send_request(path, body);
@@ -253,18 +336,23 @@ class EtcdStore final : public MetadataStore {
 
   void update_route() {
     const bool had_route = std::exchange(route_, std::nullopt).has_value();
+    const TimePoint now = Clock::now();
+    const auto get_priority = [&](size_t index) {
+      const Member& member = members_[index];
+      return std::tuple(member.status->term, now >= member.suspicion_end_time, member.status->is_leader);
+    };
     for (size_t index = 0; index < members_.size(); ++index) {
       const Result<etcd::MemberStatus>& status = members_[index].status;
       if (!status.ok() || !status->has_leader) continue;
-      if (!route_ ||
-          std::pair(status->term, status->is_leader) > std::pair(route_->term, route_->is_leader)) {
+      if (!route_ || get_priority(index) > get_priority(route_->member_index)) {
         route_ = Route{index, status->term, status->is_leader};
       }
     }
     if (!route_) return;
     if (!had_route) route_changed_.notify_all();
     interrupt_requests_if([&](const Route& route) {
-      return route.term < route_->term || !members_[route.member_index].status.ok();
+      return route.term < route_->term || !members_[route.member_index].status.ok() ||
+             now >= route.interruption_time;
     });
   }
 
@@ -289,6 +377,7 @@ class EtcdStore final : public MetadataStore {
   std::deque<Request> requests_;
   std::optional<Route> route_;
   bool is_stopping_ = false;
+  std::atomic<size_t> confirming_member_index_ = 0;  ///< Of the latest confirmation.
   std::atomic<bool> has_space_alarm_ = false;
   std::vector<std::thread> threads_;
 };

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/checksum.h"
+#include "metadata/recovery_request.h"
 #include "metadata/transaction_writer.h"
 
 namespace lockstep {
@@ -12,8 +13,8 @@ namespace {
 
 constexpr std::array kCoveredPrefixes = {"coordinator/", "storage/"};
 /// An operator may delete the last two.
-constexpr std::array<std::string_view, 3> kExemptKeys = {kSequenceKey, "coordinator/rollback",
-                                                         "coordinator/witnesses"};
+constexpr std::array<std::string_view, 4> kExemptKeys = {kSequenceKey, kRecoveryRequestKey,
+                                                         "coordinator/rollback", "coordinator/witnesses"};
 
 bool is_covered(std::string_view key) {
   return std::ranges::any_of(kCoveredPrefixes, [&](const char* prefix) { return key.starts_with(prefix); }) &&
@@ -67,6 +68,20 @@ Status verify_snapshot(const MetadataSnapshot& snapshot) {
   return make_error(ErrorCode::kDataLoss,
                     "the records in etcd are corrupt: they have{}, but the key {} is {:?}",
                     format_digest(sum), kSequenceKey, sequence->value);
+}
+
+Transaction make_exempt_key_read() { return {.reads = {kExemptKeys.begin(), kExemptKeys.end()}}; }
+
+Status verify_exempt_keys(const MetadataSnapshot& snapshot, const TransactionResult& result) {
+  LOCKSTEP_RETURN_IF_ERROR(result.error);
+  for (size_t index = 0; index < kExemptKeys.size(); ++index) {
+    const auto entry = std::ranges::find(snapshot.entries, kExemptKeys[index], &MetadataEntry::key);
+    if (entry == snapshot.entries.end() ? !result.reads.at(index) : *entry == result.reads.at(index))
+      continue;
+    return make_error(ErrorCode::kDataLoss, "the key {} differs between two reads of etcd",
+                      kExemptKeys[index]);
+  }
+  return {};
 }
 
 }  // namespace lockstep

@@ -26,4 +26,9 @@ class MetadataDigest {
 /// Returns kDataLoss unless `snapshot` has exactly the keys and values that the last leader has left.
 Status verify_snapshot(const MetadataSnapshot& snapshot);
 
+/// Returns a transaction that reads the keys of a leader's snapshot that the digest does not cover.
+Transaction make_exempt_key_read();
+/// Fails unless `snapshot` has the entries in the `result` of make_exempt_key_read, with their revisions.
+Status verify_exempt_keys(const MetadataSnapshot& snapshot, const TransactionResult& result);
+
 }  // namespace lockstep

@@ -19,7 +19,8 @@ class MetadataStore {
 
   virtual ~MetadataStore() = default;
 
-  /// Executes `transaction` at most once.
+  /// Executes `transaction` at most once. A replicated store returns only reads on which two members agree,
+  /// so a transaction whose outcome must survive a corrupt member reads a key that it puts.
   virtual void execute_transaction(Transaction transaction, TransactionCallback callback) = 0;
 
   /// Reads all keys that start with the nonempty `prefix`, at one revision that includes every transaction

@@ -78,8 +78,7 @@ void ElectionDriver::read_snapshot(Revision epoch, size_t prefix_index, Metadata
   if (prefix_index == kSnapshotPrefixes.size()) {
     const Status status = verify_snapshot(snapshot);
     if (!status.ok() && ++corrupt_read_count_ < kMaximumCorruptReadCount) return repeat_read(epoch, status);
-    callbacks_.on_elected(epoch, std::move(snapshot));
-    return;
+    return confirm_snapshot(epoch, std::move(snapshot));
   }
   auto on_read = [this, epoch, prefix_index,
                   snapshot = std::move(snapshot)](Result<MetadataSnapshot> part) mutable {
@@ -91,6 +90,16 @@ void ElectionDriver::read_snapshot(Revision epoch, size_t prefix_index, Metadata
   };
   store_.read_constant_prefix(std::string(kSnapshotPrefixes[prefix_index]), failed_read_count_,
                               std::move(on_read));
+}
+
+void ElectionDriver::confirm_snapshot(Revision epoch, MetadataSnapshot snapshot) {
+  auto on_result = [this, epoch, snapshot = std::move(snapshot)](const TransactionResult& result) mutable {
+    if (election_.get_epoch() != epoch) return;
+    if (const Status status = verify_exempt_keys(snapshot, result); !status.ok())
+      return repeat_read(epoch, status);
+    callbacks_.on_elected(epoch, std::move(snapshot));
+  };
+  store_.execute_transaction(make_exempt_key_read(), std::move(on_result));
 }
 
 void ElectionDriver::repeat_read(Revision epoch, const Status& error) {

@@ -30,6 +30,8 @@ class ElectionDriver {
   void poll_election();
   void handle_result(const TransactionResult& result);
   void read_snapshot(Revision epoch, size_t prefix_index, MetadataSnapshot snapshot);
+  /// A snapshot comes from one etcd member, whereas two confirm the reads of a transaction.
+  void confirm_snapshot(Revision epoch, MetadataSnapshot snapshot);
   void repeat_read(Revision epoch, const Status& error);
 
   MetadataStore& store_;
