@@ -3,8 +3,12 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <csignal>
+
 #include "common/file.h"
 #include "common/file_descriptor.h"
+#include "etcd_guard/backup_verification.h"
+#include "etcd_guard/guard.h"
 #include "etcd_guard/installation_check.h"
 #include "etcd_guard/write_ahead_log.h"
 
@@ -12,6 +16,8 @@ namespace lockstep::etcd_guard {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr Duration kSynchronizationTimeout = std::chrono::minutes(5);
 
 /// Throws fs::filesystem_error.
 Status replace_backup(const EtcdConfiguration& configuration, LogPosition position,
@@ -29,6 +35,12 @@ Status replace_backup(const EtcdConfiguration& configuration, LogPosition positi
     return make_error(ErrorCode::kAborted, "{} changed during the backup",
                       configuration.data_directory.string());
   }
+  if (const Status status = verify_backup(configuration, incomplete, directory / "member.trial");
+      !status.ok()) {
+    fs::remove_all(incomplete);
+    return status.with_context(fmt::format("{} is unchanged, because the copy of {} cannot be restored",
+                                           directory.string(), configuration.data_directory.string()));
+  }
   if (fs::exists(current)) {
     fs::remove_all(previous);
     fs::rename(current, previous);
@@ -45,6 +57,12 @@ Status back_up_member(const EtcdConfiguration& configuration, const fs::path& ba
   const fs::path& data_directory = configuration.data_directory;
   LOCKSTEP_RETURN_IF_ERROR(
       wait_for_free_ports(configuration).with_context("stop the member before its backup"));
+  clear_inherited_environment();
+  std::signal(SIGPIPE, SIG_IGN);
+  if (configuration.members.size() > 1) {
+    LOCKSTEP_RETURN_IF_ERROR(synchronize_member(configuration, kSynchronizationTimeout)
+                                 .with_context("cannot bring the member up to date for its backup"));
+  }
   LOCKSTEP_ASSIGN_OR_RETURN(const LogPosition position, read_log_position(data_directory));
   if (position.is_empty())
     return make_error(ErrorCode::kNotFound, "{} holds no etcd data", data_directory.string());

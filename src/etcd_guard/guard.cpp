@@ -1,5 +1,6 @@
 #include "etcd_guard/guard.h"
 
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -89,18 +90,20 @@ Status archive_member_data(const fs::path& data_directory) {
 class Guard {
  public:
   Guard(const EtcdConfiguration& configuration, EtcdProgram program, const TlsContext& context,
-        LogPosition position)
+        LogPosition position, std::optional<TimePoint> synchronization_deadline)
       : configuration_(configuration),
         program_(std::move(program)),
         context_(context),
         status_{.is_bootstrapping = has_marker(configuration, kBootstrapMarkerName), .position = position},
-        server_(context, status_) {
+        server_(context, status_),
+        synchronization_deadline_(synchronization_deadline) {
     ::sigemptyset(&signals_);
     for (const int signal_number : {SIGTERM, SIGINT, SIGCHLD, SIGPIPE}) ::sigaddset(&signals_, signal_number);
     ::sigprocmask(SIG_BLOCK, &signals_, nullptr);
   }
 
-  /// Returns kCancelled after SIGTERM or SIGINT.
+  /// Returns kCancelled after SIGTERM or SIGINT. With a `synchronization_deadline`, it returns success once
+  /// the member is synchronized.
   Status run(bool forces_new_cluster) {
     const EtcdMember& member = configuration_.get_own_member();
     LOCKSTEP_RETURN_IF_ERROR(
@@ -121,7 +124,7 @@ class Guard {
       etcd.send_signal(SIGTERM);
       if (!etcd.wait_for_exit(kShutdownTimeout)) etcd.send_signal(SIGKILL);
       const int wait_status = etcd.reap();
-      LOCKSTEP_RETURN_IF_ERROR(status);
+      if (!status.ok() || is_synchronized_) return status;
       LOCKSTEP_RETURN_IF_ERROR(handle_exit(wait_status));
       set_state(MemberState::kWaiting);
     }
@@ -134,6 +137,10 @@ class Guard {
   }
 
   Status wait_for_signal(milliseconds timeout) {
+    if (synchronization_deadline_ && Clock::now() >= *synchronization_deadline_) {
+      return make_error(ErrorCode::kDeadlineExceeded, "{} has not become equal to another member",
+                        configuration_.get_own_member().name);
+    }
     const timespec duration{.tv_nsec = std::chrono::nanoseconds(timeout).count()};
     const int signal_number = ::sigtimedwait(&signals_, nullptr, &duration);
     if (signal_number != SIGTERM && signal_number != SIGINT) return {};
@@ -184,7 +191,8 @@ class Guard {
     return remove_marker(configuration_, kReplacementMarkerName);
   }
 
-  /// Returns success when etcd has exited or a requested replacement can begin.
+  /// Returns success when etcd has exited, a requested replacement can begin, or the synchronization is
+  /// complete.
   Status supervise(const ProcessHandle& etcd) {
     bool is_ready = false;
     std::jthread comparison_thread;
@@ -204,6 +212,9 @@ class Guard {
           comparison_thread =
               std::jthread([this](const std::stop_token& token) { replace_if_corrupt(token); });
       }
+      is_synchronized_ =
+          synchronization_deadline_ && is_serving(status_) && find_equal_peer(configuration_).ok();
+      if (is_synchronized_) break;
       if (is_serving(status_) && !is_ready && complete_recovery_request()) {
         is_ready = true;
         log_info("etcd member is serving: member={}", configuration_.get_own_member().name);
@@ -266,6 +277,8 @@ class Guard {
   TlsContext context_;
   MemberStatus status_;
   StatusServer server_;
+  const std::optional<TimePoint> synchronization_deadline_;
+  bool is_synchronized_ = false;
   sigset_t signals_;
   std::optional<std::string> joined_cluster_;
   bool has_failed_to_start_ = false;
@@ -273,16 +286,8 @@ class Guard {
   bool needs_recovery_request_ = false;
 };
 
-}  // namespace
-
-Status bootstrap_member(const EtcdConfiguration& configuration) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const LogPosition position, read_log_position(configuration.data_directory));
-  if (position.is_empty()) return create_marker(configuration, kBootstrapMarkerName);
-  return make_error(ErrorCode::kAlreadyExists, "{} already holds a member's data",
-                    configuration.data_directory.string());
-}
-
-Status run_member(const EtcdConfiguration& configuration, bool forces_new_cluster) {
+Status run_guard(const EtcdConfiguration& configuration, bool forces_new_cluster,
+                 std::optional<TimePoint> synchronization_deadline) {
   clear_inherited_environment();
   LOCKSTEP_ASSIGN_OR_RETURN(const TlsContext context, TlsContext::load(configuration.credentials));
   LOCKSTEP_RETURN_IF_ERROR(wait_for_free_ports(configuration));
@@ -309,8 +314,39 @@ Status run_member(const EtcdConfiguration& configuration, bool forces_new_cluste
   // Any other member is compared with the version of its running peers.
   if (configuration.members.size() == 1 || has_marker(configuration, kBootstrapMarkerName))
     LOCKSTEP_RETURN_IF_ERROR(check_minimum_version(program));
-  const Status status = Guard(configuration, program, context, position).run(forces_new_cluster);
+  return Guard(configuration, program, context, position, synchronization_deadline).run(forces_new_cluster);
+}
+
+}  // namespace
+
+Status bootstrap_member(const EtcdConfiguration& configuration) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const LogPosition position, read_log_position(configuration.data_directory));
+  if (position.is_empty()) return create_marker(configuration, kBootstrapMarkerName);
+  return make_error(ErrorCode::kAlreadyExists, "{} already holds a member's data",
+                    configuration.data_directory.string());
+}
+
+Status run_member(const EtcdConfiguration& configuration, bool forces_new_cluster) {
+  const Status status = run_guard(configuration, forces_new_cluster, std::nullopt);
   return status.code() == ErrorCode::kCancelled ? Status() : status;
+}
+
+Status synchronize_member(const EtcdConfiguration& configuration, Duration timeout) {
+  struct stat attributes {};
+  const fs::path& directory = configuration.data_directory;
+  if (::stat(directory.c_str(), &attributes) != 0) return make_errno_error(directory.native());
+  // etcd would create files that the owner cannot open.
+  if (attributes.st_uid != ::geteuid()) {
+    return make_error(ErrorCode::kPermissionDenied, "run the command as the owner of {}, user ID {}",
+                      directory.string(), attributes.st_uid);
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const TlsContext context, TlsContext::load(configuration.credentials));
+  LOCKSTEP_RETURN_IF_ERROR(check_peers_serving(configuration, context));
+  sigset_t signal_mask;
+  ::sigprocmask(SIG_BLOCK, nullptr, &signal_mask);
+  Status status = run_guard(configuration, /*forces_new_cluster=*/false, Clock::now() + timeout);
+  ::sigprocmask(SIG_SETMASK, &signal_mask, nullptr);
+  return status;
 }
 
 Status request_replacement(const EtcdConfiguration& configuration, Duration timeout) {

@@ -15,6 +15,10 @@ Status bootstrap_member(const EtcdConfiguration& configuration);
 /// alone with its own data, and the coordinators accept that it may lack acknowledged writes.
 Status run_member(const EtcdConfiguration& configuration, bool forces_new_cluster);
 
+/// Runs one of three members until it has every write that preceded the call and equals another member, and
+/// stops it. The other two must be serving. Call it while the process has one thread.
+Status synchronize_member(const EtcdConfiguration& configuration, Duration timeout);
+
 /// Makes the running guard on this machine discard the member's data and rejoin, and waits until it serves.
 /// Returns kFailedPrecondition unless all other members are serving, and kDataLoss if their data differ.
 Status request_replacement(const EtcdConfiguration& configuration, Duration timeout);

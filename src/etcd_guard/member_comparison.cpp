@@ -80,6 +80,12 @@ Status compare_peers(const EtcdConfiguration& configuration, const std::stop_tok
   return compare_members(configuration, get_peer(configuration, 1), get_peer(configuration, 2), stop_token);
 }
 
+Status find_equal_peer(const EtcdConfiguration& configuration) {
+  const EtcdMember& own_member = configuration.get_own_member();
+  if (compare_members(configuration, own_member, get_peer(configuration, 1)).ok()) return {};
+  return compare_members(configuration, own_member, get_peer(configuration, 2));
+}
+
 bool wait_for_corruption(const EtcdConfiguration& configuration, const std::stop_token& stop_token) {
   const auto compare_with_peer = [&](size_t offset) {
     return compare_members(configuration, configuration.get_own_member(), get_peer(configuration, offset),

@@ -62,14 +62,17 @@ Status make_response_error(const EtcdMember& server, const Json::exception& erro
 
 }  // namespace
 
+EtcdOptions make_member_options(const EtcdConfiguration& configuration, const EtcdMember& server) {
+  return {.endpoints = {{server.client_endpoint.host, server.client_endpoint.port}},
+          .authority_file = configuration.credentials.ca_file,
+          .certificate_file = configuration.credentials.certificate_file,
+          .key_file = configuration.credentials.private_key_file};
+}
+
 Result<std::unique_ptr<etcd::MemberConnection>> connect_to_member(const EtcdConfiguration& configuration,
                                                                   const EtcdMember& server,
                                                                   Duration timeout) {
-  const EtcdOptions options{.endpoints = {{server.client_endpoint.host, server.client_endpoint.port}},
-                            .authority_file = configuration.credentials.ca_file,
-                            .certificate_file = configuration.credentials.certificate_file,
-                            .key_file = configuration.credentials.private_key_file};
-  return etcd::MemberConnection::create(options, 0, timeout);
+  return etcd::MemberConnection::create(make_member_options(configuration, server), 0, timeout);
 }
 
 Status commit_empty_write(const EtcdConfiguration& configuration, const EtcdMember& server) {

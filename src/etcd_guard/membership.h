@@ -8,6 +8,7 @@ namespace lockstep::etcd_guard {
 
 inline constexpr Duration kRequestTimeout = std::chrono::seconds(3);
 
+EtcdOptions make_member_options(const EtcdConfiguration& configuration, const EtcdMember& server);
 Result<std::unique_ptr<etcd::MemberConnection>> connect_to_member(const EtcdConfiguration& configuration,
                                                                   const EtcdMember& server,
                                                                   Duration timeout = kRequestTimeout);

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstring>
 #include <set>
 
@@ -78,7 +79,8 @@ void read_records(ByteSpan file_bytes, LogEnd& end) {
   end.has_later_record = pop_record(unread_bytes, record);
 }
 
-Result<LogEnd> read_log_end(const std::filesystem::path& data_directory) {
+/// With `is_strict`, it fails if anything but zeros follows the intact records of a file.
+Result<LogEnd> read_log_end(const std::filesystem::path& data_directory, bool is_strict = false) {
   const std::filesystem::path log_directory = data_directory / "member/wal";
   std::set<std::filesystem::path> paths;
   std::error_code error;
@@ -96,6 +98,11 @@ Result<LogEnd> read_log_end(const std::filesystem::path& data_directory) {
                               MemoryMapping::map_file(file.get(), MemoryMapping::Access::kReadOnly));
     end.path = path;
     read_records(mapping.bytes(), end);
+    const auto is_zero = [](std::byte byte) { return byte == std::byte{}; };
+    if (is_strict && !std::ranges::all_of(mapping.bytes().subspan(end.offset), is_zero)) {
+      return make_error(ErrorCode::kDataLoss, "the log file {} has no intact record at offset {}",
+                        path.filename().string(), end.offset);
+    }
   }
   return end;
 }
@@ -105,6 +112,10 @@ Result<LogEnd> read_log_end(const std::filesystem::path& data_directory) {
 Result<LogPosition> read_log_position(const std::filesystem::path& data_directory) {
   LOCKSTEP_ASSIGN_OR_RETURN(const LogEnd end, read_log_end(data_directory));
   return end.position;
+}
+
+Status verify_log(const std::filesystem::path& data_directory) {
+  return read_log_end(data_directory, /*is_strict=*/true).status();
 }
 
 Status commit_all_entries(const std::filesystem::path& data_directory) {

@@ -10,6 +10,10 @@ namespace lockstep::etcd_guard {
 /// log. etcd's API reports only the commit index, and only while the member runs and can vote.
 Result<LogPosition> read_log_position(const std::filesystem::path& data_directory);
 
+/// Returns kDataLoss unless the log of a stopped member consists of intact records. etcd takes some
+/// corruption for an interrupted write, and then discards the rest of its log.
+Status verify_log(const std::filesystem::path& data_directory);
+
 /// Raises the commit index of a stopped member to its last entry. The index on disk lags behind the
 /// acknowledged writes, and etcd's --force-new-cluster discards the entries after it.
 Status commit_all_entries(const std::filesystem::path& data_directory);

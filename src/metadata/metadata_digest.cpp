@@ -11,7 +11,6 @@
 namespace lockstep {
 namespace {
 
-constexpr std::array kCoveredPrefixes = {"coordinator/", "storage/"};
 /// An operator may delete the last two.
 constexpr std::array<std::string_view, 4> kExemptKeys = {kSequenceKey, kRecoveryRequestKey,
                                                          "coordinator/rollback", "coordinator/witnesses"};

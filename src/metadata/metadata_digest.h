@@ -1,11 +1,14 @@
 // A checksum of all keys and values that a leader owns (docs/formats/records.md).
 #pragma once
 
+#include <array>
 #include <map>
 
 #include "metadata/transaction.h"
 
 namespace lockstep {
+
+inline constexpr std::array kCoveredPrefixes = {"coordinator/", "storage/"};
 
 /// The sum of one hash for each key, so that a transaction updates it in the time of its own size.
 class MetadataDigest {

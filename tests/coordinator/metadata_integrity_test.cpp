@@ -45,6 +45,13 @@ TEST_F(MetadataIntegrityTest, NewLeaderRefusesEveryChangedValueAndKey) {
   EXPECT_OK(cluster_.fail_over());
 }
 
+TEST_F(MetadataIntegrityTest, RecoveryIgnoresACorruptWitnessesRecord) {
+  cluster_.get_database().execute_transaction(
+      {.puts = {{"coordinator/witnesses", "corrupt"}, {"recovery/request", "1"}}});
+  ASSERT_OK(cluster_.fail_over());
+  EXPECT_OK(cluster_.fail_over());
+}
+
 TEST_F(MetadataIntegrityTest, IdleLeaderNoticesARollback) {
   const MemoryDatabase old_database = cluster_.get_database();
   run_job();

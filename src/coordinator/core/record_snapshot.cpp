@@ -56,6 +56,8 @@ Result<RecordSnapshot> RecordSnapshot::decode(const MetadataSnapshot& snapshot) 
     }
   }
   for (const MetadataEntry* entry : envelopes) {
+    // A recovery needs no witnesses, and no checksum shows whether a backup has their record intact.
+    if (records.recovery_request && entry->key == kWitnessesKey) continue;
     LOCKSTEP_ASSIGN_OR_RETURN(const proto::RecordEnvelope envelope, parse_envelope(*entry));
     LOCKSTEP_ASSIGN_OR_RETURN(records.bodies[entry->key], assemble_body(envelope, chunks));
     if (envelope.chunk_count() > 0) records.chunk_prefixes[entry->key] = envelope.chunk_prefix();

@@ -53,6 +53,7 @@ Status RollbackDetector::start_term(const RecordSnapshot& snapshot) {
   writer_.put_record(kTermHistoryKey, history_);
   if (snapshot.recovery_request) {
     writer_.delete_record(kRollbackKey);
+    writer_.delete_record(kWitnessesKey);
     writer_.submit_mutation({.deletes = {{std::string(kRecoveryRequestKey)}}});
   }
   writer_.call_when_durable([this] { is_term_durable_ = true; });
