@@ -5,7 +5,7 @@
 namespace lockstep {
 namespace {
 
-// Written by a takeover, whose revision is the epoch, and emptied by a resignation.
+// Written by a takeover, whose revision is the epoch, and by a resignation.
 constexpr char kLeaderKey[] = "election/leader";
 constexpr char kLeaderHeartbeatKey[] = "election/heartbeat";
 // Never read. Writing it shows that the store would also have accepted the leader's heartbeat.
@@ -17,8 +17,10 @@ Revision get_revision(const std::optional<MetadataEntry>& entry) { return entry 
 
 Comparison compare_leader_epoch(Revision epoch) { return compare_revision(kLeaderKey, epoch); }
 
-Transaction make_resignation(Revision epoch) {
-  return {.comparisons = {compare_leader_epoch(epoch)}, .puts = {{kLeaderKey, ""}}, .is_urgent = true};
+Transaction make_resignation(Revision epoch, const std::string& successor_name) {
+  return {.comparisons = {compare_leader_epoch(epoch)},
+          .puts = {{kLeaderKey, successor_name}},
+          .is_urgent = true};
 }
 
 std::optional<Transaction> LeaderElection::poll_transaction(TimePoint now) {

@@ -12,8 +12,9 @@ inline constexpr std::string_view kElectionKeyPrefix = "election/";
 /// Holds while the leader of `epoch` has no successor. Every write of a leader must include it.
 Comparison compare_leader_epoch(Revision epoch);
 
-/// Returns a transaction that lets a standby take over at once from the leader of `epoch`.
-Transaction make_resignation(Revision epoch);
+/// Returns a transaction that lets a standby take over at once from the leader of `epoch`. With a
+/// `successor_name`, the other candidates wait for that one as for a leader.
+Transaction make_resignation(Revision epoch, const std::string& successor_name = {});
 
 struct ElectionOptions {
   /// Nonempty, unique among the candidates and stable across restarts, such as the listening address. A

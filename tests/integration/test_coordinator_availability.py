@@ -86,3 +86,21 @@ def test_leader_that_no_worker_reaches_yields_to_a_standby(start_cluster):
     configuration_file.write_text(configuration)
     process = cluster.start_worker_process(1, "--slots", 1)
     wait_until(lambda: cluster.get_status()["workers"][0]["pid"] == process.pid, timeout_seconds=60)
+
+
+def test_leader_that_one_of_three_workers_cannot_reach_yields_to_the_standby_that_all_reach(start_cluster):
+    cluster = start_cluster(worker_count=3, slot_count=1, coordinator_count=3)
+    wait_until(lambda: len(cluster.get_status()["coordinators"]) == 3)
+    coordinators = cluster.get_status()["coordinators"]
+    address = next(entry["address"] for entry in coordinators if not entry["is_leader"])
+    cluster.kill_node("worker-1")
+    configuration_file = cluster.directory / "nodes/worker.toml"
+    line = f'coordinator_addresses = ["{address}"]'
+    configuration, count = re.subn(r"coordinator_addresses = [^]]*]", line, configuration_file.read_text())
+    assert count == 1
+    configuration_file.write_text(configuration)
+    process = cluster.start_worker_process(1, "--slots", 1)
+    wait_until(lambda: cluster.get_status()["workers"][0]["pid"] == process.pid, timeout_seconds=60)
+    cluster.run("run", "--ranks", 3, "--", "true")
+    logs = "".join(cluster.read_log(f"coordinator-{number}") for number in (1, 2, 3))
+    assert logs.count("more workers reach a standby") == 1

@@ -76,6 +76,14 @@ TEST_F(LeaderElectionTest, StandbyTakesOverAtOnceAfterAResignation) {
   EXPECT_FALSE(third_.get_epoch());
 }
 
+TEST_F(LeaderElectionTest, NamedSuccessorTakesOverBeforeTheOtherStandby) {
+  database_.execute_transaction(make_resignation(first_.get_epoch().value(), "third"));
+  run_candidates({&second_}, 1s);
+  EXPECT_FALSE(second_.get_epoch());
+  run_candidates({&second_, &third_}, 350ms);
+  EXPECT_TRUE(can_write(third_.get_epoch().value()));
+}
+
 TEST_F(LeaderElectionTest, RestartedLeaderTakesOverAtOnceWithNewEpoch) {
   LeaderElection restarted({"first"});
   run_candidates({&restarted}, 100ms);

@@ -14,7 +14,7 @@ class CoordinatorDirectory {
  public:
   CoordinatorDirectory(EventLoop& loop, MetadataStore& store, proto::CoordinatorInfo own_info);
 
-  void set_cut_off_worker_count(uint32_t count) { own_info_.set_cut_off_worker_count(count); }
+  void set_reachable_worker_count(uint32_t count) { own_info_.set_reachable_worker_count(count); }
   /// Adds this coordinator as the leader, and the live others.
   void describe_coordinators(proto::ClusterInfo& info) const;
   /// Returns an empty string if the coordinator at `address` is this one, is unknown or has no dashboard.

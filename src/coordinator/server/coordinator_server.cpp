@@ -60,6 +60,11 @@ class CoordinatorServer {
         election_(loop, store, configuration.advertised_endpoint.to_string(),
                   {.on_elected = std::bind_front(&CoordinatorServer::load_core, this),
                    .on_deposed = std::bind_front(&CoordinatorServer::stop_leading, this)}),
+        reachability_(loop, store, directory_,
+                      {.get_core = [this] { return driver_.get_core(); },
+                       .send_datagram = std::bind_front(&CoordinatorServer::send_datagram, this),
+                       .on_standby_preferable = std::bind_front(&ElectionDriver::resign, &election_,
+                                                                "more workers reach a standby")}),
         driver_info_timer_(loop) {}
 
   /// Returns when the loop is stopped.
@@ -71,13 +76,11 @@ class CoordinatorServer {
     LOCKSTEP_ASSIGN_OR_RETURN(const auto listener,
                               TcpListener::listen(loop_, configuration_.listen_endpoint, accept_connection));
     const auto handle_datagram = [this](const proto::Datagram& datagram) {
-      if (driver_.get_core() == nullptr) reachability_.record_probe(datagram.leader_probe());
-      return driver_.get_core() == nullptr ? std::nullopt
+      return driver_.get_core() == nullptr ? reachability_.handle_datagram(datagram)
                                            : driver_.get_core()->handle_datagram(datagram, Clock::now());
     };
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto probe_socket,
-                              DatagramSocket::open(loop_, configuration_.listen_endpoint,
-                                                   configuration_.data_key, handle_datagram));
+    LOCKSTEP_ASSIGN_OR_RETURN(probe_socket_, DatagramSocket::open(loop_, configuration_.listen_endpoint,
+                                                                  configuration_.data_key, handle_datagram));
     if (const auto& endpoint = configuration_.dashboard_endpoint) {
       LOCKSTEP_ASSIGN_OR_RETURN(dashboard_, dashboard::DashboardServer::start(loop_, *endpoint));
     }
@@ -147,6 +150,10 @@ class CoordinatorServer {
     driver_.get_core()->set_driver_info(std::move(info));
   }
 
+  void send_datagram(const proto::WorkerAddress& address, const proto::Datagram& datagram) {
+    probe_socket_->send_datagram({address.host(), static_cast<uint16_t>(address.gang_port())}, datagram);
+  }
+
   void exit_with(Status status) {
     exit_status_ = std::move(status);
     loop_.stop();
@@ -158,8 +165,8 @@ class CoordinatorServer {
   CoordinatorDirectory directory_;
   ElectionDriver election_;
   std::unique_ptr<dashboard::DashboardServer> dashboard_;
-  ReachabilityMonitor reachability_{loop_, directory_, [this] { return driver_.get_core(); },
-                                    [this] { election_.resign("more workers reach a standby"); }};
+  std::unique_ptr<DatagramSocket> probe_socket_;
+  ReachabilityMonitor reachability_;
   Timer driver_info_timer_;
   Status exit_status_;
   std::optional<Revision> loading_epoch_;

@@ -38,10 +38,10 @@ ElectionDriver::ElectionDriver(EventLoop& loop, MetadataStore& store, std::strin
   poll_election();
 }
 
-void ElectionDriver::resign(std::string_view reason) {
+void ElectionDriver::resign(std::string_view reason, const std::string& successor_name) {
   ++resignation_count_;
   if (const std::optional<Revision> epoch = election_.get_epoch())
-    store_.execute_transaction(make_resignation(*epoch), [](const TransactionResult&) {});
+    store_.execute_transaction(make_resignation(*epoch, successor_name), [](const TransactionResult&) {});
   election_ = LeaderElection(options_);
   if (poll_count_without_answer_ * kPollInterval <= kStoreTimeout)
     abstention_end_time_ =

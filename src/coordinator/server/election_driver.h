@@ -21,7 +21,7 @@ class ElectionDriver {
 
   /// Gives up the current epoch, calls on_deposed and runs for a new one. Unless the store is unreachable,
   /// it first leaves a standby the time to take over.
-  void resign(std::string_view reason);
+  void resign(std::string_view reason, const std::string& successor_name = {});
   /// Returns the candidate_name of the last leader observed, or an empty string.
   const std::string& get_leader_name() const { return election_.get_leader_name(); }
   TimePoint get_confirmation_time() const { return election_.get_confirmation_time(); }

@@ -1,44 +1,62 @@
 #include "coordinator/server/reachability_monitor.h"
 
 #include "coordinator/core/cluster_view.h"
+#include "coordinator/core/record_keys.h"
+#include "coordinator/core/record_snapshot.h"
+#include "proto/records.pb.h"
 
 namespace lockstep::coordinator {
 namespace {
 
 constexpr Duration kCheckInterval = std::chrono::milliseconds(500);
-constexpr Duration kProbeLifetime = std::chrono::milliseconds(1500);
 /// Longer than the directory shows the probes that preceded an election.
 constexpr int kRequiredCheckCount = 8;
 
 }  // namespace
 
-ReachabilityMonitor::ReachabilityMonitor(EventLoop& loop, CoordinatorDirectory& directory,
-                                         std::function<const CoordinatorCore*()> get_core,
-                                         Callback on_unreachable)
-    : directory_(directory), get_core_(std::move(get_core)), timer_(loop) {
-  timer_.start_periodic(kCheckInterval, [this, on_unreachable = std::move(on_unreachable)] {
-    std::erase_if(probe_times_,
-                  [now = Clock::now()](const auto& entry) { return now - entry.second > kProbeLifetime; });
-    directory_.set_cut_off_worker_count(probe_times_.size());
-    confirming_check_count_ = is_standby_preferable() ? confirming_check_count_ + 1 : 0;
-    if (confirming_check_count_ == kRequiredCheckCount) on_unreachable();
+ReachabilityMonitor::ReachabilityMonitor(EventLoop& loop, MetadataStore& store,
+                                         CoordinatorDirectory& directory, ReachabilityCallbacks callbacks)
+    : store_(store), directory_(directory), callbacks_(std::move(callbacks)), timer_(loop) {
+  timer_.start_periodic(kCheckInterval, [this] {
+    directory_.set_reachable_worker_count(reachability_.count_reachable_workers(Clock::now()));
+    if (callbacks_.get_core() != nullptr) return compare_with_standbys();
+    confirming_check_count_ = 0;
+    if (reachability_.count_cut_off_workers(Clock::now()) > 0) probe_live_workers();
   });
 }
 
-void ReachabilityMonitor::record_probe(const proto::Datagram::LeaderProbe& probe) {
-  if (probe.is_cut_off()) probe_times_[probe.worker_id()] = Clock::now();
+void ReachabilityMonitor::probe_live_workers() {
+  if (std::exchange(is_reading_workers_, true)) return;
+  store_.read_prefix(kWorkerKeyPrefix, [this](Result<MetadataSnapshot> snapshot) {
+    is_reading_workers_ = false;
+    const Result<RecordSnapshot> records =
+        snapshot.ok() ? RecordSnapshot::decode(*snapshot) : snapshot.status();
+    if (!records.ok()) return;
+    for (const std::string& key : records->list_keys(kWorkerKeyPrefix)) {
+      proto::WorkerRecord worker;
+      if (!records->parse_record(key, worker).ok() || worker.is_lost()) continue;
+      if (const auto probe = reachability_.make_probe(worker.address().worker_id(), Clock::now()))
+        callbacks_.send_datagram(worker.address(), *probe);
+    }
+  });
 }
 
-bool ReachabilityMonitor::is_standby_preferable() const {
-  const CoordinatorCore* core = get_core_();
-  if (core == nullptr) return false;
+void ReachabilityMonitor::compare_with_standbys() {
   proto::ClusterInfo info;
   directory_.describe_coordinators(info);
-  return std::ranges::any_of(info.coordinators(), [&](const proto::CoordinatorInfo& coordinator) {
-    return !coordinator.is_leader() && coordinator.cut_off_worker_count() > 0 &&
-           coordinator.cut_off_worker_count() >
-               core->get_view().describe_cluster().metrics().at("lockstep_live_workers");
-  });
+  const proto::CoordinatorInfo best =
+      *std::ranges::max_element(info.coordinators(), {}, [](const proto::CoordinatorInfo& coordinator) {
+        return std::pair(!coordinator.is_leader(), coordinator.reachable_worker_count());
+      });
+  uint32_t live_count = UINT32_MAX;
+  if (!best.is_leader() && best.reachable_worker_count() > 0) {
+    live_count = static_cast<uint32_t>(
+        callbacks_.get_core()->get_view().describe_cluster().metrics().at("lockstep_live_workers"));
+  }
+  confirming_check_count_ = best.reachable_worker_count() > live_count ? confirming_check_count_ + 1 : 0;
+  if (confirming_check_count_ < kRequiredCheckCount) return;
+  reachability_.record_resignation(live_count, Clock::now());
+  callbacks_.on_standby_preferable(best.address());
 }
 
 }  // namespace lockstep::coordinator

@@ -1,28 +1,39 @@
-// Finds a leader that the workers cannot reach, although they reach a standby (docs/formats/election.md).
+// Finds a standby that reaches more workers than the leader (docs/formats/election.md).
 #pragma once
 
 #include "coordinator/core/coordinator_core.h"
+#include "coordinator/core/worker_reachability.h"
 #include "coordinator/server/coordinator_directory.h"
 
 namespace lockstep::coordinator {
 
-/// A leader that hears no worker cannot tell a partition from stopped workers, but a standby hears their
-/// probes.
+struct ReachabilityCallbacks {
+  std::function<const CoordinatorCore*()> get_core;  ///< Returns nullptr on a standby.
+  std::function<void(const proto::WorkerAddress&, const proto::Datagram&)> send_datagram;
+  std::function<void(const std::string& standby_address)> on_standby_preferable;
+};
+
+/// A leader cannot tell a partition from stopped workers, but a standby hears their probes.
 class ReachabilityMonitor {
  public:
-  /// `get_core` returns nullptr on a standby.
-  ReachabilityMonitor(EventLoop& loop, CoordinatorDirectory& directory,
-                      std::function<const CoordinatorCore*()> get_core, Callback on_unreachable);
+  ReachabilityMonitor(EventLoop& loop, MetadataStore& store, CoordinatorDirectory& directory,
+                      ReachabilityCallbacks callbacks);
 
-  /// Call on a standby.
-  void record_probe(const proto::Datagram::LeaderProbe& probe);
+  /// Call on a standby. Returns the answer.
+  std::optional<proto::Datagram> handle_datagram(const proto::Datagram& datagram) {
+    return reachability_.handle_datagram(datagram, Clock::now());
+  }
 
  private:
-  bool is_standby_preferable() const;
+  /// Probes the workers that the leader has not declared lost.
+  void probe_live_workers();
+  void compare_with_standbys();
 
+  MetadataStore& store_;
   CoordinatorDirectory& directory_;
-  const std::function<const CoordinatorCore*()> get_core_;
-  std::map<uint32_t, TimePoint> probe_times_;  ///< By worker.
+  const ReachabilityCallbacks callbacks_;
+  WorkerReachability reachability_;
+  bool is_reading_workers_ = false;
   int confirming_check_count_ = 0;
   Timer timer_;
 };
