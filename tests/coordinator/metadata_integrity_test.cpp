@@ -52,6 +52,22 @@ TEST_F(MetadataIntegrityTest, RecoveryIgnoresACorruptWitnessesRecord) {
   EXPECT_OK(cluster_.fail_over());
 }
 
+TEST(MissingWitnessesRecordTest, WitnessesAreAwaitedAfterAllWorkersWereLost) {
+  ScriptedCluster cluster(/*worker_count=*/3);
+  cluster.get_database().execute_transaction({.deletes = {{"coordinator/witnesses"}}});
+  ASSERT_OK(cluster.fail_over());
+  for (uint32_t worker_id = 1; worker_id <= 3; ++worker_id) {
+    cluster.crash_worker(worker_id);
+    cluster.get_worker(worker_id).is_silent = true;
+    cluster.advance_time(20s);
+  }
+  ASSERT_OK(cluster.fail_over());
+  proto::ClientRequest request;
+  request.mutable_get_cluster();
+  EXPECT_EQ(cluster.execute_request(request)->cluster().metrics().at("lockstep_storage_deletion_suspended"),
+            1);
+}
+
 TEST_F(MetadataIntegrityTest, IdleLeaderNoticesARollback) {
   const MemoryDatabase old_database = cluster_.get_database();
   run_job();

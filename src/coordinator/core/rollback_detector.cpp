@@ -53,7 +53,6 @@ Status RollbackDetector::start_term(const RecordSnapshot& snapshot) {
   writer_.put_record(kTermHistoryKey, history_);
   if (snapshot.recovery_request) {
     writer_.delete_record(kRollbackKey);
-    writer_.delete_record(kWitnessesKey);
     writer_.submit_mutation({.deletes = {{std::string(kRecoveryRequestKey)}}});
   }
   writer_.call_when_durable([this] { is_term_durable_ = true; });
@@ -75,8 +74,12 @@ Status RollbackDetector::load_witnesses(const RecordSnapshot& snapshot) {
     if (candidate_ids_.size() <= kWitnessCount) witnesses.add_worker_ids(worker.address().worker_id());
   }
   // Release 0.1.0 wrote no record, and sent the positions to the first workers.
-  if (snapshot.bodies.contains(kWitnessesKey))
+  if (snapshot.bodies.contains(kWitnessesKey)) {
     LOCKSTEP_RETURN_IF_ERROR(snapshot.parse_record(kWitnessesKey, witnesses));
+  } else if (!witnesses.worker_ids().empty() || snapshot.recovery_request) {
+    // A successor could not derive the same list once these workers are lost.
+    writer_.put_record(kWitnessesKey, witnesses);
+  }
   for (const uint32_t worker_id : witnesses.worker_ids()) witness_ids_.insert({worker_id});
   if (witness_ids_.empty() || snapshot.recovery_request) return {};
   awaited_witness_ids_ = witness_ids_;
