@@ -175,6 +175,10 @@ class Guard {
         const bool needs_replacement =
             status_.position.is_empty() || has_marker(configuration_, kReplacementMarkerName);
         status = needs_replacement ? replace_member(server) : Status();
+      } else if (status_.position.is_empty() && statuses[index] &&
+                 statuses[index]->state != MemberState::kWaiting) {
+        joined_cluster_ = find_interrupted_join(configuration_, server);
+        if (joined_cluster_) return archive_member_data(configuration_.data_directory);
       }
     }
     return status;

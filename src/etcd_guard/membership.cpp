@@ -15,6 +15,16 @@ using Json = nlohmann::json;
 
 constexpr Duration kMaintenanceTimeout = std::chrono::minutes(10);
 
+std::string format_initial_cluster(const Json& members, const EtcdMember& own_member) {
+  const std::string own_url = format_url(own_member.peer_endpoint);
+  std::string initial_cluster = fmt::format("{}={}", own_member.name, own_url);
+  for (const Json& member : members) {
+    const std::string url = member.at("peerURLs").at(0);
+    if (url != own_url) initial_cluster += fmt::format(",{}={}", member.value("name", "unstarted"), url);
+  }
+  return initial_cluster;
+}
+
 Result<std::string> replace_member(etcd::MemberConnection& connection, const EtcdMember& own_member) {
   const std::string own_url = format_url(own_member.peer_endpoint);
   LOCKSTEP_ASSIGN_OR_RETURN(const std::string listing, connection.send_request(etcd::kMemberListPath, "{}"));
@@ -28,13 +38,7 @@ Result<std::string> replace_member(etcd::MemberConnection& connection, const Etc
   LOCKSTEP_ASSIGN_OR_RETURN(
       const std::string response,
       connection.send_request("/v3/cluster/member/add", Json{{"peerURLs", Json::array({own_url})}}.dump()));
-  const Json new_members = Json::parse(response).at("members");
-  std::string initial_cluster = fmt::format("{}={}", own_member.name, own_url);
-  for (const Json& member : new_members) {
-    const std::string url = member.at("peerURLs").at(0);
-    if (url != own_url) initial_cluster += fmt::format(",{}={}", member.value("name", "unstarted"), url);
-  }
-  return initial_cluster;
+  return format_initial_cluster(Json::parse(response).at("members"), own_member);
 }
 
 Status compact_revisions(etcd::MemberConnection& connection) {
@@ -107,6 +111,27 @@ Result<std::string> replace_own_member(const EtcdConfiguration& configuration, c
     return replace_member(*connection, configuration.get_own_member());
   } catch (const Json::exception& error) {
     return make_response_error(server, error);
+  }
+}
+
+std::optional<std::string> find_interrupted_join(const EtcdConfiguration& configuration,
+                                                 const EtcdMember& server) {
+  // A member that has started without a quorum answers only on its peer port.
+  const auto connection = connect_to_member(configuration, {.client_endpoint = server.peer_endpoint});
+  const Result<std::string> listing =
+      connection.ok() ? (*connection)->send_request("/members", "") : connection.status();
+  if (!listing.ok()) return std::nullopt;
+  const EtcdMember& own_member = configuration.get_own_member();
+  const auto is_unstarted_own_member = [&](const Json& member) {
+    return member.value("name", "").empty() &&
+           member.at("peerURLs").at(0) == format_url(own_member.peer_endpoint);
+  };
+  try {
+    const Json members = Json::parse(*listing);
+    if (members.size() != 2 || std::ranges::none_of(members, is_unstarted_own_member)) return std::nullopt;
+    return format_initial_cluster(members, own_member);
+  } catch (const Json::exception&) {
+    return std::nullopt;
   }
 }
 

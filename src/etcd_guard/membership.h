@@ -26,6 +26,11 @@ Result<std::string> query_member_version(const EtcdConfiguration& configuration,
 /// Returns the value for its --initial-cluster. Can be repeated after a failure at any step.
 Result<std::string> replace_own_member(const EtcdConfiguration& configuration, const EtcdMember& server);
 
+/// Returns the result of an interrupted replace_own_member, if `server` and the own member, which has never
+/// started, are the only members. They have no quorum with which to repeat the replacement.
+std::optional<std::string> find_interrupted_join(const EtcdConfiguration& configuration,
+                                                 const EtcdMember& server);
+
 /// Discards old revisions, defragments every member and clears their NOSPACE alarms.
 Status reclaim_space(const EtcdConfiguration& configuration);
 

@@ -42,7 +42,8 @@ MemberConnection::MemberConnection(const EtcdOptions& options, size_t member_ind
 MemberConnection::~MemberConnection() = default;
 
 Result<std::string> MemberConnection::send_request(const char* path, const std::string& body) {
-  httplib::Result response = client_->Post(path, body, "application/json");
+  httplib::Result response =
+      body.empty() ? client_->Get(path) : client_->Post(path, body, "application/json");
   if (!response) {
     return make_error(ErrorCode::kUnavailable, "request to etcd member {} failed: {}", address_,
                       httplib::to_string(response.error()));

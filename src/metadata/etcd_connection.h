@@ -20,6 +20,7 @@ class MemberConnection {
   ~MemberConnection();
 
   /// Blocks, and returns the body of the response. Sends the request at most once. Not thread-safe.
+  /// An empty `body` makes it a GET request.
   Result<std::string> send_request(const char* path, const std::string& body);
   /// Thread-safe. Makes the request in progress fail. The next request reconnects.
   void interrupt_request();

@@ -224,6 +224,30 @@ def test_override_recovers_from_the_loss_of_two_disks(cluster):
     assert_all_members_have_the_key(etcd)
 
 
+@pytest.mark.parametrize("restarts_survivor", [False, True])
+def test_member_that_crashed_while_it_joined_the_survivor_joins_later(
+    cluster, monkeypatch, tmp_path, restarts_survivor
+):
+    etcd = EtcdClient(cluster.directory)
+    wait_until(lambda: etcd.put_key(1, KEY))
+    cluster.stop()
+    for number in (2, 3):
+        replace_disk(cluster, f"etcd-{number}", "empty")
+    survivor = start_member(cluster, 1, "--force-new-cluster")
+    wait_until(lambda: "etcd member is serving" in cluster.read_log("etcd-1"))
+    with monkeypatch.context() as patch:
+        script = '[ "$1" = --version ] && exec $etcd "$@"; kill -KILL $$'
+        install_etcd_wrapper(patch, tmp_path / "crash", script)
+        assert start_member(cluster, 2).wait(timeout=60) == 1
+    if restarts_survivor:
+        survivor.terminate()
+        survivor.wait(timeout=60)
+        start_member(cluster, 1)
+    for number in (2, 3):
+        start_member(cluster, number)
+    assert_all_members_have_the_key(etcd)
+
+
 def test_single_member_refuses_an_empty_disk(start_cluster):
     cluster = start_cluster(worker_count=1)
     cluster.kill_node("etcd-1")
