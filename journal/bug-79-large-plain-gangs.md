@@ -1,22 +1,27 @@
-# Large plain gangs do not finish on a saturated host (open)
+# Large plain gangs made workers miss their heartbeats on a saturated host
 
 A review of the benchmarks' history found that the starvation scenario had failed with gangs that do not use the runtime, and was then changed to use other gangs.
 
+## How it showed
+
+With its plain gangs restored, the scenario never passed whole in three runs at commit 375a48b, with 1,400 workers on 32 cores. The leader declared a worker lost 1,300 to 2,400 times
+for missing heartbeats. Two competing gangs finished in one run, and the gang of 3,200 ranks in two. With gangs that use the runtime, every scenario passed on a quiet machine.
+
 ## Cause
 
-Originally, the workers of such a gang probed all pairs of nodes. Workers on one host no longer do, but the scenario still fails, and we do not know why.
-In three runs at commit 375a48b, with 1,400 workers on 32 cores, the leader declared a worker lost 1,300 to 2,400 times for missing heartbeats. The virtual machine
-waited for its host's CPUs for 426 to 657 s in each run, against about 1,700 s of CPU time, so these runs cannot separate a starved machine from a defect.
+Only a plain gang starts a PMIx server on each worker, and each server registers the placement of all ranks. It was the only child of a worker that kept the worker's priority,
+so hundreds of servers competed equally with the heartbeats. Ranks and tasks run 15 nice levels lower for this reason. This cause comes from reading the code, not from a profile.
+
+Earlier guesses were the probes between all pairs of nodes, whose removal on one host did not help, and the virtual machine's waits of 426 to 657 s for its host's CPUs.
 
 ## Fix
 
-The scenario has its plain gangs of 2 s again. Two competing gangs finished in one of three runs, and the gang of 3,200 ranks in two, after 14 and 26 s.
-No run passed every scenario. With the earlier gangs, which use the runtime, one run on a quiet machine passed every scenario at both 9997787 and f0eea0e.
+The server runs at the priority of its ranks.
 
 ## Cost
 
-None yet.
+On a busy host, a gang's launch waits for its servers' share of the CPUs, as it already does for its ranks.
 
-## Test
+## Tests
 
-`benchmarks/scheduling/run_scenarios 1400 SEED`. There is no expected-failure test, because the failure needs a saturated host with 1,400 workers.
+`test_pmix_server_has_the_low_priority_of_its_ranks`. The scenario is `benchmarks/scheduling/run_scenarios 1400 SEED`.

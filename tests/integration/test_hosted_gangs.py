@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from support.cluster import get_gang_stage, wait_until
+from support.cluster import get_gang_stage, list_child_pids, wait_until
 
 PROGRAM_PATH = Path(__file__).parent / "programs/attempt_sum.py"
 EARLY_EXIT_PROGRAM = """
@@ -23,6 +23,20 @@ def test_ucx_uses_no_tcp_between_the_workers_of_one_host(shared_cluster):
     """With TCP, MPICH 4.0 often hangs in MPI_Finalize."""
     output = shared_cluster.run("run", "--ranks", 9, "--", "printenv", "UCX_TLS").stdout
     assert set(output.split()) == {"^posix,cma,tcp"}
+
+
+def test_pmix_server_has_the_low_priority_of_its_ranks(shared_cluster):
+    """The servers of a large gang must not delay the heartbeats of their host's workers."""
+    job_id = shared_cluster.submit_program("--ranks", 1, "--", "sh", "-c", "nice; exec sleep 600")
+    [rank] = shared_cluster.wait_for_running_attempt(job_id)["ranks"]
+    rank_output = wait_until(lambda: shared_cluster.run("job", "logs", job_id).stdout)
+    nice_values = [
+        os.getpriority(os.PRIO_PROCESS, pid)
+        for pid in list_child_pids(shared_cluster.get_node_pid(f"worker-{rank['worker_id']}"))
+        if b"lockstep-pmix-server" in Path(f"/proc/{pid}/cmdline").read_bytes()
+    ]
+    shared_cluster.run("job", "cancel", job_id)
+    assert set(nice_values) == {int(rank_output.split()[-1])}
 
 
 @pytest.mark.parametrize("library", ["mpi4py", "torch"])

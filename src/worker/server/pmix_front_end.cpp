@@ -51,8 +51,11 @@ Status PmixFrontEnd::start_server(Callback on_ready) {
   LOCKSTEP_ASSIGN_OR_RETURN(const std::filesystem::path executable,
                             locate_executable("lockstep-pmix-server"));
   LOCKSTEP_ASSIGN_OR_RETURN(DescriptorPair sockets, create_socket_pair());
-  LOCKSTEP_RETURN_IF_ERROR(server_->fork_process({.arguments = {executable}, .working_directories = {"/"}},
-                                                 std::move(sockets.child_end)));
+  // At the worker's priority, the servers of a large gang would delay the heartbeats of their host's workers.
+  const ProcessImage image{.arguments = {executable},
+                           .working_directories = {"/"},
+                           .nice_increment = launch_.image.nice_increment};
+  LOCKSTEP_RETURN_IF_ERROR(server_->fork_process(image, std::move(sockets.child_end)));
   connection_ = Connection::create(launch_.context.loop, std::move(sockets.parent_end),
                                    {.on_frame = std::bind_front(&PmixFrontEnd::handle_event, this)});
   send_setup();
