@@ -26,4 +26,29 @@ A gang that yielded one record in each round resumed at round 10 and succeeded w
 **Cost.** A Python gang of 0.1.0 repeats its acknowledged rounds, with their side effects, and does so in each retry once it has written a record.
 **Test:** `test_resumed_gang_does_not_succeed_without_earlier_records`.
 
-**Still open.** A C++ program that is linked with that release's runtime succeeds without its earlier records.
+## Programs that keep the old runtime
+
+A C++ program is linked statically, so its retry runs the runtime of 0.1.0 and none of the above. That runtime buffers records in its own memory until a block is full
+or the function returns. The worker therefore cannot see whether a record precedes a checkpoint, not even in a repetition of the rounds.
+
+The worker now recognizes the version when rank 0 reads the header, which precedes every rank's function. The coordinator discards the checkpoint, and the gang starts
+from round 0. The same holds for a program that was linked again, and for an old Python package on the workers. A repeated round does not reset the failure counts,
+or a program that always fails in round 50 would retry forever.
+
+A clear error instead of the restart was rejected: it would also fail each gang that writes only at its end, and its user would then start it from round 0 by hand.
+
+**Cost.** One short attempt, and all rounds again in each retry until the program is linked again.
+**Tests:** `tests/compatibility/test_early_release_runtime.py`.
+
+## Two promises cannot both hold for these checkpoints
+
+Take a gang that writes a record in round 1 and one that writes none, with equal state. Release 0.1.0 stored the same bytes for both.
+
+| After the upgrade | Result |
+|---|---|
+| Resume both | The first succeeds without its record |
+| Fail both | Both lose their acknowledged rounds, although the second has lost no record |
+| Repeat the rounds | Both give their whole output, but acknowledged rounds are computed again |
+
+We chose the last, because a job that runs at an upgrade must give its whole result, and may fail only if its records cannot be recovered. So for checkpoints of version 1,
+and only for them, the promise that acknowledged rounds are never redone does **not** hold, and only a Python gang without earlier records restores one.

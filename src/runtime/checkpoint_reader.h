@@ -11,7 +11,8 @@ class CheckpointReader {
  public:
   /// Collective. Rank 0 reads the shared state and broadcasts it, because its few replicas cannot serve
   /// hundreds of nodes at once.
-  static Result<CheckpointReader> open(WorkerChannel& channel, Communicator& communicator);
+  static Result<CheckpointReader> open(WorkerChannel& channel, Communicator& communicator,
+                                       bool recovers_omitted_records);
 
   std::string restore_shared_state() const { return std::string(to_string_view(header_.shared_state)); }
   Result<std::string> restore_rank_state() const;
@@ -24,7 +25,7 @@ class CheckpointReader {
       : channel_(channel), communicator_(communicator) {}
 
   /// Returns an empty string if there is no such section.
-  Result<std::string> read_section(uint64_t key) const;
+  Result<std::string> read_section(uint64_t key, bool recovers_omitted_records = false) const;
 
   WorkerChannel& channel_;
   const Communicator& communicator_;

@@ -43,7 +43,8 @@ Result<int> serve_commands(WorkerChannel channel, const FunctionRegistry& regist
                                         find_function(registry.task_functions, content.run_task().stage())));
     } else if (content.has_start_rank()) {
       const auto function = find_function(registry.gang_functions, content.start_rank().stage());
-      return run_rank(channel, std::move(*command), function).ok() ? EXIT_SUCCESS : EXIT_FAILURE;
+      const RankOptions options{.recovers_omitted_records = registry.recovers_omitted_records};
+      return run_rank(channel, std::move(*command), function, options).ok() ? EXIT_SUCCESS : EXIT_FAILURE;
     } else if (content.has_fork()) {
       LOCKSTEP_ASSIGN_OR_RETURN(auto child_socket,
                                 fork_ranks(channel, std::move(*command), registry.fork_process));
@@ -79,7 +80,7 @@ Status run_gang_function(const std::function<Status(Gang&)>& function) {
   if (!command.content.has_start_rank()) return misuse;
   // After any message, the worker treats an exit without a Finish as a failure.
   LOCKSTEP_RETURN_IF_ERROR(channel.send_message(proto::ProcessMessage()));
-  return run_rank(channel, std::move(command), function, /*has_external_communication=*/true);
+  return run_rank(channel, std::move(command), function, {.has_external_communication = true});
 }
 
 }  // namespace lockstep

@@ -27,12 +27,14 @@ class GangContext final : public ProcessContext<Gang>, public CheckpointAnnotati
         checkpointed_output_(output(), command),
         checkpoint_writer_(channel, communicator, checkpointed_output_, command.restored_round()) {}
 
-  Status run_function(const std::function<Status(Gang&)>& function, bool has_external_communication) {
+  Status run_function(const std::function<Status(Gang&)>& function, RankOptions options) {
     if (command_.has_checkpoint()) {
-      LOCKSTEP_ASSIGN_OR_RETURN(CheckpointReader reader, CheckpointReader::open(channel(), communicator_));
+      LOCKSTEP_ASSIGN_OR_RETURN(
+          CheckpointReader reader,
+          CheckpointReader::open(channel(), communicator_, options.recovers_omitted_records));
       checkpoint_reader_.emplace(std::move(reader));
     }
-    if (!has_external_communication) checkpointed_output_.track_header(communicator_, *this);
+    if (!options.has_external_communication) checkpointed_output_.track_header(communicator_, *this);
     const Status outcome = call_user_function<Gang>(function, *this);
     communicator_.flush_timeline();
     LOCKSTEP_RETURN_IF_ERROR(outcome);
@@ -238,14 +240,13 @@ CommunicatorOptions make_communicator_options(WorkerChannel& channel, const prot
 }  // namespace
 
 Status run_rank(WorkerChannel& channel, WorkerChannel::Message command,
-                const std::function<Status(Gang&)>& function, bool has_external_communication) {
+                const std::function<Status(Gang&)>& function, RankOptions options) {
   const proto::StartRank& start = command.content.start_rank();
   const auto communicator =
       create_communicator(make_communicator_options(channel, start, std::move(command.descriptors)));
-  const Status outcome =
-      communicator.ok()
-          ? GangContext(channel, start, **communicator).run_function(function, has_external_communication)
-          : communicator.status();
+  const Status outcome = communicator.ok()
+                             ? GangContext(channel, start, **communicator).run_function(function, options)
+                             : communicator.status();
   LOCKSTEP_RETURN_IF_ERROR(
       send_finish(channel, outcome, outcome.ok() ? (*communicator)->collective_hash() : 0));
   return outcome;

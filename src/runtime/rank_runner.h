@@ -5,9 +5,14 @@
 
 namespace lockstep {
 
+struct RankOptions {
+  bool has_external_communication = false;  ///< The ranks may use MPI or PyTorch.
+  bool recovers_omitted_records = false;    ///< As in FunctionRegistry.
+};
+
 /// Calls `function` for the rank that the StartRank in `command` describes, reports the outcome to the worker
-/// and returns it. `has_external_communication` means that the ranks may use MPI or PyTorch.
+/// and returns it.
 Status run_rank(WorkerChannel& channel, WorkerChannel::Message command,
-                const std::function<Status(Gang&)>& function, bool has_external_communication = false);
+                const std::function<Status(Gang&)>& function, RankOptions options);
 
 }  // namespace lockstep

@@ -1,5 +1,5 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(job_program ${sources})
 target_compile_options(job_program PRIVATE -Og)
-target_link_libraries(job_program PRIVATE lockstep_client lockstep_runtime lockstep_shuffle)
+target_link_libraries(job_program PRIVATE lockstep_client lockstep_common lockstep_proto lockstep_runtime lockstep_shuffle)
 set_target_properties(job_program PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)

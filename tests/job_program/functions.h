@@ -17,6 +17,9 @@ Status restore_array_after_worker_loss(Gang& gang);
 /// above.
 Status write_pairs_with_checkpoints(Gang& gang);
 Status write_header_and_rounds(Gang& gang);
+/// Acts as the only rank of a plain program that is linked with release 0.1.0. It writes each round's number
+/// before the round's checkpoint, and fails after round 4 in as many attempts as the parameters say.
+Status run_early_release_rank();
 
 inline int64_t parse_number(std::string_view text) { return std::stoll(std::string(text)); }
 

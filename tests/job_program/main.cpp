@@ -14,6 +14,7 @@ namespace lockstep::testing {
 namespace {
 
 constexpr char kAttachArgument[] = "--attach";
+constexpr char kEarlyReleaseArgument[] = "--early-release";
 
 /// Returns the numbers below `end` in 7 partitions.
 Input make_number_input(int end) {
@@ -74,6 +75,9 @@ Job make_job(Stage stage) {
   } else if (job.name == "attached_iteration") {
     stage.kind = StageKind::kGang;
     stage.program = {.arguments = {kAttachArgument}, .uses_runtime = false};
+  } else if (job.name == "early_release_rank") {
+    stage.kind = StageKind::kGang;
+    stage.program = {.arguments = {kEarlyReleaseArgument}, .uses_runtime = false};
   } else if (job.name == "restore_array_after_worker_loss") {
     stage.minimum_rank_count = 1;
   } else if (job.name == "deviate_in_last_rank") {
@@ -113,6 +117,8 @@ Status run_job(const FunctionRegistry& registry, std::span<char*> arguments) {
 
 int main(int argument_count, char** arguments) {
   using namespace lockstep::testing;
+  if (argument_count > 1 && std::string_view(arguments[1]) == kEarlyReleaseArgument)
+    return run_early_release_rank().ok() ? EXIT_SUCCESS : EXIT_FAILURE;
   lockstep::FunctionRegistry registry;
   register_task_functions(registry);
   register_gang_functions(registry);

@@ -12,8 +12,8 @@ constexpr double kReplacementWindowSeconds = 600;
 }  // namespace
 
 void GangRetryPolicy::count_failure(const proto::Failure& failure, proto::GangHistory& history) {
-  // The workers stopped as a precaution while no leader ran.
-  if (failure.cause().kind() == proto::AbortCause::KIND_WORKER_ISOLATED)
+  // The workers stopped as a precaution while no leader ran, or before any rank's function was called.
+  if (failure.cause().kind() == proto::AbortCause::KIND_WORKER_ISOLATED || failure.discards_checkpoint())
     return history.set_uncounted_attempt_count(history.uncounted_attempt_count() + 1);
   last_failure_code_ = to_status(failure.error()).code();
   ++failure_count_;

@@ -281,7 +281,9 @@ Status GangStage::validate_commit(const proto::CommitGang& commit) {
 void GangStage::apply_commit(const proto::CommitGang& commit) {
   commit_producers();
   stall_description_.clear();
-  retry_policy_.record_checkpoint(attempts_.get_history());
+  // A repeated round is no progress. Otherwise a gang that always fails in a later round would retry forever.
+  if (commit.is_output() || commit.round() > attempts_.get_history().discarded_round())
+    retry_policy_.record_checkpoint(attempts_.get_history());
   attempts_.record_commit(commit);
   if (!commit.is_output()) {
     if (const auto straggler = health_monitor_.record_checkpoint(commit.round()))
