@@ -1,12 +1,22 @@
-# MPICH programs hung in MPI_Finalize on one host
+# MPICH programs hung in MPI_Finalize
 
 Found by the tester of gangs, with an all-to-all of 1 MiB blocks on two workers.
 
 Our default `UCX_TLS=^posix,cma` made UCX send large messages over TCP, with which MPICH 4.0 hangs when one rank stops polling before
 another has flushed. On one host the default now also excludes TCP. Large messages then pass through System V shared memory.
 
-Between machines without RDMA only TCP is available, and the upstream hang remains. Some ranks then wait in a PMI barrier, so `job show`
-names the others, and each attempt fails at the collective timeout. A shorter timeout was rejected: PMI-1 does not say which barrier belongs
-to `MPI_Finalize`, and a rank that still computes looks the same.
+## Between machines
 
-Test: `test_ucx_uses_no_tcp_between_the_workers_of_one_host`.
+Without RDMA only TCP is available, so each attempt hung until the collective timeout of 30 minutes. A rank that has flushed waits in a PMI barrier and reads no socket,
+while its peer waits for the answer to its own flush.
+
+A shorter timeout was rejected, because a rank that still computes looks the same to the PMI server. We then believed that the barrier could not be released early either, because
+PMI-1 does not name it. A trace of MPICH's requests showed otherwise: it is the only barrier without a `put` after the keys `-allgather-*`. With a mock server that answered
+it early, all ranks exited with status 0, because the closed connection completes the peer's flush.
+
+The worker releases a rank from that barrier only if one of its TCP sockets has unread bytes, so a program without the deadlock keeps the whole barrier. Releasing every rank was rejected:
+we cannot test what an early exit does to RDMA connections. If another MPICH version has such a barrier in `MPI_Init`, the rank's next request still waits for all ranks.
+
+**Cost.** While a rank waits there, its worker lists the host's sockets after 1 s, and then at doubling intervals of up to 16 s.
+
+**Tests:** `test_ucx_uses_no_tcp_between_the_workers_of_one_host`, `test_finalization_over_tcp_ends`.

@@ -45,6 +45,13 @@ def test_ranks_see_the_world_size_their_node_and_a_sum_across_workers(mpi_cluste
     assert "PMIX ERROR" not in result.stderr
 
 
+@pytest.mark.parametrize("mpi_program", ["mpich"], indirect=True)
+def test_finalization_over_tcp_ends(mpi_cluster, mpi_program):
+    options = ["--ranks", RANK_COUNT, "--max-attempts", 1, "--env=UCX_TLS=tcp,self"]
+    result = mpi_cluster.run("run", *options, "--env=UCX_NET_DEVICES=lo", "--", mpi_program, "late-finalize")
+    assert parse_rows(result.stdout) == make_expected_rows(1)
+
+
 @pytest.mark.parametrize("signal_number, reason", [(signal.SIGKILL, "SIGKILL"), (signal.SIGSTOP, "stopped")])
 def test_gang_retries_after_a_signal_to_one_rank(mpi_cluster, mpi_program, signal_number, reason):
     job_id = mpi_cluster.submit_program("--ranks", RANK_COUNT, "--", mpi_program, "loop-in-first-attempt")

@@ -10,6 +10,7 @@
 
 #include <array>
 #include <cstring>
+#include <functional>
 
 namespace lockstep {
 namespace {
@@ -17,6 +18,7 @@ namespace {
 // The TCP states of <netinet/tcp.h>, which conflicts with <linux/tcp.h>.
 constexpr uint8_t kEstablishedState = 1;
 constexpr uint8_t kSynSentState = 2;
+constexpr uint8_t kListenState = 10;
 /// Window probes can be up to 120 s apart, so the loss of one or two is no evidence of a cut.
 constexpr uint32_t kMinimumUnansweredProbeCount = 3;
 /// netlink(7): the kernel sends a dump in datagrams of at most this size.
@@ -53,10 +55,10 @@ std::string format_peer_address(const inet_diag_msg& description) {
   return text;
 }
 
-void add_sending_socket(nlmsghdr& header, std::map<uint64_t, SendingSocket>& sockets) {
+using SocketVisitor = std::function<void(const inet_diag_msg&, const TcpStatistics&)>;
+
+void parse_socket(nlmsghdr& header, const SocketVisitor& visitor) {
   auto* description = static_cast<inet_diag_msg*>(NLMSG_DATA(&header));
-  // A SYN counts as one queued byte.
-  if (description->idiag_wqueue == 0) return;
   TcpStatistics statistics{};
   auto size_bytes = static_cast<int>(NLMSG_PAYLOAD(&header, sizeof(*description)));
   for (auto* attribute = reinterpret_cast<rtattr*>(description + 1); RTA_OK(attribute, size_bytes);
@@ -65,12 +67,11 @@ void add_sending_socket(nlmsghdr& header, std::map<uint64_t, SendingSocket>& soc
     std::memcpy(&statistics, RTA_DATA(attribute),
                 std::min<size_t>(RTA_PAYLOAD(attribute), sizeof(statistics)));
   }
-  sockets[description->idiag_inode] = {format_peer_address(*description),
-                                       make_sample(statistics, description->idiag_wqueue)};
+  visitor(*description, statistics);
 }
 
 /// See sock_diag(7).
-Status dump_sending_sockets(uint8_t family, std::map<uint64_t, SendingSocket>& sockets) {
+Status dump_sockets(uint8_t family, uint32_t state_mask, const SocketVisitor& visitor) {
   const FileDescriptor netlink(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
   struct Request {
     nlmsghdr header;
@@ -82,7 +83,7 @@ Status dump_sending_sockets(uint8_t family, std::map<uint64_t, SendingSocket>& s
                         {.sdiag_family = family,
                          .sdiag_protocol = IPPROTO_TCP,
                          .idiag_ext = 1U << (INET_DIAG_INFO - 1),
-                         .idiag_states = 1U << kEstablishedState | 1U << kSynSentState}};
+                         .idiag_states = state_mask}};
   if (!netlink.is_valid() || ::send(netlink.get(), &request, sizeof(request), 0) < 0)
     return make_errno_error("request the list of TCP sockets");
   alignas(nlmsghdr) std::array<char, kDumpBufferSizeBytes> buffer;
@@ -94,9 +95,14 @@ Status dump_sending_sockets(uint8_t family, std::map<uint64_t, SendingSocket>& s
       if (header->nlmsg_type == NLMSG_DONE) return {};
       if (header->nlmsg_type == NLMSG_ERROR)
         return make_error(ErrorCode::kUnavailable, "the kernel lists no TCP sockets; it needs tcp_diag");
-      add_sending_socket(*header, sockets);
+      parse_socket(*header, visitor);
     }
   }
+}
+
+Status visit_sockets(uint32_t state_mask, const SocketVisitor& visitor) {
+  LOCKSTEP_RETURN_IF_ERROR(dump_sockets(AF_INET, state_mask, visitor));
+  return dump_sockets(AF_INET6, state_mask, visitor);
 }
 
 }  // namespace
@@ -113,8 +119,26 @@ TcpSample sample_connection(const FileDescriptor& socket) {
 
 Result<std::map<uint64_t, SendingSocket>> list_sending_sockets() {
   std::map<uint64_t, SendingSocket> sockets;
-  LOCKSTEP_RETURN_IF_ERROR(dump_sending_sockets(AF_INET, sockets));
-  LOCKSTEP_RETURN_IF_ERROR(dump_sending_sockets(AF_INET6, sockets));
+  const auto add_socket = [&](const inet_diag_msg& description, const TcpStatistics& statistics) {
+    // A SYN counts as one queued byte.
+    if (description.idiag_wqueue == 0) return;
+    sockets[description.idiag_inode] = {format_peer_address(description),
+                                        make_sample(statistics, description.idiag_wqueue)};
+  };
+  LOCKSTEP_RETURN_IF_ERROR(visit_sockets(1U << kEstablishedState | 1U << kSynSentState, add_socket));
+  return sockets;
+}
+
+Result<std::map<uint64_t, OpenSocket>> list_open_sockets() {
+  std::map<uint64_t, OpenSocket> sockets;
+  const auto add_socket = [&](const inet_diag_msg& description, const TcpStatistics& statistics) {
+    sockets[description.idiag_inode] = {
+        .local_port = ntohs(description.id.idiag_sport),
+        .peer_port = ntohs(description.id.idiag_dport),
+        .unread_size_bytes = description.idiag_state == kListenState ? 0 : description.idiag_rqueue,
+        .acknowledged_size_bytes = statistics.info.tcpi_bytes_acked};
+  };
+  LOCKSTEP_RETURN_IF_ERROR(visit_sockets(1U << kEstablishedState | 1U << kListenState, add_socket));
   return sockets;
 }
 

@@ -28,6 +28,16 @@ struct SendingSocket {
 /// Returns the TCP sockets of this network namespace that connect or have queued bytes, by inode number.
 Result<std::map<uint64_t, SendingSocket>> list_sending_sockets();
 
+struct OpenSocket {
+  uint16_t local_port = 0;
+  uint16_t peer_port = 0;  ///< 0 if the socket listens.
+  uint32_t unread_size_bytes = 0;
+  uint64_t acknowledged_size_bytes = 0;
+};
+
+/// Returns the established and the listening TCP sockets of this network namespace, by inode number.
+Result<std::map<uint64_t, OpenSocket>> list_open_sockets();
+
 /// Detects a TCP connection that delivers nothing, which answered datagrams would hide. An idle connection is
 /// healthy. So is one whose receiver does not read; TCP_USER_TIMEOUT would fail that connection too.
 class ConnectionProgress {

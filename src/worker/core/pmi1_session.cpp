@@ -8,6 +8,9 @@ namespace {
 /// MPICH reads a reply into a buffer of 1,024 bytes.
 constexpr size_t kMaximumProcessMappingSizeBytes = 960;
 
+/// Of the keys under which MPICH publishes the ranks' network addresses in MPI_Init.
+constexpr std::string_view kAddressKeyPrefix = "-allgather";
+
 constexpr std::array<std::pair<std::string_view, std::string_view>, 5> kConstantReplies{{
     {"get_maxes", "cmd=maxes rc=0 kvsname_max=256 keylen_max=64 vallen_max=1024\n"},
     {"get_appnum", "cmd=appnum rc=0 appnum=0\n"},
@@ -44,11 +47,14 @@ std::string make_process_mapping(const GangTopology& topology) {
 Result<Pmi1Session::Response> Pmi1Session::handle_request(std::string_view line) {
   Fields fields = parse_fields(line);
   const std::string_view command = fields["cmd"];
+  has_exchanged_addresses_ |= fields["key"].starts_with(kAddressKeyPrefix);
   if (command == "get") return handle_get(fields["key"]);
   if (command == "put") return handle_put(fields);
   if (command == "barrier_in") {
     unpublished_size_bytes_ = 0;
-    return Response{.fence_entries = std::exchange(unpublished_entries_, {})};
+    const bool is_final_barrier = has_exchanged_addresses_ && unpublished_entries_.empty();
+    return Response{.fence_entries = std::exchange(unpublished_entries_, {}),
+                    .is_final_barrier = is_final_barrier};
   }
   if (command == "init") {
     is_initialized_ = fields["pmi_version"] == "1";

@@ -28,6 +28,8 @@ class Pmi1Session {
   struct Response {
     std::string reply;
     std::optional<KeyValues> fence_entries;
+    /// The fence follows MPICH's exchange of addresses and publishes nothing, like that of MPI_Finalize.
+    bool is_final_barrier = false;
   };
 
   explicit Pmi1Session(Options options) : options_(std::move(options)) {}
@@ -45,6 +47,7 @@ class Pmi1Session {
 
   Options options_;
   bool is_initialized_ = false;
+  bool has_exchanged_addresses_ = false;
   KeyValues unpublished_entries_;
   size_t unpublished_size_bytes_ = 0;
 };

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "utilities/core_count.h"
+#include "worker/server/finalization_monitor.h"
 #include "worker/server/pmi1_front_end.h"
 #include "worker/server/pmix_front_end.h"
 #include "worker/server/process_setup.h"
@@ -69,7 +70,7 @@ Environment make_library_defaults(const proto::LaunchGang& launch, const std::st
   }
   // These transports inspect the peer's process, which is in another user namespace if it has another worker.
   if (count_host_ranks(launch) > launch.nodes(static_cast<int>(launch.node_index())).rank_count()) {
-    // UCX would replace them by TCP, with which MPICH 4.0 hangs in MPI_Finalize.
+    // UCX would replace them by TCP, with which MPICH 4.0 stalls in MPI_Finalize.
     const bool is_single_host = count_host_ranks(launch) == GangTopology(launch).rank_count();
     environment["UCX_TLS"] = is_single_host ? "^posix,cma,tcp" : "^posix,cma";
   }
@@ -82,7 +83,8 @@ class PlainLauncher final : public RankLauncher {
   explicit PlainLauncher(RankLaunch launch)
       : launch_(std::move(launch)),
         namespace_name_(fmt::format("lockstep-{:016x}", launch_.machine.attempt_id().value)),
-        pmix_(launch_, namespace_name_) {}
+        pmix_(launch_, namespace_name_),
+        finalization_monitor_(launch_.context.loop, pmi1_front_ends_) {}
 
   Status create_processes() override {
     GangMachine& machine = launch_.machine;
@@ -98,7 +100,8 @@ class PlainLauncher final : public RankLauncher {
     for (RankSession& rank : launch_.ranks) {
       LOCKSTEP_ASSIGN_OR_RETURN(DescriptorPair sockets, create_socket_pair());
       LOCKSTEP_RETURN_IF_ERROR(rank.process().fork_process(launch_.image, std::move(sockets.child_end)));
-      pmi1_front_ends_.emplace_back(launch_.context.loop, std::move(sockets.parent_end), rank, options);
+      pmi1_front_ends_.emplace_back(launch_.context.loop, std::move(sockets.parent_end), rank, options,
+                                    [this] { finalization_monitor_.start_checks(); });
     }
     return {};
   }
@@ -143,6 +146,7 @@ class PlainLauncher final : public RankLauncher {
   ReservedPort master_port_;
   PmixFrontEnd pmix_;
   std::deque<Pmi1FrontEnd> pmi1_front_ends_;
+  FinalizationMonitor finalization_monitor_;
 };
 
 }  // namespace

@@ -8,8 +8,12 @@
 namespace lockstep {
 
 Pmi1FrontEnd::Pmi1FrontEnd(EventLoop& loop, FileDescriptor socket, RankSession& rank,
-                           Pmi1Session::Options options)
-    : socket_(std::move(socket)), watcher_(loop, socket_.get()), rank_(rank), session_(std::move(options)) {
+                           Pmi1Session::Options options, Callback on_final_barrier)
+    : socket_(std::move(socket)),
+      watcher_(loop, socket_.get()),
+      rank_(rank),
+      session_(std::move(options)),
+      on_final_barrier_(std::move(on_final_barrier)) {
   watcher_.watch_readable([this] { read_requests(); });
 }
 
@@ -19,25 +23,42 @@ void Pmi1FrontEnd::read_requests() {
   if (size_bytes < 0 && errno == EAGAIN) return;
   if (size_bytes <= 0) return watcher_.watch_readable(nullptr);
   unparsed_input_.append(buffer.data(), size_bytes);
+  parse_requests();
+}
+
+void Pmi1FrontEnd::parse_requests() {
   for (size_t end = unparsed_input_.find('\n'); end != std::string::npos; end = unparsed_input_.find('\n')) {
+    if (barrier_ == Barrier::kReleased && !unparsed_input_.starts_with("cmd=finalize")) break;
     if (const Status status = handle_request({unparsed_input_.data(), end}); !status.ok())
       return fail_rank(status);
     unparsed_input_.erase(0, end + 1);
   }
-  if (unparsed_input_.size() > buffer.size()) {
-    fail_rank(
-        make_error(ErrorCode::kInvalidArgument, "sent a PMI-1 request of more than {} bytes", buffer.size()));
+  if (unparsed_input_.size() > Pmi1Session::kMaximumRequestSizeBytes) {
+    fail_rank(make_error(ErrorCode::kInvalidArgument, "sent a PMI-1 request of more than {} bytes",
+                         Pmi1Session::kMaximumRequestSizeBytes));
   }
 }
 
 Status Pmi1FrontEnd::handle_request(std::string_view line) {
   LOCKSTEP_ASSIGN_OR_RETURN(const Pmi1Session::Response response, session_.handle_request(line));
   if (response.fence_entries) {
-    rank_.enter_fence(*response.fence_entries, [this] { send_reply(Pmi1Session::kBarrierReply); });
+    barrier_ = response.is_final_barrier ? Barrier::kFinal : Barrier::kOrdinary;
+    rank_.enter_fence(*response.fence_entries, [this] { complete_barrier(); });
+    if (response.is_final_barrier) on_final_barrier_();
   } else {
     send_reply(response.reply);
   }
   return {};
+}
+
+void Pmi1FrontEnd::release_final_barrier() {
+  barrier_ = Barrier::kReleased;
+  send_reply(Pmi1Session::kBarrierReply);
+}
+
+void Pmi1FrontEnd::complete_barrier() {
+  if (std::exchange(barrier_, Barrier::kNone) == Barrier::kReleased) return parse_requests();
+  send_reply(Pmi1Session::kBarrierReply);
 }
 
 void Pmi1FrontEnd::send_reply(std::string_view reply) {

@@ -28,6 +28,13 @@ int main(int argc, char** argv) {
     MPI_Barrier(MPI_COMM_WORLD);
     usleep(100000);
   }
+  if (strcmp(mode, "late-finalize") == 0) {
+    // The last rank's large messages need a flush, which it requests after its peers have stopped polling.
+    enum { kBlockSizeBytes = 1 << 20 };
+    MPI_Alltoall(calloc(world_size, kBlockSizeBytes), kBlockSizeBytes, MPI_CHAR,
+                 calloc(world_size, kBlockSizeBytes), kBlockSizeBytes, MPI_CHAR, MPI_COMM_WORLD);
+    if (rank == world_size - 1) sleep(1);
+  }
   MPI_Finalize();
   return 0;
 }

@@ -28,6 +28,14 @@ TEST(Pmi1SessionTest, PublishesPutsWithTheNextBarrier) {
   EXPECT_TRUE(session.handle_request("cmd=barrier_in")->fence_entries.value().empty());
 }
 
+TEST(Pmi1SessionTest, OnlyAnEmptyBarrierAfterTheAddressExchangeIsFinal) {
+  Pmi1Session session = make_session();
+  EXPECT_FALSE(session.handle_request("cmd=barrier_in")->is_final_barrier);
+  ASSERT_TRUE(session.handle_request("cmd=put kvsname=space key=-allgather-shm-1-0 value=address").ok());
+  EXPECT_FALSE(session.handle_request("cmd=barrier_in")->is_final_barrier);
+  EXPECT_TRUE(session.handle_request("cmd=barrier_in")->is_final_barrier);
+}
+
 TEST(Pmi1SessionTest, AnswersGetsAtOnce) {
   Pmi1Session session = make_session();
   EXPECT_EQ(session.handle_request("cmd=get kvsname=space key=known")->reply,
