@@ -1,6 +1,7 @@
 """MPI and PyTorch gangs whose ranks outlive their attempt, or never join it."""
 
 import os
+import re
 import signal
 import sys
 from pathlib import Path
@@ -16,6 +17,21 @@ if os.environ["RANK"] == "0":
     import torch.distributed
     print("imported", flush=True)
     torch.distributed.init_process_group("gloo")
+"""
+# After the initialization, rank 0 polls the store as it does during the rendezvous, for longer than the
+# diagnosis takes.
+RENDEZVOUS_PROGRAM = """
+import os, sys, time
+exiting_rank, world_size = map(int, sys.argv[1:])
+rank = int(os.environ["RANK"])
+if rank != exiting_rank:
+    import torch.distributed
+    torch.distributed.init_process_group("gloo", world_size=world_size)
+    store = torch.distributed.distributed_c10d._get_default_store()
+    for _ in range(1500 if rank == 0 else 0):
+        store.add("counter", 1)
+        time.sleep(0.01)
+    torch.distributed.barrier()
 """
 
 
@@ -77,6 +93,28 @@ def test_wait_reason_names_the_rank_that_has_exited_early(half_started_job):
     assert "waits for user code in rank 0; rank 1 finished" in half_started_job["wait_reason"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="workers do not see PyTorch's rendezvous")
-def test_exit_before_the_initialization_of_pytorch_fails_the_attempt(half_started_job):
-    assert half_started_job["state"] == "failed"
+def run_rendezvous(start_cluster, slot_count, exiting_rank, world_size):
+    cluster = start_cluster(worker_count=3, slot_count=slot_count)
+    command = [sys.executable, "-c", RENDEZVOUS_PROGRAM, exiting_rank, world_size]
+    job_id = cluster.submit_program("--ranks", 3, "--max-attempts", 1, "--", *command)
+    return cluster.wait_for_job(job_id)
+
+
+@pytest.mark.parametrize("exiting_rank, slot_count", [(2, 1), (1, 3), (0, 1)])
+def test_exit_before_the_initialization_of_pytorch_fails_the_attempt(start_cluster, exiting_rank, slot_count):
+    job = run_rendezvous(start_cluster, slot_count, exiting_rank, world_size=3)
+    assert job["state"] == "failed"
+    assert re.search(f"rank {exiting_rank} exited with status 0 while .* rendezvous", job["error_message"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another local rank could serve MASTER_PORT")
+def test_exit_of_rank_0_beside_other_ranks_fails_the_attempt(start_cluster):
+    cluster = start_cluster(worker_count=1, slot_count=2)
+    command = [sys.executable, "-c", RENDEZVOUS_PROGRAM, 0, 2]
+    job_id = cluster.submit_program("--ranks", 2, "--max-attempts", 1, "--", *command)
+    cluster.run("job", "wait", job_id, "--timeout", 25, check=False)
+    assert cluster.get_job(job_id)["state"] == "failed"
+
+
+def test_smaller_world_of_pytorch_continues_after_the_exit_of_another_rank(start_cluster):
+    assert run_rendezvous(start_cluster, slot_count=1, exiting_rank=2, world_size=2)["state"] == "succeeded"

@@ -71,6 +71,17 @@ def test_mismatched_node_barrier_names_both_ranks(run_gang, other_call, message)
         run_gang(call_differently, 2)
 
 
+def test_node_barrier_against_a_local_receive_names_both_ranks(run_gang):
+    def wait_for_each_other(gang, _):
+        if gang.rank == 0:
+            gang.node_barrier()
+        else:
+            gang.receive(np.zeros(1), 0)
+
+    with pytest.raises(lockstep.JobFailedError, match="rank 0 called node_barrier, but rank 1 waited for it"):
+        run_gang(wait_for_each_other, 2)
+
+
 def test_region_sum_has_the_order_of_the_ranks_whichever_allocates_first(run_gang):
     def sum_patches(gang, _):
         for rank in (0, 2, 1, 3):

@@ -136,7 +136,8 @@ Result<std::map<uint64_t, OpenSocket>> list_open_sockets() {
         .local_port = ntohs(description.id.idiag_sport),
         .peer_port = ntohs(description.id.idiag_dport),
         .unread_size_bytes = description.idiag_state == kListenState ? 0 : description.idiag_rqueue,
-        .acknowledged_size_bytes = statistics.info.tcpi_bytes_acked};
+        .acknowledged_size_bytes = statistics.info.tcpi_bytes_acked,
+        .received_size_bytes = statistics.info.tcpi_bytes_received};
   };
   LOCKSTEP_RETURN_IF_ERROR(visit_sockets(1U << kEstablishedState | 1U << kListenState, add_socket));
   return sockets;

@@ -33,6 +33,7 @@ struct OpenSocket {
   uint16_t peer_port = 0;  ///< 0 if the socket listens.
   uint32_t unread_size_bytes = 0;
   uint64_t acknowledged_size_bytes = 0;
+  uint64_t received_size_bytes = 0;
 };
 
 /// Returns the established and the listening TCP sockets of this network namespace, by inode number.

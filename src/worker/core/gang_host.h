@@ -50,6 +50,9 @@ class GangHost {
   virtual proto::CollectiveStatus get_collective_status(uint32_t local_rank) const = 0;
   /// Called only for a rank that has made no progress since the previous tick.
   virtual RankActivity get_rank_activity(uint32_t local_rank) const = 0;
+  /// Called on the root in each tick in which some ranks have finished and the others except rank 0 sleep.
+  /// Returns whether those wait in a rendezvous of torch.distributed that none of them can complete.
+  virtual bool is_rendezvous_blocked(uint32_t /*running_rank_count*/) { return false; }
 };
 
 }  // namespace lockstep

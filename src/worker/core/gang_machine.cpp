@@ -113,6 +113,9 @@ std::optional<proto::Failure> GangMachine::detect_stall(const StallReport& repor
   if (vote_mismatch_time_ && active_time - *vote_mismatch_time_ >= kVoteMismatchDelay)
     return votes_.get_mismatch();
   if (!topology_.is_root()) return std::nullopt;
+  if (auto failure = diagnose_rendezvous(report, topology_.rank_count(),
+                                         std::bind_front(&GangHost::is_rendezvous_blocked, host_.get())))
+    return failure;
   const double timeout_seconds = definition_->stage().collective_timeout_seconds();
   const Duration timeout = timeout_seconds > 0 ? from_seconds(timeout_seconds) : kDefaultCollectiveTimeout;
   // A gang waits for a coordinator without a limit.

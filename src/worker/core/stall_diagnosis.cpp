@@ -145,6 +145,16 @@ std::optional<proto::Failure> find_node_call_mismatch(const StallReport& report,
         status.awaited_rank());
   }
   const proto::CollectiveStatus& other_status = other.collectives();
+  // While a message moves through shared memory, one of its two ranks is runnable.
+  if (other_status.has_awaited_rank() && other_status.node_call().empty() &&
+      std::ranges::count(group.ranks(), other_status.awaited_rank()) > 0 && !other_status.is_runnable() &&
+      !status.is_runnable() && group.stalled_seconds() >= kFinishedPeerTimeoutSeconds) {
+    return make_user_failure(
+        make_error(ErrorCode::kFailedPrecondition,
+                   "deadlock: rank {} called {}, but rank {} waited for it in a send or receive",
+                   other_status.awaited_rank(), status.node_call(), status.awaited_rank()),
+        status.awaited_rank());
+  }
   const uint64_t sequence_number = other_status.completed_count() + 1;
   if (sequence_number > other_status.entered_count() || sequence_number <= status.entered_count() ||
       other_status.has_awaited_rank())
@@ -241,6 +251,27 @@ std::optional<proto::Failure> diagnose_stall(const StallReport& report, Duration
     if (auto failure = find_blocked_transfer(report, group, collective_timeout)) return failure;
   }
   return find_exceeded_stall_timeout(report);
+}
+
+std::optional<proto::Failure> diagnose_rendezvous(
+    const StallReport& report, uint32_t rank_count,
+    const std::function<bool(uint32_t)>& is_rendezvous_blocked) {
+  const proto::StalledRanks finished = select_ranks(report, std::mem_fn(&proto::RankState::has_finished));
+  const proto::StalledRanks waiting =
+      select_ranks(report, std::mem_fn(&proto::RankState::is_blocked_in_user_code));
+  const proto::StalledRanks runnable =
+      select_ranks(report, [](const proto::RankState& state) { return state.collectives().is_runnable(); });
+  // Rank 0 polls its store, so it is often runnable.
+  if (finished.ranks().empty() || waiting.ranks().empty() ||
+      std::cmp_not_equal(finished.ranks_size() + waiting.ranks_size(), rank_count) ||
+      std::ranges::any_of(runnable.ranks(), [](uint32_t rank) { return rank != 0; }) ||
+      !is_rendezvous_blocked(waiting.ranks_size()))
+    return std::nullopt;
+  return make_user_failure(
+      make_error(ErrorCode::kFailedPrecondition,
+                 "{} exited with status 0 while {} waited in the rendezvous of torch.distributed",
+                 describe_ranks(finished), describe_ranks(waiting)),
+      finished.ranks(0));
 }
 
 std::string describe_blocked_ranks(const StallReport& report, std::optional<uint32_t> rank_count) {

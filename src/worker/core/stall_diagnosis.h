@@ -2,6 +2,7 @@
 // compares them. The states are of different ages, so each rule uses only facts that cannot change later.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "lockstep/types.h"
@@ -21,6 +22,11 @@ void add_stalled_ranks(StallReport& report, const proto::StalledRanks& group);
 /// or if a rank has waited for longer than `collective_timeout` or for one that has exceeded its stall
 /// timeout.
 std::optional<proto::Failure> diagnose_stall(const StallReport& report, Duration collective_timeout);
+
+/// Returns a failure if some of the `rank_count` ranks have finished, the others except rank 0 sleep in their
+/// own code, and `is_rendezvous_blocked`, which gets the number of those others, returns true.
+std::optional<proto::Failure> diagnose_rendezvous(const StallReport& report, uint32_t rank_count,
+                                                  const std::function<bool(uint32_t)>& is_rendezvous_blocked);
 
 /// Names the ranks that are blocked in their own code while others wait or have finished. Empty if there is
 /// none.

@@ -125,6 +125,10 @@ class GangDriver final : public GangHost {
     return activity;
   }
 
+  bool is_rendezvous_blocked(uint32_t running_rank_count) override {
+    return launcher_->is_rendezvous_blocked(running_rank_count);
+  }
+
   proto::CollectiveStatus get_collective_status(uint32_t local_rank) const override {
     const RankStatus rank_status = status_page_->read_status(local_rank);
     const uint64_t entered_count = rank_status.entered.sequence_number;
@@ -136,12 +140,12 @@ class GangDriver final : public GangHost {
                                                       : entered_count);
     if (rank_status.is_waiting && rank_status.awaited_peer) {
       status.set_awaited_rank(*rank_status.awaited_peer);
-      status.set_is_runnable(ranks_[local_rank].get_activity().is_runnable);
     } else if (const std::optional<uint32_t> missing_rank =
                    status_page_->find_missing_local_rank(local_rank)) {
       status.set_awaited_rank(machine_.topology().first_local_rank() + *missing_rank);
       status.set_node_call(std::string(get_node_call_name(rank_status.node_call.kind)));
     }
+    if (status.has_awaited_rank()) status.set_is_runnable(ranks_[local_rank].get_activity().is_runnable);
     for (uint64_t age = 0; age < std::min(entered_count, kReportedCallCount); ++age) {
       const std::optional<OperationRecord> record =
           status_page_->find_record(local_rank, entered_count - age);

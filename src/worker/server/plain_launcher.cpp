@@ -1,5 +1,3 @@
-#include <netinet/in.h>
-#include <sys/socket.h>
 #include <unistd.h>
 
 #include "utilities/core_count.h"
@@ -8,31 +6,12 @@
 #include "worker/server/pmix_front_end.h"
 #include "worker/server/process_setup.h"
 #include "worker/server/start_rank_message.h"
+#include "worker/server/torch_rendezvous.h"
 
 namespace lockstep {
 namespace {
 
 constexpr int kPmiDescriptor = kRuntimeDescriptor + 1;
-
-struct ReservedPort {
-  FileDescriptor socket;
-  uint16_t port = 0;
-};
-
-/// Binds a free port without listening. The kernel then assigns it to no other socket, but a server that sets
-/// SO_REUSEADDR, as PyTorch's store does, can bind it too.
-Result<ReservedPort> reserve_port() {
-  FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const int is_enabled = 1;
-  sockaddr_in address{.sin_family = AF_INET};
-  socklen_t address_size_bytes = sizeof(address);
-  if (!socket.is_valid() || bind(socket.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)) != 0 ||
-      setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled)) != 0 ||
-      getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &address_size_bytes) != 0) {
-    return make_errno_error("reserve MASTER_PORT");
-  }
-  return ReservedPort{std::move(socket), ntohs(address.sin_port)};
-}
 
 /// Whether MPI libraries need the PCI topology, to select the network adapter or GPU that is nearest to a
 /// rank.
@@ -83,14 +62,15 @@ class PlainLauncher final : public RankLauncher {
   explicit PlainLauncher(RankLaunch launch)
       : launch_(std::move(launch)),
         namespace_name_(fmt::format("lockstep-{:016x}", launch_.machine.attempt_id().value)),
+        torch_rendezvous_(launch_.ranks),
         pmix_(launch_, namespace_name_),
         finalization_monitor_(launch_.context.loop, pmi1_front_ends_) {}
 
   Status create_processes() override {
     GangMachine& machine = launch_.machine;
     if (machine.topology().is_root()) {
-      LOCKSTEP_ASSIGN_OR_RETURN(master_port_, reserve_port());
-      machine.set_master_port(master_port_.port);
+      LOCKSTEP_ASSIGN_OR_RETURN(const uint16_t master_port, torch_rendezvous_.reserve_port());
+      machine.set_master_port(master_port);
     }
     LOCKSTEP_RETURN_IF_ERROR(pmix_.start_server(launch_.on_launched));
     const Pmi1Session::Options options{.namespace_name = namespace_name_,
@@ -124,6 +104,10 @@ class PlainLauncher final : public RankLauncher {
                       launch_.ranks[local_rank].process().name());
   }
 
+  bool is_rendezvous_blocked(uint32_t running_rank_count) override {
+    return torch_rendezvous_.is_blocked(running_rank_count, launch_.machine.get_active_time());
+  }
+
  private:
   Environment make_rank_environment(uint32_t local_rank) const {
     const GangMachine& machine = launch_.machine;
@@ -143,7 +127,7 @@ class PlainLauncher final : public RankLauncher {
 
   RankLaunch launch_;
   std::string namespace_name_;
-  ReservedPort master_port_;
+  TorchRendezvous torch_rendezvous_;
   PmixFrontEnd pmix_;
   std::deque<Pmi1FrontEnd> pmi1_front_ends_;
   FinalizationMonitor finalization_monitor_;

@@ -24,6 +24,8 @@ class RankLauncher {
   virtual Status start_processes() { return {}; }
   /// Returns an error if the rank's peers cannot continue although it has exited with status 0.
   virtual Status check_successful_exit(uint32_t /*local_rank*/) const { return {}; }
+  /// As in GangHost.
+  virtual bool is_rendezvous_blocked(uint32_t /*running_rank_count*/) { return false; }
 };
 
 /// For programs that use the runtime: executes the program once, and lets that template fork the ranks.

@@ -50,6 +50,23 @@ TEST(BlockedRanksTest, StallTimeoutEndsAGangWhoseRanksAllLoop) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(diagnose_stall(report, std::chrono::minutes(30))), "diagnose_stall");
 }
 
+TEST(BlockedRanksTest, NodeBarrierAndReceiveAreADeadlockOnlyIfBothRanksSleep) {
+  StallReport report;
+  for (const uint32_t rank : {0, 1}) {
+    proto::StalledRanks& group = *report.Add();
+    group.add_ranks(rank);
+    group.set_stalled_seconds(5);
+    group.mutable_state()->mutable_collectives()->set_awaited_rank(1 - rank);
+  }
+  report[0].mutable_state()->mutable_collectives()->set_node_call("node_barrier");
+  EXPECT_TRUE(diagnose_stall(report, std::chrono::minutes(30)));
+  for (proto::StalledRanks& group : report) {
+    group.mutable_state()->mutable_collectives()->set_is_runnable(true);
+    EXPECT_FALSE(diagnose_stall(report, std::chrono::minutes(30)));
+    group.mutable_state()->mutable_collectives()->set_is_runnable(false);
+  }
+}
+
 TEST(BlockedRanksTest, NodeBarrierTimesOutOnlyIfTheAwaitedRankMakesNoProgress) {
   StallReport report;
   proto::StalledRanks& waiting = *report.Add();
