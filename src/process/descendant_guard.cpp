@@ -85,6 +85,8 @@ Status DescendantGuard::replace_killed_watcher() {
   return pid > 0 ? Status() : make_errno_error("create the process that watches descendants");
 }
 
+void DescendantGuard::execute_cleanup() const { execute_watcher(open("/dev/null", O_RDONLY), marker_text_); }
+
 void DescendantGuard::cancel_cleanup() {
   static_cast<void>(write_all(pipe_.get(), to_bytes("\n")));  // It fails only if the watcher has ended.
 }

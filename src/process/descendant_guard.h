@@ -17,6 +17,10 @@ class DescendantGuard {
   /// Saves the search through all processes when no descendant is left.
   void cancel_cleanup();
 
+  /// For a forked copy of this process that has outlived it: becomes a second watcher, which searches at
+  /// once.
+  [[noreturn]] void execute_cleanup() const;
+
  private:
   /// Returns the read end, for a new watcher.
   Result<FileDescriptor> open_pipe();

@@ -27,6 +27,7 @@ constexpr Duration kKillInterval = std::chrono::milliseconds(100);
 struct ScopeUpdate {
   uint64_t scope_id = 0;  ///< 0 only renews the lease.
   uint64_t is_selected = 0;
+  uint64_t cancels_cleanup = 0;
 };
 
 /// Gives up the owner's descriptors, and its command line, by which an operator may select it for a signal.
@@ -57,10 +58,12 @@ void kill_children(pid_t owner_pid, const std::set<uint64_t>& scope_ids) {
   }
 }
 
-void run_watchdog(int socket, pid_t owner_pid, Duration lease_duration) {
+void run_watchdog(int socket, pid_t owner_pid, Duration lease_duration,
+                  const std::function<void()>& clean_up) {
   detach_from_owner(socket);
   std::set<uint64_t> scope_ids;
   for (ScopeUpdate update; recv(socket, &update, sizeof(update), 0) == sizeof(update);) {
+    if (update.cancels_cleanup != 0) return;
     if (update.is_selected != 0) {
       scope_ids.insert(update.scope_id);
     } else {
@@ -71,6 +74,7 @@ void run_watchdog(int socket, pid_t owner_pid, Duration lease_duration) {
          timeout = kKillInterval)
       kill_children(owner_pid, scope_ids);
   }
+  clean_up();
 }
 
 }  // namespace
@@ -87,7 +91,7 @@ ScopeWatchdog::Registration::~Registration() {
   watchdog_.send_update(scope_id_, /*is_selected=*/false);
 }
 
-Result<ScopeWatchdog> ScopeWatchdog::create(Duration lease_duration) {
+Result<ScopeWatchdog> ScopeWatchdog::create(Duration lease_duration, const std::function<void()>& clean_up) {
   std::array<int, 2> ends{};
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0)
     return make_errno_error("create socket pair");
@@ -101,12 +105,17 @@ Result<ScopeWatchdog> ScopeWatchdog::create(Duration lease_duration) {
   const pid_t pid = fork();
   if (pid == 0) {
     const pid_t watchdog_pid = setsid() < 0 ? -1 : fork();
-    if (watchdog_pid == 0) run_watchdog(watchdog_end.get(), owner_pid, lease_duration);
+    if (watchdog_pid == 0) run_watchdog(watchdog_end.get(), owner_pid, lease_duration, clean_up);
     _exit(watchdog_pid >= 0 ? EXIT_SUCCESS : EXIT_FAILURE);
   }
   if (int wait_status = 0; pid < 0 || waitpid(pid, &wait_status, 0) != pid || wait_status != 0)
     return make_error(ErrorCode::kResourceExhausted, "cannot create the watchdog process");
   return watchdog;
+}
+
+void ScopeWatchdog::cancel_cleanup() {
+  const ScopeUpdate update{.cancels_cleanup = 1};
+  send(socket_.get(), &update, sizeof(update), MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
 void ScopeWatchdog::renew_lease() {

@@ -25,7 +25,11 @@ class ScopeWatchdog {
   };
 
   /// Call it while the process has one thread and is not a subreaper.
-  static Result<ScopeWatchdog> create(Duration lease_duration);
+  /// The watchdog's process calls `clean_up` before it ends.
+  static Result<ScopeWatchdog> create(Duration lease_duration, const std::function<void()>& clean_up);
+
+  /// Ends the watchdog's process without that call.
+  void cancel_cleanup();
 
   /// The selected scopes' processes are killed `lease_duration` after the latest call.
   void renew_lease();

@@ -161,9 +161,26 @@ def test_daemon_ends_with_the_killed_worker_after_its_watcher_was_killed(cluster
     assert_process_ends_with_worker(cluster, pid)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing remains that could kill the daemon")
 def test_daemon_ends_if_the_worker_and_its_watcher_are_killed_together(cluster):
     pid = start_daemon(cluster)
     os.kill(cluster.get_node_pid("worker-1"), signal.SIGSTOP)
     kill_process(find_watcher_pid(cluster))
+    assert_process_ends_with_worker(cluster, pid)
+
+
+def find_watchdog_pid(cluster):
+    marker = resource.prlimit(cluster.get_node_pid("worker-1"), RLIMIT_LOCKS)[0]
+    for pid in read_parent_pids():
+        with contextlib.suppress(OSError):
+            is_watchdog = Path(f"/proc/{pid}/comm").read_text() == "scope-watchdog\n"
+            if is_watchdog and f" {marker} " in Path(f"/proc/{pid}/limits").read_text():
+                return pid
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing remains that could kill the daemon")
+def test_daemon_ends_if_the_worker_its_watcher_and_its_watchdog_are_killed_together(cluster):
+    pid = start_daemon(cluster)
+    os.kill(cluster.get_node_pid("worker-1"), signal.SIGSTOP)
+    kill_process(find_watcher_pid(cluster))
+    kill_process(find_watchdog_pid(cluster))
     assert_process_ends_with_worker(cluster, pid, timeout_seconds=1)

@@ -376,7 +376,13 @@ Status run_worker(const WorkerConfiguration& configuration) {
   if (!descendant_guard.ok())
     log_warning("processes of jobs may outlive this worker: reason={:?}",
                 descendant_guard.status().message());
-  LOCKSTEP_ASSIGN_OR_RETURN(ScopeWatchdog watchdog, ScopeWatchdog::create(kWorkerLeaseDuration));
+  // A signal to all processes whose command line has "lockstep" reaches the guard's watcher, but not the
+  // watchdog.
+  const auto kill_descendants = [&] {
+    if (descendant_guard.ok()) descendant_guard->execute_cleanup();
+  };
+  LOCKSTEP_ASSIGN_OR_RETURN(ScopeWatchdog watchdog,
+                            ScopeWatchdog::create(kWorkerLeaseDuration, kill_descendants));
   LOCKSTEP_ASSIGN_OR_RETURN(JobIsolation isolation, JobIsolation::create(configuration));
   EventLoop loop;
   LOCKSTEP_ASSIGN_OR_RETURN(const auto supervisor, ProcessSupervisor::create(loop));
@@ -388,7 +394,10 @@ Status run_worker(const WorkerConfiguration& configuration) {
   LOCKSTEP_RETURN_IF_ERROR(serve_until_stopped(loop, configuration, *supervisor, watchdog, isolation));
   // Descendants that have left their process group are found and killed as their parents exit.
   loop.run_until([&] { return !supervisor->has_children(); }, kShutdownTimeout);
-  if (descendant_guard.ok() && !supervisor->has_children()) descendant_guard->cancel_cleanup();
+  if (descendant_guard.ok() && !supervisor->has_children()) {
+    descendant_guard->cancel_cleanup();
+    watchdog.cancel_cleanup();
+  }
   return {};
 }
 
