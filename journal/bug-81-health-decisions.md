@@ -8,5 +8,15 @@ Found by the tester of scheduling, and in a recheck of earlier fixes.
   now compared with a stricter rule, four times the median in ten consecutive reports. A host that starves one node for that long can cause a
   needless restart (`StragglerDetectorTest.FindsOnlyALargeAndLastingSlowdownOnASharedHost`).
 
-Unchanged, because the evidence is the same as for a real failure: a healthy worker is quarantined if two others cannot reach it, and a
-delay that stops all of a worker's packets for 2.5 s counts as a cut. The trial with 404 workers was not repeated.
+- A loss of 1% in one direction stayed below the threshold of 1.5% of round trips. That had been raised from 0.7% when healthy spares were degraded, but the cause then was a lost first
+  probe, which no longer counts. It is 0.7% again, above the 0.3% to 0.6% that healthy machines retransmit under load. Eight lost probes and six times the median are still required,
+  so one test can miss such a worker (`WorkerHealthTest.DegradesWorkerThatLosesOnePercentInOneDirection`). The new value was not tried on separate machines.
+
+## What no rule can decide
+
+| Case | Another fault with the same evidence | Consequence |
+|---|---|---|
+| Two defective workers each lack only their link to one healthy worker | That worker's own port fails for those two | It is quarantined. Avoiding it is also the cheapest placement without a failed link. If the two lack further links, they explain these and it stays healthy |
+| All of a worker's packets are suddenly delayed by more than the timeout | A cut, until the first packet arrives | The gang retries. A cut must abort it within 10 s, so some delay must count as a failure; `worker_timeout_milliseconds` selects which, up to 7 s |
+
+The trial with 404 workers was not repeated.

@@ -18,7 +18,7 @@ constexpr Duration kFailureLifetime = 30s;
 constexpr double kLossDecaySeconds = 1.5;
 // journal/worker-health.md has the measurements of healthy workers that these thresholds exclude.
 constexpr double kMinimumLostPacketCount = 8;
-constexpr double kMinimumLossFraction = 0.015;
+constexpr double kMinimumLossFraction = 0.007;
 constexpr double kSlowLinkFactor = 8;
 /// A test gives a worker two samples in each direction.
 constexpr size_t kRequiredSlowSampleCount = 3;

@@ -1,7 +1,6 @@
 #include "health/worker_health.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -155,10 +154,22 @@ TEST_F(WorkerHealthTest, DegradesWorkerThatLosesOnePercentInEachDirection) {
   EXPECT_THAT(list_degraded(), ElementsAre(7));
 }
 
-// A known issue: the threshold exceeds this loss.
 TEST_F(WorkerHealthTest, DegradesWorkerThatLosesOnePercentInOneDirection) {
   report_ring(6, [](bool is_lossy, auto& link) { link.set_lost_packet_count(is_lossy ? 1 : 0); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_degraded(), ElementsAre(7)), "list_degraded");
+  EXPECT_THAT(list_degraded(), ElementsAre(7));
+}
+
+TEST_F(WorkerHealthTest, DegradesNoWorkerForTheLossOfABusyNetwork) {
+  report_ring(6, [](bool is_lossy, auto& link) {
+    link.set_packet_count(1000);
+    link.set_lost_packet_count(is_lossy ? 6 : 0);
+  });
+  EXPECT_THAT(list_degraded(), IsEmpty());
+  report_ring(6, [](bool is_lossy, auto& link) {
+    link.set_packet_count(1000);
+    link.set_lost_packet_count(is_lossy ? 14 : 6);
+  });
+  EXPECT_THAT(list_degraded(), IsEmpty());
 }
 
 TEST_F(WorkerHealthTest, DegradesWorkersWhoseLinksAreSlowInOneDirection) {
