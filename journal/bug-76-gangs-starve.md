@@ -10,4 +10,7 @@ Found by the tester of scheduling: over 20 later gangs overtook a blocked one un
 While a rank as large as a worker waits, no later gang starts: a tester saw 9 of 12 slots unused by gangs. Tasks still borrow them. Claiming
 only some workers was rejected, because all of those may run endless jobs.
 
-`StarvationTest` shows both.
+That rule ignored cores, and the amounts of GPUs and memory. A rank of 8 cores claims nothing on workers with 3 slots, yet it kept a later gang from accumulating there, which gangs of lower priority then
+overtook. An earlier gang now excludes a later one only if its ranks are no larger in any resource.
+
+`StarvationTest` shows all three.

@@ -39,12 +39,12 @@ struct Accumulation {
 };
 
 /// Whether the blocked gang `earlier` accumulates what `later` waits for. Otherwise gangs behind both could
-/// keep taking it.
+/// keep taking it. A larger rank claims nothing on the workers that are too small for it.
 bool claims_resources_of(const WaitingGang& earlier, const WaitingGang& later) {
   const RankResources& first = earlier.request.rank_resources;
   const RankResources& second = later.request.rank_resources;
-  return earlier.job->pool == later.job->pool && (first.gpu_count == 0 || second.gpu_count > 0) &&
-         (first.memory_bytes == 0 || second.memory_bytes > 0);
+  return earlier.job->pool == later.job->pool && first.core_count <= second.core_count &&
+         first.gpu_count <= second.gpu_count && first.memory_bytes <= second.memory_bytes;
 }
 
 class SchedulingPass {

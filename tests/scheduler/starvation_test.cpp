@@ -36,6 +36,20 @@ TEST_F(StarvationTest, GangAccumulatesBehindOneThatWaitsForAGpu) {
   expect_gang_start(large);
 }
 
+TEST_F(StarvationTest, GangAccumulatesOnWorkersThatAreTooSmallForAnEarlierRank) {
+  add_workers({8});
+  const GangRequest large_rank_request{.rank_count = 1, .rank_resources = {.core_count = 8}};
+  expect_gang_start(submit_gang(large_rank_request));
+  add_workers({3, 3});
+  const GangPlacement running = expect_gang_start(submit_gang({3}));
+  submit_gang(large_rank_request);
+  const StageKey large = submit_gang({6});
+  submit_gang({3}, {.priority = -1});
+  ASSERT_THAT(make_decisions().gangs, IsEmpty());
+  scheduler_.release_allocation(running.allocation_id);
+  expect_gang_start(large);
+}
+
 TEST_F(StarvationTest, ConsecutiveGangsNeverEvictTheOldestTasks) {
   add_workers({2, 2, 2, 2, 2});
   const StageKey tasks = submit_tasks(100, {.user = "other"});
