@@ -86,6 +86,8 @@ A rank pickles its first 256 records twice. Each save reads the call stack, and 
 ## What stays open
 
 In C++, forms 2 and 3, and form 1 under MPI: the engine sees only the calls, and the table above shows that they cannot decide.
+Each C++ expected failure has such a correct counterpart, which `test_cpp_gang_with_the_calls_of_an_ambiguous_one_keeps_its_output` runs. `periodic_marker` makes exactly the calls of `late_header`.
+`previous_round` makes those of `trailing_record`, except for the record between the last save and the crash. Logging that record would not help: a crash just before its call leaves no trace of it.
 In Python, a header whose value or condition depends on other variables, and a record that follows only some saves or lies in an outer loop. The same lines
 and values occur in correct programs, such as `yield_restored_round_again` and `yield_marker_of_each_pair` in the tests. Outer loops were not attempted again.
 

@@ -37,6 +37,26 @@ checkpoint. A side of a partition with most workers but no leader looks like an 
 That restart is an exception to the promise that gangs wait at their commit while no coordinator runs. Such a worker cannot rule out a retry
 elsewhere, and the promise to abort within 10 s takes precedence.
 
+## The side with most workers cannot be fixed
+
+Let a gang run on side A, which has most workers. Side B has the coordinators, etcd and the other workers. No packet passes in any of these cases:
+
+| Case | A observes | B observes | Required |
+|---|---|---|---|
+| B's machines have failed | Silence | | The gang waits for a coordinator, because its workers reach most others |
+| A's machines have failed | | Silence | B retries the gang, without waiting for an operator |
+| A partition | Silence | Silence | The gang does not run beside its retry |
+
+A cannot tell the third case from the first, nor B from the second, so every rule breaks one row. `GangSurvivesAnOutageOfTheCoordinatorAndOfTwoWorkers` is the first row, and the expected failure the third.
+
+| Option | Breaks |
+|---|---|
+| The retry waits for the lost workers. An earlier attempt built this and dropped it | The second row: it can wait forever |
+| A continues only if every witness answers | The first row, as soon as a coordinator shares its machine with a worker |
+| Both wait for a common longer time | The first row after that time, and the second until then. The 10 s are still missed |
+
+We keep the first two rows, because breaking the third loses no data: the fenced gang cannot commit, waits at its next checkpoint, and is killed when the partition ends.
+
 ## Tests
 
 `IsolationTest` in the simulator, and `test_all_ranks_exit_after_their_worker_is_stopped_or_cut_off`.

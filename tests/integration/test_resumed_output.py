@@ -274,6 +274,16 @@ def test_each_record_of_cpp_gang_appears_once(shared_cluster, mode):
     assert job.read_rows() == [(value,) for value in range(10)] * RANK_COUNT
 
 
+@pytest.mark.parametrize(
+    "mode, values",
+    [("periodic_marker", [0, 1, 2, 3, 4, 0, 5, 6, 7, 8, 0, 9]), ("previous_round", [0, 1, 2, 3, 5, 6, 7, 9])],
+)
+def test_cpp_gang_with_the_calls_of_an_ambiguous_one_keeps_its_output(shared_cluster, mode, values):
+    """These correct programs make the calls of late_header and trailing_record, and need another output."""
+    job = SubmittedJob(shared_cluster, "write_header_and_rounds", mode, RANK_COUNT)
+    assert job.read_rows() == [(value,) for value in values] * RANK_COUNT
+
+
 def test_restored_state_keeps_the_closure_of_each_rank(run_gang):
     def yield_rank_through_state(gang, _):
         rank = gang.rank

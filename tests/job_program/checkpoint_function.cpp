@@ -117,13 +117,19 @@ Status write_pairs_with_checkpoints(Gang& gang) {
 
 Status write_header_and_rounds(Gang& gang) {
   const std::string_view mode = gang.parameters();
-  if (mode != "late_header") LOCKSTEP_RETURN_IF_ERROR(write_numbers(gang, 0));
+  if (mode != "late_header" && mode != "periodic_marker") LOCKSTEP_RETURN_IF_ERROR(write_numbers(gang, 0));
   uint64_t round = gang.rank() == 0 ? gang.restored_round() : 0;
   Communicator& communicator = gang.communicator();
   LOCKSTEP_RETURN_IF_ERROR(communicator.broadcast(std::span(&round, 1), /*root=*/0));
   if (mode == "late_header") LOCKSTEP_RETURN_IF_ERROR(write_numbers(gang, 0));
   while (++round <= kRoundCount) {
-    if (mode != "trailing_record") LOCKSTEP_RETURN_IF_ERROR(write_numbers(gang, round));
+    const bool starts_period = round % 4 == 1;
+    if (mode == "periodic_marker" && starts_period) LOCKSTEP_RETURN_IF_ERROR(write_numbers(gang, 0));
+    if (mode == "previous_round") {
+      if (!starts_period) LOCKSTEP_RETURN_IF_ERROR(write_numbers(gang, round - 1));
+    } else if (mode != "trailing_record") {
+      LOCKSTEP_RETURN_IF_ERROR(write_numbers(gang, round));
+    }
     LOCKSTEP_RETURN_IF_ERROR(communicator.barrier());
     LOCKSTEP_RETURN_IF_ERROR(gang.save_checkpoint(round, {}));
     if (mode == "trailing_record") LOCKSTEP_RETURN_IF_ERROR(write_numbers(gang, round));
@@ -132,7 +138,7 @@ Status write_header_and_rounds(Gang& gang) {
       std::raise(SIGKILL);
     }
   }
-  return {};
+  return mode == "previous_round" ? write_numbers(gang, kRoundCount) : Status();
 }
 
 }  // namespace lockstep::testing
