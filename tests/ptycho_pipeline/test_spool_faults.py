@@ -10,6 +10,7 @@ import zmq
 from faults.namespace_cluster import pause_processes
 from support.cluster import kill_process, wait_until
 from support.gateways import find_spool, list_frame_counts, wait_for_gateways
+from support.scans import wait_for_failure, wait_for_report
 from support.standing_pipeline import Pipeline
 
 MARKER = b"the marker of a complete spool"
@@ -112,3 +113,41 @@ def test_standby_replaces_a_primary_whose_spool_fails(beamline):
     blocking_directory.rmdir()
     wait_until(lambda: list_frame_counts(pipeline) == [100, 100])
     wait_until(lambda: wait_for_gateways(pipeline)[0]["pid"] == primary["pid"])
+
+
+def test_reconstruct_outlasts_a_standby_that_cannot_open_its_spool(
+    start_cluster, start_detector, small_scan, result_path
+):
+    cluster, detector = start_cluster(worker_count=2, slot_count=3), start_detector()
+    arguments = small_scan.get_arguments(output=result_path, name="live")
+    process = cluster.start_command("reconstruct", detector.address, *arguments, "--json")
+    assert any("waiting for a series" in line for line in process.stderr)
+    detector.send_start(1)
+    detector.send_frames(1, range(50))
+    status = cluster.run_json("pipeline", "status", "live")
+    state_path = find_spool(cluster, status["gateways"][1]) / "state"
+    state_path.unlink()
+    state_path.mkdir()
+    kill_process(status["gateways"][1]["pid"])
+
+    def has_failed_repeatedly():
+        job = cluster.get_job(status["job_id"])
+        assert job["state"] == "running"
+        return job["stages"][0]["retried_task_count"] > 3
+
+    wait_until(has_failed_repeatedly)
+    detector.send_frames(1, range(50, 100))
+    detector.send_end(1)
+    assert wait_for_report(process)["frame_counts"]["used"] == 100
+
+
+def test_reconstruct_fails_if_no_gateway_can_open_its_spool(
+    start_cluster, start_detector, small_scan, result_path
+):
+    cluster = start_cluster(worker_count=1, slot_count=3)
+    directory = cluster.get_data_directory("worker-1") / "state/administrator"
+    directory.mkdir(parents=True)
+    (directory / "gateway-0-live").touch()
+    arguments = small_scan.get_arguments(output=result_path, name="live")
+    process = cluster.start_command("reconstruct", start_detector().address, *arguments)
+    assert "no gateway can start: instance" in wait_for_failure(process)

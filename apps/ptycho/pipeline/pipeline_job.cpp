@@ -119,6 +119,8 @@ Result<Job> make_pipeline_job(PipelineOptions options, std::map<std::string, std
     gateway.function = kGatewayFunctionName;
     gateway.parameters = encode_pipeline_options(options);
     gateway.process_count = kGatewaysPerSocket;
+    // The failure of the job would also kill the gateways that work.
+    gateway.max_user_failures = kStandingPipelineFailureLimit;
     gateway.stateful_service = {
         .state_name = fmt::format("{}-{}-{}", kGatewayFunctionName, options.socket_index, options.name),
         .required_labels = get_gateway_labels(options, options.socket_index),
@@ -185,6 +187,20 @@ std::string describe_start_wait(const PipelineState& state, const PipelineOption
   return state.controller.job_id == job_id ? "" : "starting the controller";
 }
 
+/// Returns the cause if the gateways of a socket fail repeatedly and none of them has ever reported.
+Status check_gateway_failures(const JobInfo& job, const PipelineState& state,
+                              const PipelineOptions& options) {
+  for (uint32_t socket_index = 0; socket_index < options.get_socket_count(); ++socket_index) {
+    const StageInfo& stage = job.stages.at(socket_index);
+    const bool has_report = std::ranges::any_of(state.gateways, [&](const auto& entry) {
+      return entry.second.job_id == job.job_id && entry.second.socket_index == socket_index;
+    });
+    if (!has_report && stage.retried_task_count >= Stage().max_user_failures && !stage.wait_reason.empty())
+      return make_error(ErrorCode::kUnavailable, "no gateway can start: {}", stage.wait_reason);
+  }
+  return {};
+}
+
 }  // namespace
 
 Status validate_pipeline_options(const PipelineOptions& options) {
@@ -234,6 +250,7 @@ Status wait_for_pipeline_start(Client& client, const PipelineOptions& options, J
         Clock::now() < standby_deadline ? std::min<size_t>(worker_count, kGatewaysPerSocket) : 1;
     const std::string wait_reason = describe_start_wait(state, options, job_id, gateways_per_socket);
     if (wait_reason.empty() || state.is_stopping || state.job_id > job_id) return true;
+    LOCKSTEP_RETURN_IF_ERROR(check_gateway_failures(job, state, options));
     progress.show_text(
         fmt::format("job {}: {}", job_id, job.wait_reason.empty() ? wait_reason : job.wait_reason));
     return false;

@@ -223,12 +223,13 @@ void StatefulServiceStage::handle_failure(const proto::TaskFinished& finished) {
       failure.is_user_failure() ? ++user_failure_count_ : ++infrastructure_failure_count_;
   const Attempt& attempt = attempts_.at({finished.attempt().attempt_id()});
   retry_times_[attempt.worker_id] = now + compute_retry_delay(failure_count + 1);
-  if (FailureCounts{user_failure_count_, infrastructure_failure_count_}.allows_retry(spec_)) return;
-  owner_.fail_job(
-      to_status(failure.error())
-          .with_context(fmt::format("instance {} of stage \"{}\" failed in attempt {} on worker {}",
-                                    attempt.instance_index, spec_.name(), finished.attempt().attempt_number(),
-                                    attempt.worker_id)));
+  last_error_ = to_status(failure.error())
+                    .with_context(fmt::format("instance {} of stage \"{}\" failed in attempt {} on worker {}",
+                                              attempt.instance_index, spec_.name(),
+                                              finished.attempt().attempt_number(), attempt.worker_id));
+  if (!FailureCounts{user_failure_count_, infrastructure_failure_count_}.allows_retry(spec_))
+    return owner_.fail_job(last_error_);
+  ++retry_count_;
 }
 
 // The instance may still run on a worker that is cut off, so this does not count as a failure.
@@ -275,12 +276,17 @@ std::string StatefulServiceStage::describe_retry() const {
   const bool is_placed = std::ranges::any_of(
       attempts_, [this](const auto& entry) { return is_instance_placed(entry.second.instance_index); });
   if (is_placed || is_finishing_ || is_committed_) return {};
+  if (std::ranges::any_of(retry_times_, [this](const auto& entry) {
+        return context_.clock.get_active_time() < entry.second;
+      }))
+    return last_error_.message();
   if (required_labels_.empty()) return "waiting for a live worker";
   return fmt::format("waiting for a live worker with labels '{}'", fmt::join(required_labels_, "', '"));
 }
 
 void StatefulServiceStage::add_details(DescriptionOptions options, proto::StageInfo& info) const {
   info.set_process_count(spec_.process_count());
+  info.set_retried_task_count(retry_count_);
   for (const auto& [attempt_id, attempt] : attempts_) {
     accumulate_progress(attempt.progress, *info.mutable_progress());
     if (!options.includes_processes) continue;

@@ -73,6 +73,8 @@ class StatefulServiceStage final : public StageController {
   uint32_t user_failure_count_ = 0;
   uint32_t infrastructure_failure_count_ = 0;
   Duration last_failure_time_{};
+  uint32_t retry_count_ = 0;  ///< Unlike the two counts above, it is never reset.
+  Status last_error_;
   /// A worker on which an attempt has failed gets no attempt before this time.
   std::map<WorkerId, Duration> retry_times_;
   /// When each worker was lost with an active instance that is not replaced, because the stage was finishing.
