@@ -1,11 +1,17 @@
-# A series that begins just as `pipeline update` returns can lose frames
+# A series that began just as `pipeline update` returned lost frames
 
-**Found by** repeating a test of a scan's options. In 3 of 8 runs on a loaded machine, a frame that was sent right after the update never reached its scan. In the
-run that I inspected, the following burst of 100 frames also lacked every second frame and its end message. The result listed them as missing. The bug is open.
+**Found by** repeating a test of a scan's options. In 3 of 8 runs on a loaded machine, a frame that was sent right after the update never reached its scan. In one
+run, the following burst of 100 frames also lacked every second frame and its end message.
 
-**Cause.** Not confirmed. The lost messages are one PUSH connection's share. The detector was idle, so the replaced gateway closes its connection at about the
-time at which the command returns, and ZeroMQ discards what it has queued for a closing connection.
+**Cause.** The command returned when the new gateway captured. That is also when the replaced one closes, if the detector is idle. Until the sender has processed the close,
+it gives every second message to that connection, and then discards them.
 
-**Workaround.** Run `lockstep job wait` for the replaced job before the next series. The test of the options now does that.
+**Fix.** The command waits until no replaced gateway captures. It waits at most 5 s, because a busy detector can delay the close without limit, and a script
+may stop the detector only after the update. The close then follows a pause of the detector instead of the command.
 
-**Test.** None, because the loss depends on timing.
+**Limit.** ZMTP has no command that makes a sender stop choosing a connection ([the attempts](detector-capture.md#closing-a-connection)). A series that happens
+to begin within the round trip of a close still loses the messages of that interval, and its result lists them as missing.
+
+**Cost.** An update returns up to 5 s later, and about 1 s later on a PUB socket.
+
+**Test.** `test_update_returns_after_the_handover`. Two tests no longer wait for the replaced job.

@@ -46,6 +46,26 @@ def test_other_users_commands_leave_one_pipeline(start_cluster, start_detector, 
     bob.run("pipeline", "stop", "other")
 
 
+def test_update_returns_after_the_handover(shared_cluster, start_detector, tmp_path):
+    detector = start_detector()
+    pipeline = Pipeline(shared_cluster, tmp_path, {"detector": detector.address})
+    replaced_pid = wait_for_gateways(pipeline)[0]["pid"]
+    process = shared_cluster.start_command("pipeline", "update", pipeline.definition_path)
+    detector.wait_for_connections(1)
+    detector.send_start(1)
+    for index in range(100):  # The replaced gateway cannot close before the end of this series.
+        detector.send_frames(1, [index])
+        if process.poll() is None:
+            time.sleep(0.02)  # The exposure time.
+    detector.send_end(1)
+    assert process.wait(DEFAULT_TIMEOUT_SECONDS) == 0
+    detector.send_series(2)
+    gateways = pipeline.get_status()["gateways"]
+    assert replaced_pid not in [gateway["pid"] for gateway in gateways if gateway["state"] == "connected"]
+    shared_cluster.run("pipeline", "stop", pipeline.name)
+    assert list_frame_counts(pipeline) == [100] * 2
+
+
 def test_interrupted_start_leaves_no_gateway(shared_cluster, start_detector, tmp_path):
     detector, path = start_detector(), tmp_path / "pipeline.toml"
     silent_socket, address = bind_socket(zmq.STREAM)

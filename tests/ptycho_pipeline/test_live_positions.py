@@ -268,7 +268,6 @@ def test_source_that_is_a_scan_late_fails_until_an_update(
     assert reconstruct_again(first, "--positions", f"{pipeline.name}/positions/1") == expected_image
 
     pipeline.cluster.run("pipeline", "update", pipeline.definition_path)
-    pipeline.cluster.run("job", "wait", pipeline.job_id)
     send_timed_series(detector, publisher, 3)
     assert pipeline.wait_for_scans(3)[2]["error"] == ""
 

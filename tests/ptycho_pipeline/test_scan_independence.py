@@ -162,8 +162,6 @@ def test_update_leaves_the_options_of_an_earlier_scan(
     text = pipeline.definition_path.read_text().replace("= 10000", "= 8000")
     pipeline.definition_path.write_text(text.replace("rounds = 20", "rounds = 9"))
     pipeline.cluster.run("pipeline", "update", pipeline.definition_path)
-    pipeline.cluster.run("job", "wait", pipeline.job_id)
-    detector.wait_for_disconnections(1)
     detector.send_frames(1, [99])
     detector.send_series(2)
     assert read_image(wait_for_scan(pipeline, "1-test", version=2)["result_file"]) == expected_image

@@ -23,6 +23,8 @@ constexpr size_t kMaximumNameLength = 100;
 constexpr uint32_t kMaximumSocketCount = 16;
 constexpr uint32_t kGatewaysPerSocket = 2;
 constexpr Duration kStandbyStartTimeout = std::chrono::seconds(10);
+/// Exceeds a handover while the detector is idle.
+constexpr Duration kIdleHandoverTimeout = std::chrono::seconds(5);
 /// A gateway can leave without a loss only at a pause of the detector, however late that comes.
 constexpr Duration kGatewayShutdownTimeout = std::chrono::days(365);
 /// The failure of the job would kill the gateways that capture through an outage of the other workers.
@@ -254,6 +256,17 @@ Status wait_for_pipeline_start(Client& client, const PipelineOptions& options, J
     progress.show_text(
         fmt::format("job {}: {}", job_id, job.wait_reason.empty() ? wait_reason : job.wait_reason));
     return false;
+  });
+}
+
+Status wait_for_replaced_gateways(Client& client, const std::string& pipeline_name, JobId job_id) {
+  const TimePoint deadline = Clock::now() + kIdleHandoverTimeout;
+  return wait_until([&]() -> Result<bool> {
+    LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, PipelineStore(client, pipeline_name).read_state());
+    return Clock::now() > deadline || std::ranges::none_of(state.gateways, [&](const auto& entry) {
+             return entry.second.job_id < job_id && entry.second.is_capturing &&
+                    state.is_reachable(entry.first);
+           });
   });
 }
 
