@@ -79,6 +79,28 @@ def test_interrupted_start_leaves_no_gateway(shared_cluster, start_detector, tmp
         wait_until(lambda: shared_cluster.run_json("pipeline", "status", tmp_path.name)["state"] == "stopped")
 
 
+@pytest.mark.parametrize("gateway_index", [0, 1], ids=["primary", "standby"])
+def test_unreachable_gateway_of_a_stopped_pipeline_keeps_its_claim(
+    start_cluster, start_detector, tmp_path, gateway_index
+):
+    cluster, detector = start_cluster(worker_count=4, slot_count=1), start_detector()
+    cluster.run("cluster", "add-user", "--directory", cluster.directory, "bob")
+    pipeline = Pipeline(cluster, tmp_path, {"detector": detector.address})
+    gateway = wait_for_gateways(pipeline)[gateway_index]
+    other_path = tmp_path / "other.toml"
+    other_path.write_text(f'name = "other"\ndetector = "{detector.address}"')
+    with pause_processes([gateway["pid"], cluster.get_node_pid(f"worker-{gateway['worker_id']}")]):
+        wait_until(lambda: cluster.get_status()["workers"][gateway["worker_id"] - 1]["state"] == "lost")
+        assert cluster.run_json("pipeline", "stop", pipeline.name)["state"] == "stopping"
+        wait_until(lambda: cluster.get_job(pipeline.job_id)["stages"][0]["state"] == "succeeded")
+        errors = cluster.run("pipeline", "start", other_path, check=False).stderr
+        assert f"worker {gateway['worker_id']} is unreachable" in errors
+        bob = ClusterClient(cluster.directory / "users/bob")
+        assert "already reads" in bob.run("pipeline", "start", other_path, check=False).stderr
+    assert cluster.wait_for_job(pipeline.job_id)["state"] == "succeeded"
+    cluster.run("pipeline", "start", other_path)
+
+
 def test_stop_waits_for_the_series_in_progress_and_its_positions(start_detector, start_pipeline, small_scan):
     detector = start_detector()
     socket, address = bind_socket(zmq.PUB)

@@ -338,7 +338,8 @@ void Controller::advance_pipeline() {
   for (const auto& [id, gateway] : gateways_) {
     if (!gateway.is_reachable()) record_.unreachable_gateway_ids.push_back(id);
     record_.is_drained &= gateway.report.has_stopped || !gateway.is_reachable();
-    may_get_messages |= gateway.report.may_hold_messages();
+    // A standby that is cut off from the cluster captures without a report.
+    may_get_messages |= !gateway.report.has_stopped;
     if (gateway.report.has_stopped ? !record_.is_stopping : gateway.silent_seconds > kGatewayExpirySeconds)
       start_operation({.step = Step::kDeleteReport, .gateway_id = id});
   }

@@ -49,6 +49,8 @@ Progress make_progress(const PipelineState& state) {
   metrics["active_scans"] = static_cast<double>(state.controller.active_scan_names.size());
   metrics["warnings"] =
       static_cast<double>(state.list_warnings().size() + (state.get_error().empty() ? 0 : 1));
+  metrics[kGatewayMetricName] = static_cast<double>(
+      std::ranges::count_if(state.gateways, [](const auto& entry) { return !entry.second.has_stopped; }));
   for (const auto& [id, gateway] : state.gateways) {
     metrics["spool_bytes"] += static_cast<double>(gateway.spool_bytes);
     const auto free_bytes = static_cast<double>(gateway.spool_free_bytes);

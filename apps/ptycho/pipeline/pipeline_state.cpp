@@ -93,7 +93,7 @@ std::vector<std::string> PipelineState::list_warnings() const {
   std::vector<std::string> warnings;
   for (const auto& [id, gateway] : gateways) {
     const std::string subject = fmt::format("the gateway on worker {}", gateway.worker_id);
-    if (!is_reachable(id) && gateway.may_hold_messages())
+    if (!is_reachable(id) && (gateway.may_hold_messages() || is_stopping))
       warnings.push_back(subject + " is unreachable, and its spool may hold frames");
     for (const std::string& warning : gateway.warnings)
       warnings.push_back(fmt::format("{}: {}", subject, warning));

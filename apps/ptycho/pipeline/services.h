@@ -6,6 +6,8 @@
 
 namespace lockstep::ptycho {
 
+/// The controller's count of the gateways that have not reported their stop.
+inline constexpr char kGatewayMetricName[] = "gateways";
 inline constexpr char kGatewayFunctionName[] = "gateway";
 inline constexpr char kControllerFunctionName[] = "control";
 
