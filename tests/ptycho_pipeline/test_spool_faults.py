@@ -1,5 +1,6 @@
 """Faults of a gateway's disk."""
 
+import os
 import shutil
 import time
 
@@ -23,6 +24,18 @@ def beamline(start_cluster, start_detector, tmp_path):
     pipeline = Pipeline(cluster, tmp_path, {"detector": detector.address})
     yield cluster, detector, pipeline, wait_for_gateways(pipeline)[0]
     cluster.run("job", "cancel", pipeline.job_id)
+
+
+@pytest.fixture
+def subscribers(start_cluster, start_detector, small_scan, tmp_path):
+    """A cluster, a PUB detector, a pipeline and its two gateways."""
+    cluster, detector = start_cluster(worker_count=3, slot_count=3), start_detector(zmq.XPUB)
+    detector.socket.xpub_verbose = True
+    settings = small_scan.get_settings(detector=detector.address, socket_type="pub")
+    pipeline = Pipeline(cluster, tmp_path, settings)
+    gateways = wait_for_gateways(pipeline, ["connected"] * 2)
+    assert [detector.socket.recv() for _ in gateways] == [b"\x01"] * 2
+    return cluster, detector, pipeline, gateways
 
 
 def list_complete_spool_files(directory):
@@ -54,15 +67,8 @@ def test_corrupt_last_record_of_a_file_loses_only_that_record(beamline):
     wait_until(lambda: any("disk fault" in warning for warning in pipeline.get_status()["warnings"]))
 
 
-def test_each_subscriber_supplies_the_frame_that_the_other_lost(
-    start_cluster, start_detector, small_scan, tmp_path
-):
-    cluster, detector = start_cluster(worker_count=3, slot_count=3), start_detector(zmq.XPUB)
-    detector.socket.xpub_verbose = True
-    settings = small_scan.get_settings(detector=detector.address, socket_type="pub")
-    pipeline = Pipeline(cluster, tmp_path, settings)
-    gateways = wait_for_gateways(pipeline, ["connected"] * 2)
-    assert [detector.socket.recv() for _ in gateways] == [b"\x01"] * 2
+def test_each_subscriber_supplies_the_frame_that_the_other_lost(subscribers):
+    cluster, detector, pipeline, gateways = subscribers
     with pause_processes([cluster.get_node_pid("coordinator-1")]):
         detector.send_series(1)
         detector.socket.send(MARKER)
@@ -72,6 +78,42 @@ def test_each_subscriber_supplies_the_frame_that_the_other_lost(
             corrupt_file(path, number * path.stat().st_size // 3)
     (scan,) = cluster.run_json("pipeline", "stop", pipeline.name)["scans"]
     assert scan["frame_counts"]["used"] == 100
+
+
+def test_hung_spool_of_one_subscriber_blocks_no_result(subscribers):
+    cluster, detector, pipeline, gateways = subscribers
+    # Opening a FIFO for writing hangs until it has a reader.
+    fifo_path = find_spool(cluster, gateways[0]) / f"{0:016x}.records"
+    os.mkfifo(fifo_path)
+    detector.send_series(1, range(99))  # The controller asks each gateway for the last frame.
+    (scan,) = pipeline.wait_for_scans(1)
+    assert scan["frame_counts"]["used"] == 99
+    assert any("has not answered" in warning for warning in pipeline.get_status()["warnings"])
+    assert cluster.run_json("pipeline", "stop", pipeline.name)["state"] == "stopping"
+    descriptor = os.open(fifo_path, os.O_RDONLY | os.O_NONBLOCK)
+    fifo_path.unlink()
+    os.close(descriptor)
+    assert cluster.wait_for_job(pipeline.job_id)["state"] == "succeeded"
+
+
+def test_unreadable_spool_of_one_subscriber_blocks_no_result(subscribers, tmp_path):
+    cluster, detector, pipeline, gateways = subscribers
+    with pause_processes([gateways[1]["pid"]]):  # The first gateway gets the route.
+        detector.send_start(1)
+        detector.send_frames(1, range(50))
+        pipeline.wait_for_frames(50)
+    (path,) = find_spool(cluster, gateways[0]).glob("*.records")
+    with pause_processes([gateways[0]["pid"]]):
+        path.rename(tmp_path / "records")  # The gateway still appends to it.
+        path.mkdir()
+    detector.send_frames(1, range(50, 100))
+    detector.send_end(1)
+    assert pipeline.wait_for_scans(1)[0]["frame_counts"]["used"] == 100
+    with pause_processes([gateways[0]["pid"]]):
+        path.rmdir()
+        (tmp_path / "records").rename(path)
+    wait_for_gateways(pipeline, ["connected"] * 2)
+    assert cluster.run_json("pipeline", "stop", pipeline.name)["state"] == "stopped"
 
 
 def test_old_copy_of_a_spool_keeps_new_frames(beamline, tmp_path):

@@ -1,6 +1,7 @@
 #include "ptycho/gateway/spool.h"
 
 #include <algorithm>
+#include <atomic>
 #include <condition_variable>
 #include <map>
 #include <thread>
@@ -12,6 +13,7 @@ namespace {
 
 /// The resolution of sync_delay, and the interval between measurements of the free disk space.
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(50);
+constexpr Duration kReadProbeInterval = std::chrono::seconds(1);
 constexpr Duration kRateInterval = std::chrono::seconds(1);
 
 class FileSpool final : public Spool {
@@ -28,9 +30,11 @@ class FileSpool final : public Spool {
     // The previous process may have left records that are already due.
     sync_points_.push_back({Clock::now() - options_.sync_delay, end_sequence_number_});
     maintenance_thread_ = std::jthread(std::bind_front(&FileSpool::run_maintenance, this));
+    probe_thread_ = std::jthread(std::bind_front(&FileSpool::probe_failed_reads, this));
   }
 
   ~FileSpool() override {
+    probe_thread_ = {};
     maintenance_thread_ = {};
     if (find_file(header_.released_sequence_number) != files_.end()) {
       std::ignore = sync_records();
@@ -45,8 +49,10 @@ class FileSpool final : public Spool {
   Result<uint64_t> append_record(SpoolRecordKind kind, double arrival_time, ByteSpan payload,
                                  Duration timeout) override {
     for (const TimePoint start_time = Clock::now();;) {
+      write_start_time_ = Clock::now();
       Result<uint64_t> sequence_number =
           write_record({.kind = kind, .arrival_time = arrival_time, .payload = payload});
+      write_start_time_ = TimePoint::max();
       if (sequence_number.ok()) return sequence_number;
       std::unique_lock lock(mutex_);
       append_error_ = sequence_number.status().message();
@@ -77,8 +83,7 @@ class FileSpool final : public Spool {
     }
     lock.unlock();
 
-    LOCKSTEP_RETURN_IF_ERROR(sync_sequence_range());
-    LOCKSTEP_ASSIGN_OR_RETURN(const ByteSpan bytes, directory_.read_file(file, offset, buffer));
+    LOCKSTEP_ASSIGN_OR_RETURN(const ByteSpan bytes, read_file(file, first_number, offset, buffer));
     Status status;
     std::pair next_read{first_number, offset};
     for (ByteSpan remainder = bytes; status.ok() && next_read.first < file.end_sequence_number;) {
@@ -134,6 +139,12 @@ class FileSpool final : public Spool {
                                .free_bytes = get_free_bytes(),
                                .bytes_per_second = bytes_per_second_,
                                .alarm = append_error_.empty() ? sync_error_ : append_error_};
+    const TimePoint alarm_time = Clock::now() - options_.io_timeout;
+    if (write_start_time_.load() < alarm_time) statistics.alarm = describe_hang();
+    for (const auto& [number, read] : unfinished_reads_) {
+      if (number >= header_.released_sequence_number && read.start_time < alarm_time)
+        statistics.read_alarm = read.error.empty() ? describe_hang() : read.error;
+    }
     for (auto file = find_file(header_.released_sequence_number); file != files_.end(); ++file) {
       const uint64_t first_number = std::max(file->first_sequence_number, header_.released_sequence_number);
       statistics.first_sequence_number = std::min(statistics.first_sequence_number, first_number);
@@ -148,6 +159,51 @@ class FileSpool final : public Spool {
     TimePoint time;
     uint64_t end_sequence_number = 0;
   };
+
+  /// The attempts to read from one sequence number since the last success.
+  struct UnfinishedRead {
+    TimePoint start_time = Clock::now();
+    std::string error;  ///< Empty during the first attempt.
+  };
+
+  std::string describe_hang() const {
+    return fmt::format("the disk of {} has not answered for {} s", directory_.path().native(),
+                       to_seconds(options_.io_timeout));
+  }
+
+  /// Reads `file` from `offset`, which is at or before the record `first_number`.
+  Result<ByteSpan> read_file(const SpoolFile& file, uint64_t first_number, uint64_t offset,
+                             std::vector<std::byte>& buffer) {
+    std::unique_lock lock(mutex_);
+    unfinished_reads_.try_emplace(first_number);
+    lock.unlock();
+    const Status status = sync_sequence_range();
+    Result<ByteSpan> bytes = status.ok() ? directory_.read_file(file, offset, buffer) : status;
+    lock.lock();
+    if (bytes.ok()) {
+      unfinished_reads_.erase(unfinished_reads_.lower_bound(first_number),
+                              unfinished_reads_.lower_bound(file.end_sequence_number));
+    } else {
+      unfinished_reads_[first_number].error = bytes.status().message();
+    }
+    return bytes;
+  }
+
+  /// Ends the read alarm when the disk works again, even if the reader has given up.
+  void probe_failed_reads(const std::stop_token& stop_token) {
+    std::condition_variable_any timer;
+    std::unique_lock lock(mutex_);
+    while (
+        !timer.wait_for(lock, stop_token, kReadProbeInterval, [&] { return stop_token.stop_requested(); })) {
+      unfinished_reads_.erase(unfinished_reads_.begin(),
+                              unfinished_reads_.lower_bound(header_.released_sequence_number));
+      if (unfinished_reads_.empty() || unfinished_reads_.begin()->second.error.empty()) continue;
+      const uint64_t number = unfinished_reads_.begin()->first;
+      lock.unlock();
+      std::ignore = read_records(number, {}, [](const SpoolRecord&) { return Status(); });
+      lock.lock();
+    }
+  }
 
   /// Returns the first file with a record from `sequence_number` on.
   std::deque<SpoolFile>::const_iterator find_file(uint64_t sequence_number) const {
@@ -288,6 +344,7 @@ class FileSpool final : public Spool {
 
   std::mutex append_mutex_;
   FileDescriptor last_file_descriptor_;
+  std::atomic<TimePoint> write_start_time_ = TimePoint::max();  ///< Of the append that is in progress.
   std::mutex range_mutex_;
   bool is_range_durable_ = false;
   std::mutex state_file_mutex_;
@@ -310,7 +367,9 @@ class FileSpool final : public Spool {
   double bytes_per_second_ = 0;
   std::string append_error_;
   std::string sync_error_;
+  std::map<uint64_t, UnfinishedRead> unfinished_reads_;  ///< By their first sequence number.
   std::jthread maintenance_thread_;
+  std::jthread probe_thread_;
 };
 
 }  // namespace

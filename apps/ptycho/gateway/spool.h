@@ -37,6 +37,8 @@ struct SpoolOptions {
   size_t file_size_bytes = size_t{16} << 20;  ///< Disk space is freed in files of about this size.
   /// An unreleased record is fsynced when it has been in the spool for this time.
   Duration sync_delay = std::chrono::seconds(1);
+  /// A write that hangs for this time raises an alarm, and so does a read that hangs or keeps failing.
+  Duration io_timeout = std::chrono::seconds(5);
 };
 
 struct SpoolStatistics {
@@ -50,6 +52,8 @@ struct SpoolStatistics {
   double bytes_per_second = 0;            ///< Appended during the latest second with appends; 0 before any.
   /// Why append_record or fsync fails, such as a full spool or a disk error. Otherwise empty.
   std::string alarm;
+  /// Why an unreleased record has been unreadable for SpoolOptions::io_timeout. Otherwise empty.
+  std::string read_alarm;
 
   /// Returns the time until the spool is full if nothing is released, or nothing if no rate is known.
   std::optional<double> get_capacity_seconds() const {

@@ -101,8 +101,12 @@ void GatewayInstance::inspect_captures() {
   const double now = get_unix_time();
   frame_state_ = detector_ ? detector_->get_statistics() : CaptureStatistics{.spooled_until_time = now};
   position_state_ = positions_ ? positions_->get_state() : PositionCaptureState{.spooled_until_time = now};
-  if (!frame_spool_->get_statistics().alarm.empty() || !position_spool_->get_statistics().alarm.empty())
-    spool_alarm_time_ = Clock::now();
+  is_spool_unreadable_ = false;
+  for (const Spool* spool : {frame_spool_.get(), position_spool_.get()}) {
+    const SpoolStatistics statistics = spool->get_statistics();
+    is_spool_unreadable_ |= !statistics.read_alarm.empty();
+    if (is_spool_unreadable_ || !statistics.alarm.empty()) spool_alarm_time_ = Clock::now();
+  }
   const bool keeps_messages = !has_spool_failed() && !is_spool_slow();
   const LinkHealth& positions = position_state_.link_health;
   const bool keeps_positions = positions.is_connected() && !has_spool_failed();
@@ -190,7 +194,7 @@ CaptureEvidence GatewayInstance::collect_evidence(const ClusterView* view, StopR
     const bool is_outdated = controller.job_id > report_.job_id;
     // A pipeline for one scan is stopped after that scan, or because its command has given up.
     const bool awaits_series = view->pipeline.is_stopping && policy_.should_capture() &&
-                               !options_.stops_after_first_scan &&
+                               !options_.stops_after_first_scan && !report_.is_blocked &&
                                link_.is_series_in_progress(view->stop_request_time);
     evidence.must_stop = (view->pipeline.is_stopping && !awaits_series) ||
                          (is_outdated && report_.socket_index >= controller.socket_count);
@@ -332,8 +336,8 @@ void GatewayInstance::update_report() {
   report_.is_position_source_connected = heartbeat_.is_position_source_connected != 0;
   const double spooled_until_time =
       std::min(frame_state_.spooled_until_time, position_state_.spooled_until_time);
-  report_.is_blocked = has_spool_failed() && policy_.has_successor() &&
-                       get_unix_time() > spooled_until_time + kBlockedSeconds &&
+  report_.is_blocked = has_spool_failed() && (policy_.has_successor() || !policy_.should_capture()) &&
+                       (is_spool_unreadable_ || get_unix_time() > spooled_until_time + kBlockedSeconds) &&
                        (options_.subscribes() || !is_recent(message_time_, from_seconds(kBlockedSeconds)));
   report_.position_error = position_state_.error;
   if (detector_ &&

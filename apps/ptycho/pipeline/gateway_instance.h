@@ -72,6 +72,7 @@ class GatewayInstance {
   std::optional<TimePoint> stop_time_;  ///< When `detector_` was first asked to stop.
   std::map<GatewayId, uint64_t> peer_revisions_;
   bool has_staying_peer_ = false;
+  bool is_spool_unreadable_ = false;
   CaptureStatistics frame_state_;
   PositionCaptureState position_state_;
   Heartbeat heartbeat_;  ///< What this gateway tells its peers.

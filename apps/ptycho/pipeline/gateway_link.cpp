@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kWatchTimeout = std::chrono::milliseconds(250);
 constexpr Duration kReportCheckInterval = std::chrono::milliseconds(25);
+/// An older local state shows that the thread that updates it hangs on the spool's file system.
+constexpr Duration kLocalStateLifetime = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -127,6 +129,7 @@ void GatewayLink::apply_state(PipelineState state) {
 GatewayReport GatewayLink::make_report() {
   std::unique_lock lock(mutex_);
   GatewayReport report = local_state_.report;
+  report.is_blocked |= Clock::now() > local_state_.update_time + kLocalStateLifetime;
   if (!report.is_capturing) is_capture_announced_ = false;
   const uint64_t query_number = view_->pipeline.controller.query_number;
   lock.unlock();

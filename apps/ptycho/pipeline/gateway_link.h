@@ -15,6 +15,7 @@ struct LocalGatewayState {
   CaptureProgress frames;
   CaptureProgress positions;
   bool is_shutting_down = false;
+  TimePoint update_time = Clock::now();
 };
 
 /// What a gateway has last learned from the cluster.

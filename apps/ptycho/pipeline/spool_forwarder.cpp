@@ -54,6 +54,7 @@ void add_spool_warnings(const SpoolStatistics& statistics, std::vector<std::stri
   const auto size_bytes = static_cast<double>(statistics.size_bytes);
   const auto free_bytes = static_cast<double>(statistics.free_bytes);
   const std::optional<double> capacity_seconds = statistics.get_capacity_seconds();
+  if (!statistics.read_alarm.empty()) warnings.push_back("the spool is unreadable: " + statistics.read_alarm);
   if (!statistics.alarm.empty()) {
     warnings.push_back("the spool accepts no messages: " + statistics.alarm);
   } else if (size_bytes > kWarningFraction * (size_bytes + free_bytes) ||
