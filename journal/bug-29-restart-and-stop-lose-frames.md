@@ -14,7 +14,7 @@ the series that had begun, and keeps the position source open until that scan is
 
 **Limits.** A series that follows the one in progress without a pause of 0.25 s is truncated, since a stop would otherwise never end.
 
-**Open.** `job cancel`, a second SIGTERM and, after 10 s, `cluster stop` kill a gateway during a series.
+**Open.** `job cancel` and a second SIGTERM kill a gateway during a series.
 `test_cancellation_waits_for_the_series_in_progress` is an expected failure.
 
 **Tests.** `test_worker_shutdown_waits_for_a_successor`, `test_shutdown_of_all_workers_needs_no_successor`, `test_stop_waits_for_the_series_in_progress_and_its_positions`.

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "common/file.h"
+#include "common/stateful_service.h"
 #include "launcher/local_nodes.h"
 
 namespace lockstep {
@@ -15,6 +16,7 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMaximumProcFileSizeBytes = 4096;
 constexpr Duration kTerminationTimeout = std::chrono::seconds(10);
+constexpr Duration kServiceCheckInterval = std::chrono::seconds(1);
 constexpr Duration kKillTimeout = std::chrono::seconds(60);
 // One coordinator serves all workers, so it needs more than a worker's share of the CPUs. Its own session
 // gives it that where the kernel has autogroups, and this priority where the user may set it.
@@ -46,6 +48,18 @@ Status write_pid_file(const fs::path& path, pid_t pid) {
   return write_all(file.get(), to_bytes(identity)).with_context(path.native());
 }
 
+/// Returns the latest modification time of the state directories of the node's services (docs/services.md).
+fs::file_time_type read_service_state_time(const fs::path& directory, std::string_view node_name) {
+  fs::file_time_type time = fs::file_time_type::min();
+  std::error_code error;
+  for (const auto& user :
+       fs::directory_iterator(directory / "data" / node_name / kStateDirectoryName, error)) {
+    for (const auto& state : fs::directory_iterator(user, error))
+      time = std::max(time, state.last_write_time(error));
+  }
+  return time;
+}
+
 /// Returns those of `node_names` that still run after `timeout`.
 std::vector<std::string> signal_and_wait(const fs::path& directory, std::vector<std::string> node_names,
                                          int signal_number, Duration timeout) {
@@ -58,7 +72,16 @@ std::vector<std::string> signal_and_wait(const fs::path& directory, std::vector<
   const TimePoint deadline = Clock::now() + timeout;
   std::erase_if(node_names, [&](const std::string& name) {
     const auto process = find_node_process(directory, name);
-    return !process || process->wait_for_exit(deadline - Clock::now());
+    if (!process || process->wait_for_exit(deadline - Clock::now())) return true;
+    const auto has_active_service = [&] {
+      return read_service_state_time(directory, name) > fs::file_time_type::clock::now() - timeout;
+    };
+    if (signal_number == SIGTERM && has_active_service())
+      fmt::print(stderr, "{} waits for a service; `kill {}` stops it at once\n", name, process->get_pid());
+    while (signal_number == SIGTERM && has_active_service()) {
+      if (process->wait_for_exit(kServiceCheckInterval)) return true;
+    }
+    return process->wait_for_exit({});
   });
   return node_names;
 }

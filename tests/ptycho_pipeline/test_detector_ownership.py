@@ -160,6 +160,28 @@ def test_shutdown_of_all_workers_needs_no_successor(start_cluster, start_detecto
     assert worker.wait(DEFAULT_TIMEOUT_SECONDS) == 0
 
 
+def test_cluster_stop_waits_for_the_series_in_progress_and_its_positions(
+    start_cluster, start_detector, small_scan, tmp_path
+):
+    cluster, detector = start_cluster(worker_count=2, slot_count=3), start_detector()
+    socket, address = bind_socket(zmq.PUB)
+    with socket:
+        settings = small_scan.get_settings(detector=detector.address, positions=address)
+        pipeline = Pipeline(cluster, tmp_path, settings)
+        detector.send_start(1)
+        detector.send_frames(1, range(50))
+        pipeline.wait_for_frames(50)
+        process = cluster.start_command("cluster", "stop", "--directory", cluster.directory)
+        assert "waits for a service" in process.stderr.readline()
+        detector.send_frames(1, range(50, 100))
+        detector.send_end(1)
+        detector.wait_for_disconnections(1)
+        send_positions(socket, small_scan.read_translations(), 0)
+        assert process.wait(DEFAULT_TIMEOUT_SECONDS) == 0
+    cluster.start()
+    assert pipeline.wait_for_scans(1)[0]["frame_counts"]["used"] == 100
+
+
 def test_worker_is_not_drained_with_the_spool_of_a_cancelled_job(start_cluster, start_detector, tmp_path):
     cluster, detector = start_cluster(slot_count=1), start_detector()
     pipeline = Pipeline(cluster, tmp_path, {"detector": detector.address})

@@ -39,6 +39,9 @@ constexpr Duration kPrimaryStartTimeout = 3s;
 constexpr Duration kSubscriberOverlap = 1s;
 /// After the series in progress, `pipeline stop` waits this long for a pause of the detector.
 constexpr Duration kPipelineStopPauseTimeout = 1s;
+/// Without a controller that pairs them, positions are awaited for this time after the detector's last
+/// message.
+constexpr Duration kShutdownPositionTimeout = 5s;
 /// A longer wait for a pause of the detector is reported.
 constexpr Duration kPauseWarningDelay = 2s;
 
@@ -180,6 +183,14 @@ bool GatewayInstance::is_cluster_stopping(const ClusterView* view) const {
                     needs_handover ? kClusterStopSilence : kShortClusterStopSilence);
 }
 
+bool GatewayInstance::is_series_in_progress(const ClusterView* view, double time) {
+  if (!policy_.should_capture() || report_.is_blocked) return false;
+  // The link indexes no records without a view, and only a limited number without a controller.
+  if (view == nullptr) return is_recent(message_time_, options_.gateway.idle_timeout);
+  return is_recent(std::max(message_time_, start_time_), options_.gateway.idle_timeout) &&
+         link_.is_series_in_progress(time);
+}
+
 CaptureEvidence GatewayInstance::collect_evidence(const ClusterView* view, StopRequest stop_request) {
   const TimePoint now = Clock::now();
   const Duration elapsed_time = now - std::exchange(evidence_time_, now);
@@ -193,9 +204,8 @@ CaptureEvidence GatewayInstance::collect_evidence(const ClusterView* view, StopR
     const ControllerRecord& controller = view->pipeline.controller;
     const bool is_outdated = controller.job_id > report_.job_id;
     // A pipeline for one scan is stopped after that scan, or because its command has given up.
-    const bool awaits_series = view->pipeline.is_stopping && policy_.should_capture() &&
-                               !options_.stops_after_first_scan && !report_.is_blocked &&
-                               link_.is_series_in_progress(view->stop_request_time);
+    const bool awaits_series = view->pipeline.is_stopping && !options_.stops_after_first_scan &&
+                               is_series_in_progress(view, view->stop_request_time);
     evidence.must_stop = (view->pipeline.is_stopping && !awaits_series) ||
                          (is_outdated && report_.socket_index >= controller.socket_count);
     report_.is_leaving |= is_outdated || evidence.must_stop;
@@ -203,8 +213,11 @@ CaptureEvidence GatewayInstance::collect_evidence(const ClusterView* view, StopR
   }
   if (stop_request == StopRequest::kWorkerShutdown) {
     if (!shutdown_time_) shutdown_time_ = now;
-    evidence.must_stop |= !policy_.has_successor() && is_cluster_stopping(view) &&
-                          !is_recent(*shutdown_time_, kShortClusterStopSilence);
+    const bool is_last = !policy_.has_successor() && is_cluster_stopping(view) &&
+                         !is_recent(*shutdown_time_, kShortClusterStopSilence);
+    if (!is_last) cluster_stop_time_ = get_unix_time();
+    delays_shutdown_ = is_last && is_series_in_progress(view, cluster_stop_time_);
+    evidence.must_stop |= is_last && !delays_shutdown_;
   }
   // After a restart without a coordinator, no primary can learn this standby's address.
   evidence.is_registered |= view == nullptr && report_.follows_failure;
@@ -285,9 +298,10 @@ Status GatewayInstance::update_position_capture(const ClusterView* view, bool mu
   }
   if (is_responsible || !positions_) return {};
   const TimePoint message_time = std::max(detector_close_time_, position_state_.event_time);
-  const bool awaits_positions = view != nullptr && view->awaits_positions && !shutdown_time_ &&
-                                !options_.stops_after_first_scan &&
-                                is_recent(message_time, options_.gateway.idle_timeout);
+  const bool awaits_positions = shutdown_time_ ? is_recent(message_time_, kShutdownPositionTimeout)
+                                               : view != nullptr && view->awaits_positions &&
+                                                     !options_.stops_after_first_scan &&
+                                                     is_recent(message_time, options_.gateway.idle_timeout);
   // A successor connects to a PUSH socket between two acquisitions, unless its job has another source.
   const bool awaits_successor = is_pushed_position_url(options_.positions) &&
                                 position_state_.link_health.is_connected() &&

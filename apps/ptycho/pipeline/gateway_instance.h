@@ -26,6 +26,8 @@ class GatewayInstance {
   bool is_capturing() const { return detector_ != nullptr || positions_.has_value(); }
   /// Returns whether it has stopped, and its spools are empty or no controller will route them.
   bool is_finished() const;
+  /// Returns whether the cluster stops, and this gateway stays for the series in progress.
+  bool delays_shutdown() const { return delays_shutdown_; }
   uint64_t get_spool_bytes() const { return frame_spool_->get_statistics().size_bytes; }
 
  private:
@@ -47,6 +49,8 @@ class GatewayInstance {
   void inspect_peers(const ClusterView& view, CaptureEvidence& evidence);
   /// Returns whether no successor can be expected during a worker's shutdown.
   bool is_cluster_stopping(const ClusterView* view) const;
+  /// Returns whether this gateway may get further messages of a series that began by the Unix time `time`.
+  bool is_series_in_progress(const ClusterView* view, double time);
   /// The controller should know each gateway that may hold frames, so a capture is normally announced first.
   bool may_connect() const;
   Status start_detector_capture();
@@ -86,6 +90,8 @@ class GatewayInstance {
   TimePoint idle_time_ = start_time_;  ///< When the policy last needed no capture.
   TimePoint next_heartbeat_time_;
   std::optional<TimePoint> shutdown_time_;
+  double cluster_stop_time_ = 0;  ///< The last Unix time of the shutdown at which a successor was expected.
+  bool delays_shutdown_ = false;
 };
 
 }  // namespace lockstep::ptycho

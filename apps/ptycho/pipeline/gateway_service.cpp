@@ -41,6 +41,7 @@ class GatewayService {
       const StopRequest stop_request = task_.get_stop_request();
       for (const auto& [directory, instance] : instances_)
         LOCKSTEP_RETURN_IF_ERROR(instance->advance_state(stop_request));
+      extend_shutdown();
       adopt_orphaned_spools();
       remove_finished_instances();
       if (has_shutdown_stalled(stop_request)) break;
@@ -52,6 +53,14 @@ class GatewayService {
   bool has_instances() const { return !instances_.empty(); }
 
  private:
+  /// `cluster stop` waits while the state directory changes (docs/services.md).
+  void extend_shutdown() const {
+    if (std::ranges::none_of(instances_, [](const auto& entry) { return entry.second->delays_shutdown(); }))
+      return;
+    std::error_code error;  // A failed disk cannot keep the series anyway.
+    fs::last_write_time(task_.state_directory(), fs::file_time_type::clock::now(), error);
+  }
+
   /// An earlier job of the pipeline leaves its spools behind if it is cancelled.
   void adopt_orphaned_spools() {
     if (Clock::now() < next_search_time_) return;

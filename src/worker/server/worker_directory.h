@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "common/file_descriptor.h"
+#include "common/stateful_service.h"
 #include "proto/worker.pb.h"
 
 namespace lockstep {
@@ -14,8 +15,6 @@ inline constexpr char kProgramDirectoryName[] = "programs";
 inline constexpr char kWorkingDirectoryName[] = "work";
 /// Holds a temporary directory for each attempt that needs one.
 inline constexpr char kAttemptDirectoryName[] = "attempts";
-/// Holds USER/STATE_NAME for each stateful service.
-inline constexpr char kStateDirectoryName[] = "state";
 /// Holds a ServiceStore.
 inline constexpr char kServiceDirectoryName[] = "services";
 
