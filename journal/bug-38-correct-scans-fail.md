@@ -14,6 +14,3 @@ that missed its first triggers, since a stop message has no count. Such a scan f
 
 **Tests.** `test_malformed_message_does_not_fail_the_next_scan`. Expected failures: `test_lost_last_message_costs_only_its_frames` and
 `AmbiguousButCorrectScansSucceed`.
-
-One more form is open. `reconstruct tcp://` exits within seconds if a gateway reported a start message, was cut off before it uploaded it, and was then killed.
-Its script passed once after the gateway's change, but failed in five of five runs with all changes combined. The cause is unknown, and it has no expected-failure test yet.

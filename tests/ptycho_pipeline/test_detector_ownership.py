@@ -1,6 +1,7 @@
 """Exactly one pipeline reads a detector, from its start to the end of the series in progress at its stop."""
 
 import contextlib
+import json
 import signal
 import time
 
@@ -248,3 +249,29 @@ def test_reconstruct_ends_if_a_gateway_stays_lost(start_cluster, start_detector,
     detector.send_series(1)
     (scan,) = cluster.run_json("pipeline", "stop", "live")["scans"]
     assert scan["frame_count"] == 100
+
+
+def test_reconstruct_forgets_the_error_of_a_provisional_version(
+    shared_cluster, start_detector, start_reconstruction, tmp_path
+):
+    detector = start_detector()
+    process = start_reconstruction(detector.address, name=tmp_path.name, idle_timeout=1)
+    assert any("waiting for a series" in line for line in process.stderr)
+
+    def get_status():
+        return shared_cluster.run_json("pipeline", "status", tmp_path.name)
+
+    def has_reported_the_series():
+        datasets = shared_cluster.run_json("data", "list", f"{tmp_path.name}/control/gateway-")["datasets"]
+        reports = [json.loads(dataset["attributes"]["record/1"]) for dataset in datasets]
+        return any(part["end"] for report in reports for part in report["frames"]["parts"])
+
+    status = get_status()
+    controller_pid = shared_cluster.get_job(status["job_id"])["stages"][-1]["running_tasks"][0]["pid"]
+    with contextlib.ExitStack() as stack:
+        with pause_processes([controller_pid]):  # The gateway gets no route, and so stores nothing.
+            detector.send_series(1)
+            wait_until(has_reported_the_series)
+            stack.enter_context(pause_processes([status["gateways"][0]["pid"]]))
+        wait_until(lambda: any(scan["state"] in ("failed", "succeeded") for scan in get_status()["scans"]))
+    assert wait_for_report(process)["frame_counts"]["used"] == 100

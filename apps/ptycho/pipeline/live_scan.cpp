@@ -41,7 +41,8 @@ class LiveScanMonitor {
     LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, get_pipeline_job(client_, job_id_));
     LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<ScanStatus> scans, list_scans(client_, options_.name));
     for (const ScanStatus& status : scans) {
-      if (status.is_selected()) {
+      // A new version has neither the job nor the error of the previous one.
+      if (status.is_selected() || status.name == scan.status.name) {
         scan.status = status;
       } else if (status.is_finished && skipped_scan_names_.insert(status.name).second) {
         progress_.print_message(
