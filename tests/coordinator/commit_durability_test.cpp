@@ -84,6 +84,21 @@ TEST_F(CommitDurabilityTest, TaskOutputWaitsForItsThirdReplica) {
   EXPECT_EQ(cluster_.get_job(job_id_).state(), proto::JOB_STATE_SUCCEEDED);
 }
 
+TEST_F(CommitDurabilityTest, OutputThatCannotBeCopiedFailsAfterTheQueueTimeout) {
+  proto::JobSpec spec = make_job({{.process_count = 2, .is_output = true}});
+  spec.set_queue_timeout_seconds(30);
+  job_id_ = *cluster_.submit_job(spec);
+  const std::vector<RunningTask> tasks = cluster_.list_tasks(0);
+  cluster_.finish_task(tasks.at(0), {{0, "output"}});
+  cluster_.crash_worker(get_other_worker_id(tasks.at(1).worker_id));
+  cluster_.finish_task(tasks.at(1));
+  cluster_.advance_time(29s);
+  EXPECT_EQ(cluster_.get_job(job_id_).state(), proto::JOB_STATE_RUNNING);
+  cluster_.advance_time(3s);
+  EXPECT_EQ(cluster_.get_job(job_id_).state(), proto::JOB_STATE_FAILED);
+  EXPECT_THAT(cluster_.get_job(job_id_).error().message(), HasSubstr("needs replicas in 3 failure domains"));
+}
+
 TEST(LateWorkerTest, DivergedAncestorDoesNotFailAJobWhoseReplicatedInputReturns) {
   ScriptedCluster cluster(/*worker_count=*/5);
   const uint64_t job_id = *cluster.submit_job(
