@@ -82,6 +82,27 @@ TEST(RecoveryTest, RestoredJobFailsOnceAllWorkersHaveReportedWithoutItsCheckpoin
   EXPECT_THAT(cluster.get_job(job_id).error().message(), testing::HasSubstr("the checkpoint of round 5"));
 }
 
+TEST(LostJobTest, InstanceIsRelocatedAndItsJobIsReleasedAfterItsReturn) {
+  ScriptedCluster cluster(/*worker_count=*/1);
+  const MemoryDatabase backup = cluster.get_database();
+  proto::JobSpec spec = make_job({{.kind = proto::STAGE_KIND_SERVICE, .process_count = 1}});
+  spec.mutable_programs(0)->set_uses_runtime(true);
+  spec.mutable_stages(0)->set_function("serve");
+  spec.mutable_stages(0)->mutable_stateful_service()->set_state_name("state");
+  const uint64_t job_id = cluster.submit_job(spec).value();
+  const RunningTask instance = cluster.list_tasks(0).at(0);
+  cluster.get_database() = backup;
+  cluster.get_database().execute_transaction({.puts = {{std::string(kRecoveryRequestKey), "1000"}}});
+  ASSERT_OK(cluster.fail_over());
+  const ScriptedWorker& worker = cluster.get_worker(1);
+  const auto kill = std::ranges::find_if(worker.commands, &proto::Command::has_kill_task);
+  ASSERT_NE(kill, worker.commands.end());
+  EXPECT_TRUE(kill->kill_task().is_relocation());
+  EXPECT_TRUE(worker.job_ids.contains(job_id));
+  cluster.finish_task(instance);
+  EXPECT_FALSE(worker.job_ids.contains(job_id));
+}
+
 /// The witnesses are workers 1, 3 and 5. Worker 2 has a block that the store does not refer to.
 class WitnessTest : public testing::Test {
  protected:

@@ -225,3 +225,27 @@ def test_planned_stop_of_workers_uses_no_retry(start_cluster, tmp_path, stops_co
     job = cluster.wait_for_job(job_id)
     assert job["state"] == "succeeded", json.dumps(job)
     assert "was stopped on request" in get_gang_stage(job)["attempts"][0]["abort_reason"]
+
+
+@pytest.mark.parametrize("lost_command", ["start", "update"])
+def test_gateway_of_a_job_that_the_restore_has_lost_keeps_capturing(start_cluster, tmp_path, lost_command):
+    cluster = start_cluster(worker_count=2)
+    scan = SmallScan.write_files(tmp_path)
+    detector = ScriptedDetector(scan.read_frames())
+    if lost_command == "start":
+        back_up_metadata(cluster)
+    pipeline = Pipeline(cluster, tmp_path, scan.get_settings(detector=detector.address, ranks=1, rounds=2))
+    if lost_command == "update":
+        back_up_metadata(cluster)
+        program_block = max(cluster.directory.glob("data/*/storage/*.block"), key=os.path.getsize)
+        cluster.run("pipeline", "update", pipeline.definition_path)
+        cluster.wait_for_job(pipeline.job_id)
+        # The restored job cannot start its own gateways without its program.
+        wait_until(lambda: not list(cluster.directory.glob(f"data/*/storage/{program_block.name}")))
+    restore_metadata(cluster)
+    wait_until(lambda: all(job["state"] not in ("queued", "running") for job in cluster.list_jobs()))
+    detector.send_series(1)
+    cluster.run("pipeline", "start", pipeline.definition_path)
+    [result] = pipeline.wait_for_scans(1)
+    detector.close()
+    assert (result["state"], result["frame_count"]) == ("succeeded", SMALL_FRAME_COUNT)

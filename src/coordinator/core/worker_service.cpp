@@ -100,6 +100,7 @@ void WorkerService::reconcile_finished_tasks(
 
 void WorkerService::reconcile_tasks(WorkerId worker_id, const proto::RegisterWorker& registration) {
   reconcile_finished_tasks(worker_id, registration.finished_tasks(), registration.has_more_finished_tasks());
+  lost_job_attempts_.erase(worker_id);
   for (const proto::TaskAttempt& attempt : registration.running_tasks()) {
     if (TaskStage* stage = find_task_stage(attempt.attempt_id())) {
       stage->handle_task_started({attempt.attempt_id()}, attempt.pid());
@@ -113,6 +114,11 @@ void WorkerService::reconcile_tasks(WorkerId worker_id, const proto::RegisterWor
     if (stage != nullptr && stage->adopt_running_task(worker_id, attempt)) continue;
     proto::Command command;
     command.mutable_kill_task()->set_attempt_id(attempt.attempt_id());
+    // An instance of a stateful service may be the only reader of a source that cannot repeat its data.
+    if (is_job_lost({attempt.job_id()})) {
+      command.mutable_kill_task()->set_is_relocation(true);
+      lost_job_attempts_[worker_id][{attempt.job_id()}].insert({attempt.attempt_id()});
+    }
     context_.membership.send_command(worker_id, command);
   }
 }
@@ -121,12 +127,32 @@ void WorkerService::reconcile_jobs(WorkerId worker_id, const proto::RegisterWork
   for (const uint64_t job_id : registration.job_ids()) {
     if (JobController* job = jobs_.find_controller({job_id})) {
       job->add_worker(worker_id);
-      continue;
+    } else if (!lost_job_attempts_[worker_id].contains({job_id})) {
+      send_release_command(worker_id, {job_id});
     }
-    proto::Command command;
-    command.mutable_release_job()->set_job_id(job_id);
-    context_.membership.send_command(worker_id, command);
   }
+}
+
+bool WorkerService::is_job_lost(JobId job_id) const {
+  // A generation is at least the ID of each earlier job.
+  return job_id.value <= context_.rollback_detector.get_generation() &&
+         jobs_.find_controller(job_id) == nullptr && jobs_.get_archive().find_job(job_id) == nullptr;
+}
+
+void WorkerService::release_lost_job(WorkerId worker_id, const proto::TaskAttempt& attempt) {
+  auto& attempts_by_job = lost_job_attempts_[worker_id];
+  const auto job = attempts_by_job.find({attempt.job_id()});
+  if (job == attempts_by_job.end()) return;
+  job->second.erase({attempt.attempt_id()});
+  if (!job->second.empty()) return;
+  send_release_command(worker_id, job->first);
+  attempts_by_job.erase(job);
+}
+
+void WorkerService::send_release_command(WorkerId worker_id, JobId job_id) {
+  proto::Command command;
+  command.mutable_release_job()->set_job_id(job_id.value);
+  context_.membership.send_command(worker_id, command);
 }
 
 void WorkerService::fail_unreported_attempts(WorkerId worker_id, const proto::RegisterWorker& registration) {
@@ -194,6 +220,7 @@ void WorkerService::handle_event(WorkerId worker_id, const proto::WorkerEvent& e
       }
       break;
     case proto::WorkerEvent::kTaskFinished:
+      release_lost_job(worker_id, event.task_finished().attempt());
       if (TaskStage* stage = find_task_stage(event.task_finished().attempt().attempt_id())) {
         stage->handle_task_finished(event.task_finished());
       } else if (StatefulServiceStage* service = find_stateful_stage(event.task_finished().attempt())) {

@@ -29,6 +29,11 @@ class WorkerService {
                                 const google::protobuf::RepeatedPtrField<proto::TaskFinished>& tasks,
                                 bool has_more);
   void reconcile_jobs(WorkerId worker_id, const proto::RegisterWorker& registration);
+  /// Whether a recovery of the metadata store has lost the job, which may therefore not have ended.
+  bool is_job_lost(JobId job_id) const;
+  /// Releases the lost job of `attempt`, if that was its last one on the worker.
+  void release_lost_job(WorkerId worker_id, const proto::TaskAttempt& attempt);
+  void send_release_command(WorkerId worker_id, JobId job_id);
   void fail_unreported_attempts(WorkerId worker_id, const proto::RegisterWorker& registration);
   TaskStage* find_recovering_stage(const proto::TaskAttempt& attempt) const;
 
@@ -53,6 +58,8 @@ class WorkerService {
   std::set<WorkerId> awaited_workers_;  ///< Their registration or inventory is missing during recovery.
   std::set<WorkerId> paging_workers_;   ///< They have not reported all their finished tasks.
   std::optional<Duration> last_report_time_;
+  /// The running attempts of lost jobs. Releasing their job would kill them.
+  std::map<WorkerId, std::map<JobId, std::set<AttemptId>>> lost_job_attempts_;
 };
 
 }  // namespace lockstep::coordinator

@@ -41,7 +41,8 @@ class WorkerHost {
   virtual void start_task(proto::LaunchTask launch, std::shared_ptr<const proto::DefineStage> definition) = 0;
   /// Ends a task that has been started and has not finished. Leads to handle_task_finished. Idempotent.
   virtual void kill_task(AttemptId attempt_id) = 0;
-  /// Asks a running instance of a stateful service to empty its state directory and return. Idempotent.
+  /// Asks a running instance of a stateful service to empty its state directory and return, and kills any
+  /// other task. Idempotent.
   virtual void relocate_service(AttemptId attempt_id) { kill_task(attempt_id); }
   /// Stops the job's idle executors.
   virtual void release_job(JobId job_id) = 0;

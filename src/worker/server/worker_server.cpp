@@ -203,7 +203,10 @@ class WorkerServer final : public WorkerHost {
     tasks_.at(attempt_id).kill_task();
   }
 
-  void relocate_service(AttemptId attempt_id) override { services_->relocate_instance(attempt_id); }
+  void relocate_service(AttemptId attempt_id) override {
+    if (tasks_.contains(attempt_id)) return kill_task(attempt_id);
+    services_->relocate_instance(attempt_id);
+  }
 
   /// Stops the loop once the instances of stateful services have returned. A second call stops it at once.
   void shut_down() {
