@@ -14,13 +14,27 @@ TEST(SimulationTest, SeedDeterminesExecution) {
   }
 }
 
-TEST(SimulationTest, KeepsPromisesUnderRandomFaults) {
+BranchCounts check_seeds(uint64_t seed_count, const ScenarioOptions& options) {
   BranchCounts branch_counts;
-  for (uint64_t seed = 0; seed < 400; ++seed) {
-    const ScenarioResult result = run_scenario(seed);
-    ASSERT_EQ(result.violation, "") << "reproduce with: run_simulation --trace --seed " << seed;
+  for (uint64_t seed = 0; seed < seed_count; ++seed) {
+    const ScenarioResult result = run_scenario(seed, options);
+    EXPECT_EQ(result.violation, "") << "reproduce with: run_simulation --trace --seed " << seed
+                                    << (options.has_storage_faults ? " --storage-faults" : "");
     for (const auto& [name, count] : result.branch_counts) branch_counts[name] += count;
   }
+  return branch_counts;
+}
+
+TEST(SimulationTest, KeepsPromisesUnderStorageFaults) {
+  BranchCounts branch_counts = check_seeds(200, {.has_storage_faults = true});
+  for (const std::string_view name : {"fault: full disk", "fault: disk errors", "fault: hung disk",
+                                      "disk reported as failed", "corrupt replica detected"}) {
+    EXPECT_GT(branch_counts[name], 0U) << name;
+  }
+}
+
+TEST(SimulationTest, KeepsPromisesUnderRandomFaults) {
+  BranchCounts branch_counts = check_seeds(400, {});
   for (const std::string_view name :
        {"gang restored a checkpoint", "task repeated", "leader deposed", "leader's transaction rejected",
         "stream writer fenced", "nonempty segment fenced", "read found no replica",

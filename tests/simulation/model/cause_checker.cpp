@@ -5,6 +5,9 @@
 namespace lockstep::simulation {
 namespace {
 
+/// Covers the lifetime of the leader's evidence and its tests of a suspected worker.
+constexpr Duration kQuarantineDelay = 60s;
+
 /// Returns 0 if `line` does not contain `prefix`.
 uint32_t parse_number_after(const std::string& line, std::string_view prefix) {
   const size_t position = line.find(prefix);
@@ -14,14 +17,19 @@ uint32_t parse_number_after(const std::string& line, std::string_view prefix) {
 }  // namespace
 
 void CauseChecker::record_fault(Severity severity, std::set<WorkerId> worker_ids, Duration duration) {
-  faults_.push_back({severity, std::move(worker_ids), kernel_.get_time() + duration});
+  std::erase_if(worker_ids, [this](WorkerId worker_id) { return worker_id.value > worker_count_; });
+  faults_.push_back({severity, std::move(worker_ids), kernel_.get_time(), kernel_.get_time() + duration});
 }
 
-void CauseChecker::check_abort(const proto::LaunchGang& launch) const {
+void CauseChecker::check_abort(const proto::LaunchGang& launch, std::optional<TimePoint> start_time) const {
   if (replaced_attempts_.contains({launch.job_id(), launch.attempt_number()})) return;
-  kernel_.check_invariant(has_recent_failure(std::nullopt),
-                          "attempt {} of job {} was aborted without a failure", launch.attempt_number(),
-                          launch.job_id());
+  if (cancelled_job_ids_.contains(launch.job_id())) return;
+  const bool has_cause = std::ranges::any_of(faults_, [&](const Fault& fault) {
+    return fault.severity == Severity::kFailure && kernel_.get_time() <= fault.end_time + kAbortLimit &&
+           (!fault.worker_ids.empty() || !start_time || fault.start_time <= *start_time);
+  });
+  kernel_.check_invariant(has_cause, "attempt {} of job {} was aborted without a failure",
+                          launch.attempt_number(), launch.job_id());
 }
 
 void CauseChecker::check_cause(const proto::LaunchGang& launch, const proto::Failure& failure) const {
@@ -50,19 +58,20 @@ void CauseChecker::check_cause(const proto::LaunchGang& launch, const proto::Fai
 void CauseChecker::check_log_line(const std::string& line) {
   if (const uint32_t straggler_id = parse_number_after(line, "replace the straggler worker ")) {
     kernel_.count_branch("straggler replaced");
-    kernel_.check_invariant(has_had_fault({straggler_id}), "a replacement has no cause: {}", line);
+    kernel_.check_invariant(has_recent_fault({straggler_id}), "a replacement has no cause: {}", line);
     replaced_attempts_.emplace(parse_number_after(line, "job_id="),
                                parse_number_after(line, "attempt_number="));
   } else if (line.find(" health=quarantined") != std::string::npos) {
     kernel_.count_branch("worker quarantined");
-    kernel_.check_invariant(has_had_fault({parse_number_after(line, "worker_id=")}),
+    kernel_.check_invariant(has_recent_fault({parse_number_after(line, "worker_id=")}),
                             "a quarantine has no cause: {}", line);
   }
 }
 
-bool CauseChecker::has_had_fault(WorkerId worker_id) const {
-  return std::ranges::any_of(faults_,
-                             [&](const Fault& fault) { return fault.worker_ids.contains(worker_id); });
+bool CauseChecker::has_recent_fault(WorkerId worker_id) const {
+  return std::ranges::any_of(faults_, [&](const Fault& fault) {
+    return fault.worker_ids.contains(worker_id) && kernel_.get_time() <= fault.end_time + kQuarantineDelay;
+  });
 }
 
 bool CauseChecker::has_recent_failure(std::optional<WorkerId> worker_id) const {

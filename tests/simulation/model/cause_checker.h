@@ -18,27 +18,33 @@ class CauseChecker {
   /// `worker_ids` is empty for a fault of a coordinator, the metadata store or a client.
   void record_fault(Severity severity, std::set<WorkerId> worker_ids, Duration duration);
 
-  /// Some failure anywhere must precede an abort. A slowdown justifies only the replacement of a straggler.
-  void check_abort(const proto::LaunchGang& launch) const;
+  void record_cancellation(uint64_t job_id) { cancelled_job_ids_.insert(job_id); }
+
+  /// A worker's failure or the job's cancellation must precede an abort. Any other failure justifies it only
+  /// if it began before `start_time`, at which the node entered user code. A slowdown justifies only the
+  /// replacement of a straggler.
+  void check_abort(const proto::LaunchGang& launch, std::optional<TimePoint> start_time) const;
   /// A failure of one of the workers that it names must precede the abort cause in `failure`.
   void check_cause(const proto::LaunchGang& launch, const proto::Failure& failure) const;
-  /// A fault of a worker or of one of its links must precede the leader's line about its quarantine,
-  /// or about its replacement as a straggler.
+  /// A recent fault of a worker or of one of its links must precede the leader's line about its
+  /// quarantine, or about its replacement as a straggler.
   void check_log_line(const std::string& line);
 
  private:
   struct Fault {
     Severity severity = Severity::kFailure;
     std::set<WorkerId> worker_ids;
+    TimePoint start_time;
     TimePoint end_time;
   };
 
-  bool has_had_fault(WorkerId worker_id) const;
+  bool has_recent_fault(WorkerId worker_id) const;
   bool has_recent_failure(std::optional<WorkerId> worker_id) const;
 
   Kernel& kernel_;
   size_t worker_count_;
   std::vector<Fault> faults_;
+  std::set<uint64_t> cancelled_job_ids_;
   std::set<std::pair<uint64_t, uint64_t>> replaced_attempts_;  ///< Their job_id and attempt_number.
 };
 

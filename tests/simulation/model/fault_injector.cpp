@@ -3,7 +3,7 @@
 namespace lockstep::simulation {
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster, SimulatedClient& administrator,
-                             std::deque<JobWorkload>& jobs, Duration duration)
+                             std::deque<JobWorkload>& jobs, Duration duration, bool has_storage_faults)
     : cluster_(cluster),
       world_(cluster.world),
       kernel_(world_.kernel),
@@ -21,6 +21,7 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, SimulatedClient& adminis
   add_network_faults();
   add_disk_faults();
   add_client_faults();
+  if (has_storage_faults) add_storage_faults();
   world_.network.on_connection_reset = [this](MachineId first, MachineId second) {
     world_.causes.record_fault(CauseChecker::Severity::kFailure, {{first.value}, {second.value}}, {});
   };
@@ -115,9 +116,12 @@ void FaultInjector::add_network_faults() {
       cut_random_directions(get_worker_machine(target.worker_id), get_worker_machine(peer_id),
                             target.duration);
       // Nothing distinguishes a worker that two others do not reach from one that does not reach them.
-      std::set<WorkerId>& cut_peer_ids = cut_peer_ids_[peer_id];
-      cut_peer_ids.insert(target.worker_id);
-      if (cut_peer_ids.size() > 1)
+      std::map<WorkerId, TimePoint>& end_times = cut_end_times_[peer_id];
+      std::erase_if(end_times,
+                    [this](const auto& entry) { return entry.second + kAbortLimit < kernel_.get_time(); });
+      end_times[target.worker_id] =
+          std::max(end_times[target.worker_id], kernel_.get_time() + target.duration);
+      if (end_times.size() > 1)
         world_.causes.record_fault(CauseChecker::Severity::kSlowdown, {peer_id}, target.duration);
     }
   });
@@ -168,6 +172,38 @@ void FaultInjector::add_disk_faults() {
       cluster_.disks[target.worker_id] = old_disk;
     });
   });
+}
+
+void FaultInjector::add_storage_faults() {
+  // Each type has three entries, so that they are frequent among all others.
+  for (int count = 0; count < 3; ++count) {
+    for (const auto& [name, fault] : {std::pair("fault: full disk", DiskFault::kFull),
+                                      {"fault: disk errors", DiskFault::kError},
+                                      {"fault: hung disk", DiskFault::kHang}}) {
+      add_fault_type(name, Scope::kWorker, [this, fault = fault](const Target& target) {
+        const Duration duration = 3 * target.duration;  // Up to twice the timeout of the DiskWatchdog.
+        extend_fault(target.worker_id, duration);
+        if (world_.running_stores.contains(target.worker_id))
+          world_.running_stores.at(target.worker_id)->start_disk_fault(fault, duration);
+      });
+    }
+    add_fault_type("fault: corrupt replicas", Scope::kWorker, [this](const Target& target) {
+      if (std::exchange(has_lost_disk_, true)) return;
+      for (auto& [key, replica] : cluster_.disks[target.worker_id].replicas)
+        replica.is_corrupt = kernel_.draw_boolean(0.7);
+      const Duration scrub_delay = 3 * target.duration;
+      extend_fault(target.worker_id, scrub_delay);
+      kernel_.schedule_action(scrub_delay, [this, target] {
+        if (world_.running_stores.contains(target.worker_id))
+          world_.running_stores.at(target.worker_id)->scrub_replicas();
+      });
+    });
+  }
+}
+
+void FaultInjector::extend_fault(WorkerId worker_id, Duration duration) {
+  last_effect_end_time_ = std::max(last_effect_end_time_, kernel_.get_time() + duration);
+  world_.causes.record_fault(CauseChecker::Severity::kFailure, {worker_id}, duration);
 }
 
 void FaultInjector::add_client_faults() {

@@ -12,9 +12,9 @@ inline constexpr Duration kMaxFaultDuration = 15s;
 /// present hides the states that only its absence reaches.
 class FaultInjector {
  public:
-  /// Injects faults for `duration`. Their effects end at most kMaxFaultDuration later.
+  /// Injects faults for `duration`. `has_storage_faults` adds full, failing, hung and corrupt disks.
   FaultInjector(SimulatedCluster& cluster, SimulatedClient& administrator, std::deque<JobWorkload>& jobs,
-                Duration duration);
+                Duration duration, bool has_storage_faults);
 
   /// Whether no fault is active and none will follow.
   bool has_finished() const {
@@ -43,6 +43,7 @@ class FaultInjector {
   void add_process_faults();
   void add_network_faults();
   void add_disk_faults();
+  void add_storage_faults();
   void add_client_faults();
   void add_fault_type(std::string_view name, Scope scope, std::function<void(const Target&)> inject);
   void schedule_fault();
@@ -53,6 +54,7 @@ class FaultInjector {
     variable = value;
     kernel_.schedule_action(duration, [&variable] { variable = {}; });
   }
+  void extend_fault(WorkerId worker_id, Duration duration);
   void pause_worker(WorkerId worker_id, Duration duration);
   void cut_worker_power(WorkerId worker_id, Duration downtime);
   void set_draining(WorkerId worker_id, bool is_draining);
@@ -66,7 +68,8 @@ class FaultInjector {
   TimePoint last_effect_end_time_;
   Duration maximum_interval_;
   std::vector<FaultType> fault_types_;
-  std::map<WorkerId, std::set<WorkerId>> cut_peer_ids_;  ///< By partial reachability of those peers.
+  /// The end of each worker's cuts by the partial reachability of a peer.
+  std::map<WorkerId, std::map<WorkerId, TimePoint>> cut_end_times_;
   /// Every replication factor is at least 2, so the loss of one disk must lose no durable data.
   bool has_lost_disk_ = false;
 };

@@ -17,6 +17,23 @@ std::string describe_stage(const proto::Stage& stage) {
                      stage.is_output(), stage.reserves_slots(), inputs);
 }
 
+bool is_nondeterministic(const proto::JobSpec& spec, uint32_t stage_index) {
+  const proto::Stage& stage = spec.stages(stage_index);
+  return stage.function() == kNondeterministicFunction ||
+         std::ranges::any_of(stage.inputs(), [&](const proto::StageInput& input) {
+           return input.has_stage_index() && is_nondeterministic(spec, input.stage_index());
+         });
+}
+
+bool has_replicated_output(const proto::JobSpec& spec, uint32_t stage_index) {
+  if (spec.stages(stage_index).is_output() || spec.stages(stage_index).kind() == proto::STAGE_KIND_GANG)
+    return true;
+  return std::ranges::any_of(spec.stages(), [&](const proto::Stage& stage) {
+    return stage.kind() == proto::STAGE_KIND_GANG &&
+           std::ranges::count(stage.inputs(), stage_index, &proto::StageInput::stage_index) > 0;
+  });
+}
+
 }  // namespace
 
 JobWorkload::JobWorkload(World& world, SimulatedClient& client, proto::JobSpec spec)
@@ -66,6 +83,7 @@ void JobWorkload::submit_job() {
 void JobWorkload::cancel_job() {
   if (job_id_ == 0 || has_ended() || stream_) return;
   is_cancelled_ = true;
+  world_.causes.record_cancellation(job_id_);
   proto::ClientRequest request;
   request.mutable_cancel_job()->set_job_id(job_id_);
   client_.send_request(std::move(request), [](const proto::ClientResponse&) {});
@@ -111,11 +129,15 @@ void JobWorkload::check_final_state() {
   if (info_.state() == proto::JOB_STATE_SUCCEEDED) return kernel.count_branch("job succeeded");
   if (info_.state() == proto::JOB_STATE_CANCELLED && is_cancelled_)
     return kernel.count_branch("job cancelled");
-  // Lost output that a commit depends on cannot be replaced if its stage is nondeterministic.
+  // Lost output that a commit depends on cannot be replaced if its stage is nondeterministic. No scenario
+  // loses replicated output.
   const std::string& message = info_.error().message();
-  const bool is_expected =
-      message.find("deterministic") != std::string::npos &&
-      std::ranges::count(spec_.stages(), kNondeterministicFunction, &proto::Stage::function) > 0;
+  bool is_expected = false;
+  for (int index = 0; index < spec_.stages_size(); ++index) {
+    const std::string text = fmt::format("stage \"{}\" is nondeterministic", spec_.stages(index).name());
+    is_expected |= message.find(text) != std::string::npos && is_nondeterministic(spec_, index) &&
+                   !has_replicated_output(spec_, index);
+  }
   kernel.check_invariant(is_expected, "job {} failed: {}", job_id_, message);
   kernel.count_branch("job failed on a nondeterministic stage");
 }
@@ -163,6 +185,8 @@ void JobWorkload::check_output(uint32_t stage_index, const Sections& sections) {
   for (const auto& [key, value] : sections) numbers.at(key) = value.number;
   world_.kernel.check_invariant(numbers == expected_outputs_[stage_index],
                                 "P5: job {} stage {} has a wrong result", job_id_, stage_index);
+  if (spec_.stages(stage_index).kind() == proto::STAGE_KIND_GANG)
+    world_.checker.check_partition_count({sum_sections(sections).origins[{stage_index, 0}]}, sections.size());
   sum_of_outputs_.add_value(sum_sections(sections));
   world_.kernel.check_invariant(!sum_of_outputs_.is_mixed,
                                 "P5: the output of job {} stage {} mixes two attempts of one task or gang",

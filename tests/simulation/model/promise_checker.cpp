@@ -11,6 +11,7 @@ void PromiseChecker::record_launch(const proto::LaunchGang& launch, const proto:
 
   uint32_t rank_count = 0;
   for (const proto::GangNode& node : launch.nodes()) rank_count += node.rank_count();
+  attempt.rank_count = rank_count;
   const uint32_t minimum_count =
       stage.minimum_rank_count() > 0 ? stage.minimum_rank_count() : stage.process_count();
   kernel_.check_invariant(rank_count >= minimum_count && rank_count <= stage.process_count(),
@@ -50,6 +51,14 @@ void PromiseChecker::record_output_acknowledgement(AttemptId attempt_id) {
   Attempt& attempt = attempts_.at(attempt_id);
   attempt.has_acknowledged_output = true;
   check_attempt_order(attempt.stage);
+}
+
+void PromiseChecker::check_partition_count(AttemptId attempt_id, size_t partition_count) const {
+  const auto attempt = attempts_.find(attempt_id);
+  const uint32_t rank_count = attempt == attempts_.end() ? 0 : attempt->second.rank_count;
+  kernel_.check_invariant(rank_count > 0 && partition_count == rank_count,
+                          "P4: an output has {} partitions of an attempt with {} ranks", partition_count,
+                          rank_count);
 }
 
 void PromiseChecker::record_node_end(AttemptId attempt_id, WorkerId worker_id) {

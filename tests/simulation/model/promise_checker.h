@@ -22,6 +22,8 @@ class PromiseChecker {
   void record_checkpoint_acknowledgement(const proto::LaunchGang& launch, uint64_t round);
   /// A rank got the acknowledgement of the attempt's output, or a client read data that derives from it.
   void record_output_acknowledgement(AttemptId attempt_id);
+  /// Each rank of the attempt has one partition of its output.
+  void check_partition_count(AttemptId attempt_id, size_t partition_count) const;
   /// The node's ranks have ended, for any reason.
   void record_node_end(AttemptId attempt_id, WorkerId worker_id);
 
@@ -33,6 +35,7 @@ class PromiseChecker {
   struct Attempt {
     StageKey stage;
     uint32_t attempt_number = 0;
+    uint32_t rank_count = 0;
     int created_node_count = 0;
     std::set<WorkerId> active_workers;
     std::optional<uint64_t> restored_round;

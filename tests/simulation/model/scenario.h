@@ -11,7 +11,12 @@ struct ScenarioResult {
   BranchCounts branch_counts;
 };
 
-/// With `prints_trace`, prints the events to standard error.
-ScenarioResult run_scenario(uint64_t seed, bool prints_trace = false);
+struct ScenarioOptions {
+  bool prints_trace = false;  ///< Prints the events to standard error.
+  /// Adds full, failing, hung and corrupt disks, and gives half of the clusters three stream replicas.
+  bool has_storage_faults = false;
+};
+
+ScenarioResult run_scenario(uint64_t seed, const ScenarioOptions& options = {});
 
 }  // namespace lockstep::simulation

@@ -25,28 +25,80 @@ SimulatedBlockStore::SimulatedBlockStore(World& world, WorkerId worker_id, Disk&
   world_.running_stores[worker_id_] = this;
 }
 
-void SimulatedBlockStore::send_inventory() {
+void SimulatedBlockStore::start_disk_fault(DiskFault fault, Duration duration) {
+  if (fault_ != DiskFault::kNone || !disk_status_.ok()) return;
+  Kernel& kernel = world_.kernel;
+  fault_ = fault;
+  fault_end_time_ = kernel.get_time() + duration;
+  world_.disk_fault_end_time = std::max(world_.disk_fault_end_time, fault_end_time_);
+  kernel.schedule_action(lifetime_, duration, [this] {
+    fault_ = DiskFault::kNone;
+    if (!std::exchange(disk_status_, {}).ok()) report_disk_status();
+  });
+  const Duration detection_delay = (fault == DiskFault::kHang ? 20s : 5s) + kernel.draw_duration(100ms, 5s);
+  if (fault == DiskFault::kFull || detection_delay >= duration) return;
+  kernel.schedule_action(lifetime_, detection_delay, [this] {
+    world_.kernel.count_branch("disk reported as failed");
+    disk_status_ = {ErrorCode::kUnavailable, "the probe failed"};
+    run_on_disk(lifetime_, [this] { reset_verification(); });
+    report_disk_status();
+  });
+}
+
+void SimulatedBlockStore::run_on_disk(const Lifetime& owner, Action action) {
+  if (fault_ != DiskFault::kHang) return action();
+  const Duration delay = std::max(fault_end_time_ - world_.kernel.get_time(), Duration{});
+  world_.kernel.schedule_action(owner, delay, std::move(action));
+}
+
+Status SimulatedBlockStore::get_write_status() const {
+  if (fault_ == DiskFault::kNone) return {};
+  if (fault_ == DiskFault::kFull) return {ErrorCode::kResourceExhausted, "the disk is full"};
+  return {ErrorCode::kUnavailable, "input/output error"};
+}
+
+void SimulatedBlockStore::report_disk_status() {
   wire::WorkerStorageReport report;
-  wire::Inventory& inventory = *report.mutable_inventory();
-  inventory.set_incarnation(incarnation_);
-  inventory.set_disk_id(disk_.disk_id);
-  for (const auto& [key, replica] : disk_.replicas) *inventory.add_replicas() = describe_replica(key);
+  *report.mutable_disk_status() = to_proto(disk_status_);
   send_report_(report);
 }
 
+void SimulatedBlockStore::reset_verification() {
+  for (auto& [key, replica] : disk_.replicas) replica.is_verified = false;
+}
+
+void SimulatedBlockStore::send_inventory() {
+  if (!disk_status_.ok()) report_disk_status();
+  run_on_disk(lifetime_, [this] {
+    wire::WorkerStorageReport report;
+    wire::Inventory& inventory = *report.mutable_inventory();
+    inventory.set_incarnation(incarnation_);
+    inventory.set_disk_id(disk_.disk_id);
+    for (const auto& [key, replica] : disk_.replicas) *inventory.add_replicas() = describe_replica(key);
+    send_report_(report);
+  });
+}
+
 void SimulatedBlockStore::handle_command(const wire::WorkerStorageCommand& command) {
+  run_on_disk(lifetime_, [this, command] { execute_command(command); });
+}
+
+void SimulatedBlockStore::execute_command(const wire::WorkerStorageCommand& command) {
   Kernel& kernel = world_.kernel;
+  if (command.resets_verification()) reset_verification();
   for (const proto::BlockId& id : command.deletions()) delete_replica(to_block_key(id));
   wire::WorkerStorageReport report;
   for (const proto::BlockId& id : command.probes())
     *report.add_probed_replicas() = describe_replica(to_block_key(id));
   if (!command.probes().empty()) send_report_(report);
   for (const wire::CopyBlock& copy : command.copies()) {
-    kernel.schedule_action(lifetime_, kernel.draw_duration(1ms, 500ms), [this, copy] { copy_block(copy); });
+    kernel.schedule_action(lifetime_, kernel.draw_duration(1ms, 500ms),
+                           [this, copy] { run_on_disk(lifetime_, [this, copy] { copy_block(copy); }); });
   }
   for (const wire::FenceSegment& fence : command.fences()) {
-    kernel.schedule_action(lifetime_, kernel.draw_duration(1ms, 100ms),
-                           [this, fence] { fence_segment(fence); });
+    kernel.schedule_action(lifetime_, kernel.draw_duration(1ms, 100ms), [this, fence] {
+      run_on_disk(lifetime_, [this, fence] { fence_segment(fence); });
+    });
   }
 }
 
@@ -56,7 +108,22 @@ bool SimulatedBlockStore::is_reachable_from(MachineId machine) const {
 
 const Replica* SimulatedBlockStore::find_replica(BlockKey key) const {
   const auto entry = disk_.replicas.find(key);
-  return entry == disk_.replicas.end() ? nullptr : &entry->second;
+  const bool is_readable = fault_ == DiskFault::kNone || fault_ == DiskFault::kFull;
+  return entry == disk_.replicas.end() || entry->second.is_corrupt || !is_readable ? nullptr : &entry->second;
+}
+
+void SimulatedBlockStore::detect_corruption(BlockKey key) {
+  const auto entry = disk_.replicas.find(key);
+  if (entry == disk_.replicas.end() || !entry->second.is_corrupt || entry->second.size_bytes == 0) return;
+  world_.kernel.count_branch("corrupt replica detected");
+  entry->second.size_bytes = entry->second.synced_size_bytes = 0;
+  report_replica(key);
+}
+
+void SimulatedBlockStore::scrub_replicas() {
+  run_on_disk(lifetime_, [this] {
+    for (const auto& [key, replica] : disk_.replicas) detect_corruption(key);
+  });
 }
 
 void SimulatedBlockStore::write_replica(BlockKey key, const Replica& replica) {
@@ -75,14 +142,17 @@ void SimulatedBlockStore::delete_replica(BlockKey key) {
 
 bool SimulatedBlockStore::accepts_writer(const wire::SegmentReplica& target,
                                          uint64_t stream_writer_id) const {
-  return target.incarnation() == incarnation_ && !is_writer_fenced(stream_writer_id);
+  return target.incarnation() == incarnation_ && !is_writer_fenced(stream_writer_id) &&
+         get_write_status().ok();
 }
 
 bool SimulatedBlockStore::append_record(const wire::SegmentReplica& target, BlockKey key,
                                         uint64_t stream_writer_id, uint64_t sequence_number) {
   if (!accepts_writer(target, stream_writer_id)) return false;
-  ++disk_.replicas.try_emplace(key, Replica{.first_sequence_number = sequence_number})
-        .first->second.size_bytes;
+  const auto [entry, is_new] =
+      disk_.replicas.try_emplace(key, Replica{.first_sequence_number = sequence_number});
+  if (!is_new && entry->second.size_bytes == 0) return false;  // Its corruption was detected.
+  ++entry->second.size_bytes;
   report_replica(key);
   return true;
 }
@@ -90,7 +160,9 @@ bool SimulatedBlockStore::append_record(const wire::SegmentReplica& target, Bloc
 bool SimulatedBlockStore::sync_segment(const wire::SegmentReplica& target, BlockKey key,
                                        uint64_t stream_writer_id) {
   const auto entry = disk_.replicas.find(key);
-  if (entry == disk_.replicas.end() || !accepts_writer(target, stream_writer_id)) return false;
+  if (entry == disk_.replicas.end() || entry->second.size_bytes == 0 ||
+      !accepts_writer(target, stream_writer_id))
+    return false;
   entry->second.synced_size_bytes = entry->second.size_bytes;
   report_replica(key);
   return true;
@@ -99,10 +171,11 @@ bool SimulatedBlockStore::sync_segment(const wire::SegmentReplica& target, Block
 wire::Replica SimulatedBlockStore::describe_replica(BlockKey key) const {
   wire::Replica description;
   *description.mutable_id() = storage::to_block_id(key);
-  if (const Replica* replica = find_replica(key)) {
-    description.set_size_bytes(replica->size_bytes);
-    description.set_state(replica->is_synced() && replica->is_verified ? wire::REPLICA_STATE_DURABLE
-                                                                       : wire::REPLICA_STATE_UNSYNCED);
+  if (const auto entry = disk_.replicas.find(key); entry != disk_.replicas.end()) {
+    const Replica& replica = entry->second;
+    const bool is_durable = replica.is_synced() && replica.is_verified && replica.size_bytes > 0;
+    description.set_size_bytes(replica.size_bytes);
+    description.set_state(is_durable ? wire::REPLICA_STATE_DURABLE : wire::REPLICA_STATE_UNSYNCED);
   }
   return description;
 }
@@ -115,12 +188,14 @@ void SimulatedBlockStore::report_replica(BlockKey key) {
 
 void SimulatedBlockStore::copy_block(const wire::CopyBlock& command) {
   const BlockKey key = to_block_key(command.block().id());
-  std::vector<const SimulatedBlockStore*> sources{this};
+  std::vector<SimulatedBlockStore*> sources{this};
   for (const proto::WorkerAddress& address : command.sources()) {
     sources.push_back(find_reachable_store(world_, get_worker_machine(worker_id_), {address.worker_id()}));
   }
-  const auto source = std::find_if(sources.begin(), sources.end(), [&](const SimulatedBlockStore* store) {
-    const Replica* replica = store == nullptr ? nullptr : store->find_replica(key);
+  const auto source = std::find_if(sources.begin(), sources.end(), [&](SimulatedBlockStore* store) {
+    if (store == nullptr) return false;
+    store->detect_corruption(key);
+    const Replica* replica = store->find_replica(key);
     return replica != nullptr && replica->size_bytes >= command.block().size_bytes();
   });
 
@@ -130,6 +205,8 @@ void SimulatedBlockStore::copy_block(const wire::CopyBlock& command) {
   if (source == sources.end()) {
     world_.kernel.count_branch("block copy found no source");
     *result.mutable_error() = to_proto({ErrorCode::kUnavailable, "no source has the block"});
+  } else if (*source != this && !get_write_status().ok()) {
+    *result.mutable_error() = to_proto(get_write_status());
   } else {
     world_.kernel.count_branch("block copied or verified");
     const Replica& replica = *(*source)->find_replica(key);
@@ -142,12 +219,17 @@ void SimulatedBlockStore::copy_block(const wire::CopyBlock& command) {
 void SimulatedBlockStore::fence_segment(const wire::FenceSegment& command) {
   world_.kernel.print_trace("worker {} fences segment {:016x}", worker_id_, command.id().unique_id());
   fenced_stream_writers_.insert(command.stream_writer_id());
+  const BlockKey key = to_block_key(command.id());
+  const auto entry = disk_.replicas.find(key);
+  if (entry != disk_.replicas.end() && fault_ == DiskFault::kError) return;
+  detect_corruption(key);
   wire::WorkerStorageReport report;
   wire::FencedSegment& answer = *report.add_fenced_segments();
   *answer.mutable_id() = command.id();
   answer.set_incarnation(incarnation_);
   answer.set_disk_id(disk_.disk_id);
-  if (const Replica* replica = find_replica(to_block_key(command.id()))) {
+  answer.set_is_corrupt(entry != disk_.replicas.end() && entry->second.is_corrupt);
+  if (const Replica* replica = find_replica(key)) {
     world_.kernel.count_branch("nonempty segment fenced");
     answer.mutable_prefix()->set_first_sequence_number(replica->first_sequence_number);
     answer.mutable_prefix()->set_record_count(replica->size_bytes);

@@ -12,9 +12,12 @@ struct Replica {
   uint64_t synced_size_bytes = 0;
   uint64_t first_sequence_number = 0;  ///< Of a stream segment.
   bool is_verified = true;
+  bool is_corrupt = false;  ///< The store reports it as empty once it has read it.
 
   bool is_synced() const { return synced_size_bytes == size_bytes; }
 };
+
+enum class DiskFault { kNone, kFull, kError, kHang };
 
 /// What outlives a worker process.
 struct Disk {
@@ -37,7 +40,17 @@ class SimulatedBlockStore {
   void handle_command(const storage::wire::WorkerStorageCommand& command);
 
   bool is_reachable_from(MachineId machine) const;
+  /// The fault ends after `duration`, or with the worker's process. It includes a model of the DiskWatchdog.
+  void start_disk_fault(DiskFault fault, Duration duration);
+  /// Runs `action` at once or, if `owner` still exists then, when the disk no longer hangs.
+  void run_on_disk(const Lifetime& owner, Action action);
+  Status get_write_status() const;
+
+  /// Returns null unless the replica is intact and the disk can be read.
   const Replica* find_replica(storage::BlockKey key) const;
+  /// Reads the replica, and reports it if it is corrupt.
+  void detect_corruption(storage::BlockKey key);
+  void scrub_replicas();
   void write_replica(storage::BlockKey key, const Replica& replica);
   void delete_replica(storage::BlockKey key);
 
@@ -52,6 +65,9 @@ class SimulatedBlockStore {
                     uint64_t stream_writer_id);
 
  private:
+  void execute_command(const storage::wire::WorkerStorageCommand& command);
+  void reset_verification();
+  void report_disk_status();
   bool accepts_writer(const storage::wire::SegmentReplica& target, uint64_t stream_writer_id) const;
   storage::wire::Replica describe_replica(storage::BlockKey key) const;
   void report_replica(storage::BlockKey key);
@@ -65,6 +81,9 @@ class SimulatedBlockStore {
   ReportSender send_report_;
   uint64_t incarnation_;
   std::set<uint64_t> fenced_stream_writers_;
+  DiskFault fault_ = DiskFault::kNone;
+  TimePoint fault_end_time_;
+  Status disk_status_;
 };
 
 /// Returns null unless the worker is running and can exchange data with `source`.

@@ -16,6 +16,8 @@ SimulatedCoordinator::~SimulatedCoordinator() { world_.network.remove_listener(m
 
 void SimulatedCoordinator::handle_tick() {
   const TimePoint now = world_.kernel.get_time();
+  // The ElectionDriver does the same, so that the workers leave a leader that may have a successor.
+  if ((duration_without_answer_ += 50ms) > 4s && election_.get_epoch()) resign_leadership();
   if (std::optional<Transaction> transaction = election_.poll_transaction(now)) {
     execute_transaction(*std::move(transaction),
                         [this, count = resignation_count_](const TransactionResult& result) {
@@ -56,6 +58,7 @@ void SimulatedCoordinator::execute_transaction(Transaction transaction, ResultHa
 
 void SimulatedCoordinator::handle_election_result(const TransactionResult& result) {
   election_.handle_result(result);
+  if (result.outcome != TransactionOutcome::kUnknown) duration_without_answer_ = {};
   if (election_.get_epoch() == epoch_) return;
   stop_leading();
   epoch_ = election_.get_epoch();
@@ -167,6 +170,10 @@ void SimulatedCoordinator::apply_effects() {
   if (effects.stop_reason.ok()) return;
   world_.kernel.check_invariant(effects.stop_reason.code() == ErrorCode::kUnavailable,
                                 "the leader stopped: {}", effects.stop_reason.message());
+  resign_leadership();
+}
+
+void SimulatedCoordinator::resign_leadership() {
   stop_leading();
   if (const std::optional<Revision> epoch = election_.get_epoch())
     execute_transaction(make_resignation(*epoch), [](const TransactionResult&) {});

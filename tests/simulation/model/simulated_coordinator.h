@@ -34,6 +34,7 @@ class SimulatedCoordinator {
   void handle_election_result(const TransactionResult& result);
   void load_core(const MetadataSnapshot& snapshot);
   void stop_leading();
+  void resign_leadership();
   void accept_connection(std::unique_ptr<Socket> socket, const std::string& user);
   void handle_frame(ConnectionId connection_id, const std::string& user, const std::string& frame);
   /// Runs `call` on the core, and takes the effects at the end of the current batch of events.
@@ -46,6 +47,7 @@ class SimulatedCoordinator {
   Lifetime lifetime_;
   LeaderElection election_;
   uint64_t resignation_count_ = 0;
+  Duration duration_without_answer_{};  ///< From the metadata store, without the pauses of this process.
   std::optional<Revision> epoch_;
   std::unique_ptr<CoordinatorCore> core_;
   uint64_t core_generation_ = 0;  ///< Distinguishes the results that an earlier core awaited.

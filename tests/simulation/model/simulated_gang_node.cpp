@@ -99,6 +99,7 @@ void SimulatedGangNode::launch_ranks() {
 }
 
 void SimulatedGangNode::start_ranks(proto::GangData data) {
+  start_time_ = world_.kernel.get_time();
   world_.checker.record_user_code_entry(machine_.launch(), data.restored_round());
   std::vector<SimulatedTransfers::Read> reads;
   for (const proto::Manifest& manifest : data.inputs()) reads.push_back({manifest});
@@ -206,8 +207,8 @@ Sections SimulatedGangNode::make_sections(bool is_output) const {
   Sections sections;
   for (uint32_t local_rank = 0; local_rank < topology.local_rank_count(); ++local_rank) {
     const uint32_t rank = topology.first_local_rank() + local_rank;
-    if (!is_writing_rank(get_stage(), rank)) continue;
-    sections[rank] = is_output ? compute_rank_output(state_, rank) : pending_checkpoint_.value().second;
+    if (is_writing_rank(get_stage(), rank))
+      sections[rank] = is_output ? compute_rank_output(state_, rank) : pending_checkpoint_.value().second;
     if (is_output) sections[rank].origins[{machine_.launch().stage_index(), 0}] = attempt_id_.value;
   }
   return sections;
@@ -238,7 +239,7 @@ void SimulatedGangNode::stop_ranks(bool is_committed) {
   world_.kernel.print_trace("worker {} stops its ranks of job {}, committed: {}", worker_id_,
                             machine_.launch().job_id(), is_committed);
   if (is_committed) world_.checker.record_output_acknowledgement(attempt_id_);
-  if (!is_committed) world_.causes.check_abort(machine_.launch());
+  if (!is_committed) world_.causes.check_abort(machine_.launch(), start_time_);
   world_.checker.record_node_end(attempt_id_, worker_id_);
   lifetime_ = lifetime_.create_sibling();
   peers_.clear();

@@ -71,6 +71,7 @@ class SimulatedGangNode final : public GangHost {
   Value state_;
   uint64_t round_ = 0;  ///< The last completed round.
   uint64_t fence_count_ = 0;
+  std::optional<TimePoint> start_time_;  ///< Of user code.
   TimePoint round_start_time_;
   std::optional<std::pair<uint64_t, Value>> pending_checkpoint_;
   bool awaits_checkpoint_ = false;

@@ -1,5 +1,6 @@
 #include "simulation/model/simulated_transfers.h"
 
+#include "common/error_message.h"
 #include "simulation/model/block_access.h"
 #include "storage/transfer/range_fetch.h"
 #include "storage/transfer/replicated_write.h"
@@ -110,6 +111,7 @@ void SimulatedTransfers::serve_request(IncomingConnection& connection, const wir
                   [&connection, request_id = request.request_id()](const storage::TransferResult& result) {
                     wire::TransferResponse response;
                     response.set_request_id(request_id);
+                    if (!result.status.ok()) *response.mutable_error() = to_proto(result.status);
                     for (const uint32_t index : result.missing_range_indexes)
                       response.add_missing_range_indexes(index);
                     connection.channel->send_message(response, result.payload);
@@ -119,14 +121,21 @@ void SimulatedTransfers::serve_request(IncomingConnection& connection, const wir
 void SimulatedTransfers::execute_request(const Lifetime& owner, const wire::TransferRequest& request,
                                          const storage::Payload& payload,
                                          const storage::TransferCallback& on_result) {
-  if (!request.has_append()) return on_result(read_ranges(request.read()));
+  if (request.has_verify()) store_.detect_corruption(storage::to_block_key(request.verify()));
+  if (!request.has_append())
+    return store_.run_on_disk(owner, [this, request, on_result] { on_result(read_ranges(request.read())); });
   const wire::Append& append = request.append();
   const Replica replica{payload.bytes.size(), append.needs_sync() ? payload.bytes.size() : 0};
   const Duration delay = world_.kernel.draw_duration(1ms, 30ms) * world_.slowdowns[worker_id_].disk_factor;
-  world_.kernel.schedule_action(
-      loop_.lifetime, delay,
-      [this, key = storage::to_block_key(append.id()), replica] { store_.write_replica(key, replica); });
-  world_.kernel.schedule_action(owner, delay, [on_result] { on_result({}); });
+  world_.kernel.schedule_action(loop_.lifetime, delay,
+                                [this, key = storage::to_block_key(append.id()), replica] {
+                                  store_.run_on_disk(loop_.lifetime, [this, key, replica] {
+                                    if (store_.get_write_status().ok()) store_.write_replica(key, replica);
+                                  });
+                                });
+  world_.kernel.schedule_action(owner, delay, [this, &owner, on_result] {
+    store_.run_on_disk(owner, [this, on_result] { on_result({store_.get_write_status()}); });
+  });
 }
 
 storage::TransferResult SimulatedTransfers::read_ranges(const wire::ReadRanges& read) const {

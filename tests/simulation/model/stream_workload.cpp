@@ -20,10 +20,19 @@ void StreamWorkload::crash_writer() {
 
 void StreamWorkload::send_request(wire::CatalogRequest request) {
   request.set_dataset_name(name_);
-  client_.send_catalog_request(request,
-                               [this, writer_id = stream_writer_id_](const wire::CatalogResponse& response) {
-                                 if (writer_id == stream_writer_id_) handle_assignment(response);
-                               });
+  client_.send_catalog_request(
+      request, [this, request, writer_id = stream_writer_id_](const wire::CatalogResponse& response) {
+        if (writer_id != stream_writer_id_) return;
+        if (!awaits_disk(response)) return handle_assignment(response);
+        world_.kernel.schedule_action(writer_lifetime_, 1s, [this, request] { send_request(request); });
+      });
+}
+
+// Only a disk fault lasts long enough for the catalog to report a stalled recovery. A real client retries
+// too.
+bool StreamWorkload::awaits_disk(const wire::CatalogResponse& response) const {
+  return to_status(response.error()).code() == ErrorCode::kUnavailable &&
+         world_.kernel.get_time() <= world_.disk_fault_end_time + kAbortLimit;
 }
 
 void StreamWorkload::open_writer() {
@@ -110,6 +119,7 @@ void StreamWorkload::seal_stream() {
   request.set_dataset_name(name_);
   request.set_seal_stream(true);
   client_.send_catalog_request(request, [this](const wire::CatalogResponse& response) {
+    if (awaits_disk(response)) return world_.kernel.schedule_action(1s, [this] { seal_stream(); });
     const Status status = to_status(response.error());
     // The job may have consumed and deleted the stream before a repetition of this request.
     world_.kernel.check_invariant(status.ok() || status.code() == ErrorCode::kNotFound,

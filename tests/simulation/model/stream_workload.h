@@ -17,6 +17,7 @@ class StreamWorkload {
  private:
   /// Drops the response if the writer has been replaced meanwhile.
   void send_request(storage::wire::CatalogRequest request);
+  bool awaits_disk(const storage::wire::CatalogResponse& response) const;
   void open_writer();
   void handle_assignment(const storage::wire::CatalogResponse& response);
   void append_record();

@@ -16,7 +16,7 @@ inline uint64_t get_round_count(const proto::Stage& stage) { return stage.replac
 inline uint64_t get_checkpoint_interval(const proto::Stage& stage) {
   return stage.replaces_stragglers() ? 8 : 2;
 }
-/// With a minimum rank count, only rank 0 has output and checkpoint state.
+/// With a minimum rank count, only rank 0 has checkpoint state, and the other ranks' output is 0.
 inline bool is_writing_rank(const proto::Stage& stage, uint32_t rank) {
   return rank == 0 || stage.minimum_rank_count() == 0;
 }

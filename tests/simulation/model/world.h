@@ -40,6 +40,7 @@ struct World {
   PromiseChecker checker{kernel};
   CauseChecker causes{kernel, shape.slot_counts.size()};
   std::map<WorkerId, Slowdown> slowdowns;
+  TimePoint disk_fault_end_time;  ///< The latest of all failing and hung disks.
   MemoryDatabase metadata;
   /// The probability that a transaction is slow, and that its outcome is unknown.
   double metadata_fault_probability = 0;

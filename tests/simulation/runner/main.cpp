@@ -22,11 +22,13 @@ int main(int argument_count, char** arguments) {
   using namespace lockstep::simulation;
   uint64_t first_seed = 0;
   uint64_t seed_count = 1;
-  bool prints_trace = false;
+  ScenarioOptions options;
   CLI::App application("Simulates a Lockstep cluster under random faults");
   application.add_option("--seed", first_seed, "The first seed");
   application.add_option("--count", seed_count, "The number of consecutive seeds");
-  application.add_flag("--trace", prints_trace, "Print the events and the coordinator's log");
+  application.add_flag("--trace", options.prints_trace, "Print the events and the coordinator's log");
+  application.add_flag("--storage-faults", options.has_storage_faults,
+                       "Add full, failing, hung and corrupt disks");
   CLI11_PARSE(application, argument_count, arguments);
 
   for (const int signal_number : {SIGABRT, SIGSEGV}) std::signal(signal_number, print_crash_message);
@@ -36,7 +38,7 @@ int main(int argument_count, char** arguments) {
   uint64_t violation_count = 0;
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     crash_message = fmt::format("seed {} crashed\n", seed);
-    const ScenarioResult result = run_scenario(seed, prints_trace);
+    const ScenarioResult result = run_scenario(seed, options);
     step_count += result.step_count;
     for (const auto& [name, count] : result.branch_counts) branch_counts[name] += count;
     if (result.violation.empty()) continue;
