@@ -1,4 +1,4 @@
-# Checks of the promises exempt the hard case, or cannot fail (partly fixed)
+# Checks of the promises exempted the hard case, or could not fail (partly fixed)
 
 A review of the tests' history found eleven such checks, in the fault suite and in the simulator.
 
@@ -8,17 +8,22 @@ Some checks were relaxed after a failing seed. Others accepted any earlier fault
 
 ## Fix
 
-- The 10 s limit of an abort now exempts only paused machines, in both checkers. The ranks of a stopped or isolated worker had been exempt, which hid that they kept running.
-- A quarantine needs a fault of that worker in the last 60 s.
+- The 10 s limit of an abort exempts only paused machines, in both checkers. The ranks of a stopped or isolated worker had been exempt, which hid that they kept running.
+- A quarantine needs a fault of that worker in the last 60 s, in both checkers.
+- A fault of a coordinator or of etcd explains only the abort of an attempt that was launching, in both checkers. The fault suite's own kill before a restore is now recorded as a fault.
+- The simulator accepts a job's failure only for a stage that is nondeterministic and whose output has no replicas. Every rank of a gang that may shrink has an output partition, which is counted.
+- The trials of stragglers and of partial reachability assert what they only printed.
 - With `LOCKSTEP_FAIL_SKIPPED_TESTS`, which CI sets, a skipped test fails.
 
-Not attempted yet: any fault of a coordinator still excuses any abort; the simulator accepts every failure that mentions nondeterminism, and checks only rank 0 of a gang
-that may shrink; two trials print what they should assert; the check of a complete start sees only attempts with a collective result; the image trials ignore their phase.
+The stricter simulator failed at seed 7001213: a leader that was cut from etcd kept its workers, and its successor declared them lost. That looked like a defect, but the
+same cut on real processes aborted nothing. The real leader resigns after 4 s without an answer from etcd, and the model did not. It does now.
+
+Not attempted: the fault suite's check of a complete start sees only attempts with a collective result, and the image trials ignore their phase.
 
 ## Cost
 
 None.
 
-## Test
+## Tests
 
-`test_old_fault_explains_no_quarantine`. Expected failure: `test_failover_explains_no_abort_of_a_running_gang`.
+`test_old_fault_explains_no_quarantine`, `test_failover_explains_no_abort_of_a_running_gang` and `test_rejects_a_launch_abort_of_an_attempt_that_was_running`.

@@ -29,7 +29,7 @@ def terminate_leader(target):
 
 
 KINDS = [
-    *(kind for kind in FAULT_KINDS.values() if kind.scope != "job"),
+    *(kind for kind in FAULT_KINDS.values() if kind.scope not in ("job", "client", "disk")),
     FaultKind("pause_node_briefly", pause_node_briefly, "harmless", False),
     FaultKind("terminate_leader", terminate_leader, "coordinator", False),
 ]

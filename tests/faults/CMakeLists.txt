@@ -4,3 +4,7 @@ add_executable(lockstep-fault-workload ${workload_sources})
 target_include_directories(lockstep-fault-workload PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(lockstep-fault-workload PRIVATE lockstep_client lockstep_runtime
                                                       nlohmann_json::nlohmann_json)
+
+add_library(disk_faults MODULE disk_fault_library.cpp)
+target_compile_options(disk_faults PRIVATE -U_FORTIFY_SOURCE)
+set_target_properties(disk_faults PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin CXX_VISIBILITY_PRESET default)

@@ -8,11 +8,15 @@ from collections import Counter, defaultdict
 from itertools import pairwise
 
 from faults import oracle
+from faults.fault_kinds import CONTROL_SCOPES
 
 QUARANTINE_DELAY_SECONDS = 60  # For the tests of a suspected worker.
 ABORT_LIMIT_SECONDS = 10
 # Ranks and coordinators on separate machines use separate clocks.
 CLOCK_TOLERANCE_SECONDS = 0.25
+# A new leader fences an attempt whose start it cannot confirm. Every other attempt outlives a failover.
+LAUNCH_ABORT_REASON = "the leading coordinator changed during the launch"
+START_REPORT_SECONDS = 2  # For the report of an attempt's start to reach a leader that is recovering.
 
 
 def check_history(history):
@@ -21,7 +25,7 @@ def check_history(history):
         "liveness": (check_completion,),
         "P1": (check_complete_starts, check_single_active_attempt),
         "P2": (check_collective_results,),
-        "P3": (check_attempt_sequence, check_committed_ranks, check_abort_times),
+        "P3": (check_attempt_sequence, check_committed_ranks, check_abort_times, check_launch_aborts),
         "P4": (check_restore_points, check_restored_states, check_gang_output, check_stream),
         "P5": (check_task_results,),
     }
@@ -113,6 +117,14 @@ def check_abort_times(history):
         seconds = measure_abort_seconds(history, fault)
         if seconds is not None and seconds > ABORT_LIMIT_SECONDS:
             yield f"the abort after {fault['kind']} took {seconds:.1f} s"
+
+
+def check_launch_aborts(history):
+    for attempt in history.get_attempts():
+        results = history.select_events("result", attempt=attempt["attempt_number"])
+        seconds = attempt["end_time"] - results[0]["time"] if results else 0
+        if LAUNCH_ABORT_REASON in attempt["abort_reason"] and seconds > START_REPORT_SECONDS:
+            yield f"a failover aborted attempt {attempt['attempt_number']}, which had run for {seconds:.1f} s"
 
 
 def measure_abort_seconds(history, fault):
@@ -258,10 +270,12 @@ def can_cause_abort(fault, abort):
     is_of_another_job = fault["scope"] in ("process", "job") and fault["job_id"] != abort["job_id"]
     deadline = fault["end_time"] + ABORT_LIMIT_SECONDS
     is_recent = fault["time"] - CLOCK_TOLERANCE_SECONDS <= abort["time"] <= deadline
-    # A fault of the control plane can make the leader lose any worker.
+    if fault["scope"] in CONTROL_SCOPES:
+        return is_recent and LAUNCH_ABORT_REASON in abort["reason"]
     named_workers = {f"worker-{number}" for number in re.findall(r"\bworker (\d+)", abort["reason"])}
     is_of_other_workers = fault["workers"] and named_workers and named_workers.isdisjoint(fault["workers"])
-    return is_recent and fault["scope"] != "slowdown" and not is_of_another_job and not is_of_other_workers
+    is_harmless = fault["scope"] in ("slowdown", "client")
+    return is_recent and not is_harmless and not is_of_another_job and not is_of_other_workers
 
 
 def find_committed_attempt_number(history):

@@ -12,6 +12,7 @@ def list_affected_workers(scope, target):
     return {
         "process": [target.worker],
         "worker": [target.worker],
+        "disk": [target.worker],
         "link": [target.worker, target.peer_worker],
         "cluster": target.cluster.workers,
     }.get(scope, [])

@@ -1,6 +1,7 @@
 """The faults. Each function returns a context manager that injects its fault on entry and ends it on exit."""
 
 import contextlib
+import os
 import shutil
 import signal
 from dataclasses import dataclass
@@ -8,6 +9,8 @@ from typing import Callable
 
 from faults.namespace_cluster import NamespaceCluster, pause_processes, send_signal
 from support.cluster import run_lockstep
+
+BLOCK_HEADER_SIZE_BYTES = 64
 
 
 @dataclass
@@ -25,11 +28,12 @@ class Target:
 class FaultKind:
     name: str
     inject: Callable[[Target], contextlib.AbstractContextManager]
-    scope: str  # "process", "worker", "link", "coordinator", "etcd", "head", "cluster" or "job".
+    scope: str  # "process", "worker", "disk", "link", one of CONTROL_SCOPES, "cluster", "job" or "client".
     loses_worker_disk: bool
 
 
 FAULT_KINDS = {}
+CONTROL_SCOPES = {"coordinator", "etcd", "head"}
 
 
 def register_fault(scope, loses_worker_disk=False):
@@ -92,6 +96,36 @@ def wipe_worker_disk(target):
 @register_fault("worker", loses_worker_disk=True)
 def revert_worker_disk(target):
     return restart_with_old_disk(target.cluster, target.worker)
+
+
+@register_fault("disk")
+def fail_worker_disk(target):
+    return target.cluster.inject_disk_fault(target.worker, "error")
+
+
+@register_fault("disk")
+def fill_worker_disk(target):
+    return target.cluster.inject_disk_fault(target.worker, "full")
+
+
+@register_fault("disk")
+def hang_worker_disk(target):
+    return target.cluster.inject_disk_fault(target.worker, "hang")
+
+
+@register_fault("disk", loses_worker_disk=True)
+@contextlib.contextmanager
+def corrupt_worker_disk(target):
+    """Inverts the first byte of each replica of the running worker."""
+    for path in (target.cluster.get_data_directory(target.worker) / "storage").iterdir():
+        if path.suffix in (".block", ".pooled"):
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                if byte := os.pread(file.fileno(), 1, BLOCK_HEADER_SIZE_BYTES):
+                    os.pwrite(file.fileno(), bytes([byte[0] ^ 0xFF]), BLOCK_HEADER_SIZE_BYTES)
+    yield
+    # A restart verifies every replica, so that the next fault does not meet undetected corruption.
+    with target.cluster.kill_nodes(target.worker):
+        pass
 
 
 @register_fault("worker")
@@ -206,6 +240,26 @@ def kill_all_nodes(target):
     """A power loss, except that the page cache keeps unsynced writes."""
     with target.cluster.kill_nodes(*target.cluster.nodes):
         return contextlib.nullcontext()
+
+
+@register_fault("client")
+def exceed_size_limits(target):
+    """Other jobs are refused, or fail with a long message that is not UTF-8."""
+    cluster = target.cluster
+    for arguments in (
+        ["--ranks", 2**32 - 1, "--", "true"],
+        ["--ranks", 1, "--name", "n" * 100_000, "--", "true"],
+        ["--ranks", 1, "--labels", ",".join(map(str, range(10_000))), "--", "true"],
+        ["--ranks", 1, "--", "true", *["a" * 100_000] * 12],
+    ):
+        result = cluster.run("run", "--detach", *arguments, check=False)
+        assert result.returncode in (1, 2) and result.stderr, result.returncode
+    script = r"head -c 5000000 /dev/zero | tr '\0' '\351' >&2; exit 127"
+    with cluster.record_fault("process", []) as fault:
+        result = cluster.run("run", "--detach", "--ranks", 1, "--max-attempts", 1, "--", "sh", "-c", script)
+        fault["job_id"] = int(result.stdout)
+        assert cluster.wait_for_job(fault["job_id"])["state"] == "failed"
+    return contextlib.nullcontext()
 
 
 @register_fault("job")

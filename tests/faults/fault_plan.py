@@ -2,14 +2,13 @@
 
 from dataclasses import dataclass
 
-from faults.fault_kinds import FAULT_KINDS
+from faults.fault_kinds import CONTROL_SCOPES, FAULT_KINDS
 
 CLIENT_PHASES = ("submit", "ingest", "read")
 COLLECTIVE_PHASES = ("dense", "region", "all_to_all")
 GANG_PHASES = ("launch", "wire_up", "input", *COLLECTIVE_PHASES, "checkpoint", "output_commit")
 # For "restore", the workload kills its first attempt after a checkpoint.
 PHASES = (*CLIENT_PHASES, "task", *GANG_PHASES, "restore")
-CONTROL_SCOPES = {"coordinator", "etcd", "head"}
 DOUBLE_FAULT_PROBABILITY = 0.25
 
 
@@ -43,7 +42,7 @@ def draw_plan(generator, may_lose_disk):
     if kinds[0].scope != "cluster" and generator.random() < DOUBLE_FAULT_PROBABILITY:
         kinds.append(generator.choice([kind for kind in candidates if can_overlap(kinds[0], kind)]))
     # Two workers can hold both replicas of a stream segment, and the job then waits for one of them.
-    must_end = sum(kind.scope in ("worker", "link") for kind in kinds) > 1
+    must_end = sum(kind.scope in ("worker", "link", "disk") for kind in kinds) > 1
     return FaultPlan(
         phase,
         [kind.name for kind in kinds],

@@ -55,6 +55,17 @@ def send_paced_series(detector):
         detector.send_end(1)
 
 
+def reconstruct_frames(cluster, scan, frame_indices, directory):
+    """Return the image of a detector that sends only `frame_indices`, without a fault."""
+    with contextlib.closing(ScriptedDetector(scan.read_frames())) as detector, ThreadPoolExecutor() as pool:
+        detector.socket.bind(f"tcp://{cluster.network.get_address(CLIENT_MACHINE)}:*")
+        arguments = scan.get_arguments(output=directory / "expected.h5", name=f"{directory.name}-expected")
+        command = pool.submit(cluster.run, "reconstruct", detector.socket.last_endpoint.decode(), *arguments)
+        detector.send_series(1, map(int, frame_indices))
+        command.result()
+    return read_image(directory / "expected.h5")
+
+
 def run_trial(cluster, scan, expected_image, directory, socket_type, fault_name):
     """Return the number of lost frames."""
     detector = ScriptedDetector(scan.read_frames(), zmq.PUB if socket_type == "pub" else zmq.PUSH)
@@ -85,10 +96,11 @@ def run_trial(cluster, scan, expected_image, directory, socket_type, fault_name)
         assert socket_type == "push" and may_lose_frames(fault_name, target, [gateway]), result
         assert "missing" in result["warning"], result
         assert lost_count <= MAXIMUM_LOST_SECONDS * FRAMES_PER_SECOND, result
-    else:
-        assert read_image(result["result_file"]) == expected_image
     cluster.run("pipeline", "stop", pipeline.name)
     detector.close()
+    if lost_count > 0:
+        expected_image = reconstruct_frames(cluster, scan, pipeline.read_used_frames(1), directory)
+    assert read_image(result["result_file"]) == expected_image
     return lost_count
 
 

@@ -5,7 +5,6 @@ import subprocess
 import time
 
 from faults.fault_injector import FaultInjector
-from faults.fault_kinds import FAULT_KINDS
 from faults.gateway_trial import may_lose_frames
 from faults.network import CLIENT_MACHINE
 from support.cluster import (
@@ -21,6 +20,8 @@ SOURCES = ("file", "stored_scan", "zeromq")
 FRAME_COUNT = 300
 SCAN_SECONDS = 1.5
 GATEWAY_ISOLATION_SECONDS = 10
+# With these faults, a gateway still reads its socket, but cannot store its spool in the cluster.
+ISOLATING_FAULTS = {"pause_worker", "partition_worker_from_heads", "partition_worker_from_workers"}
 SCAN_ARGUMENTS = ["--frames", FRAME_COUNT, "--object-size", 256, "--probe-size", 64, "--defect-fraction", 0]
 SCAN_ARGUMENTS += ["--detector-height", 80, "--detector-width", 96]
 COMPARED_DATASETS = ("object/data", "probe/data", "frames/frame_index")
@@ -69,10 +70,11 @@ class ImageTrials:
         injector = FaultInjector(self._cluster, plan, generator)
         command = self._start_reconstruction(*self._open_source(source, name))
         time.sleep(generator.uniform(0, SCAN_SECONDS if source == "zeromq" else self._solver_seconds / 2))
-        stage_kind, processes = generator.choice(list(self._list_running_stages()) or [("client", [])])
+        stages = list(self._list_running_stages()) or [(None, "client", [])]
+        job_id, stage_kind, processes = generator.choice(stages)
         process = generator.choice(processes or [{"pid": None, "worker_id": None}])
         targets = injector.select_targets(
-            None, process, {f"worker-{entry['worker_id']}" for entry in processes}
+            job_id, process, {f"worker-{entry['worker_id']}" for entry in processes}
         )
         faults = []
         gateways = self._list_gateways(name) if source == "zeromq" else []
@@ -87,7 +89,7 @@ class ImageTrials:
         with injector.inject_faults(targets, record_fault):
             # The frames in the spool of an isolated gateway can arrive only after the fault has ended.
             isolates_gateway = any(
-                FAULT_KINDS[kind].scope in ("worker", "link") and target.worker in gateway_workers
+                kind in ISOLATING_FAULTS and target.worker in gateway_workers
                 for kind, target in planned_faults
             )
             if isolates_gateway and not allows_loss:
@@ -170,7 +172,7 @@ class ImageTrials:
         return list_capturing_gateways()
 
     def _list_running_stages(self):
-        """Yield the kind and the processes of each stage of the reconstruction that has processes."""
+        """Yield the job ID, kind and processes of each stage of the reconstruction that has processes."""
         for job in self._cluster.list_jobs():
             if job["state"] != "running" or job["name"].startswith("background"):
                 continue
@@ -178,7 +180,7 @@ class ImageTrials:
                 attempts = [entry for entry in stage.get("attempts", []) if entry["state"] == "running"]
                 processes = attempts[0]["ranks"] if attempts else stage.get("running_tasks", [])
                 if processes := [process for process in processes if process["pid"]]:
-                    yield stage["kind"], processes
+                    yield job["job_id"], stage["kind"], processes
 
     def _start_command(self, *arguments):
         pipes = dict(stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)

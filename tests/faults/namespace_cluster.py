@@ -12,6 +12,7 @@ from datetime import datetime
 from faults.etcd_client import EtcdClient
 from faults.network import Network
 from support.cluster import (
+    BUILD_DIRECTORY,
     LOCKSTEP,
     ClusterClient,
     is_process_running,
@@ -22,6 +23,7 @@ from support.cluster import (
 )
 
 HEAD_NUMBERS = (1, 2, 3)
+DISK_FAULT_LIBRARY = BUILD_DIRECTORY / "test-bin/libdisk_faults.so"
 
 
 def send_signal(pids, signal_number):
@@ -79,8 +81,13 @@ class NamespaceCluster(ClusterClient):
         if kind == "worker":
             arguments += ["--worker-id", number, "--slots", str(self.slot_count), "--interface", "eth0"]
             arguments += ["--failure-domain", node, "--data-directory", self.get_data_directory(node)]
+        prefix = self.network.get_command_prefix(machine)
+        if kind == "worker":
+            prefix += ["env", f"LD_PRELOAD={DISK_FAULT_LIBRARY}"]
+            prefix += [f"LOCKSTEP_TEST_DISK={self.get_data_directory(node).resolve()}"]
+            prefix += [f"ASAN_OPTIONS=verify_asan_link_order=0:{self.environment.get('ASAN_OPTIONS', '')}"]
         with open(self.directory / f"logs/{node}.log", "a") as log:
-            command = [*self.network.get_command_prefix(machine), LOCKSTEP, *arguments]
+            command = [*prefix, LOCKSTEP, *arguments]
             self._processes[node] = subprocess.Popen(command, stdout=log, stderr=log, env=self.environment)
 
     @contextlib.contextmanager
@@ -96,11 +103,19 @@ class NamespaceCluster(ClusterClient):
             self.start_node(node)
 
     @contextlib.contextmanager
+    def inject_disk_fault(self, worker, fault):
+        """`fault` is "error", "full" or "hang" (disk_fault_library.cpp)."""
+        path = self.get_data_directory(worker).with_suffix(f".{fault}")
+        path.touch()
+        yield
+        path.unlink()
+
+    @contextlib.contextmanager
     def record_fault(self, scope, workers, job_id=None):
         """Add a fault that lasts from entry to exit to `faults`."""
         fault = dict(scope=scope, workers=workers, job_id=job_id, time=time.time(), end_time=math.inf)
         self.faults.append(fault)
-        yield
+        yield fault
         fault["end_time"] = time.time()
 
     def read_coordinator_events(self, message):

@@ -101,6 +101,7 @@ def run_trial(cluster):
     }
     print(json.dumps(result, indent=2), flush=True)
     assert set(quarantine_seconds) == defective_ids, f"expected the quarantine of {defective_ids}"
+    assert not result["degraded_healthy_workers"]
     assert max(quarantine_seconds.values()) <= 0, "a worker was quarantined only after the launch"
     assert [attempt["failed_worker_id"] for attempt in attempts[:-1]] == [destroyed_id]
     assert report["image_hash"] == reference_report["image_hash"]

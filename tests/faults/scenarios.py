@@ -132,9 +132,12 @@ def run_saturation_test(runner, options):
     start_time = time.monotonic()
 
     def run_job(generator):
-        job = runner.run_job("saturated", draw_parameters(generator, rank_count=14, element_count=100_000))
-        if len(job.read_history().get_attempts()) != 1:
+        job = runner.run_job("saturated", draw_parameters(generator, rank_count=14, element_count=500_000))
+        history = job.read_history()
+        if len(history.get_attempts()) != 1:
             violations.append(f"the gang of {job.name} was aborted")
+        if any(stage.get("retried_task_count") for stage in history.get_job()["stages"]):
+            violations.append(f"a task of {job.name} was retried")
         job.delete_stream()
 
     with runner.repeat_in_background(run_job, thread_count=2):

@@ -56,6 +56,8 @@ def run_trial(cluster, client, phase):
         cluster.network.limit_bandwidth(f"worker-{slow_worker_id}", megabits_per_second=50)
     assert job.collect() == [RANK_COUNT * sum(range(ROUND_COUNT + 1))] * RANK_COUNT
     stage = get_stage()
+    assert slow_worker_id not in {rank["worker_id"] for rank in stage["attempts"][-1]["ranks"]}, stage
+    assert len(stage["attempts"]) == (2 if phase == "rounds" else 1), stage
     return {
         "phase": phase,
         "slow_worker_id": slow_worker_id,

@@ -3,7 +3,7 @@
 import pytest
 
 from faults import oracle
-from faults.checker import check_causes, check_history
+from faults.checker import LAUNCH_ABORT_REASON, check_causes, check_history
 from faults.history import History
 from faults.workload_job import DEFAULT_PARAMETERS
 
@@ -172,6 +172,7 @@ def test_rejects_a_changed_attempt(history, promise, attempt_index, change):
     [
         ({}, 0),
         (dict(scope="slowdown"), 1),
+        (dict(scope="client"), 1),
         (dict(scope="process", job_id=2), 1),
         (dict(end_time=104), 1),
         (dict(workers=["worker-4"]), 1),
@@ -197,7 +198,16 @@ def test_old_fault_explains_no_quarantine():
     assert list(check_causes([fault], [], [dict(time=200, worker_id=3, reason="")]))
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="any fault of a coordinator excuses the abort of any gang")
-def test_failover_explains_no_abort_of_a_running_gang():
-    fault = dict(scope="coordinator", job_id=1, workers=[], time=100, end_time=110)
-    assert list(check_causes([fault], [dict(time=105, job_id=1, reason="rank 0 was killed")], []))
+@pytest.mark.parametrize("scope", ["coordinator", "etcd", "head"])
+def test_failover_explains_no_abort_of_a_running_gang(scope):
+    fault = dict(scope=scope, job_id=1, workers=[], time=100, end_time=110)
+    for reason in ("rank 0 was killed", "worker 3 was lost"):
+        assert list(check_causes([fault], [dict(time=105, job_id=1, reason=reason)], []))
+    assert not list(check_causes([fault], [dict(time=105, job_id=1, reason=LAUNCH_ABORT_REASON)], []))
+
+
+def test_rejects_a_launch_abort_of_an_attempt_that_was_running(history):
+    history.get_attempts()[0].update(abort_reason=LAUNCH_ABORT_REASON)
+    assert check_history(history) == []
+    history.get_attempts()[0].update(end_time=104)
+    assert get_violated_promises(history) == {"P3"}

@@ -29,6 +29,10 @@ TOLERATED_PLANS = """
     task:kill_process task:pause_process read:kill_worker ingest:kill_leader_machine dense:kill_leader
     checkpoint:pause_leader output_commit:kill_etcd submit:pause_etcd checkpoint:wipe_etcd_disk
     ingest:revert_etcd_disk region:partition_leader_from_heads"""
+# Each fault lasts until the job has ended. A gang may retry if its input was on that disk.
+DISK_PLANS = """
+    ingest:fail_worker_disk checkpoint:fail_worker_disk task:fill_worker_disk output_commit:fill_worker_disk
+    task:hang_worker_disk input:corrupt_worker_disk"""
 
 
 @pytest.fixture
@@ -65,6 +69,15 @@ def test_gang_aborts_and_keeps_the_promises(run_plans, group):
 def test_gang_survives_and_keeps_the_promises(run_plans):
     for plan, result in run_plans("listed", TOLERATED_PLANS).items():
         assert not result["abort_reasons"], plan
+
+
+def test_jobs_keep_the_promises_while_a_disk_is_faulty(run_plans):
+    run_plans("listed", DISK_PLANS)
+
+
+def test_gang_survives_jobs_that_exceed_size_limits(run_plans):
+    (result,) = run_plans("listed", "dense:exceed_size_limits").values()
+    assert not result["abort_reasons"]
 
 
 def test_only_an_interrupted_push_gateway_loses_frames_and_reports_them(tmp_path, require_namespaces):

@@ -15,7 +15,11 @@ from faults.workload_job import JOB_TIMEOUT_SECONDS
 def run_job_with_faults(job, plan, generator):
     """Return when the job and the faults have ended."""
     injector = FaultInjector(job.cluster, plan, generator)
-    connection = start_job_until_trigger(job)
+    # In the phase "restore", the workload has killed one of its own ranks.
+    own_fault = job.cluster.record_fault("process", []) if plan.phase == "restore" else None
+    with own_fault or contextlib.nullcontext({}) as fault:
+        connection = start_job_until_trigger(job)
+        fault["job_id"] = job.read_history().find_job_id()
     if connection is None:
         job.wait_for_client()
         return
