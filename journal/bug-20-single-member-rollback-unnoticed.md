@@ -16,8 +16,12 @@ disk lacks only the writes of their last 0.5 s, nothing notices. Three etcd memb
 
 ## Alternatives and wrong guesses
 
-Not built: acknowledging a write only after a witness has synced its position. No submission or cancellation could then
-be acknowledged without a live worker. A rollback of all disks together leaves no evidence at all.
+No later check can find this loss. After the two faults, every disk and process is in a state that it also has in a run in which the
+request was never sent, and in that run the cluster must serve. A fix must therefore change a second disk before each acknowledgement.
+
+Coordinators have no disk, so that is a worker's. Without a live worker, submissions and cancellations are acknowledged and no such disk
+exists, so that case has no fix. With one, it is possible and was not built: every commit would wait for an fsync on a worker, and
+stall with its disk. It would report the loss and not prevent it, whereas three members prevent it.
 
 ## Cost
 

@@ -16,6 +16,7 @@ its member with a peer, page by page, each page at one revision. `etcd replace` 
 | `--experimental-initial-corrupt-check` | Only at a start, and an intact member refuses to start beside a corrupt one |
 | `HashKV` | It shares its path in the JSON gateway with `Hash`, is comparable only at equal compaction revisions, and holds the database's read lock throughout |
 
-**Cost.** Each guard reads two members completely, for at most 2% of the time. A replacement first reads both peers.
+**Cost.** Each guard reads two members completely, with about 1% of a core for itself. The first version derived the interval from the elapsed time, so a pause of the guard
+postponed the next comparison fifty times as long. A replacement first reads both peers.
 
 **Tests.** `test_corrupt_member_is_replaced` and `test_no_member_is_replaced_while_the_other_two_differ`.

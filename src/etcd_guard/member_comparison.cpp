@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <condition_variable>
 
+#include "common/cpu_time.h"
 #include "common/log.h"
 #include "etcd_guard/membership.h"
 #include "metadata/etcd_protocol.h"
@@ -14,8 +15,9 @@ using etcd::MemberConnection;
 
 constexpr Duration kPageTimeout = std::chrono::seconds(10);
 constexpr Duration kMinimumComparisonInterval = std::chrono::seconds(5);
-/// The interval after a complete comparison, as a multiple of its duration.
-constexpr int kComparisonIntervalFactor = 50;
+/// The interval after a complete comparison, as a multiple of its CPU time. Its duration would include
+/// pauses.
+constexpr int kComparisonIntervalFactor = 100;
 
 const EtcdMember& get_peer(const EtcdConfiguration& configuration, size_t offset) {
   return configuration.members[(configuration.member_index + offset) % configuration.members.size()];
@@ -94,10 +96,12 @@ bool wait_for_corruption(const EtcdConfiguration& configuration, const std::stop
   std::mutex mutex;
   std::unique_lock lock(mutex);
   while (!stop_token.stop_requested()) {
-    const TimePoint start_time = Clock::now();
+    const double start_cpu_seconds = get_thread_cpu_seconds();
     const Status status = compare_with_peer(1);
     Duration interval = kMinimumComparisonInterval;
-    if (status.ok()) interval = std::max(interval, kComparisonIntervalFactor * (Clock::now() - start_time));
+    if (status.ok())
+      interval = std::max(
+          interval, kComparisonIntervalFactor * from_seconds(get_thread_cpu_seconds() - start_cpu_seconds));
     if (status.code() == ErrorCode::kDataLoss) {
       log_warning("etcd members differ: reason={:?}", status.message());
       // The first peer may have been the corrupt one, and have been replaced since.

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <thread>
 
+#include "common/cpu_time.h"
 #include "common/file_descriptor.h"
 #include "common/random.h"
 #include "worker/server/process_setup.h"
@@ -25,12 +26,6 @@ constexpr size_t kSmallWriteSizeBytes = 4096;
 constexpr size_t kLargeWriteSizeBytes = size_t{2} << 20;
 constexpr int kMaximumWriteCount = 3;
 constexpr Duration kWriteSeriesTimeout = 400ms;
-
-double get_thread_cpu_seconds() {
-  timespec time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return to_seconds(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
-}
 
 proto::MachineReport sample_cpu(uint32_t thread_count) {
   std::atomic<double> cpu_seconds = 0;
