@@ -83,6 +83,18 @@ The tester's 14 programs pass.
 
 A rank pickles its first 256 records twice. Each save reads the call stack, and stores a few hundred bytes for rank 0 and for each rank that writes records in its rounds.
 
+## Three more forms of the C++ header
+
+The history tester found that a rank which leaves the restore to rank 0 still repeated its header.
+
+| Program | Cause | Fix |
+|---|---|---|
+| The header passes through a combiner | The records reached the output only at the checkpoint, after the first communication | That communication first flushes the combiner |
+| The retry has another rank count | A new rank had no annotation and kept its header; a remaining one failed on its different CRC | With another rank count, each rank discards its header, as a restore call would |
+| Rank 0 restores only if the attempt number exceeds 1 | The checkpoint did not say that rank 0 restores | The other ranks report their kept headers. If any rank has restored, the job fails with the remedy before the commit |
+
+The last gets an error, because a rank must decide before it can know whether rank 0 resumes or starts again. **Cost:** a combiner may emit each key once more.
+
 ## What stays open
 
 In C++, forms 2 and 3, and form 1 under MPI: the engine sees only the calls, and the table above shows that they cannot decide.

@@ -58,9 +58,12 @@ class GangCommunicator final : public RuntimeCommunicator {
   uint32_t host_rank_count() const override { return host_rank_count_; }
   uint64_t collective_hash() const override { return log_.hash(); }
   uint64_t communication_count() const override { return communication_count_; }
+  void set_next_communication_handler(std::function<void()> handler) override {
+    next_communication_handler_ = std::move(handler);
+  }
 
   uint64_t enter_runtime_collective(OperationKind kind, uint64_t argument) override {
-    if (kind != OperationKind::kCheckpoint) ++communication_count_;
+    if (kind != OperationKind::kCheckpoint) count_communication();
     const OperationRecord record = log_.enter_operation({.kind = kind, .count = argument});
     log_.begin_wait();
     return record.sequence_number;
@@ -255,8 +258,13 @@ class GangCommunicator final : public RuntimeCommunicator {
     Task task;
   };
 
-  Status enter_operation(Operation& operation) {
+  void count_communication() {
+    if (next_communication_handler_) std::exchange(next_communication_handler_, nullptr)();
     ++communication_count_;
+  }
+
+  Status enter_operation(Operation& operation) {
+    count_communication();
     if (!context_.executor.status().ok()) return context_.executor.status();
     operation.tuning = tuning_;
     if (is_point_to_point(operation)) return {};
@@ -438,7 +446,7 @@ class GangCommunicator final : public RuntimeCommunicator {
   }
 
   Status wait_for_task(const Task& task, const Operation* operation) {
-    ++communication_count_;
+    count_communication();
     if (operation && task.is_done() && context_.executor.status().ok()) {
       log_.end_wait(operation->record.sequence_number);
       return {};
@@ -473,6 +481,7 @@ class GangCommunicator final : public RuntimeCommunicator {
   Duration timeout_;
   uint32_t host_rank_count_;
   uint64_t communication_count_ = 0;
+  std::function<void()> next_communication_handler_;
   std::function<void()> on_first_barrier_;
   CollectiveTuning tuning_;
   OperationLog log_;

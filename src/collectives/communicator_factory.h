@@ -59,6 +59,8 @@ class RuntimeCommunicator : public Communicator {
   virtual uint64_t collective_hash() const = 0;
   /// Increases with every call, except a checkpoint, through which this rank can get data of another.
   virtual uint64_t communication_count() const = 0;
+  /// Calls `handler` once, immediately before that count next increases.
+  virtual void set_next_communication_handler(std::function<void()> handler) = 0;
 
   /// Enters a kFence or kCheckpoint (with the round as `argument`), and returns its sequence number.
   virtual uint64_t enter_runtime_collective(OperationKind kind, uint64_t argument) = 0;

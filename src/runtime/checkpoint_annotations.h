@@ -10,6 +10,8 @@ namespace lockstep {
 struct RestoredAnnotations {
   std::string rank_annotation;  ///< Of the calling rank.
   std::string root_annotation;  ///< Of rank 0.
+  /// The restore point has output, which another number of ranks wrote.
+  bool has_output_of_other_rank_count = false;
 };
 
 /// Lets a language binding store its own data in checkpoints. The Gang of run_rank implements it.

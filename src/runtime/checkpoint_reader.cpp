@@ -58,8 +58,7 @@ Status CheckpointReader::restore_array(size_t array_index, std::span<const Array
   }
   if (patches_by_tile.empty()) return {};
 
-  const uint64_t first_key =
-      get_first_tile_key(header_.rank_count.value_or(communicator_.rank_count()), header_.grids, array_index);
+  const uint64_t first_key = get_first_tile_key(get_saved_rank_count(), header_.grids, array_index);
   proto::Read selection;
   selection.set_is_checkpoint(true);
   for (const auto& entry : patches_by_tile) selection.add_keys(first_key + entry.first);

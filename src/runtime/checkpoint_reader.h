@@ -18,6 +18,7 @@ class CheckpointReader {
   Result<std::string> restore_rank_state() const;
   Status restore_array(size_t array_index, std::span<const ArrayPatch> patches) const;
   Result<std::string> read_annotation() const;
+  uint32_t get_saved_rank_count() const { return header_.rank_count.value_or(communicator_.rank_count()); }
   std::string_view root_annotation() const { return root_annotation_; }
 
  private:

@@ -24,8 +24,13 @@ class CheckpointedOutput {
     return std::exchange(flush_callback_, std::move(callback));
   }
 
-  void track_header(const RuntimeCommunicator& communicator, const CheckpointAnnotations& annotations) {
+  void track_header(RuntimeCommunicator& communicator, const CheckpointAnnotations& annotations) {
     header_tracker_.emplace(output_, communicator, annotations);
+    // Buffered records belong to the header too. The output keeps an error of the flush.
+    communicator.set_next_communication_handler([this] {
+      if (header_tracker_ && !header_tracker_->is_header_finished() && flush_callback_)
+        static_cast<void>(flush_callback_());
+    });
   }
   void handle_record(ByteSpan record) {
     if (header_tracker_) header_tracker_->handle_record(record);

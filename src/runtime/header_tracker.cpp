@@ -21,20 +21,26 @@ void HeaderTracker::handle_record(ByteSpan record) {
   if (communicator_.communication_count() == initial_communication_count_) {
     header_crc64_ = compute_crc64(record, header_crc64_.value_or(0));
   } else {
-    static_cast<void>(finish_header());  // A later restore call clears the error.
+    end_header();  // A later restore call clears the error.
   }
 }
 
 void HeaderTracker::handle_restore() {
   has_restored_ = is_header_finished_ = true;
+  has_unreported_repetition_ = false;
   error_ = {};
 }
 
 Status HeaderTracker::finish_header() {
-  if (std::exchange(is_header_finished_, true)) return error_;
+  end_header();
+  if (std::exchange(has_unreported_repetition_, false)) output_.report_kept_header();
+  return error_;
+}
+
+void HeaderTracker::end_header() {
+  if (std::exchange(is_header_finished_, true)) return;
   if (communicator_.communication_count() == initial_communication_count_) header_crc64_.reset();
   if (header_crc64_) error_ = discard_repeated_header();
-  return error_;
 }
 
 std::string HeaderTracker::make_annotation() const {
@@ -44,8 +50,13 @@ std::string HeaderTracker::make_annotation() const {
 
 Status HeaderTracker::discard_repeated_header() {
   LOCKSTEP_ASSIGN_OR_RETURN(const RestoredAnnotations restored, annotations_.read_annotations());
-  if (restored.root_annotation != kRestoringAnnotation || restored.rank_annotation.empty()) return {};
-  if (restored.rank_annotation != make_annotation()) {
+  // With another rank count, other ranks wrote this header's records.
+  if (restored.rank_annotation.empty() && !restored.has_output_of_other_rank_count) return {};
+  if (restored.root_annotation != kRestoringAnnotation) {
+    has_unreported_repetition_ = true;
+    return {};
+  }
+  if (!restored.has_output_of_other_rank_count && restored.rank_annotation != make_annotation()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the records that rank {} wrote before its first communication differ from those in "
                       "the restored checkpoint; call restored_round in every rank after writing them",

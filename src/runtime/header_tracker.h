@@ -20,9 +20,11 @@ class HeaderTracker {
   void handle_restore();
   /// Call it before each checkpoint and at the end. Fails if the header differs from the checkpoint's.
   Status finish_header();
+  bool is_header_finished() const { return is_header_finished_; }
   std::string make_annotation() const;
 
  private:
+  void end_header();
   Status discard_repeated_header();
 
   OutputWriter& output_;
@@ -32,6 +34,7 @@ class HeaderTracker {
   std::optional<uint64_t> header_crc64_;
   bool is_header_finished_ = false;
   bool has_restored_ = false;
+  bool has_unreported_repetition_ = false;  ///< The checkpoint does not say whether rank 0 resumes.
   Status error_;
 };
 

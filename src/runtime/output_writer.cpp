@@ -46,6 +46,12 @@ void OutputWriter::restore_output() {
   if (error_.ok()) error_ = channel_.send_message(message);
 }
 
+void OutputWriter::report_kept_header() {
+  proto::ProcessMessage message;
+  message.set_keeps_header(true);
+  if (error_.ok()) error_ = channel_.send_message(message);
+}
+
 Status OutputWriter::send_block() {
   Status status = send_sections(/*is_tail=*/false);
   sections_.clear();

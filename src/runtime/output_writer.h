@@ -18,6 +18,8 @@ class OutputWriter {
   Status prepare_checkpoint(bool allows_tail);
   /// Replaces the records written so far with those of the restore point. flush reports an error.
   void restore_output();
+  /// Makes the next commit fail if any rank has called restore_output. flush reports an error.
+  void report_kept_header();
 
  private:
   static constexpr size_t kBlockSizeBytes = size_t{32} << 20;

@@ -177,6 +177,8 @@ class GangContext final : public ProcessContext<Gang>, public CheckpointAnnotati
     if (!checkpoint_reader_) return annotations;
     LOCKSTEP_ASSIGN_OR_RETURN(annotations.rank_annotation, checkpoint_reader_->read_annotation());
     annotations.root_annotation = checkpoint_reader_->root_annotation();
+    annotations.has_output_of_other_rank_count =
+        command_.has_checkpoint_output() && checkpoint_reader_->get_saved_rank_count() != rank_count();
     return annotations;
   }
 

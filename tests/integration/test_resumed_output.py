@@ -284,6 +284,24 @@ def test_cpp_gang_with_the_calls_of_an_ambiguous_one_keeps_its_output(shared_clu
     assert job.read_rows() == [(value,) for value in values] * RANK_COUNT
 
 
+def test_header_in_a_combiner_of_a_cpp_gang_appears_once(shared_cluster):
+    [values] = SubmittedJob(shared_cluster, "write_input_as_header", "combined_header", 3).read_rows()
+    assert sorted(values) == list(range(1000))
+
+
+def test_header_of_a_cpp_gang_appears_once_with_another_rank_count(start_cluster):
+    cluster = start_cluster(worker_count=4, slot_count=1)
+    worker_pid = cluster.get_status()["workers"][-1]["pid"]
+    job = SubmittedJob(cluster, "write_input_as_header", worker_pid, process_count=4)
+    assert sorted(job.read_rows()) == [(value,) for value in range(1000)]
+    assert len(job.get_attempts()[-1]["ranks"]) == 3
+
+
+def test_cpp_gang_that_restores_only_in_a_retry_fails_with_the_remedy(shared_cluster):
+    job = SubmittedJob(shared_cluster, "write_input_as_header", "retry_only", 3)
+    assert "call restored_round in every rank and attempt" in job.read_error()
+
+
 def test_restored_state_keeps_the_closure_of_each_rank(run_gang):
     def yield_rank_through_state(gang, _):
         rank = gang.rank

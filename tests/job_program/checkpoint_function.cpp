@@ -115,6 +115,31 @@ Status write_pairs_with_checkpoints(Gang& gang) {
   });
 }
 
+Status write_input_as_header(Gang& gang) {
+  const auto run_rounds = [&](const RecordVisitor& write_header) -> Status {
+    LOCKSTEP_RETURN_IF_ERROR(gang.open_input()->visit_records(write_header));
+    const bool restores =
+        gang.rank() == 0 && (gang.parameters() != "retry_only" || gang.attempt_number() > 1);
+    uint64_t round = restores ? gang.restored_round() : 0;
+    LOCKSTEP_RETURN_IF_ERROR(gang.communicator().broadcast(std::span(&round, 1), /*root=*/0));
+    LOCKSTEP_RETURN_IF_ERROR(gang.save_checkpoint(round + 1, {}));
+    LOCKSTEP_RETURN_IF_ERROR(gang.wait_for_checkpoint());
+    if (gang.rank() != 0 || gang.attempt_number() > 1) return {};
+    const pid_t pid = std::atoi(std::string(gang.parameters()).c_str());
+    ::kill(pid > 0 ? pid : ::getpid(), SIGKILL);
+    ::pause();
+    return {};
+  };
+  if (gang.output_partition_count() == 0)
+    return run_rounds([&](ByteSpan record) { return gang.write_record(record); });
+  const Combiner concatenate = [](std::string& accumulator, std::string_view value) { accumulator += value; };
+  return PairWriter::write_pairs(gang, concatenate, [&](PairWriter& writer) {
+    return run_rounds([&](ByteSpan record) {
+      return writer.write_pair("header", fmt::format("{} ", to_string_view(record)));
+    });
+  });
+}
+
 Status write_header_and_rounds(Gang& gang) {
   const std::string_view mode = gang.parameters();
   if (mode != "late_header" && mode != "periodic_marker") LOCKSTEP_RETURN_IF_ERROR(write_numbers(gang, 0));

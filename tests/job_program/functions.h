@@ -17,6 +17,9 @@ Status restore_array_after_worker_loss(Gang& gang);
 /// above.
 Status write_pairs_with_checkpoints(Gang& gang);
 Status write_header_and_rounds(Gang& gang);
+/// Writes its input as a header, through a combiner if it shuffles, and leaves the restore to rank 0. After
+/// the checkpoint of attempt 1, rank 0 kills the process whose ID is the parameter, or itself.
+Status write_input_as_header(Gang& gang);
 /// Acts as the only rank of a plain program that is linked with release 0.1.0. It writes each round's number
 /// before the round's checkpoint, and fails after round 4 in as many attempts as the parameters say.
 Status run_early_release_rank();

@@ -79,6 +79,7 @@ void register_gang_functions(FunctionRegistry& registry) {
                              {"restore_array_after_worker_loss", restore_array_after_worker_loss},
                              {"write_pairs_with_checkpoints", write_pairs_with_checkpoints},
                              {"write_header_and_rounds", write_header_and_rounds},
+                             {"write_input_as_header", write_input_as_header},
                              {"iterate_with_checkpoints", iterate_with_checkpoints}};
 }
 

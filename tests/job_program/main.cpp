@@ -47,7 +47,7 @@ Job make_job(Stage stage) {
   } else if (job.name == "gang_of_large_records") {
     const StageIndex records = job.add_stage({.function = "write_large_records", .process_count = 1});
     stage = make_summing_gang({records}, stage.process_count);
-  } else if (job.name == "write_pairs_with_checkpoints") {
+  } else if (job.name == "write_pairs_with_checkpoints" || stage.parameters == "combined_header") {
     stage.output_partition_count = 2;
     const StageIndex gang = job.add_stage(stage);
     stage = {.function = "write_pair_values", .inputs = {{gang}}};
@@ -78,7 +78,7 @@ Job make_job(Stage stage) {
   } else if (job.name == "early_release_rank") {
     stage.kind = StageKind::kGang;
     stage.program = {.arguments = {kEarlyReleaseArgument}, .uses_runtime = false};
-  } else if (job.name == "restore_array_after_worker_loss") {
+  } else if (job.name == "restore_array_after_worker_loss" || job.name == "write_input_as_header") {
     stage.minimum_rank_count = 1;
   } else if (job.name == "deviate_in_last_rank") {
     stage.max_attempts = 1;

@@ -300,6 +300,7 @@ void GangMachine::handle_rank_finished(uint32_t local_rank, std::optional<uint64
 void GangMachine::add_rank_vote(uint32_t local_rank, proto::Vote vote) {
   vote.set_first_rank(topology_.first_local_rank() + local_rank);
   vote.set_has_restored_output(has_restored_output_);
+  vote.set_has_kept_header(has_kept_header_);
   votes_.add_rank_vote(local_rank, std::move(vote));
   advance_commit();
 }
@@ -332,6 +333,13 @@ void GangMachine::send_vote() {
     proto::PeerMessage message;
     *message.mutable_vote() = vote;
     return send_to_peer(topology_.parent(), message);
+  }
+  if (vote.has_restored_output() && vote.has_kept_header()) {
+    const Status status{
+        ErrorCode::kInvalidArgument,
+        "the gang has resumed, but a rank that did not call restored_round has repeated the records before "
+        "its first communication; call restored_round in every rank and attempt after writing them"};
+    return handle_failure(make_user_failure(status, topology_.first_local_rank()));
   }
   proto::WorkerEvent event;
   proto::CommitGang& request = *event.mutable_commit_gang();

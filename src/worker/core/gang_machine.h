@@ -49,6 +49,8 @@ class GangMachine {
   void handle_checkpoint(uint32_t local_rank, const proto::Checkpoint& checkpoint);
   /// A rank continues the stage output of the restore point.
   void handle_output_restored() { has_restored_output_ = true; }
+  /// A rank's output repeats a header of the restore point.
+  void handle_header_kept() { has_kept_header_ = true; }
   /// The rank has succeeded. A rank that does not use the runtime has no `collective_hash`.
   void handle_rank_finished(uint32_t local_rank, std::optional<uint64_t> collective_hash);
   /// Rank 0 has completed its first barrier.
@@ -142,6 +144,7 @@ class GangMachine {
   KeyValueExchange exchange_;
   VoteCollector votes_;
   bool has_restored_output_ = false;
+  bool has_kept_header_ = false;
   Duration commit_request_time_{};
   std::optional<Duration> commit_wait_time_;  ///< Of the latest tick in which a commit was unacknowledged.
   std::optional<Duration> vote_mismatch_time_;

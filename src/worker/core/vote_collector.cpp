@@ -80,6 +80,7 @@ void VoteCollector::merge_vote(proto::Vote& other) {
   }
   if (other.has_collective_hash()) vote_.set_collective_hash(other.collective_hash());
   if (other.has_restored_output()) vote_.set_has_restored_output(true);
+  if (other.has_kept_header()) vote_.set_has_kept_header(true);
   vote_.set_expected_key_count(vote_.expected_key_count() + other.expected_key_count());
   for (proto::Part& part : *other.mutable_parts()) vote_.mutable_parts()->Add(std::move(part));
 }

@@ -125,6 +125,8 @@ void RankSession::handle_message(proto::ProcessMessage& message,
       return handle_write(request_id, std::move(*message.mutable_write()), descriptors);
     case proto::ProcessMessage::kRestoreOutput:
       return restore_output();
+    case proto::ProcessMessage::kKeepsHeader:
+      return machine_.handle_header_kept();
     case proto::ProcessMessage::kCheckpoint:
       return handle_checkpoint(request_id, message.checkpoint());
     case proto::ProcessMessage::kFence:
