@@ -55,12 +55,9 @@ TEST_F(MetadataIntegrityTest, RecoveryIgnoresACorruptWitnessesRecord) {
 TEST(MissingWitnessesRecordTest, WitnessesAreAwaitedAfterAllWorkersWereLost) {
   ScriptedCluster cluster(/*worker_count=*/3);
   cluster.get_database().execute_transaction({.deletes = {{"coordinator/witnesses"}}});
+  for (uint32_t worker_id = 1; worker_id <= 3; ++worker_id) cluster.get_worker(worker_id).is_silent = true;
   ASSERT_OK(cluster.fail_over());
-  for (uint32_t worker_id = 1; worker_id <= 3; ++worker_id) {
-    cluster.crash_worker(worker_id);
-    cluster.get_worker(worker_id).is_silent = true;
-    cluster.advance_time(20s);
-  }
+  cluster.advance_time(1min);
   ASSERT_OK(cluster.fail_over());
   proto::ClientRequest request;
   request.mutable_get_cluster();
