@@ -13,6 +13,8 @@ Otherwise the outcome is unknown, which every caller already handles, and anothe
 corruption before an election, and not the election's keys. Asking both other members at once needs a second pool of connections; the store
 asks one, and changes to the other after 200 to 400 ms.
 
-**Cost.** One linearizable read after each commit and heartbeat, with three members only. A coordinator that reaches only one etcd member can no longer lead.
+**Cost.** One linearizable read after each commit and heartbeat, with three members only. In three alternating runs on one shared machine, the median
+of 300 `create_stream` calls rose from 3.1, 3.3 and 3.2 ms to 6.4, 5.3 and 8.1 ms. The pause of a follower delays one commit by up to 0.4 s.
+A coordinator that reaches only one etcd member can no longer lead.
 
 **Test.** `test_new_leader_commits_on_the_intact_members[revision]`.
