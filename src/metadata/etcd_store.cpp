@@ -204,7 +204,8 @@ class EtcdStore final : public MetadataStore {
         confirming_member_index_ = index;
         return {};
       }
-      if (answer.ok() || etcd::is_future_revision_error(answer.status())) {
+      // The outcome alone can differ because a compared key has changed since.
+      if (answer.ok() ? answer->reads != result.reads : etcd::is_future_revision_error(answer.status())) {
         is_contradicted = true;
       } else if (Clock::now() >= interruption_time) {
         indices.push_back(index);
