@@ -14,9 +14,14 @@ A shorter timeout was rejected, because a rank that still computes looks the sam
 PMI-1 does not name it. A trace of MPICH's requests showed otherwise: it is the only barrier without a `put` after the keys `-allgather-*`. With a mock server that answered
 it early, all ranks exited with status 0, because the closed connection completes the peer's flush.
 
-The worker releases a rank from that barrier only if one of its TCP sockets has unread bytes, so a program without the deadlock keeps the whole barrier. Releasing every rank was rejected:
+The worker releases a rank from that barrier only if one of its TCP sockets holds exactly the 25 unread bytes of UCX's flush request, so a program without the deadlock keeps the whole barrier.
+The first version accepted any unread bytes. It failed a program with a late rank 0 that had succeeded before: its sockets held 1 to 18 harmless bytes, whereas every hung run had sockets with 25.
+Releasing every rank was rejected:
 we cannot test what an early exit does to RDMA connections. If another MPICH version has such a barrier in `MPI_Init`, the rank's next request still waits for all ranks.
 
 **Cost.** While a rank waits there, its worker lists the host's sockets after 1 s, and then at doubling intervals of up to 16 s.
 
-**Tests:** `test_ucx_uses_no_tcp_between_the_workers_of_one_host`, `test_finalization_over_tcp_ends`.
+**Remaining.** If one rank causes the release while another still computes, the late rank's flush can meet a closed connection, and its `MPI_Finalize` fails. That attempt would have hung before.
+Waiting for the late rank needs to know which ranks are in their flush, which only the other nodes' sockets show.
+
+**Tests:** `test_ucx_uses_no_tcp_between_the_workers_of_one_host`, `test_finalization_over_tcp_ends`, `test_other_unread_bytes_release_no_rank_from_the_finalization`.

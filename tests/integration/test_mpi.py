@@ -52,6 +52,12 @@ def test_finalization_over_tcp_ends(mpi_cluster, mpi_program):
     assert parse_rows(result.stdout) == make_expected_rows(1)
 
 
+@pytest.mark.parametrize("mpi_program", ["mpich"], indirect=True)
+def test_other_unread_bytes_release_no_rank_from_the_finalization(mpi_cluster, mpi_program, tmp_path):
+    options = ["--ranks", RANK_COUNT, "--max-attempts", 1]
+    mpi_cluster.run("run", *options, "--", mpi_program, "unread-socket", tmp_path / "marker")
+
+
 @pytest.mark.parametrize("signal_number, reason", [(signal.SIGKILL, "SIGKILL"), (signal.SIGSTOP, "stopped")])
 def test_gang_retries_after_a_signal_to_one_rank(mpi_cluster, mpi_program, signal_number, reason):
     job_id = mpi_cluster.submit_program("--ranks", RANK_COUNT, "--", mpi_program, "loop-in-first-attempt")

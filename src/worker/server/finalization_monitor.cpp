@@ -9,6 +9,8 @@ namespace {
 // A check lists all sockets of the host, and a rank may wait for hours while others compute.
 constexpr Duration kInitialCheckDelay = std::chrono::seconds(1);
 constexpr Duration kMaximumCheckDelay = std::chrono::seconds(16);
+/// UCX flushes a TCP connection with an empty PUT: a message header of 5 bytes and a PUT header of 20.
+constexpr uint32_t kFlushRequestSizeBytes = 25;
 
 }  // namespace
 
@@ -25,13 +27,13 @@ void FinalizationMonitor::schedule_check(Duration delay) {
 void FinalizationMonitor::release_blocking_ranks() {
   const auto sockets = list_open_sockets();
   if (!sockets.ok()) return;
-  const auto has_unread_bytes = [&](uint64_t inode) {
+  const auto has_flush_request = [&](uint64_t inode) {
     const auto entry = sockets->find(inode);
-    return entry != sockets->end() && entry->second.unread_size_bytes > 0;
+    return entry != sockets->end() && entry->second.unread_size_bytes == kFlushRequestSizeBytes;
   };
   for (Pmi1FrontEnd& front_end : front_ends_) {
     if (front_end.is_in_final_barrier() &&
-        std::ranges::any_of(list_socket_inodes(front_end.get_pid()), has_unread_bytes))
+        std::ranges::any_of(list_socket_inodes(front_end.get_pid()), has_flush_request))
       front_end.release_final_barrier();
   }
 }

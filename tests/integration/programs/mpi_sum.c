@@ -1,9 +1,24 @@
 // Prints "ATTEMPT RANK WORLD_SIZE NODE_SIZE SUM", where SUM is the sum of all ranks. argv[1] selects a fault.
 #include <mpi.h>
+#include <netinet/in.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <unistd.h>
+
+// Leaves one unread byte in a TCP socket of this process.
+static void create_unread_socket(void) {
+  struct sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t size_bytes = sizeof(address);
+  const int listener = socket(AF_INET, SOCK_STREAM, 0);
+  const int client = socket(AF_INET, SOCK_STREAM, 0);
+  if (bind(listener, (struct sockaddr*)&address, size_bytes) != 0 || listen(listener, 1) != 0 ||
+      getsockname(listener, (struct sockaddr*)&address, &size_bytes) != 0 ||
+      connect(client, (struct sockaddr*)&address, size_bytes) != 0 || accept(listener, NULL, NULL) < 0 ||
+      write(client, "x", 1) != 1)
+    abort();
+}
 
 int main(int argc, char** argv) {
   const char* mode = argc > 1 ? argv[1] : "";
@@ -34,6 +49,16 @@ int main(int argc, char** argv) {
     MPI_Alltoall(calloc(world_size, kBlockSizeBytes), kBlockSizeBytes, MPI_CHAR,
                  calloc(world_size, kBlockSizeBytes), kBlockSizeBytes, MPI_CHAR, MPI_COMM_WORLD);
     if (rank == world_size - 1) sleep(1);
+  }
+  if (strcmp(mode, "unread-socket") == 0) {
+    // Rank 1 creates the directory argv[2] before MPI_Finalize, so every rank must find it afterwards.
+    create_unread_socket();
+    if (is_faulty_rank) {
+      sleep(4);
+      mkdir(argv[2], S_IRWXU);
+    }
+    MPI_Finalize();
+    return access(argv[2], F_OK) != 0;
   }
   MPI_Finalize();
   return 0;
