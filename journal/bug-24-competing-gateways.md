@@ -16,6 +16,7 @@ when an SSH session drops.
 
 **Open.** A worker that was down when its pipeline ended, and boots without a coordinator, restores the gateway, which takes half of the frames until the worker registers.
 They stay in the old pipeline's spool or scans. That gateway sees exactly what the gateway of a running pipeline sees after a power cut, and
-that one must capture, so no rule in the gateway can fix it. What remains to try is moving such frames to the pipeline that owned the socket at their arrival time.
+that one must capture, so no rule in the gateway can fix it: its only inputs are its disk, the detector and the silence of the cluster, and they are equal in both cases.
+After `pipeline stop`, the [socket stays claimed](bug-cut-off-gateway.md) for an hour, so this needs a `job cancel` or a longer outage. What remains to try is moving such frames to the pipeline that owned the socket at their arrival time.
 
 **Tests.** `test_detector_ownership.py`; `test_restored_gateway_of_an_ended_job_takes_no_frames` is an expected failure.

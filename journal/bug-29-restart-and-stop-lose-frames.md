@@ -15,6 +15,10 @@ the series that had begun, and keeps the position source open until that scan is
 **Limits.** A series that follows the one in progress without a pause of 0.25 s is truncated, since a stop would otherwise never end.
 
 **Open.** `job cancel` and a second SIGTERM kill a gateway during a series.
-`test_cancellation_waits_for_the_series_in_progress` is an expected failure.
+`test_cancellation_waits_for_the_series_in_progress` is an expected failure. Two designs were examined for `job cancel`, and neither was built:
+
+- The gateway outlives its job until the series ends. The socket's claim ends with the job, so after an abandoned series it would take half of the next pipeline's first scan.
+- The job stays until the gateway returns. That is `pipeline stop`. It would leave no command that frees a socket from an unreachable gateway, and would refuse the documented
+  `pipeline start` directly after a cancellation.
 
 **Tests.** `test_worker_shutdown_waits_for_a_successor`, `test_shutdown_of_all_workers_needs_no_successor`, `test_stop_waits_for_the_series_in_progress_and_its_positions`.

@@ -10,3 +10,6 @@ detector discards its queue for that connection. A longer time to live would los
 Frames that a sender drops because its receiver lacks CPU time cannot be saved either. The two hangs remain unexplained.
 
 **Test.** `DetectorCaptureTest.GatewayThatIsStarvedBeyondTheTimeToLiveLosesNoMessage` is an expected failure.
+
+**Why no gateway can fix it.** A starved gateway and a destroyed one both send nothing, so the detector closes both connections after the same time. The promise of at most 1 s
+of frames after a destroyed gateway bounds that time at 1.4 s, and libzmq discards a closed connection's queue. Only a detector that can repeat frames removes the conflict.

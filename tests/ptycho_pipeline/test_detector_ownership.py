@@ -67,6 +67,32 @@ def test_update_returns_after_the_handover(shared_cluster, start_detector, tmp_p
     assert list_frame_counts(pipeline) == [100] * 2
 
 
+def test_start_returns_after_an_early_standby_has_closed(start_cluster, start_detector, tmp_path):
+    cluster, detector = start_cluster(worker_count=2, slot_count=1), start_detector()
+    path = tmp_path / "pipeline.toml"
+    path.write_text(f'name = "late"\ndetector = "{detector.address}"')
+    # The primary cannot start while its state directory is a file.
+    state_path = cluster.get_data_directory("worker-2") / "state/administrator/gateway-0-late"
+    state_path.parent.mkdir(parents=True)
+    state_path.touch()
+    process = cluster.start_command("pipeline", "start", path)
+    detector.wait_for_connections(1)
+    state_path.unlink()
+    detector.send_start(1)
+    frame_index = 0
+    while len(cluster.run_json("pipeline", "status", "late")["gateways"]) < 2:
+        detector.send_frames(1, [frame_index % 100])
+        frame_index += 1
+    for index in range(100):  # The standby cannot close before the end of this series.
+        detector.send_frames(1, [index])
+        if process.poll() is None:
+            time.sleep(0.02)  # The exposure time.
+    detector.send_end(1)
+    assert process.wait(DEFAULT_TIMEOUT_SECONDS) == 0
+    gateways = cluster.run_json("pipeline", "status", "late")["gateways"]
+    assert [gateway["state"] for gateway in gateways] == ["connected", "standby"]
+
+
 def test_interrupted_start_leaves_no_gateway(shared_cluster, start_detector, tmp_path):
     detector, path = start_detector(), tmp_path / "pipeline.toml"
     silent_socket, address = bind_socket(zmq.STREAM)

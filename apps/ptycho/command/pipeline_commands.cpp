@@ -94,8 +94,7 @@ Status submit_pipeline_file(const GlobalOptions& global, const std::string& path
                                                           : submit_pipeline(*client, pipeline));
   {
     ProgressLine progress;
-    Status status = wait_for_pipeline_start(*client, pipeline, job_id, progress);
-    if (status.ok() && is_update) status = wait_for_replaced_gateways(*client, pipeline.name, job_id);
+    const Status status = wait_for_pipeline_start(*client, pipeline, job_id, progress);
     if (!status.ok() && (is_update || !PipelineStore(*client, pipeline.name).request_stop().ok()))
       return status.with_context(
           fmt::format("job {} was submitted; check `lockstep pipeline status`", job_id));

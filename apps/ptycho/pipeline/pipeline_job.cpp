@@ -203,6 +203,31 @@ Status check_gateway_failures(const JobInfo& job, const PipelineState& state,
   return {};
 }
 
+/// Returns whether `gateway` will leave a socket to a primary of `job_id`.
+Result<bool> has_pending_handover(Client& client, const GatewayReport& gateway,
+                                  const PipelineOptions& options, JobId job_id) {
+  if (!gateway.is_capturing || gateway.job_id > job_id) return false;
+  if (gateway.job_id < job_id) return is_job_active(client, gateway.job_id);
+  // A standby that starts long before its primary takes over.
+  return gateway.is_standby && (!options.subscribes() || (is_pushed_position_url(options.positions) &&
+                                                          gateway.is_position_source_connected));
+}
+
+/// A PUSH socket discards a message that is sent during a close, so a command must not return at that time.
+/// Does not wait for a long series to end, or for an unreachable gateway.
+Status wait_for_handovers(Client& client, const PipelineOptions& options, JobId job_id) {
+  const TimePoint deadline = Clock::now() + kIdleHandoverTimeout;
+  return wait_until([&]() -> Result<bool> {
+    LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, PipelineStore(client, options.name).read_state());
+    for (const auto& [id, gateway] : state.gateways) {
+      LOCKSTEP_ASSIGN_OR_RETURN(const bool is_pending,
+                                has_pending_handover(client, gateway, options, job_id));
+      if (is_pending && state.is_reachable(id)) return Clock::now() > deadline;
+    }
+    return true;
+  });
+}
+
 }  // namespace
 
 Status validate_pipeline_options(const PipelineOptions& options) {
@@ -245,7 +270,7 @@ Status wait_for_pipeline_start(Client& client, const PipelineOptions& options, J
                                ProgressLine& progress) {
   LOCKSTEP_ASSIGN_OR_RETURN(const size_t worker_count, count_gateway_workers(client, options));
   const TimePoint standby_deadline = Clock::now() + kStandbyStartTimeout;
-  return wait_until([&]() -> Result<bool> {
+  const Status status = wait_until([&]() -> Result<bool> {
     LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, get_pipeline_job(client, job_id));
     LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, PipelineStore(client, options.name).read_state());
     const size_t gateways_per_socket =
@@ -257,17 +282,7 @@ Status wait_for_pipeline_start(Client& client, const PipelineOptions& options, J
         fmt::format("job {}: {}", job_id, job.wait_reason.empty() ? wait_reason : job.wait_reason));
     return false;
   });
-}
-
-Status wait_for_replaced_gateways(Client& client, const std::string& pipeline_name, JobId job_id) {
-  const TimePoint deadline = Clock::now() + kIdleHandoverTimeout;
-  return wait_until([&]() -> Result<bool> {
-    LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, PipelineStore(client, pipeline_name).read_state());
-    return Clock::now() > deadline || std::ranges::none_of(state.gateways, [&](const auto& entry) {
-             return entry.second.job_id < job_id && entry.second.is_capturing &&
-                    state.is_reachable(entry.first);
-           });
-  });
+  return status.ok() ? wait_for_handovers(client, options, job_id) : status;
 }
 
 }  // namespace lockstep::ptycho

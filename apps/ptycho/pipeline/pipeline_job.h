@@ -24,13 +24,8 @@ Result<JobId> update_pipeline(Client& client, const PipelineOptions& options);
 /// Returns the job of a pipeline, or its error if it has failed or was cancelled.
 Result<JobInfo> get_pipeline_job(Client& client, JobId job_id);
 
-/// Returns once the services run and the position source is connected.
+/// Returns once the services run, the position source is connected and the gateways have handed over.
 Status wait_for_pipeline_start(Client& client, const PipelineOptions& options, JobId job_id,
                                ProgressLine& progress);
-
-/// Returns once the gateways that `job_id` replaces have closed their sockets, because a PUSH socket discards
-/// a message that is sent during a close. Does not wait for a long series to end, or for an unreachable
-/// gateway.
-Status wait_for_replaced_gateways(Client& client, const std::string& pipeline_name, JobId job_id);
 
 }  // namespace lockstep::ptycho
