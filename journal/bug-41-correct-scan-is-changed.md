@@ -36,3 +36,21 @@ tests/ptycho_solver/test_model_scans.py. The existing tests of corrections pass 
 The tester of the fix found two wrong axes that stayed uncorrected with an exact probe. The stated axes were offered the twin of the proposal's probe, which
 contradicts a given curvature; and an error that was still falling fast was extrapolated below zero. The extrapolation now ends at half the error.
 It also found a lattice with a very inexact probe that still got the scale 0.557, with a poor fit at both scales. A new scale must now fit well.
+
+## What the trials at a low dose broke
+
+The tester of the Python clients and the solver found 4 of 383 correct scans rescaled by 0.71 to 0.77, all with a weak phase and a Gaussian beam.
+Such frames hardly depend on the scale, and a smaller object has fewer pixels with which to fit noise, so its held-out error was 6% to 7% lower even in long trials.
+Less overfitting raises the error of the fitted frames, whereas a right scale lowers it. Trials now measure that error too, at the cost of one pass without gradients, and a new scale must lower both.
+The errors of the long trials, in multiples of the noise floor:
+
+| Seed | Right factor | Proposal | Held out: stated, proposed | Fitted: stated, proposed |
+|---|---|---|---|---|
+| 4097 | 1 | 0.712 | 1.300, 1.210 | 0.918, 0.962 |
+| 4044 | 1 | 0.767 | 1.329, 1.248 | 0.921, 0.960 |
+| 1092 | 1 | 0.712 | 1.284, 1.210 | 0.901, 0.942 |
+| 31 | 1.25 | 1.251 | 1.406, 1.145 | 1.216, 0.994 |
+| 31 | 0.769 | 0.771 | 1.424, 1.139 | 1.153, 0.990 |
+| 21 | 1.25 | 1.254 | 1.357, 1.225 | 1.151, 1.022 |
+
+`test_correct_scan_keeps_its_scale_and_axes` has the first two. The warning that calls the scale of such a scan uncertain is true: it reports a measured trial, in which a factor of 1.25 or 0.8 fits within 2% or better.

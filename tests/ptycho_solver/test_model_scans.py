@@ -10,12 +10,16 @@ from support.forward_model import make_probe, make_scan, reconstruct_scan
 SEEDS = range(*map(int, os.environ.get("LOCKSTEP_MODEL_SEEDS", "0,4").split(",")))
 THICK_SAMPLE = dict(sample="smooth", phase=2.0, path="raster")
 PLAIN_SCAN = dict(sample="texture", phase=1.0, beam="lens", path="raster", photon_count=1e6, defocus_factor=1)
+WEAK_SCAN = dict(phase=0.15, beam="gaussian", path="spiral", photon_count=3e4, defocus_factor=1)
 # Short trials prefer another scale for each of these.
 MISLEADING_SCANS = [
     (1060, dict(THICK_SAMPLE, defocus_factor=0.8)),
     (1092, dict(THICK_SAMPLE, defocus_factor=None)),
     (1018, dict(path="fly", photon_count=1e3, phase=0.15, defocus_factor=0.8)),
     (1083, dict(sample="grating", path="raster", defocus_factor=None)),
+    # Long trials do too, because a smaller object fits less noise.
+    (4097, WEAK_SCAN),
+    (4044, WEAK_SCAN),
 ]
 
 

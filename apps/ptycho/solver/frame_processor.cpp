@@ -38,7 +38,7 @@ float FrameProcessor::process_frame(size_t frame_index, std::span<int32_t> objec
   const float error = shift == Position{} ? kernel_->accumulate_gradients(operands)
                                           : get_subpixel_kernel().accumulate_gradients(shift, operands);
   if (position_refiner_) position_refiner_->refine_position(frame_index, probe_terms_);
-  return is_held_out || !state_->held_out_frame_count ? error : 0;
+  return !state_->held_out_frame_count || is_held_out != options_.measures_fitted_frames ? error : 0;
 }
 
 SubpixelKernel& FrameProcessor::get_subpixel_kernel() {

@@ -10,6 +10,8 @@ struct PassOptions {
   bool computes_object_gradient = true;
   bool computes_probe_gradient = true;
   bool refines_positions = false;  ///< Computes NodeState::next_corrections.
+  /// Whether a trial's error is that of its fitted frames instead of its held-out frames.
+  bool measures_fitted_frames = false;
 };
 
 /// Not thread-safe: each rank has its own.

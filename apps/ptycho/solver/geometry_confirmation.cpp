@@ -33,10 +33,10 @@ Result<GeometryEvidence> confirm_geometry(Gang& gang, const TrialSample& sample,
                             run_long_trials(gang, sample, mode_count, stated));
   LOCKSTEP_ASSIGN_OR_RETURN(const TrialResult proposed_trial,
                             run_long_trials(gang, sample, mode_count, proposed));
+  const bool changes_scale = proposed.placement.position_scale != stated.placement.position_scale;
   // If no scale fits, the cause is another, such as a wrong probe, for which a wrong scale can partly
   // compensate.
-  if (proposed.placement.position_scale != stated.placement.position_scale &&
-      !sample.error_scale.is_good_fit(proposed_trial.error) &&
+  if (changes_scale && !sample.error_scale.is_good_fit(proposed_trial.error) &&
       proposed_trial.error > kMaximumOverfittingRatio * sample.error_scale.noise_floor)
     return GeometryEvidence::kNone;
   double halfway_error = stated_trial.halfway_error;
@@ -45,7 +45,12 @@ Result<GeometryEvidence> confirm_geometry(Gang& gang, const TrialSample& sample,
   // most by half.
   const double attainable_error = std::max(stated_trial.error - std::abs(halfway_error - stated_trial.error),
                                            std::min(stated_trial.error, halfway_error) / 2);
-  if (kErrorTolerance * proposed_trial.error < attainable_error) return GeometryEvidence::kConfirmed;
+  // A smaller object fits less noise, which lowers the held-out error but raises the fitted error. The right
+  // scale lowers both.
+  const bool is_overfitting_difference =
+      changes_scale && proposed_trial.fitted_error >= stated_trial.fitted_error;
+  if (kErrorTolerance * proposed_trial.error < attainable_error && !is_overfitting_difference)
+    return GeometryEvidence::kConfirmed;
   if (proposed.placement.axes == negate_both_axes(stated.placement.axes)) {
     uint32_t is_twin = gang.rank() == 0 && has_reversed_curvature(stated_trial.probe, proposed_trial.probe) &&
                        proposed_trial.error <= kErrorTolerance * stated_trial.error;

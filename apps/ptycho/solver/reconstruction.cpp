@@ -30,6 +30,7 @@ Result<Reconstruction> Reconstruction::create(Communicator& communicator, const 
   NodeArrayAllocator allocator;
   allocator.add_value(reconstruction.statistics_);
   allocator.add_value(reconstruction.final_error_);
+  allocator.add_value(reconstruction.fitted_error_sum_);
   allocator.add_array(reconstruction.node_frame_times_, communicator.node_count());
   allocator.add_array(reconstruction.final_node_times_, communicator.node_count());
   LOCKSTEP_ASSIGN_OR_RETURN(reconstruction.buffer_, allocator.allocate_arrays(communicator));
@@ -260,6 +261,15 @@ void Reconstruction::apply_probe_sums(uint32_t round) const {
   analyze_probe(*state_, round_ + 1);
 }
 
+Status Reconstruction::accumulate_errors(bool measures_fitted_frames, int64_t* error_sum) {
+  const PassOptions options{.computes_object_gradient = false,
+                            .computes_probe_gradient = false,
+                            .measures_fitted_frames = measures_fitted_frames};
+  const PassSums sums{state_->get_object_sums(round_), state_->get_probe_sums(round_).get_gradient(),
+                      error_sum};
+  return gradient_pass_.accumulate_frames(team_, options, sums).status();
+}
+
 Status Reconstruction::finish_rounds() {
   for (uint32_t round = round_ - std::min(round_, state_->rule.object_delay); round < round_; ++round) {
     LOCKSTEP_RETURN_IF_ERROR(apply_object_sums(round));
@@ -271,12 +281,7 @@ Status Reconstruction::finish_rounds() {
   }
   Request time_request = communicator_->start_node_reduce(final_node_times_);
   const std::span<int64_t> errors = state_->node_errors;
-  LOCKSTEP_RETURN_IF_ERROR(
-      gradient_pass_
-          .accumulate_frames(team_, {.computes_object_gradient = false, .computes_probe_gradient = false},
-                             {state_->get_object_sums(round_), state_->get_probe_sums(round_).get_gradient(),
-                              &errors[round_]})
-          .status());
+  LOCKSTEP_RETURN_IF_ERROR(accumulate_errors(/*measures_fitted_frames=*/false, &errors[round_]));
   LOCKSTEP_RETURN_IF_ERROR(communicator_->start_node_allreduce(errors).wait());
   LOCKSTEP_RETURN_IF_ERROR(time_request.wait());
   const auto compute_error = [&](int64_t sum) {
@@ -288,6 +293,17 @@ Status Reconstruction::finish_rounds() {
   }
   if (communicator_->local_rank() == 0) *final_error_ = compute_error(errors[round_]);
   return {};
+}
+
+Status Reconstruction::compute_fitted_error() {
+  if (communicator_->local_rank() == 0) *fitted_error_sum_ = 0;
+  team_.wait_for_ranks();
+  LOCKSTEP_RETURN_IF_ERROR(accumulate_errors(/*measures_fitted_frames=*/true, fitted_error_sum_));
+  return communicator_->start_node_allreduce(std::span(fitted_error_sum_, 1)).wait();
+}
+
+double Reconstruction::get_fitted_error() const {
+  return compute_mean_error(*fitted_error_sum_, state_->frames.scan.frame_count);
 }
 
 }  // namespace lockstep::ptycho

@@ -33,6 +33,8 @@ class Reconstruction {
   Status apply_gradients();
   /// Follows the last round. Applies the pending sums, and computes `error_history` and the final error.
   Status finish_rounds();
+  /// May follow finish_rounds in a trial. Computes the error of the frames that are not held out.
+  Status compute_fitted_error();
 
   /// Wait for the allreduce of a `round` whose sums have not been applied.
   Status wait_for_object_sums(uint32_t round);
@@ -41,6 +43,8 @@ class Reconstruction {
   /// The number of completed rounds.
   uint32_t get_round() const { return round_; }
   double get_final_error() const { return *final_error_; }
+  /// Requires that the run_on_team with compute_fitted_error has returned.
+  double get_fitted_error() const;
   NodeTeam& get_team() { return team_; }
   /// Since the start or the restore.
   const RoundStatistics& get_statistics() const { return *statistics_; }
@@ -54,6 +58,8 @@ class Reconstruction {
   Status initialize_step_sizes();
   /// Processes the frames, and starts the allreduce of the object's sums.
   Result<PassWork> sum_frames(const PassOptions& options, const PassSums& sums);
+  /// Adds the errors of the node's held-out or fitted frames to `error_sum`, without any gradient.
+  Status accumulate_errors(bool measures_fitted_frames, int64_t* error_sum);
   Status wait_for_request(Request& request, Duration& total_wait);
   /// In dense mode, waits for the team's items and clears the sums outside the node's patches.
   void clear_dense_sums(std::span<int32_t> sums);
@@ -70,6 +76,7 @@ class Reconstruction {
   SharedBuffer buffer_;
   RoundStatistics* statistics_ = nullptr;
   double* final_error_ = nullptr;
+  int64_t* fitted_error_sum_ = nullptr;
   std::span<Duration> node_frame_times_;
   std::span<int32_t> final_node_times_;  ///< Like ProbeSums::get_node_times, after the last probe round.
   uint32_t round_ = 0;

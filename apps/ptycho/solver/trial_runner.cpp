@@ -67,12 +67,14 @@ Result<std::vector<TrialResult>> run_trials(Gang& gang, const TrialSample& sampl
         LOCKSTEP_RETURN_IF_ERROR(reconstruction.compute_gradients().status());
         LOCKSTEP_RETURN_IF_ERROR(reconstruction.apply_gradients());
       }
-      return reconstruction.finish_rounds();
+      LOCKSTEP_RETURN_IF_ERROR(reconstruction.finish_rounds());
+      return reconstruction.compute_fitted_error();
     };
     LOCKSTEP_RETURN_IF_ERROR(reconstruction.run_on_team(run_rounds));
     const double error_factor =
         static_cast<double>(sample.frames.scan.frame_count) / static_cast<double>(sample.held_out_count);
     results[index].error = reconstruction.get_final_error() * error_factor;
+    results[index].fitted_error = reconstruction.get_fitted_error() * error_factor / (error_factor - 1);
     if (gang.rank() == 0) {
       results[index].halfway_error = state.error_history[options.round_count / 2] * error_factor;
       results[index].probe = convert_to_probe(state.probe, state.frames.scan.frame_shape);

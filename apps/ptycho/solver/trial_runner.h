@@ -23,6 +23,7 @@ struct TrialOptions {
 struct TrialResult {
   double error = HUGE_VAL;          ///< Of the held-out frames. Equal on all ranks.
   double halfway_error = HUGE_VAL;  ///< The same after half of the rounds. Only on rank 0.
+  double fitted_error = HUGE_VAL;   ///< Of the other frames. Equal on all ranks.
   Probe probe;                      ///< After the last round. Only on rank 0.
   ObjectWindow object;  ///< The centre of the sample. Only on rank 0, and only with `returns_object`.
 };
