@@ -29,11 +29,16 @@ The change of the held-out error in percent, at 1,000 photons per frame, for see
 
 A gain of 3% now suffices at a low dose, but only for a minimum that is 2% below the errors at 1.25 times and 0.8 times its scale.
 
+The tester of the Python clients and the solver then gave a probe with the opposite curvature, and 70 of 103 scans lost their correct axes. A poor fit outweighed the absorption, because
+the only way to repeat the rounds was with other axes, and a grating got `-x,y` without any measurement of the absorption. The rounds can now be repeated with the twin of the given probe.
+Axes that fit no better than the stated ones with that twin are used only if the absorption confirms them. As a cost, two negated axes of a pure phase object are only named in a warning.
+The test is `test_probe_with_the_opposite_curvature_is_replaced_by_its_twin`.
+
 ## What the data do not decide
 
 - For seeds 29 and 34, the error has no minimum at the right scale, and a correct scan prefers a smaller object, which fits less noise. Such a scan keeps the stated scale, and a warning calls it uncertain.
 - Negated axes with the right probe, and right axes with the twin probe and the twin object, are the same input. Without absorption, both objects are physical. The result then has `phase_sign = undetermined`,
-  or a warning that names both pairs of axes.
+  the stated axes, and a warning that names both pairs of axes.
 
 ## Still open
 

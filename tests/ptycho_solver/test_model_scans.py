@@ -92,6 +92,18 @@ def test_correct_axes_are_kept_if_the_given_probe_has_the_opposite_curvature(rec
     assert reconstruct(scan)["model"]["position_axes"] == "x,y"
 
 
+@pytest.mark.parametrize("sample", ["edge", "grating", "mixture"])
+def test_probe_with_the_opposite_curvature_is_replaced_by_its_twin(reconstruct, sample):
+    scan = make_scan(2, **dict(PLAIN_SCAN, sample=sample))
+    expected_error = reconstruct(scan)["error"]
+    scan.given_probe = make_probe("lens", -1)
+    report = reconstruct(scan)
+    assert report["model"]["position_axes"] == "x,y"
+    assert report["error"] == pytest.approx(expected_error, rel=0.05)
+    names_other_axes = any("--position-axes=-x,-y" in warning for warning in report["warnings"])
+    assert names_other_axes == (report["model"]["phase_sign"] != "confirmed")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a wrong scale that fits well starts no trial")
 def test_wrong_scale_with_a_good_fit_is_corrected_or_reported(reconstruct):
     scan = make_scan(304)

@@ -24,6 +24,14 @@ std::string describe_twin(AxisMapping axes) {
       format_axis_mapping(axes), format_axis_mapping(negate_both_axes(axes)));
 }
 
+std::string describe_reversed_curvature(AxisMapping axes) {
+  return fmt::format(
+      "the image uses the position axes {0} and the opposite curvature of --probe. The axes {1} fit equally "
+      "well with the given curvature, and the absorption does not decide between them. If --probe is right, "
+      "give --position-axes={1}, which rotates the image by 180 degrees and negates its phase",
+      format_axis_mapping(axes), format_axis_mapping(negate_both_axes(axes)));
+}
+
 std::string describe_scale(double scale) {
   return fmt::format(
       "the positions fit the frames only if they are multiplied by {:.3f}, and the image uses that scale. If "
@@ -135,6 +143,11 @@ std::vector<std::string> diagnose_fit(const FitQuality& fit, const ScanModel& mo
       classify_phase_sign(model.absorption_correlation) == PhaseSign::kContradicted)
     warnings.push_back(
         describe_twin(parameters.axis_convention.convert_to_position_axes(model.placement.axes)));
+  if (symptom.empty() && !parameters.axis_convention.position_axes && fit.is_curvature_reversed &&
+      !validation.better_axes &&
+      classify_phase_sign(model.absorption_correlation) == PhaseSign::kUndetermined)
+    warnings.push_back(describe_reversed_curvature(
+        parameters.axis_convention.convert_to_position_axes(model.placement.axes)));
   return warnings;
 }
 

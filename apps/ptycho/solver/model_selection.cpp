@@ -224,10 +224,11 @@ Result<bool> detect_reversed_curvature(Gang& gang, const Probe& given_probe, con
   return is_reversed != 0;
 }
 
-Status validate_model(Gang& gang, const TrialSample& sample, const SolverParameters& parameters,
-                      const Probe& initial_probe, const Probe& final_probe, const FitQuality& fit,
-                      ScanModel& model) {
+Result<ProbeChoice> validate_model(Gang& gang, const TrialSample& sample, const SolverParameters& parameters,
+                                   const Probe& initial_probe, const Probe& final_probe,
+                                   const FitQuality& fit, ScanModel& model) {
   std::vector<Probe> probes(kAxisMappingCount);
+  std::vector<double> errors(kAxisMappingCount, HUGE_VAL);
   const auto compute_error = [&](AxisMapping axes) -> Result<double> {
     TrialOptions options{model.placement, model.mode_count, kShortTrialRoundCount};
     options.placement.axes = axes;
@@ -236,9 +237,9 @@ Status validate_model(Gang& gang, const TrialSample& sample, const SolverParamet
                               run_trials(gang, sample, options, axes == AxisMapping{} ? 2 : 1, get_probe));
     const auto best = std::ranges::min_element(trials, {}, &TrialResult::error);
     probes[pack_axis_mapping(axes)] = best->probe;
-    return best->error;
+    return errors[pack_axis_mapping(axes)] = best->error;
   };
-  LOCKSTEP_ASSIGN_OR_RETURN(const double input_error, compute_error({}));
+  LOCKSTEP_ASSIGN_OR_RETURN(double input_error, compute_error({}));
   LOCKSTEP_ASSIGN_OR_RETURN(Validation best,
                             compare_axes(sample, input_error, /*is_curvature_known=*/true,
                                          fit.is_curvature_reversed ? 0 : kConclusiveFraction, compute_error));
@@ -254,15 +255,23 @@ Status validate_model(Gang& gang, const TrialSample& sample, const SolverParamet
                             confirm_axes(gang, sample, {model.placement, model.mode_count}, best,
                                          /*is_curvature_known=*/true, get_probe));
   bool is_accepted = evidence == GeometryEvidence::kConfirmed;
-  if (best.better_axes == negate_both_axes({}) && evidence != GeometryEvidence::kNone &&
-      !model.absorption_correlation) {
-    // The input's axes fit equally well with the twin of the given probe, so either the axes or the probe are
-    // wrong. The absorption decides, unless only the other axes give a good fit with the given probe.
+  // The trial of two negated axes is equivalent to one of the input's axes with the twin of the given probe.
+  // Other axes can fit equally well, as a single negated axis does for a grating.
+  const uint8_t negated_index = pack_axis_mapping(negate_both_axes({}));
+  const bool is_twin_equivalent = sample.error_scale.get_unexplained_fraction(errors[negated_index]) <=
+                                  best.unexplained_fraction + kConclusiveFraction;
+  ProbeChoice probe_choice = ProbeChoice::kGiven;
+  if (evidence != GeometryEvidence::kNone && is_twin_equivalent && !model.absorption_correlation) {
+    // Either the axes or the probe are wrong, and only the absorption is evidence against the axes.
     LOCKSTEP_ASSIGN_OR_RETURN(const PhaseSign sign, measure_phase_sign(*best.better_axes));
-    const bool is_poor_fit = !fit.error_scale.is_good_fit(fit.error);
-    is_accepted = sign == PhaseSign::kContradicted
-                      ? is_accepted && is_poor_fit
-                      : is_accepted || is_poor_fit || sign == PhaseSign::kConfirmed;
+    const bool is_negated = best.better_axes == negate_both_axes({});
+    const bool needs_restart = is_accepted || (is_negated && !fit.error_scale.is_good_fit(fit.error));
+    is_accepted = sign == PhaseSign::kConfirmed && (is_accepted || is_negated);
+    if (needs_restart && !is_accepted) {
+      probe_choice = ProbeChoice::kTwin;
+      input_error = errors[negated_index];
+      probes[0] = make_twin_probe(probes[negated_index]);
+    }
   }
   if (!is_accepted) best = make_validation(sample, input_error, {});
   if (best.better_axes && model.absorption_correlation) {
@@ -270,17 +279,18 @@ Status validate_model(Gang& gang, const TrialSample& sample, const SolverParamet
     LOCKSTEP_ASSIGN_OR_RETURN(const PhaseSign sign, measure_phase_sign(*best.better_axes));
     if (sign == PhaseSign::kContradicted) best.better_axes = negate_both_axes(*best.better_axes);
   }
-  if (!best.better_axes && fit.is_curvature_reversed) {
+  const bool uses_twin = probe_choice == ProbeChoice::kTwin;
+  if (uses_twin || (!best.better_axes && fit.is_curvature_reversed)) {
     // The given curvature has not determined the sign of the phase.
     LOCKSTEP_ASSIGN_OR_RETURN(const ObjectFocus focus,
-                              measure_object_focus(gang, sample, model, final_probe));
+                              measure_object_focus(gang, sample, model, uses_twin ? probes[0] : final_probe));
     model.absorption_correlation = focus.absorption_correlation;
   }
   set_validation(parameters, sample, input_error, best, model);
-  if (parameters.round_count < kMinimumScaleCheckRoundCount) return {};
-  return select_position_scale(gang, sample, model.mode_count,
-                               probes[pack_axis_mapping(model.placement.axes)], model)
-      .status();
+  if (parameters.round_count < kMinimumScaleCheckRoundCount) return probe_choice;
+  LOCKSTEP_RETURN_IF_ERROR(
+      select_position_scale(gang, sample, model.mode_count, get_probe(model.placement.axes), model).status());
+  return probe_choice;
 }
 
 }  // namespace lockstep::ptycho

@@ -21,11 +21,14 @@ Result<ObjectFocus> measure_object_focus(Gang& gang, const TrialSample& sample, 
 /// Collective. Returns FitQuality::is_curvature_reversed for rank 0's probes. `given_probe` may be empty.
 Result<bool> detect_reversed_curvature(Gang& gang, const Probe& given_probe, const Probe& final_probe);
 
+/// The initial probe that a validated model needs: the given one, or its twin from make_twin_probe.
+enum class ProbeChoice : uint8_t { kGiven, kTwin };
+
 /// Collective. Tests a reconstruction that turned rank 0's `initial_probe` into its `final_probe`, and sets
 /// the validation of `model`. Also corrects its position scale and, if `parameters` allow it, its axes.
 /// Requires sample.supports_trials().
-Status validate_model(Gang& gang, const TrialSample& sample, const SolverParameters& parameters,
-                      const Probe& initial_probe, const Probe& final_probe, const FitQuality& fit,
-                      ScanModel& model);
+Result<ProbeChoice> validate_model(Gang& gang, const TrialSample& sample, const SolverParameters& parameters,
+                                   const Probe& initial_probe, const Probe& final_probe,
+                                   const FitQuality& fit, ScanModel& model);
 
 }  // namespace lockstep::ptycho

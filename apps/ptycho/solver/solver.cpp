@@ -4,6 +4,7 @@
 #include "ptycho/solver/model_selection.h"
 #include "ptycho/solver/node_cores.h"
 #include "ptycho/solver/previews.h"
+#include "ptycho/solver/propagation.h"
 #include "ptycho/solver/reconstruction.h"
 #include "ptycho/solver/reduce_fields.h"
 #include "ptycho/solver/solver_output.h"
@@ -116,28 +117,25 @@ struct SolverInput : LoadedScan {
   FrameStatistics statistics;  ///< Set before a trial or the first round.
 };
 
-/// Returns the model of `state`, with the results of the trials that `fit` and the given probe call for.
-Result<ScanModel> review_model(Gang& gang, const SolverInput& input, const NodeState& state,
-                               const Probe& final_probe, const FitQuality& fit) {
-  ScanModel model = state.model;
+/// Adds the results of the trials that `fit` and the given probe call for to `model`.
+Result<ProbeChoice> review_model(Gang& gang, const SolverInput& input, const Probe& final_probe,
+                                 const FitQuality& fit, ScanModel& model) {
   const bool needs_validation = !model.validation && fit.needs_validation(input.parameters.round_count);
-  if (!needs_validation && !input.given.resembles_twin) return model;
+  if (!needs_validation && !input.given.resembles_twin) return ProbeChoice::kGiven;
   LOCKSTEP_ASSIGN_OR_RETURN(const TrialSample sample,
                             select_trial_sample(gang.communicator(), input.frames, input.statistics));
-  if (!sample.supports_trials()) return model;
+  if (!sample.supports_trials()) return ProbeChoice::kGiven;
   if (input.given.resembles_twin) {
     LOCKSTEP_ASSIGN_OR_RETURN(const ObjectFocus focus,
                               measure_object_focus(gang, sample, model, final_probe));
     model.absorption_correlation = focus.absorption_correlation;
   }
-  if (!needs_validation) return model;
-  LOCKSTEP_RETURN_IF_ERROR(
-      validate_model(gang, sample, input.parameters, input.given.probe, final_probe, fit, model));
-  return model;
+  if (!needs_validation) return ProbeChoice::kGiven;
+  return validate_model(gang, sample, input.parameters, input.given.probe, final_probe, fit, model);
 }
 
-/// Runs the rounds and writes the output. If they had the wrong axes or scale, it returns a new start
-/// instead.
+/// Runs the rounds and writes the output. If they had the wrong axes, scale or curvature, it returns a new
+/// start instead.
 Result<std::optional<StartingPoint>> reconstruct_scan(Gang& gang, SolverInput& input, StartingPoint start,
                                                       PhaseTimer& timer) {
   LOCKSTEP_ASSIGN_OR_RETURN(const NodeState state, allocate_node_state(gang.communicator(), input.parameters,
@@ -161,11 +159,15 @@ Result<std::optional<StartingPoint>> reconstruct_scan(Gang& gang, SolverInput& i
   const FitQuality fit{reconstruction.get_final_error(), input.statistics.error_scale,
                        compute_coverage(input.frames.scan, compute_beam_area(state.probe_intensity)),
                        input.given.coverage, is_curvature_reversed};
-  LOCKSTEP_ASSIGN_OR_RETURN(ScanModel model, review_model(gang, input, state, final_probe, fit));
+  ScanModel model = state.model;
+  LOCKSTEP_ASSIGN_OR_RETURN(const ProbeChoice probe_choice,
+                            review_model(gang, input, final_probe, fit, model));
   timer.end_phase("setup");
-  if (model.placement != state.model.placement) {
+  const bool uses_twin = probe_choice == ProbeChoice::kTwin;
+  if (uses_twin || model.placement != state.model.placement) {
     model.discarded_round_count = input.parameters.round_count;
-    return std::optional(StartingPoint{model, input.given.probe});
+    return std::optional(
+        StartingPoint{model, uses_twin ? make_twin_probe(input.given.probe) : input.given.probe});
   }
   LOCKSTEP_RETURN_IF_ERROR(write_solver_output(gang, state, model, fit, timer.get_seconds()));
   return std::optional<StartingPoint>();

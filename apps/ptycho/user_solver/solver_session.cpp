@@ -47,7 +47,13 @@ Status validate_final_model(Gang& gang, const TrialSample& sample, SolverParamet
                             ScanModel& model) {
   std::optional<AxisMapping>& axes = parameters.axis_convention.position_axes;
   axes = axes.value_or(AxisMapping{});
-  LOCKSTEP_RETURN_IF_ERROR(validate_model(gang, sample, parameters, initial_probe, final_probe, fit, model));
+  LOCKSTEP_ASSIGN_OR_RETURN(const ProbeChoice probe_choice,
+                            validate_model(gang, sample, parameters, initial_probe, final_probe, fit, model));
+  if (probe_choice == ProbeChoice::kTwin) {
+    // The image does not use the twin. The warning about the equivalent axes names both causes.
+    model.validation->better_axes = negate_both_axes({});
+    model.absorption_correlation.reset();
+  }
   if (model.placement.position_scale != 1)
     model.validation->better_scale = std::exchange(model.placement.position_scale, 1);
   return {};
