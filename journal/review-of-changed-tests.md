@@ -18,3 +18,16 @@ A test that is changed together with the code can hide a regression. A reviewer 
 | `test_python_values.py` | More units, and three operations | Stricter. The old pair of units is among them |
 | `test_resumed_output.py` | `yield_after_save` expects an error instead of all records | Right: the record cannot be recomputed without redoing an acknowledged round. The other cases only lost their expected failure |
 | `test_service_completion.py` | A job runs before the crash, so that the success is durable | Narrower, but right. Nothing distinguishes a crash before that write from one before the instance's return, and the manual says so. A success that is only in memory still fails it |
+
+## Changes from 272e9be to 1016fb3
+
+The reviewer's own changes, which [the weakened tests](bug-95-weakened-tests.md) and [the disk faults](disk-faults-in-the-tests.md) describe, are not among these.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `worker_health_test.cpp` | An expected failure passes | Stricter, with a new case for the losses of a busy network |
+| `test_hosted_gangs.py` | The expected failure has its own jobs | Stricter: three placements and the error's text. The exit of rank 0 beside other ranks is a new expected failure |
+| `test_job_isolation.py` | A daemon gets the default timeout instead of 1 s | Right. The 1 s only kept the expected failure short, and without the fix the daemon never ends |
+| `test_live_positions.py`, `test_scan_independence.py` | No wait after `pipeline update` | Stricter: the command must return after the handover |
+| `test_spool_faults.py`, `job_program` | A set-up became a fixture; new modes | Equal for the existing cases |
+| `metadata_integrity_test.cpp` | A new test loses its witnesses together | Stricter: its first form also passed without the fix |

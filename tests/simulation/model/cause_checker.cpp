@@ -61,6 +61,9 @@ void CauseChecker::check_log_line(const std::string& line) {
     kernel_.check_invariant(has_recent_fault({straggler_id}), "a replacement has no cause: {}", line);
     replaced_attempts_.emplace(parse_number_after(line, "job_id="),
                                parse_number_after(line, "attempt_number="));
+  } else if (line.starts_with("attempt fenced")) {
+    fenced_attempts_.emplace(parse_number_after(line, "job_id="),
+                             parse_number_after(line, "attempt_number="));
   } else if (line.find(" health=quarantined") != std::string::npos) {
     kernel_.count_branch("worker quarantined");
     kernel_.check_invariant(has_recent_fault({parse_number_after(line, "worker_id=")}),

@@ -24,6 +24,9 @@ class CauseChecker {
   /// if it began before `start_time`, at which the node entered user code. A slowdown justifies only the
   /// replacement of a straggler.
   void check_abort(const proto::LaunchGang& launch, std::optional<TimePoint> start_time) const;
+  bool is_fenced(const proto::LaunchGang& launch) const {
+    return fenced_attempts_.contains({launch.job_id(), launch.attempt_number()});
+  }
   /// A failure of one of the workers that it names must precede the abort cause in `failure`.
   void check_cause(const proto::LaunchGang& launch, const proto::Failure& failure) const;
   /// A recent fault of a worker or of one of its links must precede the leader's line about its
@@ -46,6 +49,7 @@ class CauseChecker {
   std::vector<Fault> faults_;
   std::set<uint64_t> cancelled_job_ids_;
   std::set<std::pair<uint64_t, uint64_t>> replaced_attempts_;  ///< Their job_id and attempt_number.
+  std::set<std::pair<uint64_t, uint64_t>> fenced_attempts_;
 };
 
 }  // namespace lockstep::simulation
