@@ -43,6 +43,9 @@ bool CoordinatorSession::admit_message(const proto::CoordinatorMessage& message)
   highest_epoch_ = message.epoch();
   leader_contact_time_ = clock_.get_active_time();
   silence_start_time_ = clock_.get_active_time();
+  // Other commands do not show that the leader receives this worker's messages.
+  if (!is_registered() || std::ranges::any_of(message.commands(), &proto::Command::has_heartbeat))
+    answer_time_ = silence_start_time_;
   return true;
 }
 
@@ -94,7 +97,7 @@ bool CoordinatorSession::handle_tick(TimePoint now) {
 
 bool CoordinatorSession::is_coordinator_silent() const {
   // The leader answers every second heartbeat.
-  return clock_.get_active_time() - silence_start_time_ > 2 * kHeartbeatInterval + kTickTolerance;
+  return clock_.get_active_time() - answer_time_ > 2 * kHeartbeatInterval + kTickTolerance;
 }
 
 bool CoordinatorSession::has_no_leader() const {
@@ -125,7 +128,7 @@ void CoordinatorSession::connect_after(Duration delay) {
   if (std::exchange(state_, State::kConnecting) == State::kRegistered)
     host_.handle_registration_changed(false);
   ++connection_number_;
-  silence_start_time_ = clock_.get_active_time() + delay;
+  answer_time_ = silence_start_time_ = clock_.get_active_time() + delay;
   congestion_end_time_ = {};
   host_.connect_to_coordinator(coordinator_index_, delay);
 }

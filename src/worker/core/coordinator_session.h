@@ -54,6 +54,7 @@ class CoordinatorSession {
   Duration reconnect_delay_;
   uint64_t connection_number_ = 0;
   Duration silence_start_time_{};
+  Duration answer_time_{};  ///< Of the last answer to a heartbeat or registration, or of the connection.
   Duration leader_contact_time_{};
   Duration next_heartbeat_time_{};
   Duration congestion_end_time_{};  ///< Until then, a datagram accompanies each heartbeat.

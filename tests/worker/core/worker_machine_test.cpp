@@ -224,6 +224,17 @@ TEST_F(WorkerMachineTest, MovesToANewLeaderThatAnswersItsDatagram) {
   EXPECT_TRUE(machine_.is_registered());
 }
 
+TEST_F(WorkerMachineTest, ProbesTheLeaderIfCommandsArriveButNoAnswersToHeartbeats) {
+  proto::Command command;
+  command.mutable_storage();
+  for (int count = 0; count < 4; ++count) {
+    advance_time(500ms);
+    send_command(command);
+  }
+  ASSERT_TRUE(leader_probes_.contains(0));
+  EXPECT_FALSE(leader_probes_.at(0).is_cut_off());
+}
+
 TEST_F(WorkerMachineTest, IsCutOffOnlyWithoutAnswersAndInboundTraffic) {
   received_bytes_per_tick_ = 300'000;
   advance_time(3s);
