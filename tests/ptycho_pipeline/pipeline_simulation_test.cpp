@@ -78,6 +78,7 @@ class PipelineSimulation {
       coverage["takeover"] += !options_.subscribes && status.sources.size() > options_.socket_count;
       coverage["lost start"] += !status.has_metadata;
     }
+    check_previous_scans(scan_names);
     EXPECT_TRUE(stored_frames == captured_frames)
         << stored_frames.size() << " of " << captured_frames.size() << " frames are stored";
   }
@@ -99,6 +100,17 @@ class PipelineSimulation {
     Operation operation;
     std::optional<Outcome> outcome;
   };
+
+  /// `scan_names` has the scans with frames, by the ordinal of their series.
+  void check_previous_scans(const std::map<uint64_t, std::string>& scan_names) const {
+    std::string expected_name;
+    for (const auto& [ordinal, name] : scan_names) {
+      const ScanStatus status = cluster_.read_status(name);
+      if (status.has_metadata) expected_name = name;
+      if (status.has_metadata || expected_name.empty() || !scan_names.contains(ordinal - 1)) continue;
+      EXPECT_EQ(status.previous_scan_name, expected_name) << name;
+    }
+  }
 
   double draw_number(double low, double high) { return std::uniform_real_distribution(low, high)(random_); }
   bool draw_chance(double probability) { return draw_number(0, 1) < probability; }

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import sys
 
 import h5py
@@ -148,6 +149,29 @@ def test_previous_geometry_is_not_presented_as_the_scans_own(start_detector, sta
     with h5py.File(tmp_path / "raw.nxs") as export:
         assert list(export["entry_1/instrument_1/source_1"]) == []
         assert export["entry_1/instrument_1/detector_1/distance"][()] == 2
+
+
+def test_lost_start_in_a_backlog_gets_the_geometry_directly_before_it(start_detector, start_pipeline):
+    detector = start_detector()
+    pipeline = start_pipeline(detector=detector.address, rounds=2)
+    (task,) = pipeline.cluster.get_job(pipeline.job_id)["stages"][-1]["running_tasks"]
+    detector.send_series(0)
+    wait_for_scan(pipeline, "0-test")
+    os.kill(task["pid"], signal.SIGSTOP)
+    try:
+        for number in range(1, 13):
+            if number % 2 == 1:
+                detector.send_start(number, detector_translation=[0.0, 0.0, -2 - number / 1000])
+            # A series with few frames is stored before its predecessor.
+            detector.send_frames(number, range(100 if number % 2 == 1 else 30))
+            detector.send_end(number)
+    finally:
+        os.kill(task["pid"], signal.SIGCONT)
+    distances = []
+    for number in range(2, 13, 2):
+        with h5py.File(wait_for_scan(pipeline, f"{number}-test")["result_file"]) as result:
+            distances.append(float(result["entry_1/process_1/configuration/assumed_distance"][()]))
+    assert distances == pytest.approx([2 + number / 1000 for number in range(1, 13, 2)])
 
 
 def test_update_leaves_the_options_of_an_earlier_scan(

@@ -73,9 +73,13 @@ void ActiveScan::set_options(const OptionsPeriod& period) {
   status_.position_origin = period.position_origin;
 }
 
-void ActiveScan::set_previous_scan(const std::string& name) {
-  if (!status_.has_metadata && !status_.is_finished && status_.job_id == JobId())
-    status_.previous_scan_name = name;
+void ActiveScan::set_previous_scan(const DescribedScan& previous) {
+  status_.previous_scan_name = previous.name;
+  status_.previous_scan_order = previous.order;
+  if (!is_sealed()) return;
+  status_.has_outdated_geometry =
+      status_.position_origin != PositionOrigin::kNone && !options_->stops_after_first_scan;
+  needs_save_ = true;
 }
 
 void ActiveScan::set_provisional(bool is_provisional) {
@@ -130,6 +134,7 @@ void ActiveScan::begin_next_version(double observed_time) {
   });
   next.result = {.file = status_.result.file};
   next.is_provisional = true;
+  next.has_outdated_geometry = false;
   next.is_finished = next.is_sealed = next.is_paired = next.has_positions = next.is_retryable = false;
   ActiveScan scan(*options_, std::move(next), false, observed_time);
   scan.saved_status_ = std::move(saved_status_);

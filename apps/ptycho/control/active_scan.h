@@ -42,8 +42,7 @@ class ActiveScan {
   /// Returns whether the saved status includes `part`, and otherwise requests a save.
   bool ensure_part_saved(GatewayId gateway_id, uint32_t socket_index, const Part& part);
   void set_options(const OptionsPeriod& period);
-  /// Has no effect once the scan has its geometry.
-  void set_previous_scan(const std::string& name);
+  void set_previous_scan(const DescribedScan& previous);
   void set_provisional(bool is_provisional);
   void set_gateway_failure() { status_.follows_gateway_failure = true; }
   void apply_pairing(const Pairing& pairing, bool is_selected);

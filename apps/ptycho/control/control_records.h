@@ -211,6 +211,22 @@ struct OptionsPeriod {
   friend bool operator==(const OptionsPeriod&, const OptionsPeriod&) = default;
 };
 
+/// When a series began, relative to the others.
+struct ArrivalOrder {
+  double start_time = 0;
+  std::map<GatewayId, uint64_t> sequence_numbers;  ///< Of its first record in each spool.
+
+  friend bool operator==(const ArrivalOrder&, const ArrivalOrder&) = default;
+};
+
+/// A scan whose start message is stored.
+struct DescribedScan {
+  std::string name;
+  ArrivalOrder order;
+
+  friend bool operator==(const DescribedScan&, const DescribedScan&) = default;
+};
+
 struct ControllerRecord {
   JobId job_id;
   uint32_t socket_count = 0;
@@ -226,7 +242,7 @@ struct ControllerRecord {
   PairingHistory pairing_history;              ///< Since the pipeline was started or updated.
   std::vector<OptionsPeriod> options_periods;  ///< The latest ones, oldest first.
   std::vector<SeriesId> sealed_series;         ///< The latest ones, oldest first.
-  std::string last_described_scan_name;
+  std::vector<DescribedScan> described_scans;  ///< Those that began last.
   std::string last_solved_scan_name;
   std::string first_scan_name;  ///< Of the first series with a start message.
   std::string error;            ///< Of an operation that the controller keeps repeating.

@@ -1,6 +1,7 @@
 #include "ptycho/control/controller.h"
 
 #include "ptycho/control/options_periods.h"
+#include "ptycho/control/scan_order.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -93,6 +94,7 @@ bool Controller::apply_outcome(const Operation& operation, const Outcome& outcom
 std::vector<Operation> Controller::advance_state() {
   if (load_active_scans()) {
     route_parts();
+    select_previous_scans();
     if (pair_scans()) {
       retry_failed_scan();
       advance_scans();
@@ -126,7 +128,6 @@ Controller::Entry& Controller::activate_scan(const ScanStatus& status, bool is_s
   if (std::ranges::count(record_.active_scan_names, status.name) == 0)
     record_.active_scan_names.push_back(status.name);
   Entry entry{ActiveScan(options_, status, is_stored, observed_time_), ScanInput(options_)};
-  if (status.previous_scan_name.empty()) entry.scan.set_previous_scan(record_.last_described_scan_name);
   return scans_.try_emplace(status.name, std::move(entry)).first->second;
 }
 
@@ -239,15 +240,39 @@ bool Controller::pair_scans() {
   return load_active_scans();
 }
 
+void Controller::select_previous_scans() {
+  std::vector<DescribedScan> candidates = record_.described_scans;
+  for (const auto& [name, entry] : scans_) {
+    const ScanStatus& status = entry.scan.get_status();
+    if (!status.has_metadata) continue;
+    candidates.push_back({name, get_arrival_order(status)});
+    record_described_scan(status, record_.described_scans);
+  }
+  for (auto& [name, entry] : scans_) {
+    const ScanStatus& status = entry.scan.get_status();
+    if (status.has_metadata || status.sources.empty()) continue;
+    if (const DescribedScan* previous = find_nearer_previous_scan(status, candidates))
+      entry.scan.set_previous_scan(*previous);
+  }
+}
+
+bool Controller::awaits_earlier_start(const ScanStatus& status) const {
+  const ArrivalOrder order = get_arrival_order(status);
+  for (const auto& [id, gateway] : gateways_) {
+    for (const Part& part : gateway.report.frames.parts) {
+      const bool can_upload = record_.routes.contains(part.id) || scans_.size() < kMaximumActiveScanCount;
+      if (gateway.is_reachable() && can_upload && part.has_start && !part.is_start_stored &&
+          precedes(get_arrival_order(id, part), order))
+        return true;
+    }
+  }
+  return false;
+}
+
 void Controller::record_sealed_series(const ScanStatus& status) {
   std::vector<SeriesId>& series = record_.sealed_series;
   series.push_back(status.series);
   if (series.size() > kMaximumSealedSeriesCount) series.erase(series.begin());
-  if (!status.has_metadata) return;
-  record_.last_described_scan_name = status.name;
-  for (auto& [name, later] : scans_) {
-    if (later.scan.get_status().start_time >= status.start_time) later.scan.set_previous_scan(status.name);
-  }
 }
 
 bool Controller::advance_scan(Entry& entry, ScanContext context) {
@@ -256,16 +281,27 @@ bool Controller::advance_scan(Entry& entry, ScanContext context) {
   context.completeness = entry.input.update_routes(scan, entry.parts, gateways_, record_, observed_time_);
   const bool may_get_part =
       unrouted_series_.contains(make_scan_name(options_.pipeline_name, status.series, 1));
-  if (may_get_part) context.completeness = Completeness::kIncomplete;
+  if (may_get_part || (context.completeness != Completeness::kIncomplete && !scan.is_sealing() &&
+                       !status.has_metadata && awaits_earlier_start(status)))
+    context.completeness = Completeness::kIncomplete;
   // The replacement of a lost gateway on another worker does not know that it follows a failure.
   const auto shows_failure = [](const auto& gateway) {
     const GatewayReport& report = gateway.second.report;
     return report.follows_failure || (report.is_capturing && !gateway.second.is_reachable());
   };
   if (!scan.is_sealing() && std::ranges::any_of(gateways_, shows_failure)) scan.set_gateway_failure();
-  if (entry.input.has_late_part()) {
+  if (entry.input.has_late_part() || status.has_outdated_geometry) {
     scan.set_provisional(true);
-    if (status.is_finished) scan.begin_next_version(observed_time_);
+    // Each start message of a backlog is nearer to all later scans, which need only the last one.
+    const auto has_backlog = [&](const auto& gateway) {
+      const GatewayReport& report = gateway.second.report;
+      return gateway.second.is_reachable() && report.is_capturing &&
+             report.frames.indexed_until_time < status.end_time;
+    };
+    if (status.is_finished &&
+        (entry.input.has_late_part() ||
+         !(may_get_part || awaits_earlier_start(status) || std::ranges::any_of(gateways_, has_backlog))))
+      scan.begin_next_version(observed_time_);
     context.completeness = Completeness::kIncomplete;
   } else if (acquisition_router_.may_get_positions(status.name)) {
     scan.set_provisional(true);

@@ -56,6 +56,9 @@ class Controller {
   bool is_selected(const ScanStatus& status) const;
   /// Returns false if further scans must be loaded first.
   bool pair_scans();
+  void select_previous_scans();
+  /// Returns whether a reachable gateway has yet to store the start message of a series before `status`.
+  bool awaits_earlier_start(const ScanStatus& status) const;
   void record_sealed_series(const ScanStatus& status);
   /// Returns whether the scan stays active.
   bool advance_scan(Entry& entry, ScanContext context);

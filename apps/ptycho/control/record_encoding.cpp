@@ -30,10 +30,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SeriesSummary, scan_name, number
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PairingHistory, source_timing, recent_series, unpaired_series,
                                                 last_paired_time, restart_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OptionsPeriod, job_id.value, start_time, position_origin)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ArrivalOrder, start_time, sequence_numbers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DescribedScan, name, order)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ControllerRecord, job_id.value, socket_count,
                                                 active_scan_names, deferred_scan_names, routes, query_number,
                                                 acquisitions, acquisition_count, is_pairing, pairing_history,
-                                                options_periods, sealed_series, last_described_scan_name,
+                                                options_periods, sealed_series, described_scans,
                                                 last_solved_scan_name, first_scan_name, error,
                                                 unreachable_gateway_ids, is_stopping, is_drained, has_stopped)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanSource, socket_index, first_sequence_number,
@@ -49,7 +51,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     seal_time, distinct_frame_count, error, warnings, is_provisional, is_paired, has_positions,
     position_stream_names, claimed_sample_count, withdrawn_stream_names, lacks_acquisition, pairing_warning,
     position_file_time, is_queued, follows_gateway_failure, is_retryable, retry_count, selected_result_file,
-    result, is_finished)
+    result, is_finished, previous_scan_order, has_outdated_geometry)
 
 template <typename Record>
 std::string encode_control_record(const Record& record) {
@@ -63,6 +65,9 @@ Result<Record> decode_control_record(std::string_view text) {
     // Version 1 of a scan's status has a single warning.
     if (const std::string warning = value.value("warning", ""); !warning.empty())
       value["warnings"].push_back(warning);
+    // Earlier records of a controller name one such scan, which any later series follows.
+    if (const std::string name = value.value("last_described_scan_name", ""); !name.empty())
+      value["described_scans"].push_back(DescribedScan{name, {.start_time = 1}});
     return value.get<Record>();
   } catch (const nlohmann::json::exception& error) {
     return Status(ErrorCode::kDataLoss, error.what());

@@ -55,6 +55,8 @@ struct ScanStatus {
   JobId options_job_id;         ///< The pipeline's job when the series began, or 0 if that is unknown.
   PositionOrigin position_origin = PositionOrigin::kFile;  ///< In the options of that job.
   std::string previous_scan_name;                          ///< Whose geometry replaces a lost start message.
+  ArrivalOrder previous_scan_order;                        ///< Of that scan.
+  bool has_outdated_geometry = false;  ///< `previous_scan_name` has changed since the seal of this version.
 
   uint32_t version = 1;  ///< Rises when input arrives after the seal.
   JobId job_id;          ///< 0 until the job of this version is submitted.

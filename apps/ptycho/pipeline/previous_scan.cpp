@@ -1,5 +1,6 @@
 #include "ptycho/pipeline/previous_scan.h"
 
+#include "ptycho/pipeline/pipeline_state.h"
 #include "ptycho/solver/records/input_records.h"
 #include "ptycho/solver/records/result.h"
 
@@ -15,13 +16,14 @@ ScanMetadata remove_series_fields(ScanMetadata metadata) {
 
 }  // namespace
 
-Status PreviousScan::retain_metadata(const ScanMetadata& metadata) {
+Status PreviousScan::retain_metadata(const std::string& scan_name, const ScanMetadata& metadata) {
   std::string record = encode_scan_metadata(remove_series_fields(metadata));
   const std::lock_guard lock(mutex_);
-  if (record == retained_metadata_) return {};
-  LOCKSTEP_RETURN_IF_ERROR(metadata_records_.replace_records(record, labels_));
-  retained_metadata_ = std::move(record);
-  return {};
+  if (record != retained_metadata_) {
+    LOCKSTEP_RETURN_IF_ERROR(metadata_records_.replace_records(record, labels_));
+    retained_metadata_ = std::move(record);
+  }
+  return metadata_records_.set_scan_name(scan_name);
 }
 
 Status PreviousScan::retain_probe(const Probe& probe) {
@@ -30,10 +32,16 @@ Status PreviousScan::retain_probe(const Probe& probe) {
 }
 
 Result<ScanMetadata> PreviousScan::read_metadata(const std::string& scan_name) {
-  const Result<ScanDescription> description = StoredScan(client_, scan_name).read_description();
-  if (description.status().code() == ErrorCode::kDeadlineExceeded) return description.status();
-  if (description.ok() && description->metadata.series) return remove_series_fields(description->metadata);
+  const Result<ScanStatus> scan = read_scan_status(client_, scan_name);
+  if (scan.status().code() == ErrorCode::kDeadlineExceeded) return scan.status();
+  // A late start message is only in the later versions, of which the last may have no description yet.
+  for (uint32_t version = scan.ok() ? scan->version : 0; version > 0; --version) {
+    const auto description = StoredScan(client_, make_version_name(scan_name, version)).read_description();
+    if (description.status().code() == ErrorCode::kDeadlineExceeded) return description.status();
+    if (description.ok() && description->metadata.series) return remove_series_fields(description->metadata);
+  }
   const std::lock_guard lock(mutex_);
+  LOCKSTEP_RETURN_IF_ERROR(metadata_records_.check_scan_name(scan_name));
   LOCKSTEP_ASSIGN_OR_RETURN(const std::string record, metadata_records_.read_latest_record());
   return decode_scan_metadata(to_bytes(record));
 }

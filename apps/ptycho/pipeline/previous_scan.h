@@ -18,10 +18,10 @@ class PreviousScan {
         probe_records_(client, pipeline_name, "probe") {}
 
   /// These two keep a copy for the time after the scan's deletion.
-  Status retain_metadata(const ScanMetadata& metadata);
+  Status retain_metadata(const std::string& scan_name, const ScanMetadata& metadata);
   Status retain_probe(const Probe& probe);
 
-  /// Returns what the scan's start message, or else the copy, says about the detector and the beam. Only
+  /// Returns what the scan's start message, or else its copy, says about the detector and the beam. Only
   /// after kDeadlineExceeded must a repetition eventually succeed: a restored backup can list datasets
   /// without replicas.
   Result<ScanMetadata> read_metadata(const std::string& scan_name);

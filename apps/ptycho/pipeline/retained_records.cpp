@@ -1,6 +1,11 @@
 #include "ptycho/pipeline/retained_records.h"
 
 namespace lockstep::ptycho {
+namespace {
+
+constexpr char kScanNameKey[] = "scan/1";
+
+}  // namespace
 
 Status RetainedRecords::write_record(uint64_t number, std::string_view record,
                                      const std::vector<std::string>& labels) const {
@@ -55,6 +60,21 @@ Result<std::string> RetainedRecords::read_latest_record() const {
     if (record.status().code() != ErrorCode::kNotFound) return record;
   }
   return make_error(ErrorCode::kNotFound, "no dataset {}* has a record", prefix_);
+}
+
+Status RetainedRecords::set_scan_name(const std::string& scan_name) const {
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, list_numbers());
+  if (numbers.empty()) return {};
+  return client_->set_stream_attribute(get_stream_name(numbers.back()), kScanNameKey, scan_name);
+}
+
+Status RetainedRecords::check_scan_name(const std::string& scan_name) const {
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<DatasetInfo> streams, client_->list_datasets(prefix_));
+  if (streams.empty()) return {};
+  const auto name = streams.back().attributes.find(kScanNameKey);
+  if (name == streams.back().attributes.end() || name->second == scan_name) return {};
+  return make_error(ErrorCode::kNotFound, "{} is a copy of {}, not of {}", streams.back().name, name->second,
+                    scan_name);
 }
 
 }  // namespace lockstep::ptycho

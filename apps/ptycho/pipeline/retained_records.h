@@ -23,6 +23,10 @@ class RetainedRecords {
   /// Writes `record` under the next number, and then deletes the others.
   Status replace_records(std::string_view record, const std::vector<std::string>& labels) const;
   Result<std::string> read_latest_record() const;
+  /// Names the scan of which the latest record is a copy.
+  Status set_scan_name(const std::string& scan_name) const;
+  /// Returns kNotFound if the latest record is the copy of another scan.
+  Status check_scan_name(const std::string& scan_name) const;
 
  private:
   std::string get_stream_name(uint64_t number) const { return fmt::format("{}{:016x}", prefix_, number); }

@@ -179,11 +179,14 @@ Result<ScanDescription> ScanOperations::read_job_description(const ScanStatus& s
     description.assumed_metadata.reset();
     return description;
   }
-  if (!description.assumed_metadata) {
+  // A later version inherits the description, but may have another previous scan.
+  if (!description.assumed_metadata || status.version > 1) {
     if (status.previous_scan_name.empty()) return make_lost_start_error(status);
     Result<ScanMetadata> previous = previous_scan_.read_metadata(status.previous_scan_name);
-    if (!previous.ok() && previous.status().code() != ErrorCode::kDeadlineExceeded)
-      return make_lost_start_error(status);
+    if (!previous.ok() && previous.status().code() != ErrorCode::kDeadlineExceeded) {
+      if (!description.assumed_metadata) return make_lost_start_error(status);
+      previous = *description.assumed_metadata;  // A user has deleted that scan since.
+    }
     LOCKSTEP_ASSIGN_OR_RETURN(description.assumed_metadata, std::move(previous));
     LOCKSTEP_RETURN_IF_ERROR(ignore_sealed_stream(scan.append_description_record(
         encode_assumed_metadata_record(*description.assumed_metadata), labels_)));
@@ -288,7 +291,7 @@ Status ScanOperations::clean_up(const ScanStatus& status, Outcome& outcome) {
   LOCKSTEP_ASSIGN_OR_RETURN(const ScanDescription description, scan.read_description());
   if (status.version == 1 && description.metadata.series && status.is_selected() &&
       !options_.stops_after_first_scan)
-    print_retention_error(previous_scan_.retain_metadata(description.metadata));
+    print_retention_error(previous_scan_.retain_metadata(status.name, description.metadata));
   LOCKSTEP_RETURN_IF_ERROR(delete_stored_acquisitions(client_, status, description));
   if (!status.result.is_delivered) {
     LOCKSTEP_ASSIGN_OR_RETURN(outcome.distinct_frame_count, count_distinct_frames(scan, status));
