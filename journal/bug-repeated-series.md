@@ -1,7 +1,17 @@
-# Repeated series (open)
+# A repeated series ruined the earlier scan
 
-The beamline tester found it. A Stream V2 series that repeats its unique ID without a start message, or on a shared socket, ruins the earlier scan.
+**Found by** the beamline tester. A Stream V2 series repeated its unique ID, and its start message was lost or went to the other gateway of a shared socket. Its
+frames joined the finished scan, whose new version mixed both series and replaced the result file.
 
-Cause, from reading the code: `accepts_continuation` accepts any part with that unique ID.
+**Cause.** `accepts_continuation` accepted any part with the scan's unique ID. A gateway that had not seen the first series end even kept both in one part.
 
-There is no fix and no test yet.
+**Fix.** A socket delivers each frame once, so frames whose indices a scan already has are another series. The scan's status has only each gateway's range and count. An overlap is
+certain if a first index repeats, or if both counts together exceed the range. While a scan with gaps leaves that open, the part waits for further frames or a pause of 1 s.
+A gateway ends a part where the indices return to its first ones, and leaves the decision to the controller.
+
+Refusing every part after the end would lose the late frames of a paused gateway. Frame hashes do not help on a PUSH socket, where two gateways begin with different frames.
+
+**Cost.** A frame that a relay repeats after its series has ended becomes a scan of its own instead of a duplicate. Late frames that fill a gap wait 1 s. A repeated series of
+which only the frames that the earlier scan lacks arrive, without its start message, has the messages of late frames and still joins that scan.
+
+**Tests.** The last three of `scan_selection_test.cpp`, and `test_repeated_series_without_a_start_leaves_the_earlier_scan`.

@@ -101,5 +101,51 @@ TEST(ScanSelectionTest, FramesAfterAPauseAndAGatewayFailureMayBeAnotherSeries) {
   EXPECT_FALSE(is_accepted(scan, {.gateway_id = 2, .part = &tail, .follows_failure = true}));
 }
 
+Part make_frames(uint64_t sequence_number, double time, uint64_t first_index, uint64_t end_index,
+                 uint64_t frame_count, PartEnd end = PartEnd::kOpen) {
+  return {.id = {1, sequence_number},
+          .end_sequence_number = sequence_number + frame_count,
+          .series = {1, "u"},
+          .start_time = time,
+          .end_time = time,
+          .data = {first_index, end_index, time, time},
+          .rising_count = frame_count,
+          .end = end};
+}
+
+TEST(ScanSelectionTest, RepeatedUniqueIdWithoutAStartMessageIsAnotherSeries) {
+  const Part original = make_frames(0, 100, 0, 100, 100, PartEnd::kEndMessage);
+  const ScanStatus scan = make_scan(1, original);
+  EXPECT_TRUE(is_accepted(scan, {.gateway_id = 1, .part = &original}));
+  for (const double time : {100.1, 200.0}) {
+    for (const uint64_t index : {0, 1, 60}) {
+      const Part part = make_frames(200, time, index, index + 1, 1);
+      EXPECT_FALSE(is_accepted(scan, {.gateway_id = 1, .part = &part}));
+      EXPECT_FALSE(is_accepted(scan, {.gateway_id = 2, .part = &part}));
+      EXPECT_FALSE(is_accepted(scan, {.gateway_id = 1, .is_subscriber = true, .part = &part}));
+      EXPECT_TRUE(is_accepted(scan, {.gateway_id = 2, .is_subscriber = true, .part = &part}));
+    }
+  }
+}
+
+TEST(ScanSelectionTest, FramesJoinAnEndedScanOnlyIfItsGapsCanHoldThem) {
+  const ScanStatus scan = make_scan(1, make_frames(0, 100, 0, 100, 90, PartEnd::kEndMessage));
+  Part part = make_frames(200, 110, 20, 30, 10);
+  ReportedPart reported{.gateway_id = 2, .part = &part, .indexed_until_time = 110.5};
+  EXPECT_TRUE(is_accepted(scan, reported));
+  EXPECT_TRUE(needs_frame_indices(scan, reported));
+  reported.indexed_until_time = 111.5;
+  EXPECT_FALSE(needs_frame_indices(scan, reported));
+  part = make_frames(200, 110, 20, 31, 11);
+  EXPECT_FALSE(is_accepted(scan, reported));
+}
+
+TEST(ScanSelectionTest, RepeatedSeriesDoesNotContinueAnOlderAbortedScan) {
+  const ScanStatus aborted = make_scan(1, make_frames(0, 100, 0, 50, 50, PartEnd::kEndMessage));
+  const ScanStatus complete = make_scan(1, make_frames(100, 110, 0, 100, 100, PartEnd::kEndMessage));
+  const Part part = make_frames(300, 120, 60, 61, 1);
+  EXPECT_EQ(select_scan(std::array{&aborted, &complete}, {.gateway_id = 1, .part = &part}, 60), nullptr);
+}
+
 }  // namespace
 }  // namespace lockstep::ptycho

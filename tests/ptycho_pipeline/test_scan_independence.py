@@ -103,6 +103,26 @@ def test_new_scan_gets_neither_the_name_nor_the_identity_of_another(start_detect
     assert suffixes == ["1-test", "1-test", "1-test_2", "1-test_3"]
 
 
+@pytest.mark.parametrize("first_frame_count", [100, 90])
+def test_repeated_series_without_a_start_leaves_the_earlier_scan(
+    start_detector, start_pipeline, expected_image, first_frame_count
+):
+    """With 90 frames, the earlier series has no end message and is still being received."""
+    detector = start_detector()
+    pipeline = start_pipeline(detector=detector.address)
+    frames, detector.frames = detector.frames, detector.frames[::-1]
+    detector.send_start(1)
+    detector.send_frames(1, range(first_frame_count))
+    if first_frame_count == 100:
+        wait_for_scan(pipeline, "1-test")
+    detector.frames = frames
+    detector.send_frames(1, range(100))
+    detector.send_end(1)
+    first = wait_for_scan(pipeline, "1-test")
+    assert read_image(wait_for_scan(pipeline, "1-test_2")["result_file"]) == expected_image
+    assert (first["version"], first["frame_count"]) == (1, first_frame_count)
+
+
 def test_new_scan_avoids_the_datasets_that_data_delete_has_left(start_detector, start_pipeline):
     detector = start_detector()
     pipeline = start_pipeline(detector=detector.address, rounds=2)

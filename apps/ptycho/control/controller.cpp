@@ -156,8 +156,10 @@ std::optional<Route> Controller::select_route(const ReportedPart& reported) {
   std::vector<const ScanStatus*> candidates;
   candidates.reserve(generations.size());
   for (const auto& [generation, status] : generations) candidates.push_back(status);
-  if (const ScanStatus* selected = select_scan(candidates, reported, options_.idle_timeout_seconds))
+  if (const ScanStatus* selected = select_scan(candidates, reported, options_.idle_timeout_seconds)) {
+    if (needs_frame_indices(*selected, reported)) return std::nullopt;
     return Route{activate_scan(*selected, true).scan.get_status().name};
+  }
   if (needs_frame_hashes(candidates, reported, options_.idle_timeout_seconds)) return std::nullopt;
   // This is the end message of a deleted scan.
   if (!part.has_start && part.data.is_empty() && std::ranges::count(record_.sealed_series, part.series) > 0)
@@ -177,11 +179,13 @@ void Controller::attach_part(Entry& entry, const ReportedPart& reported) {
   if (entry.scan.get_status().sources.empty() && !entry.scan.is_sealing())
     entry.scan.set_options(select_options_period(record_.options_periods, part.start_time));
   entry.scan.merge_part(reported.gateway_id, reported.socket_index, part, observed_time_);
-  if (!part.has_start) return;
-  if (record_.first_scan_name.empty()) record_.first_scan_name = entry.scan.get_status().name;
+  if (part.has_start && record_.first_scan_name.empty())
+    record_.first_scan_name = entry.scan.get_status().name;
+  if (!part.has_start && part.data.is_empty()) return;
   for (auto& [name, other] : scans_) {
-    if (&other != &entry && !other.scan.is_sealing() && !other.scan.get_status().sources.empty() &&
-        is_followed_by(other.scan.get_status(), reported)) {
+    const ScanStatus& status = other.scan.get_status();
+    if (&other != &entry && !other.scan.is_sealing() && !status.sources.empty() &&
+        (part.has_start || status.series == part.series) && is_followed_by(status, reported)) {
       other.input.handle_later_series(reported.socket_index);
     }
   }
@@ -197,9 +201,14 @@ void Controller::route_parts() {
     bool is_blocked = false;
     for (const Part& part : gateway.report.frames.parts) {
       reported_ids.insert(part.id);
-      const ReportedPart reported{
-          id,    gateway.report.socket_index, options_.subscribes,           gateway.is_reachable(),
-          &part, gateway.report.start_time,   gateway.report.follows_failure};
+      const ReportedPart reported{id,
+                                  gateway.report.socket_index,
+                                  options_.subscribes,
+                                  gateway.is_reachable(),
+                                  &part,
+                                  gateway.report.start_time,
+                                  gateway.report.follows_failure,
+                                  gateway.report.frames.indexed_until_time};
       if (!is_blocked && !record_.routes.contains(part.id)) {
         if (const std::optional<Route> route = select_route(reported)) record_.routes[part.id] = *route;
       }

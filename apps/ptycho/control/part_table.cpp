@@ -59,9 +59,13 @@ PartEnd PartTable::find_boundary(const Part& part, const RecordSummary& record) 
   if (content_ == SpoolContent::kFrames) {
     if (changes_series) return PartEnd::kInterrupted;
     // A restarted detector repeats the series number, and its start message may be lost.
-    const bool follows_restart = repeats_index && part.series.unique_id.empty() &&
-                                 record.arrival_time > part.end_time + kRestartPauseSeconds;
-    return follows_restart ? PartEnd::kNextStart : PartEnd::kOpen;
+    const bool follows_pause = repeats_index && record.arrival_time > part.end_time + kRestartPauseSeconds;
+    if (follows_pause && part.series.unique_id.empty()) return PartEnd::kNextStart;
+    // The controller decides whether these frames are late or repeat the series. Of a shared socket, a
+    // gateway gets alternate frames.
+    const bool restarts_indices =
+        repeats_index && part.rising_count > 2 && record.first_index <= part.data.first_index + 1;
+    return follows_pause || restarts_indices ? PartEnd::kInterrupted : PartEnd::kOpen;
   }
   // A position source need not send start messages.
   return changes_series || repeats_index ? PartEnd::kNextStart : PartEnd::kOpen;

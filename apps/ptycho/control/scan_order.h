@@ -15,7 +15,8 @@ bool precedes(const ArrivalOrder& first, const ArrivalOrder& second);
 /// that no omitted scan lies between one of them and a later series.
 void record_described_scan(const ScanStatus& scan, std::vector<DescribedScan>& described_scans);
 
-/// Returns the last of `candidates` before `scan`, or null unless that follows ScanStatus::previous_scan_name.
+/// Returns the last of `candidates` before `scan`, or null unless that follows
+/// ScanStatus::previous_scan_name.
 const DescribedScan* find_nearer_previous_scan(const ScanStatus& scan,
                                                std::span<const DescribedScan> candidates);
 

@@ -1,12 +1,12 @@
 #include "ptycho/control/scan_selection.h"
 
-#include <cmath>
-
 namespace lockstep::ptycho {
 namespace {
 
 /// The frames that other sockets may have sent since a pause.
 constexpr uint64_t kMaximumIndexGap = 16;
+/// A part without a message for this time is routed by the frames that it has.
+constexpr double kPartPauseSeconds = 1;
 
 double get_distance_seconds(const ScanStatus& scan, const Part& part) {
   if (scan.sources.empty()) return 0;
@@ -80,6 +80,41 @@ bool accepts_start(const ScanStatus& scan, const ReportedPart& reported) {
   });
 }
 
+enum class Overlap { kNone, kPossible, kCertain };
+
+/// Returns whether a part without a start message has the index of a frame that its socket has already
+/// delivered for `scan`.
+Overlap find_overlap(const ScanStatus& scan, const ReportedPart& reported) {
+  const Part& part = *reported.part;
+  const auto own = scan.sources.find(reported.gateway_id);
+  const bool is_merged = own != scan.sources.end() &&
+                         own->second.first_sequence_number <= part.id.first_sequence_number &&
+                         part.id.first_sequence_number < own->second.end_sequence_number;
+  if (part.has_start || part.data.is_empty() || is_merged) return Overlap::kNone;
+  const bool may_be_copy =
+      reported.is_subscriber && reported.gateway_start_time <= scan.end_time + kClockToleranceSeconds;
+  Extent frames;
+  uint64_t frame_count = 0;
+  bool has_first_frame = false;
+  for (const auto& [id, source] : scan.sources) {
+    if (source.frames.is_empty() || (may_be_copy && id != reported.gateway_id)) continue;
+    frames.merge_extent(source.frames);
+    frame_count = reported.is_subscriber ? std::max(frame_count, source.rising_count)
+                                         : frame_count + source.rising_count;
+    has_first_frame |= part.data.first_index == source.frames.first_index;
+  }
+  if (part.data.first_index >= frames.end_index) return Overlap::kNone;
+  const bool follows_end =
+      get_distance_seconds(scan, part) > kClockToleranceSeconds ||
+      std::ranges::any_of(scan.sources, [](const auto& entry) { return entry.second.has_ended; });
+  // Within a series, a relay may send its latest frames again. Two gateways get alternate frames.
+  if (!follows_end && part.data.first_index > frames.first_index + 1) return Overlap::kNone;
+  frames.merge_extent(part.data);
+  if (has_first_frame || frame_count + part.rising_count > frames.end_index - frames.first_index)
+    return Overlap::kCertain;
+  return follows_end ? Overlap::kPossible : Overlap::kNone;
+}
+
 /// Without a unique_id, frames after a long pause may be those of a new series whose start message was lost.
 bool accepts_continuation(const ScanStatus& scan, const ReportedPart& reported) {
   const Part& part = *reported.part;
@@ -127,6 +162,11 @@ const ScanStatus* select_scan(std::span<const ScanStatus* const> candidates, con
   };
   const ScanStatus* nearest = nullptr;
   for (const ScanStatus* scan : candidates) {
+    if (find_overlap(*scan, reported) == Overlap::kCertain) {
+      // A series that follows this scan continues no earlier one either.
+      if (scan->start_time <= part.start_time) nearest = nullptr;
+      continue;
+    }
     if (!accepts_part(*scan, reported, idle_timeout_seconds)) continue;
     if (nearest == nullptr || get_distances(*scan) <= get_distances(*nearest)) nearest = scan;
   }
@@ -146,6 +186,12 @@ bool needs_frame_hashes(std::span<const ScanStatus* const> candidates, const Rep
     }
   }
   return false;
+}
+
+bool needs_frame_indices(const ScanStatus& scan, const ReportedPart& reported) {
+  return reported.is_reachable && reported.part->is_open() &&
+         reported.indexed_until_time < reported.part->end_time + kPartPauseSeconds &&
+         find_overlap(scan, reported) == Overlap::kPossible;
 }
 
 bool is_followed_by(const ScanStatus& scan, const ReportedPart& reported) {

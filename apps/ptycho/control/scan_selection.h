@@ -1,6 +1,8 @@
 // Decides to which scan a part belongs, although a detector can repeat its series identifiers.
 #pragma once
 
+#include <cmath>
+
 #include "ptycho/control/scan_status.h"
 
 namespace lockstep::ptycho {
@@ -16,7 +18,8 @@ struct ReportedPart {
   bool is_reachable = true;
   const Part* part = nullptr;
   double gateway_start_time = 0;
-  bool follows_failure = false;  ///< As in GatewayReport.
+  bool follows_failure = false;          ///< As in GatewayReport.
+  double indexed_until_time = HUGE_VAL;  ///< As in SpoolReport.
 };
 
 /// Returns the scan that is nearest in time among those that the part can belong to, or null.
@@ -28,6 +31,10 @@ const ScanStatus* select_scan(std::span<const ScanStatus* const> candidates, con
 /// one of `candidates`.
 bool needs_frame_hashes(std::span<const ScanStatus* const> candidates, const ReportedPart& reported,
                         double idle_timeout_seconds);
+
+/// For the result of select_scan, returns whether the part's next frames could show that it is another
+/// series.
+bool needs_frame_indices(const ScanStatus& scan, const ReportedPart& reported);
 
 /// Returns whether the start message of `reported`, which is a part of another scan, was sent after `scan`.
 bool is_followed_by(const ScanStatus& scan, const ReportedPart& reported);
