@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 
+import h5py
 import pytest
 
 from support.cluster import (
@@ -210,6 +211,35 @@ def test_series_that_was_spooled_during_the_outage_is_stored_after_a_restore(sta
     [result] = pipeline.wait_for_scans(1)
     detector.close()
     assert (result["state"], result["frame_count"]) == ("succeeded", SMALL_FRAME_COUNT)
+
+
+@pytest.mark.parametrize("repeats_update", [True, False])
+def test_spooled_series_does_not_get_the_options_of_the_backup(start_cluster, tmp_path, repeats_update):
+    cluster = start_cluster(worker_count=1)
+    scan = SmallScan.write_files(tmp_path)
+    detector = ScriptedDetector(scan.read_frames())
+    settings = scan.get_settings(detector=detector.address, ranks=1, rounds=2, energy=9000)
+    pipeline = Pipeline(cluster, tmp_path, settings)
+    back_up_metadata(cluster)
+    first_definition = pipeline.definition_path.read_text()
+    pipeline.definition_path.write_text(first_definition.replace("energy = 9000", "energy = 10000"))
+    cluster.run("pipeline", "update", pipeline.definition_path)
+    cluster.run("job", "wait", pipeline.job_id)
+    for node_name in ("coordinator-1", "etcd-1"):
+        cluster.kill_node(node_name)
+    detector.send_series(1)
+    restore_metadata(cluster)
+    if not repeats_update:
+        pipeline.definition_path.write_text(first_definition)
+    cluster.run("pipeline", "update", pipeline.definition_path)
+    [result] = pipeline.wait_for_scans(1)
+    detector.close()
+    assert result["frame_count"] == SMALL_FRAME_COUNT
+    if repeats_update:
+        with h5py.File(result["result_file"]) as file:
+            assert float(file["entry_1/process_1/configuration/energy"][()]) == 10000
+    else:
+        assert "with the options of that job" in result["error"]
 
 
 @pytest.mark.parametrize("stops_coordinator_first", [False, True])

@@ -73,6 +73,16 @@ void ActiveScan::set_options(const OptionsPeriod& period) {
   status_.position_origin = period.position_origin;
 }
 
+void ActiveScan::set_lost_options(JobId job_id) {
+  status_.options_job_id = job_id;
+  status_.has_lost_options = true;
+  record_error(
+      fmt::format("the series was captured by job {}, whose options differ from all that the cluster has, as "
+                  "after a restore "
+                  "from an earlier backup; run `lockstep reconstruct {}` with the options of that job",
+                  job_id, status_.name));
+}
+
 void ActiveScan::set_previous_scan(const DescribedScan& previous) {
   status_.previous_scan_name = previous.name;
   status_.previous_scan_order = previous.order;
@@ -128,7 +138,7 @@ void ActiveScan::begin_next_version(double observed_time) {
   ++next.version;
   next.job_id = {};
   next.seal_time = 0;
-  next.error.clear();
+  if (!next.has_lost_options) next.error.clear();
   std::erase_if(next.warnings, [&](const std::string& warning) {
     return warning != next.pairing_warning && warning != kEndTimeWarning;
   });

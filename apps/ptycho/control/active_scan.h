@@ -42,6 +42,8 @@ class ActiveScan {
   /// Returns whether the saved status includes `part`, and otherwise requests a save.
   bool ensure_part_saved(GatewayId gateway_id, uint32_t socket_index, const Part& part);
   void set_options(const OptionsPeriod& period);
+  /// Fails the scan, which is still stored with its live positions.
+  void set_lost_options(JobId job_id);
   void set_previous_scan(const DescribedScan& previous);
   void set_provisional(bool is_provisional);
   void set_gateway_failure() { status_.follows_gateway_failure = true; }

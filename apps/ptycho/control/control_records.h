@@ -87,6 +87,14 @@ struct SpoolReport {
 /// The identity of a gateway's spool of detector messages.
 using GatewayId = uint64_t;
 
+/// The job whose gateway wrote a spool. Another job may forward it.
+struct SpoolOrigin {
+  JobId job_id;
+  uint64_t options_digest = 0;  ///< As in PipelineOptions, or 0 for the spool of an earlier release.
+
+  friend bool operator==(const SpoolOrigin&, const SpoolOrigin&) = default;
+};
+
 struct GatewayReport {
   uint64_t revision = 0;  ///< Changes with each report.
   JobId job_id;
@@ -97,6 +105,7 @@ struct GatewayReport {
   double start_time = 0;  ///< Of its process.
   std::string heartbeat_host;
   uint16_t heartbeat_port = 0;
+  SpoolOrigin spool_origin;
 
   bool is_capturing = false;  ///< It may have or receive messages that this report omits.
   bool is_connected = false;
@@ -207,6 +216,7 @@ struct OptionsPeriod {
   JobId job_id;
   double start_time = 0;  ///< Of the job's first gateway, or 0 until one has reported.
   PositionOrigin position_origin = PositionOrigin::kFile;
+  uint64_t options_digest = 0;  ///< As in PipelineOptions.
 
   friend bool operator==(const OptionsPeriod&, const OptionsPeriod&) = default;
 };

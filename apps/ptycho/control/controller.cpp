@@ -17,7 +17,7 @@ constexpr size_t kMaximumSealedSeriesCount = 4;
 
 Controller::Controller(ControllerOptions options, ControllerRecord record)
     : options_(std::move(options)), record_(record), saved_record_(std::move(record)) {
-  update_options_periods(options_.position_origin, {}, record_);
+  update_options_periods(options_, {}, record_);
 }
 
 std::vector<Operation> Controller::handle_reports(const GatewayReports& reports, bool is_stopping,
@@ -27,7 +27,7 @@ std::vector<Operation> Controller::handle_reports(const GatewayReports& reports,
   last_report_time_ = now;
   observed_time_ += elapsed_seconds;
   record_.is_stopping = is_stopping;
-  update_options_periods(options_.position_origin, reports, record_);
+  update_options_periods(options_, reports, record_);
   acquisition_router_.measure_clocks(reports, now);
   update_gateway_table(gateways_, reports, saved_record_, elapsed_seconds);
   is_pairing_due_ = true;
@@ -166,6 +166,9 @@ std::optional<Route> Controller::select_route(const ReportedPart& reported) {
     return Route{.is_released = true};
   const std::string name = make_scan_name(options_.pipeline_name, part.series,
                                           generations.empty() ? 1 : generations.rbegin()->first + 1);
+  // Only the controller of a later job has the options of the series that its gateways capture.
+  if (gateways_.at(reported.gateway_id).report.job_id > record_.job_id && !record_.is_stopping)
+    return std::nullopt;
   // A step of a deleted scan of this name may still be running.
   if (scans_.size() >= kMaximumActiveScanCount || !can_start(Step::kCreateStream, name)) return std::nullopt;
   acquisition_router_.handle_deleted_scan(name);
@@ -176,8 +179,15 @@ std::optional<Route> Controller::select_route(const ReportedPart& reported) {
 void Controller::attach_part(Entry& entry, const ReportedPart& reported) {
   const Part& part = *reported.part;
   entry.parts.push_back(reported);
-  if (entry.scan.get_status().sources.empty() && !entry.scan.is_sealing())
-    entry.scan.set_options(select_options_period(record_.options_periods, part.start_time));
+  if (entry.scan.get_status().sources.empty() && !entry.scan.is_sealing()) {
+    const SpoolOrigin& origin = gateways_.at(reported.gateway_id).report.spool_origin;
+    if (const OptionsPeriod* period =
+            select_options_period(record_.options_periods, origin, part.start_time)) {
+      entry.scan.set_options(*period);
+    } else {
+      entry.scan.set_lost_options(origin.job_id);
+    }
+  }
   entry.scan.merge_part(reported.gateway_id, reported.socket_index, part, observed_time_);
   if (part.has_start && record_.first_scan_name.empty())
     record_.first_scan_name = entry.scan.get_status().name;

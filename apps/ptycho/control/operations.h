@@ -16,6 +16,7 @@ struct ControllerOptions {
   uint32_t concurrent_scan_count = 1;
   bool stops_after_first_scan = false;
   bool has_pandabox = false;  ///< As the position source.
+  uint64_t options_digest = 0;
 };
 
 enum class Step {

@@ -4,12 +4,14 @@
 
 namespace lockstep::ptycho {
 
-void update_options_periods(PositionOrigin position_origin, const GatewayReports& reports,
+void update_options_periods(const ControllerOptions& options, const GatewayReports& reports,
                             ControllerRecord& record) {
   constexpr size_t kMaximumPeriodCount = 32;
   std::vector<OptionsPeriod>& periods = record.options_periods;
   if (periods.empty() || periods.back().job_id != record.job_id)
-    periods.push_back({.job_id = record.job_id, .position_origin = position_origin});
+    periods.push_back({.job_id = record.job_id,
+                       .position_origin = options.position_origin,
+                       .options_digest = options.options_digest});
   if (periods.size() > kMaximumPeriodCount) periods.erase(periods.begin());
   for (const auto& [id, report] : reports) {
     if (report.job_id == record.job_id && periods.back().start_time == 0)
@@ -17,10 +19,18 @@ void update_options_periods(PositionOrigin position_origin, const GatewayReports
   }
 }
 
-const OptionsPeriod& select_options_period(std::span<const OptionsPeriod> periods, double series_start_time) {
+const OptionsPeriod* select_options_period(std::span<const OptionsPeriod> periods, const SpoolOrigin& origin,
+                                           double series_start_time) {
+  const bool is_job_known = std::ranges::count(periods, origin.job_id, &OptionsPeriod::job_id) > 0;
+  if (!is_job_known && origin.options_digest != 0) {
+    const auto period = std::ranges::find(periods.rbegin(), periods.rend(), origin.options_digest,
+                                          &OptionsPeriod::options_digest);
+    return period == periods.rend() ? nullptr : &*period;
+  }
+  // A replaced job's gateway captures until the handover.
   while (periods.size() > 1 && series_start_time < periods.back().start_time - kClockToleranceSeconds)
     periods = periods.first(periods.size() - 1);
-  return periods.back();
+  return is_job_known || origin.job_id <= periods.back().job_id ? &periods.back() : nullptr;
 }
 
 }  // namespace lockstep::ptycho

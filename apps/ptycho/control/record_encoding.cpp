@@ -14,8 +14,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Part, id, end_sequence_number, h
                                                 end, is_start_stored, is_stored, has_lost_records)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SpoolReport, spool_id, end_sequence_number,
                                                 indexed_until_time, parts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SpoolOrigin, job_id.value, options_digest)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
-    GatewayReport, revision, job_id.value, socket_index, is_standby, worker_id, pid, start_time,
+    GatewayReport, revision, spool_origin, job_id.value, socket_index, is_standby, worker_id, pid, start_time,
     heartbeat_host, heartbeat_port, is_capturing, is_connected, is_position_source_connected, is_leaving,
     follows_failure, has_stopped, answered_query_number, frames, positions, message_count,
     malformed_message_count, malformed_message_error, forwarding_error, position_error, spool_bytes,
@@ -29,7 +30,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SeriesSummary, scan_name, number
                                                 stream_names, sample_count, has_warning, lacks_positions)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PairingHistory, source_timing, recent_series, unpaired_series,
                                                 last_paired_time, restart_time)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OptionsPeriod, job_id.value, start_time, position_origin)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OptionsPeriod, job_id.value, start_time, position_origin,
+                                                options_digest)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ArrivalOrder, start_time, sequence_numbers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DescribedScan, name, order)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ControllerRecord, job_id.value, socket_count,
@@ -51,7 +53,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     seal_time, distinct_frame_count, error, warnings, is_provisional, is_paired, has_positions,
     position_stream_names, claimed_sample_count, withdrawn_stream_names, lacks_acquisition, pairing_warning,
     position_file_time, is_queued, follows_gateway_failure, is_retryable, retry_count, selected_result_file,
-    result, is_finished, previous_scan_order, has_outdated_geometry)
+    result, is_finished, previous_scan_order, has_outdated_geometry, has_lost_options)
 
 template <typename Record>
 std::string encode_control_record(const Record& record) {

@@ -54,8 +54,9 @@ struct ScanStatus {
   bool has_all_frames = false;  ///< One stored part has every announced frame.
   JobId options_job_id;         ///< The pipeline's job when the series began, or 0 if that is unknown.
   PositionOrigin position_origin = PositionOrigin::kFile;  ///< In the options of that job.
-  std::string previous_scan_name;                          ///< Whose geometry replaces a lost start message.
-  ArrivalOrder previous_scan_order;                        ///< Of that scan.
+  bool has_lost_options = false;       ///< The cluster knows neither that job nor one with equal options.
+  std::string previous_scan_name;      ///< Whose geometry replaces a lost start message.
+  ArrivalOrder previous_scan_order;    ///< Of that scan.
   bool has_outdated_geometry = false;  ///< `previous_scan_name` has changed since the seal of this version.
 
   uint32_t version = 1;  ///< Rises when input arrives after the seal.

@@ -40,7 +40,8 @@ ControllerOptions make_controller_options(const PipelineOptions& options) {
           .idle_timeout_seconds = to_seconds(options.gateway.idle_timeout),
           .concurrent_scan_count = options.concurrent_scan_count,
           .stops_after_first_scan = options.stops_after_first_scan,
-          .has_pandabox = options.positions.starts_with("pandabox://")};
+          .has_pandabox = options.positions.starts_with("pandabox://"),
+          .options_digest = options.options_digest};
 }
 
 Progress make_progress(const PipelineState& state) {

@@ -20,6 +20,17 @@ std::string get_worker_variable(const char* name) {
   return value;
 }
 
+std::string make_directory_name(const SpoolOrigin& origin) {
+  return fmt::format("job-{}-{:x}", origin.job_id, origin.options_digest);
+}
+
+/// The directories of earlier releases have no digest.
+SpoolOrigin parse_directory_name(const std::string& name) {
+  char* end = nullptr;
+  const JobId job_id{std::strtoull(&name[name.find('-') + 1], &end, 10)};
+  return {job_id, *end == '-' ? std::strtoull(end + 1, nullptr, 16) : 0};
+}
+
 class GatewayService {
  public:
   GatewayService(Task& task, PipelineOptions options)
@@ -31,8 +42,9 @@ class GatewayService {
                   .worker_id = static_cast<uint32_t>(std::stoul(get_worker_variable("LOCKSTEP_WORKER_ID"))),
                   .pid = static_cast<uint32_t>(::getpid()),
                   .start_time = get_unix_time(),
-                  .heartbeat_host = get_worker_variable("LOCKSTEP_WORKER_HOST")},
-        own_directory_(task.state_directory() / fmt::format("job-{}", task.job_id())) {}
+                  .heartbeat_host = get_worker_variable("LOCKSTEP_WORKER_HOST"),
+                  .spool_origin = {task.job_id(), options_.options_digest}},
+        own_directory_(task.state_directory() / make_directory_name(identity_.spool_origin)) {}
 
   Status run_until_finished() {
     LOCKSTEP_ASSIGN_OR_RETURN(instances_[own_directory_],
@@ -69,8 +81,8 @@ class GatewayService {
     identity.is_leaving = true;
     std::error_code error;
     for (const fs::directory_entry& entry : fs::directory_iterator(task_.state_directory(), error)) {
-      const std::string name = entry.path().filename();
-      const JobId job_id{std::strtoull(name.substr(name.find('-') + 1).c_str(), nullptr, 10)};
+      identity.spool_origin = parse_directory_name(entry.path().filename());
+      const JobId job_id = identity.spool_origin.job_id;
       if (job_id == JobId() || job_id >= task_.job_id() || instances_.contains(entry.path())) continue;
       auto instance = GatewayInstance::open(options_, identity, entry.path());
       if (instance.ok()) instances_[entry.path()] = std::move(*instance);

@@ -113,6 +113,7 @@ Result<Job> make_pipeline_job(PipelineOptions options, std::map<std::string, std
           .queue_timeout = kPipelineQueueTimeout};
   Stage stage{.kind = StageKind::kService, .program = {.files = std::move(further_files)}};
   LOCKSTEP_RETURN_IF_ERROR(attach_files(stage.program, options));
+  options.options_digest = compute_options_digest(options, stage.program.files);
   stage.max_infrastructure_failures = kStandingPipelineFailureLimit;
   if (!options.stops_after_first_scan) stage.max_user_failures = kStandingPipelineFailureLimit;
   for (options.socket_index = 0; options.socket_index < options.get_socket_count(); ++options.socket_index) {

@@ -17,7 +17,7 @@ void visit_fields(Options& options, const Visitor& visitor) {
           reconstruction.mask_path, reconstruction.solver_program, reconstruction.settings);
   auto& code = reconstruction.user_code;
   visitor(code.solver.file_path, code.solver.name, code.filter.file_path, code.filter.name, code.interpreter,
-          code.module_directories);
+          code.module_directories, options.options_digest);
 }
 
 template <typename Value>
@@ -63,6 +63,18 @@ std::string replace_placeholder(std::string text, std::string_view placeholder, 
   for (size_t offset = 0; (offset = text.find(placeholder)) != std::string::npos;)
     text.replace(offset, placeholder.size(), std::to_string(number));
   return text;
+}
+
+uint64_t compute_options_digest(const PipelineOptions& options,
+                                const std::map<std::string, std::string>& files) {
+  // encode_pipeline_options includes the padding of structures.
+  std::string encoded;
+  FieldWriter writer(encoded);
+  write_field(writer, options.reconstruction.settings);
+  for (const auto& [name, content] : files) {
+    if (name != options.reconstruction.solver_program) writer.write_values(std::hash<std::string>()(content));
+  }
+  return std::hash<std::string>()(encoded);
 }
 
 std::string encode_pipeline_options(const PipelineOptions& options) {

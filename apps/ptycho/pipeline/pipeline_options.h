@@ -42,6 +42,7 @@ struct PipelineOptions {
   bool stops_after_first_scan = false;
   std::filesystem::path output_directory;  ///< On the workers. If it is empty, no file is written.
   std::optional<Duration> retention;       ///< If it is empty, no scan is ever deleted.
+  uint64_t options_digest = 0;  ///< Equal for jobs with the same settings and files. The submission sets it.
 
   uint32_t get_socket_count() const { return static_cast<uint32_t>(detector_addresses.size()); }
   bool subscribes() const { return gateway.socket_type == DetectorSocketType::kPublish; }
@@ -49,6 +50,10 @@ struct PipelineOptions {
     return positions.find(kSeriesPlaceholder) != std::string::npos;
   }
 };
+
+/// Returns the value of PipelineOptions::options_digest. `files` are those that the job uploads, by name.
+uint64_t compute_options_digest(const PipelineOptions& options,
+                                const std::map<std::string, std::string>& files);
 
 /// Returns the value for Stage::parameters. Only the same executable can decode it.
 std::string encode_pipeline_options(const PipelineOptions& options);

@@ -143,7 +143,9 @@ Status ScanOperations::create_stream(const ScanStatus& status) {
     const auto options = options_history_.load_options(status);
     return client_.create_stream(
         scan.get_name(),
-        make_scan_stream_options(options.ok() ? (*options)->reconstruction.settings : Settings(), labels_));
+        make_scan_stream_options(
+            options.ok() && !status.has_lost_options ? (*options)->reconstruction.settings : Settings(),
+            labels_));
   }
   LOCKSTEP_RETURN_IF_ERROR(client_.create_stream(scan.get_name(), {.required_labels = labels_}));
   return ignore_sealed_stream(
