@@ -53,6 +53,13 @@ std::vector<Message> select_messages(const BeamlineModel& model, size_t gateway_
       is_selected = gateway_index ==
                     (std::ranges::any_of(model.gateways[0].faults, disconnects_primary) ? 1 : index % 2);
     }
+    if (model.pushes_positions && content == SpoolContent::kPositions) {
+      const auto is_active = [&](const ModelFault& fault) {
+        return fault.start_time <= time && time < fault.end_time;
+      };
+      is_selected =
+          gateway_index == (std::ranges::any_of(model.gateways[0].faults, is_active) ? index % 2 : 0);
+    }
     if (is_selected) selected.push_back(messages[index]);
   }
   return selected;

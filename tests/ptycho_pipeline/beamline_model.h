@@ -47,6 +47,7 @@ struct BeamlineModel {
   std::vector<ModelGateway> gateways{1};
   /// The second gateway reads the PUSH socket while the first is silent. Otherwise both subscribe to PUB.
   bool has_standby = false;
+  bool pushes_positions = false;  ///< While the first gateway is silent, both get alternate messages.
 };
 
 /// Returns a character for each scan: '+' for all its own positions, '!' for those with a warning about a

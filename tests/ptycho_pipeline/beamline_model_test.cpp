@@ -167,6 +167,20 @@ TEST(BeamlineModelTest, LatePositionsGiveANewVersion) {
   }
 }
 
+TEST(BeamlineModelTest, UsesThePushedPositionsOfAGatewayThatWasCutOffForManyScans) {
+  // The controller defers the provisional scans beyond 300.
+  for (const auto& [scan_count, batch_size] : {std::pair(10, 4), {60, 4}, {320, 6}}) {
+    for (const bool has_standby : {false, true}) {
+      BeamlineModel model = make_regular_model(scan_count, 2, 3);
+      model.batch_size = batch_size;
+      model.sends_series_id = model.pushes_positions = true;
+      model.has_standby = has_standby;
+      model.gateways = {{{{kPartition, 15.5, 3.0 * scan_count + 0.5}}}, {}};
+      EXPECT_EQ(run_beamline_model(model), std::string(scan_count, '+')) << batch_size << ' ' << has_standby;
+    }
+  }
+}
+
 TEST(BeamlineModelTest, ScanKeepsItsPositionsThroughAPauseBeyondTheIdleTimeout) {
   for (const bool sends_series_id : {false, true}) {
     BeamlineModel model = make_regular_model(1, 8, 0);

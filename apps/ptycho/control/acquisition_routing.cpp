@@ -34,6 +34,27 @@ bool has_idle_timeout_passed(const PairingEvidence& evidence, const Series& seri
          evidence.observed_until_time >= series.get_frames().last_time + evidence.idle_timeout_seconds;
 }
 
+/// Returns whether an unreachable gateway may have the positions of a series that ended at `end_time`.
+bool may_hold_positions(const PairingEvidence& evidence, double end_time) {
+  return std::ranges::any_of(evidence.coverage_by_gateway, [&](const auto& entry) {
+    return entry.second.unreachable_time < end_time + evidence.idle_timeout_seconds;
+  });
+}
+
+/// Keeps in the scan's status what its pairing needs after the series is retired.
+void retain_evidence(const ArrivalMatching& matching, ActiveScan& scan) {
+  const ScanStatus& status = scan.get_status();
+  const Series* series = matching.find_series(status.name);
+  if (series == nullptr || !status.is_paired) return;
+  const PairingEvidence& evidence = matching.get_evidence();
+  const bool is_unreported =
+      status.has_pending_positions && evidence.observed_until_time < series->interval.get_decision_time();
+  scan.set_pending_positions(series->summary.is_incomplete() &&
+                             (is_unreported || may_hold_positions(evidence, series->get_frames().last_time)));
+  if (status.has_pending_positions) scan.set_acquisitions(list_candidate_acquisitions(matching, *series));
+  if (!status.has_pending_positions && !status.is_provisional) scan.set_acquisitions({});
+}
+
 }  // namespace
 
 void AcquisitionRouter::measure_clocks(const GatewayReports& reports, double now) {
@@ -134,6 +155,26 @@ void AcquisitionRouter::record_series(const ScanStatus& status, bool is_new_deci
     history.recent_series.push_back(summarize_series(status));
 }
 
+void AcquisitionRouter::restore_series(const ScanStatus& status, const PairingEvidence& evidence) {
+  std::vector<SeriesSummary>& recent_series = record_.pairing_history.recent_series;
+  if (status.is_paired) {
+    if (!status.has_pending_positions ||
+        may_hold_positions(evidence, status.end_time + kClockToleranceSeconds) ||
+        evidence.observed_until_time < status.start_time - kClockToleranceSeconds)
+      return;
+    if (std::ranges::count(recent_series, status.name, &SeriesSummary::scan_name) == 0)
+      recent_series.push_back(summarize_series(status));
+  }
+  std::vector<Acquisition>& acquisitions = record_.acquisitions;
+  for (const Acquisition& retained : status.acquisitions) {
+    if (std::ranges::count(acquisitions, retained.stream_name, &Acquisition::stream_name) > 0) continue;
+    const auto is_later = [&](const Acquisition& other) {
+      return other.gateway_id == retained.gateway_id && other.part.id > retained.part.id;
+    };
+    acquisitions.insert(std::ranges::find_if(acquisitions, is_later), retained);
+  }
+}
+
 void AcquisitionRouter::handle_deleted_scan(const std::string& scan_name) {
   for (SeriesSummary& series : record_.pairing_history.recent_series) {
     if (series.scan_name != scan_name) continue;
@@ -183,6 +224,7 @@ std::optional<Pairing> AcquisitionRouter::claim_acquisitions(const ArrivalMatchi
 std::vector<std::string> AcquisitionRouter::find_changed_pairings(const ArrivalMatching& matching) {
   const PairingEvidence& evidence = matching.get_evidence();
   provisional_scan_names_.clear();
+  uploading_scan_names_.clear();
   for (const auto& orphan : matching.get_orphans())
     record_.is_pairing |= orphan.has_ended && !orphan.is_certain;
   std::vector<std::string> changed_names;
@@ -194,7 +236,8 @@ std::vector<std::string> AcquisitionRouter::find_changed_pairings(const ArrivalM
     const std::optional<Pairing> pairing =
         pair_positions(matching, series, has_idle_timeout_passed(evidence, series));
     record_.is_pairing |= !pairing;
-    const bool has_new_candidate = pairing && decision.stream_names.empty() && !pairing->is_absent;
+    const bool has_new_candidate =
+        pairing && decision.stream_names.empty() && !pairing->is_absent && !pairing->is_short;
     if (pairing && (has_new_candidate || pairing->error.empty() || pairing->withdraws_claim)) {
       const bool has_changed = has_new_candidate || pairing->withdraws_claim ||
                                (!decision.has_warning && !pairing->warning.empty()) ||
@@ -202,15 +245,12 @@ std::vector<std::string> AcquisitionRouter::find_changed_pairings(const ArrivalM
       const bool is_uploading =
           (has_changed || decision.lacks_positions) && !ensure_parts_stored(matching, series, *pairing);
       if (has_changed && !is_uploading) changed_names.push_back(decision.scan_name);
-      if (has_changed || is_uploading) provisional_scan_names_.insert(decision.scan_name);
+      if (has_changed || is_uploading) uploading_scan_names_.insert(decision.scan_name);
     }
-    const auto may_hold_positions = [&](const auto& entry) {
-      return entry.second.unreachable_time < series.get_frames().last_time + evidence.idle_timeout_seconds;
-    };
-    if (decision.lacks_positions &&
-        (!pairing || std::ranges::any_of(evidence.coverage_by_gateway, may_hold_positions)))
+    if (decision.lacks_positions && (!pairing || may_hold_positions(evidence, series.get_frames().last_time)))
       provisional_scan_names_.insert(decision.scan_name);
   }
+  provisional_scan_names_.insert(uploading_scan_names_.begin(), uploading_scan_names_.end());
   return changed_names;
 }
 
@@ -219,6 +259,8 @@ std::vector<std::string> AcquisitionRouter::pair_scans(
     const std::function<bool(const ScanStatus&)>& is_selected) {
   for (const ActiveScan* scan : scans) record_series(scan->get_status(), false);
   PairingEvidence evidence = collect_evidence(scans);
+  for (const ActiveScan* scan : scans) restore_series(scan->get_status(), evidence);
+  evidence = collect_evidence(scans);
   auto matching = std::make_unique<ArrivalMatching>(evidence);
   record_.is_pairing = false;
   for (ActiveScan* scan : scans) {
@@ -237,7 +279,11 @@ std::vector<std::string> AcquisitionRouter::pair_scans(
     if (gateway.report.socket_index == 0 && gateway.report.may_hold_messages())
       reading_gateway_ids.insert(id);
   }
-  if (changed_names.empty()) retire_oldest_series(*matching, reading_gateway_ids, record_);
+  for (ActiveScan* scan : scans) retain_evidence(*matching, *scan);
+  while (retire_oldest_series(*matching, reading_gateway_ids, uploading_scan_names_, record_)) {
+    evidence = collect_evidence(scans);
+    matching = std::make_unique<ArrivalMatching>(evidence);
+  }
   for (ActiveScan* scan : scans) {
     if (std::erase(changed_names, scan->get_status().name) > 0 && scan->get_status().is_finished)
       scan->begin_next_version(observed_time);

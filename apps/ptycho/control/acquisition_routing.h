@@ -23,8 +23,8 @@ class AcquisitionRouter {
   std::vector<std::string> pair_scans(std::span<ActiveScan* const> scans, double observed_time,
                                       const std::function<bool(const ScanStatus&)>& is_selected);
   /// Returns whether, at the last pairing, a gateway could have positions that the scan lacks.
-  bool may_get_positions(const std::string& scan_name) const {
-    return provisional_scan_names_.contains(scan_name);
+  bool may_get_positions(const ScanStatus& scan) const {
+    return scan.has_pending_positions || provisional_scan_names_.contains(scan.name);
   }
   void handle_deleted_scan(const std::string& scan_name);
 
@@ -33,6 +33,8 @@ class AcquisitionRouter {
   double get_observed_until_time() const;
   PairingEvidence collect_evidence(std::span<ActiveScan* const> scans) const;
   void record_series(const ScanStatus& status, bool is_new_decision);
+  /// Returns a retired series and its acquisitions to the record once its late messages have arrived.
+  void restore_series(const ScanStatus& status, const PairingEvidence& evidence);
   /// Ends the parts that `pairing` needs, and returns whether the reachable gateways have stored them.
   bool ensure_parts_stored(const ArrivalMatching& matching, const ArrivalMatching::Series& series,
                            const Pairing& pairing);
@@ -48,6 +50,7 @@ class AcquisitionRouter {
   /// arrival.
   std::map<GatewayId, double> clock_offsets_;
   std::set<std::string> provisional_scan_names_;
+  std::set<std::string> uploading_scan_names_;  ///< Their pairing waits for a reachable gateway.
 };
 
 }  // namespace lockstep::ptycho

@@ -96,6 +96,15 @@ void ActiveScan::set_provisional(bool is_provisional) {
   needs_save_ |= std::exchange(status_.is_provisional, is_provisional) != is_provisional;
 }
 
+void ActiveScan::set_pending_positions(bool has_pending_positions) {
+  needs_save_ |= std::exchange(status_.has_pending_positions, has_pending_positions) != has_pending_positions;
+}
+
+void ActiveScan::set_acquisitions(std::vector<Acquisition> acquisitions) {
+  needs_save_ |= acquisitions != status_.acquisitions;
+  status_.acquisitions = std::move(acquisitions);
+}
+
 void ActiveScan::withdraw_claim() {
   if (status_.position_stream_names.empty()) return;
   status_.withdrawn_stream_names = std::exchange(status_.position_stream_names, {});
@@ -107,7 +116,7 @@ void ActiveScan::apply_pairing(const Pairing& pairing, bool is_selected) {
   status_.is_paired = true;
   if (pairing.withdraws_claim) withdraw_claim();
   const bool is_withdrawn = !status_.withdrawn_stream_names.empty();
-  status_.lacks_acquisition = pairing.is_absent && !is_withdrawn;
+  status_.lacks_acquisition = (pairing.is_absent || pairing.is_short) && !is_withdrawn;
   if (pairing.error.empty() && !is_withdrawn) {
     for (const std::string& name : pairing.stream_names) {
       if (std::ranges::count(status_.position_stream_names, name) == 0)

@@ -47,6 +47,8 @@ class ActiveScan {
   void set_previous_scan(const DescribedScan& previous);
   void set_provisional(bool is_provisional);
   void set_gateway_failure() { status_.follows_gateway_failure = true; }
+  void set_pending_positions(bool has_pending_positions);
+  void set_acquisitions(std::vector<Acquisition> acquisitions);
   void apply_pairing(const Pairing& pairing, bool is_selected);
   /// Requires a finished scan.
   void begin_next_version(double observed_time);

@@ -192,6 +192,9 @@ struct SeriesSummary {
   bool has_warning = false;
   bool lacks_positions = false;  ///< Further samples would improve its result.
 
+  /// A failed series counts too, because it may be the rival of another for a late acquisition.
+  bool is_incomplete() const { return lacks_positions || stream_names.empty(); }
+
   friend bool operator==(const SeriesSummary&, const SeriesSummary&) = default;
 };
 

@@ -322,7 +322,7 @@ bool Controller::advance_scan(Entry& entry, ScanContext context) {
          !(may_get_part || awaits_earlier_start(status) || std::ranges::any_of(gateways_, has_backlog))))
       scan.begin_next_version(observed_time_);
     context.completeness = Completeness::kIncomplete;
-  } else if (acquisition_router_.may_get_positions(status.name)) {
+  } else if (acquisition_router_.may_get_positions(status)) {
     scan.set_provisional(true);
   } else if (scan.is_sealing() && (context.completeness == Completeness::kComplete ||
                                    (status.result.is_delivered && status.result.frame_counts.missing == 0))) {
@@ -340,7 +340,11 @@ bool Controller::advance_scan(Entry& entry, ScanContext context) {
       !entry.parts.empty() || may_get_part)
     return true;
   if (!status.is_provisional && !status.is_retryable) return false;
-  if (scans_.size() < kMaximumActiveScanCount / 2) return true;
+  // The oldest scans stay, because a gateway that returns delivers its backlog in order.
+  const std::vector<std::string>& names = record_.active_scan_names;
+  if (std::ranges::find(names, status.name) <
+      names.begin() + std::min<ptrdiff_t>(std::ssize(names), kMaximumActiveScanCount / 2))
+    return true;
   if (record_.deferred_scan_names.size() < kMaximumActiveScanCount)
     record_.deferred_scan_names.push_back(status.name);
   return false;

@@ -21,6 +21,14 @@ bool has_claimed(const Series& series, const Acquisition& acquisition) {
   return std::ranges::count(series.summary.stream_names, acquisition.stream_name) > 0;
 }
 
+bool has_other_claimant(const ArrivalMatching& matching, const Series& series, const Chain& chain) {
+  return std::ranges::any_of(matching.get_series(), [&](const Series& other) {
+    return &other != &series && std::ranges::any_of(chain.parts, [&](const Acquisition* part) {
+      return has_claimed(other, *part);
+    });
+  });
+}
+
 /// The acquisitions of one series, at most one of each gateway.
 struct Selection {
   std::vector<const Chain*> chains;
@@ -56,22 +64,20 @@ class SeriesPairer {
       return std::nullopt;
     const uint64_t frame_count = std::max(series_.summary.announced_frame_count, frames_.end_index);
     if (samples.end_index > frame_count ||
-        (is_short && std::ranges::any_of(selection->chains, &Chain::has_end_message)))
-      return make_failure(fmt::format("the series has {} frames, but its acquisition has {} positions",
-                                      frame_count, samples.end_index));
+        (is_short && std::ranges::any_of(selection->chains, &Chain::has_end_message))) {
+      Pairing failure = make_failure(fmt::format(
+          "the series has {} frames, but its acquisition has {} positions", frame_count, samples.end_index));
+      // Another gateway may have the last message of a PUSH source.
+      failure.is_short = is_short;
+      return failure;
+    }
     if (omits_claim(pairing.stream_names))
       return make_failure("a part of its positions may be those of another scan");
     return pairing;
   }
 
  private:
-  bool is_claimed_by_other(const Chain& chain) const {
-    return std::ranges::any_of(matching_.get_series(), [&](const Series& other) {
-      return &other != &series_ && std::ranges::any_of(chain.parts, [&](const Acquisition* part) {
-        return has_claimed(other, *part);
-      });
-    });
-  }
+  bool is_claimed_by_other(const Chain& chain) const { return has_other_claimant(matching_, series_, chain); }
 
   /// Returns whether an earlier version has claimed by its arrival time a stream that is not in
   /// `stream_names`.
@@ -398,14 +404,29 @@ SourceTiming infer_source_timing(const ArrivalMatching& matching, const Series& 
   return timing == SourceTiming::kUnknown && has_no_positions ? SourceTiming::kMayBeLate : timing;
 }
 
-void retire_oldest_series(const ArrivalMatching& matching, const std::set<GatewayId>& reading_gateway_ids,
-                          ControllerRecord& record) {
+std::vector<Acquisition> list_candidate_acquisitions(const ArrivalMatching& matching, const Series& series) {
+  std::vector<Acquisition> acquisitions;
+  for (const MatchedChain& chain : matching.get_chains()) {
+    const bool may_belong =
+        chain.names_series()       ? chain.get_last_part().series.number == series.summary.number
+        : chain.partner != nullptr ? chain.partner == &series
+                                   : series.interval.contains(chain.get_gateway_id(), chain.samples);
+    for (const Acquisition* part : chain.parts) {
+      if (has_claimed(series, *part) || (may_belong && !has_other_claimant(matching, series, chain)))
+        acquisitions.push_back(*part);
+    }
+  }
+  return acquisitions;
+}
+
+bool retire_oldest_series(const ArrivalMatching& matching, const std::set<GatewayId>& reading_gateway_ids,
+                          const std::set<std::string>& uploading_names, ControllerRecord& record) {
   constexpr size_t kSuccessorCount = 2;
   PairingHistory& history = record.pairing_history;
   const std::vector<Series>& all_series = matching.get_series();
   const auto is_paired = [](const Series& series) { return series.summary.is_paired; };
   const auto oldest = std::ranges::find_if(all_series, is_paired);
-  if (static_cast<size_t>(all_series.end() - oldest) <= kSuccessorCount) return;
+  if (static_cast<size_t>(all_series.end() - oldest) <= kSuccessorCount) return false;
   const Extent& frames = oldest->get_frames();
   const double observed_until_time = matching.get_evidence().observed_until_time;
   const bool is_old = observed_until_time > frames.last_time + kSuspicionSeconds;
@@ -413,12 +434,20 @@ void retire_oldest_series(const ArrivalMatching& matching, const std::set<Gatewa
     return matching.get_coverage(id).unreachable_time < HUGE_VAL ||
            (!is_old && !oldest->partners.empty() && !oldest->partners.contains(id));
   };
-  const bool may_change = std::ranges::any_of(reading_gateway_ids, may_deliver_copy) ||
+  const bool may_change = !uploading_names.empty() ||
+                          std::ranges::any_of(reading_gateway_ids, may_deliver_copy) ||
                           (oldest->summary.lacks_positions && !is_old) ||
                           (oldest->summary.has_warning && !matching.get_orphans().empty()) ||
                           observed_until_time < oldest[kSuccessorCount].interval.get_decision_time() ||
                           !std::all_of(all_series.begin(), oldest + kSuccessorCount + 1, is_paired);
-  if (may_change && history.recent_series.size() <= kMaximumRecentSeriesCount) return;
+  if (may_change && history.recent_series.size() <= kMaximumRecentSeriesCount) return false;
+  // A gateway that has returned is delivering its backlog.
+  const auto is_uploading = [&](const Series& series) {
+    return uploading_names.contains(series.summary.scan_name);
+  };
+  if (observed_until_time < oldest->interval.get_decision_time() ||
+      std::any_of(oldest, oldest + kSuccessorCount + 1, is_uploading))
+    return false;
 
   // A gateway that was cut off may still report its copy of the acquisition.
   history.last_paired_time = std::max(
@@ -430,9 +459,22 @@ void retire_oldest_series(const ArrivalMatching& matching, const std::set<Gatewa
   for (const auto& [id, chain] : oldest->partners) {
     for (const Acquisition* part : chain->parts) stream_names.insert(part->stream_name);
   }
+  // The status of a scan that waits for a gateway has these, and they would displace that gateway's backlog.
+  const auto is_unreachable = [&](GatewayId id) {
+    return matching.get_coverage(id).unreachable_time < HUGE_VAL;
+  };
+  if (oldest->summary.is_incomplete() && std::ranges::any_of(reading_gateway_ids, is_unreachable)) {
+    for (const Acquisition& entry : list_candidate_acquisitions(matching, *oldest)) {
+      const double end_time =
+          entry.part.data.last_time + matching.get_coverage(entry.gateway_id).clock_lag_seconds;
+      if (entry.part.has_series || end_time <= history.last_paired_time)
+        stream_names.insert(entry.stream_name);
+    }
+  }
   std::erase(history.recent_series, oldest->summary);
   std::erase_if(record.acquisitions,
                 [&](const Acquisition& entry) { return stream_names.contains(entry.stream_name); });
+  return true;
 }
 
 void restart_pairing(ControllerRecord& record) {

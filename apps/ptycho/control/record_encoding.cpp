@@ -53,7 +53,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     seal_time, distinct_frame_count, error, warnings, is_provisional, is_paired, has_positions,
     position_stream_names, claimed_sample_count, withdrawn_stream_names, lacks_acquisition, pairing_warning,
     position_file_time, is_queued, follows_gateway_failure, is_retryable, retry_count, selected_result_file,
-    result, is_finished, previous_scan_order, has_outdated_geometry, has_lost_options)
+    result, is_finished, previous_scan_order, has_outdated_geometry, has_lost_options, has_pending_positions,
+    acquisitions)
 
 template <typename Record>
 std::string encode_control_record(const Record& record) {

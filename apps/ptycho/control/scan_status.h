@@ -73,8 +73,11 @@ struct ScanStatus {
   uint64_t claimed_sample_count = 0;               ///< Of those streams that were complete at the claim.
   std::vector<std::string>
       withdrawn_stream_names;      ///< Of an earlier version's claim that later messages have put in doubt.
-  bool lacks_acquisition = false;  ///< The pairing failed because none fits.
+  bool lacks_acquisition = false;  ///< The pairing failed because none fits or has enough samples.
   std::string pairing_warning;
+  bool has_pending_positions = false;  ///< It lacks positions that a gateway has yet to report.
+  /// While it is provisional, the acquisitions that may be its own. They outlast the controller's record.
+  std::vector<Acquisition> acquisitions;
   int64_t position_file_time = 0;  ///< Identifies the version of the series' own position file.
   bool is_queued = false;          ///< At the seal, earlier scans still needed the solver.
   bool follows_gateway_failure = false;

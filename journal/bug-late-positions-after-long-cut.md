@@ -1,0 +1,17 @@
+# After a long cut of a gateway, results lacked some pushed positions
+
+**Found by** the beamline tester. A gateway was cut off from the cluster for more than about 32 scans, and shared a `pull+tcp://` position source with the other gateway meanwhile.
+
+**Cause.** The controller's record holds 32 series. `retire_oldest_series` dropped older ones with their acquisitions, even if an unreachable gateway held the rest of their
+positions. Those then concerned no known series, and the scan even stopped being provisional. If late frames gave it a new version, the pairing saw only the late share, and
+refused one that had the end message but not the last samples. For the same reason, a scan that had only the shorter share did not wait for the other.
+
+**Fix.** A provisional scan keeps its candidate acquisitions in its own status, and `has_pending_positions` keeps it provisional. Once the gateway's backlog reaches its time,
+or it gets a new version, the series and those acquisitions return to the record. No series is retired while a returned gateway has yet to deliver its part.
+A scan whose acquisition lacks its last samples is compared with later messages like one without any.
+
+A larger record was no option: it is written with each report, and the matching is quadratic in its size.
+
+**Cost.** About 0.5 KB per acquisition in the status of a provisional scan.
+
+**Test.** `UsesThePushedPositionsOfAGatewayThatWasCutOffForManyScans`, with up to 320 scans.
