@@ -157,6 +157,21 @@ def test_scan_without_a_start_keeps_its_positions(
     assert reconstruct_again({"name": f"{pipeline.name}/1-test"}, *geometry) == expected_image
 
 
+@pytest.mark.parametrize("has_end_message", [False, True])
+def test_scan_without_its_start_and_last_frames_uses_its_positions(
+    start_beamline, publisher, has_end_message
+):
+    detector, pipeline = start_beamline(idle_timeout=3)
+    detector.send_series(1)
+    publisher.send_batches(ALL_BATCHES, series_id=1)
+    detector.send_frames(2, range(90))
+    publisher.send_batches(ALL_BATCHES, series_id=2)
+    if has_end_message:
+        detector.send_end(2)
+    scan = pipeline.wait_for_scans(2)[1]
+    assert (scan["error"], scan["frame_counts"]["used"], scan["frame_counts"]["missing"]) == ("", 90, 10)
+
+
 def test_failed_scan_keeps_its_positions(start_beamline, publisher, reconstruct_again, expected_image):
     detector, pipeline = start_beamline(crop=32)
     detector.send_series(1)

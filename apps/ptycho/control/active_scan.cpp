@@ -86,6 +86,7 @@ void ActiveScan::set_lost_options(JobId job_id) {
 void ActiveScan::set_previous_scan(const DescribedScan& previous) {
   status_.previous_scan_name = previous.name;
   status_.previous_scan_order = previous.order;
+  status_.previous_frame_count = previous.announced_frame_count;
   if (!is_sealed()) return;
   status_.has_outdated_geometry =
       status_.position_origin != PositionOrigin::kNone && !options_->stops_after_first_scan;

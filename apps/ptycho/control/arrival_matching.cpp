@@ -5,11 +5,15 @@ namespace lockstep::ptycho {
 SeriesSummary summarize_series(const ScanStatus& scan) {
   const bool has_all_positions =
       scan.result.is_delivered && !scan.result.frame_counts.rejected_by_reason.contains("no_position");
+  const bool has_start =
+      std::ranges::any_of(scan.sources, [](const auto& entry) { return entry.second.has_start; });
   SeriesSummary summary{
       .scan_name = scan.name,
       .number = scan.series.number,
       .announced_frame_count = scan.announced_frame_count,
       .has_ended = scan.seal_time > 0,
+      .lacks_limits = !has_start && !scan.has_end_message,
+      .assumed_frame_count = has_start ? 0 : scan.previous_frame_count,
       .is_paired = scan.is_paired,
       .stream_names = scan.position_stream_names,
       .sample_count = scan.claimed_sample_count,

@@ -185,7 +185,9 @@ struct SeriesSummary {
   std::map<GatewayId, Extent> frames_by_gateway;  ///< Of the first socket.
   Extent further_frames;                          ///< Of the other sockets.
   bool has_ended = false;
-  bool is_paired = false;  ///< The fields below describe that decision.
+  bool lacks_limits = false;         ///< Neither its start message nor its end message has arrived.
+  uint64_t assumed_frame_count = 0;  ///< Without a start message, what the previous series announced.
+  bool is_paired = false;            ///< The fields below describe that decision.
 
   std::vector<std::string> stream_names;
   uint64_t sample_count = 0;
@@ -236,6 +238,7 @@ struct ArrivalOrder {
 struct DescribedScan {
   std::string name;
   ArrivalOrder order;
+  uint64_t announced_frame_count = 0;
 
   friend bool operator==(const DescribedScan&, const DescribedScan&) = default;
 };

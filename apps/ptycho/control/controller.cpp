@@ -260,18 +260,21 @@ bool Controller::pair_scans() {
 }
 
 void Controller::select_previous_scans() {
+  std::vector<ActiveScan*> undescribed_scans;
+  for (auto& [name, entry] : scans_) {
+    const ScanStatus& status = entry.scan.get_status();
+    if (!status.has_metadata && !status.sources.empty()) undescribed_scans.push_back(&entry.scan);
+  }
   std::vector<DescribedScan> candidates = record_.described_scans;
   for (const auto& [name, entry] : scans_) {
     const ScanStatus& status = entry.scan.get_status();
     if (!status.has_metadata) continue;
-    candidates.push_back({name, get_arrival_order(status)});
-    record_described_scan(status, record_.described_scans);
+    if (!undescribed_scans.empty()) candidates.push_back(make_described_scan(status));
+    if (!entry.parts.empty()) record_described_scan(status, record_.described_scans);
   }
-  for (auto& [name, entry] : scans_) {
-    const ScanStatus& status = entry.scan.get_status();
-    if (status.has_metadata || status.sources.empty()) continue;
-    if (const DescribedScan* previous = find_nearer_previous_scan(status, candidates))
-      entry.scan.set_previous_scan(*previous);
+  for (ActiveScan* scan : undescribed_scans) {
+    if (const DescribedScan* previous = find_nearer_previous_scan(scan->get_status(), candidates))
+      scan->set_previous_scan(*previous);
   }
 }
 

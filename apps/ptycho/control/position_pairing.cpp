@@ -63,7 +63,10 @@ class SeriesPairer {
     if (is_short && !has_timed_out_ && std::ranges::all_of(selection->chains, &Chain::may_continue))
       return std::nullopt;
     const uint64_t frame_count = std::max(series_.summary.announced_frame_count, frames_.end_index);
-    if (samples.end_index > frame_count ||
+    // Without a start message, further samples may be those of lost frames.
+    const bool may_lack_frames =
+        series_.summary.lacks_limits || samples.end_index == series_.summary.assumed_frame_count;
+    if ((samples.end_index > frame_count && !may_lack_frames) ||
         (is_short && std::ranges::any_of(selection->chains, &Chain::has_end_message))) {
       Pairing failure = make_failure(fmt::format(
           "the series has {} frames, but its acquisition has {} positions", frame_count, samples.end_index));

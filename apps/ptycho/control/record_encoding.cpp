@@ -27,13 +27,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UnpairedSeries, end_index, annou
                                                 duration_seconds, is_acquisition, is_isolated)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SeriesSummary, scan_name, number, announced_frame_count,
                                                 frames_by_gateway, further_frames, has_ended, is_paired,
-                                                stream_names, sample_count, has_warning, lacks_positions)
+                                                stream_names, sample_count, has_warning, lacks_positions,
+                                                lacks_limits, assumed_frame_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PairingHistory, source_timing, recent_series, unpaired_series,
                                                 last_paired_time, restart_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OptionsPeriod, job_id.value, start_time, position_origin,
                                                 options_digest)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ArrivalOrder, start_time, sequence_numbers)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DescribedScan, name, order)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DescribedScan, name, order, announced_frame_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ControllerRecord, job_id.value, socket_count,
                                                 active_scan_names, deferred_scan_names, routes, query_number,
                                                 acquisitions, acquisition_count, is_pairing, pairing_history,
@@ -53,8 +54,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     seal_time, distinct_frame_count, error, warnings, is_provisional, is_paired, has_positions,
     position_stream_names, claimed_sample_count, withdrawn_stream_names, lacks_acquisition, pairing_warning,
     position_file_time, is_queued, follows_gateway_failure, is_retryable, retry_count, selected_result_file,
-    result, is_finished, previous_scan_order, has_outdated_geometry, has_lost_options, has_pending_positions,
-    acquisitions)
+    result, is_finished, previous_scan_order, previous_frame_count, has_outdated_geometry, has_lost_options,
+    has_pending_positions, acquisitions)
 
 template <typename Record>
 std::string encode_control_record(const Record& record) {

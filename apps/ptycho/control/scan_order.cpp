@@ -12,6 +12,10 @@ ArrivalOrder get_arrival_order(GatewayId gateway_id, const Part& part) {
   return {part.start_time, {{gateway_id, part.id.first_sequence_number}}};
 }
 
+DescribedScan make_described_scan(const ScanStatus& scan) {
+  return {scan.name, get_arrival_order(scan), scan.announced_frame_count};
+}
+
 bool precedes(const ArrivalOrder& first, const ArrivalOrder& second) {
   for (const auto& [id, sequence_number] : first.sequence_numbers) {
     if (const auto other = second.sequence_numbers.find(id); other != second.sequence_numbers.end())
@@ -24,10 +28,10 @@ void record_described_scan(const ScanStatus& scan, std::vector<DescribedScan>& d
   constexpr size_t kMaximumScanCount = 16;
   const auto entry = std::ranges::find(described_scans, scan.name, &DescribedScan::name);
   if (entry != described_scans.end()) {
-    entry->order = get_arrival_order(scan);
+    *entry = make_described_scan(scan);
     return;
   }
-  described_scans.push_back({scan.name, get_arrival_order(scan)});
+  described_scans.push_back(make_described_scan(scan));
   if (described_scans.size() > kMaximumScanCount)
     described_scans.erase(std::ranges::min_element(described_scans, precedes, &DescribedScan::order));
 }

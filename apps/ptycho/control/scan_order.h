@@ -8,6 +8,8 @@ namespace lockstep::ptycho {
 ArrivalOrder get_arrival_order(const ScanStatus& scan);
 ArrivalOrder get_arrival_order(GatewayId gateway_id, const Part& part);
 
+DescribedScan make_described_scan(const ScanStatus& scan);
+
 /// Compares the sequence numbers of a gateway that has both series, and otherwise the start times.
 bool precedes(const ArrivalOrder& first, const ArrivalOrder& second);
 

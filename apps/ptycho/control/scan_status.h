@@ -57,6 +57,7 @@ struct ScanStatus {
   bool has_lost_options = false;       ///< The cluster knows neither that job nor one with equal options.
   std::string previous_scan_name;      ///< Whose geometry replaces a lost start message.
   ArrivalOrder previous_scan_order;    ///< Of that scan.
+  uint64_t previous_frame_count = 0;   ///< What that scan announced.
   bool has_outdated_geometry = false;  ///< `previous_scan_name` has changed since the seal of this version.
 
   uint32_t version = 1;  ///< Rises when input arrives after the seal.
