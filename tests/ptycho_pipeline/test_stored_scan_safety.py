@@ -136,7 +136,6 @@ def test_corrupt_frames_give_a_warning_and_hide_no_others(start_detector, start_
     assert (scan["warning"].split(";")[0], sorted(frame_indices)) == (expected_warning, list(range(20, 100)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the result file is not written again")
 def test_final_result_file_is_not_called_provisional(start_detector, start_pipeline):
     detector = start_detector(zmq.XPUB)
     detector.socket.xpub_verbose = True

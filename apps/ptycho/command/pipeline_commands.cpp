@@ -206,13 +206,7 @@ Status run_pipeline_export_command(const GlobalOptions& global, const PipelineCo
     print_report(global, report);
     return {};
   }
-  ScanResult result;
-  LOCKSTEP_ASSIGN_OR_RETURN(result.scan, read_submitted_scan(*client, status));
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      const auto reader,
-      client->open_dataset(StoredScan(*client, status.get_stream_name()).get_result_name()));
-  LOCKSTEP_ASSIGN_OR_RETURN(result.solution, read_solver_result(*reader, result.scan.expected_frame_count));
-  result.warnings = collect_warnings(result.scan, result.solution);
+  LOCKSTEP_ASSIGN_OR_RETURN(ScanResult result, read_saved_result(*client, status));
   mark_if_provisional(status, result);
   LOCKSTEP_RETURN_IF_ERROR(write_result_files(options.output_path, result, global.command_line));
   print_report(global, make_output_report(options.output_path));

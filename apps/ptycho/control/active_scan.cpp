@@ -93,7 +93,17 @@ void ActiveScan::set_previous_scan(const DescribedScan& previous) {
   needs_save_ = true;
 }
 
+bool ActiveScan::has_provisional_result() const {
+  return std::ranges::any_of(status_.result.warnings, is_provisional_warning);
+}
+
+bool ActiveScan::needs_final_result() const {
+  return status_.is_finished && !may_get_input_ && has_provisional_result();
+}
+
 void ActiveScan::set_provisional(bool is_provisional) {
+  may_get_input_ = is_provisional;
+  is_provisional |= has_provisional_result();
   needs_save_ |= std::exchange(status_.is_provisional, is_provisional) != is_provisional;
 }
 
@@ -224,6 +234,7 @@ std::optional<Step> ActiveScan::select_step(const ScanContext& context) {
 }
 
 std::optional<Step> ActiveScan::begin_next_step(const ScanContext& context) {
+  if (needs_final_result()) return Step::kFinalizeResult;
   const std::optional<Step> step = status_.is_finished ? std::nullopt : select_step(context);
   // A later controller must know each version that has a stream, and must not need what kCleanUp deletes.
   // A client that sees a job end must find its cause.
@@ -276,6 +287,11 @@ bool ActiveScan::handle_outcome(const Operation& operation, const Outcome& outco
     return true;
   }
   needs_save_ = true;
+  if (step == Step::kFinalizeResult) {
+    // The image in the file is right, so no failure concerns the scan.
+    if (!outcome.is_transient_failure()) std::erase_if(status_.result.warnings, is_provisional_warning);
+    return !outcome.is_transient_failure();
+  }
   if (!outcome.blocked_reason.empty()) status_.warnings.push_back(outcome.blocked_reason);
   if (step == Step::kWaitForJob && !outcome.is_transient_failure())
     std::erase_if(status_.warnings, is_blocked_solver_warning);
@@ -314,6 +330,7 @@ bool ActiveScan::handle_outcome(const Operation& operation, const Outcome& outco
   if (step == Step::kSelectResultFile) status_.selected_result_file = outcome.result.file;
   if (step == Step::kDeliverResult && outcome.status.ok()) {
     status_.result = outcome.result;
+    status_.is_provisional |= has_provisional_result();
     if (!outcome.result.file.empty()) status_.selected_result_file = outcome.result.file;
   }
   if (outcome.distinct_frame_count) status_.distinct_frame_count = *outcome.distinct_frame_count;

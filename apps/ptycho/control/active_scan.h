@@ -45,7 +45,9 @@ class ActiveScan {
   /// Fails the scan, which is still stored with its live positions.
   void set_lost_options(JobId job_id);
   void set_previous_scan(const DescribedScan& previous);
+  /// The scan stays provisional until its result no longer says so.
   void set_provisional(bool is_provisional);
+  bool needs_final_result() const;
   void set_gateway_failure() { status_.follows_gateway_failure = true; }
   void set_pending_positions(bool has_pending_positions);
   void set_acquisitions(std::vector<Acquisition> acquisitions);
@@ -66,6 +68,7 @@ class ActiveScan {
 
  private:
   bool is_sealed() const { return status_.seal_time > 0; }
+  bool has_provisional_result() const;
   bool has_turn(const ScanContext& context);
   std::optional<Step> select_step(const ScanContext& context);
   void handle_seal(uint64_t frame_count, double unix_time);
@@ -78,6 +81,7 @@ class ActiveScan {
   std::set<Step> completed_steps_;
   bool needs_save_ = false;
   bool is_sealing_ = false;
+  bool may_get_input_ = true;      ///< The latest argument of set_provisional.
   bool job_needs_frames_ = false;  ///< The job cannot be planned from the start message alone.
   double activity_time_;           ///< When a message of the series was last reported.
   double save_time_;

@@ -392,7 +392,8 @@ void Controller::advance_pipeline() {
       start_operation({.step = Step::kRequestStop});
   }
   const auto is_finished = [](const auto& entry) {
-    return entry.second.scan.get_status().is_finished && entry.second.scan.is_saved();
+    return entry.second.scan.get_status().is_finished && entry.second.scan.is_saved() &&
+           !entry.second.scan.needs_final_result();
   };
   record_.is_drained = record_.is_stopping && std::ranges::all_of(scans_, is_finished);
   record_.unreachable_gateway_ids.clear();

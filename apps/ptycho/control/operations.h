@@ -30,7 +30,8 @@ enum class Step {
   kWaitForJob,
   kSelectResultFile,
   kDeliverResult,
-  kCleanUp,  ///< Cancels the job of a failed scan, and deletes the datasets that are no longer needed.
+  kFinalizeResult,  ///< Writes the file of a finished scan again, without the warning that it is provisional.
+  kCleanUp,         ///< Cancels the job of a failed scan, and deletes the datasets that are no longer needed.
 
   kSaveStatus,
   kLoadScan,    ///< Reads the status of ScanStatus::name.
@@ -50,6 +51,12 @@ inline bool is_blocked_solver_warning(const std::string& warning) {
 /// Later scans do not wait for such a scan.
 inline bool has_blocked_solver(const ScanStatus& status) {
   return std::ranges::any_of(status.warnings, is_blocked_solver_warning);
+}
+
+inline constexpr std::string_view kProvisionalResultPrefix = "the result is provisional";
+
+inline bool is_provisional_warning(const std::string& warning) {
+  return warning.starts_with(kProvisionalResultPrefix);
 }
 
 struct Operation {

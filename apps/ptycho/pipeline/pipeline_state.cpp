@@ -1,5 +1,6 @@
 #include "ptycho/pipeline/pipeline_state.h"
 
+#include "ptycho/control/operations.h"
 #include "ptycho/control/record_encoding.h"
 
 namespace lockstep::ptycho {
@@ -279,6 +280,16 @@ Result<SubmittedScan> read_submitted_scan(Client& client, const ScanStatus& stat
                        .settings = description.settings};
 }
 
+Result<ScanResult> read_saved_result(Client& client, const ScanStatus& status) {
+  ScanResult result;
+  LOCKSTEP_ASSIGN_OR_RETURN(result.scan, read_submitted_scan(client, status));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const auto reader, client.open_dataset(StoredScan(client, status.get_stream_name()).get_result_name()));
+  LOCKSTEP_ASSIGN_OR_RETURN(result.solution, read_solver_result(*reader, result.scan.expected_frame_count));
+  result.warnings = collect_warnings(result.scan, result.solution);
+  return result;
+}
+
 bool mark_if_provisional(const ScanStatus& status, ScanResult& result) {
   const bool is_outdated = status.job_id != result.scan.job_id;
   const FrameAccounting& frames = result.solution.frame_accounting;
@@ -286,9 +297,9 @@ bool mark_if_provisional(const ScanStatus& status, ScanResult& result) {
       (frames.missing_indices.empty() && !frames.rejected_indices.contains("no_position")))
     return false;
   result.warnings.push_back(
-      fmt::format("the result is provisional: a gateway may hold the missing {}, and the scan is solved "
+      fmt::format("{}: a gateway may hold the missing {}, and the scan is solved "
                   "again if they arrive",
-                  frames.missing_indices.empty() ? "positions" : "frames"));
+                  kProvisionalResultPrefix, frames.missing_indices.empty() ? "positions" : "frames"));
   return true;
 }
 

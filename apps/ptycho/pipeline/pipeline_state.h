@@ -81,6 +81,8 @@ Result<std::vector<ScanStatus>> list_newest_scans(Client& client, const std::str
                                                   uint32_t scan_count);
 /// Requires a scan that has a job.
 Result<SubmittedScan> read_submitted_scan(Client& client, const ScanStatus& status);
+/// Reads the result that is saved with the scan. It has no attempt count and no times.
+Result<ScanResult> read_saved_result(Client& client, const ScanStatus& status);
 /// Returns whether a later version of the scan may replace `result`, and adds that to its warnings.
 bool mark_if_provisional(const ScanStatus& status, ScanResult& result);
 FrameCounts count_frames(const FrameAccounting& frames);

@@ -108,6 +108,12 @@ Status ScanOperations::run_step(const Operation& operation, Outcome& outcome) {
     }
     case Step::kDeliverResult:
       return deliver_result(status, outcome.result);
+    case Step::kFinalizeResult: {
+      Status result = finalize_result(status);
+      if (!result.ok())
+        fmt::print(stderr, "cannot write {} again: {}\n", status.result.file, result.message());
+      return result;
+    }
     case Step::kCleanUp:
       return clean_up(status, outcome);
     case Step::kSaveStatus:
@@ -274,6 +280,15 @@ Status ScanOperations::deliver_result(const ScanStatus& status, ResultSummary& s
   }
   if (options_.reuses_probe) print_retention_error(previous_scan_.retain_probe(result.solution.probe));
   return {};
+}
+
+Status ScanOperations::finalize_result(const ScanStatus& status) {
+  if (status.result.file.empty()) return {};
+  // The job's output may have expired.
+  LOCKSTEP_ASSIGN_OR_RETURN(ScanResult result, read_saved_result(client_, status));
+  const std::lock_guard lock(hdf5_mutex_);
+  return rewrite_scan_result_files(status, std::move(result), "lockstep pipeline " + options_.name,
+                                   [this] { return store_.check_epoch(epoch_); });
 }
 
 Status ScanOperations::clean_up(const ScanStatus& status, Outcome& outcome) {

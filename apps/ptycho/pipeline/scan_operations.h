@@ -35,6 +35,7 @@ class ScanOperations {
   Status submit_job(const Operation& operation, Outcome& outcome);
   Status start_solver(const ScanStatus& status, const std::string& last_solved_name, Outcome& outcome);
   Status deliver_result(const ScanStatus& status, ResultSummary& summary);
+  Status finalize_result(const ScanStatus& status);
   Status record_series(const ScanStatus& status);
   Status clean_up(const ScanStatus& status, Outcome& outcome);
 

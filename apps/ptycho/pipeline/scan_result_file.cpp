@@ -88,6 +88,14 @@ Result<std::filesystem::path> write_scan_result_files(const ScanStatus& status, 
   return Status(ErrorCode::kInternal, path.status().message());
 }
 
+Status rewrite_scan_result_files(const ScanStatus& status, ScanResult result, const std::string& command,
+                                 const std::function<Status()>& check_controller) {
+  if (!is_own_file(status.result.file, status)) return {};
+  if (const auto count = read_result_configuration(status.result.file, "attempt_count"); count.ok())
+    result.scan.settings["attempt_count"] = *count;
+  return write_scan_result_files(status, result, command, check_controller).status();
+}
+
 void withdraw_scan_result_files(ScanStatus status) {
   const std::filesystem::path path = status.result.file = status.selected_result_file;
   if (path.empty() || !is_own_file(path, status)) return;

@@ -17,6 +17,10 @@ Result<std::filesystem::path> write_scan_result_files(const ScanStatus& status, 
                                                       const std::string& command,
                                                       const std::function<Status()>& check_controller);
 
+/// Like write_scan_result_files for a delivered result, unless a user has removed or replaced its file.
+Status rewrite_scan_result_files(const ScanStatus& status, ScanResult result, const std::string& command,
+                                 const std::function<Status()>& check_controller);
+
 /// Appends ".withdrawn" to the names of the files of the scan's earlier version. No other thread may be
 /// inside HDF5.
 void withdraw_scan_result_files(ScanStatus status);
