@@ -33,7 +33,9 @@ The final rule ran once on 85,000 fresh seeds from 2,000,000 on; there was no ti
 - Scan 1 has no frames, scan 2 has no acquisition, and that of scan 1 is delayed until scan 2 ends. The gateway sees one series and one acquisition
   that end together, as for any source that sends at the end. So every pairing by end time has a warning.
 - A source skips scan 2 and then sends acquisition n - 1 during each series n. The indices and times equal those of a source that was not armed for scan 2.
-  Failing these would fail a whole run after one unarmed scan. They have a warning until the scans pause, and are withdrawn if the surplus acquisition arrives.
+  Failing these would fail a whole run after one unarmed scan. They have a warning, and are withdrawn if the surplus acquisition arrives.
+  That warning used to end at a pause of 60 s, but a program that sends the previous scan's samples stays late through any pause. It now lasts until a scan of another length is paired or the pipeline is updated
+  (`WarningAboutALateProgramDoesNotExpire`). Only a PandABox is cleared by a pause: it sends each sample when it is triggered, so a delayed acquisition arrives in the pause and is a surplus one.
 
 **Cost.** A correct result can be withdrawn, for example by a surplus acquisition from a source that sends at the end. The controller's record holds up to 32 series.
 

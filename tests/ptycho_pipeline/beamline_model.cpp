@@ -195,7 +195,8 @@ class Simulation {
       : model_(model),
         controller_({.subscribes = model.gateways.size() > 1 && !model.has_standby,
                      .position_origin = PositionOrigin::kLive,
-                     .idle_timeout_seconds = 30},
+                     .idle_timeout_seconds = 30,
+                     .has_pandabox = model.has_pandabox},
                     {}),
         outcomes_(model.scans.size(), '.') {
     const std::vector<Message> frames = make_detector_messages(model);

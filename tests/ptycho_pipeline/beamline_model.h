@@ -43,6 +43,7 @@ struct BeamlineModel {
   std::vector<ModelScan> scans;
   uint32_t batch_size = 4;  ///< With kModelFrameCount, the source sends all positions after the scan.
   bool sends_series_id = false;
+  bool has_pandabox = false;
   double position_latency = 0.1;  ///< Negative if a sample precedes its frame by the exposure time.
   std::vector<ModelGateway> gateways{1};
   /// The second gateway reads the PUSH socket while the first is silent. Otherwise both subscribe to PUB.

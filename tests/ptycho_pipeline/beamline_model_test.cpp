@@ -132,11 +132,20 @@ TEST(BeamlineModelTest, PositionsSentInAdvanceNeedASeriesId) {
   }
 }
 
-TEST(BeamlineModelTest, WarningAboutALateSourceLastsUntilAPause) {
+TEST(BeamlineModelTest, WarningAboutALatePandaboxLastsUntilAPause) {
   BeamlineModel model = make_regular_model(60, 4, 6);
+  model.has_pandabox = true;
   model.scans[1].has_acquisition = false;
   model.scans.back().start_time += 60;
   EXPECT_EQ(run_beamline_model(model), "+E" + std::string(57, '!') + "+");
+}
+
+TEST(BeamlineModelTest, WarningAboutALateProgramDoesNotExpire) {
+  BeamlineModel model = make_regular_model(45, 4, 6);
+  model.scans[1].has_acquisition = false;
+  for (size_t index = 3; index < 45; ++index) model.scans[index].start_time += 100;
+  model.scans.back().start_time += 100;
+  EXPECT_EQ(run_beamline_model(model), "+E" + std::string(43, '!'));
 }
 
 TEST(BeamlineModelTest, SurplusAcquisitionWithdrawsTheScansSinceAnAbsentOne) {

@@ -217,7 +217,10 @@ std::optional<Pairing> AcquisitionRouter::claim_acquisitions(const ArrivalMatchi
   if (!pairing || !ensure_parts_stored(matching, *series, *pairing)) return std::nullopt;
   const std::string source_error = get_position_error(gateways_);
   if (!pairing->error.empty() && !source_error.empty()) pairing->error += ": " + source_error;
-  record_.pairing_history.source_timing = infer_source_timing(matching, *series, *pairing);
+  PairingHistory& history = record_.pairing_history;
+  history.source_timing = infer_source_timing(matching, *series, *pairing);
+  if (pairing->error.empty() && pairing->warning.empty())
+    history.on_time_until = std::max(history.on_time_until, series->get_frames().last_time);
   return pairing;
 }
 

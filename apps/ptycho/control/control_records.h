@@ -207,8 +207,9 @@ struct PairingHistory {
   std::vector<UnpairedSeries>
       unpaired_series;  ///< From before `recent_series`: the latest one of each length.
   double last_paired_time =
-      0;                    ///< An acquisition that ended earlier belongs to no series of `recent_series`.
-  double restart_time = 0;  ///< A series that ended earlier does not count as unpaired.
+      0;                     ///< An acquisition that ended earlier belongs to no series of `recent_series`.
+  double restart_time = 0;   ///< A series that ended earlier does not count as unpaired.
+  double on_time_until = 0;  ///< The end of the last series that got its positions without a warning.
 
   friend bool operator==(const PairingHistory&, const PairingHistory&) = default;
 };

@@ -16,6 +16,10 @@ constexpr double kBacklogSeconds = 0.2;
 constexpr size_t kMaximumUnpairedSeriesCount = 64;
 constexpr size_t kMaximumRecentSeriesCount = 32;
 constexpr size_t kNearestAcquisitionCount = 3;
+constexpr char kLastingOrphanWarning[] =
+    "the positions were paired by their arrival times, but an earlier series of this length got none, so the "
+    "source "
+    "may still be a scan late (if it is not, `lockstep pipeline update` restarts the pairing)";
 
 bool has_claimed(const Series& series, const Acquisition& acquisition) {
   return std::ranges::count(series.summary.stream_names, acquisition.stream_name) > 0;
@@ -312,6 +316,9 @@ class SeriesPairer {
         if (orphan.is_certain && orphan.start_time < last_time) later_orphans.push_back(&orphan);
       } else if (orphan.end_time > first_time || (timing == SourceTiming::kMayBeLate && may_repeat_samples)) {
         earlier_orphans.push_back(&orphan);
+      } else if (may_repeat_samples && !orphan.is_acquisition &&
+                 orphan.end_time > evidence_.history.on_time_until) {
+        pairing.warning = kLastingOrphanWarning;
       }
     }
     const double next_end_time =
@@ -363,16 +370,19 @@ class SeriesPairer {
   const bool has_timed_out_;
 };
 
-/// Keeps the orphans up to the end of `frames` in the history, for as long as series follow without a long
-/// pause.
-void record_orphans(std::span<const Orphan> orphans, const Extent& frames, PairingHistory& history) {
+/// Keeps the orphans up to the end of `frames` in the history, for as long as they can concern a later
+/// series.
+void record_orphans(const ArrivalMatching& matching, const Extent& frames, PairingHistory& history) {
   std::vector<UnpairedSeries> entries;
-  for (const Orphan& orphan : orphans) {
+  for (const Orphan& orphan : matching.get_orphans()) {
     const bool is_recent = orphan.end_time > frames.first_time - kSuspicionSeconds;
     const bool stays_in_record =
         orphan.start_time > 0 && (orphan.is_acquisition ? orphan.end_time > history.last_paired_time
                                                         : orphan.start_time > frames.first_time);
-    if (stays_in_record || (!is_recent && history.source_timing != SourceTiming::kMayBeLate)) continue;
+    const bool outlasts_pause = history.source_timing == SourceTiming::kMayBeLate ||
+                                (!orphan.is_acquisition && !matching.get_evidence().has_pandabox &&
+                                 orphan.end_time > history.on_time_until);
+    if (stays_in_record || (!is_recent && !outlasts_pause)) continue;
     const auto get_key = [](const UnpairedSeries& entry) {
       return std::tuple(entry.end_index, entry.announced_frame_count, entry.is_acquisition, entry.is_isolated,
                         std::round(entry.duration_seconds));
@@ -397,7 +407,8 @@ std::optional<Pairing> pair_positions(const ArrivalMatching& matching, const Ser
 
 SourceTiming infer_source_timing(const ArrivalMatching& matching, const Series& series,
                                  const Pairing& pairing) {
-  if (pairing.error.empty() && pairing.warning.empty()) return SourceTiming::kOnTime;
+  if (pairing.error.empty() && (pairing.warning.empty() || pairing.warning == kLastingOrphanWarning))
+    return SourceTiming::kOnTime;
   const SourceTiming timing = matching.get_evidence().history.source_timing;
   const auto arrived_with_series = [&](const Chain& chain) {
     return series.interval.contains(chain.get_gateway_id(), chain.samples);
@@ -456,7 +467,7 @@ bool retire_oldest_series(const ArrivalMatching& matching, const std::set<Gatewa
   history.last_paired_time = std::max(
       history.last_paired_time, std::min(frames.last_time + kBufferingSeconds,
                                          std::max(frames.last_time, oldest[1].get_frames().first_time)));
-  record_orphans(matching.get_orphans(), frames, history);
+  record_orphans(matching, frames, history);
   std::set<std::string> stream_names(oldest->summary.stream_names.begin(),
                                      oldest->summary.stream_names.end());
   for (const auto& [id, chain] : oldest->partners) {
