@@ -15,8 +15,9 @@ the slots between the two. A gang of equal priority evicts no task, and tasks ha
 - Preemption takes the youngest tasks of the whole cluster. It used to take those of the best-fitting workers, so any task could be
   evicted without limit. Now the oldest always finish, and each task becomes the oldest in turn.
 
-A tester of this fix started another user's gang on 70% of the slots between two scans, after the second had been sized. A pipeline's default
-gang now shrinks to as few as half of its ranks (`test_default_scan_shrinks_to_the_slots_that_another_gang_leaves`). A user's solver does not,
+A tester of this fix started another user's gang on 70% of the slots between two scans, after the second had been sized. A default
+gang now shrinks to as few as half of its ranks (`test_default_scan_shrinks_to_the_slots_that_another_gang_leaves`). At first only a pipeline's did; the rule is now in
+`make_reconstruction_job`, so it covers files and stored scans (`test_scan_from_a_file_shrinks_to_the_slots_that_another_gang_leaves`). A user's solver does not,
 because it may depend on its rank count; it needs `minimum_ranks`. That case is open, and the same test has it as an expected failure.
 
 Rejected: reserving for every queued scan at once. Two reservations of half the cluster would evict every task again and again.

@@ -93,3 +93,15 @@ def test_default_scan_shrinks_to_the_slots_that_another_gang_leaves(
     with contextlib.suppress(TimeoutError):
         wait_until(list_attempts, timeout_seconds=3 if has_own_solver else 90)
     assert [len(attempt["ranks"]) for attempt in list_attempts()] in ([1], [2])
+
+
+def test_scan_from_a_file_shrinks_to_the_slots_that_another_gang_leaves(
+    start_cluster, small_scan, result_path
+):
+    cluster = start_cluster(worker_count=2, slot_count=5)
+    cluster.wait_for_running_attempt(cluster.submit_program("--ranks", 8, "--", "sleep", 600))
+    arguments = small_scan.get_arguments(output=result_path, rounds=2)
+    arguments = [text for text in arguments if not text.startswith("--ranks")]
+    report = cluster.run_json("reconstruct", small_scan.scan_path, *arguments)
+    (attempt,) = cluster.get_job(report["job_id"])["stages"][-1]["attempts"]
+    assert len(attempt["ranks"]) in (1, 2)

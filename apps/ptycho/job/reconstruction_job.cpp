@@ -191,6 +191,12 @@ Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredSc
                  .replaces_stragglers = parameters.checkpoint_interval > 0,
                  .rank_resources = options.parameters.rank_resources});
   Stage& solver = job.stages.back();
+  // Other gangs cannot be preempted. A user's solver may save rank_state, which needs a constant rank count.
+  if (options.parameters.rank_count == 0 && options.user_code.solver.file_path.empty()) {
+    if (solver.minimum_rank_count == 0) solver.minimum_rank_count = std::max(rank_count / 2, 1U);
+    // The gang has no input stream, so this only lets it shrink instead of waiting for other jobs.
+    solver.defers_reservation = true;
+  }
   if (!options.user_code.solver.file_path.empty())
     solver.program.files["scan_metadata.json"] =
         plan.metadata.user_metadata.empty() ? "{}" : plan.metadata.user_metadata;

@@ -228,10 +228,6 @@ Status ScanOperations::submit_job(const Operation& operation, Outcome& outcome) 
   Stage& solver = reconstruction.job.stages.back();
   // start_solver seals the probe at the scan's turn. Until then, an earlier scan may need the slots.
   solver.defers_reservation = true;
-  // Other gangs can take slots before that turn. A user's solver may need a constant rank count.
-  if (options->reconstruction.parameters.rank_count == 0 && solver.minimum_rank_count == 0 &&
-      options->reconstruction.user_code.solver.file_path.empty())
-    solver.minimum_rank_count = std::max(solver.process_count / 2, 1U);
   solver.saved_name = scan.get_result_name();
   solver.permits_repartitioning = true;
   solver.inputs = {solver.inputs.front(),
