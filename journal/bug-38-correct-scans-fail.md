@@ -13,7 +13,7 @@ that missed its first triggers, since a stop message has no count. Such a scan f
 | Correct scan that fails | Wrong pairing with the same messages |
 |---|---|
 | The last message of 100 samples is lost: indices 0 to 89, then the stop message | The source was armed ten triggers late and numbers its samples from 0, so each belongs to the frame ten later |
-| Scans every 0.9 s, whose samples arrive during them | The source is 0.9 s late, which is within the buffering of a PandABox, and an acquisition from before the first series fills the gap |
+| Scans every 0.9 s, whose samples arrive during them | The source is 0.9 s late, which is within the tolerance. The run began before the pipeline, so the first acquisition is that of an earlier series, and the last is not sent |
 | All samples arrive just before their series | They are the late samples of a scan whose frames were not streamed, and this series has none |
 
 **Cost.** A wrong channel name now fails a scan after `idle_timeout` instead of at once.

@@ -216,6 +216,23 @@ def test_combined_scans_use_all_positions(start_beamline, publisher, reconstruct
     assert reconstruct_again(first, second["name"]) == expected_image
 
 
+def test_position_unit_corrects_each_combined_scan(start_beamline, publisher, reconstruct_again, result_path):
+    detector, pipeline = start_beamline(position_unit="mm")
+    for series_number, indices in enumerate([range(50), range(50, 100)]):
+        detector.send_series(series_number, indices)
+        publisher.send_batches(indices[::10], scale=1e6, series_id=series_number)
+        scans = pipeline.wait_for_scans(series_number + 1)
+        if series_number == 0:
+            pipeline.definition_path.write_text(pipeline.definition_path.read_text().replace('"mm"', '"um"'))
+            pipeline.cluster.run("pipeline", "update", pipeline.definition_path)
+            pipeline.cluster.run("job", "wait", pipeline.job_id)
+            detector.wait_for_disconnections(1)
+    reconstruct_again(scans[0], scans[1]["name"], "--position-unit=um")
+    with h5py.File(result_path) as result:
+        assert len(result["entry_1/frames/frame_index"]) == 100
+        assert result["entry_1/process_1/warnings"].size == 0
+
+
 def test_positions_of_a_paused_gateway_give_a_new_version(start_beamline, publisher, expected_image):
     def list_complete_scans():
         return [scan for scan in pipeline.wait_for_scans(1) if scan["frame_counts"]["used"] == 100]

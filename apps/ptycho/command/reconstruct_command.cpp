@@ -109,6 +109,19 @@ Status replace_position_unit(const Settings& recorded, double metres_per_unit,
   return {};
 }
 
+/// Applies --position-unit to the translations of a scan that was stored with the settings `recorded`.
+Status correct_position_unit(const Settings& recorded, const PipelineOptions& options,
+                             ScanDescription& description) {
+  const std::optional<double> metres_per_unit = options.position_stream.metres_per_unit;
+  if (!metres_per_unit || recorded.empty()) return {};
+  // Without a recorded unit, the source may have stated its own, which is already applied.
+  if (!recorded.contains("position_unit") &&
+      have_plausible_scale(description.metadata, options.reconstruction.parameters.geometry,
+                           description.translations))
+    return {};
+  return replace_position_unit(recorded, *metres_per_unit, description.translations);
+}
+
 /// Further `names` add their frames to the first scan.
 Result<ScanResult> reconstruct_stored_scan(const GlobalOptions& global, std::vector<std::string> names,
                                            PipelineOptions& options) {
@@ -138,17 +151,19 @@ Result<ScanResult> reconstruct_stored_scan(const GlobalOptions& global, std::vec
   const StoredScan scan(*client, is_combined ? generate_unique_name("combined") : versions.front());
   ProgressLine progress;
   const auto reconstruct_scan = [&]() -> Result<ScanResult> {
-    if (is_combined) LOCKSTEP_RETURN_IF_ERROR(scan.copy_scans(versions, options.reconstruction.labels));
-    const std::optional<double> metres_per_unit = options.position_stream.metres_per_unit;
-    if (metres_per_unit && !recorded.empty() &&
-        (options.positions.empty() || is_stored_acquisition_name(options.positions))) {
-      LOCKSTEP_ASSIGN_OR_RETURN(const ScanDescription description, scan.read_description());
-      if (translations.empty()) translations = description.translations;
-      // Without a recorded unit, the source may have stated its own, which is already applied.
-      if (recorded.contains("position_unit") ||
-          !have_plausible_scale(description.metadata, options.reconstruction.parameters.geometry,
-                                translations))
-        LOCKSTEP_RETURN_IF_ERROR(replace_position_unit(recorded, *metres_per_unit, translations));
+    if (is_combined) {
+      LOCKSTEP_RETURN_IF_ERROR(scan.copy_scans(
+          versions, options.reconstruction.labels, [&](size_t index, ScanDescription& description) -> Status {
+            LOCKSTEP_ASSIGN_OR_RETURN(const Settings own, read_recorded_settings(*client, names[index]));
+            return correct_position_unit(own, options, description);
+          }));
+    }
+    if (options.position_stream.metres_per_unit && !recorded.empty() &&
+        (options.positions.empty() ? !is_combined : is_stored_acquisition_name(options.positions))) {
+      LOCKSTEP_ASSIGN_OR_RETURN(ScanDescription description, scan.read_description());
+      if (!translations.empty()) description.translations = std::move(translations);
+      LOCKSTEP_RETURN_IF_ERROR(correct_position_unit(recorded, options, description));
+      translations = std::move(description.translations);
       if (!translations.empty())
         translations.resize(std::max(translations.size(), description.metadata.frame_count), {NAN, NAN});
     }

@@ -121,12 +121,13 @@ Status StoredScan::copy_description(const std::string& source, const std::vector
   return ignore_not_found(copy_records(*client_, source_name, get_description_name(), labels));
 }
 
-Status StoredScan::copy_scans(std::span<const std::string> sources,
-                              const std::vector<std::string>& labels) const {
+Status StoredScan::copy_scans(
+    std::span<const std::string> sources, const std::vector<std::string>& labels,
+    const std::function<Status(size_t, ScanDescription&)>& correct_description) const {
   std::vector<Translation> translations;
   for (const std::string& source : sources) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const ScanDescription description,
-                              StoredScan(*client_, source).read_description());
+    LOCKSTEP_ASSIGN_OR_RETURN(ScanDescription description, StoredScan(*client_, source).read_description());
+    LOCKSTEP_RETURN_IF_ERROR(correct_description(&source - sources.data(), description));
     const std::vector<Translation>& own = description.translations;
     translations.resize(std::max(translations.size(), own.size()), {NAN, NAN});
     for (size_t index = 0; index < own.size(); ++index) {

@@ -44,8 +44,9 @@ class StoredScan {
   Status copy_frames(const std::string& source, const std::vector<std::string>& labels) const;
   Status copy_description(const std::string& source, const std::vector<std::string>& labels) const;
   /// Creates and seals this scan, with the frames and positions of all `sources` and the metadata of the
-  /// first.
-  Status copy_scans(std::span<const std::string> sources, const std::vector<std::string>& labels) const;
+  /// first. `correct_description` gets the index of each source, and may change its translations.
+  Status copy_scans(std::span<const std::string> sources, const std::vector<std::string>& labels,
+                    const std::function<Status(size_t, ScanDescription&)>& correct_description) const;
 
   /// Returns the name of the latest sealed version, which also has the frames that arrived late.
   Result<std::string> find_latest_version() const;
