@@ -20,7 +20,7 @@ When a default, a threshold or a design changed, the test was pinned to the earl
 | The gateway trial compared no image after a loss | It compares with a run without a fault that gets the same frames | Equal bits. Its limit of 1.5 s stays, because the goals of 0.2 s and 1 s are speed and belong to the benchmark. One run lost 0.17 s and 0.9 s |
 | An image trial healed any cut at a gateway's worker after 10 s | Only a fault that isolates that worker ends | |
 | The saturation scenario had a fifth of its elements, and ignored retried tasks | Both are restored | |
-| Clock errors were capped at 5 s | `ClockErrorOfALongPeriodGivesNoSeriesOtherPositions` | **Wrong positions without a warning** in 29 of 10,000 seeds, for sources without `series_id`. It is an expected failure |
+| Clock errors were capped at 5 s | `ClockErrorOfALongPeriodGivesNoSeriesOtherPositions` | **Wrong positions without a warning** in 29 of 10,000 seeds, for sources without `series_id`. It is [fixed](bug-clock-error-pairs-other-positions.md) |
 
 ## Cost
 

@@ -246,6 +246,7 @@ class Simulation {
     const double now = kEpoch + time + gateway.clock_error;
     GatewayReport& report = reports_[index];
     ++report.revision;
+    report.publication_time = now;
     report.is_standby = index > 0;
     // A standby publishes that it captures before it connects.
     report.is_capturing =

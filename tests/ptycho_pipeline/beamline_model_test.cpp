@@ -294,7 +294,6 @@ TEST(BeamlineModelTest, NoSeriesGetsOtherPositionsUnderRareCombinationsOfFaults)
   EXPECT_EQ(counts['U'] + counts['R'], 0);
 }
 
-// Known issue: the controller takes a clock error of over 5 s for a backlog, and does not correct it.
 TEST(BeamlineModelTest, ClockErrorOfALongPeriodGivesNoSeriesOtherPositions) {
   std::vector<uint32_t> failed_seeds;
   for (uint32_t seed = 0; seed < 3000; ++seed) {
@@ -302,7 +301,7 @@ TEST(BeamlineModelTest, ClockErrorOfALongPeriodGivesNoSeriesOtherPositions) {
     if (std::abs(model.gateways.back().clock_error) <= 5) continue;
     if (run_beamline_model(model).find_first_of("WwUR?") != std::string::npos) failed_seeds.push_back(seed);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_seeds, std::vector<uint32_t>()), "failed_seeds");
+  EXPECT_EQ(failed_seeds, std::vector<uint32_t>());
 }
 
 BeamlineModel generate_model_with_standby(uint32_t seed) {

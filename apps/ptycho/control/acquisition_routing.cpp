@@ -13,6 +13,8 @@ using Series = ArrivalMatching::Series;
 constexpr size_t kMaximumAcquisitionCount = 160;
 /// With this many, the positions that arrived after the latest routed frames wait in their spool.
 constexpr size_t kBacklogAcquisitionCount = 64;
+/// This many consecutive late reports show that a gateway's clock was set back.
+constexpr uint32_t kMaximumLateReportCount = 3;
 
 double get_first_unrouted_time(const GatewayReport& report, const Routes& routes) {
   for (const Part& part : report.frames.parts) {
@@ -61,12 +63,14 @@ void AcquisitionRouter::measure_clocks(const GatewayReports& reports, double now
   for (const auto& [id, report] : reports) {
     // The first report that a controller sees can have any age.
     const auto known = gateways_.find(id);
-    if (report.socket_index != 0 || known == gateways_.end() ||
+    if (report.socket_index != 0 || report.publication_time == 0 || known == gateways_.end() ||
         known->second.report.revision == report.revision)
       continue;
     double& offset = clock_offsets_.try_emplace(id, -HUGE_VAL).first->second;
-    offset = std::max(offset,
-                      std::max(report.frames.indexed_until_time, report.positions.indexed_until_time) - now);
+    const double sample = report.publication_time - now;
+    uint32_t& late_count = late_report_counts_[id];
+    late_count = sample < offset - kClockToleranceSeconds ? late_count + 1 : 0;
+    offset = late_count >= kMaximumLateReportCount ? sample : std::max(offset, sample);
   }
 }
 
@@ -75,8 +79,7 @@ double AcquisitionRouter::get_clock_lag_seconds(GatewayId gateway_id) const {
   if (own == clock_offsets_.end()) return 0;
   double lag_seconds = 0;
   for (const auto& [id, offset] : clock_offsets_) lag_seconds = std::max(lag_seconds, offset - own->second);
-  // A greater lag is that of a gateway that has so far reported only its backlog.
-  return lag_seconds <= kClockToleranceSeconds + kBufferingSeconds ? lag_seconds : 0;
+  return lag_seconds;
 }
 
 double AcquisitionRouter::get_observed_until_time() const {

@@ -49,6 +49,7 @@ class AcquisitionRouter {
   /// A report takes time to arrive, so each is the highest difference between a report's time and its
   /// arrival.
   std::map<GatewayId, double> clock_offsets_;
+  std::map<GatewayId, uint32_t> late_report_counts_;  ///< Of consecutive reports far below that offset.
   std::set<std::string> provisional_scan_names_;
   std::set<std::string> uploading_scan_names_;  ///< Their pairing waits for a reachable gateway.
 };

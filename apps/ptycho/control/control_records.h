@@ -96,7 +96,8 @@ struct SpoolOrigin {
 };
 
 struct GatewayReport {
-  uint64_t revision = 0;  ///< Changes with each report.
+  uint64_t revision = 0;        ///< Changes with each report.
+  double publication_time = 0;  ///< 0 in the reports of earlier releases.
   JobId job_id;
   uint32_t socket_index = 0;
   bool is_standby = false;

@@ -157,6 +157,7 @@ void GatewayLink::publish_reports(const std::stop_token& stop_token) {
     if (!published || to_seconds(Clock::now() - publication_time) >=
                           get_report_interval_seconds(*published, report, get_view()->pipeline.controller)) {
       report.revision = ++revision;
+      report.publication_time = get_unix_time();
       publication_time = Clock::now();
       published.reset();
       if (store.save_report(frame_spool_.get_identity(), report).ok()) {
