@@ -22,3 +22,11 @@ The client tester found another form: equal `datetime64` values in different uni
 We first dismissed it for that reason; a reviewer disagreed, because the keys compare equal. Converting them to one unit would change the keys that users get back.
 A time is now hashed by its exact count of attoseconds, and each reducer replaces it with the first equal key of its bucket, as a `dict` does with 1 and 1.0:
 `test_equal_times_in_different_units_are_one_key`.
+
+That fix rebuilt a tuple subclass through its constructor, which failed for one with other arguments. The client tester found it, and the base class now builds the copy:
+`test_tuple_subclass_with_a_time_is_a_key`.
+
+## Still open
+
+If one dataset has both `timedelta64` keys and integer keys, the groups depend on the partition count with NumPy before 2.2. There, 5 equals both 5 s and 5 ns, which differ, so no grouping follows
+the equality. Expected failure: `test_groups_of_durations_and_integers_do_not_depend_on_the_partition_count`.

@@ -7,4 +7,4 @@ The coordinator limits the timeouts of a job, and the other timeouts of the API 
 
 **Fix.** The client limits its timeout so that the sum fits, and the launcher compares the elapsed time. It costs nothing.
 
-**Test.** `UnlimitedTimeoutTest` in tests/client.
+**Test.** `UnlimitedTimeoutTest` in tests/client. Only the case of the client failed without the fix; the cluster was ready at the launcher's first check.

@@ -2,6 +2,7 @@
 import dis
 import functools
 import inspect
+from collections import defaultdict
 from collections.abc import Iterable
 from types import CodeType, FrameType, GeneratorType
 from typing import Any, NamedTuple
@@ -38,11 +39,17 @@ def list_user_frames(owner: FrameType | None, records: object = None) -> list[Fr
     return frames
 
 
+def may_hold_locals(code: CodeType) -> bool:
+    """Before Python 3.13, reading `f_locals` changes the dictionary that `locals()` has returned."""
+    return not {"locals", "vars", "exec"}.isdisjoint(code.co_names)
+
+
 def read_variables(frame: FrameType) -> dict[str, Any]:
     """Not for a trace function, whose changes of `f_locals` Python applies to the frame."""
     snapshot = frame.f_locals
     variables = dict(snapshot)
-    if isinstance(snapshot, dict) and frame.f_code.co_flags & inspect.CO_OPTIMIZED:
+    is_function = frame.f_code.co_flags & inspect.CO_OPTIMIZED
+    if isinstance(snapshot, dict) and is_function and not may_hold_locals(frame.f_code):
         snapshot.clear()  # Before Python 3.13, the frame keeps this copy, and with it the user's arrays.
     return variables
 
@@ -111,3 +118,20 @@ def list_condition_names(position: Position) -> set[str]:
         if line in condition_lines and "LOAD" in instruction.opname and successor.opname != "LOAD_ATTR"
         for name in _list_names(instruction)
     }
+
+
+def shares_variables_with_loops(position: Position, loops: list[Loop]) -> bool:
+    """Whether the line reads a variable that `loops` use, or one that is computed from such a variable."""
+    read_names: defaultdict[int, set[str]] = defaultdict(set)
+    assigned_names: defaultdict[int, set[str]] = defaultdict(set)
+    for line, instruction in _list_instructions(position.code):
+        if instruction.opcode in dis.haslocal + dis.hasfree:
+            names = assigned_names if "STORE" in instruction.opname else read_names
+            names[line].update(_list_names(instruction))
+    loop_lines = [line for loop in loops for line in range(loop.first_line, loop.last_line + 1)]
+    shared_names = {name for line in loop_lines for name in read_names[line] | assigned_names[line]}
+    shared_names &= set().union(*assigned_names.values())  # Parameters are equal in all attempts.
+    for line in sorted(assigned_names):
+        if read_names[line] & shared_names:
+            shared_names |= assigned_names[line]
+    return bool(read_names[position.line] & shared_names)

@@ -66,8 +66,17 @@ def normalize_key(key: Any, times: TimeTable) -> Any:
     if isinstance(key, (tuple, frozenset)):
         elements = [normalize_key(element, times) for element in key]
         is_unchanged = all(new is old for new, old in zip(elements, key))
-        return key if is_unchanged else getattr(key, "_make", type(key))(elements)
+        return key if is_unchanged else _replace_elements(key, elements)
     return _normalize_dataclass(key, times) if dataclasses.is_dataclass(key) else key
+
+
+def _replace_elements(key: Any, elements: list[Any]) -> Any:
+    """The constructor of a subclass may take other arguments than the elements."""
+    base: Any = tuple if isinstance(key, tuple) else frozenset
+    replacement = base.__new__(type(key), elements)
+    if hasattr(key, "__dict__"):
+        vars(replacement).update(vars(key))
+    return replacement
 
 
 def _normalize_dataclass(key: Any, times: TimeTable) -> Any:

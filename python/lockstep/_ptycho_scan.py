@@ -142,7 +142,7 @@ class Scan:
             check_shape("the checkpoint's array", values, self.region_shape)
         if context.restored_round == 0:
             return 0, shared_state
-        state = deserialize_value(context.restore_shared_state())
+        state = deserialize_value(context.restore_shared_state(), is_checkpoint=True)
         if not isinstance(state, SolverState):  # An earlier release saved it without the dtypes.
             state = SolverState(state, [values.dtype for values in arrays], np.ones_like(self._covered_tiles))
         if len(arrays) > len(state.dtypes):

@@ -1,7 +1,9 @@
 """Finds the records that every attempt of a rank writes once before its rounds."""
 import hashlib
 
-from ._code_position import Position, format_stack, list_condition_names, list_enclosing_loops
+from ._code_position import (
+    Position, format_stack, list_condition_names, list_enclosing_loops, shares_variables_with_loops,
+)
 from .errors import InvalidArgumentError
 
 
@@ -32,6 +34,11 @@ class HeaderFilter:
         elif any(map(list_enclosing_loops, stack)):
             self._exclude_digest(digest)
         return True
+
+    def handle_restore(self) -> None:
+        """A restore replaces the records that precede it, so they cannot repeat."""
+        self._candidates.clear()
+        self._dropped_digests.clear()
 
     def handle_save(self, save_stack: list[Position], single_call_stack: list[Position]) -> None:
         """The functions of `single_call_stack` are called once in each attempt."""
@@ -66,6 +73,8 @@ def _runs_once_before(
         if set(list_enclosing_loops(write)) & set(list_enclosing_loops(save)):
             return False
         if write != save:
+            if shares_variables_with_loops(write, list_enclosing_loops(save)):
+                return False  # It may be the restored round's record, and equal the first one by chance.
             return all(list_condition_names(position) <= {"rank"} for position in stack[depth:])
         if write != single_call:
             return False

@@ -55,6 +55,8 @@ class ResumedOutput:
 
     def handle_restore(self) -> None:
         frames = list_user_frames(self._owner)
+        if self._restore_stack is None:
+            self._header.handle_restore()
         self._restore_stack = list_positions(frames)
         self._skips.start_tracing(frames)
 

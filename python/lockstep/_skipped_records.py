@@ -5,7 +5,8 @@ from types import FrameType
 from typing import Any, NamedTuple
 
 from ._code_position import (
-    Position, format_function, format_stack, list_enclosing_loops, list_positions, read_variables,
+    Position, format_function, format_stack, list_enclosing_loops, list_positions, may_hold_locals,
+    read_variables,
 )
 from .errors import InvalidArgumentError
 
@@ -38,6 +39,8 @@ def _read_counters(frame: FrameType, names: frozenset[str]) -> dict[str, int]:
 def _find_iteration(frames: list[FrameType], round_number: int) -> Iteration | None:
     for frame in reversed(frames):
         for first_line, last_line, names in list_enclosing_loops(Position(frame.f_code, frame.f_lineno)):
+            if may_hold_locals(frame.f_code):
+                return None
             function, counters = format_function(frame.f_code), _read_counters(frame, names)
             return Iteration(function, frame.f_lineno, first_line, last_line, round_number, counters)
     return None
@@ -53,10 +56,11 @@ class SkipDetector:
         self._restored_iteration = restored_iteration
         self._has_trailing_record = False
         self._has_entered_loop = False
+        self._has_left_loop = False  # An outer loop may enter it again.
         self._is_tracing = False
 
     def start_tracing(self, frames: list[FrameType]) -> None:
-        """Follow this thread's lines until it reaches the restored iteration's loop."""
+        """Follow this thread's lines until it reaches the save line of the restored iteration's loop."""
         if self._restored_iteration and not self._has_entered_loop and sys.gettrace() is None:
             self._is_tracing = True
             sys.settrace(self._trace_frame)
@@ -71,7 +75,8 @@ class SkipDetector:
     def handle_record(self, frames: list[FrameType]) -> None:
         stack = format_stack(list_positions(frames))
         if stack not in self.history.round_stacks:
-            if self._is_tracing:  # The program may be writing the interrupted round's records itself.
+            # The program may be writing the interrupted round's records itself.
+            if self._is_tracing and not self._has_left_loop:
                 self.history.skipped_round = 0
                 self.stop_tracing()
             if self.iteration:
@@ -112,14 +117,14 @@ class SkipDetector:
             return None
         is_in_loop = iteration.first_line <= frame.f_lineno <= iteration.last_line
         if event == "line" and is_in_loop:
-            self._has_entered_loop = True
+            self._has_entered_loop, self._has_left_loop = True, False
             self.history.skipped_round = iteration.round_number  # Unless an iteration reaches the save line.
             if frame.f_lineno >= iteration.save_line:
                 if not _is_later_iteration(frame.f_locals, iteration):
                     self.history.skipped_round = 0
                 self.stop_tracing()
         elif event == "line" and self._has_entered_loop:
-            self.stop_tracing()
+            self._has_left_loop = True
         return self._trace_frame
 
 

@@ -101,7 +101,9 @@ py::array allocate_buffer(Communicator& communicator, size_t size_bytes, bool is
                           : communicator.allocate_buffer(size_bytes);
   });
   const std::span<uint8_t> bytes = buffer.as_span<uint8_t>();
-  return py::array_t<uint8_t>(std::ssize(bytes), bytes.data(), py::cast(std::move(buffer)));
+  // The stride is explicit for the reason given at get_item_size.
+  return py::array_t<uint8_t>({std::ssize(bytes)}, {py::ssize_t{1}}, bytes.data(),
+                              py::cast(std::move(buffer)));
 }
 
 std::vector<ArrayPatch> convert_patches(Patches patches, const py::dtype& dtype) {

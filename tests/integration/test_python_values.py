@@ -132,3 +132,25 @@ def test_equal_times_in_different_units_are_one_key(client):
     assert sorted(count for _, count in pairs.reduce_by_key(int.__add__).collect()) == [1, 3, 5]
     right = client.parallelize([(dates[3], 1), (durations[1], 1)])
     assert pairs.join(right).count() == pairs.join(right, is_broadcast=True).count() == 8
+
+
+def test_tuple_subclass_with_a_time_is_a_key(client):
+    class Key(tuple):
+        def __new__(cls, time, index):
+            key = super().__new__(cls, (time, index))
+            key.name = "key"
+            return key
+
+        def __getnewargs__(self):
+            return tuple(self)
+
+    pairs = [(Key(np.datetime64("2027-01-01", unit), 1), 1) for unit in ("D", "s", "D")]
+    groups = client.parallelize(pairs, 1).reduce_by_key(int.__add__).collect()
+    assert [(key.name, count) for key, count in groups] == [("key", 3)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="NumPy's equality of the two is not transitive")
+def test_groups_of_durations_and_integers_do_not_depend_on_the_partition_count(client):
+    pairs = [(key, 1) for index in range(20) for key in (index, np.timedelta64(index, "ns"))]
+    counts = [client.parallelize(pairs, count).reduce_by_key(int.__add__).count() for count in (1, 3)]
+    assert counts[0] == counts[1]

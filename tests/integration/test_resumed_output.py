@@ -214,6 +214,46 @@ def yield_after_first_save(gang, _):
         yield round_number
 
 
+def yield_separator_before_restore(gang, _):
+    yield "-"
+    for round_number in ROUNDS[gang.restore_checkpoint().round_number:]:
+        yield "-" if round_number == 3 else round_number
+        save_round(gang, round_number)
+
+
+def yield_first_value_before_loop(gang, _):
+    values = [0, 3, 0, 4, 2, 1, 5]
+    round_number = gang.restore_checkpoint().round_number + 1
+    first_value = values[round_number - 1]
+    yield first_value
+    while round_number < 7:
+        save_round(gang, round_number)
+        round_number += 1
+        yield values[round_number - 1]
+
+
+def skip_restored_steps_in_nested_loop(gang, _):
+    restored_round = gang.restore_checkpoint().round_number
+    for epoch in range(4):
+        for batch in range(2):
+            step = 2 * epoch + batch
+            if step < restored_round:
+                continue
+            if step > restored_round:
+                save_round(gang, step)
+            yield step
+
+
+def write_parameters_from_locals(gang, _):
+    def write_rounds(rate):
+        parameters = locals()
+        for round_number in ROUNDS[gang.restore_checkpoint().round_number:]:
+            gang.write_output([(parameters.get("rate"), "round_number" in parameters)])
+            save_round(gang, round_number)
+
+    write_rounds(2)
+
+
 @pytest.fixture
 def run_gang(shared_cluster):
     with connect_test_module(shared_cluster, __name__, max_user_failures=5) as client:
@@ -253,6 +293,10 @@ def mark_ambiguous(*values):
         (yield_epochs, [0, 1]),
         (save_once, ["result"]),
         (ignore_checkpoints, ["header", -1, 0]),
+        (yield_separator_before_restore, ["-", 1, 2, "-", 4, 5, 6]),
+        (yield_first_value_before_loop, [0, 3, 0, 4, 2, 1, 5]),
+        (skip_restored_steps_in_nested_loop, list(range(8))),
+        (write_parameters_from_locals, [(2, False)] * 6),
     ],
 )
 def test_each_record_appears_once(run_gang, function, expected):

@@ -32,6 +32,22 @@ def omit_first_tile(gang, scan):
     assert (image[0, 0], image[-1, -1]) == (0.5, 1)
     return Solution(image, scan.probe, 0)
 
+def restore_local_class(gang, scan):
+    attempt_number = gang.attempt_number
+
+    class Model:
+        def get_attempt_number(self):
+            return attempt_number
+
+    image = np.ones(scan.region_shape)
+    restored_round, model = scan.restore_checkpoint(Model(), image)
+    if restored_round == 0:
+        scan.save_checkpoint(1, model, image)
+        gang.wait_for_checkpoint()
+        raise RuntimeError("injected failure")
+    assert model.get_attempt_number() == attempt_number
+    return Solution(image, scan.probe, 0)
+
 def keep_positions(gang, scan):
     return Solution(np.ones(scan.region_shape), scan.probe, 0)
 
@@ -55,7 +71,7 @@ def reconstruct(shared_cluster, small_scan, tmp_path):
     return run
 
 
-@pytest.mark.parametrize("name", ["change_dtype", "omit_first_tile"])
+@pytest.mark.parametrize("name", ["change_dtype", "omit_first_tile", "restore_local_class"])
 def test_solver_accepts_its_restored_values(reconstruct, tmp_path, name):
     reconstruct(name)
     assert (tmp_path / f"{name}.h5").exists()
