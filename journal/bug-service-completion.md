@@ -12,3 +12,18 @@ The stage's record names the workers whose instances have succeeded and those th
 not awaited, because a pipeline could then not stop while its standby's machine is down.
 
 **Tests.** `test_service_completion.py` and `ServiceCompletionTest`.
+
+## The job still succeeded without an instance
+
+The history tester showed three more ways, all after the first instance had succeeded.
+
+| The other instance | Cause | Now |
+|---|---|---|
+| Its worker restarts | Every restored instance counted as a replacement, and was asked to stop | An awaited instance continues |
+| Its worker gets SIGTERM | It counted as stopping, so nobody awaited it | It is awaited like a lost one |
+| It fails | The limits permitted a retry, but a finishing stage starts none | The job fails |
+
+Retrying on the same worker was rejected: a gateway with a dead disk would keep a stopped pipeline's job running forever. Failing that job would kill the gateways that still forward
+frames, so a stage with a `max_user_failures` of 1,000,000 or more, as gateways have, needs only one success.
+
+**Tests.** `RestoredInstanceTest` and `StatefulServiceTest`.

@@ -164,11 +164,11 @@ Result<proto::ProgramFile> JobUploader::upload_file(const Job& job, const std::s
   proto::ProgramFile file;
   file.set_name(name);
   file.set_sha256(compute_sha256(content));
-  LOCKSTEP_ASSIGN_OR_RETURN(std::optional<UploadedBlock> upload, find_cached_file(file.sha256()));
+  LOCKSTEP_ASSIGN_OR_RETURN(std::optional<UploadedBlock> upload, find_cached_file(job, file.sha256()));
   if (!upload) {
     LOCKSTEP_ASSIGN_OR_RETURN(upload, storage_.upload_block(to_bytes(content), job.required_labels));
     const std::lock_guard lock(mutex_);
-    cached_files_.push_front({file.sha256(), upload->block});
+    cached_files_.push_front({file.sha256(), job.required_labels, upload->block});
     if (cached_files_.size() > kMaximumCachedFileCount) cached_files_.pop_back();
   }
   *file.mutable_block() = upload->block;
@@ -177,10 +177,12 @@ Result<proto::ProgramFile> JobUploader::upload_file(const Job& job, const std::s
   return file;
 }
 
-Result<std::optional<UploadedBlock>> JobUploader::find_cached_file(const std::string& sha256) {
+Result<std::optional<UploadedBlock>> JobUploader::find_cached_file(const Job& job,
+                                                                   const std::string& sha256) {
   std::unique_lock lock(mutex_);
-  const auto entry = std::find_if(cached_files_.begin(), cached_files_.end(),
-                                  [&](const CachedFile& file) { return file.sha256 == sha256; });
+  const auto entry = std::find_if(cached_files_.begin(), cached_files_.end(), [&](const CachedFile& file) {
+    return file.sha256 == sha256 && file.required_labels == job.required_labels;
+  });
   if (entry == cached_files_.end()) return std::nullopt;
   cached_files_.splice(cached_files_.begin(), cached_files_, entry);
   const proto::BlockRef block = entry->block;

@@ -25,6 +25,7 @@ class JobUploader {
  private:
   struct CachedFile {
     std::string sha256;
+    std::vector<std::string> required_labels;
     proto::BlockRef block;
   };
 
@@ -32,7 +33,7 @@ class JobUploader {
   Status add_program(const Job& job, const Program& program, UploadedJob& uploaded);
   Result<proto::ProgramFile> upload_file(const Job& job, const std::string& name, std::string_view content,
                                          UploadedJob& uploaded);
-  Result<std::optional<UploadedBlock>> find_cached_file(const std::string& sha256);
+  Result<std::optional<UploadedBlock>> find_cached_file(const Job& job, const std::string& sha256);
   Result<proto::Manifest> upload_dataset(const Job& job, const UploadedDataset& dataset,
                                          UploadedJob& uploaded);
 

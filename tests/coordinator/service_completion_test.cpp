@@ -1,5 +1,6 @@
 // A new leader knows which instances of a service have succeeded, although their workers have restarted.
 #include "coordinator/scripted_cluster.h"
+#include "proto/storage_control.pb.h"
 #include "support/status_matchers.h"
 
 namespace lockstep {
@@ -38,6 +39,87 @@ TEST_P(ServiceCompletionTest, FinishedInstanceDoesNotRunAgainAndALostOneIsAwaite
 }
 
 INSTANTIATE_TEST_SUITE_P(IsStateful, ServiceCompletionTest, testing::Bool());
+
+class StatefulServiceTest : public testing::Test {
+ protected:
+  std::vector<RunningTask> start_instances(uint32_t instance_count, uint32_t max_user_failures = 0) {
+    proto::JobSpec spec = make_job({{.kind = proto::STAGE_KIND_SERVICE, .process_count = instance_count}});
+    spec.mutable_programs(0)->set_uses_runtime(true);
+    spec.mutable_stages(0)->set_function("serve");
+    spec.mutable_stages(0)->set_max_user_failures(max_user_failures);
+    spec.mutable_stages(0)->mutable_stateful_service()->set_state_name("state");
+    job_id_ = cluster_.submit_job(spec).value();
+    std::vector<RunningTask> instances = cluster_.list_tasks(0);
+    for (const RunningTask& instance : instances) report_process(instance, /*is_stopping=*/false);
+    return instances;
+  }
+
+  void report_process(const RunningTask& instance, bool is_stopping) {
+    proto::WorkerEvent event;
+    event.mutable_task_started()->set_attempt_id(instance.launch.attempt().attempt_id());
+    event.mutable_task_started()->set_pid(100);
+    event.mutable_task_started()->set_is_stopping(is_stopping);
+    cluster_.send_event(instance.worker_id, event);
+  }
+
+  void set_draining(uint32_t worker_id, bool is_draining) {
+    storage::wire::CatalogRequest body;
+    body.mutable_set_draining()->set_worker_id(worker_id);
+    body.mutable_set_draining()->set_is_draining(is_draining);
+    proto::ClientRequest request;
+    request.mutable_storage()->set_body(body.SerializeAsString());
+    ASSERT_OK(cluster_.execute_request(request, {"root", PeerRole::kAdministrator}));
+    cluster_.advance_time(2s);
+  }
+
+  proto::JobState get_job_state() { return cluster_.get_job(job_id_).state(); }
+
+  ScriptedCluster cluster_;
+  uint64_t job_id_ = 0;
+};
+
+class RestoredInstanceTest : public StatefulServiceTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(RestoredInstanceTest, ContinuesAfterAnotherHasSucceeded) {
+  const std::vector<RunningTask> instances = start_instances(2);
+  const RunningTask& instance = instances.at(1);
+  cluster_.finish_task(instances[0]);
+  if (GetParam()) report_process(instance, /*is_stopping=*/true);
+  cluster_.crash_worker(instance.worker_id);
+  cluster_.advance_time(10s);
+  EXPECT_EQ(get_job_state(), proto::JOB_STATE_RUNNING);
+  cluster_.get_worker(instance.worker_id).tasks[instance.launch.attempt().attempt_id()] = instance.launch;
+  cluster_.connect_worker(instance.worker_id);
+  ASSERT_EQ(cluster_.list_tasks(0).size(), 1);
+  cluster_.finish_task(instance);
+  EXPECT_EQ(get_job_state(), proto::JOB_STATE_SUCCEEDED);
+}
+
+INSTANTIATE_TEST_SUITE_P(IsShutdown, RestoredInstanceTest, testing::Bool());
+
+TEST_F(StatefulServiceTest, FailureAfterAnotherHasSucceededFailsTheJob) {
+  const std::vector<RunningTask> instances = start_instances(2);
+  cluster_.finish_task(instances.at(0));
+  cluster_.fail_task(instances.at(1), {ErrorCode::kInternal, "crash"}, /*is_user_failure=*/true);
+  EXPECT_EQ(get_job_state(), proto::JOB_STATE_FAILED);
+}
+
+TEST_F(StatefulServiceTest, StageWithoutAFailureLimitNeedsOnlyOneSuccess) {
+  const std::vector<RunningTask> instances = start_instances(2, /*max_user_failures=*/1'000'000);
+  cluster_.finish_task(instances.at(0));
+  cluster_.fail_task(instances.at(1), {ErrorCode::kInternal, "crash"}, /*is_user_failure=*/true);
+  EXPECT_EQ(get_job_state(), proto::JOB_STATE_SUCCEEDED);
+}
+
+TEST_F(StatefulServiceTest, CancelledDrainLeavesOneInstance) {
+  const uint32_t worker_id = start_instances(1).at(0).worker_id;
+  set_draining(worker_id, true);
+  ASSERT_EQ(cluster_.list_tasks(0).size(), 2);
+  set_draining(worker_id, false);
+  const std::vector<RunningTask> instances = cluster_.list_tasks(0);
+  ASSERT_EQ(instances.size(), 1);
+  EXPECT_EQ(instances[0].worker_id, worker_id);
+}
 
 }  // namespace
 }  // namespace lockstep

@@ -101,6 +101,18 @@ def test_replaced_users_directory_is_hidden_from_new_and_running_jobs(cluster, r
     assert os.listdir(f"/proc/{attempt['ranks'][0]['pid']}/root{cluster.directory}/users") == []
 
 
+def test_data_directory_that_is_created_later_is_hidden(cluster, require_namespaces, tmp_path):
+    directory = tmp_path / "copy"
+    shutil.copytree(cluster.directory, directory, ignore=shutil.ignore_patterns("data"))
+    worker = cluster.start_command(
+        *("worker", "--config", directory / "nodes/worker.toml", "--worker-id", 2, "--slots", 1),
+        *("--data-directory", tmp_path / "worker", "--labels", "late"),
+    )
+    wait_until(lambda: any(entry["pid"] == worker.pid for entry in cluster.get_status()["workers"]))
+    (directory / "data/etcd-1").mkdir(parents=True)
+    assert cluster.run("run", "--ranks", 1, "--labels", "late", "--", "ls", directory / "data").stdout == ""
+
+
 def test_write_to_a_hidden_directory_fails(cluster, require_namespaces):
     command = ["run", "--ranks", 1, "--max-attempts", 1, "--", "touch", cluster.directory / "data/result"]
     result = cluster.run(*command, check=False)

@@ -16,9 +16,15 @@ JobSources::JobSources(CoreContext& context, const proto::JobRecord& record)
 }
 
 JobDataset& JobSources::add_manifest(std::string description, const proto::Manifest& manifest) {
+  ReplicationPolicy policy{context_.options.replication_factor};
+  // A saved dataset has its own labels.
+  const auto& saved_inputs = record_.saved_inputs();
+  if (std::ranges::count(saved_inputs, compute_fingerprint(manifest),
+                         &proto::JobRecord::SavedInput::fingerprint) == 0)
+    policy.required_labels.assign(record_.spec().required_labels().begin(),
+                                  record_.spec().required_labels().end());
   JobDataset& dataset = datasets_.emplace_back(context_, JobId{record_.job_id()}, std::move(description),
-                                               manifest.partition_count(),
-                                               ReplicationPolicy{context_.options.replication_factor});
+                                               manifest.partition_count(), std::move(policy));
   dataset.set_fragment_count(1, /*is_final=*/true);
   dataset.set_fragment(0, manifest);
   return dataset;

@@ -14,6 +14,8 @@ namespace {
 /// After this time without a failure, the failure counts start again.
 constexpr Duration kFailureResetDuration = std::chrono::seconds(60);
 constexpr Duration kMaximumReturnTimeout = std::chrono::hours(1);
+/// A max_user_failures from this value on declares that the job does not depend on every instance.
+constexpr uint32_t kUnlimitedFailureCount = 1'000'000;
 
 }  // namespace
 
@@ -58,6 +60,7 @@ void StatefulServiceStage::update_placement() {
     update_placement();
   });
   stop_drained_instances();
+  stop_surplus_replacements();
   if (!inputs_.are_readable(kAllPartitions)) return;
   if (!is_finishing_) launch_missing_instances();
   for (const WorkerId worker_id : list_workers_with_unused_state())
@@ -101,6 +104,18 @@ void StatefulServiceStage::stop_drained_instances() {
   for (auto& [attempt_id, attempt] : attempts_) {
     if (is_worker_draining(attempt.worker_id) && !std::exchange(attempt.is_stopping, true))
       send_kill_command(attempt_id, /*is_relocation=*/true);
+  }
+}
+
+void StatefulServiceStage::stop_surplus_replacements() {
+  std::set<uint32_t> placed_indices;
+  for (const bool has_process : {true, false}) {
+    for (auto& [attempt_id, attempt] : attempts_) {
+      if ((attempt.pid != 0) != has_process || attempt.is_stopping || is_worker_draining(attempt.worker_id))
+        continue;
+      attempt.is_stopping = !placed_indices.insert(attempt.instance_index).second;
+      if (attempt.is_stopping) send_kill_command(attempt_id, /*is_relocation=*/true);
+    }
   }
 }
 
@@ -152,9 +167,9 @@ void StatefulServiceStage::adopt_instance(WorkerId worker_id, const proto::TaskA
   if (!attempts_.contains(attempt_id)) {
     const uint32_t index = report.task_index();
     attempt_counts_[index] = std::max(attempt_counts_[index], report.attempt_number());
-    // An instance without a process was restored by its worker, and counts as a replacement.
-    const bool is_surplus =
-        is_instance_placed(index) || (report.pid() == 0 && (is_finishing_ || is_committed_));
+    // An instance without a process was restored by its worker, and counts as a replacement unless awaited.
+    const bool is_replacement = report.pid() == 0 && !unfinished_loss_times_.contains(worker_id);
+    const bool is_surplus = is_instance_placed(index) || (is_replacement && (is_finishing_ || is_committed_));
     add_attempt(attempt_id, {.instance_index = index, .worker_id = worker_id, .is_stopping = is_surplus});
   }
   Attempt& attempt = attempts_.at(attempt_id);
@@ -192,7 +207,8 @@ void StatefulServiceStage::send_kill_command(AttemptId attempt_id, bool is_reloc
 void StatefulServiceStage::handle_instance_started(const proto::TaskStarted& started) {
   Attempt& attempt = attempts_.at({started.attempt_id()});
   attempt.pid = started.pid();
-  attempt.is_stopping |= started.is_stopping();
+  // An instance that its worker's shutdown interrupts is replaced or, in a finishing stage, awaited.
+  attempt.is_stopping |= started.is_stopping() && !is_finishing_;
   request_plan();
 }
 
@@ -222,12 +238,15 @@ void StatefulServiceStage::handle_failure(const proto::TaskFinished& finished) {
   const uint32_t failure_count =
       failure.is_user_failure() ? ++user_failure_count_ : ++infrastructure_failure_count_;
   const Attempt& attempt = attempts_.at({finished.attempt().attempt_id()});
+  // A finishing stage replaces no instance, so this one's work stays unfinished.
+  const bool is_final =
+      is_finishing_ && !attempt.is_stopping && spec_.max_user_failures() < kUnlimitedFailureCount;
   retry_times_[attempt.worker_id] = now + compute_retry_delay(failure_count + 1);
   last_error_ = to_status(failure.error())
                     .with_context(fmt::format("instance {} of stage \"{}\" failed in attempt {} on worker {}",
                                               attempt.instance_index, spec_.name(),
                                               finished.attempt().attempt_number(), attempt.worker_id));
-  if (!FailureCounts{user_failure_count_, infrastructure_failure_count_}.allows_retry(spec_))
+  if (is_final || !FailureCounts{user_failure_count_, infrastructure_failure_count_}.allows_retry(spec_))
     return owner_.fail_job(last_error_);
   ++retry_count_;
 }

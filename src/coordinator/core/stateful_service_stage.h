@@ -48,6 +48,8 @@ class StatefulServiceStage final : public StageController {
   void record_finished_instances();
   void launch_missing_instances();
   void stop_drained_instances();
+  /// Keeps one active attempt of each index, preferably a running one. A cancelled drain leaves two.
+  void stop_surplus_replacements();
   /// Returns an error if a worker of `unfinished_loss_times_` has not returned within `return_timeout_`.
   Status check_lost_instances();
   /// Returns the live workers whose state directory has content that no attempt has handled.

@@ -347,7 +347,10 @@ BlockRequirement BlockTable::get_requirement(const BlockEntry& block) const {
   for (const RetentionId retention_id : block.retention_ids) {
     const Retention& retention = retentions_.at(retention_id);
     const uint32_t factor = retention.policy->replication_factor;
-    if (factor > requirement.policy.replication_factor) requirement.policy = *retention.policy;
+    requirement.policy.replication_factor = std::max(requirement.policy.replication_factor, factor);
+    // A reader's retention has no labels, and must not lift those of the block's owner.
+    if (requirement.policy.required_labels.empty())
+      requirement.policy.required_labels = retention.policy->required_labels;
     requirement.is_urgent |= retention.is_urgent && block.durable_domain_count < factor;
   }
   return requirement;

@@ -15,11 +15,11 @@ namespace fs = std::filesystem;
 
 namespace {
 
-/// The keys, and the directories that hold keys.
+/// The keys, and the directories that hold keys or the data of other nodes.
 std::vector<fs::path> list_secret_paths(const WorkerConfiguration& configuration) {
   std::vector<fs::path> paths = {configuration.credentials.private_key_file, configuration.data_key_file};
   if (configuration.cluster_directory.empty()) return paths;
-  for (const char* name : {"authority", "credentials", "nodes", "users"})
+  for (const char* name : {"authority", "credentials", "data", "nodes", "users"})
     paths.push_back(configuration.cluster_directory / name);
   return paths;
 }
@@ -106,7 +106,10 @@ Result<fs::path> JobIsolation::isolate_service(const proto::DefineStage& definit
 }
 
 Status JobIsolation::hide_secret_paths() const {
-  for (const fs::path& path : list_secret_paths(configuration_)) LOCKSTEP_RETURN_IF_ERROR(hide_path(path));
+  for (const fs::path& path : list_secret_paths(configuration_)) {
+    const bool has_node_data = path == configuration_.cluster_directory / "data";
+    LOCKSTEP_RETURN_IF_ERROR(hide_path(path, has_node_data ? configuration_.data_directory : fs::path()));
+  }
   return {};
 }
 
@@ -117,9 +120,7 @@ Result<JobIsolation::Namespace> JobIsolation::create_file_view(const fs::path& s
     LOCKSTEP_RETURN_IF_ERROR(hide_path(data_directory / kStorageDirectoryName));
     LOCKSTEP_RETURN_IF_ERROR(
         hide_path(data_directory / kStateDirectoryName, state_directory.parent_path(), add_files));
-    LOCKSTEP_RETURN_IF_ERROR(hide_secret_paths());
-    if (configuration_.cluster_directory.empty()) return {};
-    return hide_path(configuration_.cluster_directory / "data", data_directory);
+    return hide_secret_paths();
   };
   LOCKSTEP_ASSIGN_OR_RETURN(FileDescriptor descriptor, create_mount_namespace(prepare_mounts));
   Namespace view = std::make_shared<FileDescriptor>(std::move(descriptor));
