@@ -54,3 +54,8 @@ The errors of the long trials, in multiples of the noise floor:
 | 21 | 1.25 | 1.254 | 1.357, 1.225 | 1.151, 1.022 |
 
 `test_correct_scan_keeps_its_scale_and_axes` has the first two. The warning that calls the scale of such a scan uncertain is true: it reports a measured trial, in which a factor of 1.25 or 0.8 fits within 2% or better.
+
+## A scale that corrected the probe
+
+In our own run of random correct scans, seed 70046, which has no probe, got the scale 0.684. The probe search had found a defocus of 37 instead of 27, and the smaller scale brought it to 26.
+The stated scale got that probe only after its defocus had been scaled back to 38. It now also gets the probe as it was fitted, which costs one more long trial for each proposal. The same test has this seed.

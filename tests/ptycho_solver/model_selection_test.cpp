@@ -1,6 +1,7 @@
 #include <numeric>
 
 #include "ptycho/simulation/image_error.h"
+#include "ptycho/solver/propagation.h"
 #include "ptycho_solver/support/standalone_gang.h"
 #include "ptycho_solver/support/synthetic_scan.h"
 #include "support/status_matchers.h"
@@ -139,6 +140,16 @@ TEST_F(SyntheticScanTest, GivesTheImageOfTheRightAxesAlsoAfterARestore) {
   EXPECT_EQ(result.origin, expected.origin);
   EXPECT_EQ(format_axis_mapping(result.model->position_axes), "y,-x");
   // One checkpoint of the discarded rounds, and one of the repeated rounds.
+  for (const uint64_t restored_round : {100, 250}) expect_same_result_on_other_nodes(restored_round, result);
+}
+
+TEST_F(SyntheticScanTest, ReversesTheCurvatureOfAGivenProbeAlsoAfterARestore) {
+  gives_probe_ = true;
+  const SolverResult expected = reconstruct_scan();
+  scan_.probe = make_twin_probe(scan_.probe);
+  parameters_.checkpoint_interval = 100;
+  const SolverResult result = reconstruct_scan();
+  EXPECT_TRUE(result.object == expected.object);
   for (const uint64_t restored_round : {100, 250}) expect_same_result_on_other_nodes(restored_round, result);
 }
 

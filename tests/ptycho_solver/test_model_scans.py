@@ -20,6 +20,8 @@ MISLEADING_SCANS = [
     # Long trials do too, because a smaller object fits less noise.
     (4097, WEAK_SCAN),
     (4044, WEAK_SCAN),
+    # The probe search finds a defocus that is 1.4 times too large, and a smaller scale corrects it.
+    (70046, {}),
 ]
 
 

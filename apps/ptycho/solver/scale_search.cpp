@@ -133,9 +133,11 @@ Result<GeometryEvidence> confirm_scale(Gang& gang, const TrialSample& sample, co
   }
   GeometryCandidate proposed{options.placement, {estimate.trial.probe}};
   proposed.placement.position_scale = estimate.position_scale;
-  // The search has also improved the probe, and the stated scale gets the same benefit.
-  const GeometryCandidate stated{
-      options.placement, {probe, multiply_defocus(gang, estimate.trial.probe, 1 / estimate.position_scale)}};
+  // The search has also improved the probe, and the stated scale gets the same benefit, with the
+  // defocus that corresponds to its scale and with the fitted one.
+  const GeometryCandidate stated{options.placement,
+                                 {probe, estimate.trial.probe,
+                                  multiply_defocus(gang, estimate.trial.probe, 1 / estimate.position_scale)}};
   return confirm_geometry(gang, sample, options.mode_count, stated, proposed);
 }
 
