@@ -23,6 +23,21 @@ medians, however few they are (at least 4).
 
 The new tests showed the same mistake for pixels: speckles of a frame in a hole were outliers against the nearly empty typical frame, and the frame then counted as saturated. The limit now follows the frame's own total.
 
+## What later random scans showed
+
+The tester of the Python clients and the solver saw misclassified frames in 8 of 148 scans, all with a transmission of 3% or less. We fixed two causes, which needed no fault of the beam:
+
+- In a raster that is rotated by 45 degrees, all four neighbours lay on the boundaries of the quadrants, so no border looked gradual and every frame in a hole was an `outlier`. The quadrants are now rotated by 7 degrees.
+- Dim frames were not compared with their neighbours, so those at the border of a slit were outliers. They now follow the rule for blank frames.
+
+## Still open
+
+- If a loss of the beam touches an area that transmits about 0.1%, both form one blank region, which is kept or rejected as a whole. Single frames of about 100 photons or fewer can also be rejected as blank there.
+  Expected failure: `test_frames_behind_an_opaque_sample_are_used_before_a_beam_loss`.
+- The frames of a hole that is smaller than an annular beam can be rejected as outliers. Expected failure: `test_frames_in_a_hole_are_used_in_a_diagonal_raster[4-zone_plate]`.
+
+We attempted no fix for either.
+
 ## What the data do not decide
 
 A frame with twice the exposure equals a frame of twice the transmission, so a wrong exposure within the range of the sample's totals is still used. A crop of zeros is

@@ -27,12 +27,15 @@ EXPOSURE_FAULTS = {
     "last_lines": range(FRAME_COUNT - 3 * LINE_LENGTH, FRAME_COUNT),
     "random_frames": sorted(np.random.default_rng(0).permutation(FRAME_COUNT)[:40]),
 }
+SMALL_HOLE_FAILURE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a hole within an annular beam counts as an overexposure"
+)
 
 
-def simulate_frames(transmission=1, beam="lens"):
+def simulate_frames(transmission=1, beam="lens", positions=POSITIONS):
     generator = np.random.default_rng(0)
     sample = make_sample("texture", 0.5, len(ROWS), generator) * np.sqrt(transmission)
-    patches = np.lib.stride_tricks.sliding_window_view(sample, (SIDE, SIDE))[tuple(POSITIONS.T)]
+    patches = np.lib.stride_tricks.sliding_window_view(sample, (SIDE, SIDE))[tuple(positions.T)]
     probe = make_probe(beam, 1)
     waves = np.fft.fft2(1000 * probe / np.linalg.norm(probe) * patches, norm="ortho")
     return generator.poisson(np.fft.fftshift(abs(waves) ** 2, (1, 2)) + 0.02).astype(np.uint32)
@@ -44,8 +47,8 @@ def add_read_noise(frames):
 
 @pytest.fixture
 def find_rejected_frames(shared_cluster, tmp_path):
-    def screen_frames(frames):
-        scan = ModelScan({}, frames, POSITIONS, make_probe("lens", 1))
+    def screen_frames(frames, positions=POSITIONS):
+        scan = ModelScan({}, frames, positions, make_probe("lens", 1))
         reconstruct_scan(shared_cluster, scan, tmp_path, "--rounds", 1)
         with h5py.File(tmp_path / "result.h5") as result:
             return {reason: list(indices) for reason, indices in result["entry_1/frames/rejected"].items()}
@@ -63,6 +66,40 @@ def test_frames_beside_an_absorbing_sample_are_used(find_rejected_frames, area, 
 @pytest.mark.parametrize("area", ["large_hole", "most_columns"])
 def test_frames_behind_an_opaque_sample_are_used(find_rejected_frames, area, convert_frames):
     assert find_rejected_frames(convert_frames(simulate_frames(np.where(OPEN_AREAS[area], 1, 3e-6)))) == {}
+
+
+@pytest.mark.parametrize(
+    "radius, beam",
+    [
+        *((radius, beam) for radius in (6, 8) for beam in ("lens", "zone_plate")),
+        (4, "lens"),
+        pytest.param(4, "zone_plate", marks=SMALL_HOLE_FAILURE),
+    ],
+)
+def test_frames_in_a_hole_are_used_in_a_diagonal_raster(find_rejected_frames, radius, beam):
+    positions = POSITIONS[POSITIONS.sum(1) % (2 * STEP) == 0]
+    transmission = np.where(np.hypot(ROWS - 32, COLUMNS - 28) < radius, 1, 1e-3)
+    assert find_rejected_frames(simulate_frames(transmission, beam, positions), positions) == {}
+
+
+@pytest.mark.parametrize("width", [3, 5, 7])
+def test_dim_frames_at_the_border_of_a_slit_are_used(find_rejected_frames, width):
+    transmission = np.where(abs(COLUMNS - 30) < width, 1, 3e-6)
+    assert find_rejected_frames(add_read_noise(simulate_frames(transmission, "gaussian") // 30)) == {}
+
+
+@pytest.mark.parametrize("fault", EXPOSURE_FAULTS)
+def test_underexposed_frames_are_rejected(find_rejected_frames, fault):
+    frames, indices = simulate_frames(), list(EXPOSURE_FAULTS[fault])
+    frames[indices] //= 6
+    assert find_rejected_frames(frames) == {"outlier": indices}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a beam loss hides an adjacent opaque area")
+def test_frames_behind_an_opaque_sample_are_used_before_a_beam_loss(find_rejected_frames):
+    frames = simulate_frames(np.where(OPEN_AREAS["most_columns"], 1, 3e-6))
+    frames[4 * LINE_LENGTH :] = simulate_frames(0)[4 * LINE_LENGTH :]
+    assert find_rejected_frames(frames) == {"blank": list(range(4 * LINE_LENGTH, FRAME_COUNT))}
 
 
 @pytest.mark.parametrize("fault", EXPOSURE_FAULTS)

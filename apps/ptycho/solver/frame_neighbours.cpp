@@ -8,6 +8,16 @@ namespace {
 
 /// The maximum distance, in cells.
 constexpr int64_t kRingCount = 16;
+/// The tangent of the quadrants' rotation. Without it, all four neighbours in a raster that is rotated by 45
+/// degrees lie on the quadrants' boundaries.
+constexpr double kQuadrantSlope = 0.125;
+
+/// Returns the index in FrameNeighbours of an offset between two positions.
+size_t find_quadrant(double row_offset, double column_offset) {
+  const double row = row_offset - kQuadrantSlope * column_offset;
+  const double column = column_offset + kQuadrantSlope * row_offset;
+  return std::abs(column) > std::abs(row) ? (column < 0 ? 0 : 1) : (row < 0 ? 2 : 3);
+}
 
 }  // namespace
 
@@ -32,7 +42,7 @@ FrameNeighbours NeighbourIndex::find_neighbours(uint32_t index) const {
       const double row = positions_[other].row - positions_[index].row;
       const double column = positions_[other].column - positions_[index].column;
       const double distance = std::sqrt(row * row + column * column);
-      const size_t direction = std::abs(column) > std::abs(row) ? (column < 0 ? 0 : 1) : (row < 0 ? 2 : 3);
+      const size_t direction = find_quadrant(row, column);
       if (distance == 0 || distance > distances[direction]) continue;
       if (distance == distances[direction] && other > neighbours[direction]) continue;
       distances[direction] = distance;

@@ -17,9 +17,7 @@ constexpr double kMinimumConcentrationRatio = 0.1;
 /// The fraction of an opaque area's border at which the signal decreases gradually.
 constexpr double kMinimumGradualFraction = 0.75;
 
-bool is_candidate(const FrameSummary& frame) {
-  return frame.frame_class == FrameClass::kBright || frame.frame_class == FrameClass::kBlank;
-}
+bool is_candidate(const FrameSummary& frame) { return frame.frame_class != FrameClass::kRegular; }
 
 std::vector<Position> collect_positions(std::span<const FrameSummary> frames) {
   std::vector<Position> positions(frames.size());
@@ -151,14 +149,17 @@ class RegionAnalysis {
     return has_partly_covered_border(region) || has_gradual_border(region) ? peak_total : 0;
   }
 
-  /// Returns whether the signal decreases gradually towards a blank `region`. A loss of the beam is abrupt.
+  /// Returns whether the signal decreases gradually towards a blank or dim `region`. A loss of the beam is
+  /// abrupt.
   bool is_opaque_area(const Region& region) const {
     double border_count = 0;
     double gradual_count = 0;
     for (const RegionMember& member : region) {
       for (size_t direction = 0; direction < member.neighbours.size(); ++direction) {
         const std::optional<uint32_t> neighbour = member.neighbours[direction];
-        if (!neighbour || frames_[*neighbour].frame_class == FrameClass::kBlank) continue;
+        if (!neighbour) continue;
+        const FrameClass neighbour_class = frames_[*neighbour].frame_class;
+        if (neighbour_class == FrameClass::kBlank || neighbour_class == member.frame->frame_class) continue;
         const double signal = std::max(frames_[*neighbour].signal, 0.0F);
         const bool is_significant = exceeds_photon_noise(signal - member.frame->signal, signal);
         const std::optional<uint32_t> next = index_.find_neighbours(*neighbour)[direction];

@@ -17,9 +17,9 @@ struct FrameSummary {
   FrameClass frame_class = FrameClass::kRegular;
 };
 
-/// Collective. `frames` are this rank's frames of `shape`. Returns the ascending frame indices of the kBright
-/// and kBlank frames that the sample's transmission explains, or nothing if this rank has no frame of either
-/// class. The result depends only on the set of all ranks' frames.
+/// Collective. `frames` are this rank's frames of `shape`. Returns the ascending frame indices of the
+/// kBright, kDim and kBlank frames that the sample's transmission explains, or nothing if this rank has no
+/// such frame. The result depends only on the set of all ranks' frames.
 Result<std::vector<uint64_t>> find_sample_frames(Communicator& communicator,
                                                  std::span<const FrameSummary> frames, FrameShape shape);
 
