@@ -19,6 +19,9 @@ The stricter simulator failed at seed 7001213: a leader that was cut from etcd k
 same cut on real processes aborted nothing. The real leader resigns after 4 s without an answer from etcd, and the model did not. It does now.
 Seed 7010371 was no abort: a node had missed the acknowledgement of its gang's output. A finished node is now checked only if its attempt was fenced.
 
+The straggler trial ran once in each phase, at a load of about 20 on 8 cores. It passed for a limit during the rounds. With a limit 5 s before the launch it failed its new assertion:
+the worker was replaced 1.5 s after the launch instead of before it. The trial of partial reachability has not run with its assertion. CI runs neither.
+
 Not attempted: the fault suite's check of a complete start sees only attempts with a collective result, and the image trials ignore their phase.
 
 ## Cost

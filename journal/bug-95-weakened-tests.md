@@ -18,8 +18,9 @@ When a default, a threshold or a design changed, the test was pinned to the earl
 | Two sockets sent no frame before the start or after the end message | `test_joins_frames_before_the_start_and_after_the_end_message` | The original input sent frames and then their start message on one socket. That stood for several receivers; on an ordered socket it is by design the tail of one series and the start of another. The other socket now sends the early frames |
 | A frame was resent until the standby had it | It is sent once, after a barrier in the sender's libzmq | No defect |
 | The gateway trial compared no image after a loss | It compares with a run without a fault that gets the same frames | Equal bits. Its limit of 1.5 s stays, because the goals of 0.2 s and 1 s are speed and belong to the benchmark. One run lost 0.17 s and 0.9 s |
-| An image trial healed any cut at a gateway's worker after 10 s | Only a fault that isolates that worker ends | |
-| The saturation scenario had a fifth of its elements, and ignored retried tasks | Both are restored | |
+| An image trial healed any cut at a gateway's worker after 10 s | Only a fault that isolates that worker ends | Three trials with a lasting cut of one link gave the right image |
+| The saturation scenario had a fifth of its elements, and ignored retried tasks | Both are restored | Unknown. The only run was stopped after 40 s on a busy host, without an abort so far |
+| The published campaigns preceded the present failure detection | One short campaign was added | No violation in 41 faults. The long ones were not repeated |
 | Clock errors were capped at 5 s | `ClockErrorOfALongPeriodGivesNoSeriesOtherPositions` | **Wrong positions without a warning** in 29 of 10,000 seeds, for sources without `series_id`. It is [fixed](bug-clock-error-pairs-other-positions.md) |
 
 ## Cost

@@ -10,4 +10,7 @@
 
 **Cause.** The leader blames the common end of bad links, and here that is the healthy worker. It costs capacity or one restart, never a result.
 
-**Fix.** Not attempted. The simulator still reports these cases. A seed reproduces only with the same protocol messages, so there is no expected failure.
+**Fix.** Not attempted. The simulator still reports these cases, but a seed reproduces only with the same protocol messages.
+
+**Test.** Expected failure: `SimulatedReservationTest.DoesNotQuarantineTheHealthyPeerOfFaultyWorkers`. It has the first form, in which the leader's evidence equals that
+of one faulty worker, so it may have no fix. The other two forms have no directed test.

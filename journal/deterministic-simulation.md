@@ -74,3 +74,13 @@ at first.
 The removal of "a commit waits for earlier output stages" had gone undetected in 1,500 seeds. With the real transfers, it crashed the leader in seed 3,780.
 The seeds change with the code, however: on the final build, 5,000 seeds missed it, and a longer run found nothing before we stopped it after 7 minutes.
 Random seeds reach that state too rarely, so it needs a directed scenario. The other 12 removals were each detected within 200 seeds.
+
+## Seeds with the stricter causes
+
+Batches of 500 seeds alternated between the default faults and `--storage-faults`.
+
+| Code | Seeds | Violations |
+|---|---|---|
+| Before 33fc039, with drafts of its model | 7000000 to 7007499 | 3, all errors of the model |
+| 33fc039 | 7007500 to 7042999 | 7: two [false losses of a worker](bug-congested-worker-sends-no-probes.md); one missed acknowledgement, and one that looks like it; three [healthy workers blamed](bug-healthy-worker-among-faulty-peers.md) |
+| 6b2d76e | 7043000 to 7048499 | None |

@@ -13,5 +13,5 @@ Corrupt records in etcd stop the leader by design, so they stay directed tests: 
 The fault suite preloads a library that intercepts `pread`, `pwrite`, `fsync` and `fdatasync` in the worker. A device mapper target or a frozen file system would need more than a user namespace.
 The library does not cover `open`, `rename` or mapped files. The simulator's new faults are behind a flag, so that the existing seeds keep their faults.
 
-The first real trial found that [a gang waited for a hung disk without limit](bug-gang-waits-for-a-hung-disk.md). Three failing seeds were the model's fault: its stream writer gave up when the
+The first real trial found that [a gang waited for a hung disk without limit](bug-gang-waits-for-a-hung-disk.md). Three failing seeds (212, 7002723 and 7006720) were the model's fault: its stream writer gave up when the
 catalog reported a recovery that had waited 30 s for a disk, whereas the real writer retries.

@@ -256,8 +256,8 @@ def exceed_size_limits(target):
         assert result.returncode in (1, 2) and result.stderr, result.returncode
     script = r"head -c 5000000 /dev/zero | tr '\0' '\351' >&2; exit 127"
     with cluster.record_fault("process", []) as fault:
-        result = cluster.run("run", "--detach", "--ranks", 1, "--max-attempts", 1, "--", "sh", "-c", script)
-        fault["job_id"] = int(result.stdout)
+        options = ["--name", f"failing-{len(cluster.faults)}", "--ranks", 1, "--max-attempts", 1]
+        fault["job_id"] = cluster.submit_program(*options, "--", "sh", "-c", script)
         assert cluster.wait_for_job(fault["job_id"])["state"] == "failed"
     return contextlib.nullcontext()
 

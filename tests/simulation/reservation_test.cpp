@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "simulation/simulated_scan.h"
 
 namespace lockstep::simulation {
@@ -31,6 +33,18 @@ TEST(SimulatedReservationTest, QuarantinesFourPartlyReachableWorkersAndSurvivesL
   ASSERT_EQ(stage.attempts_size(), 2);
   EXPECT_EQ(stage.attempts(0).failed_worker_id(), 100);
   EXPECT_EQ(stage.attempts(1).ranks_size(), 399);
+}
+
+// Known issue: the leader blames the common end of failed links, although each has another cause.
+TEST(SimulatedReservationTest, DoesNotQuarantineTheHealthyPeerOfFaultyWorkers) {
+  SimulatedScan scan(4);
+  World& world = scan.cluster.world;
+  for (const uint32_t worker_id : {1, 3, 4}) {
+    world.causes.record_fault(CauseChecker::Severity::kFailure, {{worker_id}}, kFaultDuration);
+    world.network.cut_link({worker_id}, {2}, kFaultDuration);
+  }
+  scan.kernel.run_for(2 * kScanDuration);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scan.kernel.get_violation(), ""), "worker_id=2 health=quarantined");
 }
 
 TEST(SimulatedReservationTest, ReplacesWorkerWhoseFaultBeginsFiveSecondsBeforeTheEnd) {
