@@ -12,6 +12,11 @@ A scan whose acquisition lacks its last samples is compared with later messages 
 
 A larger record was no option: it is written with each report, and the matching is quadratic in its size.
 
-**Cost.** About 0.5 KB per acquisition in the status of a provisional scan.
+My first version still failed beyond 160 scans, because the other gateway's unclaimed acquisitions displaced the backlog's, and beyond 300, because the controller deferred the oldest
+provisional scans. Retiring a series while its successor awaited a new version removed a rival, and gave one seed wrong positions.
 
-**Test.** `UsesThePushedPositionsOfAGatewayThatWasCutOffForManyScans`, with up to 320 scans.
+**Cost.** The acquisitions in the status of a provisional scan. A failed scan is provisional too while a gateway may hold positions for it. After a cut of over an hour or
+900 scans, only late frames bring a scan back; its late positions stay stored.
+
+**Test.** `UsesThePushedPositionsOfAGatewayThatWasCutOffForManyScans`, with up to 320 scans. An attempt on the real programs, with a paused gateway
+instead of a cut, did not divide the positions, so it showed nothing either way.

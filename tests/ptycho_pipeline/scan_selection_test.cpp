@@ -140,6 +140,21 @@ TEST(ScanSelectionTest, FramesJoinAnEndedScanOnlyIfItsGapsCanHoldThem) {
   EXPECT_FALSE(is_accepted(scan, reported));
 }
 
+TEST(ScanSelectionTest, DuplicateFramesDoNotSplitAnUnfinishedSeries) {
+  ScanStatus scan = make_scan(1, make_frames(0, 100, 0, 100, 100, PartEnd::kInterrupted));
+  const auto accepts_frames = [&](const Part& part, bool is_subscriber) {
+    return is_accepted(scan, {.gateway_id = 1, .is_subscriber = is_subscriber, .part = &part});
+  };
+  for (const uint64_t index : {0, 1, 99}) {
+    EXPECT_TRUE(accepts_frames(make_frames(100, 110, index, index + 1, 1), false));
+    EXPECT_TRUE(accepts_frames(make_frames(100, 110, index, 200, 101), false));
+  }
+  EXPECT_FALSE(accepts_frames(make_frames(100, 100, 1, 40, 20), false));
+  // Another subscriber has already delivered the whole series.
+  scan.merge_part(2, 0, make_frames(0, 100, 0, 200, 200, PartEnd::kEndMessage));
+  EXPECT_TRUE(accepts_frames(make_frames(100, 110, 99, 200, 101), true));
+}
+
 TEST(ScanSelectionTest, RepeatedSeriesDoesNotContinueAnOlderAbortedScan) {
   const ScanStatus aborted = make_scan(1, make_frames(0, 100, 0, 50, 50, PartEnd::kEndMessage));
   const ScanStatus complete = make_scan(1, make_frames(100, 110, 0, 100, 100, PartEnd::kEndMessage));

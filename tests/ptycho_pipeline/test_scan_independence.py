@@ -123,6 +123,15 @@ def test_repeated_series_without_a_start_leaves_the_earlier_scan(
     assert (first["version"], first["frame_count"]) == (1, first_frame_count)
 
 
+@pytest.mark.parametrize("index", [0, 1])
+def test_duplicate_of_a_first_frame_does_not_split_a_series(start_detector, start_pipeline, index):
+    detector = start_detector()
+    pipeline = start_pipeline(detector=detector.address, rounds=2)
+    detector.send_series(1, [*range(50), index, *range(50, 100)])
+    counts = wait_for_scan(pipeline, "1-test")["frame_counts"]
+    assert (counts["used"], counts["duplicate"], len(pipeline.get_status()["scans"])) == (100, 1, 1)
+
+
 def test_new_scan_avoids_the_datasets_that_data_delete_has_left(start_detector, start_pipeline):
     detector = start_detector()
     pipeline = start_pipeline(detector=detector.address, rounds=2)

@@ -5,6 +5,8 @@ namespace {
 
 /// The frames that other sockets may have sent since a pause.
 constexpr uint64_t kMaximumIndexGap = 16;
+/// So many repeated frames do not show that an unfinished series has begun again.
+constexpr uint64_t kMaximumDuplicateCount = 16;
 /// A part without a message for this time is routed by the frames that it has.
 constexpr double kPartPauseSeconds = 1;
 
@@ -82,8 +84,7 @@ bool accepts_start(const ScanStatus& scan, const ReportedPart& reported) {
 
 enum class Overlap { kNone, kPossible, kCertain };
 
-/// Returns whether a part without a start message has the index of a frame that its socket has already
-/// delivered for `scan`.
+/// Returns whether a part without a start message repeats the frames of `scan` as another series would.
 Overlap find_overlap(const ScanStatus& scan, const ReportedPart& reported) {
   const Part& part = *reported.part;
   const auto own = scan.sources.find(reported.gateway_id);
@@ -96,23 +97,35 @@ Overlap find_overlap(const ScanStatus& scan, const ReportedPart& reported) {
   Extent frames;
   uint64_t frame_count = 0;
   bool has_first_frame = false;
+  bool has_other_pixels = false;
+  bool has_ended = false;
   for (const auto& [id, source] : scan.sources) {
     if (source.frames.is_empty() || (may_be_copy && id != reported.gateway_id)) continue;
     frames.merge_extent(source.frames);
     frame_count = reported.is_subscriber ? std::max(frame_count, source.rising_count)
                                          : frame_count + source.rising_count;
-    has_first_frame |= part.data.first_index == source.frames.first_index;
+    has_ended |= source.has_ended;
+    if (part.data.first_index != source.frames.first_index) continue;
+    has_first_frame = true;
+    has_other_pixels |= source.frame_hashes[0] != 0 && part.frame_hashes[0] != 0 &&
+                        std::ranges::count(source.frame_hashes, part.frame_hashes[0]) == 0;
   }
   if (part.data.first_index >= frames.end_index) return Overlap::kNone;
-  const bool follows_end =
-      get_distance_seconds(scan, part) > kClockToleranceSeconds ||
-      std::ranges::any_of(scan.sources, [](const auto& entry) { return entry.second.has_ended; });
-  // Within a series, a relay may send its latest frames again. Two gateways get alternate frames.
-  if (!follows_end && part.data.first_index > frames.first_index + 1) return Overlap::kNone;
+  // Two gateways get alternate frames.
+  const bool restarts_indices = part.data.first_index <= frames.first_index + 1;
+  const bool follows_pause = get_distance_seconds(scan, part) > kClockToleranceSeconds;
+  if (!has_ended && !follows_pause && !restarts_indices) return Overlap::kNone;
+  const bool adds_frames = part.data.end_index > frames.end_index;
   frames.merge_extent(part.data);
-  if (has_first_frame || frame_count + part.rising_count > frames.end_index - frames.first_index)
+  const uint64_t total_count = frame_count + part.rising_count;
+  const uint64_t repeated_count = total_count - std::min(total_count, frames.end_index - frames.first_index);
+  const bool repeats_index = has_first_frame || repeated_count > 0;
+  if (has_ended) return repeats_index ? Overlap::kCertain : Overlap::kPossible;
+  // Within a series, a relay may send some frames again.
+  if (has_other_pixels ||
+      repeated_count > std::max(kMaximumDuplicateCount, restarts_indices ? 0 : frame_count / 2))
     return Overlap::kCertain;
-  return follows_end ? Overlap::kPossible : Overlap::kNone;
+  return !adds_frames && (repeats_index || follows_pause) ? Overlap::kPossible : Overlap::kNone;
 }
 
 /// Without a unique_id, frames after a long pause may be those of a new series whose start message was lost.
