@@ -27,6 +27,8 @@ has one new class, for messages that arrive after the decision, which requires t
 
 The final rule ran once on 85,000 fresh seeds from 2,000,000 on; there was no time for the planned 200,000. 757,742 series got their own positions, 487,599 an error, and
 18 the first wrong pairing below. There was no other wrong pairing, but each earlier set of fresh seeds had shown new ones.
+After the fixes for [long cuts](bug-late-positions-after-long-cut.md) and [clock errors](bug-clock-error-pairs-other-positions.md), 95,000 fresh seeds from 3,000,000 on ran before the
+time ended. 843,464 series got their own positions, 547,083 an error, 18 the first wrong pairing below, and none another.
 
 **What cannot be decided.** Two wrong pairings have exactly the messages of correct scans.
 
