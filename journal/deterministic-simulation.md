@@ -83,4 +83,5 @@ Batches of 500 seeds alternated between the default faults and `--storage-faults
 |---|---|---|
 | Before 33fc039, with drafts of its model | 7000000 to 7007499 | 3, all errors of the model |
 | 33fc039 | 7007500 to 7042999 | 7: two [false losses of a worker](bug-congested-worker-sends-no-probes.md); one missed acknowledgement, and one that looks like it; three [healthy workers blamed](bug-healthy-worker-among-faulty-peers.md) |
-| 6b2d76e | 7043000 to 7048499 | None |
+| 6b2d76e | 7043000 to 7048999 | None |
+| ec525c1 | 7049000 to 7054999 | 2 healthy workers quarantined for two failed links: 7051544 and 7054735, with `--storage-faults`. They were not traced |

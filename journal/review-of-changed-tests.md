@@ -19,7 +19,7 @@ A test that is changed together with the code can hide a regression. A reviewer 
 | `test_resumed_output.py` | `yield_after_save` expects an error instead of all records | Right: the record cannot be recomputed without redoing an acknowledged round. The other cases only lost their expected failure |
 | `test_service_completion.py` | A job runs before the crash, so that the success is durable | Narrower, but right. Nothing distinguishes a crash before that write from one before the instance's return, and the manual says so. A success that is only in memory still fails it |
 
-## Changes from 272e9be to a7ac6be
+## Changes from 272e9be to 93cb8b4
 
 The reviewer's own changes, which [the weakened tests](bug-95-weakened-tests.md) and [the disk faults](disk-faults-in-the-tests.md) describe, are not among these.
 
@@ -32,4 +32,5 @@ The reviewer's own changes, which [the weakened tests](bug-95-weakened-tests.md)
 | `test_spool_faults.py`, `job_program` | A set-up became a fixture; new modes | Equal for the existing cases |
 | `beamline_model_test.cpp` | The warning about a late source expires only for a PandABox | Stricter: the old model still runs for a PandABox, and a new test forbids the expiry for a program. The checker has no new exemption |
 | `beamline_model_test.cpp`, `test_stored_scan_safety.py` | Two expected failures pass | Stricter, with unchanged inputs |
+| `test_frame_screening.py` | Its helpers take the positions | Equal: the default is the old value |
 | `metadata_integrity_test.cpp` | A new test loses its witnesses together | Stricter: its first form also passed without the fix |
