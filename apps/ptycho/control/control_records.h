@@ -268,6 +268,7 @@ struct ControllerRecord {
   bool is_stopping = false;
   bool is_drained = false;  ///< It is stopping, and only unreachable gateways can have further frames.
   bool has_stopped = false;
+  uint64_t save_number = 0;  ///< The driver increases it with each save. It decreases only in a restore.
 
   friend bool operator==(const ControllerRecord&, const ControllerRecord&) = default;
 };

@@ -40,7 +40,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ControllerRecord, job_id.value, 
                                                 acquisitions, acquisition_count, is_pairing, pairing_history,
                                                 options_periods, sealed_series, described_scans,
                                                 last_solved_scan_name, first_scan_name, error,
-                                                unreachable_gateway_ids, is_stopping, is_drained, has_stopped)
+                                                unreachable_gateway_ids, is_stopping, is_drained, has_stopped,
+                                                save_number)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ScanSource, socket_index, first_sequence_number,
                                                 end_sequence_number, has_start, has_ended, start_time,
                                                 end_time, frames, rising_count, stored_digest, frame_hashes)

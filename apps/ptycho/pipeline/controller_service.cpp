@@ -70,6 +70,8 @@ class ControllerDriver : public std::enable_shared_from_this<ControllerDriver> {
         options_(std::move(options)),
         epoch_(epoch),
         operations_(*client_, options_, record.job_id, epoch),
+        last_save_number_(record.save_number),
+        acknowledged_save_number_(record.save_number),
         controller_(make_controller_options(options_), record) {}
 
   Status run_until_stopped(Task& task) {
@@ -84,6 +86,7 @@ class ControllerDriver : public std::enable_shared_from_this<ControllerDriver> {
   Status watch_gateways(Task& task) {
     PipelineStore store(*client_, options_.name);
     while (true) {
+      const uint64_t acknowledged_save_number = acknowledged_save_number_;
       // If the cluster is unreachable from here, the coordinator starts a controller elsewhere.
       LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, store.wait_for_state(kWatchTimeout));
       if (state.controller.job_id > task.job_id()) return {};
@@ -92,6 +95,9 @@ class ControllerDriver : public std::enable_shared_from_this<ControllerDriver> {
         fmt::print(stderr, "another controller has started\n");
         std::_Exit(EXIT_FAILURE);
       }
+      // The watch may also be behind the latest save.
+      if (state.controller.save_number < acknowledged_save_number)
+        LOCKSTEP_RETURN_IF_ERROR(exit_if_record_is_rolled_back());
       if (state.controller.has_stopped) return {};
       task.report_progress(make_progress(state));
       start_retention_if_due();
@@ -103,10 +109,32 @@ class ControllerDriver : public std::enable_shared_from_this<ControllerDriver> {
     }
   }
 
+  /// After a restore of the metadata, the controller's memory lacks the scans that have finished since the
+  /// backup. The next controller continues them from the restored record.
+  Status exit_if_record_is_rolled_back() {
+    const uint64_t acknowledged_save_number = acknowledged_save_number_;
+    LOCKSTEP_ASSIGN_OR_RETURN(const PipelineState state, PipelineStore(*client_, options_.name).read_state());
+    if (state.controller_epoch != epoch_ || state.controller.save_number >= acknowledged_save_number)
+      return {};
+    fmt::print(stderr, "the controller's record was rolled back from save_number {} to {}\n",
+               acknowledged_save_number, state.controller.save_number);
+    std::_Exit(EXIT_FAILURE);
+  }
+
+  /// The controller runs one kSaveRecord at a time.
+  Outcome save_record(Operation operation) {
+    if (Status status = exit_if_record_is_rolled_back(); !status.ok()) return {.status = std::move(status)};
+    operation.record.save_number = ++last_save_number_;
+    Outcome outcome = operations_.run_operation(operation);
+    if (outcome.status.ok()) acknowledged_save_number_ = operation.record.save_number;
+    return outcome;
+  }
+
   Outcome run_operation(const Operation& operation) {
     if (operation.step == Step::kWaitForJob) return operations_.run_operation(operation);
     const TimePoint start_time = storage_probe_.handle_operation_started();
-    Outcome outcome = operations_.run_operation(operation);
+    Outcome outcome =
+        operation.step == Step::kSaveRecord ? save_record(operation) : operations_.run_operation(operation);
     storage_probe_.handle_operation_ended(start_time, outcome.status);
     return outcome;
   }
@@ -151,6 +179,8 @@ class ControllerDriver : public std::enable_shared_from_this<ControllerDriver> {
   ScanOperations operations_;
   StorageProbe storage_probe_{*client_, options_};
   std::atomic<TimePoint> next_retention_time_;
+  std::atomic<uint64_t> last_save_number_;
+  std::atomic<uint64_t> acknowledged_save_number_;
   std::mutex mutex_;  ///< Guards the next two.
   Controller controller_;
   bool has_ended_ = false;

@@ -241,6 +241,9 @@ Status ScanOperations::start_solver(const ScanStatus& status, const std::string&
   const StoredScan scan(client_, status.get_stream_name());
   LOCKSTEP_ASSIGN_OR_RETURN(const auto options, options_history_.load_options(status));
   const auto store_latest_probe = [&]() -> Status {
+    // After a restore, the stream accepts no record if its blocks were deleted, which also ends the job.
+    LOCKSTEP_ASSIGN_OR_RETURN(const bool is_active, is_job_active(client_, status.job_id));
+    if (!is_active) return {};
     Result<Probe> previous = previous_scan_.read_probe(last_solved_name);
     if (!previous.ok() && previous.status().code() != ErrorCode::kDeadlineExceeded) {
       outcome.warning = "the previous scan's probe was not reused: " + previous.status().message();
