@@ -8,8 +8,8 @@
 #include "common/file.h"
 #include "etcd_guard/installation_check.h"
 #include "etcd_guard/membership.h"
+#include "etcd_guard/record_verification.h"
 #include "etcd_guard/write_ahead_log.h"
-#include "metadata/metadata_digest.h"
 #include "net/tcp.h"
 
 namespace lockstep::etcd_guard {
@@ -35,23 +35,6 @@ Result<EtcdConfiguration> make_trial_configuration(const std::string& member_nam
                            .listen_host = kTrialHost,
                            .credentials = get_credential_paths(directory / "credentials"),
                            .data_directory = directory};
-}
-
-Status verify_records(const EtcdConfiguration& trial) {
-  EventLoop loop;
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto store,
-                            open_etcd_store(make_member_options(trial, trial.get_own_member()),
-                                            std::bind_front(&EventLoop::post, &loop)));
-  MetadataSnapshot snapshot;
-  for (const char* prefix : kCoveredPrefixes) {
-    std::optional<Result<MetadataSnapshot>> part;
-    store->read_constant_prefix(prefix, 0,
-                                [&](Result<MetadataSnapshot> result) { part = std::move(result); });
-    while (!part) loop.run_until([&] { return part.has_value(); }, kStartTimeout);
-    LOCKSTEP_RETURN_IF_ERROR(part->status());
-    std::ranges::move((*part)->entries, std::back_inserter(snapshot.entries));
-  }
-  return verify_snapshot(snapshot);
 }
 
 /// Returns the line with which etcd has explained its exit. A stack trace can follow that of a panic.
@@ -85,7 +68,7 @@ Status run_trial_restore(const EtcdConfiguration& configuration, const fs::path&
   options.ends_with_parent = true;
   LOCKSTEP_ASSIGN_OR_RETURN(const ProcessHandle etcd, ProcessHandle::spawn(options));
   Status status = wait_for_first_write(etcd, trial, log_file);
-  if (status.ok()) status = verify_records(trial);
+  if (status.ok()) status = verify_records(trial, trial.get_own_member());
   etcd.send_signal(SIGKILL);
   etcd.reap();
   return status;

@@ -6,6 +6,7 @@
 #include "common/cpu_time.h"
 #include "common/log.h"
 #include "etcd_guard/membership.h"
+#include "etcd_guard/record_verification.h"
 #include "metadata/etcd_protocol.h"
 
 namespace lockstep::etcd_guard {
@@ -106,8 +107,13 @@ bool wait_for_corruption(const EtcdConfiguration& configuration, const std::stop
       log_warning("etcd members differ: reason={:?}", status.message());
       // The first peer may have been the corrupt one, and have been replaced since.
       if (compare_peers(configuration, stop_token).ok() &&
-          compare_with_peer(2).code() == ErrorCode::kDataLoss)
-        return true;
+          compare_with_peer(2).code() == ErrorCode::kDataLoss) {
+        // A Raft snapshot copies one member's corruption, so two equal members are no proof.
+        const Status verification = verify_records(configuration, get_peer(configuration, 1));
+        if (verification.ok()) return true;
+        log_warning("etcd member is kept, because its peers are not verified: reason={:?}",
+                    verification.message());
+      }
     }
     std::condition_variable_any().wait_for(lock, stop_token, interval, [] { return false; });
   }

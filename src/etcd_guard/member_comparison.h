@@ -19,8 +19,8 @@ Status compare_peers(const EtcdConfiguration& configuration, const std::stop_tok
 /// Succeeds if the own member equals one of the other two.
 Status find_equal_peer(const EtcdConfiguration& configuration);
 
-/// Repeats the comparison of the own member with its peers. Returns true once they are equal and it differs
-/// from them, and false after a stop request.
+/// Repeats the comparison of the own member with its peers. Returns true once they are equal and match their
+/// digest, and it differs from them, and false after a stop request.
 bool wait_for_corruption(const EtcdConfiguration& configuration, const std::stop_token& stop_token);
 
 }  // namespace lockstep::etcd_guard

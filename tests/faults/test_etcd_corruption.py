@@ -130,3 +130,14 @@ def test_no_member_is_replaced_while_the_other_two_differ(cluster: LocalCluster)
     result = run_lockstep("etcd", "replace", "--config", configuration_file, check=False)
     assert "the data of etcd-1 and etcd-2 differ" in result.stderr
     assert read_values(cluster) == ["hntact value", VALUE, None]
+
+
+def test_intact_member_is_not_replaced_by_two_equally_corrupt_ones(cluster: LocalCluster) -> None:
+    key = "coordinator/workers/0000000001"
+    for name in COORDINATOR_NAMES:
+        cluster.kill_node(name)
+    with pause_guard(cluster, 1), pause_guard(cluster, 2), pause_guard(cluster, 3):
+        for number in (1, 2):
+            corrupt_entry(cluster, number, key, VALUE_PATTERN)
+    wait_until(lambda: re.search("member is corrupt|member is kept", cluster.read_log("etcd-3")))
+    assert "member is corrupt" not in cluster.read_log("etcd-3")

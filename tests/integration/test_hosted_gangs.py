@@ -118,3 +118,16 @@ def test_exit_of_rank_0_beside_other_ranks_fails_the_attempt(start_cluster):
 
 def test_smaller_world_of_pytorch_continues_after_the_exit_of_another_rank(start_cluster):
     assert run_rendezvous(start_cluster, slot_count=1, exiting_rank=2, world_size=2)["state"] == "succeeded"
+
+
+def test_closed_connection_to_the_master_port_fails_no_gang(start_cluster):
+    program = """if True:
+        import os, socket, time
+        if os.environ["RANK"] == "1":
+            address = os.environ["MASTER_ADDR"], int(os.environ["MASTER_PORT"])
+            time.sleep(20)  # The worker listens 10 s after the other ranks have begun to sleep.
+            socket.socket().connect_ex(address)
+            time.sleep(8)"""
+    cluster = start_cluster(worker_count=2, slot_count=1)
+    job_id = cluster.submit_program("--ranks", 2, "--max-attempts", 1, "--", sys.executable, "-c", program)
+    assert cluster.wait_for_job(job_id)["state"] == "succeeded"

@@ -22,6 +22,8 @@ constexpr Duration kRequiredPollDuration = std::chrono::seconds(5);
 /// PyTorch retries a refused connection until its timeout. Another client may wait for a refusal, and then
 /// exit.
 constexpr Duration kRefusalDuration = std::chrono::seconds(10);
+/// PyTorch waits for a reply. Another client may only test the port.
+constexpr Duration kRequiredConnectionDuration = std::chrono::seconds(2);
 
 }  // namespace
 
@@ -66,7 +68,13 @@ bool TorchRendezvous::has_client_without_server(Duration active_time) {
   if (!listen_time_) listen_time_ = active_time + kRefusalDuration;
   if (active_time < *listen_time_) return false;
   pollfd entry{.fd = socket_.get(), .events = POLLIN};
-  return listen(socket_.get(), 1) == 0 && poll(&entry, 1, 0) > 0;
+  if (!client_.is_valid() && listen(socket_.get(), 1) == 0 && poll(&entry, 1, 0) > 0) {
+    client_.reset(accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    accept_time_ = active_time;
+  }
+  entry = {.fd = client_.get(), .events = POLLRDHUP};
+  if (poll(&entry, 1, 0) > 0) client_ = {};
+  return client_.is_valid() && active_time - accept_time_ >= kRequiredConnectionDuration;
 }
 
 std::optional<OpenSocket> TorchRendezvous::find_store_connection(uint32_t running_rank_count) const {

@@ -33,6 +33,8 @@ class TorchRendezvous {
   Duration first_sample_time_{};
   Duration next_sample_time_{};
   std::optional<Duration> listen_time_;
+  FileDescriptor client_;
+  Duration accept_time_{};
 };
 
 }  // namespace lockstep
