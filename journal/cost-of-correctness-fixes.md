@@ -13,3 +13,16 @@ Commit 9997787 against the fixes, alternating on one virtual machine with 32 cor
 
 The first scan at 375a48b failed: its sender fell 0.5 s behind and dropped about 200 frames while the machine waited for its host's CPUs. We did not prove that
 this was the cause. The other five scans with the fixes passed, with the image hashes of 9997787.
+
+## After the confirmation of etcd writes
+
+`lockstep bench scan --preset host --seed 411 --kill-round 164`, which destroys a worker, three times for each commit, alternating on a virtual machine with 32 cores.
+
+| Quantity | 9997787 | 738455f |
+|---|---|---|
+| Scan end to image | 43.4, 43.3, 34.6 s | 55.5, 43.8, 41.9 s |
+| Wire-up | 0.8, 0.6, 0.6 s | 6.5, 0.6, 2.4 s |
+| Peak memory | 15.4 to 15.6 GB | 16.9 to 17.1 GB |
+| Wait for the host's CPUs, of about 1,200 s of CPU time | 220, 210, 98 s | 264, 183, 153 s |
+
+No run lost a frame, and all have one image hash. One wire-up exceeded the 5 s of the brief. The machine was short of CPUs in every run, and we have not shown that this was the cause.
