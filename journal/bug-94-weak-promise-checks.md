@@ -31,3 +31,6 @@ None.
 ## Tests
 
 `test_old_fault_explains_no_quarantine`, `test_failover_explains_no_abort_of_a_running_gang` and `test_rejects_a_launch_abort_of_an_attempt_that_was_running`.
+
+The strict rule for a failover then failed a run in which the leader died between recording a retry and sending its launch. The new leader fenced that attempt as soon as a worker
+registered without it, and so gave another reason than that of an interrupted launch. None of its ranks had started. That reason is now accepted, only for an attempt that never wired up.

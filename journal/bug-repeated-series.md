@@ -12,6 +12,9 @@ A gateway ends a part where the indices return to its first ones, and leaves the
 My first version took any repeated index for another series. The tester of the fix split an unfinished series in two with one duplicate, of frame 0 or after a pause. Before its end, a
 series is now left only for a first frame with other pixels, or for over 16 repeated frames.
 
+`test_pipeline_page_agrees_with_the_status` then showed that frames 50 to 89 no longer completed a scan that had ended after frame 59. Frames that begin at most 16 before the
+missing end of a scan now join it.
+
 Refusing every part after the end would lose the late frames of a paused gateway. Frame hashes do not help on a PUSH socket, where two gateways begin with different frames.
 
 **Cost.** A frame that a relay repeats after its series has ended becomes a scan of its own instead of a duplicate. Late frames that fill a gap wait 1 s. A repeated series of

@@ -16,6 +16,7 @@ ABORT_LIMIT_SECONDS = 10
 CLOCK_TOLERANCE_SECONDS = 0.25
 # A new leader fences an attempt whose start it cannot confirm. Every other attempt outlives a failover.
 LAUNCH_ABORT_REASON = "the leading coordinator changed during the launch"
+MISSING_PROCESSES_REASON = "reconnected without the attempt's processes"
 START_REPORT_SECONDS = 2  # For the report of an attempt's start to reach a leader that is recovering.
 
 
@@ -271,7 +272,7 @@ def can_cause_abort(fault, abort):
     deadline = fault["end_time"] + ABORT_LIMIT_SECONDS
     is_recent = fault["time"] - CLOCK_TOLERANCE_SECONDS <= abort["time"] <= deadline
     if fault["scope"] in CONTROL_SCOPES:
-        return is_recent and LAUNCH_ABORT_REASON in abort["reason"]
+        return is_recent and (LAUNCH_ABORT_REASON in abort["reason"] or abort.get("is_unlaunched", False))
     named_workers = {f"worker-{number}" for number in re.findall(r"\bworker (\d+)", abort["reason"])}
     is_of_other_workers = fault["workers"] and named_workers and named_workers.isdisjoint(fault["workers"])
     is_harmless = fault["scope"] in ("slowdown", "client")

@@ -9,7 +9,7 @@ import time
 from collections import Counter
 
 from faults import link_load
-from faults.checker import check_causes, check_history
+from faults.checker import MISSING_PROCESSES_REASON, check_causes, check_history
 from faults.fault_plan import GANG_PHASES, FaultPlan, draw_plan
 from faults.image_trial import ImageTrials
 from faults.leaks import check_for_leaks, count_resources, count_resources_and_blocks
@@ -188,4 +188,11 @@ def check_aborts_and_quarantines(runner):
     changes = cluster.read_coordinator_events("worker health changed")
     quarantines = [change for change in changes if change["health"] == "quarantined"]
     aborts = cluster.read_coordinator_events("attempt fenced")
+    for abort in aborts:
+        if MISSING_PROCESSES_REASON in abort["reason"]:  # The old leader may not have sent the launch.
+            attempts = cluster.get_job(abort["job_id"])["stages"][abort["stage_index"]]["attempts"]
+            abort["is_unlaunched"] = any(
+                attempt["attempt_number"] == abort["attempt_number"] and not attempt["wire_up_seconds"]
+                for attempt in attempts
+            )
     runner.record_check("causes", list(check_causes(cluster.faults, aborts, quarantines)))

@@ -204,6 +204,9 @@ def test_failover_explains_no_abort_of_a_running_gang(scope):
     for reason in ("rank 0 was killed", "worker 3 was lost"):
         assert list(check_causes([fault], [dict(time=105, job_id=1, reason=reason)], []))
     assert not list(check_causes([fault], [dict(time=105, job_id=1, reason=LAUNCH_ABORT_REASON)], []))
+    for is_unlaunched in (False, True):
+        abort = dict(time=105, job_id=1, reason="worker 3 reconnected", is_unlaunched=is_unlaunched)
+        assert bool(list(check_causes([fault], [abort], []))) != is_unlaunched
 
 
 def test_rejects_a_launch_abort_of_an_attempt_that_was_running(history):

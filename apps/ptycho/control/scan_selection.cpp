@@ -116,11 +116,14 @@ Overlap find_overlap(const ScanStatus& scan, const ReportedPart& reported) {
   const bool follows_pause = get_distance_seconds(scan, part) > kClockToleranceSeconds;
   if (!has_ended && !follows_pause && !restarts_indices) return Overlap::kNone;
   const bool adds_frames = part.data.end_index > frames.end_index;
+  // A relay that delivers the missing end of a scan may begin some frames before it.
+  const bool may_complete_scan = !restarts_indices && frames.end_index < scan.announced_frame_count &&
+                                 frames.end_index <= part.data.first_index + kMaximumDuplicateCount;
   frames.merge_extent(part.data);
   const uint64_t total_count = frame_count + part.rising_count;
   const uint64_t repeated_count = total_count - std::min(total_count, frames.end_index - frames.first_index);
   const bool repeats_index = has_first_frame || repeated_count > 0;
-  if (has_ended) return repeats_index ? Overlap::kCertain : Overlap::kPossible;
+  if (has_ended && !may_complete_scan) return repeats_index ? Overlap::kCertain : Overlap::kPossible;
   // Within a series, a relay may send some frames again.
   if (has_other_pixels ||
       repeated_count > std::max(kMaximumDuplicateCount, restarts_indices ? 0 : frame_count / 2))
