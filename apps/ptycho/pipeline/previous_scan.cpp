@@ -1,5 +1,6 @@
 #include "ptycho/pipeline/previous_scan.h"
 
+#include "ptycho/control/scan_order.h"
 #include "ptycho/pipeline/pipeline_state.h"
 #include "ptycho/solver/records/input_records.h"
 #include "ptycho/solver/records/result.h"
@@ -31,9 +32,15 @@ Status PreviousScan::retain_probe(const Probe& probe) {
   return probe_records_.replace_records(encode_probe_record(probe), labels_);
 }
 
-Result<ScanMetadata> PreviousScan::read_metadata(const std::string& scan_name) {
+Result<ScanMetadata> PreviousScan::read_metadata(const ScanStatus& successor) {
+  const std::string& scan_name = successor.previous_scan_name;
   const Result<ScanStatus> scan = read_scan_status(client_, scan_name);
   if (scan.status().code() == ErrorCode::kDeadlineExceeded) return scan.status();
+  // A deletion frees the name for a later series.
+  if (scan.ok() && precedes(successor.previous_scan_order, get_arrival_order(*scan)) &&
+      precedes(get_arrival_order(successor), get_arrival_order(*scan)))
+    return make_error(ErrorCode::kNotFound, "scan {} was deleted, and a later series has its name",
+                      scan_name);
   // A late start message is only in the later versions, of which the last may have no description yet.
   for (uint32_t version = scan.ok() ? scan->version : 0; version > 0; --version) {
     const auto description = StoredScan(client_, make_version_name(scan_name, version)).read_description();

@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "ptycho/control/scan_status.h"
 #include "ptycho/job/stored_scan.h"
 #include "ptycho/pipeline/retained_records.h"
 
@@ -21,10 +22,10 @@ class PreviousScan {
   Status retain_metadata(const std::string& scan_name, const ScanMetadata& metadata);
   Status retain_probe(const Probe& probe);
 
-  /// Returns what the scan's start message, or else its copy, says about the detector and the beam. Only
-  /// after kDeadlineExceeded must a repetition eventually succeed: a restored backup can list datasets
-  /// without replicas.
-  Result<ScanMetadata> read_metadata(const std::string& scan_name);
+  /// Returns what the start message of `successor.previous_scan_name`, or else its copy, says about the
+  /// detector and the beam. Only after kDeadlineExceeded must a repetition eventually succeed: a restored
+  /// backup can list datasets without replicas.
+  Result<ScanMetadata> read_metadata(const ScanStatus& successor);
   /// Likewise for the probe of the scan's result.
   Result<Probe> read_probe(const std::string& scan_name);
 

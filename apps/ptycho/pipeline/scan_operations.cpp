@@ -190,7 +190,7 @@ Result<ScanDescription> ScanOperations::read_job_description(const ScanStatus& s
   // A later version inherits the description, but may have another previous scan.
   if (!description.assumed_metadata || status.version > 1) {
     if (status.previous_scan_name.empty()) return make_lost_start_error(status);
-    Result<ScanMetadata> previous = previous_scan_.read_metadata(status.previous_scan_name);
+    Result<ScanMetadata> previous = previous_scan_.read_metadata(status);
     if (!previous.ok() && previous.status().code() != ErrorCode::kDeadlineExceeded) {
       if (!description.assumed_metadata) return make_lost_start_error(status);
       previous = *description.assumed_metadata;  // A user has deleted that scan since.
