@@ -1,5 +1,6 @@
 #include "ptycho/control/scan_selection.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace lockstep::ptycho {
@@ -111,6 +112,49 @@ Part make_frames(uint64_t sequence_number, double time, uint64_t first_index, ui
           .data = {first_index, end_index, time, time},
           .rising_count = frame_count,
           .end = end};
+}
+
+/// Returns a series with its start message and the first `frame_count` frames.
+Part make_started_series(double time, uint64_t frame_count) {
+  Part part = make_frames(0, time, 0, frame_count, frame_count);
+  part.has_start = true;
+  return part;
+}
+
+ScanStatus make_scan_without_start(uint64_t first_index) {
+  ScanStatus scan =
+      make_scan(1, make_frames(0, 100, first_index, 200, 200 - first_index, PartEnd::kEndMessage));
+  scan.follows_gateway_failure = true;
+  return scan;
+}
+
+TEST(ScanSelectionTest, RepeatedSeriesWithAStartMessageLeavesAScanWithoutOne) {
+  for (const uint64_t first_index : {0, 20}) {
+    const ScanStatus scan = make_scan_without_start(first_index);
+    for (const double time : {102, 112}) {
+      Part part = make_started_series(time, 200);
+      ReportedPart reported{.gateway_id = 2, .part = &part, .indexed_until_time = time + 0.5};
+      EXPECT_FALSE(is_accepted(scan, reported));
+      // These are the frames that the scan lacks, without and with two duplicates.
+      for (const uint64_t frame_count : {first_index, first_index + 2}) {
+        part = make_started_series(time, frame_count);
+        reported.indexed_until_time = time + 0.5;
+        EXPECT_TRUE(needs_frame_indices(scan, reported));
+        reported.indexed_until_time = time + 1.5;
+        EXPECT_FALSE(needs_frame_indices(scan, reported));
+        EXPECT_TRUE(is_accepted(scan, reported));
+      }
+    }
+  }
+}
+
+// Open bug: journal/bug-repeated-series-joins-scan-without-start.md.
+TEST(ScanSelectionTest, RepeatedSeriesWithAPauseAfterItsStartMessageLeavesAScanWithoutOne) {
+  const ScanStatus scan = make_scan_without_start(0);
+  const Part part = make_started_series(112, 0);
+  const ReportedPart reported{.gateway_id = 2, .part = &part, .indexed_until_time = 114};
+  const bool joins_scan = is_accepted(scan, reported) && !needs_frame_indices(scan, reported);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(joins_scan), "joins_scan");
 }
 
 TEST(ScanSelectionTest, RepeatedUniqueIdWithoutAStartMessageIsAnotherSeries) {

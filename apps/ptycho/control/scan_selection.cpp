@@ -84,14 +84,41 @@ bool accepts_start(const ScanStatus& scan, const ReportedPart& reported) {
 
 enum class Overlap { kNone, kPossible, kCertain };
 
-/// Returns whether a part without a start message repeats the frames of `scan` as another series would.
+/// Returns whether a part with a start message repeats the frames of a scan that lacks one. A delayed start
+/// message is followed only by frames that the socket has sent to no other gateway.
+Overlap find_start_overlap(const ScanStatus& scan, const ReportedPart& reported) {
+  const Part& part = *reported.part;
+  if (reported.is_subscriber || scan.sources.contains(reported.gateway_id)) return Overlap::kNone;
+  Extent frames;
+  uint64_t frame_count = 0;
+  bool has_ended = false;
+  for (const auto& [id, source] : scan.sources) {
+    if (source.socket_index != reported.socket_index) continue;
+    if (source.has_start) return Overlap::kNone;
+    frames.merge_extent(source.frames);
+    frame_count += source.rising_count;
+    has_ended |= source.has_ended;
+  }
+  if (frames.is_empty()) return Overlap::kNone;
+  if (!has_ended && get_distance_seconds(scan, part) <= kClockToleranceSeconds) return Overlap::kNone;
+  const bool adds_frames = part.data.end_index > frames.end_index;
+  frames.merge_extent(part.data);
+  // A relay that reconnects may send some frames to both gateways.
+  const uint64_t duplicate_limit = std::min(kMaximumDuplicateCount, frame_count / 2);
+  if (frame_count + part.rising_count > frames.end_index - frames.first_index + duplicate_limit)
+    return Overlap::kCertain;
+  return adds_frames ? Overlap::kNone : Overlap::kPossible;
+}
+
+/// Returns whether a part repeats the frames of `scan` as another series would.
 Overlap find_overlap(const ScanStatus& scan, const ReportedPart& reported) {
   const Part& part = *reported.part;
+  if (part.has_start) return find_start_overlap(scan, reported);
   const auto own = scan.sources.find(reported.gateway_id);
   const bool is_merged = own != scan.sources.end() &&
                          own->second.first_sequence_number <= part.id.first_sequence_number &&
                          part.id.first_sequence_number < own->second.end_sequence_number;
-  if (part.has_start || part.data.is_empty() || is_merged) return Overlap::kNone;
+  if (part.data.is_empty() || is_merged) return Overlap::kNone;
   const bool may_be_copy =
       reported.is_subscriber && reported.gateway_start_time <= scan.end_time + kClockToleranceSeconds;
   Extent frames;
