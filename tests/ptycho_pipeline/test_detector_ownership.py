@@ -3,6 +3,7 @@
 import contextlib
 import json
 import signal
+import subprocess
 import time
 
 import numpy as np
@@ -146,6 +147,47 @@ def test_stop_waits_for_the_series_in_progress_and_its_positions(start_detector,
         send_positions(socket, small_scan.read_translations(), 0)
         (scan,) = wait_for_report(process)["scans"]
     assert (scan["state"], scan["frame_counts"]["used"]) == ("succeeded", 100)
+
+
+def test_stop_waits_for_a_series_that_pauses_during_an_update(start_detector, start_pipeline):
+    detector = start_detector()
+    pipeline = start_pipeline(detector=detector.address, rounds=2)
+    detector.send_start(1)
+    detector.send_frames(1, range(50))
+    pipeline.wait_for_frames(50)
+    pipeline.cluster.run("pipeline", "update", pipeline.definition_path)
+    detector.wait_for_disconnections(1)
+    process = pipeline.cluster.start_command("pipeline", "stop", pipeline.name, "--json")
+    wait_until(lambda: pipeline.get_status()["state"] != "running")
+    time.sleep(3)  # A pause of the detector.
+    assert process.poll() is None
+    detector.send_frames(1, range(50, 100))
+    detector.send_end(1)
+    (scan,) = wait_for_report(process)["scans"]
+    assert (scan["state"], scan["frame_counts"]["used"]) == ("succeeded", 100)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-stop-loses-late-positions.md")
+def test_cluster_stop_waits_for_late_positions(start_cluster, start_detector, small_scan, tmp_path):
+    cluster, detector = start_cluster(worker_count=2, slot_count=3), start_detector()
+    socket, address = bind_socket(zmq.PUB)
+    with socket:
+        settings = small_scan.get_settings(detector=detector.address, positions=address)
+        pipeline = Pipeline(cluster, tmp_path, settings)
+        detector.send_start(1)
+        detector.send_frames(1, range(50))
+        pipeline.wait_for_frames(50)
+        process = cluster.start_command("cluster", "stop", "--directory", cluster.directory)
+        process.stderr.readline()
+        detector.send_frames(1, range(50, 100))
+        detector.send_end(1)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(45)  # The delay of the position source, which is below the default idle_timeout.
+        assert process.poll() is None
+        send_positions(socket, small_scan.read_translations(), 0)
+        assert process.wait(DEFAULT_TIMEOUT_SECONDS) == 0
+    cluster.start()
+    assert pipeline.wait_for_scans(1)[0]["frame_counts"]["used"] == 100
 
 
 def test_one_of_two_subscribers_reads_pushed_positions(start_detector, start_pipeline, small_scan):

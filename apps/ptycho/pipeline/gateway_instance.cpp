@@ -187,8 +187,13 @@ bool GatewayInstance::is_series_in_progress(const ClusterView* view, double time
   if (!policy_.should_capture() || report_.is_blocked) return false;
   // The link indexes no records without a view, and only a limited number without a controller.
   if (view == nullptr) return is_recent(message_time_, options_.gateway.idle_timeout);
-  return is_recent(std::max(message_time_, start_time_), options_.gateway.idle_timeout) &&
-         link_.is_series_in_progress(time);
+  if (!is_recent(std::max(message_time_, start_time_), options_.gateway.idle_timeout)) return false;
+  if (awaits_inherited_series_) inherited_series_wait_time_ = get_unix_time();
+  awaits_inherited_series_ = message_time_ == TimePoint() && view->inherited_series_start_time &&
+                             *view->inherited_series_start_time <= time;
+  if (awaits_inherited_series_) return true;
+  // In this gateway's spool, the inherited series begins after `time`.
+  return link_.is_series_in_progress(std::max(time, inherited_series_wait_time_));
 }
 
 CaptureEvidence GatewayInstance::collect_evidence(const ClusterView* view, StopRequest stop_request) {

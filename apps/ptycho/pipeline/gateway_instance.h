@@ -92,6 +92,10 @@ class GatewayInstance {
   std::optional<TimePoint> shutdown_time_;
   double cluster_stop_time_ = 0;  ///< The last Unix time of the shutdown at which a successor was expected.
   bool delays_shutdown_ = false;
+  bool awaits_inherited_series_ = false;
+  /// The last Unix time at which a stop waited for the first message of a series that a predecessor had
+  /// begun.
+  double inherited_series_wait_time_ = 0;
 };
 
 }  // namespace lockstep::ptycho

@@ -87,6 +87,26 @@ bool GatewayLink::awaits_positions(const ClusterView& view) {
   });
 }
 
+std::optional<double> GatewayLink::read_inherited_series_start_time(const PipelineState& state) const {
+  if (const std::lock_guard lock(mutex_);
+      !local_state_.report.is_capturing || local_state_.report.message_count > 0)
+    return std::nullopt;
+  if (state.controller.active_scan_names.empty()) return std::nullopt;
+  const Result<ScanStatus> scan = read_scan_status(*client_, state.controller.active_scan_names.back());
+  if (!scan.ok()) {
+    const std::shared_ptr<const ClusterView> previous = get_view();
+    return previous ? previous->inherited_series_start_time : std::nullopt;
+  }
+  if (scan->is_sealed || scan->version > 1) return std::nullopt;
+  std::optional<double> start_time;
+  for (const auto& [id, source] : scan->sources) {
+    if (source.socket_index != options_.socket_index) continue;
+    if (source.has_ended) return std::nullopt;
+    start_time = scan->start_time;
+  }
+  return start_time;
+}
+
 bool GatewayLink::is_cluster_stopping(const PipelineState& state) const {
   if (const std::lock_guard lock(mutex_); !local_state_.is_shutting_down) return false;
   const Result<ClusterInfo> cluster = client_->get_cluster();
@@ -120,6 +140,7 @@ void GatewayLink::apply_state(PipelineState state) {
         previous && previous->pipeline.is_stopping ? previous->stop_request_time : get_unix_time();
     view.awaits_positions = awaits_positions(view);
   }
+  view.inherited_series_start_time = read_inherited_series_start_time(view.pipeline);
   view.is_cluster_stopping = is_cluster_stopping(view.pipeline);
   const std::lock_guard lock(mutex_);
   view_ = std::make_shared<const ClusterView>(std::move(view));

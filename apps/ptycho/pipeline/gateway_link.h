@@ -26,6 +26,8 @@ struct ClusterView {
   TimePoint receive_time = Clock::now();
   double stop_request_time = 0;   ///< The Unix time of the first view with PipelineState::is_stopping.
   bool awaits_positions = false;  ///< A series that began before that time may still get live positions.
+  /// Of a series that a predecessor has left unfinished, while this gateway captures and has no message.
+  std::optional<double> inherited_series_start_time{};
   bool is_cluster_stopping =
       false;  ///< It is shutting down, and every live worker has a gateway that leaves.
 };
@@ -52,6 +54,7 @@ class GatewayLink {
   Status start_forwarding();
   void apply_state(PipelineState state);
   bool awaits_positions(const ClusterView& view);
+  std::optional<double> read_inherited_series_start_time(const PipelineState& state) const;
   bool is_cluster_stopping(const PipelineState& state) const;
   void publish_reports(const std::stop_token& stop_token);
   GatewayReport make_report();
