@@ -25,3 +25,5 @@ On a busy host, a gang's launch waits for its servers' share of the CPUs, as it 
 ## Tests
 
 `test_pmix_server_has_the_low_priority_of_its_ranks`. The scenario is `benchmarks/scheduling/run_scenarios 1400 SEED`.
+With seed 1 on 32 cores, it passed in three runs with the fix (738455f), and also in three without it (272e9be). The virtual machine waited only 7 to 39 s for its host's CPUs,
+so these runs do not confirm the cause: the overloaded host may explain the earlier failures alone.

@@ -34,3 +34,6 @@ None.
 
 The strict rule for a failover then failed a run in which the leader died between recording a retry and sending its launch. The new leader fenced that attempt as soon as a worker
 registered without it, and so gave another reason than that of an interrupted launch. None of its ranks had started. That reason is now accepted, only for an attempt that never wired up.
+
+A reviewer found two remaining gaps. An attempt also counts as never wired up if its ranks ran and the leader died before recording that. And the simulator does not recheck a finished node
+that stopped before its attempt's fence was logged, so it can miss a needless abort during the commit of the output.

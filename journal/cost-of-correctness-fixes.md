@@ -26,3 +26,6 @@ this was the cause. The other five scans with the fixes passed, with the image h
 | Wait for the host's CPUs, of about 1,200 s of CPU time | 220, 210, 98 s | 264, 183, 153 s |
 
 No run lost a frame, and all have one image hash. One wire-up exceeded the 5 s of the brief. The machine was short of CPUs in every run, and we have not shown that this was the cause.
+
+In `benchmarks/scheduling/run_scenarios 1400 1`, from 272e9be to 738455f, three runs each: a task's median queue time rose from 4 ms to between 7 and 9 ms, and a failover
+from between 4.1 and 4.5 s to between 4.3 and 4.7 s. Starts of empty tasks were 20,000 to 22,600 a second before, and 17,300 to 21,400 after.
