@@ -1,13 +1,16 @@
-# A restore loses the live positions of the scan that was in progress at the backup
+# A restore lost the live positions of the scan that was in progress at the backup
 
-**Found by** the tester of the operator's tools. **Open.**
+**Found by** the tester of the operator's tools.
 
-**Symptom.** The scan has its frames, but fails with "cannot read dataset 'PIPELINE/positions/N'". The positions that predated the backup are lost.
+**Symptom.** The scan had its frames, but failed with "cannot read dataset 'PIPELINE/positions/N'". The positions that predated the backup were lost.
 
-**Cause.** `delete_stored_acquisitions` deletes the stream of an acquisition once the scan's description has a copy. The restore discards that copy,
-and the restored stream has no blocks.
+**Cause.** The pipeline deleted the stream of an acquisition once the scan's description had a copy. The restore discarded that copy,
+and the restored stream had no blocks.
 
-**Fix.** None was attempted, for lack of time. A backup can have any age, so the stream must stay until its scan is deleted. That changes the listing
-of unused positions, the withdrawal of positions and the deletion of scans, which all rely on the stream's absence.
+**Fix.** A backup can have any age, so the stream stays until its scan is deleted. It gets the scan's name as an attribute, because the status of a scan of
+an earlier release names a deleted stream, whose name a later acquisition can have.
 
-**Test.** `test_scan_that_was_in_progress_at_the_backup_keeps_its_live_positions` is expected to fail.
+**Cost.** One more small dataset for each scan with live positions. `data list PIPELINE/positions/` also lists the used acquisitions.
+
+**Tests.** `test_scan_that_was_in_progress_at_the_backup_keeps_its_live_positions`. `test_positions_survive_the_gateway_and_the_controller` required the early deletion,
+and now requires the deletion with the scan.

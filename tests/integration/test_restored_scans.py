@@ -124,7 +124,6 @@ def test_scan_that_was_queued_at_the_backup_is_solved_with_reuse_probe(
     assert [wait_for_scan(pipeline, series_number) for series_number in (2, 3, 4)] == [("succeeded", "")] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pipeline deletes the positions' stream")
 def test_scan_that_was_in_progress_at_the_backup_keeps_its_live_positions(
     cluster, scan, detector, start_pipeline
 ):

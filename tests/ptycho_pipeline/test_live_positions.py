@@ -142,7 +142,10 @@ def test_positions_survive_the_gateway_and_the_controller(start_beamline, publis
     detector.send_end(1)
     assert pipeline.wait_for_scans(1)[0]["error"] == ""
     assert read_image(pipeline.output_directory / "1-test.h5") == expected_image
-    wait_until(lambda: pipeline.list_position_streams() == [])
+    assert len(pipeline.list_position_streams()) == 2
+    pipeline.cluster.run("pipeline", "stop", pipeline.name)
+    pipeline.cluster.run("pipeline", "delete", f"{pipeline.name}/1")
+    assert pipeline.list_position_streams() == []
 
 
 def test_scan_without_a_start_keeps_its_positions(

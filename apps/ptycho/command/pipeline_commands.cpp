@@ -4,6 +4,7 @@
 #include "ptycho/command/report.h"
 #include "ptycho/job/scan_export.h"
 #include "ptycho/pipeline/pipeline_job.h"
+#include "ptycho/pipeline/scan_retention.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -216,7 +217,7 @@ Status run_pipeline_export_command(const GlobalOptions& global, const PipelineCo
 Status run_pipeline_delete_command(const GlobalOptions& global, const PipelineCommandOptions& options) {
   LOCKSTEP_ASSIGN_OR_RETURN(const auto client, connect_client(global));
   LOCKSTEP_ASSIGN_OR_RETURN(const ScanStatus status, read_sealed_scan(*client, options.target));
-  return StoredScan(*client, status.name).delete_datasets();
+  return delete_scan(*client, status);
 }
 
 }  // namespace lockstep::ptycho

@@ -162,7 +162,7 @@ Status StoredScan::seal_streams() const {
   return ignore_not_found(client_->seal_stream(get_description_name()));
 }
 
-Status StoredScan::delete_datasets() const {
+Status StoredScan::delete_datasets(std::span<const std::string> additional_names) const {
   const Result<DatasetInfo> stream = client_->get_dataset(name_);
   LOCKSTEP_RETURN_IF_ERROR(ignore_not_found(stream.status()));
   // Only a pipeline adds further datasets to a scan, so any others below this name are the user's.
@@ -170,6 +170,7 @@ Status StoredScan::delete_datasets() const {
     return delete_created_streams(stream->attributes.at(kCreatorKey));
   LOCKSTEP_ASSIGN_OR_RETURN(std::vector<DatasetInfo> versions, client_->list_datasets(get_version_prefix()));
   std::ranges::sort(versions, std::greater(), &DatasetInfo::creation_time);
+  for (const std::string& name : additional_names) versions.emplace_back().name = name;
   // The latest version has the data of these.
   for (; versions.size() > kMaximumVersionDatasetCount; versions.pop_back())
     LOCKSTEP_RETURN_IF_ERROR(client_->delete_datasets({versions.back().name}));

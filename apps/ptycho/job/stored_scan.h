@@ -53,8 +53,8 @@ class StoredScan {
 
   /// Seals the frames and the description.
   Status seal_streams() const;
-  /// Also deletes the later versions. After an error, the scan is intact.
-  Status delete_datasets() const;
+  /// Also deletes the later versions and `additional_names`. After an error, the scan is intact.
+  Status delete_datasets(std::span<const std::string> additional_names = {}) const;
 
  private:
   std::string get_version_prefix() const { return name_ + "/version-"; }

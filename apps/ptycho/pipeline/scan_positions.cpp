@@ -10,6 +10,8 @@
 namespace lockstep::ptycho {
 namespace {
 
+constexpr char kCopyingScanKey[] = "scan/1";
+
 /// An unknown translation equals another unknown one.
 bool have_equal_bits(std::span<const Translation> first, std::span<const Translation> second) {
   return std::ranges::equal(std::as_bytes(first), std::as_bytes(second));
@@ -59,7 +61,7 @@ Result<int64_t> load_position_file(Client& client, const PipelineOptions& option
                           count);
 }
 
-/// Moves the translations from the description back to the first of their streams that was deleted.
+/// Removes the translations from the description. The first of their streams that was deleted gets a copy.
 Status withdraw_positions(Client& client, const std::vector<std::string>& labels, const ScanStatus& status,
                           const std::vector<Translation>& translations) {
   constexpr char kRestoredKey[] = "restored/1";
@@ -93,7 +95,7 @@ Status store_positions(Client& client, const PipelineOptions& options, const Sca
   ScanDescription loaded{{.frame_count = description.metadata.frame_count}, description.translations};
   int64_t file_time = 0;
   for (const std::string& name : status.position_stream_names) {
-    // The streams that an earlier version has stored are deleted.
+    // A user or an earlier release may have deleted a stream that an earlier version has copied.
     LOCKSTEP_RETURN_IF_ERROR(ignore_not_found(merge_stored_acquisition(client, name, loaded.translations)));
   }
   // The file of a scan that has continued after a pause has further rows.
@@ -116,8 +118,8 @@ Status store_positions(Client& client, const PipelineOptions& options, const Sca
   return {};
 }
 
-Status delete_stored_acquisitions(Client& client, const ScanStatus& status,
-                                  const ScanDescription& description) {
+Status mark_copied_acquisitions(Client& client, const ScanStatus& status,
+                                const ScanDescription& description) {
   for (const std::string& name : status.position_stream_names) {
     // An open stream belongs to an unreachable gateway, which has further positions.
     const Result<DatasetInfo> stream = client.get_dataset(name);
@@ -126,9 +128,20 @@ Status delete_stored_acquisitions(Client& client, const ScanStatus& status,
     std::vector<Translation> merged = description.translations;
     if (merge_stored_acquisition(client, name, merged).ok() &&
         have_equal_bits(merged, description.translations))
-      LOCKSTEP_RETURN_IF_ERROR(client.delete_dataset(name));
+      LOCKSTEP_RETURN_IF_ERROR(client.set_stream_attribute(name, kCopyingScanKey, status.name));
   }
   return {};
+}
+
+Result<std::vector<std::string>> list_copied_acquisitions(Client& client, const ScanStatus& status) {
+  std::vector<std::string> names;
+  for (const std::string& name : status.position_stream_names) {
+    // If the stream was deleted, a later acquisition can have its name.
+    Result<DatasetInfo> stream = client.get_dataset(name);
+    LOCKSTEP_RETURN_IF_ERROR(ignore_not_found(stream.status()));
+    if (stream.ok() && stream->attributes[kCopyingScanKey] == status.name) names.push_back(name);
+  }
+  return names;
 }
 
 }  // namespace lockstep::ptycho

@@ -11,8 +11,10 @@ namespace lockstep::ptycho {
 Status store_positions(Client& client, const PipelineOptions& options, const ScanStatus& status,
                        ScanDescription& description, Outcome& outcome);
 
-/// Deletes each claimed acquisition of which `description` has every sample.
-Status delete_stored_acquisitions(Client& client, const ScanStatus& status,
-                                  const ScanDescription& description);
+/// Marks each claimed acquisition of which `description` has every sample. Its stream stays until the scan is
+/// deleted, because a backup of the metadata may precede that copy.
+Status mark_copied_acquisitions(Client& client, const ScanStatus& status, const ScanDescription& description);
+/// Returns the names of the marked streams that the scan still claims.
+Result<std::vector<std::string>> list_copied_acquisitions(Client& client, const ScanStatus& status);
 
 }  // namespace lockstep::ptycho

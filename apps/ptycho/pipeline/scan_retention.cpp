@@ -1,8 +1,14 @@
 #include "ptycho/pipeline/scan_retention.h"
 
 #include "ptycho/pipeline/pipeline_state.h"
+#include "ptycho/pipeline/scan_positions.h"
 
 namespace lockstep::ptycho {
+
+Status delete_scan(Client& client, const ScanStatus& scan) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto acquisition_names, list_copied_acquisitions(client, scan));
+  return StoredScan(client, scan.name).delete_datasets(acquisition_names);
+}
 
 Status delete_expired_scans(Client& client, const PipelineOptions& options) {
   const double expiry_time = get_unix_time() - to_seconds(options.retention.value());
@@ -14,7 +20,7 @@ Status delete_expired_scans(Client& client, const PipelineOptions& options) {
         std::ranges::count(state.controller.active_scan_names, scan.name) > 0) {
       continue;
     }
-    const Status status = StoredScan(client, scan.name).delete_datasets();
+    const Status status = delete_scan(client, scan);
     // A scan that a job reads expires later.
     if (status.code() == ErrorCode::kFailedPrecondition) continue;
     LOCKSTEP_RETURN_IF_ERROR(status);

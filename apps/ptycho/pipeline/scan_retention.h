@@ -1,9 +1,13 @@
 // Deletes the old scans of a pipeline that has a retention period.
 #pragma once
 
+#include "ptycho/control/scan_status.h"
 #include "ptycho/pipeline/pipeline_options.h"
 
 namespace lockstep::ptycho {
+
+/// Deletes all versions of `scan`, and the acquisitions of which it has a copy.
+Status delete_scan(Client& client, const ScanStatus& scan);
 
 /// Deletes the scans that were sealed more than PipelineOptions::retention ago. It keeps those that have
 /// failed, and those that the controller still works on.
