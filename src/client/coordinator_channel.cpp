@@ -21,6 +21,13 @@ constexpr Duration kMinimumRetryDelay = 10ms;
 constexpr Duration kMaximumRetryDelay = 300ms;
 constexpr size_t kMaximumResponseSizeBytes = size_t{256} << 20;
 
+/// Each leader would begin the wait again, so the request could time out although leaders answer. The caller
+/// polls again for its remaining time.
+void clear_wait_duration(proto::ClientRequest& request) {
+  if (request.has_get_job()) request.mutable_get_job()->clear_wait_seconds();
+  if (request.has_get_logs()) request.mutable_get_logs()->clear_wait_seconds();
+}
+
 }  // namespace
 
 CoordinatorChannel::CoordinatorChannel(EventLoop& loop, const std::vector<Endpoint>& coordinators,
@@ -76,6 +83,7 @@ void CoordinatorChannel::handle_link_failure(Link& link, const Status& error) {
   last_link_error_ = error.with_context(fmt::format("coordinator {}", link.endpoint.to_string()));
   if (leader_ == &link) {
     leader_ = nullptr;
+    for (auto& [request_id, request] : requests_) clear_wait_duration(request.message);
     connect_links();
   }
   close_link(link);
