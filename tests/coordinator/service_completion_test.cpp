@@ -121,5 +121,15 @@ TEST_F(StatefulServiceTest, CancelledDrainLeavesOneInstance) {
   EXPECT_EQ(instances[0].worker_id, worker_id);
 }
 
+TEST_F(StatefulServiceTest, NewLeaderDrainsAWorkerThatHasNotRegisteredYet) {
+  const uint32_t worker_id = start_instances(1).at(0).worker_id;
+  cluster_.get_worker(worker_id).is_silent = true;
+  ASSERT_OK(cluster_.fail_over());
+  ASSERT_NO_FATAL_FAILURE(set_draining(worker_id, true));
+  cluster_.connect_worker(worker_id);
+  cluster_.advance_time(2s);
+  EXPECT_EQ(cluster_.list_tasks(0).size(), 2);
+}
+
 }  // namespace
 }  // namespace lockstep

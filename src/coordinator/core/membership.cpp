@@ -42,8 +42,10 @@ Status Membership::load_records(const RecordSnapshot& snapshot) {
     if (record.is_lost()) {
       health_.record_worker_lost(worker_id);
       catalog_.disconnect_worker(worker_id);
+    } else {
+      witnesses_.add_worker(record.address());
+      catalog_.expect_worker(worker_id);
     }
-    if (!record.is_lost()) witnesses_.add_worker(record.address());
     worker.record = std::move(record);
     update_resources(worker_id, worker);
   }

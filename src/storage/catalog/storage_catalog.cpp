@@ -105,6 +105,8 @@ class Catalog final : public StorageCatalog {
     collector_.handle_connection_closed(connection_id);
   }
 
+  void expect_worker(WorkerId worker_id) override { expected_worker_ids_.insert(worker_id); }
+
   void connect_worker(const proto::WorkerAddress& address, std::vector<std::string> labels) override {
     const WorkerId worker_id{address.worker_id()};
     repair_.cancel_copies(worker_id);
@@ -126,6 +128,7 @@ class Catalog final : public StorageCatalog {
     blocks_.remove_worker(worker_id);
     space_.remove_worker(worker_id);
     context_.workers.disconnect_worker(worker_id);
+    expected_worker_ids_.erase(worker_id);
   }
 
   void handle_report(WorkerId worker_id, const proto::StorageReport& envelope) override {
@@ -362,7 +365,8 @@ class Catalog final : public StorageCatalog {
     if (!caller.is_administrator) {
       return make_error(ErrorCode::kPermissionDenied, "only an administrator can drain a worker");
     }
-    if (context_.workers.find_worker(worker_id) == nullptr && !context_.workers.is_draining(worker_id)) {
+    if (context_.workers.find_worker(worker_id) == nullptr && !context_.workers.is_draining(worker_id) &&
+        !expected_worker_ids_.contains(worker_id)) {
       return make_error(ErrorCode::kNotFound, "worker {} is not connected", worker_id);
     }
     context_.workers.set_draining(worker_id, request.is_draining());
@@ -384,6 +388,7 @@ class Catalog final : public StorageCatalog {
   RequestHistory request_history_;
   std::unordered_set<RetentionId> owner_retention_ids_;  ///< The others belong to datasets and recoveries.
   std::set<WorkerId> stopped_drained_worker_ids_;
+  std::set<WorkerId> expected_worker_ids_;
 };
 
 }  // namespace

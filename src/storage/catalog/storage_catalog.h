@@ -139,6 +139,8 @@ class StorageCatalog {
   /// Shortens the leases that were last renewed on the connection.
   virtual void handle_connection_closed(uint64_t connection_id) = 0;
 
+  /// Call for each worker of the previous leader that was not lost. It can be drained before it registers.
+  virtual void expect_worker(WorkerId worker_id) = 0;
   /// Call for each accepted RegisterWorker. The worker's inventory follows through handle_report.
   virtual void connect_worker(const proto::WorkerAddress& address, std::vector<std::string> labels) = 0;
   /// New replicas and reads go to the healthiest workers. The state outlasts the worker's connections.
