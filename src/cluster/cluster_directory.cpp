@@ -17,6 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaximumUserNameLength = 64;
+constexpr const char* kClusterFileNames[] = {"authority", "credentials", "nodes", "client.toml"};
 
 bool has_only_name_characters(std::string_view text, std::string_view punctuation) {
   return !text.empty() && std::ranges::all_of(text, [&](unsigned char character) {
@@ -150,12 +151,27 @@ Status check_absent(const fs::path& path) {
 
 }  // namespace
 
+Status check_no_cluster_files(const fs::path& directory) {
+  for (const char* name : kClusterFileNames)
+    LOCKSTEP_RETURN_IF_ERROR(check_absent(directory / name).with_context("cannot create a cluster"));
+  return {};
+}
+
+Status move_cluster_files(const fs::path& source_directory, const fs::path& directory) {
+  for (const char* name : kClusterFileNames) {
+    std::error_code error;
+    if (!fs::exists(source_directory / name, error) && !error) continue;
+    LOCKSTEP_RETURN_IF_ERROR(check_absent(directory / name).with_context("cannot create a cluster"));
+    if (::rename((source_directory / name).c_str(), (directory / name).c_str()) != 0)
+      return make_errno_error((directory / name).native());
+  }
+  return sync_directory(directory);
+}
+
 Status initialize_cluster_directory(const fs::path& directory,
                                     const ClusterDefinition& requested_definition) {
   LOCKSTEP_ASSIGN_OR_RETURN(const ClusterDefinition definition, resolve_definition(requested_definition));
-  for (const char* name : {"authority", "credentials", "nodes", "client.toml"}) {
-    LOCKSTEP_RETURN_IF_ERROR(check_absent(directory / name).with_context("cannot create a cluster"));
-  }
+  LOCKSTEP_RETURN_IF_ERROR(check_no_cluster_files(directory));
   const std::string cluster_id = fmt::format("{:016x}", generate_random_id());
   LOCKSTEP_RETURN_IF_ERROR(create_private_directory(directory / "nodes"));
   LOCKSTEP_RETURN_IF_ERROR(generate_credentials(directory, definition, cluster_id));

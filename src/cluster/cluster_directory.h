@@ -25,6 +25,11 @@ struct ClusterDefinition {
 /// Returns kAlreadyExists instead of replacing any file. DIRECTORY/client.toml belongs to an administrator.
 Status initialize_cluster_directory(const std::filesystem::path& directory,
                                     const ClusterDefinition& definition);
+/// Returns kAlreadyExists if `directory` has any file of initialize_cluster_directory.
+Status check_no_cluster_files(const std::filesystem::path& directory);
+/// Moves those files, and replaces none. Can be repeated after an interruption.
+Status move_cluster_files(const std::filesystem::path& source_directory,
+                          const std::filesystem::path& directory);
 
 /// Writes a relocatable directory with the credentials and the client.toml of `user`, and returns that file.
 Result<std::filesystem::path> add_user(const std::filesystem::path& directory, const PeerIdentity& user);

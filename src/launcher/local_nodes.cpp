@@ -6,6 +6,7 @@
 #include "cluster/credentials.h"
 #include "cluster/limits.h"
 #include "cluster/toml_file.h"
+#include "common/file.h"
 #include "common/random.h"
 #include "etcd_guard/guard.h"
 
@@ -74,6 +75,33 @@ std::vector<std::string> list_host_gpus() {
   return gpus;
 }
 
+/// Writes the definition file last.
+Status generate_cluster_files(const fs::path& directory, const LocalClusterOptions& options) {
+  LOCKSTEP_RETURN_IF_ERROR(check_options(options));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<std::string> labels,
+                            join_names("label", options.worker_labels));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<std::string> gpus, join_names("GPU", options.worker_gpus));
+  ClusterDefinition definition{
+      .failure_domain_count = (options.worker_count - 1) / options.workers_per_failure_domain + 1,
+      .replication_factor = options.replication_factor,
+      .stream_replication_factor = options.stream_replication_factor,
+      .worker_listen_host = generate_loopback_address(),
+      .storage_quota_bytes = options.storage_quota_bytes};
+  for (uint32_t index = 0; index < options.coordinator_count; ++index) {
+    const auto port = static_cast<uint16_t>(kFirstLocalPort + index * kPortsPerCoordinator);
+    definition.coordinators.push_back({definition.worker_listen_host, port});
+  }
+  LOCKSTEP_RETURN_IF_ERROR(initialize_cluster_directory(directory, definition));
+  return TomlWriter()
+      .add("coordinator_count", options.coordinator_count)
+      .add("worker_count", options.worker_count)
+      .add("slot_count", options.slot_count)
+      .add("workers_per_failure_domain", options.workers_per_failure_domain)
+      .add("worker_labels", labels)
+      .add("worker_gpus", gpus)
+      .write_to(get_definition_file(directory));
+}
+
 }  // namespace
 
 LocalClusterOptions size_local_cluster(uint32_t rank_count, const RankResources& resources,
@@ -99,34 +127,27 @@ fs::path get_log_file(const fs::path& directory, std::string_view node_name) {
 }
 
 Status define_local_cluster(const fs::path& directory, const LocalClusterOptions& options) {
-  LOCKSTEP_RETURN_IF_ERROR(check_options(options));
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<std::string> labels,
-                            join_names("label", options.worker_labels));
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<std::string> gpus, join_names("GPU", options.worker_gpus));
-  ClusterDefinition definition{
-      .failure_domain_count = (options.worker_count - 1) / options.workers_per_failure_domain + 1,
-      .replication_factor = options.replication_factor,
-      .stream_replication_factor = options.stream_replication_factor,
-      .worker_listen_host = generate_loopback_address(),
-      .storage_quota_bytes = options.storage_quota_bytes};
-  for (uint32_t index = 0; index < options.coordinator_count; ++index) {
-    const auto port = static_cast<uint16_t>(kFirstLocalPort + index * kPortsPerCoordinator);
-    definition.coordinators.push_back({definition.worker_listen_host, port});
+  // After an interruption, the staged files are discarded if they are incomplete, and otherwise installed.
+  const fs::path staging_directory = directory / "cluster.incomplete";
+  const fs::path staged_definition_file = get_definition_file(staging_directory);
+  std::error_code error;
+  if (!fs::exists(staged_definition_file, error)) {
+    LOCKSTEP_RETURN_IF_ERROR(check_no_cluster_files(directory));
+    fs::remove_all(staging_directory, error);
+    LOCKSTEP_RETURN_IF_ERROR(generate_cluster_files(staging_directory, options));
   }
-  LOCKSTEP_RETURN_IF_ERROR(initialize_cluster_directory(directory, definition));
-  for (uint32_t number = 1; number <= options.coordinator_count; ++number) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const EtcdConfiguration etcd, load_etcd_configuration(get_node_file(
-                                                                directory, fmt::format("etcd-{}", number))));
+  LOCKSTEP_RETURN_IF_ERROR(move_cluster_files(staging_directory, directory));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<LocalNode> nodes, load_local_nodes(staging_directory));
+  for (const LocalNode& node : nodes) {
+    if (node.kind != LocalNodeKind::kEtcd) continue;
+    LOCKSTEP_ASSIGN_OR_RETURN(const EtcdConfiguration etcd,
+                              load_etcd_configuration(get_node_file(directory, node.name)));
     LOCKSTEP_RETURN_IF_ERROR(etcd_guard::bootstrap_member(etcd));
   }
-  return TomlWriter()
-      .add("coordinator_count", options.coordinator_count)
-      .add("worker_count", options.worker_count)
-      .add("slot_count", options.slot_count)
-      .add("workers_per_failure_domain", options.workers_per_failure_domain)
-      .add("worker_labels", labels)
-      .add("worker_gpus", gpus)
-      .write_to(get_definition_file(directory));
+  if (::rename(staged_definition_file.c_str(), get_definition_file(directory).c_str()) != 0)
+    return make_errno_error(staged_definition_file.native());
+  fs::remove(staging_directory, error);
+  return sync_directory(directory);
 }
 
 Result<std::vector<LocalNode>> load_local_nodes(const fs::path& directory) {

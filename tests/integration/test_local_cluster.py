@@ -1,5 +1,10 @@
 """Starting and stopping clusters on one host."""
 
+import resource
+from pathlib import Path
+
+import pytest
+
 from support.cluster import ClusterClient, is_process_running, make_environment, run_lockstep, wait_until
 
 
@@ -41,6 +46,33 @@ def test_invalid_options_create_no_files(tmp_path):
     assert "must be 1 or 3" in result.stderr
     assert not any(tmp_path.iterdir())
     assert "no cluster.toml" in run_lockstep("cluster", "stop", "--directory", tmp_path, check=False).stderr
+
+
+@pytest.mark.parametrize("failed_step", ["credentials", "etcd_bootstrap"])
+def test_start_succeeds_after_an_interrupted_first_start(tmp_path: Path, failed_step: str) -> None:
+    arguments = ["cluster", "start", "--directory", tmp_path, "--workers", 1]
+    if failed_step == "credentials":
+        result = run_lockstep(
+            *arguments, check=False, preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
+        )
+    else:
+        (tmp_path / "data").touch()
+        result = run_lockstep(*arguments, check=False)
+        (tmp_path / "data").unlink()
+    assert result.returncode != 0
+    try:
+        run_lockstep(*arguments)
+        ClusterClient(tmp_path / "client.toml").run("run", "--ranks", 1, "--", "true")
+    finally:
+        run_lockstep("cluster", "stop", "--directory", tmp_path, check=False)
+    assert not (tmp_path / "cluster.incomplete").exists()
+
+
+def test_start_does_not_change_the_directory_of_another_cluster(tmp_path: Path) -> None:
+    (tmp_path / "client.toml").touch()
+    result = run_lockstep("cluster", "start", "--directory", tmp_path, check=False)
+    assert "client.toml already exists" in result.stderr
+    assert [path.name for path in tmp_path.iterdir()] == ["client.toml"]
 
 
 def test_run_without_a_cluster_uses_a_temporary_one(tmp_path):
