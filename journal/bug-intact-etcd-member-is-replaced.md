@@ -10,5 +10,3 @@ The leader sent its database to the returning member, the two outvoted the intac
 **Cost and limit.** A commit during that check postpones the replacement to the next comparison. After these two faults, two members stay corrupt: use the procedure for two lost disks with the intact one.
 
 **Test.** `test_intact_member_is_not_replaced_by_two_equally_corrupt_ones`.
-
-The tester also saw `etcd backup` refuse to start during the election that follows the stop of the Raft leader. It changes nothing then, and can be repeated.

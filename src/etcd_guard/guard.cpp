@@ -31,6 +31,8 @@ constexpr milliseconds kWaitingPollInterval{50};
 constexpr milliseconds kStartingPollInterval{10};
 constexpr milliseconds kServingPollInterval{250};
 constexpr milliseconds kShutdownTimeout{500};
+/// Exceeds kRequestTimeout, for which a write waits if a member has forwarded it to a failed Raft leader.
+constexpr std::chrono::seconds kPeerRetryTimeout{5};
 
 bool has_marker(const EtcdConfiguration& configuration, const char* name) {
   return ::access((configuration.data_directory / name).c_str(), F_OK) == 0;
@@ -64,6 +66,17 @@ Status check_peers_serving(const EtcdConfiguration& configuration, const TlsCont
         commit_empty_write(configuration, member).with_context(member.name + " does not apply writes"));
   }
   return {};
+}
+
+/// Repeats check_peers_serving while running peers fail to write, as they do during a Raft election.
+Status wait_for_serving_peers(const EtcdConfiguration& configuration, const TlsContext& context) {
+  const TimePoint deadline = Clock::now() + kPeerRetryTimeout;
+  while (true) {
+    Status status = check_peers_serving(configuration, context);
+    if (status.ok() || status.code() == ErrorCode::kFailedPrecondition || Clock::now() >= deadline)
+      return status;
+    std::this_thread::sleep_for(kWaitingPollInterval);
+  }
 }
 
 /// Returns the other member whose data is in the own member's directory, or nullptr.
@@ -345,7 +358,7 @@ Status synchronize_member(const EtcdConfiguration& configuration, Duration timeo
                       directory.string(), attributes.st_uid);
   }
   LOCKSTEP_ASSIGN_OR_RETURN(const TlsContext context, TlsContext::load(configuration.credentials));
-  LOCKSTEP_RETURN_IF_ERROR(check_peers_serving(configuration, context));
+  LOCKSTEP_RETURN_IF_ERROR(wait_for_serving_peers(configuration, context));
   sigset_t signal_mask;
   ::sigprocmask(SIG_BLOCK, nullptr, &signal_mask);
   Status status = run_guard(configuration, /*forces_new_cluster=*/false, Clock::now() + timeout);

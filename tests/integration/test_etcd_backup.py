@@ -7,6 +7,7 @@ from subprocess import CompletedProcess
 
 import pytest
 
+from faults.etcd_client import EtcdClient
 from integration.test_recovery_procedures import (
     find_manual_arguments, force_new_cluster, read_datasets, save_dataset, terminate_node
 )
@@ -53,6 +54,14 @@ def test_backup_of_a_lagging_member_has_every_acknowledged_write(start_cluster: 
     run_backup(cluster)
     restore_three_members(cluster)
     assert read_datasets(cluster) == [DATASET_NAME]
+
+
+def test_backup_of_the_killed_raft_leader_waits_for_the_election(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(worker_count=1, coordinator_count=3)
+    name = f"etcd-{wait_until(EtcdClient(cluster.directory).find_leader_number)}"
+    arguments = [argument.replace("etcd-1", name) for argument in find_manual_arguments("etcd backup")]
+    cluster.kill_node(name)
+    run_lockstep(*arguments, cwd=cluster.directory)
 
 
 def test_backup_is_refused_without_the_other_members(start_cluster: StartCluster) -> None:
