@@ -22,6 +22,9 @@ encoding. An unparsable request is answered with `invalid_argument`.
 
 A quoting function of our own would have fixed 30 call sites, but not the next `{:?}`.
 
+A C++ job's metric or preview name was suspected of the same effect. The worker parses that message before it forwards it, so only
+the job fails. Its error, formerly "malformed message", now names the cause.
+
 ## Cost
 
 One source file compiles longer.
@@ -29,5 +32,5 @@ One source file compiles longer.
 ## Tests
 
 `LogTest.EscapesTextThatEndsInAnIncompleteUtf8Sequence`,
-`JobLimitsTest.FailureMessageThatIsNotUtf8CanBeReportedAndLoaded`, and the two UTF-8 tests of
+`JobLimitsTest.FailureMessageThatIsNotUtf8CanBeReportedAndLoaded`, and the three UTF-8 tests of
 `test_coordinator_availability.py`.

@@ -8,7 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 import lockstep
 
 from faults.etcd_client import EtcdClient, encode_base64
-from support.cluster import is_process_running, wait_until
+from support.cluster import LocalCluster, is_process_running, wait_until
+from support.job_program import SubmittedJob
 
 
 def test_error_text_that_is_not_utf8_fails_only_its_job(start_cluster):
@@ -26,6 +27,12 @@ def test_name_that_is_not_utf8_is_refused(shared_cluster):
     name = os.fsdecode(b"caf\xe9")
     result = shared_cluster.run("run", "--name", name, "--ranks", 1, "--", "true", check=False)
     assert "must be UTF-8" in result.stderr
+
+
+def test_metric_name_that_is_not_utf8_fails_only_its_job(shared_cluster: LocalCluster) -> None:
+    assert "not UTF-8" in SubmittedJob(shared_cluster, "report_latin1_metric").read_error()
+    pids = map(shared_cluster.get_node_pid, shared_cluster.list_node_names())
+    assert all(map(is_process_running, pids))
 
 
 def test_new_leader_does_not_use_the_records_of_a_corrupt_etcd_member(start_cluster):

@@ -80,6 +80,11 @@ Status keep_state(Task& service) {
   return {};
 }
 
+Status report_latin1_metric(Task& task) {
+  task.report_progress({.metrics = {{"caf\xe9", 1}}});
+  return {};
+}
+
 Status write_pair_values(Task& task) {
   return reduce_pairs(
       *task.open_input(), [](std::string& accumulator, std::string_view value) { accumulator += value; },
@@ -96,6 +101,7 @@ void register_task_functions(FunctionRegistry& registry) {
       {"write_large_records", write_large_records},
       {"append_to_stream", append_to_stream},
       {"keep_state", keep_state},
+      {"report_latin1_metric", report_latin1_metric},
       {"write_pair_values", write_pair_values},
       {"run_command", run_command},
       {"write_pid", [](Task& task) { return write_numbers(task, getpid()); }},

@@ -137,7 +137,8 @@ proto::Failure UserProcess::make_exit_failure(ProcessExit exit) {
 
 void UserProcess::handle_frame(Frame frame) {
   proto::ProcessMessage message;
-  if (!message.ParseFromString(frame.bytes)) return report_protocol_error("malformed message");
+  if (!message.ParseFromString(frame.bytes))
+    return report_protocol_error("a malformed message, or a metric or preview name that is not UTF-8");
   if (message.has_progress() || message.has_preview() || message.has_work()) {
     proto::ProcessOutput output = make_output();
     output.set_allocated_progress(message.release_progress());
