@@ -1,10 +1,14 @@
-# `cluster stop` loses positions that follow their series by over 5 s
+# `cluster stop` lost positions that followed their series by over 5 s
 
-**Open. Found by** the beamline tester. `cluster stop` began during a series, whose positions arrived 7 s after its end, within `idle_timeout`. The stop returned 0, and after `cluster start` the
-scan failed with "no positions arrived". Its frames stay stored. `pipeline stop` keeps such positions, so run it first.
+**Found by** the beamline tester. `cluster stop` began during a series, whose positions arrived 7 s after its end, within `idle_timeout`. The stop returned 0, and after `cluster start` the
+scan failed with "no positions arrived".
 
-**Cause.** Without a controller, a gateway does not know whether a series has its positions. It waits for the fixed `kShutdownPositionTimeout` of 5 s.
+**Cause.** Without a controller, a gateway did not know whether a series had its positions. It waited for the fixed `kShutdownPositionTimeout` of 5 s.
 
-**Fix.** Not attempted. Waiting for `idle_timeout` would delay every such stop by a minute, so the gateway must compare the series and the acquisitions in its own spools.
+**Fix.** After those 5 s, `are_positions_pending` compares the newest series with the acquisitions in the gateway's spool and in the controller's last record. The gateway keeps the
+position source open, and extends the shutdown, until one of them is complete, at most for `idle_timeout` after the detector's last message. Always waiting that long would delay
+every stop after a scan by a minute.
 
-**Test.** `test_cluster_stop_waits_for_late_positions` is an expected failure.
+**Cost.** The stop takes up to `idle_timeout` if the newest series is unpaired and its positions never come, or all came before its start.
+
+**Test.** `test_cluster_stop_waits_for_late_positions` and `StopConditionsTest`. The tester's script passes.

@@ -167,7 +167,27 @@ def test_stop_waits_for_a_series_that_pauses_during_an_update(start_detector, st
     assert (scan["state"], scan["frame_counts"]["used"]) == ("succeeded", 100)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-stop-loses-late-positions.md")
+def test_stop_waits_for_a_series_that_returns_to_the_primary(start_detector, start_pipeline):
+    detector = start_detector()
+    pipeline = start_pipeline(detector=detector.address, rounds=2)
+    detector.send_series(1)
+    pipeline.wait_for_scans(1)
+    with pause_processes([wait_for_gateways(pipeline)[0]["pid"]]):
+        detector.wait_for_disconnections(1)
+        detector.drop_closed_connections()
+        detector.send_start(2)
+        detector.send_frames(2, range(50))
+        pipeline.wait_for_frames(50)
+    wait_for_gateways(pipeline)
+    process = pipeline.cluster.start_command("pipeline", "stop", pipeline.name, "--json")
+    wait_until(lambda: pipeline.get_status()["state"] != "running")
+    time.sleep(2)  # A pause of the detector.
+    assert detector.socket.poll(0, zmq.POLLOUT)
+    detector.send_frames(2, range(50, 100))
+    detector.send_end(2)
+    assert [scan["frame_counts"]["used"] for scan in wait_for_report(process)["scans"]] == [100] * 2
+
+
 def test_cluster_stop_waits_for_late_positions(start_cluster, start_detector, small_scan, tmp_path):
     cluster, detector = start_cluster(worker_count=2, slot_count=3), start_detector()
     socket, address = bind_socket(zmq.PUB)

@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "ptycho/control/stop_conditions.h"
 #include "ptycho/gateway/connection_policy.h"
 
 namespace lockstep::ptycho {
@@ -39,8 +40,8 @@ constexpr Duration kPrimaryStartTimeout = 3s;
 constexpr Duration kSubscriberOverlap = 1s;
 /// After the series in progress, `pipeline stop` waits this long for a pause of the detector.
 constexpr Duration kPipelineStopPauseTimeout = 1s;
-/// Without a controller that pairs them, positions are awaited for this time after the detector's last
-/// message.
+/// Without a controller that pairs them, positions are awaited for at least this time after the detector's
+/// last message.
 constexpr Duration kShutdownPositionTimeout = 5s;
 /// A longer wait for a pause of the detector is reported.
 constexpr Duration kPauseWarningDelay = 2s;
@@ -187,13 +188,14 @@ bool GatewayInstance::is_series_in_progress(const ClusterView* view, double time
   if (!policy_.should_capture() || report_.is_blocked) return false;
   // The link indexes no records without a view, and only a limited number without a controller.
   if (view == nullptr) return is_recent(message_time_, options_.gateway.idle_timeout);
-  if (!is_recent(std::max(message_time_, start_time_), options_.gateway.idle_timeout)) return false;
-  if (awaits_inherited_series_) inherited_series_wait_time_ = get_unix_time();
-  awaits_inherited_series_ = message_time_ == TimePoint() && view->inherited_series_start_time &&
-                             *view->inherited_series_start_time <= time;
-  if (awaits_inherited_series_) return true;
-  // In this gateway's spool, the inherited series begins after `time`.
-  return link_.is_series_in_progress(std::max(time, inherited_series_wait_time_));
+  const Duration idle_timeout = options_.gateway.idle_timeout;
+  const bool has_recent_message = is_recent(std::max(message_time_, start_time_), idle_timeout);
+  if (has_recent_message && link_.is_series_in_progress(time)) return true;
+  // The scan's status does not show when the other gateway got its last message.
+  return (has_recent_message || get_unix_time() < time + to_seconds(idle_timeout)) && view->newest_scan &&
+         view->newest_scan->start_time <= time &&
+         is_inherited_series_open(*view->newest_scan, link_.describe_spools(),
+                                  view->pipeline.controller.routes);
 }
 
 CaptureEvidence GatewayInstance::collect_evidence(const ClusterView* view, StopRequest stop_request) {
@@ -288,6 +290,19 @@ bool GatewayInstance::may_connect_positions(const ClusterView* view) const {
          std::ranges::none_of(view->pipeline.gateways, is_connected_peer);
 }
 
+bool GatewayInstance::awaits_positions(const ClusterView* view, TimePoint activity_time) {
+  const Duration idle_timeout = options_.gateway.idle_timeout;
+  if (!shutdown_time_) {
+    return view != nullptr && view->awaits_positions && !options_.stops_after_first_scan &&
+           is_recent(activity_time, idle_timeout);
+  }
+  if (is_recent(message_time_, kShutdownPositionTimeout)) return true;
+  // The acquisitions of later series would extend a timeout from `activity_time` without limit.
+  return view != nullptr && is_recent(std::max(message_time_, start_time_), idle_timeout) &&
+         are_positions_pending(view->newest_scan, link_.describe_spools(),
+                               view->pipeline.controller.acquisitions);
+}
+
 Status GatewayInstance::update_position_capture(const ClusterView* view, bool must_stop) {
   if (positions_ && position_state_.has_stopped) positions_.reset();
   // Two connections to a PUSH socket would divide the samples of a frame.
@@ -303,16 +318,14 @@ Status GatewayInstance::update_position_capture(const ClusterView* view, bool mu
   }
   if (is_responsible || !positions_) return {};
   const TimePoint message_time = std::max(detector_close_time_, position_state_.event_time);
-  const bool awaits_positions = shutdown_time_ ? is_recent(message_time_, kShutdownPositionTimeout)
-                                               : view != nullptr && view->awaits_positions &&
-                                                     !options_.stops_after_first_scan &&
-                                                     is_recent(message_time, options_.gateway.idle_timeout);
   // A successor connects to a PUSH socket between two acquisitions, unless its job has another source.
   const bool awaits_successor = is_pushed_position_url(options_.positions) &&
                                 position_state_.link_health.is_connected() &&
                                 !is_recent(peer_times_.positions_connected) &&
                                 (detector_ || is_recent(message_time, 2 * kAcquisitionPause));
-  if (!(must_stop ? awaits_positions : awaits_successor)) positions_->request_stop();
+  const bool keeps_reading = must_stop ? awaits_positions(view, message_time) : awaits_successor;
+  if (!keeps_reading) positions_->request_stop();
+  delays_shutdown_ |= shutdown_time_ && must_stop && keeps_reading;
   return {};
 }
 

@@ -26,7 +26,7 @@ class GatewayInstance {
   bool is_capturing() const { return detector_ != nullptr || positions_.has_value(); }
   /// Returns whether it has stopped, and its spools are empty or no controller will route them.
   bool is_finished() const;
-  /// Returns whether the cluster stops, and this gateway stays for the series in progress.
+  /// Returns whether the cluster stops, and this gateway stays for the series in progress or its positions.
   bool delays_shutdown() const { return delays_shutdown_; }
   uint64_t get_spool_bytes() const { return frame_spool_->get_statistics().size_bytes; }
 
@@ -57,6 +57,8 @@ class GatewayInstance {
   Status update_detector_capture(const ClusterView* view, bool must_stop);
   bool has_position_source() const;
   bool may_connect_positions(const ClusterView* view) const;
+  /// Returns whether a gateway that must stop keeps reading the position source.
+  bool awaits_positions(const ClusterView* view, TimePoint activity_time);
   Status update_position_capture(const ClusterView* view, bool must_stop);
   void update_takeover_file();
   void update_warnings();
@@ -92,10 +94,6 @@ class GatewayInstance {
   std::optional<TimePoint> shutdown_time_;
   double cluster_stop_time_ = 0;  ///< The last Unix time of the shutdown at which a successor was expected.
   bool delays_shutdown_ = false;
-  bool awaits_inherited_series_ = false;
-  /// The last Unix time at which a stop waited for the first message of a series that a predecessor had
-  /// begun.
-  double inherited_series_wait_time_ = 0;
 };
 
 }  // namespace lockstep::ptycho

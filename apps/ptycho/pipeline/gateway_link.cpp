@@ -1,5 +1,7 @@
 #include "ptycho/pipeline/gateway_link.h"
 
+#include <ranges>
+
 #include "ptycho/control/gateway_table.h"
 #include "ptycho/positions/position_source.h"
 
@@ -74,6 +76,13 @@ bool GatewayLink::is_series_in_progress(double time) {
   return frame_forwarder_->is_series_in_progress(time, to_seconds(options_.gateway.idle_timeout));
 }
 
+GatewayReport GatewayLink::describe_spools() {
+  GatewayReport report{.socket_index = options_.socket_index};
+  frame_forwarder_->fill_report(report);
+  position_forwarder_->fill_report(report);
+  return report;
+}
+
 bool GatewayLink::awaits_positions(const ClusterView& view) {
   if (options_.socket_index != 0 || !is_position_url(options_.positions)) return false;
   if (is_series_in_progress(view.stop_request_time)) return true;
@@ -87,24 +96,18 @@ bool GatewayLink::awaits_positions(const ClusterView& view) {
   });
 }
 
-std::optional<double> GatewayLink::read_inherited_series_start_time(const PipelineState& state) const {
-  if (const std::lock_guard lock(mutex_);
-      !local_state_.report.is_capturing || local_state_.report.message_count > 0)
-    return std::nullopt;
-  if (state.controller.active_scan_names.empty()) return std::nullopt;
-  const Result<ScanStatus> scan = read_scan_status(*client_, state.controller.active_scan_names.back());
-  if (!scan.ok()) {
-    const std::shared_ptr<const ClusterView> previous = get_view();
-    return previous ? previous->inherited_series_start_time : std::nullopt;
+std::optional<ScanStatus> GatewayLink::read_newest_scan(const PipelineState& state) const {
+  if (const std::lock_guard lock(mutex_); !local_state_.report.is_capturing) return std::nullopt;
+  for (const std::string& name : state.controller.active_scan_names | std::views::reverse) {
+    Result<ScanStatus> scan = read_scan_status(*client_, name);
+    if (!scan.ok()) {
+      const std::shared_ptr<const ClusterView> previous = get_view();
+      return previous ? previous->newest_scan : std::nullopt;
+    }
+    // Late input appends an old scan to the active ones.
+    if (scan->version == 1) return std::move(*scan);
   }
-  if (scan->is_sealed || scan->version > 1) return std::nullopt;
-  std::optional<double> start_time;
-  for (const auto& [id, source] : scan->sources) {
-    if (source.socket_index != options_.socket_index) continue;
-    if (source.has_ended) return std::nullopt;
-    start_time = scan->start_time;
-  }
-  return start_time;
+  return std::nullopt;
 }
 
 bool GatewayLink::is_cluster_stopping(const PipelineState& state) const {
@@ -140,7 +143,7 @@ void GatewayLink::apply_state(PipelineState state) {
         previous && previous->pipeline.is_stopping ? previous->stop_request_time : get_unix_time();
     view.awaits_positions = awaits_positions(view);
   }
-  view.inherited_series_start_time = read_inherited_series_start_time(view.pipeline);
+  view.newest_scan = read_newest_scan(view.pipeline);
   view.is_cluster_stopping = is_cluster_stopping(view.pipeline);
   const std::lock_guard lock(mutex_);
   view_ = std::make_shared<const ClusterView>(std::move(view));

@@ -26,8 +26,7 @@ struct ClusterView {
   TimePoint receive_time = Clock::now();
   double stop_request_time = 0;   ///< The Unix time of the first view with PipelineState::is_stopping.
   bool awaits_positions = false;  ///< A series that began before that time may still get live positions.
-  /// Of a series that a predecessor has left unfinished, while this gateway captures and has no message.
-  std::optional<double> inherited_series_start_time{};
+  std::optional<ScanStatus> newest_scan{};  ///< Of the active ones, while this gateway captures.
   bool is_cluster_stopping =
       false;  ///< It is shutting down, and every live worker has a gateway that leaves.
 };
@@ -44,6 +43,8 @@ class GatewayLink {
   std::shared_ptr<const ClusterView> get_view() const;
   /// Returns whether a series that began by `time` may still get messages. Requires a view.
   bool is_series_in_progress(double time);
+  /// Returns a report that has only the socket's index and the state of the spools. Requires a view.
+  GatewayReport describe_spools();
   /// Returns whether the latest report is published and has GatewayReport::is_capturing.
   bool is_capture_announced() const { return is_capture_announced_; }
   /// Returns whether the spools are empty and a report has said so, after GatewayReport::has_stopped was set.
@@ -54,7 +55,7 @@ class GatewayLink {
   Status start_forwarding();
   void apply_state(PipelineState state);
   bool awaits_positions(const ClusterView& view);
-  std::optional<double> read_inherited_series_start_time(const PipelineState& state) const;
+  std::optional<ScanStatus> read_newest_scan(const PipelineState& state) const;
   bool is_cluster_stopping(const PipelineState& state) const;
   void publish_reports(const std::stop_token& stop_token);
   GatewayReport make_report();
