@@ -8,6 +8,9 @@ another energy. A late frame of series 2 then made a second version, whose resul
 **Fix.** `PreviousScan::read_metadata` refuses a stored scan that arrived after both the recorded previous scan and the scan that needs the geometry. A later version then keeps the
 geometry that it has inherited. A first version fails with the error for a lost start message, and stays stored.
 
-**Cost.** None. The pipeline's copy of the last geometry still has only a name, so it is taken for the previous scan's if the later series is also deleted, and no other scan finishes before the late frame.
+The first fix missed the pipeline's copy of the last geometry, which had only a name and was used if the later series was deleted too. The copy now has the
+arrival order, and gets the same check.
 
-**Test.** `test_later_version_ignores_a_series_that_reuses_the_previous_scans_name`.
+**Cost.** None.
+
+**Test.** `test_later_version_ignores_a_series_that_reuses_the_previous_scans_name`, with and without the second deletion.

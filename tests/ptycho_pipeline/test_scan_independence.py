@@ -203,7 +203,10 @@ def test_lost_start_in_a_backlog_gets_the_geometry_directly_before_it(start_dete
     assert distances == pytest.approx([2 + number / 1000 for number in range(1, 13, 2)])
 
 
-def test_later_version_ignores_a_series_that_reuses_the_previous_scans_name(start_detector, start_pipeline):
+@pytest.mark.parametrize("deletes_later_series", [False, True])
+def test_later_version_ignores_a_series_that_reuses_the_previous_scans_name(
+    start_detector, start_pipeline, deletes_later_series
+):
     detector = start_detector()
     pipeline = start_pipeline(detector=detector.address, rounds=2)
     detector.send_series(1)
@@ -216,6 +219,8 @@ def test_later_version_ignores_a_series_that_reuses_the_previous_scans_name(star
     detector.send_frames(1, range(100))
     detector.send_end(1)
     wait_for_scan(pipeline, "1-test")
+    if deletes_later_series:
+        wait_until(lambda: pipeline.cluster.run("pipeline", "delete", name, check=False).returncode == 0)
     detector.send_frames(2, [99])
     with h5py.File(wait_for_scan(pipeline, "2-test", version=2)["result_file"]) as result:
         assert float(result["entry_1/process_1/configuration/assumed_distance"][()]) == 2

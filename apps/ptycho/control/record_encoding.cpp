@@ -82,6 +82,8 @@ Result<Record> decode_control_record(std::string_view text) {
 template std::string encode_control_record(const GatewayReport&);
 template std::string encode_control_record(const ControllerRecord&);
 template std::string encode_control_record(const ScanStatus&);
+template std::string encode_control_record(const DescribedScan&);
+template Result<DescribedScan> decode_control_record(std::string_view);
 template Result<GatewayReport> decode_control_record(std::string_view);
 template Result<ControllerRecord> decode_control_record(std::string_view);
 template Result<ScanStatus> decode_control_record(std::string_view);

@@ -1,4 +1,4 @@
-// The JSON form of a GatewayReport, a ControllerRecord or a ScanStatus.
+// The JSON form of a GatewayReport, a ControllerRecord, a ScanStatus or a DescribedScan.
 #pragma once
 
 #include "ptycho/control/scan_status.h"

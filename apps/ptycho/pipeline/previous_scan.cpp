@@ -15,16 +15,22 @@ ScanMetadata remove_series_fields(ScanMetadata metadata) {
   return metadata;
 }
 
+/// Returns whether the scan with `successor.previous_scan_name` and `order` is a later series, for which a
+/// deletion has freed that name.
+bool is_later_series(const ArrivalOrder& order, const ScanStatus& successor) {
+  return precedes(successor.previous_scan_order, order) && precedes(get_arrival_order(successor), order);
+}
+
 }  // namespace
 
-Status PreviousScan::retain_metadata(const std::string& scan_name, const ScanMetadata& metadata) {
+Status PreviousScan::retain_metadata(const ScanStatus& scan, const ScanMetadata& metadata) {
   std::string record = encode_scan_metadata(remove_series_fields(metadata));
   const std::lock_guard lock(mutex_);
   if (record != retained_metadata_) {
     LOCKSTEP_RETURN_IF_ERROR(metadata_records_.replace_records(record, labels_));
     retained_metadata_ = std::move(record);
   }
-  return metadata_records_.set_scan_name(scan_name);
+  return metadata_records_.set_source_scan(make_described_scan(scan));
 }
 
 Status PreviousScan::retain_probe(const Probe& probe) {
@@ -36,9 +42,7 @@ Result<ScanMetadata> PreviousScan::read_metadata(const ScanStatus& successor) {
   const std::string& scan_name = successor.previous_scan_name;
   const Result<ScanStatus> scan = read_scan_status(client_, scan_name);
   if (scan.status().code() == ErrorCode::kDeadlineExceeded) return scan.status();
-  // A deletion frees the name for a later series.
-  if (scan.ok() && precedes(successor.previous_scan_order, get_arrival_order(*scan)) &&
-      precedes(get_arrival_order(successor), get_arrival_order(*scan)))
+  if (scan.ok() && is_later_series(get_arrival_order(*scan), successor))
     return make_error(ErrorCode::kNotFound, "scan {} was deleted, and a later series has its name",
                       scan_name);
   // A late start message is only in the later versions, of which the last may have no description yet.
@@ -48,7 +52,9 @@ Result<ScanMetadata> PreviousScan::read_metadata(const ScanStatus& successor) {
     if (description.ok() && description->metadata.series) return remove_series_fields(description->metadata);
   }
   const std::lock_guard lock(mutex_);
-  LOCKSTEP_RETURN_IF_ERROR(metadata_records_.check_scan_name(scan_name));
+  LOCKSTEP_ASSIGN_OR_RETURN(const DescribedScan source, metadata_records_.read_source_scan());
+  if (!source.name.empty() && (source.name != scan_name || is_later_series(source.order, successor)))
+    return make_error(ErrorCode::kNotFound, "the retained start message is not that of scan {}", scan_name);
   LOCKSTEP_ASSIGN_OR_RETURN(const std::string record, metadata_records_.read_latest_record());
   return decode_scan_metadata(to_bytes(record));
 }

@@ -19,7 +19,7 @@ class PreviousScan {
         probe_records_(client, pipeline_name, "probe") {}
 
   /// These two keep a copy for the time after the scan's deletion.
-  Status retain_metadata(const std::string& scan_name, const ScanMetadata& metadata);
+  Status retain_metadata(const ScanStatus& scan, const ScanMetadata& metadata);
   Status retain_probe(const Probe& probe);
 
   /// Returns what the start message of `successor.previous_scan_name`, or else its copy, says about the

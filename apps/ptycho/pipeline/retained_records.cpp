@@ -1,9 +1,12 @@
 #include "ptycho/pipeline/retained_records.h"
 
+#include "ptycho/control/record_encoding.h"
+
 namespace lockstep::ptycho {
 namespace {
 
 constexpr char kScanNameKey[] = "scan/1";
+constexpr char kSourceScanKey[] = "scan/2";
 
 }  // namespace
 
@@ -62,19 +65,19 @@ Result<std::string> RetainedRecords::read_latest_record() const {
   return make_error(ErrorCode::kNotFound, "no dataset {}* has a record", prefix_);
 }
 
-Status RetainedRecords::set_scan_name(const std::string& scan_name) const {
+Status RetainedRecords::set_source_scan(const DescribedScan& scan) const {
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, list_numbers());
   if (numbers.empty()) return {};
-  return client_->set_stream_attribute(get_stream_name(numbers.back()), kScanNameKey, scan_name);
+  return client_->set_stream_attribute(get_stream_name(numbers.back()), kSourceScanKey,
+                                       encode_control_record(scan));
 }
 
-Status RetainedRecords::check_scan_name(const std::string& scan_name) const {
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<DatasetInfo> streams, client_->list_datasets(prefix_));
-  if (streams.empty()) return {};
-  const auto name = streams.back().attributes.find(kScanNameKey);
-  if (name == streams.back().attributes.end() || name->second == scan_name) return {};
-  return make_error(ErrorCode::kNotFound, "{} is a copy of {}, not of {}", streams.back().name, name->second,
-                    scan_name);
+Result<DescribedScan> RetainedRecords::read_source_scan() const {
+  LOCKSTEP_ASSIGN_OR_RETURN(std::vector<DatasetInfo> streams, client_->list_datasets(prefix_));
+  if (streams.empty()) return DescribedScan();
+  auto& attributes = streams.back().attributes;
+  if (!attributes.contains(kSourceScanKey)) return DescribedScan{.name = attributes[kScanNameKey]};
+  return decode_control_record<DescribedScan>(attributes[kSourceScanKey]);
 }
 
 }  // namespace lockstep::ptycho

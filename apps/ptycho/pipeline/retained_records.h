@@ -3,6 +3,7 @@
 #pragma once
 
 #include "lockstep/client.h"
+#include "ptycho/control/control_records.h"
 
 namespace lockstep::ptycho {
 
@@ -24,9 +25,9 @@ class RetainedRecords {
   Status replace_records(std::string_view record, const std::vector<std::string>& labels) const;
   Result<std::string> read_latest_record() const;
   /// Names the scan of which the latest record is a copy.
-  Status set_scan_name(const std::string& scan_name) const;
-  /// Returns kNotFound if the latest record is the copy of another scan.
-  Status check_scan_name(const std::string& scan_name) const;
+  Status set_source_scan(const DescribedScan& scan) const;
+  /// Returns that scan. Earlier releases stored no order, or neither a name nor an order.
+  Result<DescribedScan> read_source_scan() const;
 
  private:
   std::string get_stream_name(uint64_t number) const { return fmt::format("{}{:016x}", prefix_, number); }

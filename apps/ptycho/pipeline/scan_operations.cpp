@@ -307,7 +307,7 @@ Status ScanOperations::clean_up(const ScanStatus& status, Outcome& outcome) {
   LOCKSTEP_ASSIGN_OR_RETURN(const ScanDescription description, scan.read_description());
   if (status.version == 1 && description.metadata.series && status.is_selected() &&
       !options_.stops_after_first_scan)
-    print_retention_error(previous_scan_.retain_metadata(status.name, description.metadata));
+    print_retention_error(previous_scan_.retain_metadata(status, description.metadata));
   LOCKSTEP_RETURN_IF_ERROR(mark_copied_acquisitions(client_, status, description));
   if (!status.result.is_delivered) {
     LOCKSTEP_ASSIGN_OR_RETURN(outcome.distinct_frame_count, count_distinct_frames(scan, status));
