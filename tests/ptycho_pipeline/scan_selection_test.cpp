@@ -139,21 +139,43 @@ TEST(ScanSelectionTest, RepeatedSeriesWithAStartMessageLeavesAScanWithoutOne) {
       for (const uint64_t frame_count : {first_index, first_index + 2}) {
         part = make_started_series(time, frame_count);
         reported.indexed_until_time = time + 0.5;
-        EXPECT_TRUE(needs_frame_indices(scan, reported));
-        reported.indexed_until_time = time + 1.5;
-        EXPECT_FALSE(needs_frame_indices(scan, reported));
+        EXPECT_TRUE(needs_frame_indices(scan, reported, 60));
+        reported.indexed_until_time = time + (frame_count == 0 ? 60.5 : 1.5);
+        EXPECT_FALSE(needs_frame_indices(scan, reported, 60));
         EXPECT_TRUE(is_accepted(scan, reported));
       }
     }
   }
 }
 
-// Open bug: journal/bug-repeated-series-joins-scan-without-start.md.
+bool is_routed_to(const ScanStatus& scan, const ReportedPart& reported) {
+  return is_accepted(scan, reported) && !needs_frame_indices(scan, reported, 60);
+}
+
 TEST(ScanSelectionTest, RepeatedSeriesWithAPauseAfterItsStartMessageLeavesAScanWithoutOne) {
-  const ScanStatus scan = make_scan_without_start(0);
   const Part part = make_started_series(112, 0);
-  const ReportedPart reported{.gateway_id = 2, .part = &part, .indexed_until_time = 114};
-  const bool joins_scan = is_accepted(scan, reported) && !needs_frame_indices(scan, reported);
+  for (const double time : {114, 171})
+    EXPECT_FALSE(is_routed_to(make_scan_without_start(0),
+                              {.gateway_id = 2, .part = &part, .indexed_until_time = time}));
+}
+
+TEST(ScanSelectionTest, RepeatedSeriesWithAPauseAfterAFrameLeavesAScanThatExpectsNoInput) {
+  ScanStatus scan = make_scan_without_start(3);
+  scan.end_time = 101;
+  const Part part = make_started_series(112, 1);
+  EXPECT_FALSE(is_routed_to(
+      scan, {.gateway_id = 2, .part = &part, .gateway_start_time = 100.5, .indexed_until_time = 171}));
+  scan.seal_time = 101;
+  EXPECT_FALSE(is_routed_to(scan, {.gateway_id = 2, .part = &part, .indexed_until_time = 171}));
+}
+
+// Open bug: journal/bug-repeated-series-joins-scan-without-start.md.
+TEST(ScanSelectionTest, RepeatedSeriesWithAPauseAfterAFrameLeavesAProvisionalScan) {
+  ScanStatus scan = make_scan_without_start(3);
+  scan.seal_time = 101;
+  scan.is_provisional = true;
+  const Part part = make_started_series(112, 1);
+  const bool joins_scan = is_routed_to(scan, {.gateway_id = 2, .part = &part, .indexed_until_time = 114});
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(joins_scan), "joins_scan");
 }
 
@@ -177,9 +199,9 @@ TEST(ScanSelectionTest, FramesJoinAnEndedScanOnlyIfItsGapsCanHoldThem) {
   Part part = make_frames(200, 110, 20, 30, 10);
   ReportedPart reported{.gateway_id = 2, .part = &part, .indexed_until_time = 110.5};
   EXPECT_TRUE(is_accepted(scan, reported));
-  EXPECT_TRUE(needs_frame_indices(scan, reported));
+  EXPECT_TRUE(needs_frame_indices(scan, reported, 60));
   reported.indexed_until_time = 111.5;
-  EXPECT_FALSE(needs_frame_indices(scan, reported));
+  EXPECT_FALSE(needs_frame_indices(scan, reported, 60));
   part = make_frames(200, 110, 20, 31, 11);
   EXPECT_FALSE(is_accepted(scan, reported));
 }

@@ -157,7 +157,7 @@ std::optional<Route> Controller::select_route(const ReportedPart& reported) {
   candidates.reserve(generations.size());
   for (const auto& [generation, status] : generations) candidates.push_back(status);
   if (const ScanStatus* selected = select_scan(candidates, reported, options_.idle_timeout_seconds)) {
-    if (needs_frame_indices(*selected, reported)) return std::nullopt;
+    if (needs_frame_indices(*selected, reported, options_.idle_timeout_seconds)) return std::nullopt;
     return Route{activate_scan(*selected, true).scan.get_status().name};
   }
   if (needs_frame_hashes(candidates, reported, options_.idle_timeout_seconds)) return std::nullopt;

@@ -193,6 +193,14 @@ bool accepts_part(const ScanStatus& scan, const ReportedPart& reported, double i
          accepts_start(scan, reported);
 }
 
+/// A detector can pause for up to the idle timeout after its start message, or between frames. Frames suggest
+/// a delayed start message only if `scan` still expects input, and their gateway ran when it began.
+bool may_begin_paused_series(const ScanStatus& scan, const ReportedPart& reported) {
+  return reported.part->has_start &&
+         (reported.part->data.is_empty() || (scan.seal_time > 0 && !scan.is_provisional) ||
+          reported.gateway_start_time > scan.start_time);
+}
+
 }  // namespace
 
 const ScanStatus* select_scan(std::span<const ScanStatus* const> candidates, const ReportedPart& reported,
@@ -231,9 +239,12 @@ bool needs_frame_hashes(std::span<const ScanStatus* const> candidates, const Rep
   return false;
 }
 
-bool needs_frame_indices(const ScanStatus& scan, const ReportedPart& reported) {
+bool needs_frame_indices(const ScanStatus& scan, const ReportedPart& reported, double idle_timeout_seconds) {
+  const double timeout_seconds = may_begin_paused_series(scan, reported)
+                                     ? std::max(kPartPauseSeconds, idle_timeout_seconds)
+                                     : kPartPauseSeconds;
   return reported.is_reachable && reported.part->is_open() &&
-         reported.indexed_until_time < reported.part->end_time + kPartPauseSeconds &&
+         reported.indexed_until_time < reported.part->end_time + timeout_seconds &&
          find_overlap(scan, reported) == Overlap::kPossible;
 }
 

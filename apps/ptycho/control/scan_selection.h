@@ -34,7 +34,7 @@ bool needs_frame_hashes(std::span<const ScanStatus* const> candidates, const Rep
 
 /// For the result of select_scan, returns whether the part's next frames could show that it is another
 /// series.
-bool needs_frame_indices(const ScanStatus& scan, const ReportedPart& reported);
+bool needs_frame_indices(const ScanStatus& scan, const ReportedPart& reported, double idle_timeout_seconds);
 
 /// Returns whether the start message of `reported`, which is a part of another scan, was sent after `scan`.
 bool is_followed_by(const ScanStatus& scan, const ReportedPart& reported);
