@@ -184,7 +184,7 @@ class Guard {
       if (is_serving(statuses[index]) && commit_empty_write(configuration_, server).ok()) {
         // A new member copies one of the others, which would then outvote the third.
         if (status_.position.is_empty() && std::ranges::count_if(statuses, is_serving) > 1)
-          LOCKSTEP_RETURN_IF_ERROR(compare_peers(configuration_));
+          LOCKSTEP_RETURN_IF_ERROR(prepare_replacement_source(configuration_));
         const bool needs_replacement =
             status_.position.is_empty() || has_marker(configuration_, kReplacementMarkerName);
         status = needs_replacement ? replace_member(server) : Status();

@@ -8,6 +8,7 @@
 #include "etcd_guard/membership.h"
 #include "etcd_guard/record_verification.h"
 #include "metadata/etcd_protocol.h"
+#include "metadata/transaction_writer.h"
 
 namespace lockstep::etcd_guard {
 namespace {
@@ -47,23 +48,81 @@ Result<etcd::RangePage> read_common_page(MemberConnection& first, MemberConnecti
     return make_error(ErrorCode::kDataLoss, "key {:?} at revision {}",
                       entry != page.entries.end() ? entry->key : other_entry->key, request.revision);
   }
-  if (page.has_more != other_page.has_more ||
-      (page.has_more && (page.entries.empty() || page.entries.back().key < request.first_key)))
+  if (page.has_more != other_page.has_more)
     return make_error(ErrorCode::kDataLoss, "the keys after {:?}", request.first_key);
   return page;
 }
 
-Status compare_keys(MemberConnection& first, MemberConnection& second, const std::stop_token& stop_token) {
-  etcd::RangeRequest request{.first_key = std::string(1, '\0'), .key_limit = 1};
-  // The opposite order finds a `first` that lacks the latest revision.
-  LOCKSTEP_RETURN_IF_ERROR(read_common_page(second, first, request, stop_token).status());
-  request.key_limit = etcd::kFirstPageKeyCount;
+/// Calls `read_next_page` with the requests for all keys, in order.
+Status visit_pages(const std::function<Result<etcd::RangePage>(etcd::RangeRequest)>& read_next_page) {
+  etcd::RangeRequest request{.first_key = std::string(1, '\0'), .key_limit = etcd::kFirstPageKeyCount};
   while (true) {
-    const Result<etcd::RangePage> page = read_common_page(first, second, request, stop_token);
+    const Result<etcd::RangePage> page = read_next_page(request);
     if (etcd::is_response_size_error(page.status()) && std::exchange(request.key_limit, 1) > 1) continue;
     LOCKSTEP_RETURN_IF_ERROR(page.status());
+    if (page->has_more && (page->entries.empty() || page->entries.back().key < request.first_key))
+      return make_error(ErrorCode::kDataLoss, "the keys after {:?}", request.first_key);
     if (!etcd::advance_range_request(request, *page, "", EtcdOptions().page_key_count)) return {};
   }
+}
+
+Status compare_keys(MemberConnection& first, MemberConnection& second, const std::stop_token& stop_token) {
+  // The opposite order finds a `first` that lacks the latest revision.
+  const etcd::RangeRequest first_request{.first_key = std::string(1, '\0'), .key_limit = 1};
+  LOCKSTEP_RETURN_IF_ERROR(read_common_page(second, first, first_request, stop_token).status());
+  return visit_pages([&](const etcd::RangeRequest& request) {
+    return read_common_page(first, second, request, stop_token);
+  });
+}
+
+/// Reads one revision, so that false is a proof of corruption, unlike a failure of verify_records.
+Result<bool> matches_digest(MemberConnection& connection, const std::stop_token& stop_token) {
+  MetadataSnapshot snapshot;
+  LOCKSTEP_RETURN_IF_ERROR(visit_pages([&](etcd::RangeRequest request) {
+    request.revision = snapshot.revision;
+    Result<etcd::RangePage> page = read_page(connection, request, stop_token);
+    if (!page.ok()) return page;
+    if (snapshot.revision == 0) snapshot.revision = page->current_revision;
+    std::ranges::copy(page->entries, std::back_inserter(snapshot.entries));
+    return page;
+  }));
+  return verify_snapshot(snapshot).ok();
+}
+
+/// Makes `candidate` the Raft leader, whose database a new member copies, if the digest proves that it is
+/// intact and that `suspect` is corrupt.
+Status elect_intact_member(const EtcdConfiguration& configuration, const EtcdMember& candidate,
+                           const EtcdMember& suspect, const std::stop_token& stop_token = {}) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto candidate_connection,
+                            connect_to_member(configuration, candidate, kPageTimeout));
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto suspect_connection,
+                            connect_to_member(configuration, suspect, kPageTimeout));
+  LOCKSTEP_ASSIGN_OR_RETURN(const bool is_suspect_intact, matches_digest(*suspect_connection, stop_token));
+  if (is_suspect_intact)
+    return make_error(ErrorCode::kFailedPrecondition, "{} matches its digest", suspect.name);
+  LOCKSTEP_ASSIGN_OR_RETURN(const bool is_intact, matches_digest(*candidate_connection, stop_token));
+  if (!is_intact) return make_error(ErrorCode::kDataLoss, "{} does not match its digest", candidate.name);
+  // A member that has rejected transactions matches the digest of an earlier state.
+  const etcd::RangeRequest request{.prefix = kSequenceKey, .first_key = kSequenceKey, .key_limit = 1};
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      const etcd::RangePage page,
+      read_common_page(*suspect_connection, *candidate_connection, request, stop_token));
+  if (page.entries.empty()) return make_error(ErrorCode::kDataLoss, "the key {} is missing", kSequenceKey);
+  return transfer_leadership(configuration, candidate);
+}
+
+/// Whether the own member, which has differed from its first peer, differs from two equal and intact peers.
+bool is_outvoted(const EtcdConfiguration& configuration, const std::stop_token& stop_token) {
+  // The first peer may have been the corrupt one, and have been replaced since.
+  if (!compare_peers(configuration, stop_token).ok()) return false;
+  const Status comparison =
+      compare_members(configuration, configuration.get_own_member(), get_peer(configuration, 2), stop_token);
+  if (comparison.code() != ErrorCode::kDataLoss) return false;
+  // A Raft snapshot copies one member's corruption, so two equal members are no proof.
+  const Status status = verify_records(configuration, get_peer(configuration, 1));
+  if (!status.ok())
+    log_warning("etcd member is kept, because its peers are not verified: reason={:?}", status.message());
+  return status.ok();
 }
 
 }  // namespace
@@ -83,6 +142,15 @@ Status compare_peers(const EtcdConfiguration& configuration, const std::stop_tok
   return compare_members(configuration, get_peer(configuration, 1), get_peer(configuration, 2), stop_token);
 }
 
+Status prepare_replacement_source(const EtcdConfiguration& configuration) {
+  Status status = compare_peers(configuration);
+  if (status.code() != ErrorCode::kDataLoss) return status;
+  const EtcdMember& first = get_peer(configuration, 1);
+  const EtcdMember& second = get_peer(configuration, 2);
+  if (elect_intact_member(configuration, first, second).ok()) return {};
+  return elect_intact_member(configuration, second, first).ok() ? Status() : status;
+}
+
 Status find_equal_peer(const EtcdConfiguration& configuration) {
   const EtcdMember& own_member = configuration.get_own_member();
   if (compare_members(configuration, own_member, get_peer(configuration, 1)).ok()) return {};
@@ -90,30 +158,22 @@ Status find_equal_peer(const EtcdConfiguration& configuration) {
 }
 
 bool wait_for_corruption(const EtcdConfiguration& configuration, const std::stop_token& stop_token) {
-  const auto compare_with_peer = [&](size_t offset) {
-    return compare_members(configuration, configuration.get_own_member(), get_peer(configuration, offset),
-                           stop_token);
-  };
+  const EtcdMember& own_member = configuration.get_own_member();
+  const EtcdMember& peer = get_peer(configuration, 1);
   std::mutex mutex;
   std::unique_lock lock(mutex);
   while (!stop_token.stop_requested()) {
     const double start_cpu_seconds = get_thread_cpu_seconds();
-    const Status status = compare_with_peer(1);
+    const Status status = compare_members(configuration, own_member, peer, stop_token);
     Duration interval = kMinimumComparisonInterval;
     if (status.ok())
       interval = std::max(
           interval, kComparisonIntervalFactor * from_seconds(get_thread_cpu_seconds() - start_cpu_seconds));
     if (status.code() == ErrorCode::kDataLoss) {
       log_warning("etcd members differ: reason={:?}", status.message());
-      // The first peer may have been the corrupt one, and have been replaced since.
-      if (compare_peers(configuration, stop_token).ok() &&
-          compare_with_peer(2).code() == ErrorCode::kDataLoss) {
-        // A Raft snapshot copies one member's corruption, so two equal members are no proof.
-        const Status verification = verify_records(configuration, get_peer(configuration, 1));
-        if (verification.ok()) return true;
-        log_warning("etcd member is kept, because its peers are not verified: reason={:?}",
-                    verification.message());
-      }
+      if (elect_intact_member(configuration, peer, own_member, stop_token).ok() ||
+          is_outvoted(configuration, stop_token))
+        return true;
     }
     std::condition_variable_any().wait_for(lock, stop_token, interval, [] { return false; });
   }

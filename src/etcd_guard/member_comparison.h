@@ -16,11 +16,14 @@ Status compare_members(const EtcdConfiguration& configuration, const EtcdMember&
 /// Compares the two members other than the configuration's own.
 Status compare_peers(const EtcdConfiguration& configuration, const std::stop_token& stop_token = {});
 
+/// Succeeds if the other two members are equal, or after electing the only one that matches their digest.
+Status prepare_replacement_source(const EtcdConfiguration& configuration);
+
 /// Succeeds if the own member equals one of the other two.
 Status find_equal_peer(const EtcdConfiguration& configuration);
 
-/// Repeats the comparison of the own member with its peers. Returns true once they are equal and match their
-/// digest, and it differs from them, and false after a stop request.
+/// Repeats the comparison of the own member with its peers. Returns true once it is corrupt and its
+/// replacement would copy an intact member, and false after a stop request.
 bool wait_for_corruption(const EtcdConfiguration& configuration, const std::stop_token& stop_token);
 
 }  // namespace lockstep::etcd_guard

@@ -64,6 +64,18 @@ Status make_response_error(const EtcdMember& server, const Json::exception& erro
   return make_error(ErrorCode::kInternal, "unexpected response of {}: {}", server.name, error.what());
 }
 
+Result<std::string> query_status_field(const EtcdConfiguration& configuration, const EtcdMember& server,
+                                       const char* json_pointer) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto connection, connect_to_member(configuration, server));
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string response,
+                            connection->send_request("/v3/maintenance/status", "{}"));
+  try {
+    return Json::parse(response).at(Json::json_pointer(json_pointer)).get<std::string>();
+  } catch (const Json::exception& error) {
+    return make_response_error(server, error);
+  }
+}
+
 }  // namespace
 
 EtcdOptions make_member_options(const EtcdConfiguration& configuration, const EtcdMember& server) {
@@ -95,14 +107,21 @@ Status request_recovery(const EtcdConfiguration& configuration) {
 }
 
 Result<std::string> query_member_version(const EtcdConfiguration& configuration, const EtcdMember& server) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const auto connection, connect_to_member(configuration, server));
-  LOCKSTEP_ASSIGN_OR_RETURN(const std::string response,
-                            connection->send_request("/v3/maintenance/status", "{}"));
-  try {
-    return Json::parse(response).at("version").get<std::string>();
-  } catch (const Json::exception& error) {
-    return make_response_error(server, error);
+  return query_status_field(configuration, server, "/version");
+}
+
+Status transfer_leadership(const EtcdConfiguration& configuration, const EtcdMember& target) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string target_id,
+                            query_status_field(configuration, target, "/header/member_id"));
+  const std::string request = Json{{"targetID", target_id}}.dump();
+  Status status;
+  // Only the Raft leader accepts the request.
+  for (const EtcdMember& member : configuration.members) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const auto connection, connect_to_member(configuration, member));
+    status = connection->send_request("/v3/maintenance/transfer-leadership", request).status();
+    if (status.ok()) break;
   }
+  return status;
 }
 
 Result<std::string> replace_own_member(const EtcdConfiguration& configuration, const EtcdMember& server) {

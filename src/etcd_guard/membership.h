@@ -22,6 +22,9 @@ Status request_recovery(const EtcdConfiguration& configuration);
 /// Returns the etcd version that `server` runs, such as "3.4.23".
 Result<std::string> query_member_version(const EtcdConfiguration& configuration, const EtcdMember& server);
 
+/// Makes `target` the Raft leader.
+Status transfer_leadership(const EtcdConfiguration& configuration, const EtcdMember& target);
+
 /// Removes the configuration's own member through `server` and adds it under a new member ID.
 /// Returns the value for its --initial-cluster. Can be repeated after a failure at any step.
 Result<std::string> replace_own_member(const EtcdConfiguration& configuration, const EtcdMember& server);

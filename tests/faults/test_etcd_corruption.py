@@ -80,6 +80,12 @@ def read_values(cluster: LocalCluster) -> list[str | None]:
     return [entry and base64.b64decode(entry["value"]).decode() for entry in entries]
 
 
+def wait_for_repair(cluster: LocalCluster, key: str, intact_number: int) -> None:
+    intact_entry = wait_until(lambda: read_entry(cluster, intact_number, key))
+    wait_until(lambda: all(read_entry(cluster, number, key) == intact_entry for number in MEMBER_NUMBERS))
+    assert not any(cluster.get_data_directory(f"etcd-{intact_number}").glob("replaced-member-*"))
+
+
 @pytest.mark.parametrize(
     "key, pattern",
     [("coordinator/sequence", REVISION_PATTERN), ("coordinator/witnesses", VALUE_PATTERN)],
@@ -136,8 +142,22 @@ def test_intact_member_is_not_replaced_by_two_equally_corrupt_ones(cluster: Loca
     key = "coordinator/workers/0000000001"
     for name in COORDINATOR_NAMES:
         cluster.kill_node(name)
-    with pause_guard(cluster, 1), pause_guard(cluster, 2), pause_guard(cluster, 3):
-        for number in (1, 2):
-            corrupt_entry(cluster, number, key, VALUE_PATTERN)
-    wait_until(lambda: re.search("member is corrupt|member is kept", cluster.read_log("etcd-3")))
+    with pause_guard(cluster, 1), pause_guard(cluster, 2):
+        with pause_guard(cluster, 3):
+            for number in (1, 2):
+                corrupt_entry(cluster, number, key, VALUE_PATTERN)
+        wait_until(lambda: re.search("member is corrupt|member is kept", cluster.read_log("etcd-3")))
     assert "member is corrupt" not in cluster.read_log("etcd-3")
+    wait_for_repair(cluster, key, intact_number=3)
+
+
+def test_empty_member_joins_beside_a_corrupt_raft_leader(cluster: LocalCluster) -> None:
+    key = "coordinator/workers/0000000001"
+    cluster.kill_node("etcd-3")
+    shutil.rmtree(cluster.get_data_directory("etcd-3"))
+    corrupt_number = wait_until(EtcdClient(cluster.directory).find_leader_number)
+    intact_number = 3 - corrupt_number
+    with pause_guard(cluster, corrupt_number):
+        corrupt_entry(cluster, corrupt_number, key, VALUE_PATTERN)
+    cluster.start_command("etcd", "run", "--config", cluster.directory / "nodes/etcd-3.toml", stderr=None)
+    wait_for_repair(cluster, key, intact_number)
