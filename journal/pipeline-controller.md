@@ -44,7 +44,7 @@ dropped if the sum of the hashes of its frame indices equals that of the stored 
 |---|---|
 | A separate scan `SERIES_2`, as before | The user must notice it and combine the two |
 | A job that reads several streams | Every reader of a scan would need the union, and a stage has one partitioned input |
-| **A new version with a copy of the earlier frames** | Each version is an ordinary stored scan. It doubles the space of a scan that had this fault; versions between the first and the last are deleted |
+| **A new version with a copy of the earlier frames** | Each version is an ordinary stored scan. It doubles the space of a scan that had this fault; each further version [stays too](bug-restore-loses-later-version.md) |
 
 ## Simulation
 

@@ -294,3 +294,23 @@ def test_watcher_gets_every_scan_with_its_exact_metadata(start_detector, shared_
             detector.send_series(series_number, [0])
         watcher.stop()
         assert (len(list(scans)), {key: metadata.get(key, "absent") for key in user_data}) == (5, user_data)
+
+
+def test_every_version_stays_for_a_restore_until_its_scan_is_deleted(start_detector, start_pipeline):
+    def list_record_counts():
+        datasets = pipeline.cluster.run_json("data", "list", name)["datasets"]
+        return {dataset["name"].removeprefix(name): dataset["record_count"] for dataset in datasets}
+
+    detector = start_detector()
+    pipeline = start_pipeline(detector=detector.address, rounds=2)
+    detector.send_series(1, range(98))
+    name = wait_for_scan(pipeline, "1-test")["name"]
+    for version, frame_index in ((2, 98), (3, 99)):
+        detector.send_frames(1, [frame_index])
+        wait_for_scan(pipeline, "1-test", version=version)
+    pipeline.cluster.run("pipeline", "stop", pipeline.name)
+    record_counts = list_record_counts()
+    assert [record_counts.get(suffix) for suffix in ("", "/version-2", "/version-3")] == [98, 99, 100]
+    assert {"/version-2/description", "/version-2/result"} <= record_counts.keys()
+    pipeline.cluster.run("pipeline", "delete", name)
+    assert list_record_counts() == {}

@@ -312,8 +312,8 @@ Status ScanOperations::clean_up(const ScanStatus& status, Outcome& outcome) {
   if (!status.result.is_delivered) {
     LOCKSTEP_ASSIGN_OR_RETURN(outcome.distinct_frame_count, count_distinct_frames(scan, status));
   }
-  if (status.version < 3 || !status.error.empty()) return {};
-  return StoredScan(client_, make_version_name(status.name, status.version - 1)).delete_datasets();
+  // The earlier versions stay, because a backup of the metadata may have one of them as the latest.
+  return {};
 }
 
 }  // namespace lockstep::ptycho
