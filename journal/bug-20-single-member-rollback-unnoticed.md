@@ -20,8 +20,16 @@ No later check can find this loss. After the two faults, every disk and process 
 request was never sent, and in that run the cluster must serve. A fix must therefore change a second disk before each acknowledgement.
 
 Coordinators have no disk, so that is a worker's. Without a live worker, submissions and cancellations are acknowledged and no such disk
-exists, so that case has no fix. With one, it is possible and was not built: every commit would wait for an fsync on a worker, and
-stall with its disk. It would report the loss and not prevent it, whereas three members prevent it.
+exists, so that case has no fix. For the other case we built a prototype: the worker stores each position at once and confirms it, and the
+leader holds its answers to clients until then. Three alternating runs with one worker, at a load average of 270 to 324 on 8 cores:
+
+| | Without | Prototype |
+|---|---|---|
+| Median of 200 `create_stream` calls | 9.6 to 13.7 ms | 16.5 to 23.2 ms |
+| `job cancel` while the worker's disk hangs | 0.07 to 0.16 s | 20 to 24 s |
+
+It was undone. A hung disk stops the answers to all clients until it is declared failed, and the leader must then acknowledge without
+evidence again. At best it would report the loss, whereas three members prevent it.
 
 ## Cost
 
