@@ -14,11 +14,15 @@ the series that had begun, and keeps the position source open until that scan is
 
 **Limits.** A series that follows the one in progress without a pause of 0.25 s is truncated, since a stop would otherwise never end.
 
-**Open.** `job cancel` and a second SIGTERM kill a gateway during a series.
-`test_cancellation_waits_for_the_series_in_progress` is an expected failure. Two designs were examined for `job cancel`, and neither was built:
+**`job cancel`** killed a gateway during a series without a word. A gateway now reports the metric `active_captures` while a series or its positions are incomplete, and the command
+refuses then, names `pipeline stop`, and needs `--force`. The metric lags by about 0.1 s, and by up to 1 s after a failover. `Client::cancel_job` and the job of `reconstruct` have no such check.
+Two designs that wait were examined, and neither was built:
 
 - The gateway outlives its job until the series ends. The socket's claim ends with the job, so after an abandoned series it would take half of the next pipeline's first scan.
 - The job stays until the gateway returns. That is `pipeline stop`. It would leave no command that frees a socket from an unreachable gateway, and would refuse the documented
   `pipeline start` directly after a cancellation.
 
-**Tests.** `test_worker_shutdown_waits_for_a_successor`, `test_shutdown_of_all_workers_needs_no_successor`, `test_stop_waits_for_the_series_in_progress_and_its_positions`.
+**Open.** A second SIGTERM kills a gateway during a series. No change was attempted: the manual promises that this signal ends the wait, and `cluster stop` prints it as the way to do so.
+`test_second_sigterm_waits_for_the_series_in_progress` is an expected failure.
+
+**Tests.** `test_cancellation_is_refused_during_a_series`, `test_worker_shutdown_waits_for_a_successor`, `test_shutdown_of_all_workers_needs_no_successor`, `test_stop_waits_for_the_series_in_progress_and_its_positions`.

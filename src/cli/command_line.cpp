@@ -261,8 +261,9 @@ class CommandLine {
         [this](Client& client) { return wait_for_job(client, global_, job_id_, timeout_seconds_); })
         .add_option("--timeout", timeout_seconds_, "Seconds to wait")
         ->check(CLI::Range(0.001, kMaximumTimeoutSeconds, "SECONDS"));
-    add_job_command("cancel", "Cancel a job",
-                    [this](Client& client) { return cancel_job(client, global_, job_id_); });
+    add_job_command("cancel", "Cancel a job", [this](Client& client) {
+      return cancel_job(client, global_, job_id_, forces_cancellation_);
+    }).add_flag("--force", forces_cancellation_, "Cancel a pipeline's job even during a series");
     add_job_command("delete-output", "Free the disk space of an ended job's output",
                     [this](Client& client) { return client.delete_job_output(job_id_); });
     add_job_command("logs", "Print the output of a job's processes", [this](Client& client) {
@@ -332,6 +333,7 @@ class CommandLine {
   std::string backup_directory_;
   bool forces_new_cluster_ = false;
   bool follows_logs_ = false;
+  bool forces_cancellation_ = false;
 };
 
 }  // namespace

@@ -59,7 +59,7 @@ Status list_jobs(Client& client, const GlobalOptions& global);
 Status show_job(Client& client, const GlobalOptions& global, JobId job_id);
 /// Fails unless the job succeeds. A `timeout_seconds` of 0 waits without a limit.
 Status wait_for_job(Client& client, const GlobalOptions& global, JobId job_id, double timeout_seconds);
-Status cancel_job(Client& client, const GlobalOptions& global, JobId job_id);
+Status cancel_job(Client& client, const GlobalOptions& global, JobId job_id, bool is_forced);
 Status show_logs(Client& client, const GlobalOptions& global, JobId job_id, bool follows);
 Status export_timeline(Client& client, JobId job_id, const std::string& output_file);
 Status run_program(const GlobalOptions& global, const RunOptions& options);

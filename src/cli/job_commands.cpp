@@ -1,5 +1,8 @@
+#include <algorithm>
+
 #include "cli/output.h"
 #include "common/file.h"
+#include "utilities/service_metrics.h"
 
 namespace lockstep::cli {
 namespace {
@@ -12,6 +15,20 @@ void print_log_chunk(const JobInfo& job, const LogChunk& chunk) {
       fmt::format("[{}, attempt {}, {} {}] ", stage.name, chunk.attempt_number,
                   stage.kind == StageKind::kGang ? "rank" : "task", chunk.process_index);
   fmt::print("{}", prefix_lines(prefix, chunk.text));
+}
+
+Status check_active_captures(Client& client, JobId job_id) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, client.wait_for_job(job_id, {}));
+  const auto has_active_capture = [](const StageInfo& stage) {
+    const auto metric = stage.progress.metrics.find(kActiveCaptureMetricName);
+    return stage.kind == StageKind::kService && metric != stage.progress.metrics.end() && metric->second > 0;
+  };
+  if (job.has_ended() || std::ranges::none_of(job.stages, has_active_capture)) return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "job {} ({}) is capturing data that a cancellation would truncate; `lockstep pipeline stop` "
+      "waits for the series in progress, and `lockstep job cancel --force` does not",
+      job_id, job.name);
 }
 
 }  // namespace
@@ -41,7 +58,8 @@ Status wait_for_job(Client& client, const GlobalOptions& global, JobId job_id, d
                     to_string(job.state), timeout_seconds);
 }
 
-Status cancel_job(Client& client, const GlobalOptions& global, JobId job_id) {
+Status cancel_job(Client& client, const GlobalOptions& global, JobId job_id, bool is_forced) {
+  if (!is_forced) LOCKSTEP_RETURN_IF_ERROR(check_active_captures(client, job_id));
   LOCKSTEP_RETURN_IF_ERROR(client.cancel_job(job_id));
   return global.prints_json ? show_job(client, global, job_id) : Status();
 }

@@ -140,7 +140,7 @@ def test_pipeline_page_agrees_with_the_status(cluster, browser, tmp_path):
         detector.socket.send(b"no message")
         browser.get(f"{url}&pipeline={pipeline.name}")
         wait_for_texts(browser, "only 90 of 100 frames are stored", "1 malformed", "running")
-    cluster.run("job", "cancel", pipeline.job_id)
+    cluster.run("job", "cancel", pipeline.job_id, "--force")
     wait_for_texts(browser, "stopped", "the job was cancelled")
     cluster.submit_program("--ranks", 1, "--name", f"pipeline {pipeline.name}", "--", "true")
     browser.get(url)

@@ -314,14 +314,35 @@ def test_restored_gateway_of_an_ended_job_takes_no_frames(start_cluster, start_d
     assert not any(spool.glob("*.records"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cancellation kills the gateways at once")
-def test_cancellation_waits_for_the_series_in_progress(shared_cluster, start_detector, tmp_path):
+def test_cancellation_is_refused_during_a_series(shared_cluster, start_detector, tmp_path):
     detector = start_detector()
     pipeline = Pipeline(shared_cluster, tmp_path, {"detector": detector.address})
+
+    def count_active_captures():
+        stage = shared_cluster.get_job(pipeline.job_id)["stages"][0]
+        return stage["progress"]["metrics"].get("active_captures")
+
     detector.send_start(1)
     detector.send_frames(1, range(50))
-    wait_until(lambda: list_frame_counts(pipeline) == [50])
+    wait_until(lambda: list_frame_counts(pipeline) == [50] and count_active_captures() != 0)
+    result = shared_cluster.run("job", "cancel", pipeline.job_id, check=False)
+    assert result.returncode != 0 and "pipeline stop" in result.stderr
+    detector.send_frames(1, range(50, 100))
+    detector.send_end(1)
+    wait_until(lambda: list_frame_counts(pipeline) == [100] and count_active_captures() == 0)
     shared_cluster.run("job", "cancel", pipeline.job_id)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a second signal forces the worker's exit")
+def test_second_sigterm_waits_for_the_series_in_progress(start_cluster, start_detector, tmp_path):
+    cluster, detector = start_cluster(worker_count=1, slot_count=1), start_detector()
+    worker = cluster.start_extra_worker(2, "gateway")
+    pipeline = Pipeline(cluster, tmp_path, {"detector": detector.address, "gateway_labels": "gateway"})
+    detector.send_start(1)
+    detector.send_frames(1, range(50))
+    worker.terminate()
+    wait_until(lambda: pipeline.get_status()["warnings"])
+    worker.terminate()
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: not detector.socket.poll(0, zmq.POLLOUT))
         raise AssertionError("no gateway accepts the remaining 50 frames")

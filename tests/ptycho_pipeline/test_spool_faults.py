@@ -23,7 +23,7 @@ def beamline(start_cluster, start_detector, tmp_path):
     cluster, detector = start_cluster(worker_count=3, slot_count=1), start_detector()
     pipeline = Pipeline(cluster, tmp_path, {"detector": detector.address})
     yield cluster, detector, pipeline, wait_for_gateways(pipeline)[0]
-    cluster.run("job", "cancel", pipeline.job_id)
+    cluster.run("job", "cancel", pipeline.job_id, "--force")
 
 
 @pytest.fixture

@@ -222,7 +222,7 @@ def test_new_job_finishes_the_scan_of_a_cancelled_one(start_detector, start_pipe
     detector.send_start(1)
     detector.send_frames(1, range(50))
     pipeline.wait_for_frames(50)
-    pipeline.cluster.run("job", "cancel", pipeline.job_id)
+    pipeline.cluster.run("job", "cancel", pipeline.job_id, "--force")
     detector.wait_for_disconnections(1)
     pipeline = start_pipeline(detector=detector.address)
     detector.wait_for_connections(1)

@@ -296,11 +296,21 @@ bool GatewayInstance::awaits_positions(const ClusterView* view, TimePoint activi
     return view != nullptr && view->awaits_positions && !options_.stops_after_first_scan &&
            is_recent(activity_time, idle_timeout);
   }
-  if (is_recent(message_time_, kShutdownPositionTimeout)) return true;
-  // The acquisitions of later series would extend a timeout from `activity_time` without limit.
-  return view != nullptr && is_recent(std::max(message_time_, start_time_), idle_timeout) &&
-         are_positions_pending(view->newest_scan, link_.describe_spools(),
-                               view->pipeline.controller.acquisitions);
+  return is_recent(message_time_, kShutdownPositionTimeout) ||
+         (view != nullptr && has_pending_positions(*view));
+}
+
+bool GatewayInstance::has_pending_positions(const ClusterView& view) {
+  // The acquisitions of later series would extend a timeout from the latest position without limit.
+  return positions_ && is_recent(std::max(message_time_, start_time_), options_.gateway.idle_timeout) &&
+         are_positions_pending(view.newest_scan, link_.describe_spools(),
+                               view.pipeline.controller.acquisitions);
+}
+
+bool GatewayInstance::is_scan_in_progress() {
+  const std::shared_ptr<const ClusterView> view = link_.get_view();
+  return view && (is_series_in_progress(view.get(), link_.describe_spools().frames.indexed_until_time) ||
+                  has_pending_positions(*view));
 }
 
 Status GatewayInstance::update_position_capture(const ClusterView* view, bool must_stop) {

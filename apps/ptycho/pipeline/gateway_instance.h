@@ -28,6 +28,8 @@ class GatewayInstance {
   bool is_finished() const;
   /// Returns whether the cluster stops, and this gateway stays for the series in progress or its positions.
   bool delays_shutdown() const { return delays_shutdown_; }
+  /// Returns whether ending the process now would truncate a series or its positions.
+  bool is_scan_in_progress();
   uint64_t get_spool_bytes() const { return frame_spool_->get_statistics().size_bytes; }
 
  private:
@@ -57,6 +59,7 @@ class GatewayInstance {
   Status update_detector_capture(const ClusterView* view, bool must_stop);
   bool has_position_source() const;
   bool may_connect_positions(const ClusterView* view) const;
+  bool has_pending_positions(const ClusterView& view);
   /// Returns whether a gateway that must stop keeps reading the position source.
   bool awaits_positions(const ClusterView* view, TimePoint activity_time);
   Status update_position_capture(const ClusterView* view, bool must_stop);

@@ -1,8 +1,11 @@
 #include <unistd.h>
 
+#include <future>
+
 #include "ptycho/pipeline/gateway_instance.h"
 #include "ptycho/pipeline/message_socket.h"
 #include "ptycho/pipeline/services.h"
+#include "utilities/service_metrics.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -10,6 +13,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kUpdateInterval = std::chrono::milliseconds(10);
+/// An unchanged metric is repeated for a new leader.
+constexpr Duration kMetricInterval = std::chrono::seconds(1);
+/// Exceeds the interval in which Task::report_progress drops a call.
+constexpr Duration kMetricCheckInterval = std::chrono::milliseconds(100);
 constexpr Duration kOrphanSearchInterval = std::chrono::seconds(5);
 /// A worker's shutdown waits this long for a spool that does not shrink.
 constexpr Duration kShutdownForwardingTimeout = std::chrono::seconds(2);
@@ -49,11 +56,13 @@ class GatewayService {
   Status run_until_finished() {
     LOCKSTEP_ASSIGN_OR_RETURN(instances_[own_directory_],
                               GatewayInstance::open(options_, identity_, own_directory_));
+    std::future<void> pending_report;  // Must not outlive the task, unlike this object.
     while (!instances_.empty()) {
       const StopRequest stop_request = task_.get_stop_request();
       for (const auto& [directory, instance] : instances_)
         LOCKSTEP_RETURN_IF_ERROR(instance->advance_state(stop_request));
       extend_shutdown();
+      report_active_captures(pending_report);
       adopt_orphaned_spools();
       remove_finished_instances();
       if (has_shutdown_stalled(stop_request)) break;
@@ -71,6 +80,22 @@ class GatewayService {
       return;
     std::error_code error;  // A failed disk cannot keep the series anyway.
     fs::last_write_time(task_.state_directory(), fs::file_time_type::clock::now(), error);
+  }
+
+  void report_active_captures(std::future<void>& pending_report) {
+    const TimePoint now = Clock::now();
+    // `pipeline stop` does not wait for the series of a pipeline for one scan either.
+    if (options_.stops_after_first_scan || now < next_metric_check_time_) return;
+    if (pending_report.valid() && pending_report.wait_for(Duration()) != std::future_status::ready) return;
+    next_metric_check_time_ = now + kMetricCheckInterval;
+    const auto count = static_cast<double>(std::ranges::count_if(
+        instances_, [](const auto& entry) { return entry.second->is_scan_in_progress(); }));
+    if (std::exchange(active_capture_count_, count) == count && now < next_metric_time_) return;
+    next_metric_time_ = now + kMetricInterval;
+    // The call can block on a paused worker, which must not delay the heartbeats.
+    pending_report = std::async(std::launch::async, [this, count] {
+      task_.report_progress({.metrics = {{kActiveCaptureMetricName, count}}});
+    });
   }
 
   /// An earlier job of the pipeline leaves its spools behind if it is cancelled.
@@ -119,6 +144,9 @@ class GatewayService {
   const fs::path own_directory_;
   std::map<fs::path, std::unique_ptr<GatewayInstance>> instances_;
   TimePoint next_search_time_;
+  TimePoint next_metric_check_time_;
+  TimePoint next_metric_time_;
+  double active_capture_count_ = 0;
   uint64_t spool_bytes_ = 0;
   TimePoint progress_time_ = Clock::now();
 };

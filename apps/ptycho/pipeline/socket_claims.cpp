@@ -68,7 +68,7 @@ Result<std::string> describe_claim(Client& client, const JobInfo& job, uint32_t 
     if (state.is_reachable(id)) return stop_advice;
     return fmt::format(
         "its gateway on worker {} is unreachable: reconnect that machine, or disconnect it from the detector "
-        "and run `lockstep job cancel {}`",
+        "and run `lockstep job cancel {} --force`",
         gateway.worker_id, job.job_id);
   }
   return std::string();
