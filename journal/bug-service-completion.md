@@ -27,3 +27,6 @@ Retrying on the same worker was rejected: a gateway with a dead disk would keep 
 frames, so a stage with a `max_user_failures` of 1,000,000 or more, as gateways have, needs only one success.
 
 **Tests.** `RestoredInstanceTest` and `StatefulServiceTest`.
+
+The clients tester found a fourth way: a drain stopped an instance, because a third one ran, and nothing replaced it. In a finishing stage, a drain now waits for the instance to finish
+(`DrainAfterAnotherHasSucceededLetsTheInstanceFinish`).

@@ -111,6 +111,17 @@ TEST_F(StatefulServiceTest, StageWithoutAFailureLimitNeedsOnlyOneSuccess) {
   EXPECT_EQ(get_job_state(), proto::JOB_STATE_SUCCEEDED);
 }
 
+TEST_F(StatefulServiceTest, DrainAfterAnotherHasSucceededLetsTheInstanceFinish) {
+  const std::vector<RunningTask> instances = start_instances(3);
+  cluster_.finish_task(instances.at(0));
+  set_draining(instances.at(1).worker_id, true);
+  cluster_.finish_task(instances.at(2));
+  ASSERT_EQ(get_job_state(), proto::JOB_STATE_RUNNING);
+  ASSERT_EQ(cluster_.list_tasks(0).size(), 1);
+  cluster_.finish_task(instances[1]);
+  EXPECT_EQ(get_job_state(), proto::JOB_STATE_SUCCEEDED);
+}
+
 TEST_F(StatefulServiceTest, CancelledDrainLeavesOneInstance) {
   const uint32_t worker_id = start_instances(1).at(0).worker_id;
   set_draining(worker_id, true);

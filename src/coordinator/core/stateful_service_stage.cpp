@@ -102,6 +102,8 @@ void StatefulServiceStage::stop_drained_instances() {
   });
   if (!runs_elsewhere) return;
   for (auto& [attempt_id, attempt] : attempts_) {
+    // A finishing stage starts no replacement, so this instance must finish its work.
+    if (is_finishing_ && !is_instance_placed(attempt.instance_index)) continue;
     if (is_worker_draining(attempt.worker_id) && !std::exchange(attempt.is_stopping, true))
       send_kill_command(attempt_id, /*is_relocation=*/true);
   }
