@@ -29,3 +29,12 @@ tests/integration/test_python_random_numbers.py.
 
 It also reseeded a captured `default_rng(0)` in each rank. The tester of the fix showed that this silently spoils the usual way to shard a shuffled epoch,
 `permutation(100)[rank::rank_count]`. Ranks now keep a generator that has a seed. A NumPy generator without one is reseeded wherever it is held, also in a list.
+
+## What the second fix broke
+
+It took every seed above 64 bits for one that NumPy had drawn. NumPy's manual recommends fixed seeds of 128 bits, and the clients tester showed that these spoiled the same sharding.
+The two generators have equal contents, so the package now replaces the function with which NumPy draws seeds, and fixes their low 32 bits to a random value of the process.
+The seed's reference count was rejected as evidence: a seed that is computed from a hash has no other reference either.
+
+**Cost:** a drawn seed has 96 random bits within one process, instead of 128. **Limit:** a generator that precedes the import is still judged by its seed's size.
+**Test:** `test_ranks_keep_a_fixed_seed_of_128_bits`.

@@ -24,3 +24,6 @@ tests/integration/test_python_record_copies.py.
 
 It copied the keys of dictionaries, so a key that compares by identity was no longer found, and it failed on objects that pickle but cannot be rebuilt. The tester
 of the fix also measured the join's cost: 11 s instead of 0.7 s for 2,000 matches with one table of 20,000 entries.
+
+The repair left every key uncopied, also where the record held the same object as a value, so `(particle, {particle: 1.0})` got a later position. The clients tester found it.
+A key is now copied if the record has another reference to it: `test_object_that_is_also_a_key_keeps_its_value`. An object that is only a key stays shared, as in the releases, so that it is still found.

@@ -95,6 +95,20 @@ The history tester found that a rank which leaves the restore to rank 0 still re
 
 The last gets an error, because a rank must decide before it can know whether rank 0 resumes or starts again. **Cost:** a combiner may emit each key once more.
 
+## Four more Python programs
+
+The clients tester found them. The first two are correct programs that the second fix broke.
+
+| Program | Result | Cause | Fix |
+|---|---|---|---|
+| `yield self.compute_round()` before the loop | A record that equalled the first one was dropped | Parameters counted as equal in all attempts, but `self` holds the rounds' state | Every name that the rounds use excludes a header, except the gang, a built-in and a scalar that the function does not assign |
+| `if is_marker: save() else: yield` | The retry failed | A later line counted as the same iteration | The write must be reachable from the save without a backward jump |
+| Rank 0 restores only in retries | The others repeated their headers | Only C++ reported a kept header | Python reports it too, and the job fails with the remedy |
+| Rank 0 alone restores, and the retry has another rank count | The others repeated their new shares of a header | Those records had other digests | A write from a header's line then counts as a kept header |
+
+**Cost:** a header after the restore that uses a module or function of the loop is no longer recognized, and repeats.
+The header rule remains an inference. A first round before the loop that reaches its state only under names that the rounds never use can still be mistaken for a header if its record equals the first attempt's.
+
 ## What stays open
 
 In C++, forms 2 and 3, and form 1 under MPI: the engine sees only the calls, and the table above shows that they cannot decide.

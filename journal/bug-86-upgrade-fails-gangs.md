@@ -26,6 +26,9 @@ A gang that yielded one record in each round resumed at round 10 and succeeded w
 **Cost.** A Python gang of 0.1.0 repeats its acknowledged rounds, with their side effects, and does so in each retry once it has written a record.
 **Test:** `test_resumed_gang_does_not_succeed_without_earlier_records`.
 
+The procedures tester showed that the resumed call reused the function of the repeated rounds, so `frame -= dark_frame` on a captured array ran twice and the job succeeded with a wrong result.
+The resumed call now gets a new copy of the job's functions, as each task does (`test_repeated_rounds_do_not_change_the_captured_values`). Imported modules keep their state.
+
 ## Programs that keep the old runtime
 
 A C++ program is linked statically, so its retry runs the runtime of 0.1.0 and none of the above. That runtime buffers records in its own memory until a block is full

@@ -1,4 +1,5 @@
 """Call stacks of a gang function, and the loops and conditions around their lines."""
+import builtins
 import dis
 import functools
 import inspect
@@ -6,6 +7,9 @@ from collections import defaultdict
 from collections.abc import Iterable
 from types import CodeType, FrameType, GeneratorType
 from typing import Any, NamedTuple
+
+_SCALAR_TYPES = (type(None), bool, int, float, str, bytes)
+_UNCONDITIONAL_TRANSFERS = ("JUMP_FORWARD", "JUMP_BACKWARD", "JUMP_ABSOLUTE", "RETURN_", "RAISE_", "RERAISE")
 
 
 class Position(NamedTuple):
@@ -120,17 +124,43 @@ def list_condition_names(position: Position) -> set[str]:
     }
 
 
-def shares_variables_with_loops(position: Position, loops: list[Loop]) -> bool:
-    """Whether the line reads a variable that `loops` use, or one that is computed from such a variable."""
+@functools.lru_cache
+def list_following_lines(position: Position) -> set[int]:
+    """Return the lines that can run from `position` on, before any loop starts its next iteration."""
+    lines, target_offsets, is_reachable = set(), set(), False
+    for line, instruction in _list_instructions(position.code):
+        if is_reachable or line == position.line or instruction.offset in target_offsets:
+            lines.add(line)
+            if instruction.opcode in dis.hasjrel + dis.hasjabs:
+                target_offsets.add(instruction.argval)
+            is_reachable = not instruction.opname.startswith(_UNCONDITIONAL_TRANSFERS)
+    return lines
+
+
+def list_stateless_names(frame: FrameType) -> set[str]:
+    """Return the names whose values cannot hold the state of the rounds, unless they are assigned."""
+    if may_hold_locals(frame.f_code):
+        return set()
+    variables = {**dict.fromkeys(vars(builtins)), **frame.f_globals, **read_variables(frame)}
+    return {
+        name
+        for name, value in variables.items()
+        if type(value) in _SCALAR_TYPES or type(value).__module__ == f"{__package__}.gang"
+    }
+
+
+def shares_variables_with_rounds(position: Position, save: Position, stateless_names: set[str]) -> bool:
+    """Whether the line reads a variable that `save` or its loops use, or one that is computed from those."""
     read_names: defaultdict[int, set[str]] = defaultdict(set)
     assigned_names: defaultdict[int, set[str]] = defaultdict(set)
     for line, instruction in _list_instructions(position.code):
-        if instruction.opcode in dis.haslocal + dis.hasfree:
+        if instruction.opcode in dis.haslocal + dis.hasfree or instruction.opname.endswith("_GLOBAL"):
             names = assigned_names if "STORE" in instruction.opname else read_names
             names[line].update(_list_names(instruction))
-    loop_lines = [line for loop in loops for line in range(loop.first_line, loop.last_line + 1)]
-    shared_names = {name for line in loop_lines for name in read_names[line] | assigned_names[line]}
-    shared_names &= set().union(*assigned_names.values())  # Parameters are equal in all attempts.
+    loops = list_enclosing_loops(save)
+    lines = [save.line, *(line for loop in loops for line in range(loop.first_line, loop.last_line + 1))]
+    shared_names = {name for line in lines for name in read_names[line] | assigned_names[line]}
+    shared_names -= stateless_names.difference(*assigned_names.values())
     for line in sorted(assigned_names):
         if read_names[line] & shared_names:
             shared_names |= assigned_names[line]

@@ -11,7 +11,6 @@ from typing import Any
 import numpy as np
 
 from . import _native
-from ._serialization import deserialize_records
 
 # Precedes the shared state of a checkpoint that is known to follow no record.
 VERIFIED_PREFIX = b"no earlier records\0"
@@ -28,12 +27,12 @@ class ReplayFinished(BaseException):
 class EarlyReleaseContext:
     """Wraps a gang's context."""
 
-    def __init__(self, context: _native.Gang) -> None:
+    def __init__(self, context: _native.Gang, has_replayed: bool) -> None:
         self._context = context
         self._has_record = False
         self._skips_checkpoints = False
         self._is_replaying = context.restored_round > 0 and not (
-            context.restore_shared_state().startswith(VERIFIED_PREFIX)
+            has_replayed or context.restore_shared_state().startswith(VERIFIED_PREFIX)
         )
 
     def __getattr__(self, name: str) -> Any:
@@ -65,20 +64,13 @@ class EarlyReleaseContext:
             raise ReplayFinished
 
     def run_function(self, function: Callable[..., Any], records: Iterator[Any]) -> Iterator[Any]:
-        try:
-            for record in function(self, records):
-                self._has_record = True
-                yield record
-            return
-        except ReplayFinished:
-            self._is_replaying = False
-        reader = self._context.open_input(0)
-        is_raw = isinstance(records, type(reader))
-        yield from self.run_function(function, reader if is_raw else deserialize_records(reader))
+        for record in function(self, records):
+            self._has_record = True
+            yield record
 
 
-def add_record_order_check(function: Callable[..., Any]) -> Callable[..., Any]:
+def add_record_order_check(function: Callable[..., Any], has_replayed: bool) -> Callable[..., Any]:
     """Wrap `function` if it is the gang operator of release 0.1.0, the only one that is a generator."""
     if not inspect.isgeneratorfunction(function) or getattr(function, "__name__", "") != "run_rank":
         return function
-    return lambda context, records: EarlyReleaseContext(context).run_function(function, records)
+    return lambda context, records: EarlyReleaseContext(context, has_replayed).run_function(function, records)

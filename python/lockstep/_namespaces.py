@@ -27,13 +27,13 @@ class _NamespaceReference:
 
 
 def find_namespace(
-    key: NamespaceKey, default: dict[str, Any], is_job_code: bool, writer_origin: str
+    key: NamespaceKey, default: dict[str, Any], is_job_code: bool, writer_origin: str, is_record: bool = False
 ) -> dict[str, Any]:
     origin, module_name = key
     if is_job_code:
         return job_namespaces.setdefault(key, default)
-    if writer_origin not in (ORIGIN, origin):
-        return default  # A result of another job keeps the globals with which it was computed.
+    if writer_origin != origin and (is_record or writer_origin != ORIGIN):
+        return default  # A result of another task or job keeps the globals with which it was computed.
     if origin == ORIGIN and module_name in sys.modules:
         return vars(sys.modules[module_name])
     return job_namespaces.get(key, default)

@@ -48,14 +48,14 @@ class StageCode:
     functions: list[OperatorFunction] = field(default_factory=list)
     has_raw_output: bool = False
 
-    def run(self, context: _native.StageContext) -> None:
+    def run(self, context: _native.StageContext, has_replayed: bool = False) -> None:
         readers = map(context.open_input, range(len(self.raw_inputs)))
         iterators = [
             reader if is_raw else deserialize_records(reader)
             for reader, is_raw in zip(readers, self.raw_inputs)
         ]
-        for function in map(add_record_order_check, self.functions):
-            records = function(context, *iterators)
+        for function in self.functions:
+            records = add_record_order_check(function, has_replayed)(context, *iterators)
             iterators = [iter(() if records is None else records)]
         for record in iterators[0] if self.has_raw_output else serialize_records(iterators[0]):
             context.write_record(record, None)

@@ -18,13 +18,6 @@ def is_generator(value: object) -> bool:
     return type(value) is getattr(sys.modules.get("torch"), "Generator", None)
 
 
-def is_unseeded(generator: Any) -> bool:
-    """Whether NumPy took the seed of `generator` from the operating system. Only NumPy records that."""
-    sequence = getattr(getattr(generator, "_bit_generator", generator), "_seed_seq", None)
-    entropy = getattr(sequence, "entropy", None)
-    return isinstance(entropy, int) and entropy.bit_length() > 64
-
-
 def find_shared_generators(variables: Iterable[object]) -> list[Any]:
     """Return the generators that `variables` hold, except those of a collection of several generators.
 

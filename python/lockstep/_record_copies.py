@@ -83,16 +83,28 @@ def _copy_by_pickling(value: object) -> tuple[object, int]:
 
 
 def _find_keys(record: object) -> dict[int, Any]:
-    """Return the keys of the dictionaries in nested built-in containers. A copy may be another key."""
-    keys, visited_ids, pending = {}, set(), [record]
+    """Return the objects that are only keys of dictionaries in nested built-in containers.
+
+    They are not copied, because a copy may be another key.
+    """
+    keys, visited_ids, pending, other_parts = {}, set(), [record], []
     while pending:
         value: Any = pending.pop()
-        if type(value) in (tuple, list, dict) and id(value) not in visited_ids:
+        if type(value) not in (tuple, list, dict):
+            other_parts.append(value)
+        elif id(value) not in visited_ids:
             visited_ids.add(id(value))
             if type(value) is dict:
                 keys.update({id(key): key for key in value})
             pending += value.values() if type(value) is dict else value
-    return keys
+    mutable_key_ids = {key_id for key_id, key in keys.items() if gc.is_tracked(key)}
+    while other_parts and mutable_key_ids:
+        part = other_parts.pop()
+        if id(part) not in visited_ids and not isinstance(part, _SHARED_TYPES):
+            visited_ids.add(id(part))
+            other_parts += gc.get_referents(part)
+    copied_ids = mutable_key_ids & visited_ids
+    return {key_id: key for key_id, key in keys.items() if key_id not in copied_ids}
 
 
 def _copy_object(value: object) -> tuple[object, int]:

@@ -10,7 +10,7 @@ from types import FunctionType, SimpleNamespace
 from typing import Any
 
 from . import _classes
-from ._namespaces import share_globals
+from ._namespaces import find_namespace, share_globals
 from ._pickler import DeterministicPickler, DeterministicUnpickler, Pickler, Reduction
 
 _definitions: weakref.WeakKeyDictionary[type, bytes] = weakref.WeakKeyDictionary()
@@ -99,6 +99,8 @@ class RecordUnpickler(pickle.Unpickler):
         found = super().find_class(module_name, name)
         if found is resolve_class and self._is_checkpoint:
             return partial(resolve_class, is_checkpoint=True)
+        if found is find_namespace:
+            return partial(find_namespace, is_record=not self._is_checkpoint)
         adapter = _VERSION_1_ADAPTERS.get(name) if module_name.startswith("cloudpickle.") else None
         return partial(adapter, self._script_classes, found) if adapter else found
 

@@ -1,8 +1,10 @@
 """Finds the records that every attempt of a rank writes once before its rounds."""
 import hashlib
+from types import FrameType
 
 from ._code_position import (
-    Position, format_stack, list_condition_names, list_enclosing_loops, shares_variables_with_loops,
+    Position, format_stack, list_condition_names, list_enclosing_loops, list_positions, list_stateless_names,
+    shares_variables_with_rounds,
 )
 from .errors import InvalidArgumentError
 
@@ -10,10 +12,13 @@ from .errors import InvalidArgumentError
 class HeaderFilter:
     """`entries` has the call stack and the digest of each record of the header."""
 
-    def __init__(self, restored_entries: list[list[str]] | None) -> None:
+    def __init__(self, restored_entries: list[list[str]] | None, has_other_rank_count: bool) -> None:
         self.entries = restored_entries or []
+        self.has_kept_repetition = False  # It is right only if no rank restores the output.
         self._is_classified = restored_entries is not None
         self._unseen_entries = self.entries.copy()
+        # With another rank count, these calls may write the records that other ranks wrote before.
+        self._redistributed_stacks = {stack for stack, _ in self.entries if has_other_rank_count}
         self._dropped_digests: set[str] = set()
         self._candidates: list[tuple[list[Position], str]] = []
 
@@ -31,6 +36,9 @@ class HeaderFilter:
             if is_output_restored:
                 self._dropped_digests.add(digest)
                 return False
+            self.has_kept_repetition = True
+        elif entry[0] in self._redistributed_stacks:
+            self.has_kept_repetition = True
         elif any(map(list_enclosing_loops, stack)):
             self._exclude_digest(digest)
         return True
@@ -40,9 +48,9 @@ class HeaderFilter:
         self._candidates.clear()
         self._dropped_digests.clear()
 
-    def handle_save(self, save_stack: list[Position], single_call_stack: list[Position]) -> None:
+    def handle_save(self, frames: list[FrameType], single_call_stack: list[Position]) -> None:
         """The functions of `single_call_stack` are called once in each attempt."""
-        is_header = [_runs_once_before(stack, save_stack, single_call_stack) for stack, _ in self._candidates]
+        is_header = [_runs_once_before(stack, frames, single_call_stack) for stack, _ in self._candidates]
         other_digests = {digest for (_, digest), flag in zip(self._candidates, is_header) if not flag}
         self.entries += [
             [format_stack(stack), digest] for stack, digest in self._candidates if digest not in other_digests
@@ -62,9 +70,10 @@ class HeaderFilter:
 
 
 def _runs_once_before(
-    stack: list[Position], save_stack: list[Position], single_call_stack: list[Position]
+    stack: list[Position], save_frames: list[FrameType], single_call_stack: list[Position]
 ) -> bool:
     """Whether the write at `stack` precedes the rounds whatever the restored round is."""
+    save_stack = list_positions(save_frames)
     if not any(map(list_enclosing_loops, save_stack)):
         return False
     for depth, (write, save, single_call) in enumerate(zip(stack, save_stack, single_call_stack)):
@@ -73,7 +82,7 @@ def _runs_once_before(
         if set(list_enclosing_loops(write)) & set(list_enclosing_loops(save)):
             return False
         if write != save:
-            if shares_variables_with_loops(write, list_enclosing_loops(save)):
+            if shares_variables_with_rounds(write, save, list_stateless_names(save_frames[depth])):
                 return False  # It may be the restored round's record, and equal the first one by chance.
             return all(list_condition_names(position) <= {"rank"} for position in stack[depth:])
         if write != single_call:

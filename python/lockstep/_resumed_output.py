@@ -18,11 +18,13 @@ class ResumedOutput:
 
     def __init__(self, context: _native.Gang, owner: FrameType) -> None:
         context.set_annotation("")
-        own, root = (json.loads(text or "{}") for text in context.read_annotations())
+        own_text, root_text, has_other_rank_count = context.read_annotations()
+        own, root = json.loads(own_text or "{}"), json.loads(root_text or "{}")
         iteration = (own or root).get("iteration")
+        self._context: _native.Gang | None = context
         self._owner: FrameType | None = owner
         self._is_root = context.communicator.rank == 0
-        self._header = HeaderFilter(own.get("header", []) if root else None)
+        self._header = HeaderFilter(own.get("header", []) if root else None, has_other_rank_count)
         self._skips = SkipDetector(iteration and Iteration(*iteration), LoopHistory(**own.get("history", {})))
         self._root_restores = bool(root.get("has_restored"))
         self._restore_stack: list[Position] | None = None
@@ -63,8 +65,10 @@ class ResumedOutput:
     def handle_save(self, round_number: int) -> None:
         frames = list_user_frames(self._owner)
         stack = list_positions(frames)
-        self._header.handle_save(stack, [] if self._is_iterating_result else self._restore_stack or stack[:1])
+        single_call_stack = [] if self._is_iterating_result else self._restore_stack or stack[:1]
+        self._header.handle_save(frames, single_call_stack)
         self._skips.handle_save(frames, round_number)
+        self._report_kept_header()
         self._save_count += 1
         self._remaining_record_count = MAXIMUM_HEADER_LENGTH if self._save_count == 1 else 0
 
@@ -81,7 +85,13 @@ class ResumedOutput:
 
     def check_output(self) -> None:
         self._skips.check_output()
+        self._report_kept_header()
 
     def close(self) -> None:
         self._skips.stop_tracing()
-        self._owner = None
+        self._context = self._owner = None
+
+    def _report_kept_header(self) -> None:
+        if self._header.has_kept_repetition and self._restore_stack is None and self._context:
+            self._context.report_kept_header()
+            self._header.has_kept_repetition = False

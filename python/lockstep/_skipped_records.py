@@ -5,8 +5,8 @@ from types import FrameType
 from typing import Any, NamedTuple
 
 from ._code_position import (
-    Position, format_function, format_stack, list_enclosing_loops, list_positions, may_hold_locals,
-    read_variables,
+    Position, format_function, format_stack, list_enclosing_loops, list_following_lines, list_positions,
+    may_hold_locals, read_variables,
 )
 from .errors import InvalidArgumentError
 
@@ -85,6 +85,7 @@ class SkipDetector:
             self._has_trailing_record = any(
                 format_function(frame.f_code) == iteration.function
                 and iteration.save_line <= frame.f_lineno <= iteration.last_line
+                and frame.f_lineno in list_following_lines(Position(frame.f_code, iteration.save_line))
                 and _read_counters(frame, frozenset(iteration.counters)) == iteration.counters
                 for frame in frames
             )

@@ -76,11 +76,14 @@ void bind_gang(py::module_& module) {
            [](Gang& gang, std::string annotation) {
              dynamic_cast<CheckpointAnnotations&>(gang).set_annotation(std::move(annotation));
            })
+      .def("report_kept_header",
+           [](Gang& gang) { dynamic_cast<CheckpointAnnotations&>(gang).report_kept_header(); })
       .def("read_annotations",
            [](Gang& gang) {
              const RestoredAnnotations annotations = call_without_gil(
                  [&] { return dynamic_cast<CheckpointAnnotations&>(gang).read_annotations(); });
-             return py::make_tuple(annotations.rank_annotation, annotations.root_annotation);
+             return py::make_tuple(annotations.rank_annotation, annotations.root_annotation,
+                                   annotations.has_output_of_other_rank_count);
            })
       .def("wait_for_checkpoint", wrap_method(&Gang::wait_for_checkpoint))
       .def("restore_shared_state", wrap_bytes_method(&Gang::restore_shared_state))

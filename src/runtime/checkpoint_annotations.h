@@ -23,6 +23,8 @@ class CheckpointAnnotations {
   virtual void set_annotation(std::string annotation) = 0;
   /// Unlike the restore functions of Gang, it does not restore the stage output.
   virtual Result<RestoredAnnotations> read_annotations() const = 0;
+  /// This rank has repeated records of the restore point, so the next commit fails if any rank has restored.
+  virtual void report_kept_header() = 0;
 };
 
 }  // namespace lockstep

@@ -42,6 +42,7 @@ class CheckpointedOutput {
     header_tracker_.reset();
     annotation_ = std::move(annotation);
   }
+  void report_kept_header() { output_.report_kept_header(); }
   std::string make_annotation() const {
     return header_tracker_ ? header_tracker_->make_annotation() : annotation_;
   }

@@ -172,6 +172,8 @@ class GangContext final : public ProcessContext<Gang>, public CheckpointAnnotati
     checkpointed_output_.set_annotation(std::move(annotation));
   }
 
+  void report_kept_header() override { checkpointed_output_.report_kept_header(); }
+
   Result<RestoredAnnotations> read_annotations() const override {
     RestoredAnnotations annotations;
     if (!checkpoint_reader_) return annotations;

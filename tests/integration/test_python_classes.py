@@ -277,3 +277,18 @@ def test_reused_variable_does_not_change_the_class_of_saved_records(run_source):
         check_equal(saved.map(lambda scaler: scaler.get_factor()).collect(), [10])
     """
     )
+
+
+def test_function_in_a_record_keeps_the_globals_of_its_gang(run_source):
+    run_source(
+        """
+        MEAN = 0
+        def fit_model(gang, _):
+            global MEAN
+            MEAN = 5
+            yield lambda value: value - MEAN
+
+        models = connect_client().parallelize([0]).map_gang(fit_model, 1)
+        check_equal(models.map(lambda model: model(7)).collect(), [2])
+    """
+    )

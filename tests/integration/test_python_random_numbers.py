@@ -1,5 +1,8 @@
 """Each task and rank has its own random sequence, and a task's retry repeats it."""
 
+import subprocess
+import sys
+
 import pytest
 
 from support.python_script import run_script, write_script
@@ -42,6 +45,28 @@ def test_only_ranks_with_a_fixed_seed_draw_equal_numbers(run_source):
             check_equal(len(set(dataset.collect())), 9)
     """,
     )
+
+
+def test_ranks_keep_a_fixed_seed_of_128_bits(run_source):
+    run_source(
+        DRAW_NUMBERS,
+        """
+        generator = np.random.default_rng(3**80)
+        def select_indices(gang, _):
+            return generator.permutation(30)[gang.rank :: gang.rank_count].tolist()
+        indices = connect_client().parallelize([0]).map_gang(select_indices, 3).collect()
+        check_equal(sorted(indices), list(range(30)))
+    """,
+    )
+
+
+def test_generator_that_precedes_the_import_is_unseeded():
+    source = """if True:
+        import numpy
+        generator = numpy.random.default_rng()
+        from lockstep._seed_origin import is_unseeded
+        assert is_unseeded(generator)"""
+    subprocess.run([sys.executable, "-c", source], env={"PYTHONPATH": ":".join(sys.path)}, check=True)
 
 
 def test_retry_repeats_the_numbers_and_inherits_no_state(start_cluster, tmp_path):

@@ -82,3 +82,13 @@ def test_copy_keeps_keys_and_parts_that_cannot_be_rebuilt():
 
     key, error = object(), FrameError(1, "blank")
     assert list(copy_records([{key: 1}, {key: error}])) == [{key: 1}, {key: error}]
+
+
+@pytest.mark.parametrize("other_part", [None, threading.Lock()], ids=["deepcopy", "pickle"])
+def test_object_that_is_also_a_key_keeps_its_value(other_part):
+    class Particle:
+        position = 0
+
+    particle = Particle()
+    records = list(copy_records((particle, {particle: 7}, other_part) for particle.position in range(3)))
+    assert [(copy.position, weights[copy]) for copy, weights, _ in records] == [(0, 7), (1, 7), (2, 7)]

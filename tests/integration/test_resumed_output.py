@@ -1,6 +1,8 @@
 """A resumed gang has the output of a run without failures."""
 
 import itertools
+import os
+import signal
 
 import lockstep
 import pytest
@@ -232,6 +234,34 @@ def yield_first_value_before_loop(gang, _):
         yield values[round_number - 1]
 
 
+class HitCounter:
+    def compute_round(self):
+        self.round_number += 1
+        return [0, 3, 0, 4, 2, 1, 5][self.round_number - 1]
+
+    def yield_first_count_before_loop(self, gang, _):
+        self.round_number = gang.restore_checkpoint().round_number
+        yield self.compute_round()
+        while self.round_number < 7:
+            save_round(gang, self.round_number)
+            yield self.compute_round()
+
+
+def save_at_row_markers(gang, _):
+    row_count = gang.restore_checkpoint().round_number
+    for character in "".join(["a|", "b|", "|", "c|", "d|", "e|", "f|"][row_count:]):
+        if character == "|":
+            row_count += 1
+            save_round(gang, row_count)
+        else:
+            yield character
+
+
+def restore_root_only_in_retries(gang, _):
+    yield "header"
+    yield from yield_rounds(gang, broadcast_round(gang) if gang.attempt_number > 1 else 0)
+
+
 def skip_restored_steps_in_nested_loop(gang, _):
     restored_round = gang.restore_checkpoint().round_number
     for epoch in range(4):
@@ -295,6 +325,8 @@ def mark_ambiguous(*values):
         (ignore_checkpoints, ["header", -1, 0]),
         (yield_separator_before_restore, ["-", 1, 2, "-", 4, 5, 6]),
         (yield_first_value_before_loop, [0, 3, 0, 4, 2, 1, 5]),
+        (HitCounter().yield_first_count_before_loop, [0, 3, 0, 4, 2, 1, 5]),
+        (save_at_row_markers, list("abcdef")),
         (skip_restored_steps_in_nested_loop, list(range(8))),
         (write_parameters_from_locals, [(2, False)] * 6),
     ],
@@ -344,6 +376,29 @@ def test_header_of_a_cpp_gang_appears_once_with_another_rank_count(start_cluster
 def test_cpp_gang_that_restores_only_in_a_retry_fails_with_the_remedy(shared_cluster):
     job = SubmittedJob(shared_cluster, "write_input_as_header", "retry_only", 3)
     assert "call restored_round in every rank and attempt" in job.read_error()
+
+
+def test_python_gang_that_restores_only_in_a_retry_fails_with_the_remedy(run_gang):
+    with pytest.raises(lockstep.JobFailedError, match="in every rank and attempt .* restore_checkpoint"):
+        run_gang(restore_root_only_in_retries)
+
+
+def test_python_header_that_another_rank_count_repeats_fails_with_the_remedy(start_cluster):
+    cluster = start_cluster(worker_count=4, slot_count=1)
+    worker_pid = cluster.get_status()["workers"][-1]["pid"]
+
+    def yield_share_of_header(gang, _):
+        yield from range(gang.rank, 12, gang.rank_count)
+        for round_number in ROUNDS[broadcast_round(gang):]:
+            gang.save_checkpoint(round_number)
+            gang.wait_for_checkpoint()
+            if gang.rank == 0 and gang.attempt_number == 1:
+                os.kill(worker_pid, signal.SIGKILL)
+
+    with connect_test_module(cluster, __name__) as client:
+        dataset = client.parallelize([0]).map_gang(yield_share_of_header, 4, minimum_rank_count=3)
+        with pytest.raises(lockstep.JobFailedError, match="in every rank and attempt"):
+            dataset.collect()
 
 
 def test_restored_state_keeps_the_closure_of_each_rank(run_gang):

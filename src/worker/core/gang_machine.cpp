@@ -338,7 +338,8 @@ void GangMachine::send_vote() {
     const Status status{
         ErrorCode::kInvalidArgument,
         "the gang has resumed, but a rank that did not call restored_round has repeated the records before "
-        "its first communication; call restored_round in every rank and attempt after writing them"};
+        "its first communication; call restored_round in every rank and attempt after writing them "
+        "(in Python, restore_checkpoint)"};
     return handle_failure(make_user_failure(status, topology_.first_local_rank()));
   }
   proto::WorkerEvent event;
