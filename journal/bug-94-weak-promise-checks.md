@@ -12,17 +12,20 @@ Some checks were relaxed after a failing seed. Others accepted any earlier fault
 - A quarantine needs a fault of that worker in the last 60 s, in both checkers.
 - A fault of a coordinator or of etcd explains only the abort of an attempt that was launching, in both checkers. The fault suite's own kill before a restore is now recorded as a fault.
 - The simulator accepts a job's failure only for a stage that is nondeterministic and whose output has no replicas. Every rank of a gang that may shrink has an output partition, which is counted.
+- In the fault suite, each node's template records every fork. All ranks of an attempt must exist when the first enters user code, and an attempt that lasts 10 s longer must have started all.
+  Before, only attempts with a collective result were checked.
 - The trials of stragglers and of partial reachability assert what they only printed.
 - With `LOCKSTEP_FAIL_SKIPPED_TESTS`, which CI sets, a skipped test fails.
 
 The stricter simulator failed at seed 7001213: a leader that was cut from etcd kept its workers, and its successor declared them lost. That looked like a defect, but the
 same cut on real processes aborted nothing. The real leader resigns after 4 s without an answer from etcd, and the model did not. It does now.
-Seed 7010371 was no abort: a node had missed the acknowledgement of its gang's output. A finished node is now checked only if its attempt was fenced.
+Seed 7010371 was no abort: a node had missed the acknowledgement of its gang's output. The first correction skipped a finished node that stopped before the fence, which a reviewer found too lenient.
+Its verdict is now saved at the stop and asserted at the fence. The checker also tells the attempts of a job's different gang stages apart.
 
 The straggler trial ran once in each phase, at a load of about 20 on 8 cores. It passed for a limit during the rounds. With a limit 5 s before the launch it failed its new assertion:
 the worker was replaced 1.5 s after the launch instead of before it. The trial of partial reachability has not run with its assertion. CI runs neither.
 
-Not attempted: the fault suite's check of a complete start sees only attempts with a collective result, and the image trials ignore their phase.
+Not attempted: the image trials ignore their phase.
 
 ## Cost
 
@@ -33,7 +36,11 @@ None.
 `test_old_fault_explains_no_quarantine`, `test_failover_explains_no_abort_of_a_running_gang` and `test_rejects_a_launch_abort_of_an_attempt_that_was_running`.
 
 The strict rule for a failover then failed a run in which the leader died between recording a retry and sending its launch. The new leader fenced that attempt as soon as a worker
-registered without it, and so gave another reason than that of an interrupted launch. None of its ranks had started. That reason is now accepted, only for an attempt that never wired up.
+registered without it, and so gave another reason than that of an interrupted launch. None of its ranks had started. The first rule for that reason had two errors:
 
-A reviewer found two remaining gaps. An attempt also counts as never wired up if its ranks ran and the leader died before recording that. And the simulator does not recheck a finished node
-that stopped before its attempt's fence was logged, so it can miss a needless abort during the commit of the output.
+- It accepted any attempt without a recorded wire-up, although ranks can run before the leader records that. A reviewer found this. Now the history must also show no rank's start, and the
+  named worker's log no node of that attempt.
+- Its loop exhausted the generator of the aborts, so that from commit b9f9874 on **no abort's cause was checked**. The developer who tightened the rule found this.
+
+`test_failover_explains_missing_processes_only_without_a_launch` covers both, through the campaign's own final check. The other tests are `CauseCheckerTest.AssertsTheVerdictOfAFinishedNodeAtTheFence`,
+`test_rejects_an_attempt_that_stays_half_started_without_a_result` and the cases for `rank_forked` in `test_checker.py`.

@@ -24,7 +24,7 @@ def check_history(history):
     """Return the violations, each prefixed with its promise."""
     checks = {
         "liveness": (check_completion,),
-        "P1": (check_complete_starts, check_single_active_attempt),
+        "P1": (check_start_fences, check_complete_starts, check_single_active_attempt),
         "P2": (check_collective_results,),
         "P3": (check_attempt_sequence, check_committed_ranks, check_abort_times, check_launch_aborts),
         "P4": (check_restore_points, check_restored_states, check_gang_output, check_stream),
@@ -50,6 +50,17 @@ def check_completion(history):
         yield "the output was never read"
 
 
+def check_start_fences(history):
+    """All ranks of an attempt must exist before the first enters user code, also if the attempt aborts."""
+    rank_count = history.get_parameters()["rank_count"]
+    for number in {start["attempt"] for start in history.select_events("rank_started")}:
+        start = history.select_events("rank_started", attempt=number)[0]
+        forks = history.select_events("rank_forked", attempt=number)
+        fork_count = sum(fork["time"] <= start["time"] + CLOCK_TOLERANCE_SECONDS for fork in forks)
+        if fork_count != rank_count:
+            yield f"{describe_rank(start)} started when {fork_count} of {rank_count} ranks existed"
+
+
 def check_complete_starts(history):
     rank_count = history.get_parameters()["rank_count"]
     starts = history.select_events("rank_started")
@@ -62,7 +73,12 @@ def check_complete_starts(history):
         if start["rank_count"] != rank_count:
             yield f"attempt {start['attempt']} has {start['rank_count']} ranks, expected {rank_count}"
     # An abort can kill a rank between the start fence and its first event, but then no rank gets a result.
-    for attempt_number in {event["attempt"] for event in history.select_events("result")}:
+    complete_numbers = {event["attempt"] for event in history.select_events("result")}
+    for attempt in history.get_attempts():
+        attempt_starts = history.select_events("rank_started", attempt=attempt["attempt_number"])
+        if attempt_starts and attempt["end_time"] - attempt_starts[0]["time"] > ABORT_LIMIT_SECONDS:
+            complete_numbers.add(attempt["attempt_number"])
+    for attempt_number in complete_numbers:
         ranks = {start["index"] for start in starts if start["attempt"] == attempt_number}
         if ranks != set(range(rank_count)):
             yield f"attempt {attempt_number} ran with ranks {sorted(ranks)} of {rank_count}"
@@ -265,6 +281,19 @@ def check_causes(faults, aborts, quarantines):
             for fault in faults
         ):
             yield f"{worker} was quarantined without a fault: {quarantine['reason']}"
+
+
+def is_launch_undelivered(abort, node_stops, rank_starts):
+    """Return whether `abort` names a worker that never received the launch, and no rank ran.
+
+    `node_stops` are the workers' log events of aborted gangs, and `rank_starts` the job's history events.
+    """
+    match = re.search(rf"worker (\d+) {MISSING_PROCESSES_REASON}", abort["reason"])
+    if not match or any(start["attempt"] == abort["attempt_number"] for start in rank_starts):
+        return False
+    fields = {key: abort[key] for key in ("job_id", "stage_index", "attempt_number")}
+    fields["node"] = f"worker-{match[1]}"
+    return not any(fields.items() <= stop.items() for stop in node_stops)
 
 
 def can_cause_abort(fault, abort):

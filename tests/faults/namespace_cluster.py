@@ -119,13 +119,16 @@ class NamespaceCluster(ClusterClient):
         fault["end_time"] = time.time()
 
     def read_coordinator_events(self, message):
-        """Yield the time and the fields of each line with `message` in the coordinators' logs."""
-        for node in self.coordinators:
+        return self.read_log_events(self.coordinators, message)
+
+    def read_log_events(self, nodes, message):
+        """Yield the node, the time and the fields of each line with `message` in the logs of `nodes`."""
+        for node in nodes:
             for line in (self.directory / f"logs/{node}.log").read_text().splitlines():
                 if f'message="{message}"' in line:
                     fields = re.findall(r'(\w+)=("(?:[^"\\]|\\.)*"|\S+)', line)
                     event = {key: int(value) if value.isdigit() else value for key, value in fields}
-                    yield dict(event, time=datetime.fromisoformat(event["time"]).timestamp())
+                    yield dict(event, node=node, time=datetime.fromisoformat(event["time"]).timestamp())
 
     def swap_in_old_disk(self, node):
         """Give a killed node the data that it had at its previous swap, or at the start of the cluster."""

@@ -9,8 +9,9 @@ import time
 from collections import Counter
 
 from faults import link_load
-from faults.checker import MISSING_PROCESSES_REASON, check_causes, check_history
+from faults.checker import check_causes, check_history, is_launch_undelivered
 from faults.fault_plan import GANG_PHASES, FaultPlan, draw_plan
+from faults.history import read_history
 from faults.image_trial import ImageTrials
 from faults.leaks import check_for_leaks, count_resources, count_resources_and_blocks
 from faults.namespace_cluster import pause_processes
@@ -187,9 +188,12 @@ def check_aborts_and_quarantines(runner):
     cluster = runner.cluster
     changes = cluster.read_coordinator_events("worker health changed")
     quarantines = [change for change in changes if change["health"] == "quarantined"]
-    aborts = cluster.read_coordinator_events("attempt fenced")
+    aborts = list(cluster.read_coordinator_events("attempt fenced"))
+    node_stops = list(cluster.read_log_events(cluster.workers, "gang aborted"))
+    histories = map(read_history, (runner.directory / "history").glob("*.jsonl"))
+    starts_by_job = {history.find_job_id(): history.select_events("rank_started") for history in histories}
     for abort in aborts:
-        if MISSING_PROCESSES_REASON in abort["reason"]:  # The old leader may not have sent the launch.
+        if is_launch_undelivered(abort, node_stops, starts_by_job.get(abort["job_id"], [])):
             attempts = cluster.get_job(abort["job_id"])["stages"][abort["stage_index"]]["attempts"]
             abort["is_unlaunched"] = any(
                 attempt["attempt_number"] == abort["attempt_number"] and not attempt["wire_up_seconds"]

@@ -1,10 +1,13 @@
 """The checker accepts a correct history, and rejects each change that breaks a promise."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from faults import oracle
-from faults.checker import LAUNCH_ABORT_REASON, check_causes, check_history
-from faults.history import History
+from faults.checker import LAUNCH_ABORT_REASON, MISSING_PROCESSES_REASON, check_causes, check_history
+from faults.history import History, append_event
+from faults.scenarios import check_aborts_and_quarantines
 from faults.workload_job import DEFAULT_PARAMETERS
 
 RANK_COUNT = 3
@@ -16,6 +19,7 @@ INPUT_VERSION = 77
 def make_rank_events(attempt_number, rank):
     """Attempt N restores round N - 1, and then runs and checkpoints round N."""
     nonces = [1000 * attempt_number + 10 * peer for peer in range(RANK_COUNT)]
+    yield dict(event="rank_forked")
     yield dict(
         event="rank_started", nonce=nonces[rank], rank_count=RANK_COUNT, restored_round=attempt_number - 1
     )
@@ -92,6 +96,8 @@ def test_accepts_a_correct_history(history):
         ("liveness", "read", dict(dataset="gang"), dict(event="deleted")),
         ("P1", "rank_started", dict(index=2), dict(event="deleted")),
         ("P1", "rank_started", dict(index=2), dict(index=1)),
+        ("P1", "rank_forked", dict(index=2), dict(event="deleted")),
+        ("P1", "rank_forked", dict(index=2), dict(time=102)),
         ("P1", "rank_started", {}, dict(rank_count=2)),
         ("P2", "result", dict(collective="dense"), dict(values=[0])),
         ("P2", "result", dict(collective="wire_up"), dict(attempt=2)),
@@ -214,3 +220,33 @@ def test_rejects_a_launch_abort_of_an_attempt_that_was_running(history):
     assert check_history(history) == []
     history.get_attempts()[0].update(end_time=104)
     assert get_violated_promises(history) == {"P3"}
+
+
+@pytest.mark.parametrize("end_time, is_violation", [(103, False), (112, True)])
+def test_rejects_an_attempt_that_stays_half_started_without_a_result(history, end_time, is_violation):
+    for event in history.select_events("result", attempt=1) + history.select_events("rank_started")[:1]:
+        event.update(event="deleted")
+    history.get_attempts()[0].update(end_time=end_time)
+    assert ("P1" in get_violated_promises(history)) == is_violation
+
+
+@pytest.mark.parametrize("launch_evidence", [None, "wire_up", "rank_start", "node_stop"])
+def test_failover_explains_missing_processes_only_without_a_launch(tmp_path, launch_evidence):
+    attempt = dict(job_id=1, stage_index=0, attempt_number=2)
+    abort = dict(attempt, time=105, reason=f"worker 3 {MISSING_PROCESSES_REASON}")
+    stop = dict(attempt, node="worker-3" if launch_evidence == "node_stop" else "worker-4")
+    attempt["wire_up_seconds"] = 0.1 if launch_evidence == "wire_up" else 0
+    history_file = tmp_path / "history/job.jsonl"
+    history_file.parent.mkdir()
+    append_event(history_file, "submitted", job_id=1)
+    append_event(history_file, "rank_started", attempt=2 if launch_evidence == "rank_start" else 1)
+    cluster = Mock(
+        faults=[dict(scope="coordinator", job_id=1, workers=[], time=100, end_time=110)],
+        read_coordinator_events=lambda message: iter([abort] if message == "attempt fenced" else []),
+        read_log_events=lambda _nodes, _message: iter([stop]),
+        get_job=lambda _job_id: dict(stages=[dict(attempts=[attempt])]),
+    )
+    runner = Mock(cluster=cluster, directory=tmp_path)
+    check_aborts_and_quarantines(runner)
+    _, violations = runner.record_check.call_args.args
+    assert len(violations) == (1 if launch_evidence else 0)

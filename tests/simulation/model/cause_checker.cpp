@@ -21,15 +21,24 @@ void CauseChecker::record_fault(Severity severity, std::set<WorkerId> worker_ids
   faults_.push_back({severity, std::move(worker_ids), kernel_.get_time(), kernel_.get_time() + duration});
 }
 
-void CauseChecker::check_abort(const proto::LaunchGang& launch, std::optional<TimePoint> start_time) const {
-  if (replaced_attempts_.contains({launch.job_id(), launch.attempt_number()})) return;
+void CauseChecker::check_abort(const proto::LaunchGang& launch, std::optional<TimePoint> start_time,
+                               bool has_finished) {
+  const AttemptKey key{launch.job_id(), launch.stage_index(), launch.attempt_number()};
+  if (replaced_attempts_.contains(key)) return;
   if (cancelled_job_ids_.contains(launch.job_id())) return;
   const bool has_cause = std::ranges::any_of(faults_, [&](const Fault& fault) {
     return fault.severity == Severity::kFailure && kernel_.get_time() <= fault.end_time + kAbortLimit &&
            (!fault.worker_ids.empty() || !start_time || fault.start_time <= *start_time);
   });
-  kernel_.check_invariant(has_cause, "attempt {} of job {} was aborted without a failure",
-                          launch.attempt_number(), launch.job_id());
+  if (has_cause) return;
+  attempts_stopped_without_cause_.insert(key);
+  if (!has_finished || fenced_attempts_.contains(key)) check_saved_verdict(key);
+}
+
+void CauseChecker::check_saved_verdict(const AttemptKey& key) const {
+  kernel_.check_invariant(!attempts_stopped_without_cause_.contains(key),
+                          "attempt {} of job {} was aborted without a failure", key.attempt_number,
+                          key.job_id);
 }
 
 void CauseChecker::check_cause(const proto::LaunchGang& launch, const proto::Failure& failure) const {
@@ -56,14 +65,16 @@ void CauseChecker::check_cause(const proto::LaunchGang& launch, const proto::Fai
 }
 
 void CauseChecker::check_log_line(const std::string& line) {
-  if (const uint32_t straggler_id = parse_number_after(line, "replace the straggler worker ")) {
-    kernel_.count_branch("straggler replaced");
-    kernel_.check_invariant(has_recent_fault({straggler_id}), "a replacement has no cause: {}", line);
-    replaced_attempts_.emplace(parse_number_after(line, "job_id="),
-                               parse_number_after(line, "attempt_number="));
-  } else if (line.starts_with("attempt fenced")) {
-    fenced_attempts_.emplace(parse_number_after(line, "job_id="),
-                             parse_number_after(line, "attempt_number="));
+  if (line.starts_with("attempt fenced") || line.starts_with("attempt replaced")) {
+    const AttemptKey key{parse_number_after(line, "job_id="), parse_number_after(line, "stage_index="),
+                         parse_number_after(line, "attempt_number=")};
+    fenced_attempts_.insert(key);
+    check_saved_verdict(key);
+    if (const uint32_t straggler_id = parse_number_after(line, "replace the straggler worker ")) {
+      kernel_.count_branch("straggler replaced");
+      kernel_.check_invariant(has_recent_fault({straggler_id}), "a replacement has no cause: {}", line);
+      replaced_attempts_.insert(key);
+    }
   } else if (line.find(" health=quarantined") != std::string::npos) {
     kernel_.count_branch("worker quarantined");
     kernel_.check_invariant(has_recent_fault({parse_number_after(line, "worker_id=")}),

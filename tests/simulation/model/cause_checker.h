@@ -22,11 +22,10 @@ class CauseChecker {
 
   /// A worker's failure or the job's cancellation must precede an abort. Any other failure justifies it only
   /// if it began before `start_time`, at which the node entered user code. A slowdown justifies only the
-  /// replacement of a straggler.
-  void check_abort(const proto::LaunchGang& launch, std::optional<TimePoint> start_time) const;
-  bool is_fenced(const proto::LaunchGang& launch) const {
-    return fenced_attempts_.contains({launch.job_id(), launch.attempt_number()});
-  }
+  /// replacement of a straggler. A node that `has_finished` its rounds may only have missed the
+  /// acknowledgement of the output, so its verdict is saved, and asserted if the attempt is or becomes
+  /// fenced.
+  void check_abort(const proto::LaunchGang& launch, std::optional<TimePoint> start_time, bool has_finished);
   /// A failure of one of the workers that it names must precede the abort cause in `failure`.
   void check_cause(const proto::LaunchGang& launch, const proto::Failure& failure) const;
   /// A recent fault of a worker or of one of its links must precede the leader's line about its
@@ -41,6 +40,15 @@ class CauseChecker {
     TimePoint end_time;
   };
 
+  struct AttemptKey {
+    uint64_t job_id = 0;
+    uint32_t stage_index = 0;
+    uint32_t attempt_number = 0;
+
+    auto operator<=>(const AttemptKey&) const = default;
+  };
+
+  void check_saved_verdict(const AttemptKey& key) const;
   bool has_recent_fault(WorkerId worker_id) const;
   bool has_recent_failure(std::optional<WorkerId> worker_id) const;
 
@@ -48,8 +56,9 @@ class CauseChecker {
   size_t worker_count_;
   std::vector<Fault> faults_;
   std::set<uint64_t> cancelled_job_ids_;
-  std::set<std::pair<uint64_t, uint64_t>> replaced_attempts_;  ///< Their job_id and attempt_number.
-  std::set<std::pair<uint64_t, uint64_t>> fenced_attempts_;
+  std::set<AttemptKey> replaced_attempts_;
+  std::set<AttemptKey> fenced_attempts_;
+  std::set<AttemptKey> attempts_stopped_without_cause_;
 };
 
 }  // namespace lockstep::simulation

@@ -239,10 +239,8 @@ void SimulatedGangNode::stop_ranks(bool is_committed) {
   world_.kernel.print_trace("worker {} stops its ranks of job {}, committed: {}", worker_id_,
                             machine_.launch().job_id(), is_committed);
   if (is_committed) world_.checker.record_output_acknowledgement(attempt_id_);
-  // A node that has missed the acknowledgement of the output learns only that its attempt has ended.
-  const bool may_be_committed =
-      round_ == get_round_count(get_stage()) && !world_.causes.is_fenced(machine_.launch());
-  if (!is_committed && !may_be_committed) world_.causes.check_abort(machine_.launch(), start_time_);
+  if (!is_committed)
+    world_.causes.check_abort(machine_.launch(), start_time_, round_ == get_round_count(get_stage()));
   world_.checker.record_node_end(attempt_id_, worker_id_);
   lifetime_ = lifetime_.create_sibling();
   peers_.clear();
