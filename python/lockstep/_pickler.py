@@ -50,6 +50,9 @@ class Pickler(cloudpickle.CloudPickler):  # type: ignore[misc]
         if arguments[0] is type(value) and issubclass(value, tuple):
             # cloudpickle 2.2.0, in Debian 12, cannot rebuild a class from the base typing.NamedTuple.
             arguments[2] = value.__bases__
+        if arguments[0] is type(value) and "__slots__" in vars(value):
+            # Without them, as in cloudpickle 3, the copy's instances have a state that `value` cannot load.
+            arguments[3].setdefault("__slots__", value.__slots__)
         # With a tracking ID, which is random, loading a class would overwrite the existing one.
         return self.reduce_class(value, (factory, (*arguments, None, extra), *state))
 

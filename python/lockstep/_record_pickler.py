@@ -2,6 +2,7 @@
 import enum
 import io
 import pickle
+import sys
 import threading
 import weakref
 from collections.abc import Callable
@@ -61,6 +62,15 @@ def resolve_class(serialized_reference: bytes, definition: bytes, is_checkpoint:
         return rebuilt
 
 
+def _reduce_tensor_storage(storage: Any) -> Reduction:
+    """Replace the storage's key, which is its address and precedes its data twice, with a constant."""
+    load_storage, (content,) = storage.__reduce__()
+    address_key, constant_key = (
+        pickle.BINUNICODE + len(key).to_bytes(4, "little") + key for key in (b"%d" % storage._cdata, b"0")
+    )
+    return load_storage, (content.replace(address_key, constant_key, 2),)
+
+
 class RecordPickler(Pickler):
     """With `is_job_local`, only this job reads the output. `used_classes` receives the script's classes."""
 
@@ -84,6 +94,8 @@ class RecordPickler(Pickler):
     def reduce_instance(self, value: object) -> Any:
         if isinstance(value, enum.Enum) and value._name_ in type(value)._member_names_:
             return getattr, (type(value), value._name_)  # A later version of the script may renumber it.
+        if type(value) is getattr(sys.modules.get("torch"), "TypedStorage", None):
+            return _reduce_tensor_storage(value)
         return NotImplemented
 
 
