@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import time
 
 import numpy as np
@@ -11,7 +12,7 @@ import zmq
 from faults.namespace_cluster import pause_processes
 from support.cluster import kill_process, wait_until
 from support.gateways import find_spool, list_frame_counts, wait_for_gateways
-from support.scans import wait_for_failure, wait_for_report
+from support.scans import bind_socket, wait_for_failure, wait_for_report
 from support.standing_pipeline import Pipeline
 
 MARKER = b"the marker of a complete spool"
@@ -80,6 +81,20 @@ def test_each_subscriber_supplies_the_frame_that_the_other_lost(subscribers):
     assert scan["frame_counts"]["used"] == 100
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the second subscriber uploads its whole part")
+def test_subscriber_that_completes_a_scan_adds_no_duplicate(subscribers):
+    cluster, detector, pipeline, gateways = subscribers
+    with pause_processes([gateways[1]["pid"]]):  # The first gateway gets the route.
+        detector.send_start(1)
+        detector.send_frames(1, range(50))
+        pipeline.wait_for_frames(50)
+    os.kill(gateways[0]["pid"], signal.SIGSTOP)
+    detector.send_frames(1, range(50, 100))
+    detector.send_end(1)
+    kill_process(gateways[0]["pid"])
+    assert pipeline.wait_for_scans(1)[0]["frame_counts"]["duplicate"] == 0
+
+
 def test_hung_spool_of_one_subscriber_blocks_no_result(subscribers):
     cluster, detector, pipeline, gateways = subscribers
     # Opening a FIFO for writing hangs until it has a reader.
@@ -94,6 +109,30 @@ def test_hung_spool_of_one_subscriber_blocks_no_result(subscribers):
     fifo_path.unlink()
     os.close(descriptor)
     assert cluster.wait_for_job(pipeline.job_id)["state"] == "succeeded"
+
+
+def test_hung_position_spool_keeps_the_arrival_times(start_detector, start_pipeline, small_scan):
+    detector = start_detector()
+    socket, address = bind_socket(zmq.XPUB)
+    with socket:
+        pipeline = start_pipeline(detector=detector.address, positions=address, rounds=2)
+        assert socket.recv() == b"\x01"
+        worker_id = wait_for_gateways(pipeline)[0]["worker_id"]
+        directory = pipeline.cluster.get_data_directory(f"worker-{worker_id}")
+        (spool,) = directory.glob(f"state/**/job-{pipeline.job_id}-*/positions")
+        fifo_path = spool / f"{0:016x}.records"
+        os.mkfifo(fifo_path)
+        detector.send_start(1)
+        for index, (x, y) in enumerate(small_scan.read_translations().tolist()):
+            detector.send_frames(1, [index])
+            socket.send_json({"message_type": "data", "frame_number": index, "x": [x], "y": [y]})
+        detector.send_end(1)
+        time.sleep(4)  # The duration of the fault.
+        descriptor = os.open(fifo_path, os.O_RDONLY | os.O_NONBLOCK)
+        fifo_path.unlink()
+        os.close(descriptor)
+        (scan,) = pipeline.wait_for_scans(1)
+    assert (scan["error"], scan["frame_counts"]["used"]) == ("", 100)
 
 
 def test_unreadable_spool_of_one_subscriber_blocks_no_result(subscribers, tmp_path):

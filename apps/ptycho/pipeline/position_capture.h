@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <thread>
@@ -20,7 +21,8 @@ struct PositionCaptureState {
   bool has_stopped = false;
 };
 
-/// Captures in a thread of its own until it has stopped or is destroyed.
+/// Captures until it has stopped or is destroyed. One thread receives and another appends, so that a stalled
+/// disk does not change the arrival times, by which positions are paired.
 class PositionCapture {
  public:
   /// `spool` must outlive this object.
@@ -39,16 +41,21 @@ class PositionCapture {
 
   void capture_events();
   void receive_events(PositionCaptureState& state);
-  void append_pending_records(Duration timeout);
+  void push_record(PendingRecord record);
+  void append_next_record();
 
   std::unique_ptr<PositionSource> source_;
   Spool& spool_;
-  std::deque<PendingRecord> pending_records_;  ///< They wait for a spool that is full or fails.
-  size_t pending_size_bytes_ = 0;
-  mutable std::mutex mutex_;
-  PositionCaptureState state_;
   std::atomic<bool> is_stop_requested_ = false;
-  std::jthread thread_;
+  std::condition_variable record_pushed_;
+
+  mutable std::mutex mutex_;                   ///< Guards the next three.
+  std::deque<PendingRecord> pending_records_;  ///< A record stays until it is in the spool.
+  size_t pending_size_bytes_ = 0;
+  PositionCaptureState state_;
+
+  std::jthread append_thread_;
+  std::jthread receive_thread_;
 };
 
 }  // namespace lockstep::ptycho
