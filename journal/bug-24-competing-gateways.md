@@ -19,4 +19,7 @@ They stay in the old pipeline's spool or scans. That gateway sees exactly what t
 that one must capture, so no rule in the gateway can fix it: its only inputs are its disk, the detector and the silence of the cluster, and they are equal in both cases.
 After `pipeline stop`, the [socket stays claimed](bug-cut-off-gateway.md) for an hour, so this needs a `job cancel` or a longer outage. What remains to try is moving such frames to the pipeline that owned the socket at their arrival time.
 
+The tester's script was run again. Its set-up with `pipeline stop` is now refused at the second `pipeline start`. With `job cancel` it still reaches the trigger: the new pipeline used 100 of
+200 frames, with a cut link and with a paused coordinator, and the old spool held 75 kB. It used all 200 when the machine reached the cluster at its boot.
+
 **Tests.** `test_detector_ownership.py`; `test_restored_gateway_of_an_ended_job_takes_no_frames` is an expected failure.

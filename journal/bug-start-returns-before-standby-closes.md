@@ -8,7 +8,7 @@ Five other delays lost none.
 
 **Fix.** A start waits for that handover as an update does.
 
-**Not confirmed** as the cause of the test's failure, whose logs are lost. Exactly one frame without a position means that two gateways divided its samples. Pausing the primary
+**Not confirmed** as the cause of the test's failure, whose logs are lost. [A primary's needless close](bug-primary-closes-pushed-positions.md) is likelier. Exactly one frame without a position means that two gateways divided its samples. Pausing the primary
 for 1.8 s during the acquisition also does that, and cost 4 to 6 frames in four runs. That loss is the stated one of a paused gateway. A coordinator that was paused for 3.3 s during the start cost none in six runs.
 
 **Cost.** A start takes up to 5 s longer if a standby has taken over.

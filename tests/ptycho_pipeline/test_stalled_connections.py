@@ -5,10 +5,15 @@ import socket
 import threading
 import time
 
+import numpy as np
 import pytest
+import zmq
 
+from faults.namespace_cluster import pause_processes
 from support.cluster import wait_until
-from support.scans import SMALL_FRAME_COUNT, read_image, wait_for_report
+from support.gateways import list_frame_counts, wait_for_gateways
+from support.scans import SMALL_FRAME_COUNT, ScriptedDetector, read_image, wait_for_report
+from support.standing_pipeline import Pipeline
 
 
 class StallingProxy:
@@ -20,6 +25,8 @@ class StallingProxy:
         self._sockets = [self._listener]
         self.address = f"tcp://127.0.0.1:{self._listener.getsockname()[1]}"
         self.stall_lock = threading.Lock()
+        self.connection_count = 0
+        self.close_callbacks = []  # Each precedes the forwarding of one end of a stream.
         threading.Thread(target=self._accept_connections, daemon=True).start()
 
     def close(self):
@@ -34,6 +41,7 @@ class StallingProxy:
                 gateway, _ = self._listener.accept()
                 sender = socket.create_connection(("127.0.0.1", self._detector_port))
                 self._sockets += [gateway, sender]
+                self.connection_count += 1
                 for arguments in (gateway, sender, threading.Lock()), (sender, gateway, lock):
                     threading.Thread(target=self._forward_bytes, args=arguments, daemon=True).start()
                 lock = threading.Lock()
@@ -43,6 +51,8 @@ class StallingProxy:
             while data := source.recv(1 << 16):
                 with lock:
                     target.sendall(data)
+            if self.close_callbacks:
+                self.close_callbacks.pop()()
             target.shutdown(socket.SHUT_WR)
 
 
@@ -91,3 +101,81 @@ def test_stalled_frames_complete_a_scan_that_the_standby_has_ended(
         assert scan["frame_counts"]["missing"] > 0 and "missing" in scan["warning"]
     wait_until(lambda: pipeline.wait_for_scans(1)[0]["frame_counts"]["used"] == SMALL_FRAME_COUNT)
     assert read_image(pipeline.wait_for_scans(1)[0]["result_file"]) == expected_image
+
+
+def test_primary_keeps_a_pushed_position_source_after_a_slow_handshake(
+    start_pipeline, start_detector, small_scan
+):
+    detector, source = start_detector(zmq.XPUB), start_detector()
+    with contextlib.closing(StallingProxy(source)) as proxy:
+
+        def complete_handshake():
+            wait_until(lambda: proxy.connection_count)
+            time.sleep(0.3)  # The duration of the handshake, in which the standby sends heartbeats.
+            proxy.stall_lock.release()
+
+        proxy.stall_lock.acquire()
+        threading.Thread(target=complete_handshake, daemon=True).start()
+        settings = dict(socket_type="pub", positions=f"pull+{proxy.address}", samples_per_frame=10, rounds=2)
+        pipeline = start_pipeline(detector=detector.address, **settings)
+        assert detector.socket.recv() == b"\x01"
+        samples = np.repeat(small_scan.read_translations(), 10, axis=0)
+        for first_index, end_index in (0, 25), (25, len(samples)):
+            x, y = samples[first_index:end_index].T.tolist()
+            message = dict(message_type="data", frame_number=first_index, x=x, y=y, series_id=1)
+            source.socket.send_json(message)
+            time.sleep(0.5)  # A pause in which a closing connection would end.
+        detector.send_series(1)
+        assert (pipeline.wait_for_scans(1)[0]["frame_counts"]["used"], proxy.connection_count) == (100, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="libzmq discards the connection's queue")
+def test_series_that_begins_during_a_close_is_complete(shared_cluster, tmp_path):
+    frames = np.zeros((SMALL_FRAME_COUNT, 512, 512), np.uint16)  # They exceed the kernel's socket buffers.
+    with contextlib.ExitStack() as stack:
+        detector = stack.enter_context(contextlib.closing(ScriptedDetector(frames)))
+        proxy = stack.enter_context(contextlib.closing(StallingProxy(detector)))
+        pipeline = Pipeline(shared_cluster, tmp_path, {"detector": proxy.address, "idle_timeout": 1})
+
+        def send_series():
+            proxy.stall_lock.acquire()
+            detector.send_series(1)
+
+        proxy.close_callbacks.append(send_series)
+        process = shared_cluster.start_command("pipeline", "update", pipeline.definition_path, "--json")
+        detector.wait_for_disconnections(1)
+        proxy.stall_lock.release()
+        wait_for_report(process)
+        shared_cluster.run("pipeline", "stop", pipeline.name)
+    assert list_frame_counts(pipeline) == [SMALL_FRAME_COUNT]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each version deduplicates by itself")
+def test_upload_that_is_repeated_after_a_seal_adds_no_duplicate(start_cluster, detector, tmp_path):
+    cluster = start_cluster(worker_count=3, slot_count=1)
+    pipeline = Pipeline(cluster, tmp_path, {"detector": detector.address})
+    gateway_pid = wait_for_gateways(pipeline)[0]["pid"]
+
+    def is_frame_replicated(frame_index):
+        record_prefix = b"F" + frame_index.to_bytes(8, "little")
+        directories = [cluster.get_data_directory(f"worker-{number}") / "storage" for number in (1, 2, 3)]
+        paths = [path for directory in directories for path in directory.rglob("*") if path.is_file()]
+        with contextlib.suppress(FileNotFoundError):
+            return sum(record_prefix in path.read_bytes() for path in paths) >= 2
+
+    detector.send_start(1)
+    detector.send_frames(1, range(50))
+    wait_until(lambda: list_frame_counts(pipeline) == [50])
+    with contextlib.ExitStack() as stack:
+        with pause_processes([cluster.get_node_pid("coordinator-1")]):
+            detector.send_frames(1, range(50, 60))
+            wait_until(lambda: is_frame_replicated(59))  # The gateway gets no acknowledgement.
+            stack.enter_context(pause_processes([gateway_pid]))
+        detector.wait_for_disconnections(1)
+        detector.drop_closed_connections()
+        detector.send_frames(1, range(60, SMALL_FRAME_COUNT))
+        detector.send_end(1)
+        wait_until(lambda: pipeline.get_status()["scans"][0]["state"] == "stored")
+    wait_for_gateways(pipeline)
+    (scan,) = cluster.run_json("pipeline", "stop", pipeline.name)["scans"]
+    assert scan["frame_count"] == SMALL_FRAME_COUNT

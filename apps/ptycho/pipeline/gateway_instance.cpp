@@ -328,9 +328,12 @@ Status GatewayInstance::update_position_capture(const ClusterView* view, bool mu
   }
   if (is_responsible || !positions_) return {};
   const TimePoint message_time = std::max(detector_close_time_, position_state_.event_time);
+  // A close cannot be withdrawn, so a primary must not begin it only because a handshake or an answer is
+  // pending.
+  const bool needs_connection =
+      position_state_.link_health.is_connected() || (heartbeat_.is_staying != 0 && !report_.is_standby);
   // A successor connects to a PUSH socket between two acquisitions, unless its job has another source.
-  const bool awaits_successor = is_pushed_position_url(options_.positions) &&
-                                position_state_.link_health.is_connected() &&
+  const bool awaits_successor = is_pushed_position_url(options_.positions) && needs_connection &&
                                 !is_recent(peer_times_.positions_connected) &&
                                 (detector_ || is_recent(message_time, 2 * kAcquisitionPause));
   const bool keeps_reading = must_stop ? awaits_positions(view, message_time) : awaits_successor;
