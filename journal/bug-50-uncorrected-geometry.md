@@ -43,7 +43,7 @@ The test is `test_probe_with_the_opposite_curvature_is_replaced_by_its_twin`.
 ## Still open
 
 Of 52 random scans of all doses with a factor of 0.8, 1.3 or 1.1, 27 were rescaled, 16 were reported as uncertain, and 9 kept their scale without a warning about it (5 of the 12 with 1.1).
-These have a good fit at the wrong scale, so either no trial runs or the short trials' gain is below the limit. Position refinement with too few modes has not been investigated.
+These have a good fit at the wrong scale, so either no trial runs or the short trials' gain is below the limit. The divergence of position refinement [is fixed](bug-position-refinement-diverges.md).
 
 ## Cost
 

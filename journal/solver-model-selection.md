@@ -37,8 +37,8 @@ Gold balls, whole pixels, 60 rounds unless stated.
 | 5 modes, halo removed | 60 | 50 | 45 | 44 | 47 | 60 |
 
 More rounds with one mode do not help: the whole scan stays at 0.0024 with ripples even from the right defocus. Two modes
-give balls (0.0011 with whole pixels), and three 0.0009. The 737 is an instability of the refinement with too few modes, which
-I did not investigate; such a trial loses. Removing the halo gains 18 points by itself in a trial, but nothing after 300 rounds
+give balls (0.0011 with whole pixels), and three 0.0009. The 737 was
+[an instability of the refinement](bug-position-refinement-diverges.md). Removing the halo gains 18 points by itself in a trial, but nothing after 300 rounds
 (0.00089 against 0.00090). It is wrong for a pinhole (6.0 against 5.4), so both variants are tried.
 
 A near-focus start need not be exact: after 60 rounds, every start from -40 to 20 gave the same error on the two

@@ -30,6 +30,6 @@ The last three rows are within 1% and would tune constants to one data set, so t
   path already has. Refinement therefore adds no transform per frame.
 - A frame's patch always starts at the floor of its current position, so the result file's model reproduces the reported
   error. Each node holds a margin of 4 pixels for that.
-- The preconditioners use the uncorrected positions, so that a restore can recompute them.
+- The probe's preconditioner uses the uncorrected positions. The object's [follows the corrections](bug-position-refinement-diverges.md).
 - A checkpoint stores corrections by input record, not by rank, so it can be restored on another placement.
 - Refinement costs about four times a whole-pixel round. It is the default only when the user asks for several modes.

@@ -2,10 +2,11 @@
 
 import os
 
+import h5py
 import numpy as np
 import pytest
 
-from support.forward_model import make_probe, make_scan, reconstruct_scan
+from support.forward_model import SIDE, ModelScan, make_probe, make_sample, make_scan, reconstruct_scan
 
 SEEDS = range(*map(int, os.environ.get("LOCKSTEP_MODEL_SEEDS", "0,4").split(",")))
 THICK_SAMPLE = dict(sample="smooth", phase=2.0, path="raster")
@@ -104,6 +105,24 @@ def test_probe_with_the_opposite_curvature_is_replaced_by_its_twin(reconstruct, 
     assert report["error"] == pytest.approx(expected_error, rel=0.05)
     names_other_axes = any("--position-axes=-x,-y" in warning for warning in report["warnings"])
     assert names_other_axes == (report["model"]["phase_sign"] != "confirmed")
+
+
+@pytest.mark.parametrize("position_mode", ["subpixel", "refined"])
+@pytest.mark.parametrize("step, position_error", [(3, 1.5), (4, 2)])
+def test_error_decreases_with_a_small_beam_and_too_few_modes(
+    reconstruct, tmp_path, position_mode, step, position_error
+):
+    generator = np.random.default_rng(0)
+    positions, probe = np.indices((12, 12)).reshape(2, -1).T * step, make_probe("lens", 0.1)
+    patches = np.lib.stride_tricks.sliding_window_view(make_sample("texture", 1, 80, generator), (SIDE, SIDE))
+    waves = np.fft.fft2(1000 * probe / np.linalg.norm(probe) * patches[tuple(positions.T)], norm="ortho")
+    intensities = np.fft.fftshift(abs(waves) ** 2, (1, 2))
+    frames = generator.poisson(intensities + np.roll(intensities, 3, 1) + np.roll(intensities, 3, 2))
+    scan = ModelScan({}, np.uint32(frames), generator.normal(positions, position_error), probe)
+    reconstruct(scan, "--position-mode", position_mode, "--rounds", 99)
+    with h5py.File(tmp_path / "result.h5") as result:
+        errors = result["entry_1/process_1/error_history"][10:]  # The first probe steps overshoot.
+    assert max(errors / np.minimum.accumulate(errors)) < 1.1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a wrong scale that fits well starts no trial")

@@ -29,8 +29,7 @@ float FrameProcessor::process_frame(size_t frame_index, std::span<int32_t> objec
                          .object_quantization = state_->get_object_quantization(),
                          .probe_quantization = state_->get_probe_quantization()};
   const Position shift{position.row - area.row, position.column - area.column};
-  const bool is_held_out =
-      state_->held_out_frame_count && frame_index >= state_->get_fitted_positions().size();
+  const bool is_held_out = state_->is_held_out(frame_index);
   if (options_.computes_object_gradient && !is_held_out)
     operands.object_sums = state_->region.get_view(object_sums, area);
   if (options_.computes_probe_gradient && !is_held_out) operands.probe_sums = probe_sums.data();

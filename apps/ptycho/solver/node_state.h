@@ -89,6 +89,9 @@ struct NodeState {
   std::span<const Position> get_fitted_positions() const {
     return frames.positions.first(frames.positions.size() - held_out_frame_count.value_or(0));
   }
+  bool is_held_out(size_t frame_index) const {
+    return held_out_frame_count && frame_index >= get_fitted_positions().size();
+  }
   Position get_position(size_t frame_index) const {
     const Position position = frames.get_held_positions()[frame_index];
     const Position correction = corrections.empty() ? Position{} : corrections[frame_index];

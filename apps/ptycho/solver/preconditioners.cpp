@@ -10,6 +10,14 @@ namespace {
 constexpr float kRegularization = 0.05f;
 /// Greater object intensities are clamped in the probe's weights. The mean is about 1.
 constexpr float kMaximumObjectIntensity = 64;
+/// The resolution of a position's fraction in the object's weights.
+constexpr int kShiftBitCount = 4;
+constexpr int32_t kShiftUnit = 1 << kShiftBitCount;
+
+/// Returns kShiftUnit times the linear interpolation.
+int32_t interpolate_terms(int32_t term, int32_t previous_term, int32_t shift) {
+  return kShiftUnit * term + shift * (previous_term - term);
+}
 
 float compute_step_size(const StepGains& gains, int32_t weight, const WeightScales& scales) {
   return gains.step_size * scales.scale /
@@ -31,14 +39,31 @@ LOCKSTEP_VECTOR_CLONES void accumulate_object_weights(const NodeState& state,
   const Rectangle area{bounds.row + static_cast<int64_t>(rows.begin), bounds.column,
                        static_cast<int64_t>(rows.size()), bounds.column_count};
   const FrameShape shape = state.frames.scan.frame_shape;
-  for (const Position& position : state.get_fitted_positions()) {
+  for (const uint32_t frame_index : state.balancer.get_active_frames()) {
+    if (state.is_held_out(frame_index)) continue;
+    const Position position = state.get_position(frame_index);
     const Rectangle frame = get_frame_area(position, shape);
+    const auto row_shift = static_cast<int32_t>(kShiftUnit * (position.row - frame.row));
+    const auto column_shift = static_cast<int32_t>(kShiftUnit * (position.column - frame.column));
     const Rectangle overlap = frame.intersect(area);
     const PlanarView<int32_t> sums = state.region.get_view(state.object_weights, frame);
     for (int64_t row = overlap.row - frame.row; row < overlap.end_row() - frame.row; ++row) {
       int32_t* __restrict weights = sums.get_real_row(row);
       const int32_t* terms = &illumination[row * shape.width];
-      for (size_t column = 0; column < shape.width; ++column) weights[column] += terms[column];
+      if (row_shift == 0 && column_shift == 0) {
+        for (size_t column = 0; column < shape.width; ++column) weights[column] += terms[column];
+        continue;
+      }
+      // The probe is shifted cyclically by the position's fraction, so its intensity is too.
+      const int32_t* previous_terms = &illumination[(row + shape.height - 1) % shape.height * shape.width];
+      const auto add_term = [&](size_t column, size_t previous_column) {
+        weights[column] +=
+            interpolate_terms(interpolate_terms(terms[column], previous_terms[column], row_shift),
+                              interpolate_terms(terms[previous_column], previous_terms[previous_column], row_shift),
+                              column_shift) >> (2 * kShiftBitCount);
+      };
+      add_term(0, shape.width - 1);
+      for (size_t column = 1; column < shape.width; ++column) add_term(column, column - 1);
     }
   }
 }

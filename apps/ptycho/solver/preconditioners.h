@@ -6,7 +6,7 @@
 
 namespace lockstep::ptycho {
 
-/// Adds `illumination` at each of the node's frames to `object_weights`, within one part of its rows.
+/// Adds `illumination` at each active frame's corrected position to one part of `object_weights`' rows.
 void accumulate_object_weights(const NodeState& state, std::span<const int32_t> illumination,
                                size_t part_index, size_t part_count);
 

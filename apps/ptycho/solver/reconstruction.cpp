@@ -61,7 +61,7 @@ Status Reconstruction::run_on_team(const std::function<Status()>& run_rounds) {
   communicator_->set_background_progress(false);
   Status status = communicator_->run_on_first_ranks(team_.get_rank_count(), [&] {
     // A checkpoint does not store pending weights.
-    if (scalars_.next_weight_round.value_or(round_) < round_)
+    if (!has_refined_positions() && scalars_.next_weight_round.value_or(round_) < round_)
       start_weight_allreduce(state_->next_illumination);
     const Status outcome = run_rounds();
     const Status final_status = gradient_pass_.finish_passes();
@@ -78,24 +78,33 @@ void Reconstruction::start_weight_allreduce(std::span<const int32_t> illuminatio
   weight_request_ = state_->start_object_allreduce(*communicator_, state_->object_weights);
 }
 
+Status Reconstruction::sum_object_weights(std::span<const int32_t> illumination, float scale) {
+  start_weight_allreduce(illumination);
+  LOCKSTEP_RETURN_IF_ERROR(weight_request_.wait());
+  team_.process_items(state_->region.patches.size(),
+                      [&](size_t index) { measure_patch_weight(*state_, index, scale); });
+  team_.wait_for_items();
+  return {};
+}
+
+void Reconstruction::replace_step_sizes(const WeightScales& scales) {
+  const std::vector<Rectangle>& patches = state_->region.patches;
+  team_.process_items(patches.size(),
+                      [&](size_t index) { convert_object_weights(*state_, patches[index], scales); });
+  clear_dense_sums(state_->object_weights);
+  team_.wait_for_items();
+}
+
 Status Reconstruction::initialize_step_sizes() {
   scalars_ = *state_->scalars;
   WeightScales& scales = scalars_.weight_scales;
-  const std::vector<Rectangle>& patches = state_->region.patches;
-  start_weight_allreduce(state_->illumination);
-  LOCKSTEP_RETURN_IF_ERROR(weight_request_.wait());
-  team_.process_items(patches.size(),
-                      [&](size_t index) { measure_patch_weight(*state_, index, scales.scale); });
-  team_.wait_for_items();
+  LOCKSTEP_RETURN_IF_ERROR(sum_object_weights(state_->illumination, scales.scale));
   if (round_ == 0) {
     double maximum_weight = team_.is_member() ? state_->get_maximum_node_weight() : 0;
     LOCKSTEP_RETURN_IF_ERROR(communicator_->allreduce(std::span(&maximum_weight, 1), Reduction::kMaximum));
     scales.maximum_weight = scalars_.latest_maximum_weight = static_cast<float>(maximum_weight);
   }
-  team_.process_items(patches.size(),
-                      [&](size_t index) { convert_object_weights(*state_, patches[index], scales); });
-  clear_dense_sums(state_->object_weights);
-  team_.wait_for_items();
+  replace_step_sizes(scales);
   return {};
 }
 
@@ -104,7 +113,15 @@ Result<PassWork> Reconstruction::compute_gradients() {
   const bool is_probe_round = rule.is_probe_round(round_);
   const ProbeSums& probe_sums = state_->get_probe_sums(round_);
   const bool computes_probe_weights = is_probe_round && std::exchange(scalars_.needs_probe_weights, false);
-  if (scalars_.next_weight_round == round_) start_weight_allreduce(state_->next_illumination);
+  if (has_refined_positions()) {
+    const bool is_due = is_next_illumination_due();
+    const WeightScales& scales = is_due ? scalars_.next_weight_scales : scalars_.weight_scales;
+    LOCKSTEP_RETURN_IF_ERROR(
+        sum_object_weights(is_due ? state_->next_illumination : state_->illumination, scales.scale));
+    replace_step_sizes(scales);
+  } else if (scalars_.next_weight_round == round_) {
+    start_weight_allreduce(state_->next_illumination);
+  }
   team_.process_items(computes_probe_weights ? kWeightPartCount : 0, [&](size_t index) {
     accumulate_probe_weights(*state_, probe_sums.get_weights(), index, kWeightPartCount);
   });
@@ -203,7 +220,7 @@ Status Reconstruction::apply_gradients() {
 }
 
 Status Reconstruction::apply_object_sums(uint32_t round) {
-  const bool has_weights = scalars_.next_weight_round == round;
+  const bool has_weights = !has_refined_positions() && scalars_.next_weight_round == round;
   if (has_weights) LOCKSTEP_RETURN_IF_ERROR(wait_for_request(weight_request_, statistics_->object_wait));
   LOCKSTEP_RETURN_IF_ERROR(wait_for_object_sums(round));
   const std::vector<Rectangle>& patches = state_->region.patches;
@@ -229,10 +246,14 @@ void Reconstruction::clear_dense_sums(std::span<int32_t> sums) {
   });
 }
 
+bool Reconstruction::is_next_illumination_due() const {
+  return scalars_.next_weight_round && *scalars_.next_weight_round + state_->rule.object_delay == round_;
+}
+
 void Reconstruction::update_replicated_state() const {
   const UpdateRule& rule = state_->rule;
   ReplicatedScalars& scalars = *state_->scalars = scalars_;
-  if (scalars.next_weight_round && *scalars.next_weight_round + rule.object_delay == round_) {
+  if (is_next_illumination_due()) {
     std::ranges::copy(state_->next_illumination, state_->illumination.begin());
     scalars.weight_scales = scalars.next_weight_scales;
     scalars.next_weight_round.reset();
@@ -252,8 +273,7 @@ void Reconstruction::apply_probe_sums(uint32_t round) const {
   scalars.latest_maximum_weight = sums.get_maximum_object_weight();
   statistics_->add_frame_times(*communicator_, sums.get_node_times(), node_frame_times_);
   // Only the node that refines a frame's position has its correction.
-  if (state_->model.placement.position_mode != PositionMode::kRefined ||
-      round_ < kFirstPositionRefinementRound)
+  if (!has_refined_positions() || round_ < kFirstPositionRefinementRound)
     state_->balancer.balance_frames(sums.get_node_times(), sums.get_node_frame_counts());
   if (header.has_weights) convert_probe_weights(*state_, sums.get_weights());
   update_probe(*state_, sums.get_gradient(), header.scale);

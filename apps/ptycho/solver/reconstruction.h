@@ -54,6 +54,15 @@ class Reconstruction {
                  GradientPass gradient_pass);
 
   void start_weight_allreduce(std::span<const int32_t> illumination);
+  /// Refined positions move, so each round computes its own `object_step_sizes`. A step size diverges where
+  /// the weight has doubled since it was computed.
+  bool has_refined_positions() const {
+    return state_->model.placement.position_mode == PositionMode::kRefined;
+  }
+  /// Sets `object_weights` and `patch_weights`, and waits for the neighbouring nodes.
+  Status sum_object_weights(std::span<const int32_t> illumination, float scale);
+  /// Converts `object_weights` to `object_step_sizes`.
+  void replace_step_sizes(const WeightScales& scales);
   /// Computes the first `object_step_sizes` of an attempt, and waits for the other nodes to do so.
   Status initialize_step_sizes();
   /// Processes the frames, and starts the allreduce of the object's sums.
@@ -64,6 +73,7 @@ class Reconstruction {
   /// In dense mode, waits for the team's items and clears the sums outside the node's patches.
   void clear_dense_sums(std::span<int32_t> sums);
   Status apply_object_sums(uint32_t round);
+  bool is_next_illumination_due() const;
   void update_replicated_state() const;
   void apply_probe_sums(uint32_t round) const;
   /// Returns the microseconds of frames since the previous call.
