@@ -30,13 +30,22 @@ The tester of the Python clients and the solver saw misclassified frames in 8 of
 - In a raster that is rotated by 45 degrees, all four neighbours lay on the boundaries of the quadrants, so no border looked gradual and every frame in a hole was an `outlier`. The quadrants are now rotated by 7 degrees.
 - Dim frames were not compared with their neighbours, so those at the border of a slit were outliers. They now follow the rule for blank frames.
 
+Three more causes remained:
+
+- Around a hole that is smaller than an annular beam, photon noise raised the median pattern distance to 0.10, about half of the hole's 0.21. A total that already rises
+  before the bright region now counts as a gradual border, like one that rises behind it.
+- A loss of the beam and an adjacent opaque area formed one region, which was kept or rejected as a whole. Consecutive frames with at least four abrupt borders, and no more gradual
+  ones, are now rejected first, and the rest is judged alone.
+- One line of dim frames between a slit and blank frames had only its abrupt side counted. A dim frame with a clearly darker one behind it is now a gradual step.
+
 ## Still open
 
-- If a loss of the beam touches an area that transmits about 0.1%, both form one blank region, which is kept or rejected as a whole. Single frames of about 100 photons or fewer can also be rejected as blank there.
-  Expected failure: `test_frames_behind_an_opaque_sample_are_used_before_a_beam_loss`.
-- The frames of a hole that is smaller than an annular beam can be rejected as outliers. Expected failure: `test_frames_in_a_hole_are_used_in_a_diagonal_raster[4-zone_plate]`.
+Some frames are still misclassified if most of the scan has about 100 photons per frame or fewer. There, noise hides both the change of the pattern and a gradual border,
+so the frames of a small hole under a sharp beam can be outliers, and frames of up to a few hundred photons can be blank. Overexposed frames at the edge of a hole can be kept.
+Expected failure: `test_frames_in_a_small_hole_are_used_at_a_low_dose`.
 
-We attempted no fix for either.
+Of 100 random scans of holes, slits, discs and edges, with transmissions from 3% to 0.0003% and about half with a fault, 20 had a misclassified frame before these three fixes
+and 17 have one now. Without a fault, it is 4 of 54. One scan got worse: it keeps three overexposed frames in a hole.
 
 ## What the data do not decide
 

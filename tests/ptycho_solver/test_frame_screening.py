@@ -27,9 +27,6 @@ EXPOSURE_FAULTS = {
     "last_lines": range(FRAME_COUNT - 3 * LINE_LENGTH, FRAME_COUNT),
     "random_frames": sorted(np.random.default_rng(0).permutation(FRAME_COUNT)[:40]),
 }
-SMALL_HOLE_FAILURE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a hole within an annular beam counts as an overexposure"
-)
 
 
 def simulate_frames(transmission=1, beam="lens", positions=POSITIONS):
@@ -68,14 +65,8 @@ def test_frames_behind_an_opaque_sample_are_used(find_rejected_frames, area, con
     assert find_rejected_frames(convert_frames(simulate_frames(np.where(OPEN_AREAS[area], 1, 3e-6)))) == {}
 
 
-@pytest.mark.parametrize(
-    "radius, beam",
-    [
-        *((radius, beam) for radius in (6, 8) for beam in ("lens", "zone_plate")),
-        (4, "lens"),
-        pytest.param(4, "zone_plate", marks=SMALL_HOLE_FAILURE),
-    ],
-)
+@pytest.mark.parametrize("beam", ["lens", "zone_plate"])
+@pytest.mark.parametrize("radius", [4, 6, 8])
 def test_frames_in_a_hole_are_used_in_a_diagonal_raster(find_rejected_frames, radius, beam):
     positions = POSITIONS[POSITIONS.sum(1) % (2 * STEP) == 0]
     transmission = np.where(np.hypot(ROWS - 32, COLUMNS - 28) < radius, 1, 1e-3)
@@ -88,6 +79,22 @@ def test_dim_frames_at_the_border_of_a_slit_are_used(find_rejected_frames, width
     assert find_rejected_frames(add_read_noise(simulate_frames(transmission, "gaussian") // 30)) == {}
 
 
+def reduce_dose(frames, fraction):
+    return np.uint32(np.random.default_rng(0).binomial(frames, fraction))
+
+
+def test_dim_frames_between_an_opaque_area_and_a_narrow_slit_are_used(find_rejected_frames):
+    frames = simulate_frames(np.where(abs(ROWS - 30) < 3, 1, 1e-3), "gaussian")
+    assert find_rejected_frames(reduce_dose(frames, 0.007)) == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="photon noise hides the change of the pattern")
+def test_frames_in_a_small_hole_are_used_at_a_low_dose(find_rejected_frames):
+    positions = POSITIONS[POSITIONS.sum(1) % (2 * STEP) == 0]
+    frames = simulate_frames(np.where(np.hypot(ROWS - 38, COLUMNS - 38) < 3, 1, 1e-3), "pinhole", positions)
+    assert find_rejected_frames(reduce_dose(frames, 0.1), positions) == {}
+
+
 @pytest.mark.parametrize("fault", EXPOSURE_FAULTS)
 def test_underexposed_frames_are_rejected(find_rejected_frames, fault):
     frames, indices = simulate_frames(), list(EXPOSURE_FAULTS[fault])
@@ -95,7 +102,6 @@ def test_underexposed_frames_are_rejected(find_rejected_frames, fault):
     assert find_rejected_frames(frames) == {"outlier": indices}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a beam loss hides an adjacent opaque area")
 def test_frames_behind_an_opaque_sample_are_used_before_a_beam_loss(find_rejected_frames):
     frames = simulate_frames(np.where(OPEN_AREAS["most_columns"], 1, 3e-6))
     frames[4 * LINE_LENGTH :] = simulate_frames(0)[4 * LINE_LENGTH :]

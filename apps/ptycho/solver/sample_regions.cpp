@@ -16,8 +16,15 @@ constexpr double kPatternDistanceRatio = 2;
 constexpr double kMinimumConcentrationRatio = 0.1;
 /// The fraction of an opaque area's border at which the signal decreases gradually.
 constexpr double kMinimumGradualFraction = 0.75;
+/// Consecutive frames with fewer abrupt borders can be the irregular border of an opaque area.
+constexpr int64_t kMinimumAbruptCount = 4;
 
 bool is_candidate(const FrameSummary& frame) { return frame.frame_class != FrameClass::kRegular; }
+
+bool is_attenuated(double intensity, double reference_intensity) {
+  return intensity < kAttenuatedFraction * reference_intensity &&
+         exceeds_photon_noise(reference_intensity - intensity, std::max(reference_intensity, 0.0));
+}
 
 std::vector<Position> collect_positions(std::span<const FrameSummary> frames) {
   std::vector<Position> positions(frames.size());
@@ -30,8 +37,14 @@ struct RegionMember {
   FrameNeighbours neighbours;
 };
 
-/// Connected frames of one class.
+/// Connected frames of one class, by ascending frame index.
 using Region = std::vector<RegionMember>;
+
+/// The pairs of a blank or dim frame and a brighter neighbour, by how the signal decreases between them.
+struct BorderCounts {
+  int64_t gradual_count = 0;
+  int64_t abrupt_count = 0;
+};
 
 class RegionAnalysis {
  public:
@@ -45,9 +58,12 @@ class RegionAnalysis {
   std::vector<uint64_t> find_explained_frames() const {
     std::vector<uint64_t> frame_indices;
     for (const auto& [root, region] : find_regions()) {
-      const bool is_bright = frames_[root].frame_class == FrameClass::kBright;
-      if (!is_bright && !is_opaque_area(region)) continue;
-      const double maximum_total = is_bright ? kUpperGapRatio * find_explained_total(region) : HUGE_VAL;
+      if (frames_[root].frame_class != FrameClass::kBright) {
+        for (const RegionMember& member : find_opaque_area(region))
+          frame_indices.push_back(member.frame->frame_index);
+        continue;
+      }
+      const double maximum_total = kUpperGapRatio * find_explained_total(region);
       for (const RegionMember& member : region) {
         if (member.frame->total <= maximum_total) frame_indices.push_back(member.frame->frame_index);
       }
@@ -125,7 +141,7 @@ class RegionAnalysis {
     return vote_sum > 0;
   }
 
-  /// Returns whether the total continues to rise behind most of the border. Another exposure is a single
+  /// Returns whether the total also rises before or behind most of the border. Another exposure is a single
   /// step.
   bool has_gradual_border(const Region& region) const {
     int64_t vote_sum = 0;
@@ -134,7 +150,10 @@ class RegionAnalysis {
         const std::optional<uint32_t> outer = member.neighbours[direction];
         const std::optional<uint32_t> inner = member.neighbours[direction ^ 1];
         if (!outer || frames_[*outer].frame_class == FrameClass::kBright) continue;
-        vote_sum += inner && member.frame->total < kAttenuatedFraction * frames_[*inner].total ? 1 : -1;
+        const std::optional<uint32_t> next = index_.find_neighbours(*outer)[direction];
+        const bool rises_before = next && is_attenuated(frames_[*next].total, frames_[*outer].total);
+        const bool rises_behind = inner && member.frame->total < kAttenuatedFraction * frames_[*inner].total;
+        vote_sum += rises_before || rises_behind ? 1 : -1;
       }
     }
     return vote_sum > 0;
@@ -149,12 +168,24 @@ class RegionAnalysis {
     return has_partly_covered_border(region) || has_gradual_border(region) ? peak_total : 0;
   }
 
-  /// Returns whether the signal decreases gradually towards a blank or dim `region`. A loss of the beam is
-  /// abrupt.
-  bool is_opaque_area(const Region& region) const {
-    double border_count = 0;
-    double gradual_count = 0;
-    for (const RegionMember& member : region) {
+  /// Returns the part of a blank or dim `region` towards which the signal decreases gradually. A loss of the
+  /// beam is abrupt and affects consecutive frames, which separates it from an adjacent opaque area.
+  Region find_opaque_area(const Region& region) const {
+    Region area;
+    for (auto begin = region.begin(), end = begin; begin != region.end(); begin = end) {
+      while (end != region.end() && end->frame - begin->frame == end - begin) ++end;
+      const auto [gradual_count, abrupt_count] = count_borders({begin, end});
+      if (abrupt_count < std::max(kMinimumAbruptCount, gradual_count)) area.insert(area.end(), begin, end);
+    }
+    const auto [gradual_count, abrupt_count] = count_borders(area);
+    const bool is_opaque = gradual_count > 0 && static_cast<double>(gradual_count) >=
+                           kMinimumGradualFraction * static_cast<double>(gradual_count + abrupt_count);
+    return is_opaque ? area : Region();
+  }
+
+  BorderCounts count_borders(std::span<const RegionMember> members) const {
+    BorderCounts counts;
+    for (const RegionMember& member : members) {
       for (size_t direction = 0; direction < member.neighbours.size(); ++direction) {
         const std::optional<uint32_t> neighbour = member.neighbours[direction];
         if (!neighbour) continue;
@@ -164,12 +195,14 @@ class RegionAnalysis {
         const bool is_significant = exceeds_photon_noise(signal - member.frame->signal, signal);
         const std::optional<uint32_t> next = index_.find_neighbours(*neighbour)[direction];
         if (is_significant && !next) continue;
-        ++border_count;
-        if (!is_significant || (next && signal < kAttenuatedFraction * frames_[*next].signal))
-          ++gradual_count;
+        const std::optional<uint32_t> inner = member.neighbours[direction ^ 1];
+        const bool falls_behind = inner && is_attenuated(frames_[*inner].signal, member.frame->signal);
+        const bool is_gradual =
+            !is_significant || (member.frame->frame_class == FrameClass::kDim && falls_behind) || (next && signal < kAttenuatedFraction * frames_[*next].signal);
+        ++(is_gradual ? counts.gradual_count : counts.abrupt_count);
       }
     }
-    return gradual_count > 0 && gradual_count >= kMinimumGradualFraction * border_count;
+    return counts;
   }
 
   std::span<const FrameSummary> frames_;
