@@ -19,6 +19,8 @@ A tester of this fix started another user's gang on 70% of the slots between two
 gang now shrinks to as few as half of its ranks (`test_default_scan_shrinks_to_the_slots_that_another_gang_leaves`). At first only a pipeline's did; the rule is now in
 `make_reconstruction_job`, so it covers files and stored scans (`test_scan_from_a_file_shrinks_to_the_slots_that_another_gang_leaves`). A user's solver does not,
 because it may depend on its rank count; it needs `minimum_ranks`. That case is open, and the same test has it as an expected failure.
+A default minimum would break solvers that save `rank_state`, which a stage with a minimum refuses. Sizing the gang by the free slots would give it one rank
+whenever tasks fill the cluster. A fix needs a stage whose first attempt sets its size, which we did not write.
 
 Rejected: reserving for every queued scan at once. Two reservations of half the cluster would evict every task again and again.
 

@@ -14,6 +14,9 @@ them sleep in their own code (`BlockedRanksTest.NamesAllRanksIfNoneComputes`). I
 `BlockedRanksTest.StallTimeoutEndsAGangWhoseRanksAllLoop` is the expected failure.
 
 The blocked gang keeps its slots, so later scans pass only if another gang fits, as it does with the default size. With `reuse_probe`,
-a scan that passes uses an older probe.
+a scan that passes uses an older probe. `test_later_scan_passes_a_blocked_one_if_only_one_gang_fits` is the expected failure.
+
+We wrote no fix for these two cases. Freeing the slots means aborting the gang, and a correct solver whose rank computes or waits for long would then
+lose its work to every later scan. Passing a solver that merely reports no round would make `reuse_probe` depend on timing for correct solvers.
 
 Tests: `test_later_scan_passes_one_with_a_blocked_rank` and `StarvationTest.ReadyReservationTakesTheSlotsOnlyOfItsUsersUnreadyOne`.

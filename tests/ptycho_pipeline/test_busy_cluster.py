@@ -71,6 +71,29 @@ def test_later_scan_passes_one_with_a_blocked_rank(start_cluster, start_detector
         assert scan["state"] == "succeeded" and "user code" not in scan["warning"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the blocked gang keeps its slots")
+def test_later_scan_passes_a_blocked_one_if_only_one_gang_fits(
+    start_cluster, start_detector, small_scan, tmp_path
+):
+    def has_result():
+        return any(scan["state"] == "succeeded" for scan in pipeline.get_status()["scans"])
+
+    cluster, detector = start_cluster(worker_count=2, slot_count=3), start_detector()
+    settings = small_scan.get_settings(detector=detector.address, ranks=4)
+    pipeline = start_waiting_pipeline(cluster, tmp_path, settings)
+    detector.send_series(1)
+    wait_until((tmp_path / "solving").exists)
+    detector.send_series(2)
+    wait_until(
+        lambda: any("user code" in scan["warning"] for scan in pipeline.get_status()["scans"]),
+        timeout_seconds=90,
+        interval_seconds=0.5,
+    )
+    with contextlib.suppress(TimeoutError):
+        wait_until(has_result, timeout_seconds=5, interval_seconds=0.5)
+    assert has_result()
+
+
 KEEPS_ITS_SIZE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it needs minimum_ranks")
 
 
