@@ -40,15 +40,27 @@ The test is `test_probe_with_the_opposite_curvature_is_replaced_by_its_twin`.
 - Negated axes with the right probe, and right axes with the twin probe and the twin object, are the same input. Without absorption, both objects are physical. The result then has `phase_sign = undetermined`,
   the stated axes, and a warning that names both pairs of axes.
 
+## A wrong scale with a good fit
+
+Of 24 random scans (seeds 300 to 323) with a factor of 0.8, 0.9 or 1.1, nine kept their scale without a warning, for two reasons:
+
+- Five had a given probe and a good fit, so no trial ran. Their errors were 1.4 to 3.3 times the noise floor. Trials now run above 1.25 times the floor.
+- Only at a low dose did the stated scale need evidence. It now needs it whenever a trial fits within twice the noise floor: a factor of 1.1 in each direction must defocus the object or raise the held-out error by 2%.
+  Otherwise the frames do not decide, and the warning says so. Without that limit the gold balls got the warning, although their trial's error is mostly that of too few modes.
+
+Three of the nine are now corrected to within 2%, and four are reported as uncertain.
+
 ## Still open
 
-Of 52 random scans of all doses with a factor of 0.8, 1.3 or 1.1, 27 were rescaled, 16 were reported as uncertain, and 9 kept their scale without a warning about it (5 of the 12 with 1.1).
-These have a good fit at the wrong scale, so either no trial runs or the short trials' gain is below the limit. The divergence of position refinement [is fixed](bug-position-refinement-diverges.md).
+Seeds 315 (a grating, 1.1) and 320 (a smooth sample, 0.9) have a phase of 2 rad and no probe. They keep the wrong scale without a warning.
+With `--probe`, a scan whose error is within 1.25 times the noise floor still runs no trial unless its dose is low or the probe has changed, so its scale is not checked.
+
+The divergence of position refinement [has its own file](bug-position-refinement-diverges.md).
 
 ## Cost
 
-A low-dose scan with `--probe` now runs trials after its rounds. A correct scan whose frames do not determine the scale gets the warning too. Every scan adds one broadcast of 4 bytes.
+From 100 rounds, a scan with `--probe` now runs trials after its rounds if its dose is low or its error exceeds 1.25 times the noise floor, as that of most measured scans will. A correct scan whose frames do not determine the scale gets the warning too. Every scan adds one broadcast of 4 bytes.
 
 ## Test
 
-The tests of scales and axes in tests/ptycho_solver/test_model_scans.py. Expected failure: `test_wrong_scale_with_a_good_fit_is_corrected_or_reported`.
+The tests of scales and axes in tests/ptycho_solver/test_model_scans.py. Expected failure: `test_wrong_scale_with_a_good_fit_is_corrected_or_reported[320-0.9]`.

@@ -64,7 +64,7 @@ beam, 200 frames, 300 rounds and sub-pixel positions:
 
 - **The error** was my first plan. It is flat within 10%, and its minimum is not at 1. It remains as the second method, for focused beams and mixed samples.
 - **The probe's width** gives s exactly, but it needs a given probe, and a sample that has moved along the beam has the same signature. The Siemens
-  star's supplied probe grows by 30%. It only starts the trials, so a good fit with a right probe pays nothing.
+  star's supplied probe grows by 30%. It only starts the trials, so a fit [near the noise floor](bug-50-uncorrected-geometry.md) with a right probe pays nothing.
 - **The object's focus** is sharp at 3%. Minimal amplitude contrast would be wrong for an absorbing sample, in which propagation can cancel
   absorption. The criterion is the smaller eigenvalue of the covariance of the gradients of phase and log amplitude. It is 0 for any single
   material in focus. Gradients need no unwrapping, and exclude the low frequencies that a short trial has not converged. The 86 candidates

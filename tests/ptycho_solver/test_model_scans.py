@@ -125,8 +125,15 @@ def test_error_decreases_with_a_small_beam_and_too_few_modes(
     assert max(errors / np.minimum.accumulate(errors)) < 1.1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a wrong scale that fits well starts no trial")
-def test_wrong_scale_with_a_good_fit_is_corrected_or_reported(reconstruct):
-    scan = make_scan(304)
-    scan.positions = scan.positions * 0.8
+STRONG_PHASE_FAILURE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the trials of a strong phase without a probe accept the scale"
+)
+
+
+@pytest.mark.parametrize(
+    "seed, factor", [(304, 0.8), (309, 1.1), (303, 1.1), pytest.param(320, 0.9, marks=STRONG_PHASE_FAILURE)]
+)
+def test_wrong_scale_with_a_good_fit_is_corrected_or_reported(reconstruct, seed, factor):
+    scan = make_scan(seed)
+    scan.positions = scan.positions * factor
     assert any("scale" in warning for warning in reconstruct(scan)["warnings"])

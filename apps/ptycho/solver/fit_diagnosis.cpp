@@ -14,6 +14,8 @@ constexpr double kMinimumCoverage = 3;
 constexpr double kCoverageTolerance = 1.08;
 /// The unexplained fraction up to which a reconstruction needs no trial.
 constexpr double kMaximumTrustedFraction = 0.1;
+/// An error above this multiple of the noise floor can be that of a wrong scale.
+constexpr double kMaximumNoiseRatio = 1.25;
 
 std::string describe_twin(AxisMapping axes) {
   return fmt::format(
@@ -94,6 +96,7 @@ bool FitQuality::needs_validation(uint32_t round_count) const {
          coverage < kMinimumCoverage ||
          (round_count >= kMinimumScaleCheckRoundCount &&
           (is_curvature_reversed || error_scale.is_dominated_by_noise() ||
+           error > kMaximumNoiseRatio * error_scale.noise_floor ||
            !is_within_ratio(coverage / given_coverage.value_or(coverage), kCoverageTolerance)));
 }
 

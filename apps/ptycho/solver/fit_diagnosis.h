@@ -16,7 +16,7 @@ struct FitQuality {
   /// Whether the rounds reversed the curvature of the given probe, which compensates for a negated axis.
   bool is_curvature_reversed = false;
 
-  /// Whether the error is high, a small probe lets the frames fit independently of each other, or the probe
+  /// Whether noise does not explain the error, a small probe lets the frames fit independently, or the probe
   /// has another size or curvature than the given one. At a low dose, a low error proves nothing.
   bool needs_validation(uint32_t round_count) const;
 };

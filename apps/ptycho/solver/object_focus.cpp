@@ -91,8 +91,14 @@ ObjectFocus find_object_focus(const ObjectWindow& window, double probe_defocus) 
       best_scale = scale;
     }
   }
+  const auto is_out_of_focus = [&](double scale) {
+    return input.get_residual() <=
+           kMaximumResidualRatio *
+               compute_gradient_covariance(window, (1 - 1 / scale) * probe_defocus).get_residual();
+  };
   return {best_scale, best.get_residual() / input.get_residual(),
-          best.product / std::sqrt(best.amplitude * best.phase)};
+          best.product / std::sqrt(best.amplitude * best.phase),
+          is_out_of_focus(kUncertainScaleRatio) && is_out_of_focus(1 / kUncertainScaleRatio)};
 }
 
 }  // namespace lockstep::ptycho

@@ -10,6 +10,8 @@ namespace lockstep::ptycho {
 inline constexpr double kMaximumPositionScale = 2.3;
 /// Factors between its inverse and this value count as 1.
 inline constexpr double kScaleTolerance = 1.03;
+/// A scale that the frames cannot tell from this multiple of it is uncertain.
+inline constexpr double kUncertainScaleRatio = 1.1;
 
 inline bool is_within_ratio(double scale, double ratio) { return scale <= ratio && scale * ratio >= 1; }
 
@@ -25,6 +27,8 @@ struct ObjectFocus {
   double residual_ratio = 1;  ///< The residual with that factor, divided by the residual without it.
   /// Of the two gradients with that factor. It is positive for matter whose refractive index is below 1.
   double absorption_correlation = 0;
+  /// Whether the object would be out of focus if its scale differed by kUncertainScaleRatio.
+  bool confirms_scale = false;
 
   bool is_out_of_focus() const;
 };

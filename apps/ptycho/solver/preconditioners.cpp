@@ -58,9 +58,11 @@ LOCKSTEP_VECTOR_CLONES void accumulate_object_weights(const NodeState& state,
       const int32_t* previous_terms = &illumination[(row + shape.height - 1) % shape.height * shape.width];
       const auto add_term = [&](size_t column, size_t previous_column) {
         weights[column] +=
-            interpolate_terms(interpolate_terms(terms[column], previous_terms[column], row_shift),
-                              interpolate_terms(terms[previous_column], previous_terms[previous_column], row_shift),
-                              column_shift) >> (2 * kShiftBitCount);
+            interpolate_terms(
+                interpolate_terms(terms[column], previous_terms[column], row_shift),
+                interpolate_terms(terms[previous_column], previous_terms[previous_column], row_shift),
+                column_shift) >>
+            (2 * kShiftBitCount);
       };
       add_term(0, shape.width - 1);
       for (size_t column = 1; column < shape.width; ++column) add_term(column, column - 1);

@@ -178,8 +178,9 @@ class RegionAnalysis {
       if (abrupt_count < std::max(kMinimumAbruptCount, gradual_count)) area.insert(area.end(), begin, end);
     }
     const auto [gradual_count, abrupt_count] = count_borders(area);
-    const bool is_opaque = gradual_count > 0 && static_cast<double>(gradual_count) >=
-                           kMinimumGradualFraction * static_cast<double>(gradual_count + abrupt_count);
+    const bool is_opaque =
+        gradual_count > 0 && static_cast<double>(gradual_count) >=
+                                 kMinimumGradualFraction * static_cast<double>(gradual_count + abrupt_count);
     return is_opaque ? area : Region();
   }
 
@@ -197,8 +198,9 @@ class RegionAnalysis {
         if (is_significant && !next) continue;
         const std::optional<uint32_t> inner = member.neighbours[direction ^ 1];
         const bool falls_behind = inner && is_attenuated(frames_[*inner].signal, member.frame->signal);
-        const bool is_gradual =
-            !is_significant || (member.frame->frame_class == FrameClass::kDim && falls_behind) || (next && signal < kAttenuatedFraction * frames_[*next].signal);
+        const bool is_gradual = !is_significant ||
+                                (member.frame->frame_class == FrameClass::kDim && falls_behind) ||
+                                (next && signal < kAttenuatedFraction * frames_[*next].signal);
         ++(is_gradual ? counts.gradual_count : counts.abrupt_count);
       }
     }

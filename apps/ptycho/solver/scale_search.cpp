@@ -25,9 +25,12 @@ constexpr double kRequiredErrorRatio = 0.9;
 
 constexpr double kRequiredLowDoseErrorRatio = 0.97;
 /// The frames determine a scale if a change by this ratio in each direction raises the error by the second
-/// one.
+/// one. Other doses use kUncertainScaleRatio.
 constexpr double kAlternativeScaleRatio = 1.25;
 constexpr double kMinimumErrorIncrease = 1.02;
+/// Above this multiple of the noise floor, a trial's model causes most of its error, so a small relative
+/// increase can still be significant.
+constexpr double kMaximumNoiseFloorRatio = 2;
 
 Probe multiply_defocus(const Gang& gang, const Probe& probe, double factor) {
   return gang.rank() == 0 ? propagate_probe(probe, (factor - 1) * measure_defocus(probe)) : probe;
@@ -72,9 +75,11 @@ class ScaleSearch {
 
   /// Returns a clearly different scale that fits about as well as that of `estimate`, if there is one.
   Result<std::optional<ScaleEstimate>> find_alternative_scale(const ScaleEstimate& estimate) const {
+    const double ratio =
+        sample_->error_scale.is_dominated_by_noise() ? kAlternativeScaleRatio : kUncertainScaleRatio;
     LOCKSTEP_ASSIGN_OR_RETURN(const ScaleEstimate control, multiply_scale(estimate, 1));
-    LOCKSTEP_ASSIGN_OR_RETURN(ScaleEstimate larger, multiply_scale(estimate, kAlternativeScaleRatio));
-    LOCKSTEP_ASSIGN_OR_RETURN(ScaleEstimate smaller, multiply_scale(estimate, 1 / kAlternativeScaleRatio));
+    LOCKSTEP_ASSIGN_OR_RETURN(ScaleEstimate larger, multiply_scale(estimate, ratio));
+    LOCKSTEP_ASSIGN_OR_RETURN(ScaleEstimate smaller, multiply_scale(estimate, 1 / ratio));
     ScaleEstimate& best = larger.trial.error < smaller.trial.error ? larger : smaller;
     if (best.trial.error >= kMinimumErrorIncrease * control.trial.error)
       return std::optional<ScaleEstimate>();
@@ -156,12 +161,17 @@ Result<std::optional<ScaleEstimate>> search_position_scale(Gang& gang, const Tri
     LOCKSTEP_ASSIGN_OR_RETURN(estimate->evidence, confirm_scale(gang, sample, options, probe, *estimate));
     if (estimate->evidence != GeometryEvidence::kNone) return estimate;
   }
-  if (!sample.error_scale.is_dominated_by_noise()) return estimate;
-  // Noise can hide a wrong scale, so the stated one needs evidence too.
-  LOCKSTEP_ASSIGN_OR_RETURN(const ObjectFocus focus, find_trial_focus(gang, input.trial));
-  if (is_within_ratio(focus.position_scale, kDescentTolerance) &&
-      classify_phase_sign(focus.absorption_correlation) != PhaseSign::kUndetermined)
+  if (!sample.error_scale.is_dominated_by_noise() &&
+      input.trial.error > kMaximumNoiseFloorRatio * sample.error_scale.noise_floor)
     return estimate;
+  // Noise or a smooth beam can hide a wrong scale, so the stated one needs evidence too.
+  LOCKSTEP_ASSIGN_OR_RETURN(const ObjectFocus focus, find_trial_focus(gang, input.trial));
+  const bool is_in_focus =
+      sample.error_scale.is_dominated_by_noise()
+          ? is_within_ratio(focus.position_scale, kDescentTolerance) &&
+                classify_phase_sign(focus.absorption_correlation) != PhaseSign::kUndetermined
+          : focus.confirms_scale;
+  if (is_in_focus) return estimate;
   return search.find_alternative_scale(input);
 }
 

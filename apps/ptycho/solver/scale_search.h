@@ -15,7 +15,7 @@ struct ScaleEstimate {
 
 /// Collective. Starts from rank 0's `probe`, which was fitted with `options`. Returns nothing unless another
 /// scale than 1 predicts the held-out frames clearly better or brings the object into focus in a short trial.
-/// At a low dose, a scale that the frames cannot tell from 1 is returned as kUndecided.
+/// A scale that the frames cannot tell from 1 is returned as kUndecided.
 Result<std::optional<ScaleEstimate>> search_position_scale(Gang& gang, const TrialSample& sample,
                                                            TrialOptions options, const Probe& probe);
 
