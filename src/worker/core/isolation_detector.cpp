@@ -29,7 +29,14 @@ void IsolationDetector::handle_tick(TimePoint now, bool has_gangs) {
   std::erase_if(answered_probe_times_, [this](const auto& entry) {
     return clock_.get_active_time() - entry.second >= kWitnessLeaseDuration;
   });
-  if (!has_gangs || get_leader_silence() < kWorkerLeaseDuration - kWitnessLeaseDuration) return;
+  const bool needs_witnesses =
+      has_gangs && get_leader_silence() >= kWorkerLeaseDuration - kWitnessLeaseDuration;
+  // A leader that resumes after a pause can send other witnesses without renewing the lease.
+  if (pending_witnesses_ && (!needs_witnesses || answered_probe_times_.empty())) {
+    witnesses_ = std::move(*pending_witnesses_);
+    pending_witnesses_.reset();
+  }
+  if (!needs_witnesses) return;
   proto::Datagram datagram;
   proto::Datagram::WitnessProbe& probe = *datagram.mutable_witness_probe();
   probe.set_incarnation(incarnation_);

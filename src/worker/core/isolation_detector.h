@@ -18,7 +18,8 @@ class IsolationDetector {
         incarnation_(incarnation),
         clock_(now, kHeartbeatInterval + kTickTolerance) {}
 
-  void set_witnesses(proto::WitnessList witnesses) { witnesses_ = std::move(witnesses); }
+  /// Takes effect in the first tick in which the lease does not depend on answers of the current witnesses.
+  void set_witnesses(proto::WitnessList witnesses) { pending_witnesses_ = std::move(witnesses); }
   /// A coordinator has answered, and etcd had confirmed `confirmation_age` earlier that it was the leader.
   void record_leader_answer(Duration confirmation_age);
   /// Handles a witness_probe or witness_answer. Returns the datagram to send to the source address, if any.
@@ -39,6 +40,7 @@ class IsolationDetector {
   Duration leader_time_{};
   proto::WitnessList witnesses_;                       ///< The leader sends them before a launch.
   std::map<uint32_t, Duration> answered_probe_times_;  ///< By witness_id.
+  std::optional<proto::WitnessList> pending_witnesses_;
 };
 
 }  // namespace lockstep
