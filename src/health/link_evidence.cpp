@@ -180,7 +180,8 @@ void LinkEvidence::find_unanswered_links(size_t worker_count, Duration now, std:
     // The report of a closed connection can arrive just before the leader learns of the peer's crash.
     const size_t established_count = std::ranges::count_if(end.peer_ids, [&](WorkerId peer_id) {
       const Link& link = get_link(end.worker_id, peer_id);
-      return link.state == proto::LINK_STATE_UNREACHABLE || now - *link.failure_time >= kProbeInterval;
+      return link.state == proto::LINK_STATE_UNREACHABLE ||
+             (now - *link.failure_time >= kProbeInterval && was_live_after_(peer_id, *link.failure_time));
     });
     if (established_count < kMinimumBadLinkCount) {
       findings.push_back({end.worker_id, proto::WORKER_DEFECT_FAILED_LINK,

@@ -20,8 +20,10 @@ using LinkGraph = std::map<WorkerId, std::set<WorkerId>>;
 class LinkEvidence {
  public:
   /// A link counts only while `is_live` holds for both ends: a worker that the leader does not hear explains
-  /// all its bad links.
-  explicit LinkEvidence(std::function<bool(WorkerId)> is_live) : is_live_(std::move(is_live)) {}
+  /// all its bad links. A failure counts toward one end's quarantine only if `was_live_after` holds for the
+  /// other end and the time of the failure.
+  LinkEvidence(std::function<bool(WorkerId)> is_live, std::function<bool(WorkerId, Duration)> was_live_after)
+      : is_live_(std::move(is_live)), was_live_after_(std::move(was_live_after)) {}
 
   void record_report(WorkerId reporter_id, const proto::LinkReport& report, Duration now);
   void record_measurement(WorkerId reporter_id, const proto::LinkMeasurement& measurement, Duration now);
@@ -58,6 +60,7 @@ class LinkEvidence {
   void find_slow_links(std::vector<Finding>& findings) const;
 
   std::function<bool(WorkerId)> is_live_;
+  std::function<bool(WorkerId, Duration)> was_live_after_;
   std::map<std::pair<WorkerId, WorkerId>, Link> links_;  ///< The lower identifier is first.
   /// When each worker was last the common end of several unanswered links.
   std::map<WorkerId, Duration> common_end_times_;

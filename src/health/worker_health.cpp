@@ -35,7 +35,9 @@ const char* get_health_name(HealthState state) {
 }
 
 WorkerHealth::WorkerHealth(const HealthTimeouts& timeouts)
-    : timeouts_(timeouts), links_([this](WorkerId worker_id) { return is_live(worker_id); }) {}
+    : timeouts_(timeouts),
+      links_([this](WorkerId worker_id) { return is_live(worker_id); },
+             std::bind_front(&WorkerHealth::was_live_after, this)) {}
 
 void WorkerHealth::set_worker_live(WorkerId worker_id, bool is_live, Duration now) {
   const bool was_silent = workers_.contains(worker_id) && !workers_.at(worker_id).is_live;
@@ -43,6 +45,15 @@ void WorkerHealth::set_worker_live(WorkerId worker_id, bool is_live, Duration no
   worker.is_live = is_live;
   worker.is_lost &= !is_live;
   if (is_live && was_silent) worker.return_time = now;
+}
+
+void WorkerHealth::record_activity(WorkerId worker_id, Duration now) {
+  workers_[worker_id].activity_time = now;
+}
+
+bool WorkerHealth::was_live_after(WorkerId worker_id, Duration time) const {
+  const Worker& worker = workers_.at(worker_id);
+  return worker.activity_time.value_or(Duration::max()) > time && worker.return_time < time;
 }
 
 void WorkerHealth::record_worker_lost(WorkerId worker_id) {

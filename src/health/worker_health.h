@@ -19,6 +19,7 @@ class WorkerHealth {
 
   /// Sets whether the leader hears the worker.
   void set_worker_live(WorkerId worker_id, bool is_live, Duration now);
+  void record_activity(WorkerId worker_id, Duration now);
   /// The loss explains the worker's bad links, so it clears their other ends.
   void record_worker_lost(WorkerId worker_id);
 
@@ -50,6 +51,7 @@ class WorkerHealth {
 
  private:
   struct Worker {
+    std::optional<Duration> activity_time;  ///< Of its last message to the leader.
     bool is_live = false;
     bool is_lost = false;
     std::optional<Duration> return_time;  ///< When the leader last heard it after a silence.
@@ -70,6 +72,8 @@ class WorkerHealth {
   };
 
   bool is_live(WorkerId worker_id) const;
+  /// Whether the leader has heard the worker after `time`, with no suspicion in between.
+  bool was_live_after(WorkerId worker_id, Duration time) const;
   /// Whether the leader does not hear the worker, or did not until recently.
   bool explains_bad_links(WorkerId worker_id, Duration now) const;
   void record_pause(WorkerId worker_id, Duration duration, Duration now);

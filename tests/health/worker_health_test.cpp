@@ -134,6 +134,25 @@ TEST_F(WorkerHealthTest, FailuresThatPrecedeTheLossOfThePeersQuarantineNobody) {
   EXPECT_THAT(list_quarantined(), ElementsAre(2));
 }
 
+TEST_F(WorkerHealthTest, FailedLinkCountsTowardAQuarantineOnlyOnceThePeerIsHeard) {
+  health_.record_activity({7}, now_);
+  report_links(1, {5});
+  health_.record_link_failure({1}, {7}, now_ += 100ms);
+  now_ += 1s;
+  EXPECT_THAT(list_quarantined(), IsEmpty());
+  health_.record_activity({7}, now_);
+  EXPECT_THAT(list_quarantined(), ElementsAre(1));
+}
+
+TEST_F(WorkerHealthTest, RestartOfAPeerThatWasNeverLostDoesNotQuarantineTheReporter) {
+  health_.record_link_failure({1}, {7}, now_);
+  health_.set_worker_live({7}, false, now_);
+  health_.set_worker_live({7}, true, now_ += 2s);
+  health_.record_activity({7}, now_);
+  report_links(1, {5});
+  EXPECT_THAT(list_quarantined(), IsEmpty());
+}
+
 TEST_F(WorkerHealthTest, QuarantinesAtMostOneTenth) {
   for (uint32_t worker_id = 1; worker_id <= 6; ++worker_id)
     report_links(worker_id, {10 + worker_id, 20 + worker_id});

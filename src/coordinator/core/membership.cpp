@@ -103,6 +103,7 @@ void Membership::record_activity(WorkerId worker_id) {
   worker.last_activity_time = clock_.get_active_time();
   worker.is_cut_off = false;
   last_activity_time_ = worker.last_activity_time;
+  health_.record_activity(worker_id, worker.last_activity_time);
   if (worker.state == State::kSuspect) late_activity_time_ = last_activity_time_;
   set_state(worker_id, worker, State::kLive);
 }
