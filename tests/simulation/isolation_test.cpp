@@ -78,6 +78,17 @@ TEST_F(IsolationTest, GangStopsOnTheSideOfAPartitionWithMostWorkers) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_gang()), "has_gang");
 }
 
+// Known issue: the witnesses answer during the failover, although they had a leader long after this worker.
+TEST_F(IsolationTest, FailoverDoesNotDelayTheStopOfAWorkerThatWasCutOffEarlier) {
+  world_.network.cut_link(get_worker_machine(worker_id_), get_coordinator_machine(0), kFaultDuration);
+  scan_.kernel.run_for(5s);
+  scan_.cluster.crash_coordinator(0, 3s);
+  scan_.kernel.run_for(kAbortLimit - 5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_gang()), "has_gang");
+  scan_.kernel.run_for(kWitnessLeaseDuration);
+  EXPECT_FALSE(has_gang());
+}
+
 TEST_F(IsolationTest, GangSurvivesAnOutageOfTheCoordinatorAndOfTwoWorkers) {
   scan_.cluster.crash_coordinator(0, 60s);
   for (const uint32_t offset : {0, 1})
