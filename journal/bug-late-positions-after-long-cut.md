@@ -15,8 +15,13 @@ A larger record was no option: it is written with each report, and the matching 
 My first version still failed beyond 160 scans, because the other gateway's unclaimed acquisitions displaced the backlog's, and beyond 300, because the controller deferred the oldest
 provisional scans. Retiring a series while its successor awaited a new version removed a rival, and gave one seed wrong positions.
 
-**Cost.** The acquisitions in the status of a provisional scan. A failed scan is provisional too while a gateway may hold positions for it. After a cut of over an hour or
-900 scans, only late frames bring a scan back; its late positions stay stored.
+**Cost.** The acquisitions in the status of a provisional scan. A failed scan is provisional too while a gateway may hold positions for it.
+
+**A cut of over an hour.** The gateway's report then expires, so the scans stopped waiting and dropped their acquisitions. A finished scan that lacks positions now
+keeps them, and waits again when another gateway reports its copy of the frames. `UsesThePushedPositionsOfAGatewayWhoseReportHasExpired` shows this in the model only.
+
+**Still open.** In the model, a cut of 660 scans passes. With 1,000, some scans lack their late positions, which stay stored. The controller tracks at most 900 provisional scans.
+The exact cause was not found, for lack of time. `UsesThePushedPositionsOfABacklogBeyondTheActiveScanLimit` is the expected failure.
 
 **Test.** `UsesThePushedPositionsOfAGatewayThatWasCutOffForManyScans`, with up to 320 scans. An attempt on the real programs, with a paused gateway
 instead of a cut, did not divide the positions, so it showed nothing either way.

@@ -223,7 +223,12 @@ class Simulation {
                         std::back_inserter(operations));
       for (; !operations.empty(); operations.pop_front()) {
         const Operation& operation = operations.front();
-        std::ranges::move(controller_.handle_outcome(operation, run_operation(operation), kEpoch + time),
+        const Outcome outcome = run_operation(operation);
+        // The controller repeats this step until it sees the deletion.
+        if (operation.step == Step::kDeleteReport)
+          std::ranges::move(controller_.handle_reports(reports_, false, kEpoch + time),
+                            std::back_inserter(operations));
+        std::ranges::move(controller_.handle_outcome(operation, outcome, kEpoch + time),
                           std::back_inserter(operations));
       }
     }
@@ -262,6 +267,7 @@ class Simulation {
     const ScanStatus& scan = operation.scan;
     Outcome outcome{.job_id = {1}, .result = {.is_delivered = true}};
     if (operation.step == Step::kSaveRecord) record_ = operation.record;
+    if (operation.step == Step::kDeleteReport) reports_.erase(operation.gateway_id);
     if (operation.step == Step::kLoadScan) outcome.scans = {statuses_.at(scan.name)};
     if (operation.step == Step::kSealFrames)
       outcome.frame_count = scan.frame_count + streams_[scan.get_stream_name()].size();

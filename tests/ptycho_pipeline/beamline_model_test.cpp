@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <random>
+#include <span>
 
 namespace lockstep::ptycho {
 namespace {
@@ -188,6 +189,32 @@ TEST(BeamlineModelTest, UsesThePushedPositionsOfAGatewayThatWasCutOffForManyScan
       EXPECT_EQ(run_beamline_model(model), std::string(scan_count, '+')) << batch_size << ' ' << has_standby;
     }
   }
+}
+
+TEST(BeamlineModelTest, UsesThePushedPositionsOfAGatewayWhoseReportHasExpired) {
+  // The first scans precede the expiry after an hour, and the others follow it.
+  for (const auto& [scan_count, batch_size] : {std::pair(12, 4), {12, 6}}) {
+    for (const bool has_standby : {false, true}) {
+      BeamlineModel model = make_regular_model(scan_count, 2, 3);
+      for (ModelScan& scan : std::span(model.scans).subspan(6)) scan.start_time += 3700;
+      model.batch_size = batch_size;
+      model.sends_series_id = model.pushes_positions = true;
+      model.has_standby = has_standby;
+      model.gateways = {{{{kPartition, 15.5, model.scans.back().start_time + 100}}}, {}};
+      EXPECT_EQ(run_beamline_model(model), std::string(scan_count, '+')) << batch_size << ' ' << has_standby;
+    }
+  }
+}
+
+// Open bug: journal/bug-late-positions-after-long-cut.md.
+TEST(BeamlineModelTest, UsesThePushedPositionsOfABacklogBeyondTheActiveScanLimit) {
+  constexpr size_t kScanCount = 1000;
+  BeamlineModel model = make_regular_model(kScanCount, 0.1, 0.2);
+  model.batch_size = 6;
+  model.sends_series_id = model.pushes_positions = true;
+  model.gateways = {{{{kPartition, 15.5, model.scans.back().start_time + 1}}}, {}};
+  const bool has_all_positions = run_beamline_model(model) == std::string(kScanCount, '+');
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_all_positions), "has_all_positions");
 }
 
 TEST(BeamlineModelTest, ScanKeepsItsPositionsThroughAPauseBeyondTheIdleTimeout) {

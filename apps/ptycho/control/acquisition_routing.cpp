@@ -53,8 +53,12 @@ void retain_evidence(const ArrivalMatching& matching, ActiveScan& scan) {
       status.has_pending_positions && evidence.observed_until_time < series->interval.get_decision_time();
   scan.set_pending_positions(series->summary.is_incomplete() &&
                              (is_unreported || may_hold_positions(evidence, series->get_frames().last_time)));
-  if (status.has_pending_positions) scan.set_acquisitions(list_candidate_acquisitions(matching, *series));
-  if (!status.has_pending_positions && !status.is_provisional) scan.set_acquisitions({});
+  // A gateway whose report has expired can still return with the missing positions.
+  if (status.has_pending_positions || (status.is_finished && series->summary.is_incomplete())) {
+    scan.set_acquisitions(list_candidate_acquisitions(matching, *series));
+  } else if (!status.is_provisional) {
+    scan.set_acquisitions({});
+  }
 }
 
 }  // namespace

@@ -22,6 +22,14 @@ constexpr char kEndTimeWarning[] =
 constexpr char kWithdrawalError[] =
     "later messages have put the scan's positions in doubt, so its earlier result is withdrawn";
 
+/// Returns whether a finished scan lacks live positions, and its status has what a new pairing needs.
+bool can_use_late_positions(const ScanStatus& status) {
+  const auto has_frames = [](const auto& entry) { return !entry.second.frames.is_empty(); };
+  return status.is_finished && status.is_paired && std::ranges::any_of(status.sources, has_frames) &&
+         (status.position_stream_names.empty() || !status.acquisitions.empty()) &&
+         summarize_series(status).is_incomplete();
+}
+
 }  // namespace
 
 ActiveScan::ActiveScan(const ControllerOptions& options, ScanStatus status, bool is_stored,
@@ -58,6 +66,9 @@ void ActiveScan::merge_part(GatewayId gateway_id, uint32_t socket_index, const P
       part.data.end_index > source->second.frames.end_index) {
     activity_time_ = observed_time;
   }
+  // The gateway's positions of this scan are as late as its frames.
+  if (source == status_.sources.end() && socket_index == 0 && can_use_late_positions(status_))
+    set_pending_positions(true);
   status_.merge_part(gateway_id, socket_index, part);
 }
 

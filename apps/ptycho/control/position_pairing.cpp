@@ -473,11 +473,14 @@ bool retire_oldest_series(const ArrivalMatching& matching, const std::set<Gatewa
   for (const auto& [id, chain] : oldest->partners) {
     for (const Acquisition* part : chain->parts) stream_names.insert(part->stream_name);
   }
-  // The status of a scan that waits for a gateway has these, and they would displace that gateway's backlog.
+  // The status of an incomplete scan has these. They would displace the backlog of a gateway that is
+  // unreachable, or whose report has expired.
   const auto is_unreachable = [&](GatewayId id) {
     return matching.get_coverage(id).unreachable_time < HUGE_VAL;
   };
-  if (oldest->summary.is_incomplete() && std::ranges::any_of(reading_gateway_ids, is_unreachable)) {
+  if (oldest->summary.is_incomplete() && (std::ranges::any_of(reading_gateway_ids, is_unreachable) ||
+                                          (oldest->summary.frames_by_gateway.size() == 1 &&
+                                           record.acquisitions.size() > kMaximumRecentSeriesCount))) {
     for (const Acquisition& entry : list_candidate_acquisitions(matching, *oldest)) {
       const double end_time =
           entry.part.data.last_time + matching.get_coverage(entry.gateway_id).clock_lag_seconds;
