@@ -150,3 +150,25 @@ def test_scan_that_was_in_progress_at_the_backup_keeps_its_live_positions(
         detector.send_series(3)
         send_positions(socket, 3, translations)
         assert wait_for_scan(pipeline, 1) == ("succeeded", "")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the restored report of the gateway remains")
+def test_gateway_that_ended_after_the_backup_is_not_listed(cluster, start_pipeline):
+    pipeline = start_pipeline()
+    ended_pid = pipeline.get_status()["gateways"][0]["pid"]
+    back_up_metadata(cluster)
+    cluster.run("pipeline", "stop", pipeline.name)
+    restore_metadata(cluster)
+    cluster.run("job", "cancel", pipeline.job_id, check=False)
+    cluster.run("pipeline", "start", pipeline.definition_path)
+    assert ended_pid not in [gateway["pid"] for gateway in pipeline.get_status()["gateways"]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the lost job names the socket")
+def test_gateway_that_started_after_the_backup_keeps_its_socket_claim(cluster, start_pipeline):
+    back_up_metadata(cluster)
+    pipeline = start_pipeline()
+    restore_metadata(cluster)
+    path = pipeline.definition_path
+    path.write_text(path.read_text().replace(f'name = "{pipeline.name}"', 'name = "other"'))
+    assert cluster.run("pipeline", "start", path, check=False).returncode != 0
