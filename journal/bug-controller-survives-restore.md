@@ -12,10 +12,10 @@ than that of the last acknowledged save. If the stored number is lower, it exits
 
 Adopting every unfinished scan when a controller starts was rejected: it lists all scans, and would revive those of a cancelled pipeline.
 
-**Cost.** One listing of the pipeline's control streams before each save.
+At first the check and the save were independent requests, so a save that was pending through the whole restore still replaced the restored record. This
+followed from the code and was not reproduced. The save now has the record that was checked as its `expected_value`, which `SetsAnAttributeOnlyIfItHasTheExpectedValue` covers.
 
-**Remaining case.** The check and the save are two requests. If the store fails between them, and the restore is complete before that save times out,
-the save still replaces the restored record. This follows from the code and was not reproduced. Closing it needs a conditional write of an attribute.
+**Cost.** One read before each save, whose request has twice the size.
 
 **Test.** `test_controller_that_survives_a_restore_finishes_the_scans_of_the_backup`. Two earlier versions, with a scan that was still receiving
 at the backup, passed without the fix, probably because the restored report of the gateway led the controller back to that scan.

@@ -75,8 +75,9 @@ class Client {
   virtual Result<std::unique_ptr<StreamWriter>> open_stream_writer(
       std::string_view name, const StreamWriterOptions& options = {}) = 0;
   /// Durably sets an entry of DatasetInfo::attributes, through which a stream's writers can coordinate.
-  virtual Status set_stream_attribute(std::string_view name, std::string_view key,
-                                      std::string_view value) = 0;
+  /// With `expected_value`, it returns kAborted unless the entry exists and has that value.
+  virtual Status set_stream_attribute(std::string_view name, std::string_view key, std::string_view value,
+                                      std::optional<std::string_view> expected_value = std::nullopt) = 0;
   /// Closes this client's writers of the stream, and ends the stream. It keeps every record that this client
   /// has appended, and every acknowledged record of other clients, whose writers then fail.
   virtual Status seal_stream(std::string_view name) = 0;

@@ -235,9 +235,10 @@ class ClusterClient final : public Client, public ProcessBound<ClusterClient> {
     return storage_->open_stream_writer(name, options);
   }
 
-  Status set_stream_attribute(std::string_view name, std::string_view key, std::string_view value) override {
+  Status set_stream_attribute(std::string_view name, std::string_view key, std::string_view value,
+                              std::optional<std::string_view> expected_value) override {
     LOCKSTEP_RETURN_IF_ERROR(check_process());
-    return storage_->set_stream_attribute(name, key, value);
+    return storage_->set_stream_attribute(name, key, value, expected_value);
   }
 
   Status seal_stream(std::string_view name) override {

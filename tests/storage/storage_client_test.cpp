@@ -277,6 +277,14 @@ TEST_F(StorageClientTest, ListsStreamsByPrefixWithTheirAttributesAfterAFailover)
   EXPECT_THAT(datasets[0].attributes, ElementsAre(Pair("state", "ended")));
 }
 
+TEST_F(StorageClientTest, SetsAnAttributeOnlyIfItHasTheExpectedValue) {
+  EXPECT_THAT(client_->set_stream_attribute("scan", "state", "1", ""), HasErrorCode(ErrorCode::kAborted));
+  ASSERT_OK(client_->set_stream_attribute("scan", "state", "1"));
+  ASSERT_OK(client_->set_stream_attribute("scan", "state", "2", "1"));
+  EXPECT_THAT(client_->set_stream_attribute("scan", "state", "9", "8"), HasErrorCode(ErrorCode::kAborted));
+  EXPECT_THAT(client_->get_dataset("scan").value().attributes, ElementsAre(Pair("state", "2")));
+}
+
 TEST_F(StorageClientTest, RejectsInvalidArguments) {
   constexpr ErrorCode kInvalid = ErrorCode::kInvalidArgument;
   EXPECT_THAT(client_->create_stream("", {}), HasError(kInvalid, "1 to 255 bytes"));

@@ -62,9 +62,10 @@ inline bool is_provisional_warning(const std::string& warning) {
 struct Operation {
   Step step = Step::kSaveRecord;
   ScanStatus scan;
-  std::string earlier_scan_name;  ///< Of kStartSolver: the latest solved scan.
-  ControllerRecord record;        ///< Of kSaveRecord.
-  GatewayId gateway_id = 0;       ///< Of kDeleteReport.
+  std::string earlier_scan_name;          ///< Of kStartSolver: the latest solved scan.
+  ControllerRecord record;                ///< Of kSaveRecord.
+  uint64_t acknowledged_save_number = 0;  ///< Of kSaveRecord. The driver sets it.
+  GatewayId gateway_id = 0;               ///< Of kDeleteReport.
 };
 
 struct Outcome {

@@ -123,7 +123,7 @@ class ControllerDriver : public std::enable_shared_from_this<ControllerDriver> {
 
   /// The controller runs one kSaveRecord at a time.
   Outcome save_record(Operation operation) {
-    if (Status status = exit_if_record_is_rolled_back(); !status.ok()) return {.status = std::move(status)};
+    operation.acknowledged_save_number = acknowledged_save_number_;
     operation.record.save_number = ++last_save_number_;
     Outcome outcome = operations_.run_operation(operation);
     if (outcome.status.ok()) acknowledged_save_number_ = operation.record.save_number;

@@ -192,8 +192,16 @@ Status PipelineStore::check_epoch(uint64_t epoch) const {
                                                : status;
 }
 
-Status PipelineStore::save_record(uint64_t epoch, const ControllerRecord& record) const {
-  return client_->set_stream_attribute(get_controller_name(epoch), kRecordKey, encode_control_record(record));
+Status PipelineStore::save_record(uint64_t epoch, const ControllerRecord& record,
+                                  uint64_t acknowledged_save_number) const {
+  LOCKSTEP_ASSIGN_OR_RETURN(DatasetInfo stream, client_->get_dataset(get_controller_name(epoch)));
+  const std::string& stored_text = stream.attributes[kRecordKey];
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto stored, decode_control_record<ControllerRecord>(stored_text));
+  if (stored.save_number < acknowledged_save_number)
+    return make_error(ErrorCode::kAborted, "{} was rolled back to save_number {}", stream.name,
+                      stored.save_number);
+  // The client repeats this request through an outage, which can end with a restore.
+  return client_->set_stream_attribute(stream.name, kRecordKey, encode_control_record(record), stored_text);
 }
 
 Status PipelineStore::save_report(GatewayId gateway_id, const GatewayReport& report) const {

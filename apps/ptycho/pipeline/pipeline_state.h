@@ -45,7 +45,8 @@ class PipelineStore {
   Status begin_epoch(uint64_t epoch, const ControllerRecord& record) const;
   /// Returns kAborted if a later controller has started.
   Status check_epoch(uint64_t epoch) const;
-  Status save_record(uint64_t epoch, const ControllerRecord& record) const;
+  /// Returns kAborted if the stored record precedes `acknowledged_save_number`, or changes during the call.
+  Status save_record(uint64_t epoch, const ControllerRecord& record, uint64_t acknowledged_save_number) const;
   Status save_report(GatewayId gateway_id, const GatewayReport& report) const;
   Status delete_report(GatewayId gateway_id) const;
   /// Deletes everything but the scans and positions. The pipeline's job must have ended.

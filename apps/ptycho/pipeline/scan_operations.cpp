@@ -127,7 +127,7 @@ Status ScanOperations::run_step(const Operation& operation, Outcome& outcome) {
       return {};
     }
     case Step::kSaveRecord:
-      return store_.save_record(epoch_, operation.record);
+      return store_.save_record(epoch_, operation.record, operation.acknowledged_save_number);
     case Step::kDeleteReport:
       return store_.delete_report(operation.gateway_id);
     case Step::kRequestStop:

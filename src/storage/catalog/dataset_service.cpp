@@ -27,6 +27,18 @@ Status make_foreign_dataset_error(const wire::DatasetRecord& record, std::string
                     record.name(), record.user(), user);
 }
 
+Status check_expected_attribute(const wire::DatasetRecord& record, const Request& request) {
+  const auto has_expected_value = [&](const wire::Attribute& attribute) {
+    return attribute.key() == request.set_attribute().key() &&
+           attribute.value() == request.expected_attribute_value();
+  };
+  if (!request.has_expected_attribute_value() ||
+      std::any_of(record.attributes().begin(), record.attributes().end(), has_expected_value))
+    return {};
+  return make_error(ErrorCode::kAborted, "the attribute of stream '{}' differs from expected_value",
+                    record.name());
+}
+
 Status check_part_sizes(const proto::Manifest& manifest) {
   for (const proto::Part& part : manifest.parts()) {
     if (part.ByteSizeLong() <= kMaximumPartSizeBytes) continue;
@@ -120,6 +132,8 @@ void DatasetService::handle_stream_request(DatasetEntry& dataset, const Request&
     return respond(make_error(ErrorCode::kInvalidArgument, "'{}' is a saved dataset, not a stream", name));
   }
   if (request.has_set_attribute()) {
+    if (Status status = check_expected_attribute(dataset.record, request); !status.ok())
+      return respond(std::move(status));
     return respond(to_response(datasets_.set_attribute(dataset, request.set_attribute())));
   }
   OpenStream* stream = find_value(open_streams_, dataset.id);

@@ -232,10 +232,12 @@ class BlockingClient final : public StorageClient {
     return writers_.open_writer(*session_, name, options);
   }
 
-  Status set_stream_attribute(std::string_view name, std::string_view key, std::string_view value) override {
+  Status set_stream_attribute(std::string_view name, std::string_view key, std::string_view value,
+                              std::optional<std::string_view> expected_value) override {
     wire::CatalogRequest request = make_dataset_request(name);
     request.mutable_set_attribute()->set_key(std::string(key));
     request.mutable_set_attribute()->set_value(std::string(value));
+    if (expected_value) request.set_expected_attribute_value(std::string(*expected_value));
     return session_->execute_request_once(std::move(request));
   }
 

@@ -63,8 +63,8 @@ class StorageClient {
   virtual Status create_stream(std::string_view name, const StreamOptions& options) = 0;
   virtual Result<std::unique_ptr<StreamWriter>> open_stream_writer(std::string_view name,
                                                                    const StreamWriterOptions& options) = 0;
-  virtual Status set_stream_attribute(std::string_view name, std::string_view key,
-                                      std::string_view value) = 0;
+  virtual Status set_stream_attribute(std::string_view name, std::string_view key, std::string_view value,
+                                      std::optional<std::string_view> expected_value = std::nullopt) = 0;
   virtual Status seal_stream(std::string_view name) = 0;
 
   virtual Status set_worker_draining(uint32_t worker_id, bool is_draining) = 0;
