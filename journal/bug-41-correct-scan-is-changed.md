@@ -59,3 +59,19 @@ The errors of the long trials, in multiples of the noise floor:
 
 In our own run of random correct scans, seed 70046, which has no probe, got the scale 0.684. The probe search had found a defocus of 37 instead of 27, and the smaller scale brought it to 26.
 The stated scale got that probe only after its defocus had been scaled back to 38. It now also gets the probe as it was fitted, which costs one more long trial for each proposal. The same test has this seed.
+
+## A scale that removed little of the error
+
+Of 400 further correct scans (200 each from seeds 120000 and 130000), two gratings were rescaled. Their probes had not converged at either scale, and a smaller scale hid a part of that.
+A right scale removes nearly all the error that noise does not explain. The errors of the fitted frames, in multiples of the noise floor:
+
+| Seed | Right factor | Proposal | Stated | Proposed |
+|---|---|---|---|---|
+| 130033 | 1 | 0.904 | 2.01 | 1.83 |
+| 130034 | 1 | 0.840 | 45.59 | 39.47 |
+| 309 | 0.909 | 0.905 | 1.16 | 0.96 |
+| 304 | 1.25 | 1.271 | 2.95 | 1.06 |
+| 310 | 1.25 | 1.254 | 11.29 | 1.30 |
+
+A new scale must now halve the excess over the floor. Otherwise the image keeps the stated scale, and a warning names the other one. As a cost, a wrong scale is only
+reported if another defect, such as partial coherence, causes most of the error. The same test has seed 130034.

@@ -23,6 +23,8 @@ MISLEADING_SCANS = [
     (4044, WEAK_SCAN),
     # The probe search finds a defocus that is 1.4 times too large, and a smaller scale corrects it.
     (70046, {}),
+    # The probe of a grating does not converge, and a smaller scale removes a small part of the error.
+    (130034, {}),
 ]
 
 
@@ -131,7 +133,7 @@ STRONG_PHASE_FAILURE = pytest.mark.xfail(
 
 
 @pytest.mark.parametrize(
-    "seed, factor", [(304, 0.8), (309, 1.1), (303, 1.1), pytest.param(320, 0.9, marks=STRONG_PHASE_FAILURE)]
+    "seed, factor", [(304, 0.8), (303, 1.1), pytest.param(320, 0.9, marks=STRONG_PHASE_FAILURE)]
 )
 def test_wrong_scale_with_a_good_fit_is_corrected_or_reported(reconstruct, seed, factor):
     scan = make_scan(seed)

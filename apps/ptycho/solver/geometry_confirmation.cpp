@@ -49,8 +49,13 @@ Result<GeometryEvidence> confirm_geometry(Gang& gang, const TrialSample& sample,
   // scale lowers both.
   const bool is_overfitting_difference =
       changes_scale && proposed_trial.fitted_error >= stated_trial.fitted_error;
-  if (kErrorTolerance * proposed_trial.error < attainable_error && !is_overfitting_difference)
-    return GeometryEvidence::kConfirmed;
+  if (kErrorTolerance * proposed_trial.error < attainable_error && !is_overfitting_difference) {
+    // A scale that leaves most of the error beyond the noise may only compensate for a wrong probe.
+    const bool halves_excess_error =
+        2 * proposed_trial.fitted_error <= stated_trial.fitted_error + sample.error_scale.noise_floor;
+    return !changes_scale || halves_excess_error ? GeometryEvidence::kConfirmed
+                                                 : GeometryEvidence::kUndecided;
+  }
   if (proposed.placement.axes == negate_both_axes(stated.placement.axes)) {
     uint32_t is_twin = gang.rank() == 0 && has_reversed_curvature(stated_trial.probe, proposed_trial.probe) &&
                        proposed_trial.error <= kErrorTolerance * stated_trial.error;
