@@ -99,6 +99,7 @@ Result<MessageBatch> DetectorConnection::receive_messages() {
 Status DetectorConnection::measure_silence(bool has_received_bytes) {
   // A detector with heartbeats owes a PONG, or else the rest of a message.
   silence_meter_.record_read(
+      has_received_bytes,
       !has_received_bytes && (policy_.sends_heartbeats() || socket_.has_unanswered_probe()), kReceiveTimeout);
   if (has_received_bytes) had_time_to_live_ = policy_.has_time_to_live();
   // TCP's backoff would delay the detector's reset for up to 25 s after the link is restored.

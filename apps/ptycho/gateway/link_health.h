@@ -13,20 +13,34 @@ namespace lockstep::ptycho {
 /// paused or busy does not blame its link.
 class SilenceMeter {
  public:
-  /// `is_answer_due` means that a read has returned nothing after `timeout`, although the peer must send.
-  void record_read(bool is_answer_due, Duration timeout) {
+  /// Records a read that waited for at most `timeout`. `is_answer_due` means that it returned nothing,
+  /// although the peer must send.
+  void record_read(bool has_received_bytes, bool is_answer_due, Duration timeout) {
     silence_ = is_answer_due ? silence_ + timeout : Duration();
+    outage_duration_ += timeout;
+    // The sender's TCP doubles its retransmission interval, so it can stay silent for as long again as the
+    // link has failed, even while it answers keepalive probes.
+    if (silence_ >= kAnswerTimeout) backoff_end_ = 2 * (outage_duration_ + kOutageDetectionDelay);
+    if (has_received_bytes || (!is_answer_due && outage_duration_ >= backoff_end_))
+      outage_duration_ = backoff_end_ = Duration();
   }
   Duration get_silence() const { return silence_; }
   Status check_responsiveness() const {
-    if (silence_ < kAnswerTimeout) return {};
+    if (backoff_end_ == Duration()) return {};
+    if (silence_ < kAnswerTimeout)
+      return {ErrorCode::kUnavailable, "no message has arrived since the link failed"};
     return {ErrorCode::kUnavailable, "the sender does not answer"};
   }
 
  private:
   static constexpr Duration kAnswerTimeout = std::chrono::milliseconds(400);
+  /// The keepalive interval and TCP's first retransmission interval.
+  static constexpr Duration kOutageDetectionDelay = std::chrono::milliseconds(1200);
 
   Duration silence_{};
+  Duration outage_duration_{};  ///< Since an answer first became due.
+  Duration backoff_end_{};  ///< The `outage_duration_` by which the sender has retransmitted, or 0 without a
+                            ///< failure.
 };
 
 class LinkHealth {

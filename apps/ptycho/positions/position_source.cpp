@@ -159,7 +159,8 @@ class PandaboxSource final : public SocketSource {
       record_status(size_bytes.status());
       return end_connection({ErrorCode::kUnavailable, "the PandABox closed the connection during a capture"});
     }
-    silence_meter_.record_read(*size_bytes == 0 && socket_->has_unanswered_probe(), kReceiveTimeout);
+    silence_meter_.record_read(*size_bytes > 0, *size_bytes == 0 && socket_->has_unanswered_probe(),
+                               kReceiveTimeout);
     record_status(silence_meter_.check_responsiveness());
     if (is_closing() && *size_bytes < buffer_.size()) socket_.reset();
     if (*size_bytes == 0) return Events();
