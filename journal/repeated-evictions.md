@@ -18,5 +18,5 @@ Compared by reasoning; only the last was built.
 | Lend no slot after two evictions | The second loan usually starts with a reservation, so it shows that the task is longer than a scan |
 
 In a scripted cluster that is no larger than the gang, six scans start each of 12 endless tasks exactly twice. A gang of higher
-priority can still evict a task any number of times, and a new leader forgets the counts. The lost work of a loaded cluster, which
+priority can still evict a task any number of times. The lost work of a loaded cluster, which
 `bench pipeline` now reports, has not been measured with and without the rule.

@@ -1,1 +1,1 @@
-lockstep_add_library(lockstep_scheduler lockstep_common)
+lockstep_add_library(lockstep_scheduler lockstep_common lockstep_proto)

@@ -4,6 +4,8 @@
 #include "scheduler/rank_packing.h"
 #include "scheduler/scheduling_pass.h"
 #include "scheduler/service_placement.h"
+#include "scheduler/stage_reference.h"
+#include "scheduler/stored_reservations.h"
 
 namespace lockstep {
 namespace {
@@ -17,6 +19,17 @@ using scheduling::WorkerPool;
 
 // Time alone changes decisions through timeouts and the decay of usage.
 constexpr Duration kTimerInterval = std::chrono::milliseconds(100);
+// A QueueRecord omits shorter waits, and users with a lower usage in slots.
+constexpr Duration kMinimumStoredWait = std::chrono::milliseconds(500);
+constexpr double kMinimumStoredUsage = 1e-6;
+
+/// The state of an earlier leader, until the first pass.
+struct RestoredState {
+  proto::ReservationsRecord reservations;
+  proto::QueueRecord queue;
+  Duration usage_age{};
+  std::set<AllocationId> borrowers;
+};
 
 std::string describe_labels(const std::vector<std::string>& labels) {
   std::string text;
@@ -77,11 +90,16 @@ struct Scheduler::State {
   std::vector<StageKey> new_stages;  ///< Their request_time is not set yet.
   bool has_changed = false;
   TimePoint next_timer_time = TimePoint::min();
+  std::unique_ptr<RestoredState> restored_state;
 
   JobEntry& get_job(JobId job_id) {
     const auto entry = jobs.find(job_id);
     LOCKSTEP_CHECK(entry != jobs.end());
     return entry->second;
+  }
+
+  scheduling::UserShare& get_or_add_share(const std::string& user) {
+    return shares.try_emplace(user, options.usage_half_life).first->second;
   }
 
   /// A reservation that loses slots here replaces them in the next pass.
@@ -91,18 +109,46 @@ struct Scheduler::State {
     has_changed = true;
   }
 
-  std::vector<StageKey> list_expired_stages(TimePoint now) const {
-    std::vector<StageKey> stages;
-    const auto check_stage = [&](StageKey stage, const WaitingStage& waiting) {
-      if (waiting.get_stalled_duration(now) > waiting.job->policy.queue_timeout) stages.push_back(stage);
-    };
-    for (const auto& [stage, tasks] : queues.tasks) check_stage(stage, tasks);
-    for (const auto& [stage, instances] : queues.services) check_stage(stage, instances);
-    for (const auto& [stage, gang] : queues.gangs) {
+  /// Calls `visit(stage, waiting, lacks_input)` for each stage to which the queue_timeout applies.
+  template <typename Visit>
+  void visit_timed_stages(Visit visit) {
+    for (auto& [stage, tasks] : queues.tasks) visit(stage, tasks, false);
+    for (auto& [stage, instances] : queues.services) visit(stage, instances, false);
+    for (auto& [stage, gang] : queues.gangs) {
       // The job's service instances, which use no slots, may be producing the input.
-      if (gang.request.is_ready || gang.job->allocations.empty()) check_stage(stage, gang);
+      if (gang.request.is_ready || gang.job->allocations.empty()) visit(stage, gang, !gang.request.is_ready);
     }
+  }
+
+  std::vector<StageKey> list_expired_stages(TimePoint now) {
+    std::vector<StageKey> stages;
+    visit_timed_stages([&](StageKey stage, const WaitingStage& waiting, bool /*lacks_input*/) {
+      if (waiting.get_stalled_duration(now) > waiting.job->policy.queue_timeout) stages.push_back(stage);
+    });
     return stages;
+  }
+
+  void restore_waits(const proto::QueueRecord& record, TimePoint now) {
+    std::map<std::pair<StageKey, bool>, Duration> durations;
+    for (const proto::QueueRecord::Wait& wait : record.waits()) {
+      durations[{decode_stage_key(wait.stage()), wait.lacks_input()}] =
+          std::chrono::milliseconds(wait.elapsed_milliseconds());
+    }
+    visit_timed_stages([&](StageKey stage, WaitingStage& waiting, bool lacks_input) {
+      const auto entry = durations.find({stage, lacks_input});
+      // A release during the recovery has restarted the job's timeouts.
+      if (entry != durations.end() && waiting.job->last_release_time == TimePoint::min())
+        waiting.request_time = now - entry->second;
+    });
+  }
+
+  void apply_restored_state(const RestoredState& restored, TimePoint now) {
+    restore_reservations(restored.reservations, restored.borrowers, workers, ledger, queues);
+    restore_waits(restored.queue, now);
+    for (const proto::QueueRecord::Usage& usage : restored.queue.usages()) {
+      get_or_add_share(usage.user())
+          .extrapolate_average(usage.average_slot_count(), usage.slot_count(), restored.usage_age, now);
+    }
   }
 };
 
@@ -183,7 +229,7 @@ Status Scheduler::check_gang_size(uint32_t rank_count, const std::vector<std::st
 }
 
 void Scheduler::add_job(JobId job_id, const JobPolicy& policy) {
-  auto& share = state_->shares.try_emplace(policy.user, state_->options.usage_half_life).first->second;
+  auto& share = state_->get_or_add_share(policy.user);
   JobEntry job{
       .policy = policy, .pool = state_->workers.acquire_pool(policy.required_labels), .share = &share};
   const bool is_new = state_->jobs.emplace(job_id, std::move(job)).second;
@@ -317,9 +363,12 @@ void Scheduler::release_allocation(AllocationId allocation_id) {
   state_->has_changed = true;
 }
 
-AllocationId Scheduler::adopt_task(StageKey stage, WorkerId worker_id) {
+AllocationId Scheduler::adopt_task(StageKey stage, WorkerId worker_id, bool is_borrowed) {
   state_->has_changed = true;
-  return state_->ledger.allocate_task(state_->get_job(stage.job_id), stage, worker_id, nullptr);
+  const AllocationId task =
+      state_->ledger.allocate_task(state_->get_job(stage.job_id), stage, worker_id, nullptr);
+  if (is_borrowed && state_->restored_state) state_->restored_state->borrowers.insert(task);
+  return task;
 }
 
 AllocationId Scheduler::adopt_service(StageKey stage, WorkerId worker_id) {
@@ -333,6 +382,39 @@ AllocationId Scheduler::adopt_gang(StageKey stage, const std::vector<WorkerSlots
                                       scheduling::convert_to_slots(nodes, resources), resources);
 }
 
+proto::ReservationsRecord Scheduler::make_reservations_record() const {
+  return scheduling::make_reservations_record(state_->queues, state_->ledger);
+}
+
+proto::QueueRecord Scheduler::make_queue_record(TimePoint now, double unix_time_seconds) {
+  proto::QueueRecord record;
+  state_->visit_timed_stages([&](StageKey stage, const WaitingStage& waiting, bool lacks_input) {
+    const Duration duration = waiting.get_stalled_duration(now);
+    if (duration < kMinimumStoredWait) return;
+    proto::QueueRecord::Wait& wait = *record.add_waits();
+    *wait.mutable_stage() = encode_stage_key(stage);
+    wait.set_elapsed_milliseconds(duration / std::chrono::milliseconds(1));
+    wait.set_lacks_input(lacks_input);
+  });
+  for (auto& [user, share] : state_->shares) {
+    if (share.compute_usage(now) < kMinimumStoredUsage) continue;
+    proto::QueueRecord::Usage& usage = *record.add_usages();
+    usage.set_user(user);
+    usage.set_slot_count(share.get_slot_count());
+    usage.set_average_slot_count(share.compute_usage(now) - share.get_slot_count());
+    record.set_unix_time_seconds(unix_time_seconds);
+  }
+  return record;
+}
+
+uint64_t Scheduler::get_usage_change_count() const { return state_->ledger.get_change_count(); }
+
+void Scheduler::restore_records(const proto::ReservationsRecord& reservations,
+                                const proto::QueueRecord& queue, double unix_time_seconds) {
+  const Duration usage_age = from_seconds(std::max(0.0, unix_time_seconds - queue.unix_time_seconds()));
+  state_->restored_state = std::make_unique<RestoredState>(RestoredState{reservations, queue, usage_age});
+}
+
 SchedulingDecisions Scheduler::make_decisions(TimePoint now) {
   State& state = *state_;
   state.ledger.set_time(now);
@@ -342,6 +424,8 @@ SchedulingDecisions Scheduler::make_decisions(TimePoint now) {
   for (const StageKey stage : std::exchange(state.new_stages, {})) {
     if (WaitingStage* waiting = state.queues.find_stage(stage)) waiting->request_time = now;
   }
+  if (const auto restored = std::exchange(state.restored_state, nullptr))
+    state.apply_restored_state(*restored, now);
   SchedulingDecisions decisions =
       run_scheduling_pass(state.options, state.workers, state.ledger, state.queues, now);
   if (!is_timer_due) return decisions;

@@ -7,6 +7,10 @@
 #include "scheduler/scheduling_types.h"
 
 namespace lockstep {
+namespace proto {
+class QueueRecord;
+class ReservationsRecord;
+}  // namespace proto
 
 /// Deterministic and not thread-safe. The mutators only record facts; make_decisions acts on them.
 class Scheduler {
@@ -65,11 +69,23 @@ class Scheduler {
   void release_allocation(AllocationId allocation_id);
 
   /// Record work that an earlier leader started on known workers. They succeed even if the slots are in use;
-  /// such a worker gets no new work until it has a free slot again.
-  AllocationId adopt_task(StageKey stage, WorkerId worker_id);
+  /// such a worker gets no new work until it has a free slot again. `is_borrowed` is that of the task's
+  /// placement.
+  AllocationId adopt_task(StageKey stage, WorkerId worker_id, bool is_borrowed = false);
   AllocationId adopt_service(StageKey stage, WorkerId worker_id);
   AllocationId adopt_gang(StageKey stage, const std::vector<WorkerSlots>& nodes,
                           const RankResources& resources = {});
+
+  /// These return the state that a later leader passes to restore_records. Call them directly after
+  /// make_decisions.
+  proto::ReservationsRecord make_reservations_record() const;
+  proto::QueueRecord make_queue_record(TimePoint now, double unix_time_seconds);
+  /// While this count is constant, the users' usage follows from an earlier QueueRecord.
+  uint64_t get_usage_change_count() const;
+  /// Takes effect in the first make_decisions, before which the caller adopts the work and repeats the
+  /// demand.
+  void restore_records(const proto::ReservationsRecord& reservations, const proto::QueueRecord& queue,
+                       double unix_time_seconds);
 
   /// Call it after each batch of events, and a few times a second for timeouts. It is cheap when idle.
   SchedulingDecisions make_decisions(TimePoint now);

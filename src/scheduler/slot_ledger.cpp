@@ -71,10 +71,26 @@ uint32_t SlotLedger::get_slot_count(AllocationId allocation_id) const {
   return entry == allocations_.end() ? 0 : entry->second.slot_count;
 }
 
+std::map<StageKey, AllocationId> SlotLedger::list_gang_allocations() const {
+  std::map<StageKey, AllocationId> gangs;
+  for (const auto& [allocation_id, allocation] : allocations_) {
+    if (allocation.kind == AllocationKind::kGang) gangs[allocation.stage] = allocation_id;
+  }
+  return gangs;
+}
+
 void SlotLedger::reserve_free_slots(Reservation& reservation, WorkerSlots slots) {
   WorkerEntry& worker = workers_.get_worker(slots.worker_id);
   LOCKSTEP_CHECK(slots.slot_count <= worker.count_unclaimed_slots());
   resize_reservation(reservation, worker, slots.slot_count);
+  workers_.reindex_worker(worker);
+}
+
+void SlotLedger::reserve_task_slot(Reservation& reservation, AllocationId task) {
+  WorkerEntry& worker = workers_.get_worker(allocations_.at(task).workers.front().worker_id);
+  resize_reservation(reservation, worker, 1);
+  detach_task(task);
+  attach_task(task, &reservation);
   workers_.reindex_worker(worker);
 }
 
@@ -97,11 +113,7 @@ void SlotLedger::reserve_owner_task_slots(Reservation& reservation, const Worker
     if (task.kind != AllocationKind::kTask || task.lender != nullptr ||
         !tier.contains(task.workers.front().worker_id))
       continue;
-    WorkerEntry& worker = workers_.get_worker(task.workers.front().worker_id);
-    resize_reservation(reservation, worker, 1);
-    detach_task(allocation_id);
-    attach_task(allocation_id, &reservation);
-    workers_.reindex_worker(worker);
+    reserve_task_slot(reservation, allocation_id);
     --maximum_count;
   }
 }

@@ -47,8 +47,14 @@ class SlotLedger {
   ProcessPlacement evict_task(AllocationId allocation_id);
   /// Returns 0 for a released allocation.
   uint32_t get_slot_count(AllocationId allocation_id) const;
+  StageKey get_stage(AllocationId allocation_id) const { return allocations_.at(allocation_id).stage; }
+  std::map<StageKey, AllocationId> list_gang_allocations() const;
+  /// Counts the allocations and the releases so far.
+  uint64_t get_change_count() const { return 2 * allocation_count_ - allocations_.size(); }
 
   void reserve_free_slots(Reservation& reservation, WorkerSlots slots);
+  /// Reserves the unreserved slot of `task`, which becomes a borrower.
+  void reserve_task_slot(Reservation& reservation, AllocationId task);
   /// Reserves the slots of the worker's youngest tasks of `priority`, which become borrowers.
   void reserve_task_slots(Reservation& reservation, WorkerSlots slots, int32_t priority);
   /// Reserves up to `maximum_count` unreserved slots of `tier` that run tasks of the reservation's own job.

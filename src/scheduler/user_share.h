@@ -23,12 +23,18 @@ class UserShare {
     return slot_count_ + average_slot_count_;
   }
 
+  double get_slot_count() const { return slot_count_; }
+
+  /// Sets the average at `now` from its value of `age` ago, since when the user has held `slot_count` slots.
+  void extrapolate_average(double average_slot_count, double slot_count, Duration age, TimePoint now) {
+    const double weight = std::exp2(-to_seconds(age) / to_seconds(half_life_));
+    average_slot_count_ = weight * average_slot_count + (1 - weight) * slot_count;
+    update_time_ = now;
+  }
+
  private:
   void update_average(TimePoint now) {
-    if (now <= update_time_) return;
-    const double weight = std::exp2(-to_seconds(now - update_time_) / to_seconds(half_life_));
-    average_slot_count_ = weight * average_slot_count_ + (1 - weight) * slot_count_;
-    update_time_ = now;
+    if (now > update_time_) extrapolate_average(average_slot_count_, slot_count_, now - update_time_, now);
   }
 
   Duration half_life_;

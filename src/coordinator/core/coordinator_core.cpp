@@ -21,6 +21,7 @@ class LeaderCore final : public CoordinatorCore {
     LOCKSTEP_RETURN_IF_ERROR(context_.membership.load_records(snapshot));
     LOCKSTEP_RETURN_IF_ERROR(context_.health_service.load_records(snapshot));
     LOCKSTEP_RETURN_IF_ERROR(clients_.load_token_key(snapshot));
+    LOCKSTEP_RETURN_IF_ERROR(context_.scheduling_store.load_records(snapshot));
     workers_.start_recovery();
     schedule_store_check();
     return jobs_.load_records(snapshot);
@@ -80,9 +81,13 @@ class LeaderCore final : public CoordinatorCore {
     workers_.check_recovery();
     update_plans();
     // Decisions are applied only to plans that are up to date.
-    if (!context_.is_recovering)
-      jobs_.apply_decisions(context_.scheduler.make_decisions(context_.clock.get_time()));
+    if (!context_.is_recovering) {
+      const SchedulingDecisions decisions = context_.scheduler.make_decisions(context_.clock.get_time());
+      context_.scheduling_store.write_records(decisions);
+      jobs_.apply_decisions(decisions);
+    }
     update_plans();
+    context_.scheduling_store.write_eviction_counts();
     clients_.answer_waiting_requests();
     context_.rollback_detector.distribute_position(context_.membership);
     CoordinatorEffects effects = context_.outbox.take_effects();

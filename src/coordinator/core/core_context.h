@@ -6,6 +6,7 @@
 #include "coordinator/core/attempt_index.h"
 #include "coordinator/core/health_service.h"
 #include "coordinator/core/rollback_detector.h"
+#include "coordinator/core/scheduling_store.h"
 
 namespace lockstep::coordinator {
 
@@ -36,6 +37,7 @@ struct CoreContext {
   RecordWriter& writer = *owned_writer;
   Outbox outbox;
   Scheduler scheduler;
+  SchedulingStore scheduling_store{scheduler, writer, clock};
   std::unique_ptr<StorageCatalog> catalog;
   RollbackDetector rollback_detector;
   WorkerHealth health{options.timeouts};

@@ -144,7 +144,9 @@ uint32_t TaskStage::dequeue_task(const ProcessPlacement& placement) {
 void TaskStage::launch_task(const ProcessPlacement& placement) {
   const uint32_t task_index = dequeue_task(placement);
   update_demand();
-  const AttemptId attempt_id = context_.generate_attempt_id();
+  const uint64_t random_bits =
+      std::max<uint64_t>(context_.generate_attempt_id().value & ~kBorrowedSlotMask, 1);
+  const AttemptId attempt_id{random_bits | (placement.is_borrowed ? kBorrowedSlotMask : 0)};
   const Fingerprint input_fingerprint = inputs_.compute_fingerprint(task_index).value();
   add_attempt(attempt_id, {task_index, placement.worker_id, placement.allocation_id, input_fingerprint});
   if (++tasks_[task_index].attempt_count > 1) ++retried_task_count_;
@@ -153,10 +155,19 @@ void TaskStage::launch_task(const ProcessPlacement& placement) {
     return (input.is_broadcast || !input.dataset->is_narrow()) &&
            input.dataset->get_manifest_size_bytes() > kLargeManifestSizeBytes;
   });
-  if (!has_large_manifest) {
+  if (placement.is_borrowed) {
+    // A new leader can evict the task only if the stored reservation includes its slot.
+    context_.writer.call_when_durable([this, attempt_id] {
+      if (attempts_.contains(attempt_id)) queue_launch(attempt_id);
+    });
+  } else if (has_large_manifest) {
+    queue_launch(attempt_id);
+  } else {
     send_launch(attempt_id);
-    return;
   }
+}
+
+void TaskStage::queue_launch(AttemptId attempt_id) {
   unsent_attempt_ids_.push_back(attempt_id);
   launch_delay_.start({}, [this] { send_paced_launches(); });
 }
@@ -213,11 +224,17 @@ void TaskStage::evict_task(AllocationId allocation_id) {
   ++counters.task_eviction_count;
   if (!is_service()) {
     counters.evicted_task_duration += context_.clock.get_active_time() - attempt.start_time;
-    const uint32_t eviction_count = ++tasks_[attempt.task_index].eviction_count;
+    const uint32_t eviction_count = tasks_[attempt.task_index].eviction_count + 1;
     counters.maximum_task_eviction_count = std::max(counters.maximum_task_eviction_count, eviction_count);
-    if (eviction_count >= kProtectingEvictionCount) protected_tasks_.insert(attempt.task_index);
+    set_eviction_count(attempt.task_index, eviction_count);
+    context_.scheduling_store.set_eviction_count(key_, attempt.task_index, eviction_count);
   }
   handle_partition_ready(attempt.task_index);
+}
+
+void TaskStage::set_eviction_count(uint32_t task_index, uint32_t eviction_count) {
+  tasks_[task_index].eviction_count = eviction_count;
+  if (eviction_count >= kProtectingEvictionCount) protected_tasks_.insert(task_index);
 }
 
 void TaskStage::add_attempt(AttemptId attempt_id, Attempt attempt) {
@@ -308,6 +325,7 @@ void TaskStage::accept_output(const Attempt& attempt, Fingerprint input_fingerpr
   }
   tasks_[task_index].input_fingerprint = input_fingerprint;
   tasks_[task_index].is_needed = false;
+  context_.scheduling_store.remove_eviction_count(key_, task_index);
   is_record_current_ = false;
   // It must outlive write_record, which replaces the record that names it.
   const std::unique_ptr<RetainedManifest> previous_data =
@@ -367,6 +385,7 @@ void TaskStage::write_record(bool is_uncommitted) {
 void TaskStage::stop_processes(const Status& /*cause*/) {
   while (!attempts_.empty()) kill_attempt(attempts_.begin()->first);
   clear_reported_results();
+  context_.scheduling_store.remove_eviction_counts(key_);
   retry_calls_.clear();
   divergence_timeout_.cancel();
   drain_check_.cancel();

@@ -44,6 +44,9 @@ class TaskStage final : public StageController {
   proto::Manifest make_output_manifest() override { return output_.make_manifest(kAllPartitions); }
 
  private:
+  /// This bit of an AttemptId is ProcessPlacement::is_borrowed, which workers thereby report to a new leader.
+  static constexpr uint64_t kBorrowedSlotMask = uint64_t{1} << 32;
+
   enum class TaskState : uint8_t {
     kIdle,
     kQueued,
@@ -81,11 +84,13 @@ class TaskStage final : public StageController {
   void queue_task_if_ready(uint32_t task_index);
   void update_demand();
   uint32_t count_queued_protected_tasks() const;
+  void set_eviction_count(uint32_t task_index, uint32_t eviction_count);
   /// Removes the first queued task that suits the slot, preferably one that has not failed on its worker.
   uint32_t dequeue_task(const ProcessPlacement& placement);
 
   /// Returns the size of the command.
   size_t send_launch(AttemptId attempt_id);
+  void queue_launch(AttemptId attempt_id);
   /// Sends as many of `unsent_attempt_ids_` as the current tick permits, and repeats itself for the others.
   void send_paced_launches();
   void add_attempt(AttemptId attempt_id, Attempt attempt);

@@ -213,8 +213,10 @@ bool TaskStage::adopt_running_task(WorkerId worker_id, const proto::TaskAttempt&
   if (task.state == TaskState::kRunning) kill_attempt(task.attempt_id);
   if (task.state != TaskState::kIdle) return false;
   task.attempt_count = attempt.attempt_number();
-  const AllocationId allocation_id = is_service() ? context_.scheduler.adopt_service(key_, worker_id)
-                                                  : context_.scheduler.adopt_task(key_, worker_id);
+  const bool is_borrowed = (attempt.attempt_id() & kBorrowedSlotMask) != 0;
+  const AllocationId allocation_id = is_service()
+                                         ? context_.scheduler.adopt_service(key_, worker_id)
+                                         : context_.scheduler.adopt_task(key_, worker_id, is_borrowed);
   add_attempt({attempt.attempt_id()}, {.task_index = attempt.task_index(),
                                        .worker_id = worker_id,
                                        .allocation_id = allocation_id,
@@ -245,6 +247,9 @@ void TaskStage::finish_recovery() {
   for (const proto::TaskFinished& finished : reported_results_) accept_reported_result(finished);
   clear_reported_results();
   count_reported_failures();
+  for (const auto& [task_index, eviction_count] : context_.scheduling_store.get_eviction_counts(key_)) {
+    if (task_index < tasks_.size()) set_eviction_count(task_index, eviction_count);
+  }
 }
 
 void TaskStage::count_reported_failures() {
