@@ -45,6 +45,22 @@ TEST(FailoverStateTest, GangContinuesAlthoughNoWorkerReportsTheProducersOfItsInp
   EXPECT_OK(cluster.send_commit(gang, cluster.prepare_commit(gang, 1, 1)));
 }
 
+TEST(FailoverStateTest, RunningGangContinuesIfTheRecoveryEndsBeforeItsWireUpReport) {
+  ScriptedCluster cluster;
+  ASSERT_OK(cluster.submit_job(make_job({{.kind = proto::STAGE_KIND_GANG, .process_count = 1}})));
+  const proto::LaunchGang gang = cluster.find_gang().value();
+  const uint32_t root_worker_id = gang.nodes(0).address().worker_id();
+  const uint32_t last_worker_id = root_worker_id % 4 + 1;
+  cluster.get_worker(last_worker_id).is_silent = true;
+  ASSERT_OK(cluster.fail_over());
+  proto::WorkerEvent event;
+  event.mutable_gang_launched()->set_attempt_id(gang.attempt_id());
+  event.mutable_gang_launched()->set_has_passed_start_fence(true);
+  cluster.send_event(root_worker_id, event);
+  cluster.connect_worker(last_worker_id);
+  EXPECT_TRUE(cluster.find_gang().has_value());
+}
+
 TEST(FailoverStateTest, ProgramFailureDuringAFailoverCounts) {
   ScriptedCluster cluster;
   proto::JobSpec spec = make_job({{.process_count = 1}});

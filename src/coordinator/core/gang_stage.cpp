@@ -392,6 +392,10 @@ Status GangStage::restore_record(const RecordSnapshot& snapshot) {
 }
 
 void GangStage::finish_recovery() {
+  // Node 0 repeats its GangWiredUp only after its inventory, which can end the recovery.
+  proto::GangWiredUp wired_up;
+  wired_up.set_attempt_id(started_attempt_id_.value);
+  handle_wired_up(wired_up);
   if (attempts_.has_active_attempt() &&
       attempts_.get_last_attempt().info().state() == proto::ATTEMPT_STATE_LAUNCHING) {
     fail_attempt(make_infrastructure_failure(

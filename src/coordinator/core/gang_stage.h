@@ -19,6 +19,8 @@ class GangStage final : public StageController {
   /// These require an attempt that the AttemptIndex assigns to this stage. It may be fenced or committed.
   void handle_launched(WorkerId worker_id, const proto::GangLaunched& launched) {
     attempts_.record_pids(worker_id, launched);
+    if (launched.has_passed_start_fence() && is_active_attempt({launched.attempt_id()}))
+      started_attempt_id_ = {launched.attempt_id()};
   }
   void handle_wired_up(const proto::GangWiredUp& wired_up);
   void handle_failed(const proto::GangFailed& failed);
@@ -90,6 +92,7 @@ class GangStage final : public StageController {
   double ready_time_ = 0;
   proto::Progress progress_;
   std::string stall_description_;
+  AttemptId started_attempt_id_;  ///< A registration has shown that it has passed its start fence.
   std::optional<DeferredCommit> deferred_commit_;
   ScheduledCall commit_timeout_{context_.clock};
 };
