@@ -9,6 +9,9 @@ The leader sent its database to the returning member, the two outvoted the intac
 Now the digest also decides between two members. If they hold the same digest, and only one matches it at a single revision, that one becomes the Raft leader and the other is replaced.
 Each guard compares with the next member, so only one of two equally corrupt members begins. An empty member chooses its source in the same way.
 
+The tester of that fix corrupted one member inside the digest and the next outside it. The first copied the second, and they outvoted the intact one.
+The two must now agree on every key outside the digest (`test_member_that_is_corrupt_outside_the_digest_is_not_copied`). Otherwise nothing is replaced.
+
 **Alternatives.** A comparison before each start misses a paused member, which gets a snapshot without a start. The guard cannot refuse a snapshot.
 A matching digest alone proves too little, because a member that has rejected transactions matches an earlier one.
 

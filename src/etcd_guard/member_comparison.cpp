@@ -75,9 +75,12 @@ Status compare_keys(MemberConnection& first, MemberConnection& second, const std
   });
 }
 
-/// Reads one revision, so that false is a proof of corruption, unlike a failure of verify_records.
-Result<bool> matches_digest(MemberConnection& connection, const std::stop_token& stop_token) {
+/// Reads `revision`, or the latest for 0, so that a wrong digest is a proof of corruption, unlike a failure
+/// of verify_records.
+Result<MetadataSnapshot> read_revision(MemberConnection& connection, int64_t revision,
+                                       const std::stop_token& stop_token) {
   MetadataSnapshot snapshot;
+  snapshot.revision = revision;
   LOCKSTEP_RETURN_IF_ERROR(visit_pages([&](etcd::RangeRequest request) {
     request.revision = snapshot.revision;
     Result<etcd::RangePage> page = read_page(connection, request, stop_token);
@@ -86,7 +89,7 @@ Result<bool> matches_digest(MemberConnection& connection, const std::stop_token&
     std::ranges::copy(page->entries, std::back_inserter(snapshot.entries));
     return page;
   }));
-  return verify_snapshot(snapshot).ok();
+  return snapshot;
 }
 
 /// Makes `candidate` the Raft leader, whose database a new member copies, if the digest proves that it is
@@ -97,17 +100,22 @@ Status elect_intact_member(const EtcdConfiguration& configuration, const EtcdMem
                             connect_to_member(configuration, candidate, kPageTimeout));
   LOCKSTEP_ASSIGN_OR_RETURN(const auto suspect_connection,
                             connect_to_member(configuration, suspect, kPageTimeout));
-  LOCKSTEP_ASSIGN_OR_RETURN(const bool is_suspect_intact, matches_digest(*suspect_connection, stop_token));
-  if (is_suspect_intact)
+  LOCKSTEP_ASSIGN_OR_RETURN(MetadataSnapshot suspect_snapshot,
+                            read_revision(*suspect_connection, 0, stop_token));
+  if (verify_snapshot(suspect_snapshot).ok())
     return make_error(ErrorCode::kFailedPrecondition, "{} matches its digest", suspect.name);
-  LOCKSTEP_ASSIGN_OR_RETURN(const bool is_intact, matches_digest(*candidate_connection, stop_token));
-  if (!is_intact) return make_error(ErrorCode::kDataLoss, "{} does not match its digest", candidate.name);
-  // A member that has rejected transactions matches the digest of an earlier state.
-  const etcd::RangeRequest request{.prefix = kSequenceKey, .first_key = kSequenceKey, .key_limit = 1};
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      const etcd::RangePage page,
-      read_common_page(*suspect_connection, *candidate_connection, request, stop_token));
-  if (page.entries.empty()) return make_error(ErrorCode::kDataLoss, "the key {} is missing", kSequenceKey);
+  LOCKSTEP_ASSIGN_OR_RETURN(MetadataSnapshot snapshot,
+                            read_revision(*candidate_connection, suspect_snapshot.revision, stop_token));
+  if (!verify_snapshot(snapshot).ok())
+    return make_error(ErrorCode::kDataLoss, "{} does not match its digest", candidate.name);
+  // The digest proves nothing about the other keys. They include its own: a member that has rejected
+  // transactions matches the digest of an earlier state.
+  for (MetadataSnapshot* copy : {&snapshot, &suspect_snapshot})
+    std::erase_if(copy->entries, [](const MetadataEntry& entry) { return is_covered(entry.key); });
+  if (snapshot.entries != suspect_snapshot.entries)
+    return make_error(ErrorCode::kDataLoss, "{} differs in a key outside the digest", candidate.name);
+  if (std::ranges::count(snapshot.entries, std::string(kSequenceKey), &MetadataEntry::key) == 0)
+    return make_error(ErrorCode::kDataLoss, "the key {} is missing", kSequenceKey);
   return transfer_leadership(configuration, candidate);
 }
 

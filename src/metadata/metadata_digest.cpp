@@ -15,11 +15,6 @@ namespace {
 constexpr std::array<std::string_view, 4> kExemptKeys = {kSequenceKey, kRecoveryRequestKey,
                                                          "coordinator/rollback", "coordinator/witnesses"};
 
-bool is_covered(std::string_view key) {
-  return std::ranges::any_of(kCoveredPrefixes, [&](const char* prefix) { return key.starts_with(prefix); }) &&
-         std::ranges::count(kExemptKeys, key) == 0;
-}
-
 uint64_t compute_entry_hash(std::string_view key, std::string_view value) {
   return compute_crc64(to_bytes(value), compute_crc64(to_bytes(key), key.size()));
 }
@@ -27,6 +22,11 @@ uint64_t compute_entry_hash(std::string_view key, std::string_view value) {
 std::string format_digest(uint64_t sum) { return fmt::format(" digest={:016x}", sum); }
 
 }  // namespace
+
+bool is_covered(std::string_view key) {
+  return std::ranges::any_of(kCoveredPrefixes, [&](const char* prefix) { return key.starts_with(prefix); }) &&
+         std::ranges::count(kExemptKeys, key) == 0;
+}
 
 MetadataDigest::MetadataDigest(const MetadataSnapshot& snapshot) {
   for (const MetadataEntry& entry : snapshot.entries) apply_put(entry.key, entry.value);

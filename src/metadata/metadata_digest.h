@@ -10,6 +10,9 @@ namespace lockstep {
 
 inline constexpr std::array kCoveredPrefixes = {"coordinator/", "storage/"};
 
+/// Returns whether the digest includes `key`.
+bool is_covered(std::string_view key);
+
 /// The sum of one hash for each key, so that a transaction updates it in the time of its own size.
 class MetadataDigest {
  public:

@@ -161,3 +161,15 @@ def test_empty_member_joins_beside_a_corrupt_raft_leader(cluster: LocalCluster) 
         corrupt_entry(cluster, corrupt_number, key, VALUE_PATTERN)
     cluster.start_command("etcd", "run", "--config", cluster.directory / "nodes/etcd-3.toml", stderr=None)
     wait_for_repair(cluster, key, intact_number)
+
+
+def test_member_that_is_corrupt_outside_the_digest_is_not_copied(cluster: LocalCluster) -> None:
+    store_value(cluster)
+    cluster.kill_node("etcd-3")
+    shutil.rmtree(cluster.get_data_directory("etcd-3"))
+    with pause_guard(cluster, 1), pause_guard(cluster, 2):
+        corrupt_entry(cluster, 1, "coordinator/workers/0000000001", VALUE_PATTERN)
+        corrupt_entry(cluster, 2, KEY, VALUE_PATTERN)
+    guard = cluster.start_command("etcd", "run", "--config", cluster.directory / "nodes/etcd-3.toml")
+    line = next(line for line in guard.stderr if " differ" in line or "replacing etcd member" in line)
+    assert "the data of etcd-1 and etcd-2 differ" in line
