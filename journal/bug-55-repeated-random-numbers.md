@@ -38,3 +38,6 @@ The seed's reference count was rejected as evidence: a seed that is computed fro
 
 **Cost:** a drawn seed has 96 random bits within one process, instead of 128. **Limit:** a generator that precedes the import is still judged by its seed's size.
 **Test:** `test_ranks_keep_a_fixed_seed_of_128_bits`.
+
+The tester of that fix showed that NumPy also draws a seed for a jumped or copied generator. The state must now follow from the seed (`test_generator_with_a_replaced_state_is_seeded`).
+That cannot be checked for a Mersenne Twister after its first draw, so ranks then keep it, as in the releases.

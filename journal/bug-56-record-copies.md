@@ -27,3 +27,9 @@ of the fix also measured the join's cost: 11 s instead of 0.7 s for 2,000 matche
 
 The repair left every key uncopied, also where the record held the same object as a value, so `(particle, {particle: 1.0})` got a later position. The clients tester found it.
 A key is now copied if the record has another reference to it: `test_object_that_is_also_a_key_keeps_its_value`. An object that is only a key stays shared, as in the releases, so that it is still found.
+The tester of that fix found the same inside tuple keys (`test_tuple_key_refers_to_the_copies_of_its_elements`).
+
+## Still open
+
+If such a key compares by identity, the original object no longer finds it after `batch`, although it did in the releases. The key can be either the original or the record's own copy.
+We chose the copy, which a shuffle gives too. Expected failure: `test_original_of_a_copied_key_is_found`.

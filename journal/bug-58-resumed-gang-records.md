@@ -101,12 +101,14 @@ The clients tester found them. The first two are correct programs that the secon
 
 | Program | Result | Cause | Fix |
 |---|---|---|---|
-| `yield self.compute_round()` before the loop | A record that equalled the first one was dropped | Parameters counted as equal in all attempts, but `self` holds the rounds' state | Every name that the rounds use excludes a header, except the gang, a built-in and a scalar that the function does not assign |
+| `yield self.compute_round()` before the loop | A record that equalled the first one was dropped | Parameters counted as equal in all attempts, but `self` holds the rounds' state | After a restore or a collective, every name that the rounds use excludes a header, except constants and installed modules |
 | `if is_marker: save() else: yield` | The retry failed | A later line counted as the same iteration | The write must be reachable from the save without a backward jump |
 | Rank 0 restores only in retries | The others repeated their headers | Only C++ reported a kept header | Python reports it too, and the job fails with the remedy |
 | Rank 0 alone restores, and the retry has another rank count | The others repeated their new shares of a header | Those records had other digests | A write from a header's line then counts as a kept header |
 
-**Cost:** a header after the restore that uses a module or function of the loop is no longer recognized, and repeats.
+The first version applied that to `np`, and to headers before any collective, which then repeated; the tester of the fix showed it.
+
+**Cost:** a header after the restore that uses a list, object or function of the loop is no longer recognized, and repeats.
 The header rule remains an inference. A first round before the loop that reaches its state only under names that the rounds never use can still be mistaken for a header if its record equals the first attempt's.
 
 ## What stays open

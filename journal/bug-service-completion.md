@@ -30,3 +30,6 @@ frames, so a stage with a `max_user_failures` of 1,000,000 or more, as gateways 
 
 The clients tester found a fourth way: a drain stopped an instance, because a third one ran, and nothing replaced it. In a finishing stage, a drain now waits for the instance to finish
 (`DrainAfterAnotherHasSucceededLetsTheInstanceFinish`).
+
+**Still open.** Without a spare worker, a drain just before the first success also drops an instance; the tester of the fix showed it. We did not attempt a fix: refusing to stop that instance would keep
+one of a pipeline's two gateway machines from being drained. Expected failure: `DrainWithoutASpareWorkerDoesNotDropAnInstance`.

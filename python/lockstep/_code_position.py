@@ -1,11 +1,11 @@
 """Call stacks of a gang function, and the loops and conditions around their lines."""
-import builtins
 import dis
 import functools
 import inspect
+import sys
 from collections import defaultdict
 from collections.abc import Iterable
-from types import CodeType, FrameType, GeneratorType
+from types import CodeType, FrameType, GeneratorType, ModuleType
 from typing import Any, NamedTuple
 
 _SCALAR_TYPES = (type(None), bool, int, float, str, bytes)
@@ -137,19 +137,23 @@ def list_following_lines(position: Position) -> set[int]:
     return lines
 
 
-def list_stateless_names(frame: FrameType) -> set[str]:
-    """Return the names whose values cannot hold the state of the rounds, unless they are assigned."""
-    if may_hold_locals(frame.f_code):
-        return set()
-    variables = {**dict.fromkeys(vars(builtins)), **frame.f_globals, **read_variables(frame)}
-    return {
-        name
-        for name, value in variables.items()
-        if type(value) in _SCALAR_TYPES or type(value).__module__ == f"{__package__}.gang"
-    }
+def _is_stateless(value: object) -> bool:
+    if isinstance(value, ModuleType):
+        return value.__name__ in sys.stdlib_module_names or "-packages/" in str(vars(value).get("__file__"))
+    if type(value) is tuple:
+        return all(map(_is_stateless, value))
+    return type(value) in _SCALAR_TYPES or type(value).__module__ == f"{__package__}.gang"
 
 
-def shares_variables_with_rounds(position: Position, save: Position, stateless_names: set[str]) -> bool:
+def list_stateful_names(frame: FrameType) -> set[str]:
+    """Return the names that can lead to the state of the rounds."""
+    variables = {**frame.f_globals, **({} if may_hold_locals(frame.f_code) else read_variables(frame))}
+    instructions = (instruction for _, instruction in _list_instructions(frame.f_code))
+    stores = (_list_names(instruction) for instruction in instructions if "STORE" in instruction.opname)
+    return {name for name, value in variables.items() if not _is_stateless(value)}.union(*stores)
+
+
+def shares_variables_with_rounds(position: Position, save: Position, stateful_names: set[str]) -> bool:
     """Whether the line reads a variable that `save` or its loops use, or one that is computed from those."""
     read_names: defaultdict[int, set[str]] = defaultdict(set)
     assigned_names: defaultdict[int, set[str]] = defaultdict(set)
@@ -158,9 +162,10 @@ def shares_variables_with_rounds(position: Position, save: Position, stateless_n
             names = assigned_names if "STORE" in instruction.opname else read_names
             names[line].update(_list_names(instruction))
     loops = list_enclosing_loops(save)
-    lines = [save.line, *(line for loop in loops for line in range(loop.first_line, loop.last_line + 1))]
-    shared_names = {name for line in lines for name in read_names[line] | assigned_names[line]}
-    shared_names -= stateless_names.difference(*assigned_names.values())
+    loop_lines = [line for loop in loops for line in range(loop.first_line, loop.last_line + 1)]
+    loop_names = {name for line in loop_lines for name in read_names[line] | assigned_names[line]}
+    shared_names = loop_names & stateful_names.union(*assigned_names.values())
+    shared_names |= read_names[save.line] & stateful_names
     for line in sorted(assigned_names):
         if read_names[line] & shared_names:
             shared_names |= assigned_names[line]

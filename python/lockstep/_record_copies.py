@@ -82,6 +82,12 @@ def _copy_by_pickling(value: object) -> tuple[object, int]:
     return unpickler.load(), content.tell()
 
 
+def _list_mutable_ids(key: object) -> list[int]:
+    if isinstance(key, (tuple, frozenset)):
+        return [part_id for element in key for part_id in _list_mutable_ids(element)]
+    return [id(key)] if gc.is_tracked(key) else []
+
+
 def _find_keys(record: object) -> dict[int, Any]:
     """Return the objects that are only keys of dictionaries in nested built-in containers.
 
@@ -97,14 +103,15 @@ def _find_keys(record: object) -> dict[int, Any]:
             if type(value) is dict:
                 keys.update({id(key): key for key in value})
             pending += value.values() if type(value) is dict else value
-    mutable_key_ids = {key_id for key_id, key in keys.items() if gc.is_tracked(key)}
-    while other_parts and mutable_key_ids:
+    mutable_ids = {key_id: _list_mutable_ids(key) for key_id, key in keys.items()}
+    if not any(mutable_ids.values()):
+        return keys
+    while other_parts:
         part = other_parts.pop()
         if id(part) not in visited_ids and not isinstance(part, _SHARED_TYPES):
             visited_ids.add(id(part))
             other_parts += gc.get_referents(part)
-    copied_ids = mutable_key_ids & visited_ids
-    return {key_id: key for key_id, key in keys.items() if key_id not in copied_ids}
+    return {key_id: key for key_id, key in keys.items() if visited_ids.isdisjoint(mutable_ids[key_id])}
 
 
 def _copy_object(value: object) -> tuple[object, int]:

@@ -3,7 +3,7 @@ import hashlib
 from types import FrameType
 
 from ._code_position import (
-    Position, format_stack, list_condition_names, list_enclosing_loops, list_positions, list_stateless_names,
+    Position, format_stack, list_condition_names, list_enclosing_loops, list_positions, list_stateful_names,
     shares_variables_with_rounds,
 )
 from .errors import InvalidArgumentError
@@ -20,7 +20,8 @@ class HeaderFilter:
         # With another rank count, these calls may write the records that other ranks wrote before.
         self._redistributed_stacks = {stack for stack, _ in self.entries if has_other_rank_count}
         self._dropped_digests: set[str] = set()
-        self._candidates: list[tuple[list[Position], str]] = []
+        self.may_know_round = False  # Whether the rank has restored or communicated.
+        self._candidates: list[tuple[list[Position], str, bool]] = []
 
     @property
     def is_active(self) -> bool:
@@ -30,7 +31,7 @@ class HeaderFilter:
         """Return False if the restored output already has this record."""
         digest = hashlib.sha256(content).hexdigest()[:16]
         if not self._is_classified:
-            self._candidates.append((stack, digest))
+            self._candidates.append((stack, digest, self.may_know_round))
         elif (entry := [format_stack(stack), digest]) in self._unseen_entries:
             self._unseen_entries.remove(entry)
             if is_output_restored:
@@ -47,13 +48,19 @@ class HeaderFilter:
         """A restore replaces the records that precede it, so they cannot repeat."""
         self._candidates.clear()
         self._dropped_digests.clear()
+        self.may_know_round = True
 
     def handle_save(self, frames: list[FrameType], single_call_stack: list[Position]) -> None:
         """The functions of `single_call_stack` are called once in each attempt."""
-        is_header = [_runs_once_before(stack, frames, single_call_stack) for stack, _ in self._candidates]
-        other_digests = {digest for (_, digest), flag in zip(self._candidates, is_header) if not flag}
+        other_digests = {
+            digest
+            for stack, digest, may_know_round in self._candidates
+            if not _runs_once_before(stack, frames, single_call_stack, may_know_round)
+        }
         self.entries += [
-            [format_stack(stack), digest] for stack, digest in self._candidates if digest not in other_digests
+            [format_stack(stack), digest]
+            for stack, digest, _ in self._candidates
+            if digest not in other_digests
         ]
         self._candidates.clear()
         self._is_classified = True
@@ -70,7 +77,8 @@ class HeaderFilter:
 
 
 def _runs_once_before(
-    stack: list[Position], save_frames: list[FrameType], single_call_stack: list[Position]
+    stack: list[Position], save_frames: list[FrameType], single_call_stack: list[Position],
+    may_know_round: bool,
 ) -> bool:
     """Whether the write at `stack` precedes the rounds whatever the restored round is."""
     save_stack = list_positions(save_frames)
@@ -82,7 +90,8 @@ def _runs_once_before(
         if set(list_enclosing_loops(write)) & set(list_enclosing_loops(save)):
             return False
         if write != save:
-            if shares_variables_with_rounds(write, save, list_stateless_names(save_frames[depth])):
+            stateful_names = list_stateful_names(save_frames[depth]) if may_know_round else set()
+            if shares_variables_with_rounds(write, save, stateful_names):
                 return False  # It may be the restored round's record, and equal the first one by chance.
             return all(list_condition_names(position) <= {"rank"} for position in stack[depth:])
         if write != single_call:

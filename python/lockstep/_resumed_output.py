@@ -55,6 +55,9 @@ class ResumedOutput:
             return records if accept_record(records) else ()
         return filter(accept_record, records)
 
+    def handle_communication(self) -> None:
+        self._header.may_know_round = True
+
     def handle_restore(self) -> None:
         frames = list_user_frames(self._owner)
         if self._restore_stack is None:

@@ -20,13 +20,25 @@ def _draw_tagged_seed(bit_count: int) -> int:
     return secrets.randbits(bit_count - TAG_BIT_COUNT) << TAG_BIT_COUNT | _PROCESS_TAG
 
 
+def _identify_stream(source: Any) -> Any:
+    """Return the part of a bit generator's state that draws leave unchanged, or else all of it."""
+    state = source.state["state"]
+    return state.get("inc", state.get("key", state.get("state")))
+
+
 def is_unseeded(generator: Any) -> bool:
     """Whether NumPy took the seed of `generator` from the operating system."""
-    sequence = getattr(getattr(generator, "_bit_generator", generator), "_seed_seq", None)
+    source = getattr(generator, "_bit_generator", generator)
+    sequence = getattr(source, "_seed_seq", None)
     seed = getattr(sequence, "entropy", None)
     if not isinstance(seed, int) or seed.bit_length() <= 64:
         return False
-    return seed % 2**TAG_BIT_COUNT == _PROCESS_TAG or seed in _EARLIER_SEEDS
+    if seed % 2**TAG_BIT_COUNT != _PROCESS_TAG and seed not in _EARLIER_SEEDS:
+        return False
+    # NumPy also draws a seed for a copied or jumped generator, and then replaces its state.
+    return not type(source).__module__.startswith("numpy.") or np.array_equal(
+        _identify_stream(source), _identify_stream(type(source)(sequence))
+    )
 
 
 setattr(np.random.bit_generator, "randbits", _draw_tagged_seed)

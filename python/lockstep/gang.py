@@ -143,6 +143,7 @@ class Gang(Collectives[Array]):
 
     def get(self, key: str) -> Any:
         """Return a value that a fence has published, or raise NotFoundError."""
+        self._resumed_output.handle_communication()
         return deserialize_value(self._context.get(key))
 
     def save_checkpoint(
@@ -237,6 +238,7 @@ class Gang(Collectives[Array]):
         return self._get_handles()[1]
 
     def _run_collective(self, collective: _native.Collective, result: Array) -> Array:
+        self._resumed_output.handle_communication()
         self._communicator.run(collective)
         return result
 
@@ -245,4 +247,5 @@ class Gang(Collectives[Array]):
         return Request(request, values, self._pending_requests)
 
     def _start_collective(self, collective: _native.Collective, result: Array) -> Request:
+        self._resumed_output.handle_communication()
         return Request(self._communicator.start(collective), result, self._pending_requests)

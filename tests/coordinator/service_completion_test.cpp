@@ -1,4 +1,6 @@
 // A new leader knows which instances of a service have succeeded, although their workers have restarted.
+#include <gtest/gtest-spi.h>
+
 #include "coordinator/scripted_cluster.h"
 #include "proto/storage_control.pb.h"
 #include "support/status_matchers.h"
@@ -120,6 +122,14 @@ TEST_F(StatefulServiceTest, DrainAfterAnotherHasSucceededLetsTheInstanceFinish) 
   ASSERT_EQ(cluster_.list_tasks(0).size(), 1);
   cluster_.finish_task(instances[1]);
   EXPECT_EQ(get_job_state(), proto::JOB_STATE_SUCCEEDED);
+}
+
+// An expected failure: journal/bug-service-completion.md.
+TEST_F(StatefulServiceTest, DrainWithoutASpareWorkerDoesNotDropAnInstance) {
+  const std::vector<RunningTask> instances = start_instances(4);
+  set_draining(instances.at(0).worker_id, true);
+  for (size_t index = 1; index < instances.size(); ++index) cluster_.finish_task(instances[index]);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster_.list_tasks(0).size(), 1), "list_tasks");
 }
 
 TEST_F(StatefulServiceTest, CancelledDrainLeavesOneInstance) {

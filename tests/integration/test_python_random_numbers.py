@@ -1,10 +1,13 @@
 """Each task and rank has its own random sequence, and a task's retry repeats it."""
 
+import copy
 import subprocess
 import sys
 
+import numpy as np
 import pytest
 
+from lockstep._seed_origin import is_unseeded
 from support.python_script import run_script, write_script
 
 DRAW_NUMBERS = """
@@ -58,6 +61,14 @@ def test_ranks_keep_a_fixed_seed_of_128_bits(run_source):
         check_equal(sorted(indices), list(range(30)))
     """,
     )
+
+
+def test_generator_with_a_replaced_state_is_seeded():
+    used = np.random.default_rng()
+    used.random()
+    assert is_unseeded(used) and is_unseeded(np.random.Philox()) and is_unseeded(np.random.SFC64())
+    originals = [np.random.default_rng(1), np.random.RandomState(1), np.random.Philox(1), np.random.SFC64(1)]
+    assert not any(map(is_unseeded, [np.random.PCG64(1).jumped(), *copy.deepcopy(originals)]))
 
 
 def test_generator_that_precedes_the_import_is_unseeded():

@@ -92,3 +92,20 @@ def test_object_that_is_also_a_key_keeps_its_value(other_part):
     particle = Particle()
     records = list(copy_records((particle, {particle: 7}, other_part) for particle.position in range(3)))
     assert [(copy.position, weights[copy]) for copy, weights, _ in records] == [(0, 7), (1, 7), (2, 7)]
+
+
+class Node:
+    """Compares by identity."""
+
+
+def test_tuple_key_refers_to_the_copies_of_its_elements():
+    nodes = [Node(), Node()]
+    [(copies, weights)] = copy_records([(nodes, {tuple(nodes): 7})])
+    assert weights == {tuple(copies): 7}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a key is either the copy or the original")
+def test_original_of_a_copied_key_is_found():
+    node = Node()
+    [(_, weights)] = copy_records([([node], {node: 7})])
+    assert node in weights

@@ -234,6 +234,21 @@ def yield_first_value_before_loop(gang, _):
         yield values[round_number - 1]
 
 
+def yield_header_from_list_of_the_loop(gang, _):
+    yield ROUNDS[-1] + 1
+    for round_number in range(broadcast_round(gang) + 1, 7):
+        yield ROUNDS[round_number - 1]
+        save_round(gang, round_number)
+
+
+def yield_header_from_constants_of_the_loop(gang, _, columns=("round",)):
+    restored_round = gang.restore_checkpoint().round_number
+    yield os.sep.join(columns)
+    for round_number in ROUNDS[restored_round:]:
+        yield round_number * len(columns) * len(os.sep)
+        save_round(gang, round_number)
+
+
 class HitCounter:
     def compute_round(self):
         self.round_number += 1
@@ -326,6 +341,8 @@ def mark_ambiguous(*values):
         (yield_separator_before_restore, ["-", 1, 2, "-", 4, 5, 6]),
         (yield_first_value_before_loop, [0, 3, 0, 4, 2, 1, 5]),
         (HitCounter().yield_first_count_before_loop, [0, 3, 0, 4, 2, 1, 5]),
+        (yield_header_from_list_of_the_loop, [7, *ROUNDS]),
+        (yield_header_from_constants_of_the_loop, ["round", *ROUNDS]),
         (save_at_row_markers, list("abcdef")),
         (skip_restored_steps_in_nested_loop, list(range(8))),
         (write_parameters_from_locals, [(2, False)] * 6),
