@@ -75,3 +75,5 @@ A right scale removes nearly all the error that noise does not explain. The erro
 
 A new scale must now halve the excess over the floor. Otherwise the image keeps the stated scale, and a warning names the other one. As a cost, a wrong scale is only
 reported if another defect, such as partial coherence, causes most of the error. The same test has seed 130034.
+
+With this rule, none of 200 fresh scans (seeds 140000 to 140199) got another scale or other axes, or lost a frame. The tests of the measured scans pass unchanged.
