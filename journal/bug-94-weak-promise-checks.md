@@ -25,7 +25,12 @@ Its verdict is now saved at the stop and asserted at the fence. The checker also
 The straggler trial ran once in each phase, at a load of about 20 on 8 cores. It passed for a limit during the rounds. With a limit 5 s before the launch it failed its new assertion:
 the worker was replaced 1.5 s after the launch instead of before it. The trial of partial reachability has not run with its assertion. CI runs neither.
 
-Not attempted: the image trials ignore their phase.
+Four later runs with a limit before the launch, at loads of 3 to 41, all degraded the worker and replaced no attempt. Three passed, and my own timeout of 80 s ended the other.
+The failure was not reproduced, and the detector is unchanged. Its probable cause is the host's load: the median must be 8 times the link's rate, here 52 MB/s, and the load lowered
+the median from 295 MB/s to as little as 57 MB/s. At a load of over 100, the same threshold degraded six healthy workers, so lowering it is no fix.
+
+The image trials now wait for their plan's phase, by polling the gang's acknowledged round, and record each fault's phase from the gang's times. CI's test rejects a fault that came too late.
+The solver has no triggers, so a trial cannot select one collective of a round. After a fault of a gateway it still accepts any number of reported missing frames; the gateway trial limits that number.
 
 ## Cost
 

@@ -19,9 +19,22 @@ When a default, a threshold or a design changed, the test was pinned to the earl
 | A frame was resent until the standby had it | It is sent once, after a barrier in the sender's libzmq | No defect |
 | The gateway trial compared no image after a loss | It compares with a run without a fault that gets the same frames | Equal bits. Its limit of 1.5 s stays, because the goals of 0.2 s and 1 s are speed and belong to the benchmark. One run lost 0.17 s and 0.9 s |
 | An image trial healed any cut at a gateway's worker after 10 s | Only a fault that isolates that worker ends | Three trials with a lasting cut of one link gave the right image |
-| The saturation scenario had a fifth of its elements, and ignored retried tasks | Both are restored | Unknown. The only run was stopped after 40 s on a busy host, without an abort so far |
+| The saturation scenario had a fifth of its elements, and ignored retried tasks | Both are restored | No abort, retried task or election, but it has not passed. See below |
 | The published campaigns preceded the present failure detection | One short campaign was added | No violation in 41 faults. The long ones were not repeated |
 | Clock errors were capped at 5 s | `ClockErrorOfALongPeriodGivesNoSeriesOtherPositions` | **Wrong positions without a warning** in 29 of 10,000 seeds, for sources without `series_id`. It is [fixed](bug-clock-error-pairs-other-positions.md) |
+
+## The saturation scenario
+
+It ran three times with `--seconds 35`, on 3 of 8 cores of a host with a load of 30 to 46. No run had an abort, a retried task or an election.
+
+| Busy loops | Durations of the two jobs | Result |
+|---|---|---|
+| Unchanged | Both over 90 s | Failed the job timeout of 90 s |
+| Unchanged | 85 s and over 90 s | Failed the same |
+| Reniced to 15, as a control | 49 s and 56 s | Passed |
+
+The jobs were slow, not stuck: in the first run they had reached round 9 of 9 and 8 of 11. Ranks run at nice 15, so that the daemons keep answering, and get about 3% of a core that they share
+with a busy loop. Neither that priority nor the scenario was changed. The unchanged scenario has not run on an otherwise idle host.
 
 ## Cost
 

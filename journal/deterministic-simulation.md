@@ -84,4 +84,12 @@ Batches of 500 seeds alternated between the default faults and `--storage-faults
 | Before 33fc039, with drafts of its model | 7000000 to 7007499 | 3, all errors of the model |
 | 33fc039 | 7007500 to 7042999 | 7: two [false losses of a worker](bug-congested-worker-sends-no-probes.md); one missed acknowledgement, and one that looks like it; three [healthy workers blamed](bug-healthy-worker-among-faulty-peers.md) |
 | 6b2d76e | 7043000 to 7048999 | None |
-| ec525c1 | 7049000 to 7054999 | 2 healthy workers quarantined for two failed links: 7051544 and 7054735, with `--storage-faults`. They were not traced |
+| ec525c1 | 7049000 to 7054999 | 2 healthy workers quarantined for two failed links: 7051544 and 7054735, with `--storage-faults`. Both are [fixed](bug-healthy-worker-among-faulty-peers.md) |
+| 3c2677f | 8,000 from 8000000 | 1: [new witnesses aborted a gang](bug-new-witnesses-abort-gangs.md) |
+| 3c2677f with the checker of ba8695a | The next 7,000 | None |
+| b9d6d95 | 8018500 to 8021999 | None |
+
+## Removals at commit b9d6d95
+
+The simulator detected all 13, each within 3,000 seeds. The latest were a worker's abort for a silent peer (seed 1423), a fenced attempt's commit (1003) and the wait for earlier output stages (319).
+The last two failed an assertion of the leader. The other ten needed at most 50 seeds.

@@ -5,20 +5,22 @@ import subprocess
 import time
 
 from faults.fault_injector import FaultInjector
+from faults.fault_plan import COLLECTIVE_PHASES
 from faults.gateway_trial import may_lose_frames
 from faults.network import CLIENT_MACHINE
-from support.cluster import (
-    DEFAULT_TIMEOUT_SECONDS,
-    LOCKSTEP,
-    get_gang_stage,
-    run_lockstep,
-    run_program,
-    wait_until,
-)
+from support.cluster import DEFAULT_TIMEOUT_SECONDS, LOCKSTEP, run_lockstep, run_program, wait_until
 
 SOURCES = ("file", "stored_scan", "zeromq")
 FRAME_COUNT = 300
 SCAN_SECONDS = 1.5
+ROUND_COUNT = 300
+# The solver has no triggers, so a fault follows the acknowledgement of a round in its phase's range.
+# Round 0 is the creation of the gang's first ranks. The other phases precede that.
+ROUND_RANGES = {
+    **dict.fromkeys(("launch", "wire_up", "input"), (0, 0)),
+    **dict.fromkeys((*COLLECTIVE_PHASES, "checkpoint", "restore"), (1, ROUND_COUNT // 2)),
+    **dict.fromkeys(("output_commit", "read"), (ROUND_COUNT - 20, ROUND_COUNT - 10)),
+}
 GATEWAY_ISOLATION_SECONDS = 10
 # With these faults, a gateway still reads its socket, but cannot store its spool in the cluster.
 ISOLATING_FAULTS = {"pause_worker", "partition_worker_from_heads", "partition_worker_from_workers"}
@@ -54,8 +56,6 @@ class ImageTrials:
             *("--write-positions", self._positions_file, "--write-probe", self._probe_file),
         )
         self._expected_image = self._reconstruct(self._scan_file, "--name", STORED_SCAN_NAME)
-        gang = get_gang_stage(self._cluster.get_job(self._cluster.list_jobs()[-1]["job_id"]))
-        self._solver_seconds = gang["end_time"] - gang["start_time"]
 
     def run_reconstruction(self, source):
         """For a cluster whose faults are injected from outside, and may therefore hit a gateway."""
@@ -65,13 +65,20 @@ class ImageTrials:
         self._record_result(name, command, output, errors, allows_loss=source == "zeromq")
 
     def run_trial(self, plan, source):
-        """The faults occur at a random time, and the phase of `plan` is ignored."""
+        """The result lists each fault under the phase in which it actually occurred."""
         name, generator = self._runner.generate_name(source), self._runner.generator
         injector = FaultInjector(self._cluster, plan, generator)
+        previous_job_id = max(job["job_id"] for job in self._cluster.list_jobs())
         command = self._start_reconstruction(*self._open_source(source, name))
-        time.sleep(generator.uniform(0, SCAN_SECONDS if source == "zeromq" else self._solver_seconds / 2))
-        stages = list(self._list_running_stages()) or [(None, "client", [])]
-        job_id, stage_kind, processes = generator.choice(stages)
+        if plan.phase in ROUND_RANGES:
+            round_number = generator.uniform(*ROUND_RANGES[plan.phase])
+            wait_until(lambda: command.poll() is not None or self._has_round(previous_job_id, round_number))
+        elif source == "zeromq":
+            time.sleep(generator.uniform(0, SCAN_SECONDS))
+        elif plan.phase != "submit":
+            wait_until(lambda: command.poll() is not None or any(self._list_running_stages()))
+        stages = list(self._list_running_stages()) or [(None, [])]
+        job_id, processes = generator.choice(stages)
         process = generator.choice(processes or [{"pid": None, "worker_id": None}])
         targets = injector.select_targets(
             job_id, process, {f"worker-{entry['worker_id']}" for entry in processes}
@@ -83,7 +90,7 @@ class ImageTrials:
         gateway_workers = {f"worker-{gateway['worker_id']}" for gateway in gateways}
 
         def record_fault(kind, _target, start_time):
-            phase = f"image_{stage_kind}" if command.poll() is None else "ended"
+            phase = "image_input" if command.poll() is None else "ended"
             faults.append(dict(kind=kind.name, phase=phase, time=start_time, abort_seconds=None))
 
         with injector.inject_faults(targets, record_fault):
@@ -101,6 +108,10 @@ class ImageTrials:
             self._simulator.kill()
             self._simulator.communicate()
         self._cluster.wait_until_healthy()
+        for gang in self._list_gangs(previous_job_id):
+            for fault in faults:
+                if fault["phase"] != "ended" and fault["time"] >= gang["attempts"][0]["allocation_time"]:
+                    fault["phase"] = "image_gang" if fault["time"] < gang["end_time"] else "image_output"
         self._record_result(name, command, output, errors, allows_loss, plan=vars(plan), faults=faults)
 
     def _record_result(self, name, command, output, errors, allows_loss, **fields):
@@ -171,16 +182,30 @@ class ImageTrials:
         wait_until(lambda: self._simulator.poll() is not None or list_capturing_gateways())
         return list_capturing_gateways()
 
+    def _has_round(self, previous_job_id, round_number):
+        return any(
+            gang["acknowledged_round"] >= round_number
+            and any(rank["pid"] for rank in gang["attempts"][-1]["ranks"])
+            for gang in self._list_gangs(previous_job_id)
+        )
+
+    def _list_gangs(self, previous_job_id):
+        """Yield each gang stage with an attempt, of the reconstruction's jobs after `previous_job_id`."""
+        for job in self._cluster.list_jobs():
+            if job["job_id"] > previous_job_id and not job["name"].startswith("background"):
+                stages = self._cluster.get_job(job["job_id"])["stages"]
+                yield from (stage for stage in stages if stage["kind"] == "gang" and stage["attempts"])
+
     def _list_running_stages(self):
-        """Yield the job ID, kind and processes of each stage of the reconstruction that has processes."""
+        """Yield the job ID and the processes of each stage of the reconstruction that has processes."""
         for job in self._cluster.list_jobs():
             if job["state"] != "running" or job["name"].startswith("background"):
                 continue
             for stage in self._cluster.get_job(job["job_id"])["stages"]:
-                attempts = [entry for entry in stage.get("attempts", []) if entry["state"] == "running"]
+                attempts = [entry for entry in stage.get("attempts", []) if not entry["end_time"]]
                 processes = attempts[0]["ranks"] if attempts else stage.get("running_tasks", [])
                 if processes := [process for process in processes if process["pid"]]:
-                    yield job["job_id"], stage["kind"], processes
+                    yield job["job_id"], processes
 
     def _start_command(self, *arguments):
         pipes = dict(stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
@@ -189,7 +214,7 @@ class ImageTrials:
     def _start_reconstruction(self, *arguments):
         self._result_file.unlink(missing_ok=True)
         return self._start_command(
-            *("reconstruct", *arguments, "--json", "--crop", 64, "--rounds", 300),
+            *("reconstruct", *arguments, "--json", "--crop", 64, "--rounds", ROUND_COUNT),
             *("--ranks", self._runner.generator.randint(5, 14)),
             *("--probe", self._probe_file, "--output", self._result_file),
             *("--checkpoint-interval", self._runner.generator.randint(1, 10)),

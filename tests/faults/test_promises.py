@@ -91,6 +91,10 @@ def test_only_an_interrupted_push_gateway_loses_frames_and_reports_them(tmp_path
 def test_image_of_each_source_equals_the_fault_free_image(run_plans):
     results = run_plans("images", "dense:kill_all_nodes dense:wipe_worker_disk ingest:kill_worker")
     assert all(result["frame_counts"]["used"] > 0 for result in results.values())
+    for plan, result in results.items():
+        # The gang can be allocated while the injector selects the target of a fault in the scan.
+        expected_phases = {"image_gang"} if plan.startswith("dense") else {"image_input", "image_gang"}
+        assert {fault["phase"] for fault in result["faults"]} <= expected_phases, plan
 
 
 def test_mpi_and_pytorch_programs_abort_and_retry_as_a_gang(tmp_path, require_namespaces):
