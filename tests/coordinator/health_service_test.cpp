@@ -1,3 +1,4 @@
+#include "common/error_message.h"
 #include "coordinator/scripted_cluster.h"
 #include "proto/storage_control.pb.h"
 #include "support/status_matchers.h"
@@ -89,20 +90,21 @@ class HealthServiceTest : public testing::Test {
     cluster_.advance_time(5s);
   }
 
-  ScriptedCluster cluster_{4, 2};
-  proto::JobSpec spec_ = make_job({{.kind = proto::STAGE_KIND_GANG, .process_count = 6}});
-  uint64_t job_id_ = 0;
-};
-
-TEST_F(HealthServiceTest, FullDiskDegradesAWorkerOnlyIfOthersHaveSpace) {
-  const auto set_free_bytes = [this](uint32_t worker_id, uint64_t free_bytes) {
+  void set_free_bytes(uint32_t worker_id, uint64_t free_bytes) {
     storage::wire::WorkerStorageReport report;
     report.mutable_disk_usage()->set_used_bytes(1000);
     report.mutable_disk_usage()->set_free_bytes(free_bytes);
     proto::WorkerEvent event;
     event.mutable_storage()->set_body(report.SerializeAsString());
     cluster_.send_event(worker_id, event);
-  };
+  }
+
+  ScriptedCluster cluster_{4, 2};
+  proto::JobSpec spec_ = make_job({{.kind = proto::STAGE_KIND_GANG, .process_count = 6}});
+  uint64_t job_id_ = 0;
+};
+
+TEST_F(HealthServiceTest, FullDiskDegradesAWorkerOnlyIfOthersHaveSpace) {
   const auto fail_task_and_get_health = [this] {
     const RunningTask task = cluster_.list_tasks(0).at(0);
     cluster_.fail_task(task, {ErrorCode::kResourceExhausted, "the disk is full"}, /*is_user_failure=*/false);
@@ -116,6 +118,23 @@ TEST_F(HealthServiceTest, FullDiskDegradesAWorkerOnlyIfOthersHaveSpace) {
   for (const uint32_t worker_id : {1, 2, 3, 4}) set_free_bytes(worker_id, 1000);
   set_free_bytes(cluster_.list_tasks(0).at(0).worker_id, 0);
   EXPECT_EQ(fail_task_and_get_health(), "degraded");
+}
+
+TEST_F(HealthServiceTest, LaunchOnAFullDiskDegradesTheWorker) {
+  submit_job();
+  for (const uint64_t free_bytes : {1000, 0}) {
+    const proto::LaunchGang gang = cluster_.find_gang().value();
+    const uint32_t worker_id = list_gang_workers().front();
+    set_free_bytes(worker_id, free_bytes);
+    proto::WorkerEvent event;
+    event.mutable_gang_failed()->set_attempt_id(gang.attempt_id());
+    proto::Failure& failure = *event.mutable_gang_failed()->mutable_failure();
+    *failure.mutable_error() = to_proto({ErrorCode::kResourceExhausted, "launch the ranks"});
+    failure.set_reporting_worker_id(worker_id);
+    cluster_.send_event(worker_id, event);
+    cluster_.advance_time(10s);
+    EXPECT_EQ(get_worker_info(worker_id).health(), free_bytes == 0 ? "degraded" : "healthy");
+  }
 }
 
 TEST_F(HealthServiceTest, ReservationIsTestedAndLeavesUnreachableWorker) {

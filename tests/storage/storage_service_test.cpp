@@ -255,6 +255,13 @@ TEST_F(StorageServiceTest, FetchesAnEmptyProgramFile) {
   EXPECT_EQ(std::filesystem::file_size(cluster_.get_program_path(4)), 0);
 }
 
+TEST_F(StorageServiceTest, ProgramFetchReportsTheErrorOfItsDirectoryCreation) {
+  const std::filesystem::path directory = cluster_.get_program_path(4).parent_path();
+  std::filesystem::create_symlink("missing", directory);
+  EXPECT_THAT(cluster_.fetch_program_file(4, write_program("program", 1), 1),
+              HasError(ErrorCode::kAlreadyExists, "create " + directory.native()));
+}
+
 TEST_F(StorageServiceTest, RefusesTheDirectoryOfAnotherCluster) {
   cluster_.stop_worker(1);
   EventLoop loop;

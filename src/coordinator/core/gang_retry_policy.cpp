@@ -29,6 +29,9 @@ void GangRetryPolicy::count_failure(const proto::Failure& failure, proto::GangHi
   if (failure.has_suspect_worker_id()) {
     context_.health_service.attribute_failure(failure, reporter_id);
   } else if (context_.membership.is_known(reporter_id)) {
+    if (last_failure_code_ == ErrorCode::kResourceExhausted && !failure.is_user_failure() &&
+        !failure.has_process_index() && context_.catalog->get_worker_space(reporter_id).free_bytes == 0)
+      context_.health_service.record_full_disk(reporter_id);
     const bool is_repetition = !avoided_workers_.insert(reporter_id).second;
     if (is_repetition && !has_lacked_space_ && !failure.is_user_failure() && !failure.has_process_index())
       context_.health_service.record_worker_failure(reporter_id, failure.error().message());

@@ -112,7 +112,8 @@ void TaskStage::handle_read_failure(const Attempt& attempt, const proto::Failure
   context_.health_service.attribute_failure(failure, attempt.worker_id);
   if (code == ErrorCode::kResourceExhausted) {
     has_lacked_space_ = true;
-    if (output_.get_policy().replication_factor == 0)
+    if (output_.get_policy().replication_factor == 0 ||
+        context_.catalog->get_worker_space(attempt.worker_id).free_bytes == 0)
       context_.health_service.record_full_disk(attempt.worker_id);
   }
   if (!is_read_failure) return;

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "common/filesystem_error.h"
 #include "common/random.h"
 #include "storage/transfer/block_download.h"
 
@@ -40,8 +41,9 @@ class ProgramOperation final : public Operation {
   void store_window(uint64_t offset, Payload window, StatusCallback on_stored) {
     disk_thread_.submit_task(
         [path = temporary_path_, offset, window = std::move(window)](BlockStore&) -> Status {
-          std::error_code ignored_error;  // Opening the file reports it.
-          if (offset == 0) std::filesystem::create_directories(path.parent_path(), ignored_error);
+          std::error_code error;
+          if (offset == 0) std::filesystem::create_directories(path.parent_path(), error);
+          if (error) return make_filesystem_error("create " + path.parent_path().native(), error);
           LOCKSTEP_ASSIGN_OR_RETURN(
               const auto file, open_local_file(path, offset == 0 ? OpenMode::kCreate : OpenMode::kWrite));
           return file->write_range(offset, window.bytes);

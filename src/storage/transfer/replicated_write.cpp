@@ -21,8 +21,7 @@ constexpr Duration kRetryInterval = std::chrono::seconds(1);
 constexpr Duration kLookupInterval = std::chrono::milliseconds(300);
 /// Shorter than the replacement of a gang's silent worker, so that the next attempt does not write to it.
 constexpr Duration kTargetRefreshInterval = std::chrono::seconds(2);
-// A write fails after this time without progress.
-constexpr Duration kFullDiskTimeout = std::chrono::seconds(10);
+/// A write fails after this time without progress.
 constexpr Duration kWriteTimeout = std::chrono::seconds(60);
 /// A lookup that is this late shows that the worker has no coordinator.
 constexpr Duration kLookupDelayThreshold = std::chrono::seconds(1);

@@ -6,6 +6,9 @@
 
 namespace lockstep::storage {
 
+/// An attempt waits this long for disk space.
+inline constexpr Duration kFullDiskTimeout = std::chrono::seconds(10);
+
 /// Implements StorageService::write_block, also for clients. A target that lags is not abandoned: another
 /// one is added, and the first `write.replication_factor` failure domains to finish complete the write.
 /// `on_written` may destroy the operation.

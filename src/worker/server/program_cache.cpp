@@ -6,6 +6,7 @@
 #include "common/log.h"
 #include "net/lifetime.h"
 #include "storage/node/storage_service.h"
+#include "storage/transfer/replicated_write.h"
 #include "worker/server/deferred_calls.h"
 #include "worker/server/program_copy.h"
 
@@ -13,6 +14,8 @@ namespace lockstep {
 namespace {
 
 using ProgramFiles = google::protobuf::RepeatedPtrField<proto::ProgramFile>;
+
+constexpr Duration kFullDiskRetryInterval = std::chrono::seconds(1);
 
 /// Keeps the coordinator's order, which spreads the load. Omits a worker that stores only other files of the
 /// program, because it may be waiting for this worker's copy of `file`.
@@ -70,7 +73,8 @@ class ProgramCache::Lease final : public Operation {
       : cache_(cache),
         directory_(cache.allocate_directory()),
         on_ready_(std::move(on_ready)),
-        deferred_(cache.loop_) {
+        deferred_(cache.loop_),
+        retry_timer_(cache.loop_) {
     *definition_.mutable_program() = definition.program();
     *definition_.mutable_program_holders() = definition.program_holders();
     attach_entry(entry);
@@ -109,11 +113,20 @@ class ProgramCache::Lease final : public Operation {
     log_warning("discarding a cached program: reason={:?}", status.message());
     entry_->status = status;
     if (std::exchange(has_fetched_again_, true)) return report_outcome(status);
+    repeat_acquisition();
+  }
+
+  void repeat_acquisition() {
     std::erase(entry_->leases, this);
     attach_entry(cache_.find_or_fetch_program(definition_, nullptr));
+    cache_.evict_unused_programs();
   }
 
   void report_outcome(const Status& status) {
+    if (status.code() == ErrorCode::kResourceExhausted && full_disk_duration_ < storage::kFullDiskTimeout) {
+      full_disk_duration_ += kFullDiskRetryInterval;
+      return retry_timer_.start(kFullDiskRetryInterval, [this] { repeat_acquisition(); });
+    }
     std::exchange(on_ready_, nullptr)(status.ok() ? Result<std::filesystem::path>(directory_) : status);
   }
 
@@ -125,6 +138,8 @@ class ProgramCache::Lease final : public Operation {
   bool has_fetched_again_ = false;
   ReadyCallback on_ready_;
   DeferredCalls deferred_;
+  Timer retry_timer_;
+  Duration full_disk_duration_{};
   Lifetime lifetime_;
 };
 

@@ -7,6 +7,7 @@
 
 #include "common/checksum.h"
 #include "common/file_descriptor.h"
+#include "common/filesystem_error.h"
 
 namespace lockstep {
 namespace {
@@ -64,7 +65,7 @@ Status copy_program_files(const proto::Program& program, const fs::path& source,
   }
   return {};
 } catch (const fs::filesystem_error& error) {
-  return {ErrorCode::kUnavailable, error.what()};
+  return make_filesystem_error("copy the program to " + destination.native(), error.code());
 }
 
 ModificationTimes list_modification_times(const fs::path& directory) {

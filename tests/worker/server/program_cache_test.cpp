@@ -100,6 +100,17 @@ TEST_F(ProgramCacheTest, FetchesAgainAfterAFailure) {
   EXPECT_EQ(storage_.fetches.size(), 2);
 }
 
+TEST_F(ProgramCacheTest, WaitsForSpaceOnAFullDisk) {
+  const PendingOperation lease = acquire_program("solver");
+  complete_last_fetch({ErrorCode::kResourceExhausted, "No space left on device"});
+  ASSERT_TRUE(loop_.run_until([&] { return storage_.fetches.size() + outcomes_.size() > 1; },
+                              std::chrono::minutes(1)));
+  ASSERT_EQ(storage_.fetches.size(), 2);
+  EXPECT_FALSE(exists(storage_.fetches[0].path.parent_path()));
+  complete_last_fetch();
+  EXPECT_EQ(*read_file(*wait_for_outcome(0) / "solver", 100), kContent);
+}
+
 TEST_F(ProgramCacheTest, RejectsAFileNameOutsideItsDirectory) {
   const PendingOperation lease = acquire_program("../solver");
   EXPECT_THAT(wait_for_outcome(0), HasError(ErrorCode::kInvalidArgument, "../solver"));

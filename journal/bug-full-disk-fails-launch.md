@@ -1,0 +1,12 @@
+# A full disk failed a gang with "No such file or directory"
+
+**Found by** the tester of the promises. Another program had filled the file system of a worker that a gang needed. The job used its 20 attempts in 27 s and failed with an error about a missing temporary file.
+
+**Cause.** The download of the program ignored the error of creating its directory, and reported that of the following `open`. The copy for each attempt reported a full disk as `unavailable`. Neither waited for space, as a block write does.
+
+**Fix.** Both report the real error. After `resource_exhausted`, the worker tries again each second for 10 s. The wrong error had at least quarantined the worker, so the leader now
+degrades a worker that reports this one and has no free space. Later jobs then prefer other workers.
+
+**Cost.** The first attempt on a full worker takes 10 s before it is retried elsewhere.
+
+**Tests.** `StorageServiceTest.ProgramFetchReportsTheErrorOfItsDirectoryCreation`, `ProgramCacheTest.WaitsForSpaceOnAFullDisk` and `HealthServiceTest.LaunchOnAFullDiskDegradesTheWorker`.
