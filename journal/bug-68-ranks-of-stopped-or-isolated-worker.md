@@ -62,4 +62,4 @@ We keep the first two rows, because breaking the third loses no data: the fenced
 `IsolationTest` in the simulator, and `test_all_ranks_exit_after_their_worker_is_stopped_or_cut_off`.
 
 The fix breaks the promise that gangs wait for a coordinator: in an outage, a gang whose workers reach at most half of the others restarts. We first added that exception
-to the guarantees. The promise stands, so it is an open bug, which has no expected-failure test yet.
+to the guarantees. The promise stands, so it is an open bug. `IsolationTest.GangOfAWorkerWithoutPeersWaitsForACoordinator` is its expected failure.

@@ -55,3 +55,4 @@ Take a gang that writes a record in round 1 and one that writes none, with equal
 
 We chose the last, because a job that runs at an upgrade must give its whole result, and may fail only if its records cannot be recovered. So for checkpoints of version 1,
 and only for them, the promise that acknowledged rounds are never redone does **not** hold, and only a Python gang without earlier records restores one.
+`test_retry_resumes_at_the_acknowledged_round` is the expected failure.

@@ -89,6 +89,24 @@ TEST_F(IsolationTest, FailoverDoesNotDelayTheStopOfAWorkerThatWasCutOffEarlier) 
   EXPECT_FALSE(has_gang());
 }
 
+// Known issue: the lease does not count a pause of the worker's process, although its ranks run meanwhile.
+TEST_F(IsolationTest, PauseDoesNotDelayTheStopOfAnIsolatedWorker) {
+  world_.network.isolate_machine(get_worker_machine(worker_id_), kFaultDuration);
+  scan_.kernel.pause_process(scan_.cluster.workers.at(worker_id_)->get_lifetime(), 5s);
+  scan_.kernel.run_for(kAbortLimit);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_gang()), "has_gang");
+  scan_.kernel.run_for(5s);
+  EXPECT_FALSE(has_gang());
+}
+
+// Known issue: this worker cannot rule out that a leader retries its gang.
+TEST_F(IsolationTest, GangOfAWorkerWithoutPeersWaitsForACoordinator) {
+  scan_.cluster.crash_coordinator(0, 20s);
+  cut_from_other_workers(get_worker_machine(worker_id_), 15s);
+  scan_.kernel.run_for(15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_gang()), "has_gang");
+}
+
 TEST_F(IsolationTest, GangSurvivesAnOutageOfTheCoordinatorAndOfTwoWorkers) {
   scan_.cluster.crash_coordinator(0, 60s);
   for (const uint32_t offset : {0, 1})
