@@ -58,7 +58,7 @@ TEST(FailoverStateTest, RunningGangContinuesIfTheRecoveryEndsBeforeItsWireUpRepo
   event.mutable_gang_launched()->set_has_passed_start_fence(true);
   cluster.send_event(root_worker_id, event);
   cluster.connect_worker(last_worker_id);
-  EXPECT_TRUE(cluster.find_gang().has_value());
+  EXPECT_EQ(cluster.find_gang().value().attempt_id(), gang.attempt_id());
 }
 
 TEST(FailoverStateTest, ProgramFailureDuringAFailoverCounts) {
