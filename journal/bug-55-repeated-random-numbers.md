@@ -40,4 +40,6 @@ The seed's reference count was rejected as evidence: a seed that is computed fro
 **Test:** `test_ranks_keep_a_fixed_seed_of_128_bits`.
 
 The tester of that fix showed that NumPy also draws a seed for a jumped or copied generator. The state must now follow from the seed (`test_generator_with_a_replaced_state_is_seeded`).
-That cannot be checked for a Mersenne Twister after its first draw, so ranks then keep it, as in the releases.
+The next tester showed that this gave all ranks the same numbers from an unseeded `RandomState` after one draw in the script. Its first 1,000 keys are now searched.
+
+**Still open.** With NumPy 1, copies of a seeded and of an unseeded generator have the same form, so ranks keep both, as in the releases: `test_copy_of_an_unseeded_generator_is_unseeded`.

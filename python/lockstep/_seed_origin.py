@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 
 TAG_BIT_COUNT = 32
+MAXIMUM_KEY_COUNT = 1000  # A Mersenne Twister replaces its key after 624 draws.
 # The low bits of every seed that NumPy draws in this process. In another process, that seed counts as fixed.
 _PROCESS_TAG = secrets.randbits(TAG_BIT_COUNT)
 # These sequences precede this module's import, so only the size of their seeds indicates the origin.
@@ -26,6 +27,15 @@ def _identify_stream(source: Any) -> Any:
     return state.get("inc", state.get("key", state.get("state")))
 
 
+def _follows_from_seed(source: Any, sequence: Any) -> bool:
+    stream, reference = _identify_stream(source), type(source)(sequence)
+    for _ in range(MAXIMUM_KEY_COUNT if isinstance(source, np.random.MT19937) else 1):
+        if np.array_equal(stream, _identify_stream(reference)):
+            return True
+        reference.random_raw(np.size(stream))
+    return False
+
+
 def is_unseeded(generator: Any) -> bool:
     """Whether NumPy took the seed of `generator` from the operating system."""
     source = getattr(generator, "_bit_generator", generator)
@@ -36,9 +46,7 @@ def is_unseeded(generator: Any) -> bool:
     if seed % 2**TAG_BIT_COUNT != _PROCESS_TAG and seed not in _EARLIER_SEEDS:
         return False
     # NumPy also draws a seed for a copied or jumped generator, and then replaces its state.
-    return not type(source).__module__.startswith("numpy.") or np.array_equal(
-        _identify_stream(source), _identify_stream(type(source)(sequence))
-    )
+    return not type(source).__module__.startswith("numpy.") or _follows_from_seed(source, sequence)
 
 
 setattr(np.random.bit_generator, "randbits", _draw_tagged_seed)

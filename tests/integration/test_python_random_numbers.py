@@ -71,6 +71,17 @@ def test_generator_with_a_replaced_state_is_seeded():
     assert not any(map(is_unseeded, [np.random.PCG64(1).jumped(), *copy.deepcopy(originals)]))
 
 
+def test_used_mersenne_twister_stays_unseeded():
+    generator = np.random.RandomState()
+    generator.random(1000)
+    assert is_unseeded(generator)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy omits the origin of its state")
+def test_copy_of_an_unseeded_generator_is_unseeded():
+    assert is_unseeded(copy.deepcopy(np.random.default_rng()))
+
+
 def test_generator_that_precedes_the_import_is_unseeded():
     source = """if True:
         import numpy
