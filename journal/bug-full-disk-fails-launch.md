@@ -4,9 +4,12 @@
 
 **Cause.** The download of the program ignored the error of creating its directory, and reported that of the following `open`. The copy for each attempt reported a full disk as `unavailable`. Neither waited for space, as a block write does.
 
-**Fix.** Both report the real error. After `resource_exhausted`, the worker tries again each second for 10 s. The wrong error had at least quarantined the worker, so the leader now
-degrades a worker that reports this one and has no free space. Later jobs then prefer other workers.
+**Fix.** Both report the real error. After `resource_exhausted`, the worker tries again each second for 10 s. The wrong error had at least quarantined the worker, so a repeated launch
+failure on a full disk still counts against it. The first version relied on the worker's reported free space instead, which was 1.65 GB during the tester's fault.
 
-**Cost.** The first attempt on a full worker takes 10 s before it is retried elsewhere.
+**Cost.** The first attempt on a full worker takes 10 s before it is retried elsewhere, and the quarantine takes three such attempts.
 
-**Tests.** `StorageServiceTest.ProgramFetchReportsTheErrorOfItsDirectoryCreation`, `ProgramCacheTest.WaitsForSpaceOnAFullDisk` and `HealthServiceTest.LaunchOnAFullDiskDegradesTheWorker`.
+**Still open.** A plain or MPI program without files does not wait. Its PMIx server cannot create its directory, and the job fails after 20 attempts in 30 s if no other worker is free.
+`job show` names the full disk. No test shows this.
+
+**Tests.** `StorageServiceTest.ProgramFetchReportsTheErrorOfItsDirectoryCreation`, `ProgramCacheTest.WaitsForSpaceOnAFullDisk` and `HealthServiceTest.RepeatedLaunchOnAFullDiskQuarantinesTheWorker`.

@@ -120,21 +120,20 @@ TEST_F(HealthServiceTest, FullDiskDegradesAWorkerOnlyIfOthersHaveSpace) {
   EXPECT_EQ(fail_task_and_get_health(), "degraded");
 }
 
-TEST_F(HealthServiceTest, LaunchOnAFullDiskDegradesTheWorker) {
+TEST_F(HealthServiceTest, RepeatedLaunchOnAFullDiskQuarantinesTheWorker) {
+  spec_ = make_job({{.kind = proto::STAGE_KIND_GANG, .process_count = 8}});
   submit_job();
-  for (const uint64_t free_bytes : {1000, 0}) {
-    const proto::LaunchGang gang = cluster_.find_gang().value();
-    const uint32_t worker_id = list_gang_workers().front();
-    set_free_bytes(worker_id, free_bytes);
+  const uint32_t worker_id = list_gang_workers().front();
+  for (int repetition = 0; repetition < 3; ++repetition) {
     proto::WorkerEvent event;
-    event.mutable_gang_failed()->set_attempt_id(gang.attempt_id());
+    event.mutable_gang_failed()->set_attempt_id(cluster_.find_gang().value().attempt_id());
     proto::Failure& failure = *event.mutable_gang_failed()->mutable_failure();
-    *failure.mutable_error() = to_proto({ErrorCode::kResourceExhausted, "launch the ranks"});
+    *failure.mutable_error() = to_proto({ErrorCode::kResourceExhausted, "create: No space left on device"});
     failure.set_reporting_worker_id(worker_id);
     cluster_.send_event(worker_id, event);
     cluster_.advance_time(10s);
-    EXPECT_EQ(get_worker_info(worker_id).health(), free_bytes == 0 ? "degraded" : "healthy");
   }
+  EXPECT_EQ(get_worker_info(worker_id).health(), "quarantined");
 }
 
 TEST_F(HealthServiceTest, ReservationIsTestedAndLeavesUnreachableWorker) {

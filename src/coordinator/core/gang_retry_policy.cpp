@@ -1,5 +1,7 @@
 #include "coordinator/core/gang_retry_policy.h"
 
+#include <system_error>
+
 #include "common/error_message.h"
 #include "coordinator/core/failure_counts.h"
 
@@ -8,6 +10,13 @@ namespace {
 
 constexpr int kMaximumReplacementCount = 3;
 constexpr double kReplacementWindowSeconds = 600;
+
+/// Such a failure concerns the reporter's own disk, unlike that of a replicated write.
+bool is_launch_on_full_disk(const proto::Failure& failure, const proto::GangHistory& history) {
+  return !history.attempts().empty() &&
+         history.attempts().rbegin()->info().state() != proto::ATTEMPT_STATE_RUNNING &&
+         failure.error().message().ends_with(std::generic_category().message(ENOSPC));
+}
 
 }  // namespace
 
@@ -25,13 +34,11 @@ void GangRetryPolicy::count_failure(const proto::Failure& failure, proto::GangHi
   history.set_infrastructure_failure_count(counts.infrastructure_count);
 
   const WorkerId reporter_id{failure.reporting_worker_id()};
-  has_lacked_space_ |= !failure.is_user_failure() && last_failure_code_ == ErrorCode::kResourceExhausted;
+  has_lacked_space_ |= !failure.is_user_failure() && last_failure_code_ == ErrorCode::kResourceExhausted &&
+                       !is_launch_on_full_disk(failure, history);
   if (failure.has_suspect_worker_id()) {
     context_.health_service.attribute_failure(failure, reporter_id);
   } else if (context_.membership.is_known(reporter_id)) {
-    if (last_failure_code_ == ErrorCode::kResourceExhausted && !failure.is_user_failure() &&
-        !failure.has_process_index() && context_.catalog->get_worker_space(reporter_id).free_bytes == 0)
-      context_.health_service.record_full_disk(reporter_id);
     const bool is_repetition = !avoided_workers_.insert(reporter_id).second;
     if (is_repetition && !has_lacked_space_ && !failure.is_user_failure() && !failure.has_process_index())
       context_.health_service.record_worker_failure(reporter_id, failure.error().message());
