@@ -128,6 +128,27 @@ def test_reconstruct_fails_if_a_replacement_gateway_gets_a_series_without_its_st
     assert "a gateway failed before the detector's start message" in wait_for_failure(process)
 
 
+def test_reconstruct_waits_for_a_delayed_start_message_without_frames(
+    start_cluster, start_detector, small_scan, result_path, expected_image
+):
+    cluster, detector = start_cluster(slot_count=3), start_detector()
+    # idle_timeout exceeds the 30 s for which the command waits for an unreachable gateway.
+    arguments = small_scan.get_arguments(output=result_path, name="live", idle_timeout=31)
+    process = cluster.start_command("reconstruct", detector.address, "--json", *arguments)
+    detector.wait_for_connections(1)
+    primary, _ = wait_for_settled_gateways(cluster, "live")
+    with pause_process(primary["pid"]):
+        detector.send_start(1)
+        detector.wait_for_connections(1)
+        detector.wait_for_disconnections(1)
+        detector.drop_closed_connections()
+        detector.send_frames(1, range(100))
+        detector.send_end(1)
+        assert any("without a start message" in line for line in process.stderr)
+    wait_for_report(process)
+    assert read_image(result_path) == expected_image
+
+
 def test_error_explains_a_start_message_that_stays_in_the_spool_of_a_killed_gateway(
     start_cluster, start_detector, small_scan, result_path
 ):

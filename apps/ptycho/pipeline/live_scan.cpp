@@ -27,6 +27,17 @@ Status check_start_messages(const std::vector<ScanStatus>& scans) {
   return make_lost_start_error(*largest_scan);
 }
 
+/// The controller delays the route of a start message without frames for up to the idle timeout.
+bool has_unrouted_start(const PipelineState& state) {
+  const auto is_unrouted_start = [&](const Part& part) {
+    return part.has_start && !state.controller.routes.contains(part.id);
+  };
+  return std::ranges::any_of(state.gateways, [&](const auto& entry) {
+    return state.is_reachable(entry.first) &&
+           std::ranges::any_of(entry.second.frames.parts, is_unrouted_start);
+  });
+}
+
 class LiveScanMonitor {
  public:
   LiveScanMonitor(Client& client, const PipelineOptions& options, JobId job_id, ProgressLine& progress)
@@ -53,7 +64,8 @@ class LiveScanMonitor {
     scan.message_status = state.check_messages();
     // An unreachable gateway may still deliver the start message or the frames.
     const bool is_provisional = std::ranges::any_of(scans, &ScanStatus::is_provisional);
-    if (!is_provisional) provisional_time_ = Clock::now();
+    if (!is_provisional || (scan.status.name.empty() && has_unrouted_start(state)))
+      provisional_time_ = Clock::now();
     const bool awaits_gateway = is_provisional && Clock::now() <= provisional_time_ + kNextVersionTimeout;
     // A failed scan is reported only once its positions are stored, so that it can be reconstructed again.
     if (scan.status.error.empty() ? scan.status.is_submitted() : scan.status.is_finished && !awaits_gateway)
