@@ -102,6 +102,13 @@ def test_underexposed_frames_are_rejected(find_rejected_frames, fault):
     assert find_rejected_frames(frames) == {"outlier": indices}
 
 
+@pytest.mark.parametrize("exposures", [[0.2] + [0] * 30 + [0.2], [0] * 20 + [0.1] * LINE_LENGTH])
+def test_partly_exposed_frames_beside_a_beam_loss_are_rejected(find_rejected_frames, exposures):
+    frames, indices = simulate_frames(), list(range(75, 75 + len(exposures)))
+    frames[indices] = np.random.default_rng(0).poisson(frames[indices] * np.c_[exposures][:, None] + 0.01)
+    assert sorted(sum(find_rejected_frames(frames).values(), [])) == indices
+
+
 def test_frames_behind_an_opaque_sample_are_used_before_a_beam_loss(find_rejected_frames):
     frames = simulate_frames(np.where(OPEN_AREAS["most_columns"], 1, 3e-6))
     frames[4 * LINE_LENGTH :] = simulate_frames(0)[4 * LINE_LENGTH :]

@@ -1,6 +1,7 @@
 #include "ptycho/solver/sample_regions.h"
 
 #include <numeric>
+#include <set>
 
 #include "ptycho/solver/frame_neighbours.h"
 
@@ -55,14 +56,20 @@ class RegionAnalysis {
         median_concentration_(compute_regular_median(
             [](const auto& frame) { return frame.total > 0 ? frame.signal / frame.total : 0; })) {}
 
-  std::vector<uint64_t> find_explained_frames() const {
-    std::vector<uint64_t> frame_indices;
-    for (const auto& [root, region] : find_regions()) {
-      if (frames_[root].frame_class != FrameClass::kBright) {
+  std::vector<uint64_t> find_explained_frames() {
+    const std::map<uint32_t, Region> regions = find_regions();
+    for (const auto& [root, region] : regions) {
+      if (frames_[root].frame_class != FrameClass::kBlank) continue;
+      for (const RegionMember& member : find_opaque_area(region))
+        opaque_frame_indices_.insert(member.frame->frame_index);
+    }
+    std::vector<uint64_t> frame_indices(opaque_frame_indices_.begin(), opaque_frame_indices_.end());
+    for (const auto& [root, region] : regions) {
+      if (frames_[root].frame_class == FrameClass::kDim) {
         for (const RegionMember& member : find_opaque_area(region))
           frame_indices.push_back(member.frame->frame_index);
-        continue;
       }
+      if (frames_[root].frame_class != FrameClass::kBright) continue;
       const double maximum_total = kUpperGapRatio * find_explained_total(region);
       for (const RegionMember& member : region) {
         if (member.frame->total <= maximum_total) frame_indices.push_back(member.frame->frame_index);
@@ -197,7 +204,9 @@ class RegionAnalysis {
         const std::optional<uint32_t> next = index_.find_neighbours(*neighbour)[direction];
         if (is_significant && !next) continue;
         const std::optional<uint32_t> inner = member.neighbours[direction ^ 1];
-        const bool falls_behind = inner && is_attenuated(frames_[*inner].signal, member.frame->signal);
+        // A loss of the beam is darker than its partly exposed first and last frames too.
+        const bool falls_behind = inner && opaque_frame_indices_.contains(frames_[*inner].frame_index) &&
+                                  is_attenuated(frames_[*inner].signal, member.frame->signal);
         const bool is_gradual = !is_significant ||
                                 (member.frame->frame_class == FrameClass::kDim && falls_behind) ||
                                 (next && signal < kAttenuatedFraction * frames_[*next].signal);
@@ -211,6 +220,7 @@ class RegionAnalysis {
   NeighbourIndex index_;
   double median_distance_;
   double median_concentration_;
+  std::set<uint64_t> opaque_frame_indices_;  ///< Of the blank frames that the sample explains.
 };
 
 }  // namespace
