@@ -15,7 +15,11 @@ the series that had begun, and keeps the position source open until that scan is
 **Limits.** A series that follows the one in progress without a pause of 0.25 s is truncated, since a stop would otherwise never end.
 
 **`job cancel`** killed a gateway during a series without a word. A gateway now reports the metric `active_captures` while a series or its positions are incomplete, and the command
-refuses then, names `pipeline stop`, and needs `--force`. The metric lags by about 0.1 s, and by up to 1 s after a failover. `Client::cancel_job` and the job of `reconstruct` have no such check.
+refuses then, names `pipeline stop`, and needs `--force`. The metric lags by about 0.1 s.
+The tester of this fix found that a command issued during a failover reached the new leader before the metric did. It now waits until `capture_reports` counts every gateway.
+A first attempt counted only the running instances, which a recovering leader does not know yet.
+After 3 s it decides without the others, because the gateways of earlier releases and of `reconstruct` never report; their cancellation takes that much longer.
+`Client::cancel_job` and the job of `reconstruct` have no such check.
 Two designs that wait were examined, and neither was built:
 
 - The gateway outlives its job until the series ends. The socket's claim ends with the job, so after an abandoned series it would take half of the next pipeline's first scan.
@@ -25,4 +29,4 @@ Two designs that wait were examined, and neither was built:
 **Open.** A second SIGTERM kills a gateway during a series. No change was attempted: the manual promises that this signal ends the wait, and `cluster stop` prints it as the way to do so.
 `test_second_sigterm_waits_for_the_series_in_progress` is an expected failure.
 
-**Tests.** `test_cancellation_is_refused_during_a_series`, `test_worker_shutdown_waits_for_a_successor`, `test_shutdown_of_all_workers_needs_no_successor`, `test_stop_waits_for_the_series_in_progress_and_its_positions`.
+**Tests.** `test_cancellation_is_refused_during_a_series`, `test_cancellation_during_a_failover_is_refused`, `test_worker_shutdown_waits_for_a_successor`, `test_shutdown_of_all_workers_needs_no_successor`, `test_stop_waits_for_the_series_in_progress_and_its_positions`.

@@ -9,6 +9,9 @@ scan failed with "no positions arrived".
 position source open, and extends the shutdown, until one of them is complete, at most for `idle_timeout` after the detector's last message. Always waiting that long would delay
 every stop after a scan by a minute.
 
+The tester of this fix found that a standby that took over after the series did not wait, because it had no message and its process was older than `idle_timeout`.
+The timeout now also counts from the start of the capture.
+
 **Cost.** The stop takes up to `idle_timeout` if the newest series is unpaired and its positions never come, or all came before its start.
 
-**Test.** `test_cluster_stop_waits_for_late_positions` and `StopConditionsTest`. The tester's script passes.
+**Test.** `test_cluster_stop_waits_for_late_positions`, `test_standby_without_frames_awaits_the_positions` and `StopConditionsTest`. The tester's script passes.

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <thread>
 
 #include "cli/output.h"
 #include "common/file.h"
@@ -8,6 +9,9 @@ namespace lockstep::cli {
 namespace {
 
 constexpr Duration kLongPollTimeout = std::chrono::seconds(20);
+/// A gateway repeats its metrics every second. Those of `reconstruct` and of earlier releases report none.
+constexpr Duration kCaptureReportTimeout = std::chrono::seconds(3);
+constexpr Duration kCaptureReportPollInterval = std::chrono::milliseconds(50);
 
 void print_log_chunk(const JobInfo& job, const LogChunk& chunk) {
   const StageInfo& stage = job.stages.at(chunk.stage_index.value);
@@ -17,8 +21,30 @@ void print_log_chunk(const JobInfo& job, const LogChunk& chunk) {
   fmt::print("{}", prefix_lines(prefix, chunk.text));
 }
 
+/// A new leader has no metrics until each gateway repeats them.
+Result<JobInfo> wait_for_capture_reports(Client& client, JobId job_id) {
+  bool may_be_recovering = true;  // A recovering leader may not know all running instances.
+  const auto lacks_report = [&](const StageInfo& stage) {
+    const auto metric = stage.progress.metrics.find(kCaptureReportMetricName);
+    const double report_count = metric == stage.progress.metrics.end() ? 0 : metric->second;
+    return stage.kind == StageKind::kService && stage.name.starts_with(kGatewayStageNamePrefix) &&
+           report_count <
+               static_cast<double>(may_be_recovering ? stage.process_count : stage.running_tasks.size());
+  };
+  Result<JobInfo> job = client.get_job(job_id);
+  const TimePoint deadline = Clock::now() + kCaptureReportTimeout;
+  while (job.ok() && !job->has_ended() && std::ranges::any_of(job->stages, lacks_report) &&
+         Clock::now() < deadline) {
+    std::this_thread::sleep_for(kCaptureReportPollInterval);
+    LOCKSTEP_ASSIGN_OR_RETURN(ClusterInfo cluster, client.get_cluster());
+    may_be_recovering = cluster.metrics["lockstep_leader_recovering"] > 0;
+    job = client.get_job(job_id);
+  }
+  return job;
+}
+
 Status check_active_captures(Client& client, JobId job_id) {
-  LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, client.wait_for_job(job_id, {}));
+  LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, wait_for_capture_reports(client, job_id));
   const auto has_active_capture = [](const StageInfo& stage) {
     const auto metric = stage.progress.metrics.find(kActiveCaptureMetricName);
     return stage.kind == StageKind::kService && metric != stage.progress.metrics.end() && metric->second > 0;

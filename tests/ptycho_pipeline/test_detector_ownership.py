@@ -21,6 +21,11 @@ def list_active_job_users(cluster):
     return [job["user"] for job in cluster.list_jobs() if job["state"] in ("queued", "running")]
 
 
+def count_active_captures(pipeline):
+    stage = pipeline.cluster.get_job(pipeline.job_id)["stages"][0]
+    return stage["progress"]["metrics"].get("active_captures")
+
+
 def send_positions(socket, translations, first_index):
     x, y = translations.T.tolist()
     socket.send_json({"message_type": "data", "frame_number": first_index, "x": x, "y": y, "series_id": 1})
@@ -318,19 +323,41 @@ def test_cancellation_is_refused_during_a_series(shared_cluster, start_detector,
     detector = start_detector()
     pipeline = Pipeline(shared_cluster, tmp_path, {"detector": detector.address})
 
-    def count_active_captures():
-        stage = shared_cluster.get_job(pipeline.job_id)["stages"][0]
-        return stage["progress"]["metrics"].get("active_captures")
-
     detector.send_start(1)
     detector.send_frames(1, range(50))
-    wait_until(lambda: list_frame_counts(pipeline) == [50] and count_active_captures() != 0)
+    wait_until(lambda: list_frame_counts(pipeline) == [50] and count_active_captures(pipeline) != 0)
     result = shared_cluster.run("job", "cancel", pipeline.job_id, check=False)
     assert result.returncode != 0 and "pipeline stop" in result.stderr
     detector.send_frames(1, range(50, 100))
     detector.send_end(1)
-    wait_until(lambda: list_frame_counts(pipeline) == [100] and count_active_captures() == 0)
+    wait_until(lambda: list_frame_counts(pipeline) == [100] and count_active_captures(pipeline) == 0)
     shared_cluster.run("job", "cancel", pipeline.job_id)
+
+
+def test_cancellation_during_a_failover_is_refused(start_cluster, start_detector, tmp_path):
+    cluster, detector = start_cluster(worker_count=2, slot_count=1, coordinator_count=3), start_detector()
+    pipeline = Pipeline(cluster, tmp_path, {"detector": detector.address})
+    detector.send_start(1)
+    detector.send_frames(1, range(50))
+    wait_until(lambda: list_frame_counts(pipeline) == [50])
+    cluster.kill_node(cluster.get_leader_name())
+    assert "pipeline stop" in cluster.run("job", "cancel", pipeline.job_id, check=False).stderr
+    cluster.run("job", "cancel", pipeline.job_id, "--force")
+
+
+def test_standby_without_frames_awaits_the_positions(start_detector, start_pipeline):
+    detector = start_detector()
+    socket, address = bind_socket(zmq.PUB)
+    with socket:
+        pipeline = start_pipeline(detector=detector.address, positions=address, idle_timeout=10, rounds=2)
+        primary = wait_for_gateways(pipeline)[0]
+        time.sleep(10)  # The standby's process must be older than idle_timeout.
+        detector.send_series(1)
+        wait_until(lambda: list_frame_counts(pipeline) == [100] and count_active_captures(pipeline) == 1)
+        time.sleep(1)  # The controller records the end message.
+        with pause_processes([primary["pid"]]):
+            # The sum includes the primary's last report. The same condition delays a shutdown.
+            wait_until(lambda: count_active_captures(pipeline) == 2)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a second signal forces the worker's exit")

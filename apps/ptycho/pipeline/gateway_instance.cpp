@@ -249,6 +249,7 @@ Status GatewayInstance::start_detector_capture() {
   // The forwarder must not take the first messages for those of a stopped capture.
   link_.set_local_state({report_});
   LOCKSTEP_ASSIGN_OR_RETURN(detector_, DetectorCapture::connect(capture, *frame_spool_));
+  capture_start_time_ = Clock::now();
   if (report_.is_standby && !options_.subscribes()) {
     fmt::print("the standby connects to {}\n", capture.address);
     report_.follows_failure |= has_staying_peer_;
@@ -302,7 +303,8 @@ bool GatewayInstance::awaits_positions(const ClusterView* view, TimePoint activi
 
 bool GatewayInstance::has_pending_positions(const ClusterView& view) {
   // The acquisitions of later series would extend a timeout from the latest position without limit.
-  return positions_ && is_recent(std::max(message_time_, start_time_), options_.gateway.idle_timeout) &&
+  return positions_ &&
+         is_recent(std::max(message_time_, capture_start_time_), options_.gateway.idle_timeout) &&
          are_positions_pending(view.newest_scan, link_.describe_spools(),
                                view.pipeline.controller.acquisitions);
 }

@@ -91,6 +91,8 @@ class GatewayInstance {
   TimePoint message_time_;  ///< Of the detector's latest message.
   TimePoint detector_close_time_;
   const TimePoint start_time_ = Clock::now();
+  /// Of the latest DetectorCapture. Another gateway may have received messages until then.
+  TimePoint capture_start_time_ = start_time_;
   TimePoint evidence_time_ = start_time_;
   TimePoint idle_time_ = start_time_;  ///< When the policy last needed no capture.
   TimePoint next_heartbeat_time_;

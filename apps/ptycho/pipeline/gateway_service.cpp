@@ -94,7 +94,7 @@ class GatewayService {
     next_metric_time_ = now + kMetricInterval;
     // The call can block on a paused worker, which must not delay the heartbeats.
     pending_report = std::async(std::launch::async, [this, count] {
-      task_.report_progress({.metrics = {{kActiveCaptureMetricName, count}}});
+      task_.report_progress({.metrics = {{kActiveCaptureMetricName, count}, {kCaptureReportMetricName, 1}}});
     });
   }
 
