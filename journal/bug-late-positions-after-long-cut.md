@@ -21,7 +21,8 @@ provisional scans. Retiring a series while its successor awaited a new version r
 keeps them, and waits again when another gateway reports its copy of the frames. `UsesThePushedPositionsOfAGatewayWhoseReportHasExpired` shows this in the model only.
 
 **Still open.** In the model, a cut of 660 scans passes. With 1,000, some scans lack their late positions, which stay stored. The controller tracks at most 900 provisional scans.
-The exact cause was not found, for lack of time. `UsesThePushedPositionsOfABacklogBeyondTheActiveScanLimit` is the expected failure.
+The exact cause was not found, for lack of time, but the threshold follows `active_scan_limit`: 250 scans pass with a limit of 160, and fail with 150.
+`UsesThePushedPositionsOfABacklogBeyondTheActiveScanLimit` is the expected failure. It has 250 scans and a limit of 100, because 1,000 scans took 35 s of CPU time.
 
 **Test.** `UsesThePushedPositionsOfAGatewayThatWasCutOffForManyScans`, with up to 320 scans. An attempt on the real programs, with a paused gateway
 instead of a cut, did not divide the positions, so it showed nothing either way.

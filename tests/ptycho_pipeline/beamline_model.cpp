@@ -196,7 +196,8 @@ class Simulation {
         controller_({.subscribes = model.gateways.size() > 1 && !model.has_standby,
                      .position_origin = PositionOrigin::kLive,
                      .idle_timeout_seconds = 30,
-                     .has_pandabox = model.has_pandabox},
+                     .has_pandabox = model.has_pandabox,
+                     .active_scan_limit = model.active_scan_limit},
                     {}),
         outcomes_(model.scans.size(), '.') {
     const std::vector<Message> frames = make_detector_messages(model);

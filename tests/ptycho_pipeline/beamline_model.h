@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "ptycho/control/operations.h"
+
 namespace lockstep::ptycho {
 
 inline constexpr uint32_t kModelFrameCount = 40;
@@ -49,6 +51,7 @@ struct BeamlineModel {
   /// The second gateway reads the PUSH socket while the first is silent. Otherwise both subscribe to PUB.
   bool has_standby = false;
   bool pushes_positions = false;  ///< While the first gateway is silent, both get alternate messages.
+  size_t active_scan_limit = ControllerOptions().active_scan_limit;
 };
 
 /// Returns a character for each scan: '+' for all its own positions, '!' for those with a warning about a

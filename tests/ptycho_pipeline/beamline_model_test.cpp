@@ -208,11 +208,13 @@ TEST(BeamlineModelTest, UsesThePushedPositionsOfAGatewayWhoseReportHasExpired) {
 
 // Open bug: journal/bug-late-positions-after-long-cut.md.
 TEST(BeamlineModelTest, UsesThePushedPositionsOfABacklogBeyondTheActiveScanLimit) {
-  constexpr size_t kScanCount = 1000;
+  constexpr size_t kScanCount = 250;
   BeamlineModel model = make_regular_model(kScanCount, 0.1, 0.2);
   model.batch_size = 6;
   model.sends_series_id = model.pushes_positions = true;
   model.gateways = {{{{kPartition, 15.5, model.scans.back().start_time + 1}}}, {}};
+  EXPECT_EQ(run_beamline_model(model), std::string(kScanCount, '+'));
+  model.active_scan_limit = 100;  // The default limit needs 1,000 scans, and 35 s.
   const bool has_all_positions = run_beamline_model(model) == std::string(kScanCount, '+');
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_all_positions), "has_all_positions");
 }

@@ -112,7 +112,7 @@ std::vector<Operation> Controller::advance_state() {
 
 bool Controller::load_active_scans() {
   std::vector<std::string>& deferred_names = record_.deferred_scan_names;
-  while (!deferred_names.empty() && record_.active_scan_names.size() < kMaximumActiveScanCount / 3) {
+  while (!deferred_names.empty() && record_.active_scan_names.size() < options_.active_scan_limit / 3) {
     if (std::ranges::count(record_.active_scan_names, deferred_names.front()) == 0)
       record_.active_scan_names.push_back(deferred_names.front());
     deferred_names.erase(deferred_names.begin());
@@ -170,7 +170,8 @@ std::optional<Route> Controller::select_route(const ReportedPart& reported) {
   if (gateways_.at(reported.gateway_id).report.job_id > record_.job_id && !record_.is_stopping)
     return std::nullopt;
   // A step of a deleted scan of this name may still be running.
-  if (scans_.size() >= kMaximumActiveScanCount || !can_start(Step::kCreateStream, name)) return std::nullopt;
+  if (scans_.size() >= options_.active_scan_limit || !can_start(Step::kCreateStream, name))
+    return std::nullopt;
   acquisition_router_.handle_deleted_scan(name);
   activate_scan({.name = name}, false);
   return Route{name};
@@ -282,7 +283,7 @@ bool Controller::awaits_earlier_start(const ScanStatus& status) const {
   const ArrivalOrder order = get_arrival_order(status);
   for (const auto& [id, gateway] : gateways_) {
     for (const Part& part : gateway.report.frames.parts) {
-      const bool can_upload = record_.routes.contains(part.id) || scans_.size() < kMaximumActiveScanCount;
+      const bool can_upload = record_.routes.contains(part.id) || scans_.size() < options_.active_scan_limit;
       if (gateway.is_reachable() && can_upload && part.has_start && !part.is_start_stored &&
           precedes(get_arrival_order(id, part), order))
         return true;
@@ -346,9 +347,9 @@ bool Controller::advance_scan(Entry& entry, ScanContext context) {
   // The oldest scans stay, because a gateway that returns delivers its backlog in order.
   const std::vector<std::string>& names = record_.active_scan_names;
   if (std::ranges::find(names, status.name) <
-      names.begin() + std::min<ptrdiff_t>(std::ssize(names), kMaximumActiveScanCount / 2))
+      names.begin() + std::min<ptrdiff_t>(std::ssize(names), options_.active_scan_limit / 2))
     return true;
-  if (record_.deferred_scan_names.size() < kMaximumActiveScanCount)
+  if (record_.deferred_scan_names.size() < options_.active_scan_limit)
     record_.deferred_scan_names.push_back(status.name);
   return false;
 }

@@ -11,9 +11,6 @@ namespace lockstep::ptycho {
 /// `now` is in seconds since the Unix epoch. Not thread-safe.
 class Controller {
  public:
-  /// Further series wait in the gateways' spools.
-  static constexpr size_t kMaximumActiveScanCount = 600;
-
   /// `record` is the one that the cluster has.
   Controller(ControllerOptions options, ControllerRecord record);
   Controller(const Controller&) = delete;

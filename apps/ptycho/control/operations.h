@@ -17,6 +17,7 @@ struct ControllerOptions {
   bool stops_after_first_scan = false;
   bool has_pandabox = false;  ///< As the position source.
   uint64_t options_digest = 0;
+  size_t active_scan_limit = 600;  ///< Further series wait in the gateways' spools.
 };
 
 enum class Step {
