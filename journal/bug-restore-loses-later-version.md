@@ -8,6 +8,6 @@
 
 **Fix.** A backup can have any age, so all versions stay until the scan is deleted.
 
-**Cost.** Each version is a complete copy. A scan with N versions needs up to N times its size, instead of twice. A series that often pauses beyond `idle_timeout` has many.
+**Cost.** Each version is a complete copy. A scan with N versions needs up to N times its size, instead of twice. A series that often pauses beyond `idle_timeout` has many, which [can fill the disks](bug-versions-fill-the-disks.md).
 
 **Test.** `test_every_version_stays_for_a_restore_until_its_scan_is_deleted`.

@@ -296,11 +296,14 @@ def test_watcher_gets_every_scan_with_its_exact_metadata(start_detector, shared_
         assert (len(list(scans)), {key: metadata.get(key, "absent") for key in user_data}) == (5, user_data)
 
 
-def test_every_version_stays_for_a_restore_until_its_scan_is_deleted(start_detector, start_pipeline):
-    def list_record_counts():
-        datasets = pipeline.cluster.run_json("data", "list", name)["datasets"]
-        return {dataset["name"].removeprefix(name): dataset["record_count"] for dataset in datasets}
+def list_record_counts(pipeline, name):
+    datasets = pipeline.cluster.run_json("data", "list", name)["datasets"]
+    return {dataset["name"].removeprefix(name): dataset["record_count"] for dataset in datasets}
 
+
+@pytest.fixture
+def scan_with_three_versions(start_detector, start_pipeline):
+    """A stopped pipeline and the name of its scan of 100 frames."""
     detector = start_detector()
     pipeline = start_pipeline(detector=detector.address, rounds=2)
     detector.send_series(1, range(98))
@@ -309,8 +312,19 @@ def test_every_version_stays_for_a_restore_until_its_scan_is_deleted(start_detec
         detector.send_frames(1, [frame_index])
         wait_for_scan(pipeline, "1-test", version=version)
     pipeline.cluster.run("pipeline", "stop", pipeline.name)
-    record_counts = list_record_counts()
+    return pipeline, name
+
+
+def test_every_version_stays_for_a_restore_until_its_scan_is_deleted(scan_with_three_versions):
+    pipeline, name = scan_with_three_versions
+    record_counts = list_record_counts(pipeline, name)
     assert [record_counts.get(suffix) for suffix in ("", "/version-2", "/version-3")] == [98, 99, 100]
     assert {"/version-2/description", "/version-2/result"} <= record_counts.keys()
     pipeline.cluster.run("pipeline", "delete", name)
-    assert list_record_counts() == {}
+    assert list_record_counts(pipeline, name) == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each version is a complete copy")
+def test_versions_of_a_scan_need_at_most_twice_its_size(scan_with_three_versions):
+    record_counts = list_record_counts(*scan_with_three_versions)
+    assert sum(record_counts.get(suffix, 0) for suffix in ("", "/version-2", "/version-3")) <= 200
