@@ -34,3 +34,16 @@ The reviewer's own changes, which [the weakened tests](bug-95-weakened-tests.md)
 | `beamline_model_test.cpp`, `test_stored_scan_safety.py` | Two expected failures pass | Stricter, with unchanged inputs |
 | `test_frame_screening.py` | Its helpers take the positions | Equal: the default is the old value |
 | `metadata_integrity_test.cpp` | A new test loses its witnesses together | Stricter: its first form also passed without the fix |
+
+## Changes to the pipeline from 3c2677f to bafc00f
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_positions_survive_the_gateway_and_the_controller` | The position streams are deleted with the scan, not after its result | Right, and as strict. The early deletion was the bug. It still compares the image and requires that no stream remains, and now counts the streams |
+| `RepeatedSeriesWithAStartMessageLeavesAScanWithoutOne` | A start message without frames must be routed after 60.5 s instead of 1.5 s | Right, but **weaker** on that delay, which [made `reconstruct` fail](bug-reconstruct-misses-delayed-start.md). The old limit contradicted the expected failure that the fix resolved. The cases with frames are unchanged |
+| `test_cancellation_is_refused_during_a_series` | It replaces an expected failure that required `job cancel` to succeed and wait | Stricter on the data: all 100 frames must be stored, where the old test asked for a receiver. It accepts a refusal instead of a wait, and is **narrower** in time: it waits for the metric, so no test covers that lag of about 0.1 s |
+| `test_new_job_finishes_the_scan_of_a_cancelled_one` | `job cancel --force` | Equal: the same cancellation during a series, and the same assertions |
+| `test_spool_faults.py` | `job cancel --force` in the teardown | Equal: no assertion changed |
+| `test_pipeline_page_agrees_with_the_status` | `job cancel --force` | Equal: it expects the same texts |
+
+The tester of the core fixes judged the changed tests of a00809e (etcd members that share a corruption) and ba8695a (the checks of aborts and starts) at least as strict as their predecessors.
