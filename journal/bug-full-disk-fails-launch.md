@@ -9,7 +9,7 @@ failure on a full disk still counts against it. The first version relied on the 
 
 **Cost.** The first attempt on a full worker takes 10 s before it is retried elsewhere, and the quarantine takes three such attempts.
 
-**Still open.** A plain or MPI program without files does not wait. Its PMIx server cannot create its directory, and the job fails after 20 attempts in 30 s if no other worker is free.
-`job show` names the full disk. No test shows this.
+**A plain program.** Its PMIx server cannot create its directory. That counted as a rank's failure, so the worker stayed in service and the job failed after 20 attempts. An exit of that server before it is
+ready now counts against the worker. Only a run on a full ext4 file system showed this, before and after the change.
 
 **Tests.** `StorageServiceTest.ProgramFetchReportsTheErrorOfItsDirectoryCreation`, `ProgramCacheTest.WaitsForSpaceOnAFullDisk` and `HealthServiceTest.RepeatedLaunchOnAFullDiskQuarantinesTheWorker`.

@@ -44,6 +44,8 @@ Status PmixFrontEnd::start_server(Callback on_ready) {
   assignment.on_exit = [this](ProcessExit exit) {
     proto::Failure failure = server_->make_exit_failure(exit);
     failure.set_is_user_failure(false);
+    // No rank has started yet, so the failure counts against this worker, whose disk may be full.
+    if (!is_server_ready_) failure.clear_process_index();
     launch_.machine.handle_failure(std::move(failure));
   };
   server_.emplace(launch_.context, std::move(assignment), kServerInspectionInterval);
@@ -102,6 +104,7 @@ void PmixFrontEnd::handle_ready(const proto::PmixEvent::Ready& ready) {
     for (const std::string& entry : ready.local_ranks(local_rank).entries())
       set_variable(clients_.at(local_rank).environment, entry);
   }
+  is_server_ready_ = true;
   on_ready_();
 }
 

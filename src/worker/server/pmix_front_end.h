@@ -43,6 +43,7 @@ class PmixFrontEnd {
   std::string namespace_name_;
   std::filesystem::path temporary_directory_;
   Callback on_ready_;
+  bool is_server_ready_ = false;
   std::optional<UserProcess> server_;
   std::unique_ptr<Connection> connection_;
   std::vector<Client> clients_;
