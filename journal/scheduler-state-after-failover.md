@@ -22,12 +22,16 @@ A wait is stored as its elapsed duration, not as its start time. An outage of th
 Two options were rejected by reasoning. Treating every adopted task as a borrower evicts tasks that own their slots. A periodic
 record alone misses the last loans, each of which can delay the gang without limit.
 
+The first fix was incomplete, as its reviewer showed on the real programs. It restored at most as many slots as the gang needs, but a gang that requests
+cores, GPUs or memory reserves partial ranks on every worker. It lost the slots of the last workers to their borrowers. The limit now applies only to other gangs.
+`RankOfTwoCoresKeepsItsPartialSlotsOnEveryWorker` failed before that change.
+
 ## Cost and limits
 
 - A borrowing task waits for the pending etcd writes. A busy leader makes about one more write a second, and one for each change of a reservation. Throughput was not measured.
 - Each failover can extend a wait by the interval of the `queue` record, and forgets an eviction whose write was in flight.
 - The first leader after an upgrade finds no records.
-- The timeouts for unreadable data and for missing replicas still restart, because a new leader learns the replicas anew.
+- The timeouts for unreadable data and for missing replicas [still restart](bug-data-timeouts-restart-at-failover.md), because a new leader learns the replicas anew.
 
 ## Tests
 

@@ -76,8 +76,9 @@ void restore_reservations(const proto::ReservationsRecord& record, const std::se
       if (std::ranges::none_of(gang.job->pool->get_live_tiers(), contains_worker)) continue;
       const WorkerEntry& worker = *workers.find_worker(worker_id);
       if (worker.count_unclaimed_slots() < 0) continue;
-      restore_node(gang.reservation, worker, std::min(node.slot_count(), gang.count_missing_slots()),
-                   borrowers, ledger);
+      // pack_ranks reserves partial ranks on every worker, so its total can exceed gang.slot_count.
+      const uint32_t slot_limit = gang.needs_only_slots() ? gang.count_missing_slots() : node.slot_count();
+      restore_node(gang.reservation, worker, std::min(node.slot_count(), slot_limit), borrowers, ledger);
     }
   }
 }

@@ -1,5 +1,7 @@
 // A new leader continues the reservations, queue order, queue timeouts and eviction counts of its
 // predecessor.
+#include <gtest/gtest-spi.h>
+
 #include "coordinator/scripted_cluster.h"
 #include "support/status_matchers.h"
 
@@ -85,6 +87,23 @@ TEST_F(SchedulingFailoverTest, GangEvictsItsBorrowersIfItsBlockerEndsDuringTheFa
   EXPECT_EQ(get_slot_count(gang), 8);
 }
 
+TEST_F(SchedulingFailoverTest, RankOfTwoCoresKeepsItsPartialSlotsOnEveryWorker) {
+  const std::vector<RunningTask> tasks = list_tasks(submit_job(make_job({{.process_count = 8}})));
+  proto::JobSpec spec = make_gang(1);
+  spec.mutable_stages(0)->mutable_rank_resources()->set_core_count(2);
+  const uint64_t gang = submit_job(spec);
+  std::map<uint32_t, RunningTask> blockers_by_worker;
+  for (const RunningTask& task : tasks) {
+    if (!blockers_by_worker.emplace(task.worker_id, task).second) cluster_.finish_task(task);
+  }
+  const uint64_t borrowers = submit_job(make_job({{.process_count = 4}}), "bob");
+  ASSERT_EQ(list_tasks(borrowers).size(), 4);
+  ASSERT_OK(cluster_.fail_over());
+  cluster_.finish_task(blockers_by_worker.at(4));
+  EXPECT_EQ(get_slot_count(gang), 2) << cluster_.get_job(gang).wait_reason();
+  EXPECT_EQ(get_slot_count(borrowers), 3);
+}
+
 TEST_F(SchedulingFailoverTest, BorrowerStartsOnlyAfterItsSlotIsStored) {
   const uint64_t tasks = submit_job(make_job({{.process_count = 9}}));
   submit_job(make_gang(8));
@@ -128,6 +147,28 @@ TEST_F(SchedulingFailoverTest, QueueTimeoutCountsOnlyTheTimeUnderALeader) {
   EXPECT_NE(cluster_.get_job(job_id).state(), proto::JOB_STATE_FAILED);
   cluster_.advance_time(4s);
   EXPECT_THAT(cluster_.get_job(job_id).error().message(), testing::HasSubstr("exceeded the queue_timeout"));
+}
+
+// An expected failure: journal/bug-data-timeouts-restart-at-failover.md.
+TEST_F(SchedulingFailoverTest, TimeoutOfUnreadableInputContinues) {
+  proto::JobSpec spec = make_job({{}});
+  spec.set_queue_timeout_seconds(60);
+  proto::Manifest& upload = *spec.mutable_stages(0)->add_inputs()->mutable_uploaded();
+  upload.set_partition_count(1);
+  *upload.add_parts() = cluster_.store_block(77, {{0, "records"}}, 1, 3);
+  for (uint32_t worker_id = 1; worker_id <= 3; ++worker_id) cluster_.crash_worker(worker_id);
+  const uint64_t job_id = submit_job(spec);
+  const auto has_timed_out = [&] {
+    return cluster_.get_job(job_id).error().code() == static_cast<uint32_t>(ErrorCode::kDataLoss);
+  };
+  cluster_.advance_time(40s);
+  ASSERT_OK(cluster_.fail_over());
+  cluster_.advance_time(15s);
+  ASSERT_THAT(cluster_.get_job(job_id).wait_reason(), testing::HasSubstr("is unreadable"));
+  cluster_.advance_time(25s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_timed_out()), "has_timed_out");
+  cluster_.advance_time(40s);
+  EXPECT_TRUE(has_timed_out());
 }
 
 TEST_F(SchedulingFailoverTest, WaitThatHasEndedDoesNotShortenTheNextOne) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "scheduler/scheduler_fixture.h"
@@ -73,6 +75,27 @@ TEST_F(ReservationTest, ProducerTasksEvictOtherJobsBorrowers) {
   EXPECT_EQ(decisions.evictions.size(), 3U);
   EXPECT_EQ(count_processes(decisions, producer), 3);
 }
+
+// Expected failures: journal/bug-borrowers-survive-a-worker-pause.md.
+class InterruptedReservationTest : public ReservationTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(InterruptedReservationTest, GangStillEvictsItsBorrowers) {
+  const bool is_drain = GetParam();
+  add_workers({2, 2});
+  const StageKey scan = submit_scan(4);
+  submit_tasks(4);
+  const std::vector<ProcessPlacement> borrowers = make_decisions().processes;
+  ASSERT_EQ(std::ranges::count_if(borrowers, &ProcessPlacement::is_borrowed), 4);
+  for (const bool is_available : {false, true}) {
+    scheduler_.set_worker_draining(borrowers[0].worker_id, is_drain && !is_available);
+    scheduler_.set_worker_live(borrowers[0].worker_id, is_drain || is_available);
+    make_decisions();
+  }
+  scheduler_.request_gang(scan, {.rank_count = 4, .reserves_slots = true});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(make_decisions().gangs.size(), 1U), "gangs.size()");
+}
+
+INSTANTIATE_TEST_SUITE_P(PauseOrDrain, InterruptedReservationTest, testing::Bool());
 
 TEST_F(ReservationTest, DoesNotBlockProducerGang) {
   add_workers({4});
