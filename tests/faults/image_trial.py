@@ -5,8 +5,9 @@ import subprocess
 import time
 
 from faults.fault_injector import FaultInjector
-from faults.fault_plan import COLLECTIVE_PHASES
+from faults.fault_plan import COLLECTIVE_PHASES, FaultPlan
 from faults.gateway_trial import may_lose_frames
+from faults.namespace_cluster import is_repair_complete
 from faults.network import CLIENT_MACHINE
 from support.cluster import DEFAULT_TIMEOUT_SECONDS, LOCKSTEP, run_lockstep, run_program, wait_until
 
@@ -14,12 +15,14 @@ SOURCES = ("file", "stored_scan", "zeromq")
 FRAME_COUNT = 300
 SCAN_SECONDS = 1.5
 ROUND_COUNT = 300
+MAXIMUM_ROUND_COUNT = 32 * ROUND_COUNT
+OUTPUT_PHASES = ("output_commit", "read")
 # The solver has no triggers, so a fault follows the acknowledgement of a round in its phase's range.
 # Round 0 is the creation of the gang's first ranks. The other phases precede that.
 ROUND_RANGES = {
     **dict.fromkeys(("launch", "wire_up", "input"), (0, 0)),
     **dict.fromkeys((*COLLECTIVE_PHASES, "checkpoint", "restore"), (1, ROUND_COUNT // 2)),
-    **dict.fromkeys(("output_commit", "read"), (ROUND_COUNT - 20, ROUND_COUNT - 10)),
+    **dict.fromkeys(OUTPUT_PHASES, (ROUND_COUNT - 20, ROUND_COUNT - 10)),
 }
 GATEWAY_ISOLATION_SECONDS = 10
 # With these faults, a gateway still reads its socket, but cannot store its spool in the cluster.
@@ -55,6 +58,7 @@ class ImageTrials:
             *("simulate", *SCAN_ARGUMENTS, "--write-scan", self._scan_file),
             *("--write-positions", self._positions_file, "--write-probe", self._probe_file),
         )
+        self._round_count = ROUND_COUNT
         self._expected_image = self._reconstruct(self._scan_file, "--name", STORED_SCAN_NAME)
 
     def run_reconstruction(self, source):
@@ -65,7 +69,16 @@ class ImageTrials:
         self._record_result(name, command, output, errors, allows_loss=source == "zeromq")
 
     def run_trial(self, plan, source):
-        """The result lists each fault under the phase in which it actually occurred."""
+        """Repeat a trial whose gang ended before the fault with twice the rounds. Every image is checked."""
+        original_image = self._expected_image
+        while self._run_single_trial(plan, source):
+            wait_until(lambda: is_repair_complete(self._cluster))  # `plan` may wipe another disk.
+            self._round_count *= 2
+            self._expected_image = self._reconstruct(self._scan_file)
+        self._round_count, self._expected_image = ROUND_COUNT, original_image
+
+    def _run_single_trial(self, plan: FaultPlan, source: str) -> bool:
+        """Record each fault under the phase in which it occurred. Return whether to repeat the trial."""
         name, generator = self._runner.generate_name(source), self._runner.generator
         injector = FaultInjector(self._cluster, plan, generator)
         previous_job_id = max(job["job_id"] for job in self._cluster.list_jobs())
@@ -112,7 +125,11 @@ class ImageTrials:
             for fault in faults:
                 if fault["phase"] != "ended" and fault["time"] >= gang["attempts"][0]["allocation_time"]:
                     fault["phase"] = "image_gang" if fault["time"] < gang["end_time"] else "image_output"
-        self._record_result(name, command, output, errors, allows_loss, plan=vars(plan), faults=faults)
+        is_late = any(fault["phase"] in ("image_output", "ended") for fault in faults[:1])
+        needs_repeat = is_late and plan.phase not in OUTPUT_PHASES and self._round_count < MAXIMUM_ROUND_COUNT
+        fields = dict(plan=vars(plan), faults=faults, needs_repeat=needs_repeat)
+        self._record_result(name, command, output, errors, allows_loss, **fields)
+        return needs_repeat
 
     def _record_result(self, name, command, output, errors, allows_loss, **fields):
         violations = [f"reconstruct exited with {command.returncode}: {errors.splitlines()[-1:]}"]
@@ -214,7 +231,7 @@ class ImageTrials:
     def _start_reconstruction(self, *arguments):
         self._result_file.unlink(missing_ok=True)
         return self._start_command(
-            *("reconstruct", *arguments, "--json", "--crop", 64, "--rounds", ROUND_COUNT),
+            *("reconstruct", *arguments, "--json", "--crop", 64, "--rounds", self._round_count),
             *("--ranks", self._runner.generator.randint(5, 14)),
             *("--probe", self._probe_file, "--output", self._result_file),
             *("--checkpoint-interval", self._runner.generator.randint(1, 10)),

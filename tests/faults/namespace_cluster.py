@@ -39,6 +39,10 @@ def pause_processes(pids):
     send_signal(pids, signal.SIGCONT)
 
 
+def is_repair_complete(cluster):
+    return cluster.get_status()["metrics"]["lockstep_storage_underreplicated_blocks"] == 0
+
+
 class NamespaceCluster(ClusterClient):
     """The machine head-N runs the nodes coordinator-N and etcd-N. Each worker-N has a machine of its own."""
 

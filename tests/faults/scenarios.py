@@ -14,7 +14,7 @@ from faults.fault_plan import GANG_PHASES, FaultPlan, draw_plan
 from faults.history import read_history
 from faults.image_trial import ImageTrials
 from faults.leaks import check_for_leaks, count_resources, count_resources_and_blocks
-from faults.namespace_cluster import pause_processes
+from faults.namespace_cluster import is_repair_complete, pause_processes
 from faults.workload_job import DEFAULT_PARAMETERS, draw_parameters
 from support.cluster import wait_until
 
@@ -41,10 +41,6 @@ def iterate_within_limits(options):
         if time.monotonic() >= deadline:
             return
         yield index
-
-
-def is_repair_complete(cluster):
-    return cluster.get_status()["metrics"]["lockstep_storage_underreplicated_blocks"] == 0
 
 
 def check_earlier_jobs(runner, jobs):

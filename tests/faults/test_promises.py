@@ -52,7 +52,7 @@ def run_plans(tmp_path_factory, require_namespaces):
         command += ["--background-jobs", 1, "--plans", *plans.split()]
         run_program(*command, cwd=REPOSITORY_DIRECTORY / "tests", timeout_seconds=900)
         results = read_history(*directory.rglob(RESULTS_FILE_NAME)).events
-        fault_results = [result for result in results if result.get("faults")]
+        fault_results = [entry for entry in results if entry.get("faults") and not entry.get("needs_repeat")]
         assert len(fault_results) == len(plans.split()), f"a trial in {directory} injected no fault"
         shutil.rmtree(directory)
         return dict(zip(plans.split(), fault_results))
