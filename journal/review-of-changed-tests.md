@@ -47,3 +47,13 @@ The reviewer's own changes, which [the weakened tests](bug-95-weakened-tests.md)
 | `test_pipeline_page_agrees_with_the_status` | `job cancel --force` | Equal: it expects the same texts |
 
 The tester of the core fixes judged the changed tests of a00809e (etcd members that share a corruption) and ba8695a (the checks of aborts and starts) at least as strict as their predecessors.
+
+## The image test of c9d6206
+
+`test_image_of_each_source_equals_the_fault_free_image` is stricter. It keeps its plans, sources and comparisons, and a fault after the gang's end no longer passes.
+Its two `dense` faults no longer hit the input stages, which they did only by chance.
+
+Its phase assertion could fail by chance, however. The harness had as few as 150 rounds for several commands, and one whole gang took only 1.9 s at a load of over 20.
+The solver has no trigger that holds it. A trial whose fault came too late is therefore repeated with twice the rounds, up to 32 times the original number, while the fault
+stays within the first 150. Each late trial's image is checked too, so a repetition hides no violation, and the assertion is unchanged.
+With every first fault forced after the gang's end, all three plans hit their phase at 600 rounds, and all six images were right. No run was on an idle host.
