@@ -29,3 +29,16 @@ No run lost a frame, and all have one image hash. One wire-up exceeded the 5 s o
 
 In `benchmarks/scheduling/run_scenarios 1400 1`, from 272e9be to 738455f, three runs each: a task's median queue time rose from 4 ms to between 7 and 9 ms, and a failover
 from between 4.1 and 4.5 s to between 4.3 and 4.7 s. Starts of empty tasks were 20,000 to 22,600 a second before, and 17,300 to 21,400 after.
+
+## After the scheduler's state was stored
+
+The same command, three times for each commit, alternating. The machine waited for its host's CPUs for at most 6 s in each run.
+
+| Quantity | 9997787 | db2ac5b |
+|---|---|---|
+| Scan end to image | 30.4, 28.9, 28.6 s | 30.8, 30.7, 30.2 s |
+| Wire-up | 0.45, 0.47, 0.49 s | 0.37, 0.37, 0.36 s |
+| Peak memory | 15.3 to 15.5 GB | 16.8 GB |
+| Work that other users' tasks lost to evictions | 0 | 132 to 168 task-seconds |
+
+No run lost a frame, and all have one image hash. Five such runs of 3c2677f had wire-ups of 0.34 to 0.49 s, so the one of 6.5 s did not recur on a quiet host.
