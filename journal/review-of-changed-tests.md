@@ -57,3 +57,4 @@ Its phase assertion could fail by chance, however. The harness had as few as 150
 The solver has no trigger that holds it. A trial whose fault came too late is therefore repeated with twice the rounds, up to 32 times the original number, while the fault
 stays within the first 150. Each late trial's image is checked too, so a repetition hides no violation, and the assertion is unchanged.
 With every first fault forced after the gang's end, all three plans hit their phase at 600 rounds, and all six images were right. No run was on an idle host.
+A second reviewer read that change and found every check kept.

@@ -79,6 +79,7 @@ class Gang(Collectives[Array]):
 
     def node_barrier(self) -> None:
         """Wait for the ranks of this node, and see their writes to node-shared arrays."""
+        self._resumed_output.handle_communication()
         self._communicator.node_barrier()
 
     def start_node_allreduce(self, values: Array, reduction: Reduction = "sum") -> Request:
@@ -130,6 +131,7 @@ class Gang(Collectives[Array]):
             contributed = list(array.contributed)
             needed = contributed if array.needed is None else list(array.needed)
             declarations.append((array.shape, array.tile_size, np.dtype(array.dtype), contributed, needed))
+        self._resumed_output.handle_communication()
         plan_id = self._communicator.plan_region_allreduce(declarations)
         self._planned_patches.append(declarations)  # The plan points into their memory.
         return RegionPlan(self._communicator, plan_id, self._pending_requests)
@@ -243,6 +245,7 @@ class Gang(Collectives[Array]):
         return result
 
     def _start_node_reduction(self, kind: str, values: Array, reduction: Reduction) -> Request:
+        self._resumed_output.handle_communication()
         request = self._communicator.start_node_reduction(_native.Collective(kind, values, values, reduction))
         return Request(request, values, self._pending_requests)
 
