@@ -143,7 +143,9 @@ TEST_F(DatasetCompactorTest, FailoversAtVariousTimesLoseNoRecordAndLeaveNoGarbag
   for (const auto& [name, records] : streams) EXPECT_TRUE(read_dataset(name) == records);
 }
 
-TEST_F(DatasetCompactorTest, RestoredStreamThatIsUsedBeforeItsHoldersReturnFindsTheMergedBlocks) {
+class RestoredStreamTest : public DatasetCompactorTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(RestoredStreamTest, RestoredStreamThatIsUsedBeforeItsHoldersReturnFindsTheMergedBlocks) {
   const Records records = write_stream("scan", 6, 10);
   const MemoryDatabase backup = cluster_.back_up_metadata();
   ASSERT_OK(client_->seal_stream("scan"));
@@ -159,22 +161,21 @@ TEST_F(DatasetCompactorTest, RestoredStreamThatIsUsedBeforeItsHoldersReturnFinds
   };
   const proto::BlockRef merged_block = locate_first_block();
 
-  for (const bool is_pinned : {true, false}) {
-    for (const uint32_t worker_id : merged_block.worker_ids()) cluster_.stop_worker(worker_id);
-    cluster_.restore_metadata(backup);
-    if (is_pinned) {
-      cluster_.use_catalog(
-          [](StorageCatalog& catalog) { catalog.set_dataset_pinned("scan", JobId{1}, true); });
-    } else {
-      EXPECT_THAT(client_->open_stream_writer("scan", {.timeout = std::chrono::seconds(1)}).status(),
-                  HasErrorCode(ErrorCode::kDeadlineExceeded));
-    }
-    ASSERT_OK(client_->seal_stream("scan"));
-    for (const uint32_t worker_id : merged_block.worker_ids()) cluster_.start_worker(worker_id);
-    ASSERT_TRUE(wait_for_part_count("scan", 1));
-    EXPECT_EQ(read_dataset("scan"), records);
+  for (const uint32_t worker_id : merged_block.worker_ids()) cluster_.stop_worker(worker_id);
+  cluster_.restore_metadata(backup);
+  if (GetParam()) {
+    cluster_.use_catalog([](StorageCatalog& catalog) { catalog.set_dataset_pinned("scan", JobId{1}, true); });
+  } else {
+    EXPECT_THAT(client_->open_stream_writer("scan", {.timeout = std::chrono::seconds(1)}).status(),
+                HasErrorCode(ErrorCode::kDeadlineExceeded));
   }
+  ASSERT_OK(client_->seal_stream("scan"));
+  for (const uint32_t worker_id : merged_block.worker_ids()) cluster_.start_worker(worker_id);
+  ASSERT_TRUE(wait_for_part_count("scan", 1));
+  EXPECT_EQ(read_dataset("scan"), records);
 }
+
+INSTANTIATE_TEST_SUITE_P(IsPinned, RestoredStreamTest, testing::Bool());
 
 }  // namespace
 }  // namespace lockstep::storage
