@@ -24,6 +24,7 @@ MISLEADING_SCANS = [
     # The probe search finds a defocus that is 1.4 times too large, and a smaller scale corrects it.
     (70046, {}),
     # The probe of a grating does not converge, and a smaller scale removes a small part of the error.
+    (130033, {}),
     (130034, {}),
 ]
 
@@ -133,9 +134,31 @@ STRONG_PHASE_FAILURE = pytest.mark.xfail(
 
 
 @pytest.mark.parametrize(
-    "seed, factor", [(304, 0.8), (303, 1.1), pytest.param(320, 0.9, marks=STRONG_PHASE_FAILURE)]
+    "seed, factor", [(304, 0.8), (309, 1.1), (303, 1.1), pytest.param(320, 0.9, marks=STRONG_PHASE_FAILURE)]
 )
 def test_wrong_scale_with_a_good_fit_is_corrected_or_reported(reconstruct, seed, factor):
     scan = make_scan(seed)
     scan.positions = scan.positions * factor
     assert any("scale" in warning for warning in reconstruct(scan)["warnings"])
+
+
+REFINED_SCALE_FAILURE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="refined positions compensate for the scale of a small scan"
+)
+POOR_FIT_FAILURE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="large position errors cause a poor fit at every scale"
+)
+
+
+@pytest.mark.parametrize(
+    "beam, position_error",
+    [
+        ("gaussian", 0.3),
+        pytest.param("lens", 0.3, marks=REFINED_SCALE_FAILURE),
+        pytest.param("lens", 0.7, marks=POOR_FIT_FAILURE),
+    ],
+)
+def test_wrong_scale_is_corrected_despite_position_errors(reconstruct, beam, position_error):
+    scan = make_scan(0, **dict(PLAIN_SCAN, beam=beam))
+    scan.positions = 1.2 * np.random.default_rng(1).normal(scan.positions, position_error)
+    assert reconstruct(scan)["model"]["position_scale"] * 1.2 == pytest.approx(1, abs=0.06)

@@ -24,6 +24,25 @@ Result<TrialResult> run_long_trials(Gang& gang, const TrialSample& sample, uint3
   return *std::ranges::min_element(trials, {}, &TrialResult::error);
 }
 
+/// Returns whether `proposed` has at most half of the fitted error of `stated` beyond the noise floor.
+bool halves_excess_error(const TrialSample& sample, const TrialResult& stated, const TrialResult& proposed) {
+  return 2 * proposed.fitted_error <= stated.fitted_error + sample.error_scale.noise_floor;
+}
+
+/// Repeats the comparison of two scales with refined positions. Random position errors otherwise add to the
+/// errors of both.
+Result<GeometryEvidence> compare_refined_scales(Gang& gang, const TrialSample& sample, uint32_t mode_count,
+                                                GeometryCandidate stated, GeometryCandidate proposed) {
+  stated.placement.position_mode = proposed.placement.position_mode = PositionMode::kRefined;
+  LOCKSTEP_ASSIGN_OR_RETURN(const TrialResult stated_trial,
+                            run_long_trials(gang, sample, mode_count, stated));
+  LOCKSTEP_ASSIGN_OR_RETURN(const TrialResult proposed_trial,
+                            run_long_trials(gang, sample, mode_count, proposed));
+  const bool is_confirmed = halves_excess_error(sample, stated_trial, proposed_trial) &&
+                            kErrorTolerance * proposed_trial.fitted_error < stated_trial.fitted_error;
+  return is_confirmed ? GeometryEvidence::kConfirmed : GeometryEvidence::kUndecided;
+}
+
 }  // namespace
 
 Result<GeometryEvidence> confirm_geometry(Gang& gang, const TrialSample& sample, uint32_t mode_count,
@@ -51,10 +70,9 @@ Result<GeometryEvidence> confirm_geometry(Gang& gang, const TrialSample& sample,
       changes_scale && proposed_trial.fitted_error >= stated_trial.fitted_error;
   if (kErrorTolerance * proposed_trial.error < attainable_error && !is_overfitting_difference) {
     // A scale that leaves most of the error beyond the noise may only compensate for a wrong probe.
-    const bool halves_excess_error =
-        2 * proposed_trial.fitted_error <= stated_trial.fitted_error + sample.error_scale.noise_floor;
-    return !changes_scale || halves_excess_error ? GeometryEvidence::kConfirmed
-                                                 : GeometryEvidence::kUndecided;
+    if (!changes_scale || halves_excess_error(sample, stated_trial, proposed_trial))
+      return GeometryEvidence::kConfirmed;
+    return compare_refined_scales(gang, sample, mode_count, stated, proposed);
   }
   if (proposed.placement.axes == negate_both_axes(stated.placement.axes)) {
     uint32_t is_twin = gang.rank() == 0 && has_reversed_curvature(stated_trial.probe, proposed_trial.probe) &&
