@@ -77,6 +77,8 @@ class ProgramCache::Lease final : public Operation {
         retry_timer_(cache.loop_) {
     *definition_.mutable_program() = definition.program();
     *definition_.mutable_program_holders() = definition.program_holders();
+    // The worker repeats such a launch itself, and only quick failures move the instance to another worker.
+    if (definition.stage().has_stateful_service()) full_disk_duration_ = storage::kFullDiskTimeout;
     attach_entry(entry);
   }
 

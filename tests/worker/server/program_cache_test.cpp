@@ -18,6 +18,7 @@ class ProgramCacheTest : public testing::Test {
   PendingOperation acquire_program(const std::string& name,
                                    const proto::WorkerAddress* preferred_holder = nullptr) {
     proto::DefineStage definition;
+    if (is_stateful_service_) definition.mutable_stage()->mutable_stateful_service();
     proto::ProgramFile& file = *definition.mutable_program()->add_files();
     file.set_name(name);
     file.set_sha256(name);
@@ -39,6 +40,7 @@ class ProgramCacheTest : public testing::Test {
     return outcomes_.at(index);
   }
 
+  bool is_stateful_service_ = false;
   TemporaryDirectory directory_;
   EventLoop loop_;
   FakeStorageService storage_;
@@ -109,6 +111,15 @@ TEST_F(ProgramCacheTest, WaitsForSpaceOnAFullDisk) {
   EXPECT_FALSE(exists(storage_.fetches[0].path.parent_path()));
   complete_last_fetch();
   EXPECT_EQ(*read_file(*wait_for_outcome(0) / "solver", 100), kContent);
+}
+
+TEST_F(ProgramCacheTest, StatefulServiceDoesNotWaitForSpace) {
+  is_stateful_service_ = true;
+  const PendingOperation lease = acquire_program("gateway");
+  complete_last_fetch({ErrorCode::kResourceExhausted, "No space left on device"});
+  ASSERT_TRUE(loop_.run_until([&] { return storage_.fetches.size() + outcomes_.size() > 1; },
+                              std::chrono::minutes(1)));
+  EXPECT_THAT(outcomes_, testing::ElementsAre(HasError(ErrorCode::kResourceExhausted, "No space")));
 }
 
 TEST_F(ProgramCacheTest, RejectsAFileNameOutsideItsDirectory) {
