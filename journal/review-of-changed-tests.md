@@ -58,3 +58,6 @@ The solver has no trigger that holds it. A trial whose fault came too late is th
 stays within the first 150. Each late trial's image is checked too, so a repetition hides no violation, and the assertion is unchanged.
 With every first fault forced after the gang's end, all three plans hit their phase at 600 rounds, and all six images were right. No run was on an idle host.
 A second reviewer read that change and found every check kept.
+
+A reviewer also read three later changes. The [split test of restored streams](bug-restored-stream-test-fails-by-chance.md) and the fixture of the scan versions' tests are as strict.
+The expected failure for a PUB gateway's backlog is not quite: to save 30 s of CPU time, it has 250 scans with a limit of 100, and no longer 1,000 with the real limit.

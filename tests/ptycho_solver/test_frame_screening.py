@@ -134,3 +134,10 @@ def test_noise_frames_after_a_beam_loss_are_rejected(find_rejected_frames, expos
     frames = simulate_frames()
     frames[exposed_count:] = 0
     assert find_rejected_frames(add_read_noise(frames)) == {"blank": list(range(exposed_count, FRAME_COUNT))}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sample can absorb as much")
+def test_underexposed_line_of_an_absorbing_sample_is_rejected(find_rejected_frames):
+    frames, indices = simulate_frames(np.where(COLUMNS > 30, 1, 0.5)), list(range(80, 80 + LINE_LENGTH))
+    frames[indices] = reduce_dose(frames[indices], 0.2)
+    assert find_rejected_frames(frames) == {"outlier": indices}
