@@ -42,3 +42,5 @@ The same command, three times for each commit, alternating. The machine waited f
 | Work that other users' tasks lost to evictions | 0 | 132 to 168 task-seconds |
 
 No run lost a frame, and all have one image hash. Five such runs of 3c2677f had wire-ups of 0.34 to 0.49 s, so the one of 6.5 s did not recur on a quiet host.
+
+The checks of the position scale added 13 and 16 s in two runs of a correct scan with `--probe`: 400 frames of 256 x 256 pixels with position errors of 0.4 pixels, on four ranks of a busy host. Without them it took 8.4 s.
