@@ -44,3 +44,10 @@ The same command, three times for each commit, alternating. The machine waited f
 No run lost a frame, and all have one image hash. Five such runs of 3c2677f had wire-ups of 0.34 to 0.49 s, so the one of 6.5 s did not recur on a quiet host.
 
 The checks of the position scale added 13 and 16 s in two runs of a correct scan with `--probe`: 400 frames of 256 x 256 pixels with position errors of 0.4 pixels, on four ranks of a busy host. Without them it took 8.4 s.
+
+## At c297f7e
+
+The scan with a destroyed worker took 32.4, 30.9 and 31.0 s, against 31.0, 29.7 and 30.2 s for 9997787. Wire-up took at most 0.53 s, no frame was lost, and the images were equal.
+
+In the scheduling scenarios, three runs each, starts of empty tasks were 17,500 to 18,700 a second at 3c2677f and 16,000 to 18,200 at c297f7e. All eight scenarios passed.
+Our timeout ended each run before the trace that follows them had reported.
