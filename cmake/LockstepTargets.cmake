@@ -12,11 +12,14 @@ function(lockstep_add_subdirectories)
   endforeach()
 endfunction()
 
-# Builds the .cpp files of the current directory as the library `name`, linked to the other arguments.
+# Builds the .cpp files of the current directory and of its DIRECTORIES as the library `name`, linked to the
+# arguments before that keyword.
 function(lockstep_add_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" "" DIRECTORIES)
+  list(TRANSFORM arg_DIRECTORIES APPEND /*.cpp)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp ${arg_DIRECTORIES})
   add_library(${name} STATIC ${sources})
-  target_link_libraries(${name} PUBLIC ${ARGN})
+  target_link_libraries(${name} PUBLIC ${arg_UNPARSED_ARGUMENTS})
 endfunction()
 
 # Builds the .cpp files of the current directory as the installed program `name`.

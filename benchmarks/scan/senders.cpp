@@ -9,7 +9,7 @@
 
 #include "ptycho/job/job_monitor.h"
 #include "ptycho/pipeline/message_socket.h"
-#include "ptycho/solver/records/serialization.h"
+#include "ptycho/records/serialization.h"
 
 namespace lockstep::ptycho {
 namespace {

@@ -1,7 +1,7 @@
 // Prints the errors that each update schedule reaches on small simulated scans, as a Markdown table.
 // Usage: solver_convergence_benchmark [PART_OF_A_SCAN_NAME]
+#include "ptycho/records/parameters.h"
 #include "ptycho/simulation/image_error.h"
-#include "ptycho/solver/records/parameters.h"
 #include "ptycho_solver/support/simulated_input.h"
 #include "ptycho_solver/support/standalone_gang.h"
 #include "ptycho_solver/support/synthetic_scan.h"

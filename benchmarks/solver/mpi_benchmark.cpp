@@ -4,8 +4,8 @@
 
 #include "common/file.h"
 #include "mpi_communicator.h"
+#include "ptycho/records/parameters.h"
 #include "ptycho/simulation/image_error.h"
-#include "ptycho/solver/records/parameters.h"
 #include "ptycho_solver/support/simulated_input.h"
 #include "ptycho_solver/support/standalone_gang.h"
 #include "support/temporary_directory.h"

@@ -3,8 +3,8 @@
 
 #include "../native/bindings.h"
 #include "ptycho/job/stored_scan.h"
-#include "ptycho/solver/records/input_records.h"
-#include "ptycho/solver/records/output_records.h"
+#include "ptycho/records/input_records.h"
+#include "ptycho/records/output_records.h"
 #include "ptycho/stages/filter_stage.h"
 #include "ptycho/stages/frame_cropper.h"
 #include "ptycho/user_solver/solver_session.h"

@@ -2,8 +2,8 @@
 
 #include <numeric>
 
+#include "ptycho/records/input_records.h"
 #include "ptycho/simulation/simulator.h"
-#include "ptycho/solver/records/input_records.h"
 #include "ptycho_formats/test_inputs.h"
 
 namespace lockstep::ptycho {

@@ -10,7 +10,7 @@
 #include "ptycho/formats/messages/stream_v1_encoder.h"
 #include "ptycho/formats/messages/stream_v2_encoder.h"
 #include "ptycho/formats/sparse/sparse_block.h"
-#include "ptycho/solver/records/input_records.h"
+#include "ptycho/records/input_records.h"
 #include "ptycho_formats/test_inputs.h"
 
 namespace lockstep::ptycho {

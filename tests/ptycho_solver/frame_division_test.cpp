@@ -1,4 +1,4 @@
-#include "ptycho/solver/frame_division.h"
+#include "ptycho/solver/input/frame_division.h"
 
 #include <gmock/gmock.h>
 
@@ -7,9 +7,9 @@
 #include <numeric>
 #include <random>
 
-#include "ptycho/solver/frame_balancer.h"
-#include "ptycho/solver/frame_exchange.h"
-#include "ptycho/solver/records/tile_grid.h"
+#include "ptycho/records/tile_grid.h"
+#include "ptycho/solver/input/frame_exchange.h"
+#include "ptycho/solver/rounds/frame_balancer.h"
 #include "thread_gang/thread_gang.h"
 
 namespace lockstep::ptycho {

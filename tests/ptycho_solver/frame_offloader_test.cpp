@@ -1,4 +1,4 @@
-#include "ptycho/solver/frame_offloader.h"
+#include "ptycho/solver/rounds/frame_offloader.h"
 
 #include <atomic>
 

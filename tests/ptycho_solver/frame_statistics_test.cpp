@@ -1,8 +1,8 @@
-#include "ptycho/solver/frame_statistics.h"
+#include "ptycho/solver/model/frame_statistics.h"
 
 #include <gtest/gtest.h>
 
-#include "ptycho/solver/initial_probe.h"
+#include "ptycho/solver/model/initial_probe.h"
 #include "thread_gang/thread_gang.h"
 
 namespace lockstep::ptycho {

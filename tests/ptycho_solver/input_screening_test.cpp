@@ -1,4 +1,4 @@
-#include "ptycho/solver/input_screening.h"
+#include "ptycho/solver/screening/input_screening.h"
 
 #include <mutex>
 #include <random>

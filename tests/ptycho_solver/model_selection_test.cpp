@@ -1,7 +1,7 @@
 #include <numeric>
 
 #include "ptycho/simulation/image_error.h"
-#include "ptycho/solver/propagation.h"
+#include "ptycho/solver/model/propagation.h"
 #include "ptycho_solver/support/standalone_gang.h"
 #include "ptycho_solver/support/synthetic_scan.h"
 #include "support/status_matchers.h"

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "ptycho/solver/node_speed.h"
+#include "ptycho/solver/rounds/node_speed.h"
 #include "thread_gang/thread_gang.h"
 #include "utilities/core_count.h"
 

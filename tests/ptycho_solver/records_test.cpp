@@ -1,9 +1,9 @@
 #include <numeric>
 
-#include "ptycho/solver/records/input_records.h"
-#include "ptycho/solver/records/output_records.h"
-#include "ptycho/solver/records/parameters.h"
-#include "ptycho/solver/records/tile_grid.h"
+#include "ptycho/records/input_records.h"
+#include "ptycho/records/output_records.h"
+#include "ptycho/records/parameters.h"
+#include "ptycho/records/tile_grid.h"
 #include "ptycho_solver/support/standalone_gang.h"
 #include "support/status_matchers.h"
 

@@ -1,4 +1,4 @@
-#include "ptycho/solver/short_float.h"
+#include "ptycho/solver/rounds/short_float.h"
 
 #include <gtest/gtest.h>
 

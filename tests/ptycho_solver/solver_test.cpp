@@ -3,7 +3,7 @@
 #include <set>
 
 #include "ptycho/simulation/image_error.h"
-#include "ptycho/solver/node_state.h"
+#include "ptycho/solver/rounds/node_state.h"
 #include "ptycho_solver/support/simulated_input.h"
 #include "ptycho_solver/support/standalone_gang.h"
 #include "support/status_matchers.h"

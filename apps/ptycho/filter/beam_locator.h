@@ -2,7 +2,7 @@
 #pragma once
 
 #include "ptycho/formats/scan_geometry.h"
-#include "ptycho/solver/records/input_records.h"
+#include "ptycho/records/input_records.h"
 
 namespace lockstep::ptycho {
 

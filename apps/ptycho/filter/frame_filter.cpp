@@ -6,7 +6,7 @@
 #include "ptycho/filter/crop_window.h"
 #include "ptycho/filter/pixel_correction.h"
 #include "ptycho/formats/input_error.h"
-#include "ptycho/solver/records/input_records.h"
+#include "ptycho/records/input_records.h"
 
 namespace lockstep::ptycho {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "ptycho/solver/records/input_records.h"
+#include "ptycho/records/input_records.h"
 
 namespace lockstep::ptycho {
 namespace {

@@ -6,7 +6,7 @@
 #include "lockstep/status.h"
 #include "lockstep/types.h"
 #include "ptycho/formats/pixel_type.h"
-#include "ptycho/solver/records/image.h"
+#include "ptycho/records/image.h"
 
 namespace lockstep::ptycho {
 

@@ -9,7 +9,7 @@
 #include "ptycho/formats/bitshuffle.h"
 #include "ptycho/formats/frame.h"
 #include "ptycho/formats/sparse/sparse_block.h"
-#include "ptycho/solver/records/serialization.h"
+#include "ptycho/records/serialization.h"
 
 namespace lockstep::ptycho {
 namespace {

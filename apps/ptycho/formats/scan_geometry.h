@@ -2,7 +2,7 @@
 #pragma once
 
 #include "ptycho/formats/scan_metadata.h"
-#include "ptycho/solver/records/parameters.h"
+#include "ptycho/records/parameters.h"
 
 namespace lockstep::ptycho {
 

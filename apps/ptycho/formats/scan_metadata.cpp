@@ -2,7 +2,7 @@
 
 #include "ptycho/formats/input_error.h"
 #include "ptycho/formats/text.h"
-#include "ptycho/solver/records/serialization.h"
+#include "ptycho/records/serialization.h"
 
 namespace lockstep::ptycho {
 namespace {

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "ptycho/formats/frame.h"
-#include "ptycho/solver/records/axis_mapping.h"
+#include "ptycho/records/axis_mapping.h"
 
 namespace lockstep::ptycho {
 

@@ -1,6 +1,6 @@
 #include "ptycho/gateway/captured_message.h"
 
-#include "ptycho/solver/records/serialization.h"
+#include "ptycho/records/serialization.h"
 
 namespace lockstep::ptycho {
 

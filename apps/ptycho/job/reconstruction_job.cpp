@@ -8,7 +8,7 @@
 #include "ptycho/formats/files/mask_file.h"
 #include "ptycho/formats/files/probe_file.h"
 #include "ptycho/formats/input_error.h"
-#include "ptycho/solver/records/input_records.h"
+#include "ptycho/records/input_records.h"
 #include "ptycho/stages/beam_stages.h"
 #include "ptycho/stages/filter_stage.h"
 #include "ptycho/stages/position_checks.h"

@@ -4,7 +4,7 @@
 #include "ptycho/filter/frame_filter.h"
 #include "ptycho/job/stored_scan.h"
 #include "ptycho/job/user_code.h"
-#include "ptycho/solver/records/parameters.h"
+#include "ptycho/records/parameters.h"
 
 namespace lockstep::ptycho {
 

@@ -3,7 +3,7 @@
 
 #include "lockstep/client.h"
 #include "ptycho/formats/scan_geometry.h"
-#include "ptycho/solver/records/result.h"
+#include "ptycho/records/result.h"
 
 namespace lockstep::ptycho {
 

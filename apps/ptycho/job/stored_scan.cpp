@@ -10,7 +10,7 @@
 
 #include "lockstep/interruption.h"
 #include "ptycho/job/scan_settings.h"
-#include "ptycho/solver/records/input_records.h"
+#include "ptycho/records/input_records.h"
 
 namespace lockstep::ptycho {
 namespace {

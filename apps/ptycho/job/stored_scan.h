@@ -2,7 +2,7 @@
 #pragma once
 
 #include "lockstep/client.h"
-#include "ptycho/solver/records/image.h"
+#include "ptycho/records/image.h"
 #include "ptycho/stages/scan_records.h"
 #include "utilities/unix_time.h"
 

@@ -4,7 +4,7 @@
 #include "ptycho/job/scan_settings.h"
 #include "ptycho/pipeline/pipeline_state.h"
 #include "ptycho/positions/position_source.h"
-#include "ptycho/solver/records/serialization.h"
+#include "ptycho/records/serialization.h"
 
 namespace lockstep::ptycho {
 namespace {

@@ -1,6 +1,6 @@
 #include "ptycho/pipeline/pipeline_options.h"
 
-#include "ptycho/solver/records/serialization.h"
+#include "ptycho/records/serialization.h"
 
 namespace lockstep::ptycho {
 namespace {

@@ -2,8 +2,8 @@
 
 #include "ptycho/control/scan_order.h"
 #include "ptycho/pipeline/pipeline_state.h"
-#include "ptycho/solver/records/input_records.h"
-#include "ptycho/solver/records/result.h"
+#include "ptycho/records/input_records.h"
+#include "ptycho/records/result.h"
 
 namespace lockstep::ptycho {
 namespace {

@@ -8,7 +8,7 @@
 
 #include "ptycho/formats/input_error.h"
 #include "ptycho/job/stored_scan.h"
-#include "ptycho/solver/records/serialization.h"
+#include "ptycho/records/serialization.h"
 
 namespace lockstep::ptycho {
 

@@ -1,7 +1,7 @@
 // Compares a reconstruction with the ground truth.
 #pragma once
 
-#include "ptycho/solver/records/result.h"
+#include "ptycho/records/result.h"
 
 namespace lockstep::ptycho {
 

@@ -1,14 +1,14 @@
 #include "ptycho/solver/solver.h"
 
-#include "ptycho/solver/checkpoints.h"
-#include "ptycho/solver/model_selection.h"
+#include "ptycho/solver/model/model_selection.h"
+#include "ptycho/solver/model/propagation.h"
+#include "ptycho/solver/model/starting_point.h"
 #include "ptycho/solver/node_cores.h"
-#include "ptycho/solver/previews.h"
-#include "ptycho/solver/propagation.h"
-#include "ptycho/solver/reconstruction.h"
 #include "ptycho/solver/reduce_fields.h"
+#include "ptycho/solver/rounds/checkpoints.h"
+#include "ptycho/solver/rounds/previews.h"
+#include "ptycho/solver/rounds/reconstruction.h"
 #include "ptycho/solver/solver_output.h"
-#include "ptycho/solver/starting_point.h"
 
 namespace lockstep::ptycho {
 namespace {

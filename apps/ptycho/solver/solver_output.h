@@ -1,8 +1,8 @@
 // Writes the output records of a finished reconstruction (docs/formats/solver-records.md).
 #pragma once
 
-#include "ptycho/solver/fit_diagnosis.h"
-#include "ptycho/solver/node_state.h"
+#include "ptycho/solver/model/fit_diagnosis.h"
+#include "ptycho/solver/rounds/node_state.h"
 
 namespace lockstep::ptycho {
 

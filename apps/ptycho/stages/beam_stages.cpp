@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "ptycho/filter/beam_locator.h"
-#include "ptycho/solver/records/serialization.h"
+#include "ptycho/records/serialization.h"
 #include "ptycho/stages/filter_stage.h"
 #include "ptycho/stages/frame_cropper.h"
 

@@ -4,8 +4,8 @@
 #include <fstream>
 #include <sstream>
 
-#include "ptycho/solver/records/input_records.h"
-#include "ptycho/solver/records/serialization.h"
+#include "ptycho/records/input_records.h"
+#include "ptycho/records/serialization.h"
 #include "ptycho/stages/frame_cropper.h"
 #include "ptycho/stages/position_checks.h"
 

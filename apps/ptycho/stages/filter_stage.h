@@ -3,7 +3,7 @@
 
 #include "lockstep/stage_context.h"
 #include "ptycho/filter/frame_filter.h"
-#include "ptycho/solver/records/tile_grid.h"
+#include "ptycho/records/tile_grid.h"
 
 namespace lockstep::ptycho {
 

@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "ptycho/formats/input_error.h"
-#include "ptycho/solver/records/serialization.h"
+#include "ptycho/records/serialization.h"
 
 namespace lockstep::ptycho {
 namespace {

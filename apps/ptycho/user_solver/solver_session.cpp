@@ -2,11 +2,11 @@
 
 #include <array>
 
-#include "ptycho/solver/initial_probe.h"
-#include "ptycho/solver/model_selection.h"
-#include "ptycho/solver/previews.h"
+#include "ptycho/solver/model/initial_probe.h"
+#include "ptycho/solver/model/model_selection.h"
+#include "ptycho/solver/model/starting_point.h"
+#include "ptycho/solver/rounds/previews.h"
 #include "ptycho/solver/solver_output.h"
-#include "ptycho/solver/starting_point.h"
 
 namespace lockstep::ptycho {
 namespace {

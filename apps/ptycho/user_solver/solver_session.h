@@ -2,7 +2,7 @@
 #pragma once
 
 #include "lockstep/gang.h"
-#include "ptycho/solver/records/result.h"
+#include "ptycho/records/result.h"
 
 namespace lockstep::ptycho {
 

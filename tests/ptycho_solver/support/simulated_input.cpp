@@ -1,7 +1,7 @@
 #include "ptycho_solver/support/simulated_input.h"
 
-#include "ptycho/solver/records/input_records.h"
-#include "ptycho/solver/records/tile_grid.h"
+#include "ptycho/records/input_records.h"
+#include "ptycho/records/tile_grid.h"
 
 namespace lockstep::ptycho {
 

@@ -4,7 +4,7 @@
 #include <fstream>
 
 #include "common/file.h"
-#include "ptycho/solver/records/serialization.h"
+#include "ptycho/records/serialization.h"
 #include "ptycho/solver/solver.h"
 #include "runtime/tile_grid.h"
 

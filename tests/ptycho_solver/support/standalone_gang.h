@@ -4,7 +4,7 @@
 #include "lockstep/collectives.h"
 #include "lockstep/gang.h"
 #include "lockstep/job.h"
-#include "ptycho/solver/records/result.h"
+#include "ptycho/records/result.h"
 
 namespace lockstep::ptycho {
 

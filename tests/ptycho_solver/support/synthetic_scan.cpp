@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <numbers>
 
+#include "ptycho/records/input_records.h"
+#include "ptycho/records/tile_grid.h"
 #include "ptycho/simulation/random_generator.h"
 #include "ptycho/solver/fft/fourier_transform.h"
-#include "ptycho/solver/records/input_records.h"
-#include "ptycho/solver/records/tile_grid.h"
 
 namespace lockstep::ptycho {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "lockstep/job.h"
-#include "ptycho/solver/records/image.h"
+#include "ptycho/records/image.h"
 
 namespace lockstep::ptycho {
 

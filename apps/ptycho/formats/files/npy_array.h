@@ -5,7 +5,7 @@
 #include <span>
 
 #include "lockstep/status.h"
-#include "ptycho/solver/records/image.h"
+#include "ptycho/records/image.h"
 
 namespace lockstep::ptycho {
 

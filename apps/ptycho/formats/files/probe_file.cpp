@@ -7,7 +7,7 @@
 #include "ptycho/formats/files/hdf5_reader.h"
 #include "ptycho/formats/files/npy_array.h"
 #include "ptycho/formats/files/reader_process.h"
-#include "ptycho/solver/records/serialization.h"
+#include "ptycho/records/serialization.h"
 
 namespace lockstep::ptycho {
 namespace {

@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "lockstep/status.h"
-#include "ptycho/solver/records/image.h"
+#include "ptycho/records/image.h"
 
 namespace lockstep::ptycho {
 

@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "ptycho/formats/scan_geometry.h"
-#include "ptycho/solver/records/result.h"
+#include "ptycho/records/result.h"
 
 namespace lockstep::ptycho {
 

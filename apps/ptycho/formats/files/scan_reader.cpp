@@ -6,7 +6,7 @@
 #include "ptycho/formats/files/hdf5_scan_file.h"
 #include "ptycho/formats/files/reader_process.h"
 #include "ptycho/formats/input_error.h"
-#include "ptycho/solver/records/serialization.h"
+#include "ptycho/records/serialization.h"
 #include "utilities/core_count.h"
 
 namespace lockstep::ptycho {

@@ -3,7 +3,7 @@
 
 #include <span>
 
-#include "ptycho/solver/records/image.h"
+#include "ptycho/records/image.h"
 
 struct fftwf_plan_s;
 

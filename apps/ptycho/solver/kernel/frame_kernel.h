@@ -5,8 +5,8 @@
 #include <memory>
 #include <span>
 
+#include "ptycho/records/input_records.h"
 #include "ptycho/solver/kernel/layout.h"
-#include "ptycho/solver/records/input_records.h"
 
 namespace lockstep::ptycho {
 

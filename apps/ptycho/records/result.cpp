@@ -1,0 +1,208 @@
+#include "ptycho/records/result.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "ptycho/records/input_records.h"
+#include "ptycho/records/output_records.h"
+#include "ptycho/records/serialization.h"
+#include "utilities/huge_pages.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+constexpr std::string_view kRecordName = "solver's output record";
+constexpr uint64_t kMaximumAccountedFrameCount = uint64_t{1} << 28;
+/// See journal/solver-fit-diagnosis.md.
+constexpr double kMinimumAbsorptionCorrelation = 0.5;
+
+class ResultAssembler {
+ public:
+  Status add_record(ByteSpan record) {
+    FieldReader reader(record);
+    OutputRecordKind kind{};
+    reader.read_values(kind);
+    LOCKSTEP_RETURN_IF_ERROR(reader.get_status(kRecordName));
+    switch (kind) {
+      case OutputRecordKind::kSummary:
+        return read_summary(reader);
+      case OutputRecordKind::kObjectPatch:
+        return read_object_patch(reader);
+      case OutputRecordKind::kFrameList:
+        return read_frame_list(reader);
+      case OutputRecordKind::kExcludedPixels:
+        return read_excluded_pixels(reader);
+      case OutputRecordKind::kBeamCenter:
+        reader.read_values(result_.beam_center.emplace());
+        return reader.get_status(kRecordName);
+      case OutputRecordKind::kModel:
+        return read_model(reader);
+      case OutputRecordKind::kSchedule:
+        reader.read_values(result_.schedule.emplace());
+        return reader.get_status(kRecordName);
+      case OutputRecordKind::kWarning:
+        reader.read_array(result_.warnings.emplace_back());
+        return reader.get_status(kRecordName);
+    }
+    return make_error(ErrorCode::kInvalidArgument, "the {} has the unknown kind {}", kRecordName,
+                      static_cast<int>(kind));
+  }
+
+  Result<SolverResult> finish_result(uint64_t expected_frame_count) {
+    if (result_.probe.values.empty() || result_.object.values.empty() || frames_.used_frames.empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "the solver's output lacks the probe, object or frames");
+    }
+    std::ranges::sort(frames_.used_frames, {}, &UsedFrame::frame_index);
+    std::ranges::sort(frames_.rejected_frames);
+    std::ranges::sort(result_.excluded_pixels.outliers);
+    uint64_t last_index = frames_.used_frames.back().frame_index;
+    if (!frames_.rejected_frames.empty()) {
+      last_index = std::max(last_index, frames_.rejected_frames.back().frame_index);
+    }
+    if (expected_frame_count > 0) last_index = std::max(last_index, expected_frame_count - 1);
+    if (last_index >= kMaximumAccountedFrameCount) {
+      return make_error(ErrorCode::kInvalidArgument, "frame index {} exceeds the maximum of {}", last_index,
+                        kMaximumAccountedFrameCount - 1);
+    }
+    LOCKSTEP_RETURN_IF_ERROR(account_for_frames(last_index + 1));
+    return std::move(result_);
+  }
+
+ private:
+  Status read_summary(FieldReader& reader) {
+    reader.read_values(result_.origin, result_.error);
+    reader.read_array(result_.error_history);
+    LOCKSTEP_ASSIGN_OR_RETURN(result_.probe, decode_probe_record(reader.read_array_bytes(1)));
+    while (!reader.get_remaining_bytes().empty()) {
+      std::string phase;
+      reader.read_array(phase);
+      reader.read_values(result_.phase_seconds[phase]);
+      LOCKSTEP_RETURN_IF_ERROR(reader.get_status(kRecordName));
+    }
+    return {};
+  }
+
+  Status read_object_patch(FieldReader& reader) {
+    FrameShape shape;
+    Rectangle patch;
+    reader.read_values(shape, patch);
+    const ByteSpan values = reader.read_array_bytes(sizeof(Complex));
+    LOCKSTEP_RETURN_IF_ERROR(reader.get_status(kRecordName));
+    ComplexImage& object = result_.object;
+    if (object.values.empty() && shape.pixel_count() <= kMaximumObjectPixelCount) {
+      object = {shape.height, shape.width};
+      object.values.reserve(shape.pixel_count());
+      request_huge_pages(object.values.data(), shape.pixel_count() * sizeof(Complex));
+      object.values.assign(shape.pixel_count(), kInitialObjectValue);
+    }
+    const bool is_inside = patch.row >= 0 && patch.column >= 0 && !patch.is_empty() &&
+                           patch.row_count <= object.height - patch.row &&
+                           patch.column_count <= object.width - patch.column;
+    const size_t row_size_bytes = patch.column_count * sizeof(Complex);
+    if (!is_inside || values.size() != patch.row_count * row_size_bytes) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the {} x {} patch at ({}, {}) with {} bytes does not fit the {} x {} object",
+                        patch.row_count, patch.column_count, patch.row, patch.column, values.size(),
+                        shape.height, shape.width);
+    }
+    for (int64_t row = 0; row < patch.row_count; ++row) {
+      std::memcpy(&object.values[(patch.row + row) * object.width + patch.column],
+                  &values[row * row_size_bytes], row_size_bytes);
+    }
+    return {};
+  }
+
+  Status read_frame_list(FieldReader& reader) {
+    FrameList list;
+    reader.read_values(list.duplicate_count);
+    reader.read_array(list.used_frames);
+    frames_.duplicate_count += list.duplicate_count;
+    std::ranges::copy(list.used_frames, std::back_inserter(frames_.used_frames));
+    while (reader.get_status(kRecordName).ok() && !reader.get_remaining_bytes().empty()) {
+      RejectedFrame& frame = frames_.rejected_frames.emplace_back();
+      reader.read_values(frame.frame_index);
+      reader.read_array(frame.reason);
+    }
+    return reader.get_status(kRecordName);
+  }
+
+  Status read_excluded_pixels(FieldReader& reader) {
+    ExcludedPixels pixels;
+    reader.read_array(pixels.defective_indices);
+    reader.read_array(pixels.outliers);
+    std::ranges::copy(pixels.defective_indices,
+                      std::back_inserter(result_.excluded_pixels.defective_indices));
+    std::ranges::copy(pixels.outliers, std::back_inserter(result_.excluded_pixels.outliers));
+    return reader.get_status(kRecordName);
+  }
+
+  Status read_model(FieldReader& reader) {
+    ModelSummary& model = result_.model.emplace();
+    uint8_t position_axes = 0;
+    reader.read_values(model.position_mode, position_axes);
+    model.position_axes = unpack_axis_mapping(position_axes);
+    for (std::optional<double>* value :
+         {&model.normalized_defocus, &model.held_out_error, &model.absorption_correlation}) {
+      reader.read_values(value->emplace());
+      if (std::isnan(**value)) value->reset();
+    }
+    reader.read_values(model.noise_floor, model.featureless_error, model.position_scale);
+    LOCKSTEP_RETURN_IF_ERROR(reader.get_status(kRecordName));
+    return validate_solver_parameters({.position_mode = model.position_mode});
+  }
+
+  Status account_for_frames(uint64_t expected_count) {
+    FrameAccounting& accounting = result_.frame_accounting;
+    accounting = {.expected_count = expected_count,
+                  .used_count = frames_.used_frames.size(),
+                  .duplicate_count = frames_.duplicate_count};
+    std::vector<bool> is_received(expected_count);
+    for (const UsedFrame& frame : frames_.used_frames) {
+      if (is_received[frame.frame_index]) {
+        return make_error(ErrorCode::kInvalidArgument, "frame {} has two different positions",
+                          frame.frame_index);
+      }
+      is_received[frame.frame_index] = true;
+      result_.frame_indices.push_back(frame.frame_index);
+      result_.positions.push_back(frame.position);
+    }
+    for (const RejectedFrame& frame : frames_.rejected_frames) {
+      if (is_received[frame.frame_index]) {
+        ++accounting.duplicate_count;
+      } else {
+        is_received[frame.frame_index] = true;
+        accounting.rejected_indices[frame.reason].push_back(frame.frame_index);
+      }
+    }
+    for (uint64_t index = 0; index < expected_count; ++index) {
+      if (!is_received[index]) accounting.missing_indices.push_back(index);
+    }
+    return {};
+  }
+
+  SolverResult result_;
+  FrameList frames_;
+};
+
+}  // namespace
+
+PhaseSign classify_phase_sign(std::optional<double> absorption_correlation) {
+  if (!absorption_correlation) return PhaseSign::kGiven;
+  if (std::abs(*absorption_correlation) < kMinimumAbsorptionCorrelation) return PhaseSign::kUndetermined;
+  return *absorption_correlation > 0 ? PhaseSign::kConfirmed : PhaseSign::kContradicted;
+}
+
+std::string get_phase_sign_name(PhaseSign sign) {
+  constexpr std::array kNames{"given", "confirmed", "undetermined", "contradicted"};
+  return kNames.at(static_cast<size_t>(sign));
+}
+
+Result<SolverResult> read_solver_result(RecordReader& reader, uint64_t expected_frame_count) {
+  ResultAssembler assembler;
+  LOCKSTEP_RETURN_IF_ERROR(
+      reader.visit_records([&](ByteSpan record) { return assembler.add_record(record); }));
+  return assembler.finish_result(expected_frame_count);
+}
+
+}  // namespace lockstep::ptycho

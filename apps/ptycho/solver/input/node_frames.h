@@ -1,0 +1,67 @@
+// Assigns the input to nodes and loads each node's frames into its shared memory.
+#pragma once
+
+#include "lockstep/collectives.h"
+#include "lockstep/gang.h"
+#include "ptycho/records/output_records.h"
+#include "ptycho/records/parameters.h"
+#include "ptycho/solver/input/frame_exchange.h"
+#include "ptycho/solver/kernel/frame_kernel.h"
+
+namespace lockstep::ptycho {
+
+/// With more frames, a 32-bit sum would leave too few bits for each frame's term.
+inline constexpr uint64_t kMaximumUsedFrameCount = uint64_t{1} << 22;
+
+/// The limit of PositionMode::kRefined in each dimension. The object has a margin of this width.
+inline constexpr double kMaximumCorrectionPixels = 4;
+
+/// Equal on all ranks.
+struct ScanSummary {
+  FrameShape frame_shape;
+  FrameShape object_shape;   ///< Set by place_frames, like `margin`.
+  Position origin;           ///< The input position of the object's first pixel.
+  Position position_extent;  ///< The greatest minus the least input position.
+  uint64_t frame_count = 0;  ///< The used frames.
+  double margin = 0;         ///< The pixels by which a frame may move.
+  uint64_t rejection_count = 0;
+  uint64_t duplicate_count = 0;
+  double mean_frame_intensity = 0;
+  PixelType pixel_type = PixelType::kUint16;
+};
+
+struct HeldFrame {
+  uint32_t index = 0;  ///< In the arrays of NodeFrames.
+  BorderSlot slot;
+};
+
+/// Each frame has one owner. In a node's arrays, the frames that it borrows from others follow its own.
+struct NodeFrames {
+  ScanSummary scan;
+  KernelKind kernel_kind = KernelKind::kGeneral;  ///< Determines the pixel order.
+  std::span<Position> positions;                  ///< In the object, of only the own frames.
+  size_t borrowed_count = 0;
+  std::span<uint64_t> frame_indices;   ///< In the scan.
+  std::span<uint64_t> record_indices;  ///< OwnedInputRecord::record_index of each frame.
+  std::span<HeldFrame> held_frames;    ///< Along a Hilbert curve.
+  std::span<std::byte> pixels;
+  SharedBuffer buffer;
+  SharedBuffer position_buffer;  ///< Holds the positions after place_frames.
+  GangShares gang_shares;
+  FrameList unused_frames;  ///< The rejections and duplicates that this rank read.
+
+  std::span<Position> get_held_positions() const {
+    return {positions.data(), positions.size() + borrowed_count};
+  }
+  size_t get_frame_size_bytes() const {
+    return scan.frame_shape.pixel_count() * get_pixel_size_bytes(scan.pixel_type);
+  }
+  std::byte* get_pixels(size_t index) const { return &pixels[index * get_frame_size_bytes()]; }
+};
+
+/// Collective. Gives each node a compact share of the frames of `input`, in proportion to its cores. With
+/// `has_borders`, nodes on separate machines also borrow frames for a FrameBalancer.
+/// Returns kInvalidArgument if there is no frame, if frames differ in shape, or if the scan exceeds a limit.
+Result<NodeFrames> load_node_frames(Gang& gang, RankInput input, bool has_borders);
+
+}  // namespace lockstep::ptycho

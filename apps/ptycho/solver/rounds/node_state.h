@@ -1,0 +1,133 @@
+// The solver's arrays, of which the ranks of a node share one copy.
+#pragma once
+
+#include <array>
+
+#include "ptycho/solver/model/scan_model.h"
+#include "ptycho/solver/rounds/frame_balancer.h"
+#include "ptycho/solver/rounds/object_region.h"
+#include "ptycho/solver/rounds/probe_sums.h"
+#include "ptycho/solver/rounds/update_rule.h"
+
+namespace lockstep::ptycho {
+
+struct WeightScales {
+  float scale = 0;           ///< Quantization::scale of the weights.
+  float maximum_weight = 0;  ///< Regularizes the step sizes. Not scaled.
+};
+
+struct ProbeSumHeader {
+  float scale = 0;  ///< Quantization::scale of the gradient.
+  bool has_weights = false;
+};
+
+struct ReplicatedScalars {
+  float peak_intensity = 0;  ///< The probe's greatest intensity, summed over its modes.
+
+  // From the latest ProbeSums that were applied.
+  std::optional<double> latest_error;
+  float residual_amplitude = 0;     ///< The RMS over all pixels; 0 without `latest_error`.
+  float latest_maximum_weight = 0;  ///< Of the object.
+
+  WeightScales weight_scales;       ///< Of NodeState::illumination.
+  WeightScales next_weight_scales;  ///< Of NodeState::next_illumination.
+  /// The round that sums the weights of `next_illumination`. They are applied with that round's object sums.
+  std::optional<uint32_t> next_weight_round;
+  uint32_t scheduled_weight_round =
+      0;  ///< From this round, the weights are replaced even if the probe is constant.
+  bool needs_probe_weights = false;  ///< The next probe round computes them.
+
+  // By slot.
+  std::array<float, kMaximumObjectDelay + 1> object_sum_scales{};
+  std::array<ProbeSumHeader, kMaximumPendingProbeSumCount> probe_sum_headers{};
+};
+
+struct NodeState {
+  SolverParameters parameters;
+  UpdateRule rule;
+  NodeFrames frames;
+  FrameBalancer balancer;
+  ObjectRegion region;
+  ScanModel model;
+  /// Set in a trial: this many last frames add only to the error, and the others only to the gradients.
+  std::optional<size_t> held_out_frame_count;
+
+  // Identical on all nodes, and stored together in `replicated_buffer`.
+  ReplicatedScalars* scalars = nullptr;
+  std::span<ComplexBlock> probe;
+  std::span<ComplexBlock> probe_velocity;
+  std::span<float> probe_step_sizes;  ///< In ProbeLayout, for all modes.
+  /// The quantized, row-major probe intensity from which `object_step_sizes` were computed.
+  std::span<int32_t> illumination;
+  std::span<int32_t> next_illumination;  ///< Replaces `illumination` when its weights are applied.
+  SharedBuffer replicated_buffer;
+
+  // Complex arrays over `region`.
+  std::span<float> object;
+  std::span<float> object_velocity;             ///< Empty without momentum.
+  std::vector<std::span<int32_t>> object_sums;  ///< By slot.
+  std::span<int32_t> object_weights;   ///< In the real parts. Zero unless new weights are being summed.
+  std::span<float> object_step_sizes;  ///< Real, with rows of region.stride.
+  std::span<float> patch_weights;      ///< The greatest weight in each of the region's patches.
+
+  // For each held frame, but current only for the active ones. Empty unless positions are refined.
+  std::span<Position> corrections;
+  std::span<Position> next_corrections;
+
+  std::span<float> probe_intensity;   ///< In ProbeLayout, summed over the modes.
+  std::vector<ProbeSums> probe_sums;  ///< By slot.
+  /// The quantized errors of the node's frames in each round and in the final state. After a restore, node 0
+  /// has those of all nodes for the earlier rounds.
+  std::span<int64_t> node_errors;
+  std::span<double> error_history;  ///< On node 0, after the last round.
+  SharedBuffer buffer;
+  RegionPlanId object_plan;  ///< Of `object_weights`, which the `object_sums` follow in `buffer`.
+
+  ProbeLayout get_probe_layout() const {
+    return {frames.scan.frame_shape.height, frames.scan.frame_shape.width};
+  }
+  std::span<const Position> get_fitted_positions() const {
+    return frames.positions.first(frames.positions.size() - held_out_frame_count.value_or(0));
+  }
+  bool is_held_out(size_t frame_index) const {
+    return held_out_frame_count && frame_index >= get_fitted_positions().size();
+  }
+  Position get_position(size_t frame_index) const {
+    const Position position = frames.get_held_positions()[frame_index];
+    const Position correction = corrections.empty() ? Position{} : corrections[frame_index];
+    return {position.row + correction.row, position.column + correction.column};
+  }
+  const ProbeSums& get_probe_sums(uint32_t round) const { return probe_sums[rule.get_probe_slot(round)]; }
+  std::span<int32_t> get_object_sums(uint32_t round) const {
+    return object_sums[rule.get_object_slot(round)];
+  }
+  float get_maximum_node_weight() const {
+    return patch_weights.empty() ? 0 : std::ranges::max(patch_weights);
+  }
+  /// The step sizes of `area`'s row `row`.
+  float* get_object_step_sizes(const Rectangle& area, int64_t row) const {
+    return &object_step_sizes[(area.row + row - region.bounds.row) * region.stride + area.column -
+                              region.bounds.column];
+  }
+
+  /// The quantizations of the gradient terms for the current probe.
+  Quantization get_object_quantization() const;
+  Quantization get_probe_quantization() const;
+
+  /// Returns the offset that selects `sums` in `object_plan`.
+  size_t get_plan_offset_bytes(std::span<int32_t> sums) const {
+    return (sums.data() - object_weights.data()) * sizeof(int32_t);
+  }
+  /// Collective. Adds `sums`, which is `object_weights` or one of `object_sums`, over the nodes.
+  Request start_object_allreduce(Communicator& communicator, std::span<int32_t> sums) const;
+};
+
+/// Returns the quantization of terms up to `maximum_term` with which a sum of `term_count` terms fits 32
+/// bits. Consecutive integers stand for terms that are at least `minimum_step` apart.
+Quantization make_quantization(float maximum_term, uint64_t term_count, float minimum_step = 0);
+
+/// Collective. Places the frames of `input`. All arrays start as zeros.
+Result<NodeState> allocate_node_state(Communicator& communicator, const SolverParameters& parameters,
+                                      const NodeFrames& input, const ScanModel& model);
+
+}  // namespace lockstep::ptycho

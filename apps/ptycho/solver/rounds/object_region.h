@@ -1,0 +1,87 @@
+// The part of the object that one node holds.
+#pragma once
+
+#include "ptycho/solver/input/node_frames.h"
+
+namespace lockstep::ptycho {
+
+/// The engine sees a PlanarView as an array with twice the rows, so its square tile has half as many pixel
+/// rows.
+struct ObjectTiling {
+  int64_t tile_width = 32;
+
+  int64_t get_tile_height() const { return tile_width / 2; }
+  /// Returns the tiles that `area` touches, in units of tiles.
+  Rectangle get_touched_tiles(const Rectangle& area) const;
+  Rectangle get_tile_pixels(const Rectangle& tiles) const;
+};
+
+/// Rectangles are in object pixels. A patch is a run of tiles in one row of tiles, clipped to the object.
+struct ObjectRegion {
+  ObjectTiling tiling;
+  Rectangle bounds;                       ///< What the node's arrays span.
+  size_t stride = 0;                      ///< PlanarView::stride of those arrays.
+  std::vector<Rectangle> patches;         ///< The tiles that the node's held frames touch.
+  std::vector<Rectangle> owned_patches;   ///< Those that this node stores. Each touched tile has one owner.
+  std::vector<Rectangle> shared_patches;  ///< Those that other nodes also have.
+  uint32_t maximum_overlap = 0;           ///< The most frames of the scan that touch one tile.
+
+  /// The size of one of the node's complex arrays.
+  size_t get_element_count() const { return 2 * bounds.row_count * stride; }
+
+  /// Returns the view of one of the node's complex arrays that starts at the first pixel of `area`.
+  template <typename Value>
+  PlanarView<Value> get_view(std::span<Value> array, const Rectangle& area) const {
+    return {array.data() + 2 * (area.row - bounds.row) * stride + (area.column - bounds.column), stride};
+  }
+
+  /// Describes `areas` of one of the node's complex arrays to the engine.
+  template <typename Value>
+  std::vector<ArrayPatch> make_array_patches(std::span<Value> array, std::span<const Rectangle> areas) const {
+    std::vector<ArrayPatch> array_patches;
+    for (const Rectangle& area : areas) {
+      array_patches.push_back({{2 * area.row, area.column, 2 * area.row_count, area.column_count},
+                               get_view(array, area).data,
+                               stride * sizeof(Value)});
+    }
+    return array_patches;
+  }
+};
+
+/// Returns the object pixels of a frame at `position`.
+inline Rectangle get_frame_area(Position position, FrameShape shape) {
+  return {static_cast<int64_t>(position.row), static_cast<int64_t>(position.column), shape.height,
+          shape.width};
+}
+
+/// Returns the pixels that a frame with an uncorrected position from `first` to `last` can cover.
+Rectangle get_reachable_area(Position first, Position last, const ScanSummary& scan);
+
+/// Plans a region in two steps, between which other collectives may run. Both steps are collective.
+class RegionPlanner {
+ public:
+  /// Sets all of `region` but `owned_patches`, `shared_patches` and `maximum_overlap`. In dense mode the
+  /// bounds are the whole object.
+  Status start_plan(Communicator& communicator, const NodeFrames& frames, AllreduceMode mode,
+                    ObjectRegion& region);
+  /// Sets the remaining fields.
+  Status finish_plan(const Communicator& communicator, ObjectRegion& region);
+
+ private:
+  void add_node_frames(const Communicator& communicator, const NodeFrames& frames, ObjectTiling tiling) const;
+
+  Rectangle object_;
+  Rectangle node_tiles_;
+  int64_t tile_column_count_ = 0;
+  // Row-major maps of all tiles of the object.
+  std::span<bool> is_touched_;
+  std::span<int32_t> frame_counts_;
+  std::span<int32_t> node_counts_;
+  /// The greatest claim owns a tile: that of the node with the most own frames on it.
+  std::span<int32_t> claims_;
+  SharedBuffer buffer_;
+  Request count_request_;
+  Request claim_request_;
+};
+
+}  // namespace lockstep::ptycho

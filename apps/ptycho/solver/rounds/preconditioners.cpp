@@ -1,0 +1,127 @@
+#include "ptycho/solver/rounds/preconditioners.h"
+
+#include "ptycho/solver/node_memory.h"
+#include "utilities/vector_clones.h"
+
+namespace lockstep::ptycho {
+namespace {
+
+/// The share of the greatest weight in each pixel's denominator, which damps weakly constrained pixels.
+constexpr float kRegularization = 0.05f;
+/// Greater object intensities are clamped in the probe's weights. The mean is about 1.
+constexpr float kMaximumObjectIntensity = 64;
+/// The resolution of a position's fraction in the object's weights.
+constexpr int kShiftBitCount = 4;
+constexpr int32_t kShiftUnit = 1 << kShiftBitCount;
+
+/// Returns kShiftUnit times the linear interpolation.
+int32_t interpolate_terms(int32_t term, int32_t previous_term, int32_t shift) {
+  return kShiftUnit * term + shift * (previous_term - term);
+}
+
+float compute_step_size(const StepGains& gains, int32_t weight, const WeightScales& scales) {
+  return gains.step_size * scales.scale /
+         ((1 - kRegularization) * static_cast<float>(weight) +
+          kRegularization * std::max(scales.maximum_weight * scales.scale, 1.0f));
+}
+
+Quantization get_probe_weight_quantization(const NodeState& state) {
+  return make_quantization(kMaximumObjectIntensity, state.frames.scan.frame_count);
+}
+
+}  // namespace
+
+LOCKSTEP_VECTOR_CLONES void accumulate_object_weights(const NodeState& state,
+                                                      std::span<const int32_t> illumination,
+                                                      size_t part_index, size_t part_count) {
+  const Rectangle& bounds = state.region.bounds;
+  const IndexRange rows = get_equal_part(bounds.row_count, part_index, part_count);
+  const Rectangle area{bounds.row + static_cast<int64_t>(rows.begin), bounds.column,
+                       static_cast<int64_t>(rows.size()), bounds.column_count};
+  const FrameShape shape = state.frames.scan.frame_shape;
+  for (const uint32_t frame_index : state.balancer.get_active_frames()) {
+    if (state.is_held_out(frame_index)) continue;
+    const Position position = state.get_position(frame_index);
+    const Rectangle frame = get_frame_area(position, shape);
+    const auto row_shift = static_cast<int32_t>(kShiftUnit * (position.row - frame.row));
+    const auto column_shift = static_cast<int32_t>(kShiftUnit * (position.column - frame.column));
+    const Rectangle overlap = frame.intersect(area);
+    const PlanarView<int32_t> sums = state.region.get_view(state.object_weights, frame);
+    for (int64_t row = overlap.row - frame.row; row < overlap.end_row() - frame.row; ++row) {
+      int32_t* __restrict weights = sums.get_real_row(row);
+      const int32_t* terms = &illumination[row * shape.width];
+      if (row_shift == 0 && column_shift == 0) {
+        for (size_t column = 0; column < shape.width; ++column) weights[column] += terms[column];
+        continue;
+      }
+      // The probe is shifted cyclically by the position's fraction, so its intensity is too.
+      const int32_t* previous_terms = &illumination[(row + shape.height - 1) % shape.height * shape.width];
+      const auto add_term = [&](size_t column, size_t previous_column) {
+        weights[column] +=
+            interpolate_terms(
+                interpolate_terms(terms[column], previous_terms[column], row_shift),
+                interpolate_terms(terms[previous_column], previous_terms[previous_column], row_shift),
+                column_shift) >>
+            (2 * kShiftBitCount);
+      };
+      add_term(0, shape.width - 1);
+      for (size_t column = 1; column < shape.width; ++column) add_term(column, column - 1);
+    }
+  }
+}
+
+LOCKSTEP_VECTOR_CLONES void measure_patch_weight(const NodeState& state, size_t patch_index, float scale) {
+  const Rectangle patch = state.region.patches[patch_index];
+  int32_t maximum = 0;
+  for (int64_t row = 0; row < patch.row_count; ++row) {
+    const int32_t* weights = state.region.get_view(state.object_weights, patch).get_real_row(row);
+    for (int64_t column = 0; column < patch.column_count; ++column)
+      maximum = std::max(maximum, weights[column]);
+  }
+  state.patch_weights[patch_index] = static_cast<float>(maximum) / scale;
+}
+
+void convert_object_weights(const NodeState& state, const Rectangle& patch, const WeightScales& scales) {
+  for (int64_t row = 0; row < patch.row_count; ++row) {
+    int32_t* __restrict weights = state.region.get_view(state.object_weights, patch).get_real_row(row);
+    float* __restrict step_sizes = state.get_object_step_sizes(patch, row);
+    for (int64_t column = 0; column < patch.column_count; ++column) {
+      step_sizes[column] =
+          compute_step_size(state.rule.object_gains, std::exchange(weights[column], 0), scales);
+    }
+  }
+}
+
+LOCKSTEP_VECTOR_CLONES void accumulate_probe_weights(const NodeState& state, std::span<int32_t> weights,
+                                                     size_t part_index, size_t part_count) {
+  const FrameShape shape = state.frames.scan.frame_shape;
+  const IndexRange rows = get_equal_part(shape.height, part_index, part_count);
+  const Quantization quantization = get_probe_weight_quantization(state);
+  for (const Position& position : state.get_fitted_positions()) {
+    const PlanarView<float> object = state.region.get_view(state.object, get_frame_area(position, shape));
+    for (size_t row = rows.begin; row < rows.end; ++row) {
+      const float* real = object.get_real_row(row);
+      const float* imaginary = object.get_imaginary_row(row);
+      int32_t* sums = &weights[row * shape.width];
+      for (size_t column = 0; column < shape.width; ++column) {
+        sums[column] +=
+            quantize_term(real[column] * real[column] + imaginary[column] * imaginary[column], quantization);
+      }
+    }
+  }
+}
+
+void convert_probe_weights(const NodeState& state, std::span<const int32_t> weights) {
+  const FrameShape shape = state.frames.scan.frame_shape;
+  const ProbeLayout layout = state.get_probe_layout();
+  const float scale = get_probe_weight_quantization(state).scale;
+  const WeightScales scales{scale, static_cast<float>(std::ranges::max(weights)) / scale};
+  for (size_t row = 0; row < shape.height; ++row) {
+    for (size_t column = 0; column < shape.width; ++column) {
+      state.probe_step_sizes[layout.get_pixel_index(row, column)] =
+          compute_step_size(state.rule.probe_gains, weights[row * shape.width + column], scales);
+    }
+  }
+}
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,19 @@
+// Excludes the pixels and frames that contradict the statistics of the whole scan (docs/input-formats.md).
+#pragma once
+
+#include "lockstep/collectives.h"
+#include "ptycho/records/parameters.h"
+#include "ptycho/solver/input/rank_input.h"
+
+namespace lockstep::ptycho {
+
+inline constexpr std::string_view kOutlierReason = "outlier";
+
+/// Collective. Makes the excluded pixels of `input.frames` invalid, and moves "saturated", "blank" and
+/// "outlier" frames to `input.rejected_frames`. The frames of all ranks have `shape`. Each decision depends
+/// only on the set of frames. Returns the scan's defective pixels and the outliers of this rank's used
+/// frames.
+Result<ExcludedPixels> screen_input(Communicator& communicator, ScreeningOptions options, FrameShape shape,
+                                    RankInput& input);
+
+}  // namespace lockstep::ptycho
