@@ -1,4 +1,4 @@
-#include "coordinator/core/log_store.h"
+#include "coordinator/core/jobs/log_store.h"
 
 #include <gmock/gmock.h>
 

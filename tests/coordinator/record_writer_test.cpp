@@ -1,4 +1,4 @@
-#include "coordinator/core/record_writer.h"
+#include "coordinator/core/records/record_writer.h"
 
 #include "metadata/leader_election.h"
 #include "metadata/memory_store.h"

@@ -1,4 +1,4 @@
-#include "coordinator/core/timeline_store.h"
+#include "coordinator/core/jobs/timeline_store.h"
 
 #include <gtest/gtest.h>
 

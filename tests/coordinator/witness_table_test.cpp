@@ -1,4 +1,4 @@
-#include "coordinator/core/witness_table.h"
+#include "coordinator/core/membership/witness_table.h"
 
 #include <gtest/gtest.h>
 

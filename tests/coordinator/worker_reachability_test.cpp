@@ -1,4 +1,4 @@
-#include "coordinator/core/worker_reachability.h"
+#include "coordinator/core/membership/worker_reachability.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 #include "coordinator/core/coordinator_core.h"
 
-#include "coordinator/core/client_service.h"
-#include "coordinator/core/worker_service.h"
+#include "coordinator/core/jobs/client_service.h"
+#include "coordinator/core/membership/worker_service.h"
 
 namespace lockstep {
 namespace coordinator {

@@ -1,6 +1,6 @@
 #include "coordinator/core/core_context.h"
 
-#include "coordinator/core/manifests.h"
+#include "coordinator/core/records/manifests.h"
 
 namespace lockstep::coordinator {
 

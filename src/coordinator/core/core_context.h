@@ -3,10 +3,10 @@
 
 #include <set>
 
-#include "coordinator/core/attempt_index.h"
-#include "coordinator/core/health_service.h"
-#include "coordinator/core/rollback_detector.h"
-#include "coordinator/core/scheduling_store.h"
+#include "coordinator/core/jobs/attempt_index.h"
+#include "coordinator/core/membership/health_service.h"
+#include "coordinator/core/records/rollback_detector.h"
+#include "coordinator/core/records/scheduling_store.h"
 
 namespace lockstep::coordinator {
 

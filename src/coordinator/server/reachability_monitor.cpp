@@ -1,8 +1,8 @@
 #include "coordinator/server/reachability_monitor.h"
 
 #include "coordinator/core/cluster_view.h"
-#include "coordinator/core/record_keys.h"
-#include "coordinator/core/record_snapshot.h"
+#include "coordinator/core/records/record_keys.h"
+#include "coordinator/core/records/record_snapshot.h"
 #include "proto/records.pb.h"
 
 namespace lockstep::coordinator {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "coordinator/core/coordinator_core.h"
-#include "coordinator/core/worker_reachability.h"
+#include "coordinator/core/membership/worker_reachability.h"
 #include "coordinator/server/coordinator_directory.h"
 
 namespace lockstep::coordinator {

@@ -1,0 +1,36 @@
+#include "coordinator/core/jobs/stage_inputs.h"
+
+namespace lockstep::coordinator {
+
+const JobDataset* StageInputs::find_unreadable_dataset(PartitionSelection reader) const {
+  for (const StageInput& input : edges) {
+    if (!input.dataset->is_readable(input.select_partitions(reader))) return input.dataset;
+  }
+  return program->is_readable(kAllPartitions) ? nullptr : program;
+}
+
+std::optional<Fingerprint> StageInputs::compute_fingerprint(PartitionSelection reader) const {
+  Fingerprint combined = 0;
+  for (const StageInput& input : edges) {
+    const auto fingerprint = input.dataset->get_fingerprint(input.select_partitions(reader));
+    if (!fingerprint) return std::nullopt;
+    combined = combine_fingerprints(combined, *fingerprint);
+  }
+  return combined;
+}
+
+void StageInputs::request_partitions(PartitionSelection reader) const {
+  for (const StageInput& input : edges) input.dataset->request_partitions(input.select_partitions(reader));
+  program->request_partitions(kAllPartitions);
+}
+
+void StageInputs::add_manifests(PartitionSelection reader, const StorageCatalog& catalog,
+                                google::protobuf::RepeatedPtrField<proto::Manifest>& manifests) const {
+  for (const StageInput& input : edges) {
+    proto::Manifest& manifest = *manifests.Add();
+    manifest = input.dataset->make_manifest(input.select_partitions(reader));
+    catalog.fill_locations(manifest);
+  }
+}
+
+}  // namespace lockstep::coordinator

@@ -1,0 +1,34 @@
+// Everything that a stage's processes read: its input datasets and its program.
+#pragma once
+
+#include "coordinator/core/jobs/job_dataset.h"
+
+namespace lockstep::coordinator {
+
+struct StageInput {
+  JobDataset* dataset = nullptr;
+  StageController* producer = nullptr;  ///< nullptr for a stream or an upload.
+  bool is_broadcast = false;
+
+  PartitionSelection select_partitions(PartitionSelection reader) const {
+    return is_broadcast ? kAllPartitions : reader;
+  }
+};
+
+/// `reader` is the index of a task, or kAllPartitions for a gang.
+struct StageInputs {
+  /// Returns nullptr if the reader can start.
+  const JobDataset* find_unreadable_dataset(PartitionSelection reader) const;
+  bool are_readable(PartitionSelection reader) const { return find_unreadable_dataset(reader) == nullptr; }
+  /// Returns nothing unless the content of all the reader's input is known.
+  std::optional<Fingerprint> compute_fingerprint(PartitionSelection reader) const;
+  void request_partitions(PartitionSelection reader) const;
+  /// Adds one manifest with current locations for each input. Requires are_readable.
+  void add_manifests(PartitionSelection reader, const StorageCatalog& catalog,
+                     google::protobuf::RepeatedPtrField<proto::Manifest>& manifests) const;
+
+  std::vector<StageInput> edges;
+  JobDataset* program = nullptr;
+};
+
+}  // namespace lockstep::coordinator

@@ -1,0 +1,52 @@
+#include "coordinator/core/records/record_writer.h"
+
+#include "coordinator/core/records/record_keys.h"
+#include "proto/records.pb.h"
+
+namespace lockstep::coordinator {
+namespace {
+
+constexpr size_t kChunkSizeBytes = 700'000;
+
+}  // namespace
+
+void RecordWriter::put_record(const std::string& key, const google::protobuf::MessageLite& record) {
+  Mutation mutation = extract_chunk_deletion(key);
+  proto::RecordEnvelope envelope;
+  envelope.set_format_version(kRecordFormatVersion);
+  std::string body = record.SerializeAsString();
+  if (body.size() <= kChunkSizeBytes) {
+    envelope.set_body(std::move(body));
+  } else {
+    // New chunks have new keys and precede the envelope, so that the envelope's put switches the record.
+    const std::string prefix =
+        fmt::format("{}{}{}.{}/", key, kChunkSeparator, get_epoch(), ++chunked_record_count_);
+    for (size_t offset = 0; offset < body.size(); offset += kChunkSizeBytes) {
+      const std::string chunk_key = prefix + std::to_string(envelope.chunk_count());
+      submit_mutation({.puts = {{chunk_key, body.substr(offset, kChunkSizeBytes)}}});
+      envelope.set_chunk_count(envelope.chunk_count() + 1);
+    }
+    envelope.set_chunk_prefix(prefix);
+    chunk_prefixes_[key] = prefix;
+  }
+  mutation.puts.push_back({key, envelope.SerializeAsString()});
+  submit_mutation(std::move(mutation));
+}
+
+void RecordWriter::delete_record(const std::string& key) {
+  Mutation mutation = extract_chunk_deletion(key);
+  mutation.deletes.push_back({key});
+  submit_mutation(std::move(mutation));
+}
+
+void RecordWriter::delete_orphan_chunks(const RecordSnapshot& snapshot) {
+  for (const std::string& key : snapshot.orphan_chunk_keys) submit_mutation({.deletes = {{key}}});
+}
+
+Mutation RecordWriter::extract_chunk_deletion(const std::string& key) {
+  const auto prefix = chunk_prefixes_.extract(key);
+  if (!prefix) return {};
+  return {.deletes = {{.key = prefix.mapped(), .is_prefix = true}}};
+}
+
+}  // namespace lockstep::coordinator
