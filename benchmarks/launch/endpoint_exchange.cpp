@@ -1,5 +1,5 @@
 // Times wire-up with each way for ranks to learn their peers' endpoints, on the cluster of LOCKSTEP_CLUSTER,
-// whose workers must be able to read that file (journal/endpoint-exchange.md).
+// whose workers must be able to read that file (journal/decisions/endpoint-exchange.md).
 //
 //   bench-endpoint-exchange node_table|wire_up|fence_all|coordinator RANK_COUNT REPEAT_COUNT
 

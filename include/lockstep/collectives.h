@@ -85,7 +85,7 @@ struct RegionDeclaration {
 /// Identifies a planned region allreduce. The plan keeps its patches' buffers allocated.
 using RegionPlanId = Identifier<struct RegionPlanTag, uint32_t>;
 
-/// How an allreduce moves data between nodes. journal/collective-schedules.md compares the choices.
+/// How an allreduce moves data between nodes. journal/decisions/collective-schedules.md compares the choices.
 enum class AllreduceSchedule : uint8_t {
   kAutomatic,       ///< Selects by size and node count.
   kTree,            ///< The fewest messages; the root's link limits large sizes.

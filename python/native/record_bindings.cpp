@@ -1,5 +1,5 @@
-// Per-record helpers of lockstep._serialization and lockstep._shuffle. journal/python-record-copies.md
-// compares them with implementations in Python.
+// Per-record helpers of lockstep._serialization and lockstep._shuffle.
+// journal/decisions/python-record-copies.md compares them with implementations in Python.
 #include <pybind11/numpy.h>
 
 #include <unordered_set>

@@ -16,7 +16,7 @@ using namespace std::chrono_literals;
 constexpr Duration kReportLifetime = 10s;
 constexpr Duration kFailureLifetime = 30s;
 constexpr double kLossDecaySeconds = 1.5;
-// journal/worker-health.md has the measurements of healthy workers that these thresholds exclude.
+// journal/decisions/worker-health.md has the measurements of healthy workers that these thresholds exclude.
 constexpr double kMinimumLostPacketCount = 8;
 constexpr double kMinimumLossFraction = 0.007;
 constexpr double kSlowLinkFactor = 8;

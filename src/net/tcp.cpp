@@ -32,8 +32,9 @@ Result<FileDescriptor> create_socket(const SocketAddress& address) {
   FileDescriptor socket(::socket(address.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket.is_valid()) return make_errno_error("socket");
   set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY);
-  // A lost last segment otherwise costs 200 ms (journal/node-allreduce-messages.md). This minimum exceeds the
-  // 40 ms of a delayed acknowledgement. Accepted sockets inherit it, and Linux before 6.15 lacks the option.
+  // A lost last segment otherwise costs 200 ms (journal/decisions/node-allreduce-messages.md). This minimum
+  // exceeds the 40 ms of a delayed acknowledgement. Accepted sockets inherit it, and Linux before 6.15 lacks
+  // the option.
   constexpr int kTcpRtoMinUs = 45;  // TCP_RTO_MIN_US, which older headers lack.
   set_socket_option(socket, IPPROTO_TCP, kTcpRtoMinUs, 50'000);
   return socket;

@@ -156,7 +156,7 @@ Result<TlsContext> TlsContext::load(const TlsCredentials& credentials) {
   if (handle == nullptr) return make_error(ErrorCode::kInternal, "SSL_CTX_new: {}", take_openssl_error());
   SSL_CTX_set_min_proto_version(handle, TLS1_3_VERSION);
   // Some systems list P-384 first, whose key exchange takes milliseconds in OpenSSL 3.0. A new leader
-  // performs one for every worker (journal/overload-collapse.md).
+  // performs one for every worker (journal/decisions/overload-collapse.md).
   SSL_CTX_set1_groups_list(handle, "X25519:P-256:P-384");
   SSL_CTX_set_verify(handle, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(handle), X509_V_FLAG_ALLOW_PROXY_CERTS);

@@ -1,6 +1,7 @@
 // PMIx_Finalize sends several messages that have no reply. Nagle's algorithm holds them in the client until
-// the server acknowledges the first, which TCP delays by 40 ms (journal/mpi-launch.md). libpmix has no option
-// for its sockets and does not expose them, so this program interposes the call with which it sends replies.
+// the server acknowledges the first, which TCP delays by 40 ms (journal/decisions/mpi-launch.md). libpmix has
+// no option for its sockets and does not expose them, so this program interposes the call with which it sends
+// replies.
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>

@@ -5,7 +5,7 @@
 namespace lockstep {
 
 /// Kills all later descendants of this process when it is destroyed or the process dies, including those that
-/// have left their process group or replaced their environment (journal/job-isolation.md).
+/// have left their process group or replaced their environment (journal/decisions/job-isolation.md).
 class DescendantGuard {
  public:
   /// Call it while the process has one thread and is not a subreaper.

@@ -29,7 +29,7 @@ uint64_t find_scope_id(pid_t pid);
 
 /// A child that leads a new process group, and that calls exec only when it is told to. No call waits for the
 /// child, so a slow disk does not block the caller. Until exec, the child shares this process's memory
-/// instead of copying it (journal/process-launch.md). Only the main thread may create children.
+/// instead of copying it (journal/decisions/process-launch.md). Only the main thread may create children.
 ///
 /// The child stays in this process's session. A new session would be a new scheduler autogroup, which gets an
 /// equal share of the CPUs whatever its nice value is.

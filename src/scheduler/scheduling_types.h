@@ -18,7 +18,7 @@ struct SchedulerOptions {
   /// The half-life of past usage in a user's share.
   Duration usage_half_life = std::chrono::seconds(60);
   /// Later gangs may run on slots that the first blocked gang has accumulated, up to this fraction of its
-  /// rank_count. journal/gang-backfill.md compares values.
+  /// rank_count. journal/decisions/gang-backfill.md compares values.
   double backfill_fraction = 1;
 };
 

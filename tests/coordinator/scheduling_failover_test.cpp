@@ -149,7 +149,7 @@ TEST_F(SchedulingFailoverTest, QueueTimeoutCountsOnlyTheTimeUnderALeader) {
   EXPECT_THAT(cluster_.get_job(job_id).error().message(), testing::HasSubstr("exceeded the queue_timeout"));
 }
 
-// An expected failure: journal/bug-data-timeouts-restart-at-failover.md.
+// An expected failure: journal/bugs/coordinator/data-timeouts-restart-at-failover.md.
 TEST_F(SchedulingFailoverTest, TimeoutOfUnreadableInputContinues) {
   proto::JobSpec spec = make_job({{}});
   spec.set_queue_timeout_seconds(60);

@@ -124,7 +124,7 @@ TEST_F(StatefulServiceTest, DrainAfterAnotherHasSucceededLetsTheInstanceFinish) 
   EXPECT_EQ(get_job_state(), proto::JOB_STATE_SUCCEEDED);
 }
 
-// An expected failure: journal/bug-service-completion.md.
+// An expected failure: journal/bugs/coordinator/service-completion.md.
 TEST_F(StatefulServiceTest, DrainWithoutASpareWorkerDoesNotDropAnInstance) {
   const std::vector<RunningTask> instances = start_instances(4);
   set_draining(instances.at(0).worker_id, true);

@@ -314,7 +314,7 @@ def run_gang(shared_cluster):
 
 
 def mark_ambiguous(*values):
-    reason = "a correct program makes the same calls: journal/bug-58-resumed-gang-records.md"
+    reason = "a correct program makes the same calls: journal/bugs/python/resumed-gang-records.md"
     return pytest.param(*values, marks=pytest.mark.xfail(strict=True, reason=reason, raises=AssertionError))
 
 

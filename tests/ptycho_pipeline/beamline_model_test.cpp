@@ -206,7 +206,7 @@ TEST(BeamlineModelTest, UsesThePushedPositionsOfAGatewayWhoseReportHasExpired) {
   }
 }
 
-// Open bug: journal/bug-late-positions-after-long-cut.md.
+// Open bug: journal/bugs/pipeline/late-positions-after-long-cut.md.
 TEST(BeamlineModelTest, UsesThePushedPositionsOfABacklogBeyondTheActiveScanLimit) {
   constexpr size_t kScanCount = 250;
   BeamlineModel model = make_regular_model(kScanCount, 0.1, 0.2);

@@ -169,7 +169,7 @@ TEST(ScanSelectionTest, RepeatedSeriesWithAPauseAfterAFrameLeavesAScanThatExpect
   EXPECT_FALSE(is_routed_to(scan, {.gateway_id = 2, .part = &part, .indexed_until_time = 171}));
 }
 
-// Open bug: journal/bug-repeated-series-joins-scan-without-start.md.
+// Open bug: journal/bugs/pipeline/repeated-series-joins-scan-without-start.md.
 TEST(ScanSelectionTest, RepeatedSeriesWithAPauseAfterAFrameLeavesAProvisionalScan) {
   ScanStatus scan = make_scan_without_start(3);
   scan.seal_time = 101;

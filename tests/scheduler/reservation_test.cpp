@@ -76,7 +76,7 @@ TEST_F(ReservationTest, ProducerTasksEvictOtherJobsBorrowers) {
   EXPECT_EQ(count_processes(decisions, producer), 3);
 }
 
-// Expected failures: journal/bug-borrowers-survive-a-worker-pause.md.
+// Expected failures: journal/bugs/coordinator/borrowers-survive-a-worker-pause.md.
 class InterruptedReservationTest : public ReservationTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(InterruptedReservationTest, GangStillEvictsItsBorrowers) {

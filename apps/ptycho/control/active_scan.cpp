@@ -7,7 +7,8 @@
 namespace lockstep::ptycho {
 namespace {
 
-/// A scan overtakes an earlier one whose input stays incomplete for this time (journal/consecutive-scans.md).
+/// A scan overtakes an earlier one whose input stays incomplete for this time
+/// (journal/decisions/consecutive-scans.md).
 constexpr double kOvertakeSeconds = 5;
 /// In a backlog, only this many waiting scans have a job that filters their frames.
 constexpr uint32_t kPreparedScanCount = 2;

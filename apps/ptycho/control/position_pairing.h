@@ -1,4 +1,5 @@
-// Decides which live positions belong to a series (docs/live-positions.md, journal/live-positions.md).
+// Decides which live positions belong to a series (docs/live-positions.md,
+// journal/decisions/live-positions.md).
 #pragma once
 
 #include <set>

@@ -1,4 +1,4 @@
-// Divides the last frames of a scan into ever shorter segments (journal/scan-tail.md).
+// Divides the last frames of a scan into ever shorter segments (journal/decisions/scan-tail.md).
 #pragma once
 
 #include "ptycho/control/control_records.h"

@@ -1,4 +1,4 @@
-// Finds the beam centre from the frames of a scan (journal/beam-center.md).
+// Finds the beam centre from the frames of a scan (journal/decisions/beam-center.md).
 #pragma once
 
 #include "ptycho/formats/scan_geometry.h"

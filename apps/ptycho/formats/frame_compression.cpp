@@ -16,7 +16,7 @@ namespace {
 
 /// What DECTRIS detectors and the HDF5 filter use.
 constexpr size_t kBitshuffleBlockSizeBytes = 8192;
-/// Below this compression ratio, bitshuffle-LZ4 can be smaller (journal/frame-compression.md).
+/// Below this compression ratio, bitshuffle-LZ4 can be smaller (journal/decisions/frame-compression.md).
 constexpr size_t kSufficientSparseRatio = 4;
 
 void append_block_header(size_t raw_size_bytes, uint32_t block_size_bytes, std::string& output) {

@@ -1,5 +1,5 @@
 // Spends idle CPU time on smaller stored frames, because disks limit the ingest rate
-// (journal/frame-compression.md).
+// (journal/decisions/frame-compression.md).
 #pragma once
 
 #include <vector>

@@ -37,7 +37,7 @@ struct PipelineOptions {
   ReconstructionOptions reconstruction;
   bool reuses_probe = false;  ///< Starts from the probe of the latest finished scan.
   /// The scans that are solved at once. More than 1 raises the throughput only if the cluster has idle
-  /// machines for a further gang, and otherwise delays every image (journal/consecutive-scans.md).
+  /// machines for a further gang, and otherwise delays every image (journal/decisions/consecutive-scans.md).
   uint32_t concurrent_scan_count = 1;
   bool stops_after_first_scan = false;
   std::filesystem::path output_directory;  ///< On the workers. If it is empty, no file is written.

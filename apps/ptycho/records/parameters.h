@@ -29,7 +29,7 @@ inline constexpr uint32_t kMaximumProbeInterval = 8;
 inline constexpr uint32_t kMaximumPendingProbeSumCount = 2;
 
 /// When the sums are computed and applied, in rounds. Longer delays hide more latency and more variation
-/// between machines, but converge more slowly. See journal/pipelined-rounds.md.
+/// between machines, but converge more slowly. See journal/decisions/pipelined-rounds.md.
 struct UpdateSchedule {
   UpdateMode mode = UpdateMode::kPipelined;
   uint32_t object_delay = 1;               ///< Only for kPipelined.
@@ -43,7 +43,7 @@ struct UpdateSchedule {
   friend bool operator==(const UpdateSchedule&, const UpdateSchedule&) = default;
 };
 
-/// journal/solver-positions.md compares the modes' errors and costs.
+/// journal/decisions/solver-positions.md compares the modes' errors and costs.
 enum class PositionMode : uint8_t {
   kAutomatic,  ///< Selected by the solver (docs/solver.md).
   kWhole,      ///< Rounds each position to a pixel.
@@ -57,7 +57,7 @@ std::string get_position_mode_name(PositionMode mode);
 /// What the solver excludes from its input, using the statistics of the whole scan (docs/input-formats.md).
 struct ScreeningOptions {
   /// Uses defective pixels, outlier pixels and outlier frames as they were measured. Turn it on for a sample
-  /// whose diffraction peaks are narrower than a pixel. See journal/outlier-screening.md.
+  /// whose diffraction peaks are narrower than a pixel. See journal/decisions/outlier-screening.md.
   bool keeps_outliers = false;
   bool rejects_blank_frames = false;  ///< A job sets it unless the filter has a minimum_count.
   /// A frame is saturated if a larger fraction of it is invalid, without the pixels that usually are.
@@ -89,7 +89,7 @@ struct SolverParameters {
   /// The fraction of the object's velocity that remains after a round, in [0, 1). The default depends on the
   /// object's delay, and is 0 for synchronous rounds. There 0.9 lowers the simulated scans' image_error from
   /// 0.036 to 0.024, but enlarges the checkpoints by half. Set it for quantitative phase at low spatial
-  /// frequencies. See journal/solver-step-rule.md.
+  /// frequencies. See journal/decisions/solver-step-rule.md.
   std::optional<double> momentum;
   /// For an estimated probe: the sample's distance from the focus, from normalize_defocus.
   /// Without a value, the solver searches for it.

@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::string_view kRecordName = "solver's output record";
 constexpr uint64_t kMaximumAccountedFrameCount = uint64_t{1} << 28;
-/// See journal/solver-fit-diagnosis.md.
+/// See journal/decisions/solver-fit-diagnosis.md.
 constexpr double kMinimumAbsorptionCorrelation = 0.5;
 
 class ResultAssembler {

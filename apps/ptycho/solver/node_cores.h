@@ -1,4 +1,4 @@
-// The cores of a node, which may share its machine with other nodes. See journal/solver-round.md.
+// The cores of a node, which may share its machine with other nodes. See journal/decisions/solver-round.md.
 #pragma once
 
 #include <optional>

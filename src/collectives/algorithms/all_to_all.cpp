@@ -22,7 +22,7 @@ constexpr size_t kMaximumRelayedBlockSizeBytes = 8 * kKibibyte;
 /// The most that all ranks send in one pass if they share one host's memory and socket buffers.
 constexpr size_t kHostPassSizeBytes = 1024 * kMebibyte;
 
-/// Bruck's schedule forwards a block up to log2(rank_count) times (journal/collective-profiles.md).
+/// Bruck's schedule forwards a block up to log2(rank_count) times (journal/decisions/collective-profiles.md).
 constexpr size_t kMaximumBruckBlockSizeBytes = 256;
 /// The allreduce of the buffer sizes has tag 0.
 constexpr uint64_t kFirstPassTag = 1;

@@ -1,4 +1,5 @@
-// The exchange of one block between every pair of nodes. journal/all-to-all.md compares the two routes.
+// The exchange of one block between every pair of nodes. journal/decisions/all-to-all.md compares the two
+// routes.
 #pragma once
 
 #include "collectives/transport/messenger.h"

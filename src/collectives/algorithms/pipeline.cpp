@@ -23,7 +23,7 @@ constexpr size_t kMinimumForestBlockSizeBytes = 64 * kKibibyte;
 
 /// Returns whether a node allreduce between machines is divided among `radix` trees with consecutive roots. A
 /// node has children in only one of them, so it sends the bytes of the circulant schedule, in as many hops
-/// but half as many messages (journal/node-allreduce-messages.md).
+/// but half as many messages (journal/decisions/node-allreduce-messages.md).
 bool uses_concurrent_trees(const Topology& topology, size_t size_bytes) {
   return !topology.is_single_host && topology.node_count > select_radix(topology) &&
          size_bytes > kMinimumTreeSegmentSizeBytes &&
@@ -32,7 +32,7 @@ bool uses_concurrent_trees(const Topology& topology, size_t size_bytes) {
 
 /// Over loopback with a core per rank, memory bandwidth is the limit, so the segments must stay in the
 /// caches. Between machines, one peer gets 1 / radix of the segments in flight, and a burst of more than
-/// about 1 MB overflows the queues on its path (journal/dense-allreduce-between-machines.md).
+/// about 1 MB overflows the queues on its path (journal/decisions/dense-allreduce-between-machines.md).
 size_t select_segment_size(const Topology& topology, size_t size_bytes) {
   if (topology.is_oversubscribed() || size_bytes <= kDefaultSegmentSizeBytes) return kDefaultSegmentSizeBytes;
   if (!topology.is_single_host) return std::max(512 * kKibibyte, 48 * kKibibyte * select_radix(topology));

@@ -1,4 +1,5 @@
-// How a buffer crosses the network. journal/collective-schedules.md has the measurements behind the choices.
+// How a buffer crosses the network. journal/decisions/collective-schedules.md has the measurements behind the
+// choices.
 #pragma once
 
 #include "collectives/operation.h"

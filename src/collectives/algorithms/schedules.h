@@ -1,4 +1,4 @@
-// Communication patterns between nodes. journal/collective-schedules.md compares them.
+// Communication patterns between nodes. journal/decisions/collective-schedules.md compares them.
 #pragma once
 
 #include "collectives/algorithms/reduction_kernels.h"

@@ -153,7 +153,8 @@ class TileRouter {
   /// The owner is a contributor. On one host only the number of messages matters, so few nodes own large
   /// areas: the earliest owner is preferred, and then the node with the most remaining tiles. Between hosts
   /// the busiest link matters too. There it is the one with the nearest centroid, so that a node has few
-  /// peers, unless its transfers exceed its contributed tiles by a quarter. See journal/region-owners.md.
+  /// peers, unless its transfers exceed its contributed tiles by a quarter. See
+  /// journal/decisions/region-owners.md.
   std::optional<uint32_t> select_owner(uint32_t tile_index) const {
     const TileLocation location = plan_.regions.grid.locate_tile(tile_index);
     const auto get_cost = [&](uint32_t node) -> std::tuple<uint64_t, int64_t, uint32_t> {

@@ -50,8 +50,8 @@ class StepBarrier {
 /// Consecutive rounds use different slots, so a round needs only one barrier.
 class LocalGroup {
  public:
-  /// The most that a rank stages in one round, apart from a table. journal/collectives-within-a-node.md
-  /// compares sizes.
+  /// The most that a rank stages in one round, apart from a table.
+  /// journal/decisions/collectives-within-a-node.md compares sizes.
   static constexpr size_t kRoundSizeBytes = kMebibyte;
   /// Up to this size, staging a shared buffer costs less than the barrier that must follow direct access.
   static constexpr size_t kMaximumEagerSizeBytes = 2 * kKibibyte;

@@ -28,7 +28,7 @@ void copy_non_temporally(ByteSpan source, std::byte* destination) {
 }
 
 // AMD's core complexes share no cache, and moving a modified line between them is slower than reading it from
-// memory (journal/collectives-within-a-node.md). Other processors were not measured.
+// memory (journal/decisions/collectives-within-a-node.md). Other processors were not measured.
 void copy_to_staging_slot(ByteSpan piece, std::byte* slot, [[maybe_unused]] size_t input_size_bytes) {
 #ifdef __x86_64__
   constexpr size_t kMinimumInputSizeBytes = 512 * kKibibyte;

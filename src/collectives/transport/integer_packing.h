@@ -10,7 +10,7 @@ namespace lockstep::collectives {
 /// Integers are packed in blocks of this size, each with its own bit width. A shorter remainder is copied.
 inline constexpr size_t kPackingBlockSizeBytes = 1024;
 
-/// Node and region allreduces send sums of these types packed. See journal/integer-packing.md.
+/// Node and region allreduces send sums of these types packed. See journal/decisions/integer-packing.md.
 constexpr bool is_packed_type(DataType type) { return type == DataType::kInt32 || type == DataType::kUint32; }
 
 constexpr size_t get_maximum_packed_size(size_t size_bytes) {

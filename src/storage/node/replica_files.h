@@ -11,7 +11,7 @@ namespace lockstep::storage {
 
 /// A replica's file is named after its block, unless it is pooled: then only its header names the block. The
 /// pooled file of a deleted replica is a spare, which the next block of the same size overwrites. That needs
-/// no new inode or extent, no directory sync and no discard (journal/checkpoint-files.md).
+/// no new inode or extent, no directory sync and no discard (journal/decisions/checkpoint-files.md).
 ///
 /// open_file is thread-safe. All other calls come from one thread.
 class ReplicaFiles {

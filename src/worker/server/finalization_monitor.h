@@ -8,7 +8,8 @@ namespace lockstep {
 
 /// Resolves a deadlock in MPICH 4.0's MPI_Finalize over TCP: a rank waits in the PMI barrier, where it reads
 /// no socket, while a peer waits for its answer before it enters that barrier. The unread request shows it.
-/// The rank is then released, and its exit ends the peer's wait (journal/bug-74-mpich-hangs-in-finalize.md).
+/// The rank is then released, and its exit ends the peer's wait
+/// (journal/bugs/gangs/mpich-hangs-in-finalize.md).
 class FinalizationMonitor {
  public:
   FinalizationMonitor(EventLoop& loop, std::deque<Pmi1FrontEnd>& front_ends)

@@ -36,7 +36,7 @@ Environment make_library_defaults(const proto::LaunchGang& launch, const std::st
                           {"OMPI_MCA_osc_rdma_backing_directory", temporary_directory}};
   if (!has_placement_sensitive_devices()) {
     // Each rank would otherwise scan the PCI bus, one at a time, and visit every core
-    // (journal/mpi-launch.md).
+    // (journal/decisions/mpi-launch.md).
     environment["HWLOC_COMPONENTS"] = "-x86,-linuxio,-pci";
     environment["HWLOC_PLUGINS_PATH"] = "/dev/null";
   }

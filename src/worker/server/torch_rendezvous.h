@@ -9,7 +9,7 @@ namespace lockstep {
 
 /// On node 0: holds MASTER_PORT, and finds out from its sockets that the rendezvous of torch.distributed
 /// cannot complete. The store's protocol is private
-/// (journal/bug-75-mismatched-node-barrier-and-early-exit.md).
+/// (journal/bugs/gangs/mismatched-node-barrier-and-early-exit.md).
 class TorchRendezvous {
  public:
   explicit TorchRendezvous(RankSessions& ranks) : ranks_(ranks) {}

@@ -1,5 +1,5 @@
 // Reads HDF5 files in a child process, because the library can crash or loop on corrupt metadata
-// (journal/file-input.md).
+// (journal/decisions/file-input.md).
 #pragma once
 
 #include <sys/types.h>

@@ -1,4 +1,4 @@
-// Selects the frames that two neighbouring nodes both hold. See journal/frame-shares.md.
+// Selects the frames that two neighbouring nodes both hold. See journal/decisions/frame-shares.md.
 #pragma once
 
 #include "ptycho/solver/input/frame_division.h"

@@ -1,4 +1,4 @@
-// Divides a scan's frames between nodes by recursive bisection. See journal/frame-shares.md.
+// Divides a scan's frames between nodes by recursive bisection. See journal/decisions/frame-shares.md.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// The algorithm for sides that are any product of small radices (journal/solver-kernel.md).
+// The algorithm for sides that are any product of small radices (journal/decisions/solver-kernel.md).
 //
 // A line is a sequence of blocks whose 16 lanes are transformed independently. A strip of 16 columns is a
 // line as it is stored. A band of 16 rows becomes one by transposition. The spectrum is never sorted.

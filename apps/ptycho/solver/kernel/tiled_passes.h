@@ -1,4 +1,4 @@
-// The algorithm for sides of 16 times a radix (journal/solver-kernel.md).
+// The algorithm for sides of 16 times a radix (journal/decisions/solver-kernel.md).
 //
 // Such a transform splits into transforms of size radix over elements that are 16 apart, twiddle factors, and
 // transforms of size 16. A slab is a set of rows that are 16 apart. A frame takes three sweeps:

@@ -7,7 +7,7 @@
 namespace lockstep::ptycho {
 namespace {
 
-// journal/solver-fit-diagnosis.md has the measurements behind these values.
+// journal/decisions/solver-fit-diagnosis.md has the measurements behind these values.
 
 constexpr double kMinimumCoverage = 3;
 /// Between the final probe and the given one. A wrong scale of the positions magnifies a defocused probe.

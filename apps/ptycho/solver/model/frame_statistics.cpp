@@ -22,7 +22,7 @@ constexpr double kMinimumCountVariance = 0.5;
 constexpr double kMinimumSignalToNoise = 0.5;
 /// The same for the rounding errors of frames without noise.
 constexpr double kMinimumSignal = 1e-5;
-/// See journal/solver-fit-diagnosis.md.
+/// See journal/decisions/solver-fit-diagnosis.md.
 constexpr double kMaximumUnexplainedFraction = 0.2;
 
 /// The result is in row-major order, because the kernel's order depends on each node's CPU.

@@ -7,7 +7,7 @@
 namespace lockstep::ptycho {
 namespace {
 
-// journal/bug-41-correct-scan-is-changed.md has the measurements behind these values.
+// journal/bugs/solver/correct-scan-is-changed.md has the measurements behind these values.
 
 constexpr uint32_t kRoundCount = 300;
 /// Noise can explain a ratio of two errors up to this one.

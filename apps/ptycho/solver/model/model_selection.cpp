@@ -8,7 +8,7 @@
 namespace lockstep::ptycho {
 namespace {
 
-// journal/solver-model-selection.md has the measurements behind these values.
+// journal/decisions/solver-model-selection.md has the measurements behind these values.
 
 /// Long enough for the positions, which move from round 20, and for an added mode.
 constexpr uint32_t kModelTrialRoundCount = 60;

@@ -12,7 +12,7 @@ namespace {
 constexpr int64_t kBlockSide = 3;
 /// The scales on each side of the best one so far, in each pass. A pass covers one step of the previous one.
 constexpr int kStepCounts[] = {32, 10};
-/// See journal/solver-fit-diagnosis.md.
+/// See journal/decisions/solver-fit-diagnosis.md.
 constexpr double kMaximumResidualRatio = 0.7;
 /// In a smaller area, as in the trial of a dense fly scan, noise alone gives a focus and a correlation.
 constexpr int64_t kMinimumBlockCount = 25;

@@ -5,7 +5,7 @@
 namespace lockstep::ptycho {
 namespace {
 
-// journal/solver-model-selection.md has the measurements behind this search.
+// journal/decisions/solver-model-selection.md has the measurements behind this search.
 
 /// The range of the trials' RMS beam radii, as fractions of the frame's side.
 constexpr double kMinimumTrialRadius = 0.015;

@@ -8,7 +8,7 @@
 namespace lockstep::ptycho {
 namespace {
 
-// journal/solver-fit-diagnosis.md has the measurements behind these values.
+// journal/decisions/solver-fit-diagnosis.md has the measurements behind these values.
 
 /// The held-out error refutes the scale of an object's focus if it grows by more than this factor.
 constexpr double kMaximumErrorRatio = 1.1;
@@ -21,7 +21,8 @@ constexpr double kDescentStepRatios[] = {1.12, 1.04, 1.013};
 constexpr double kDescentTolerance = 1.05;
 constexpr double kRequiredErrorRatio = 0.9;
 
-// journal/bug-50-uncorrected-geometry.md has the measurements behind these values, which apply at a low dose.
+// journal/bugs/solver/uncorrected-geometry.md has the measurements behind these values, which apply at a low
+// dose.
 
 constexpr double kRequiredLowDoseErrorRatio = 0.97;
 /// The frames determine a scale if a change by this ratio in each direction raises the error by the second

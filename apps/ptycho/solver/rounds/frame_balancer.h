@@ -1,4 +1,5 @@
-// Shifts the frames of the borders to the faster nodes during the rounds. See journal/frame-shares.md.
+// Shifts the frames of the borders to the faster nodes during the rounds. See
+// journal/decisions/frame-shares.md.
 #pragma once
 
 #include "ptycho/solver/input/node_frames.h"

@@ -1,5 +1,6 @@
 // Lets a node that is late in a round pass border frames to its earlier neighbours. A FrameBalancer follows
-// lasting differences in speed; this follows the delays of single rounds. See journal/frame-offloading.md.
+// lasting differences in speed; this follows the delays of single rounds. See
+// journal/decisions/frame-offloading.md.
 #pragma once
 
 #include <array>

@@ -25,7 +25,7 @@ struct PassWork {
 enum class FrameSelection { kAll, kExterior, kInterior };
 
 /// The team's first rank adds to the node's sums, which it then sends from its cache. Each other rank has a
-/// private accumulator. See journal/solver-round.md.
+/// private accumulator. See journal/decisions/solver-round.md.
 class GradientPass {
  public:
   /// Collective over the node. `communicator` and `state` must outlive the result.

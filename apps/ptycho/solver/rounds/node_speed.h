@@ -1,4 +1,5 @@
-// Estimates how fast a node processes frames, before any round has run. See journal/frame-shares.md.
+// Estimates how fast a node processes frames, before any round has run. See
+// journal/decisions/frame-shares.md.
 #pragma once
 
 #include "lockstep/collectives.h"

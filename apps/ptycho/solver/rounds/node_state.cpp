@@ -10,7 +10,7 @@ constexpr uint64_t kMaximumQuantizedTerm = uint64_t{1} << 16;
 /// A gradient term is clamped at the value that would change the object, or the probe's peak, by this factor.
 constexpr float kMaximumRelativeTerm = 2;
 /// The quantization step, relative to a term's RMS. Coarser terms are shorter on the network, and the
-/// rounding errors of a sum stay at a tenth of its noise. See journal/integer-packing.md.
+/// rounding errors of a sum stay at a tenth of its noise. See journal/decisions/integer-packing.md.
 constexpr float kRelativeStep = 0.25f;
 
 /// The modes share the residual, and each one's terms are rounded separately.

@@ -5,8 +5,8 @@
 namespace lockstep::ptycho {
 namespace {
 
-// A longer delay needs a shorter step, and momentum compensates for it. journal/pipelined-rounds.md has the
-// measurements. The index of these tables is the object's delay.
+// A longer delay needs a shorter step, and momentum compensates for it. journal/decisions/pipelined-rounds.md
+// has the measurements. The index of these tables is the object's delay.
 using GainTable = std::array<StepGains, kMaximumObjectDelay + 1>;
 constexpr GainTable kObjectGains{{{1, 0.25f, 0}, {0.4f, 0.25f, 0.93f}, {0.3f, 0.17f, 0.96f}}};
 /// For a gradient that is applied before the next one is computed.

@@ -1,4 +1,5 @@
-// Tells blank and outlier frames from the distribution of all frames (journal/outlier-screening.md).
+// Tells blank and outlier frames from the distribution of all frames
+// (journal/decisions/outlier-screening.md).
 #pragma once
 
 #include <array>

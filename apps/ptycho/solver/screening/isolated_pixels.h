@@ -1,4 +1,5 @@
-// Finds bright pixels whose edges are too sharp to come from diffraction (journal/outlier-screening.md).
+// Finds bright pixels whose edges are too sharp to come from diffraction
+// (journal/decisions/outlier-screening.md).
 #pragma once
 
 #include <optional>

@@ -8,7 +8,7 @@
 namespace lockstep::ptycho {
 namespace {
 
-// journal/bug-44-screening.md has the reasons for these values.
+// journal/bugs/solver/screening.md has the reasons for these values.
 
 /// The pattern distance of a partly covered beam exceeds this value, and this multiple of the median.
 constexpr double kMinimumPatternDistance = 0.03;

@@ -1,4 +1,4 @@
-// The statistics of each pixel over the whole scan (journal/outlier-screening.md).
+// The statistics of each pixel over the whole scan (journal/decisions/outlier-screening.md).
 #pragma once
 
 #include "lockstep/collectives.h"

@@ -7,7 +7,7 @@ namespace lockstep::coordinator {
 
 /// Each reserved worker connects to one holder of each input block, and to the other machines with which it
 /// will run collectives. On some networks, many first packets at once take seconds, so the connections are
-/// spread over time (journal/prepared-connections.md).
+/// spread over time (journal/decisions/prepared-connections.md).
 class ConnectionPreparer {
  public:
   /// `inputs` outlives this object.

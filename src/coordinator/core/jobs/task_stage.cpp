@@ -10,7 +10,8 @@ namespace {
 
 /// Retries are at the front of the queue. This many of its entries tell the scheduler which workers to avoid.
 constexpr size_t kRetryLookaheadCount = 16;
-/// A task that has been evicted this often borrows no reserved slot. See journal/repeated-evictions.md.
+/// A task that has been evicted this often borrows no reserved slot. See
+/// journal/decisions/repeated-evictions.md.
 constexpr uint32_t kProtectingEvictionCount = 2;
 // Building the launches of all slots from a large manifest at once would delay the leader's heartbeats.
 constexpr size_t kLargeManifestSizeBytes = size_t{16} << 10;

@@ -1,63 +1,0 @@
-# Review of tests that were changed with a fix
-
-A test that is changed together with the code can hide a regression. A reviewer who wrote none of these changes compared each with its predecessor.
-
-## Changes from bb3321a to 272e9be
-
-| Test | Change | Verdict |
-|---|---|---|
-| `scan_geometry_test.cpp` | `basis_vectors` orient the frames, not the positions | Right, but **weaker**. Both of its cases now expect the same position, so nothing showed that `detector_orientation` overrides `basis_vectors`. It now checks the frames' orientation in both |
-| `test_scan_files.py` | The frames are rotated instead of the translations | Right. By CXI's definition, rows along +x and columns along -y are the default frame after `rot90`. The old case expected an image in the detector's axes. Both compare with the reference image |
-| `test_file_contents.py` | One expected failure became all eight orientations | Stricter: it also compares the image |
-| `dataset_compactor_test.cpp` | A writer that precedes the holders gets a timeout instead of appending | Right: the old test expected that append to make the stream unreadable. Stricter, as it compares the records instead of asking for one location |
-| `loopback_cluster.cpp` | A restore sets a generation instead of calling the recovery | Right: the coordinator does the same |
-| `storage_catalog_test.cpp` | The loss is the stream's error again | Stricter: the original assertion |
-| `test_model_scans.py` | Three expected failures pass; the rejected count is asserted | Stricter |
-| `input_screening_test.cpp` | Frames have raster positions | Equal: the step is 0 in the existing tests |
-| `test_released_cluster.py` | A failed job is no longer accepted | Stricter |
-| `test_python_values.py` | More units, and three operations | Stricter. The old pair of units is among them |
-| `test_resumed_output.py` | `yield_after_save` expects an error instead of all records | Right: the record cannot be recomputed without redoing an acknowledged round. The other cases only lost their expected failure |
-| `test_service_completion.py` | A job runs before the crash, so that the success is durable | Narrower, but right. Nothing distinguishes a crash before that write from one before the instance's return, and the manual says so. A success that is only in memory still fails it |
-
-## Changes from 272e9be to 93cb8b4
-
-The reviewer's own changes, which [the weakened tests](bug-95-weakened-tests.md) and [the disk faults](disk-faults-in-the-tests.md) describe, are not among these.
-
-| Test | Change | Verdict |
-|---|---|---|
-| `worker_health_test.cpp` | An expected failure passes | Stricter, with a new case for the losses of a busy network |
-| `test_hosted_gangs.py` | The expected failure has its own jobs | Stricter: three placements and the error's text. The exit of rank 0 beside other ranks is a new expected failure |
-| `test_job_isolation.py` | A daemon gets the default timeout instead of 1 s | Right. The 1 s only kept the expected failure short, and without the fix the daemon never ends |
-| `test_live_positions.py`, `test_scan_independence.py` | No wait after `pipeline update` | Stricter: the command must return after the handover |
-| `test_spool_faults.py`, `job_program` | A set-up became a fixture; new modes | Equal for the existing cases |
-| `beamline_model_test.cpp` | The warning about a late source expires only for a PandABox | Stricter: the old model still runs for a PandABox, and a new test forbids the expiry for a program. The checker has no new exemption |
-| `beamline_model_test.cpp`, `test_stored_scan_safety.py` | Two expected failures pass | Stricter, with unchanged inputs |
-| `test_frame_screening.py` | Its helpers take the positions | Equal: the default is the old value |
-| `metadata_integrity_test.cpp` | A new test loses its witnesses together | Stricter: its first form also passed without the fix |
-
-## Changes to the pipeline from 3c2677f to bafc00f
-
-| Test | Change | Verdict |
-|---|---|---|
-| `test_positions_survive_the_gateway_and_the_controller` | The position streams are deleted with the scan, not after its result | Right, and as strict. The early deletion was the bug. It still compares the image and requires that no stream remains, and now counts the streams |
-| `RepeatedSeriesWithAStartMessageLeavesAScanWithoutOne` | A start message without frames must be routed after 60.5 s instead of 1.5 s | Right, but **weaker** on that delay, which [made `reconstruct` fail](bug-reconstruct-misses-delayed-start.md). The old limit contradicted the expected failure that the fix resolved. The cases with frames are unchanged |
-| `test_cancellation_is_refused_during_a_series` | It replaces an expected failure that required `job cancel` to succeed and wait | Stricter on the data: all 100 frames must be stored, where the old test asked for a receiver. It accepts a refusal instead of a wait, and is **narrower** in time: it waits for the metric, so no test covers that lag of about 0.1 s |
-| `test_new_job_finishes_the_scan_of_a_cancelled_one` | `job cancel --force` | Equal: the same cancellation during a series, and the same assertions |
-| `test_spool_faults.py` | `job cancel --force` in the teardown | Equal: no assertion changed |
-| `test_pipeline_page_agrees_with_the_status` | `job cancel --force` | Equal: it expects the same texts |
-
-The tester of the core fixes judged the changed tests of a00809e (etcd members that share a corruption) and ba8695a (the checks of aborts and starts) at least as strict as their predecessors.
-
-## The image test of c9d6206
-
-`test_image_of_each_source_equals_the_fault_free_image` is stricter. It keeps its plans, sources and comparisons, and a fault after the gang's end no longer passes.
-Its two `dense` faults no longer hit the input stages, which they did only by chance.
-
-Its phase assertion could fail by chance, however. The harness had as few as 150 rounds for several commands, and one whole gang took only 1.9 s at a load of over 20.
-The solver has no trigger that holds it. A trial whose fault came too late is therefore repeated with twice the rounds, up to 32 times the original number, while the fault
-stays within the first 150. Each late trial's image is checked too, so a repetition hides no violation, and the assertion is unchanged.
-With every first fault forced after the gang's end, all three plans hit their phase at 600 rounds, and all six images were right. No run was on an idle host.
-A second reviewer read that change and found every check kept.
-
-A reviewer also read three later changes. The [split test of restored streams](bug-restored-stream-test-fails-by-chance.md) and the fixture of the scan versions' tests are as strict.
-The expected failure for a PUB gateway's backlog is not quite: to save 30 s of CPU time, it has 250 scans with a limit of 100, and no longer 1,000 with the real limit.
