@@ -74,6 +74,6 @@ A right scale removes nearly all the error that noise does not explain. The erro
 | 310 | 1.25 | 1.254 | 11.29 | 1.30 |
 
 A new scale must now halve the excess over the floor. Otherwise the image keeps the stated scale, and a warning names the other one. As a cost, a wrong scale is only
-reported if another defect, such as partial coherence, causes most of the error. The same test has both seeds. Position errors were such a defect too (bug-position-errors-hide-a-wrong-scale.md).
+reported if another defect, such as partial coherence, causes most of the error. The same test has both seeds. Position errors were such a defect too (position-errors-hide-a-wrong-scale.md).
 
 With this rule, none of 200 fresh scans (seeds 140000 to 140199) got another scale or other axes, or lost a frame. The tests of the measured scans pass unchanged.

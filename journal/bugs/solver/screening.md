@@ -36,7 +36,7 @@ Three more causes remained:
   before the bright region now counts as a gradual border, like one that rises behind it.
 - A loss of the beam and an adjacent opaque area formed one region, which was kept or rejected as a whole. Consecutive frames with at least four abrupt borders, and no more gradual
   ones, are now rejected first, and the rest is judged alone.
-- One line of dim frames between a slit and blank frames had only its abrupt side counted. A dim frame is now a gradual step if a clearly darker frame behind it is kept (bug-partly-exposed-frames-are-kept.md).
+- One line of dim frames between a slit and blank frames had only its abrupt side counted. A dim frame is now a gradual step if a clearly darker frame behind it is kept (partly-exposed-frames-are-kept.md).
 
 ## Still open
 
