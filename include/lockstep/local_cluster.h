@@ -27,6 +27,9 @@ struct LocalClusterOptions {
   uint64_t storage_quota_bytes = 0;  ///< Per worker. 0: limited only by the file system.
   std::filesystem::path executable;  ///< The `lockstep` program. Defaults to find_program("lockstep").
   Duration start_timeout = std::chrono::seconds(120);
+  /// Gives each worker this many of the caller's cores and an address of its own, so that it counts as a
+  /// separate machine. With 0, all workers share the cores and count as one machine.
+  uint32_t cores_per_worker = 0;
 };
 
 /// Returns the options of a cluster on which the gang fits beside `spare_worker_count` idle workers. If the

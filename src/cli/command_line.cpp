@@ -123,6 +123,8 @@ class CommandLine {
     start.add_option("--coordinators", local_cluster_.coordinator_count, "1 or 3, with as many etcd members");
     start.add_option("--workers-per-failure-domain", local_cluster_.workers_per_failure_domain,
                      "Workers that count as failing together");
+    start.add_option("--cores-per-worker", local_cluster_.cores_per_worker,
+                     "Cores that each worker has to itself, as a separate machine; 0: all are shared");
     start.option_defaults()->always_capture_default(false);
     start.add_option_function<std::vector<std::string>>(
         "--gpus",
@@ -184,7 +186,10 @@ class CommandLine {
                     "What ranks may request. Default: the machine's memory");
     worker.add_option("--failure-domain", worker_.failure_domain, "Default: the host name");
     worker.add_option("--rack", worker_.rack, "Replicas go to different racks where possible");
-    worker.add_option("--interface", worker_.interface_name, "The network interface for data");
+    CLI::Option* interface_option =
+        worker.add_option("--interface", worker_.interface_name, "The network interface for data");
+    worker.add_option("--listen-host", worker_.listen_host, "The address for data")
+        ->excludes(interface_option);
     worker.add_option("--labels", worker_.labels, "Comma-separated labels")->delimiter(',');
 
     CLI::App& drain = add_client_command(

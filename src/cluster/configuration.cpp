@@ -41,6 +41,7 @@ void read_worker_addresses(TomlReader& reader, const WorkerOverrides& overrides,
       reader.add_error("interface", "is invalid: " + address.status().message());
     }
   }
+  if (overrides.listen_host) worker.listen_host = *overrides.listen_host;
   worker.advertised_host = reader.get_string("advertised_host", get_reachable_host(worker.listen_host));
   worker.gang_port = reader.get_integer("gang_port", 0, UINT16_MAX, 0);
   worker.storage_port = reader.get_integer("storage_port", 0, UINT16_MAX, 0);

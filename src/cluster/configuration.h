@@ -70,6 +70,7 @@ struct WorkerOverrides {
   std::optional<std::string> failure_domain;
   std::optional<std::string> rack;
   std::optional<std::string> interface_name;
+  std::optional<std::string> listen_host;
   std::vector<std::string> gpus;
   std::optional<uint64_t> memory_bytes;
   std::vector<std::string> labels;  ///< Added to those of the file.

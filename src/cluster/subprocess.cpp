@@ -13,6 +13,7 @@
 #include <cstring>
 #include <sstream>
 
+#include "utilities/core_count.h"
 #include "utilities/system_compatibility.h"
 
 namespace lockstep {
@@ -25,6 +26,7 @@ constexpr int kExecFailureExitCode = 127;
                                 pid_t parent_pid) {
   if (options.starts_session) ::setsid();
   std::ignore = ::nice(options.nice_increment);
+  if (!options.cores.empty() && !bind_to_cores(options.cores)) ::_exit(kExecFailureExitCode);
   if (options.ends_with_parent && (::prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || ::getppid() != parent_pid)) {
     ::_exit(kExecFailureExitCode);
   }

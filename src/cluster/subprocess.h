@@ -15,7 +15,8 @@ struct SubprocessOptions {
   std::filesystem::path log_file;      ///< Gets both output streams appended. Empty: they are inherited.
   bool starts_session = false;
   bool ends_with_parent = false;
-  int nice_increment = 0;  ///< A negative value has no effect without the privilege for it.
+  int nice_increment = 0;       ///< A negative value has no effect without the privilege for it.
+  std::vector<uint32_t> cores;  ///< Empty: they are inherited.
 };
 
 /// Refers to a process through a pidfd, so that a reused process ID is never signalled.

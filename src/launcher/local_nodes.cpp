@@ -9,6 +9,7 @@
 #include "common/file.h"
 #include "common/random.h"
 #include "etcd_guard/guard.h"
+#include "utilities/core_count.h"
 
 namespace lockstep {
 namespace {
@@ -22,6 +23,11 @@ constexpr uint16_t kFirstLocalPort = 7420;
 std::string generate_loopback_address() {
   const auto generate_octet = [] { return 2 + generate_random_id() % 253; };
   return fmt::format("127.{}.{}.{}", generate_octet(), generate_octet(), generate_octet());
+}
+
+/// The engine identifies a machine by its address. Workers use free ports, so clusters can share these.
+std::string get_machine_address(size_t worker_index) {
+  return fmt::format("127.1.{}.{}", worker_index / 250, worker_index % 250 + 1);
 }
 
 Status check_range(std::string_view name, size_t value, size_t minimum, size_t maximum) {
@@ -41,6 +47,7 @@ Status check_options(const LocalClusterOptions& options) {
       check_range("worker_labels.size()", options.worker_labels.size(), 0, options.worker_count));
   LOCKSTEP_RETURN_IF_ERROR(
       check_range("worker_gpus.size()", options.worker_gpus.size(), 0, options.worker_count));
+  LOCKSTEP_RETURN_IF_ERROR(check_core_count(uint64_t{options.worker_count} * options.cores_per_worker));
   return check_range("workers_per_failure_domain", options.workers_per_failure_domain, 1,
                      options.worker_count);
 }
@@ -97,6 +104,7 @@ Status generate_cluster_files(const fs::path& directory, const LocalClusterOptio
       .add("worker_count", options.worker_count)
       .add("slot_count", options.slot_count)
       .add("workers_per_failure_domain", options.workers_per_failure_domain)
+      .add("cores_per_worker", options.cores_per_worker)
       .add("worker_labels", labels)
       .add("worker_gpus", gpus)
       .write_to(get_definition_file(directory));
@@ -118,6 +126,13 @@ LocalClusterOptions size_local_cluster(uint32_t rank_count, const RankResources&
   }
   options.slot_count = worker_rank_count * resources.core_count;
   return options;
+}
+
+Status check_core_count(uint64_t worker_core_count) {
+  if (worker_core_count <= count_usable_cores()) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "worker_count x cores_per_worker is {}, but this process may use only {} cores",
+                    worker_core_count, count_usable_cores());
 }
 
 fs::path get_definition_file(const fs::path& directory) { return directory / "cluster.toml"; }
@@ -156,6 +171,7 @@ Result<std::vector<LocalNode>> load_local_nodes(const fs::path& directory) {
   const size_t worker_count = reader.get_integer("worker_count", 1, kMaximumLocalWorkerCount);
   const size_t slot_count = reader.get_integer("slot_count", 1, kMaximumSlotsPerWorker);
   const size_t domain_size = reader.get_integer("workers_per_failure_domain", 1, kMaximumLocalWorkerCount);
+  const uint32_t core_count = reader.get_integer("cores_per_worker", 0, CPU_SETSIZE, 0);
   const std::vector<std::string> labels = reader.get_strings("worker_labels");
   const std::vector<std::string> gpus = reader.get_strings("worker_gpus");
   LOCKSTEP_RETURN_IF_ERROR(reader.finish());
@@ -179,7 +195,8 @@ Result<std::vector<LocalNode>> load_local_nodes(const fs::path& directory) {
                                           fmt::format("--failure-domain=domain-{}", index / domain_size + 1)};
     if (index < labels.size() && !labels[index].empty()) arguments.push_back("--labels=" + labels[index]);
     if (index < gpus.size() && !gpus[index].empty()) arguments.push_back("--gpus=" + gpus[index]);
-    nodes.push_back({LocalNodeKind::kWorker, name, std::move(arguments)});
+    if (core_count > 0) arguments.push_back("--listen-host=" + get_machine_address(index));
+    nodes.push_back({LocalNodeKind::kWorker, name, std::move(arguments), core_count});
   }
   return nodes;
 }

@@ -8,6 +8,7 @@
 #include "common/file.h"
 #include "common/stateful_service.h"
 #include "launcher/local_nodes.h"
+#include "utilities/core_count.h"
 
 namespace lockstep {
 namespace {
@@ -111,13 +112,21 @@ Status launch_missing_nodes(const fs::path& directory) {
   LOCKSTEP_ASSIGN_OR_RETURN(const FileDescriptor lock, lock_cluster_directory(directory));
   LOCKSTEP_ASSIGN_OR_RETURN(const std::vector<LocalNode> nodes, load_local_nodes(directory));
   const fs::path executable = fs::read_symlink("/proc/self/exe");
+  uint64_t worker_core_count = 0;
+  for (const LocalNode& node : nodes) worker_core_count += node.core_count;
+  LOCKSTEP_RETURN_IF_ERROR(check_core_count(worker_core_count));
+  // The workers take the last cores, because the kernel tends to use the first ones for its own work.
+  const std::vector<uint32_t> cores = list_usable_cores();
+  auto next_core = cores.end() - static_cast<ptrdiff_t>(worker_core_count);
   for (const LocalNode& node : nodes) {
+    const auto first_core = std::exchange(next_core, next_core + node.core_count);
     if (find_node_process(directory, node.name)) continue;
     const bool is_control_node = node.kind != LocalNodeKind::kWorker;
     SubprocessOptions options{.arguments = node.arguments,
                               .log_file = get_log_file(directory, node.name),
                               .starts_session = is_control_node,
-                              .nice_increment = is_control_node ? kControlNodeNiceIncrement : 0};
+                              .nice_increment = is_control_node ? kControlNodeNiceIncrement : 0,
+                              .cores = {first_core, next_core}};
     options.arguments.insert(options.arguments.begin(), executable);
     LOCKSTEP_ASSIGN_OR_RETURN(const ProcessHandle process, ProcessHandle::spawn(options));
     if (const Status status = write_pid_file(get_pid_file(directory, node.name), process.get_pid());
