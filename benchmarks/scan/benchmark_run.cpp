@@ -30,6 +30,11 @@ std::string format_position_table(const ScanSimulator& simulator) {
   return text;
 }
 
+bool has_running_gang(const JobInfo& job) {
+  const std::vector<AttemptInfo>& attempts = job.stages.back().attempts;
+  return !attempts.empty() && attempts.back().state == AttemptState::kRunning;
+}
+
 /// Returns the worker's ID.
 Result<uint32_t> destroy_gang_worker(Client& client, const JobInfo& job) {
   LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, client.get_cluster());
@@ -55,10 +60,11 @@ void add_sender_lag(ScanMeasurement& scan) {
 
 class WorkloadRun {
  public:
-  WorkloadRun(Client& client, const Workload& workload, const RunOptions& options)
+  WorkloadRun(Client& client, const Workload& workload, const RunOptions& options, SpeedTrace speed_trace)
       : client_(client),
         workload_(workload),
         options_(options),
+        speed_trace_(std::move(speed_trace)),
         pipeline_{.name = generate_unique_name("bench"),
                   .reconstruction = workload.reconstruction,
                   .concurrent_scan_count = options.concurrent_scan_count} {
@@ -141,14 +147,25 @@ class WorkloadRun {
     });
   }
 
+  Result<std::unique_ptr<SpeedReplay>> start_speed_replay(JobId job_id) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const ClusterInfo cluster, client_.get_cluster());
+    LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, client_.get_job(job_id));
+    return SpeedReplay::start(speed_trace_, cluster.workers, job.stages.back().attempts.back(),
+                              workload_.simulations.front().seed);
+  }
+
   Result<ScanResult> wait_for_image(ScanMeasurement& scan) {
     LOCKSTEP_ASSIGN_OR_RETURN(SubmittedScan submitted, read_submitted_scan(client_, scan.stored));
     submitted.end_time = scan.scheduled_end_time;
     ProgressLine progress;
     const JobObserver show_progress = make_progress_observer(progress);
     AttemptRecorder recorder;
+    std::unique_ptr<SpeedReplay> replay;
     const auto observe_job = [&](const JobInfo& job) -> Status {
       recorder.observe_job(job);
+      if (!speed_trace_.empty() && !replay && has_running_gang(job)) {
+        LOCKSTEP_ASSIGN_OR_RETURN(replay, start_speed_replay(job.job_id));
+      }
       if (!options_.kill_round || scan.killed_worker_id ||
           job.stages.back().progress.completed_count < *options_.kill_round)
         return show_progress(job);
@@ -159,6 +176,9 @@ class WorkloadRun {
     };
     LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, wait_for_success(client_, submitted.job_id, observe_job));
     Result<ScanResult> result = read_scan_result(client_, submitted, job);
+    if (replay) {
+      LOCKSTEP_ASSIGN_OR_RETURN(scan.replayed_workers, replay->stop());
+    }
     LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job_with_ranks, client_.get_job(job.job_id));
     recorder.observe_job(job_with_ranks);
     scan.attempts = recorder.get_attempts();
@@ -218,6 +238,7 @@ class WorkloadRun {
   Client& client_;
   const Workload& workload_;
   const RunOptions& options_;
+  SpeedTrace speed_trace_;
   PipelineOptions pipeline_;
   JobId job_id_;
 };
@@ -238,7 +259,7 @@ Result<RunMeasurement> measure_under_load(const ClusterSession& session, Workloa
     LOCKSTEP_ASSIGN_OR_RETURN(background,
                               load::BackgroundLoad::start({.cluster_file = session.cluster_file,
                                                            .seed = simulators.front()->get_options().seed,
-                                                           .occupancy = options.occupancy,
+                                                           .occupancy = *options.occupancy,
                                                            .required_labels = options.background_labels,
                                                            .request_timeout = get_request_timeout(options)}));
   }
@@ -275,6 +296,15 @@ Result<RunMeasurement> run_workload(const Workload& workload, const Simulators& 
                       "--sender-hosts has {} entries, but the preset allows at most {}",
                       options.sender_hosts.size(), workload.maximum_socket_count);
   }
+  options.occupancy = options.get_occupancy(workload);
+  SpeedTrace speed_trace;
+  if (!options.speed_trace_file.empty()) {
+    if (workload.cores_per_worker == 0 || !options.cluster_file.empty()) {
+      return Status(ErrorCode::kInvalidArgument,
+                    "--speed-trace needs --preset pinned, and cannot be used with a given cluster");
+    }
+    LOCKSTEP_ASSIGN_OR_RETURN(speed_trace, read_speed_trace(options.speed_trace_file, workload.worker_count));
+  }
   std::unique_ptr<LocalSenders> senders;
   if (options.sender_hosts.empty()) {
     const auto sender_count = std::min(
@@ -285,12 +315,13 @@ Result<RunMeasurement> run_workload(const Workload& workload, const Simulators& 
   }
   LOCKSTEP_ASSIGN_OR_RETURN(
       ClusterSession session,
-      ClusterSession::open(options.cluster_file,
-                           {.worker_count = workload.worker_count, .slot_count = workload.slots_per_worker}));
+      ClusterSession::open(options.cluster_file, {.worker_count = workload.worker_count,
+                                                  .slot_count = workload.slots_per_worker,
+                                                  .cores_per_worker = workload.cores_per_worker}));
   LOCKSTEP_ASSIGN_OR_RETURN(session.client,
                             Client::connect({.cluster_file = session.cluster_file,
                                              .request_timeout = get_request_timeout(options)}));
-  WorkloadRun run(*session.client, workload, options);
+  WorkloadRun run(*session.client, workload, options, std::move(speed_trace));
   Result<RunMeasurement> measurement = measure_under_load(session, run, simulators, options);
   if (const Status status = run.delete_jobs_and_scans(); !status.ok()) {
     fmt::print(stderr, "cannot delete the benchmark's jobs and scans: {}\n", status.message());

@@ -5,6 +5,7 @@
 #include "ptycho/pipeline/live_scan.h"
 #include "scan/run_conditions.h"
 #include "scan/senders.h"
+#include "scan/speed_replay.h"
 
 namespace lockstep::ptycho {
 
@@ -12,7 +13,7 @@ struct RunOptions {
   std::filesystem::path cluster_file;     ///< If it is empty, the run starts a temporary cluster.
   std::vector<std::string> sender_hosts;  ///< If it is empty, the run starts local senders.
   uint32_t concurrent_scan_count = PipelineOptions().concurrent_scan_count;
-  double occupancy = load::BackgroundLoadOptions().occupancy;
+  std::optional<double> occupancy;
   std::vector<std::string> background_labels;
   std::vector<std::string> gateway_labels;
   /// When the solver reaches this round, a worker of its gang is killed and its data is deleted.
@@ -21,6 +22,11 @@ struct RunOptions {
   /// How long a scan that is provisional or has failed after an external fault may take to recover.
   Duration recovery_timeout = kNextVersionTimeout;
   double start_time = 0;  ///< The earliest start of the schedule, in seconds since the Unix epoch.
+  std::filesystem::path speed_trace_file;
+
+  double get_occupancy(const Workload& workload) const {
+    return occupancy.value_or(workload.cores_per_worker > 0 ? 0 : load::BackgroundLoadOptions().occupancy);
+  }
 };
 
 struct ScanMeasurement {
@@ -32,6 +38,7 @@ struct ScanMeasurement {
   std::optional<ScanResult> result;  ///< Its times start at scheduled_end_time.
   std::vector<AttemptMeasurement> attempts;
   std::optional<uint32_t> killed_worker_id;
+  std::vector<ReplayedWorker> replayed_workers;  ///< With a speed trace.
   uint64_t stored_checksum = 0;  ///< Without a result: as in pregenerate_frames, of the stored frames.
 };
 

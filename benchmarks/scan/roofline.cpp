@@ -48,16 +48,27 @@ double compute_round_bytes(const SolverResult& solution, AllreduceMode mode, dou
          2 * kProbeSumBytesPerPixel * (node_count - 1) * probe_side * probe_side;
 }
 
+double count_gang_nodes(const Workload& workload) {
+  return std::ceil(static_cast<double>(workload.reconstruction.parameters.rank_count) /
+                   workload.slots_per_worker);
+}
+
 }  // namespace
+
+double count_gang_cores(const Workload& workload, size_t host_count, const HardwareLimits& limits) {
+  return std::min<double>(
+      workload.reconstruction.parameters.rank_count,
+      std::min(count_gang_nodes(workload), static_cast<double>(host_count)) * limits.core_count);
+}
 
 PhaseSeconds compute_roofline_seconds(const Workload& workload, const ScanMeasurement& scan,
                                       size_t host_count, const HardwareLimits& limits) {
   const SolverResult& solution = scan.result.value().solution;
   const SolverParameters& solver = workload.reconstruction.parameters.solver;
   const double rank_count = workload.reconstruction.parameters.rank_count;
-  const double node_count = std::ceil(rank_count / workload.slots_per_worker);
+  const double node_count = count_gang_nodes(workload);
   const double gang_host_count = std::min(node_count, static_cast<double>(host_count));
-  const double core_count = std::min(rank_count, gang_host_count * limits.core_count);
+  const double core_count = count_gang_cores(workload, host_count, limits);
   const double link_rate = limits.network_megabytes_per_second * 1e6;
   const double network_rate = gang_host_count * link_rate;
   const double image_bytes = static_cast<double>(solution.object.values.size() * sizeof(Complex));

@@ -13,6 +13,9 @@ struct HardwareLimits {
   double disk_megabytes_per_second = 400;        ///< With fsync.
 };
 
+/// Returns the cores that the gang can use on `host_count` machines.
+double count_gang_cores(const Workload& workload, size_t host_count, const HardwareLimits& limits);
+
 /// Times FFTW on this host. Omits the phases whose work can overlap others entirely, for which the limit is
 /// 0.
 PhaseSeconds compute_roofline_seconds(const Workload& workload, const ScanMeasurement& scan,

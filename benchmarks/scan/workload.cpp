@@ -17,6 +17,10 @@ struct PresetDefinition {
 constexpr double kPipelineScanSizes[] = {1.0, 0.7, 1.3, 0.8, 1.2, 0.6, 1.4, 0.9, 1.1, 1.05};
 constexpr double kWideProbeScale = 2.5;
 constexpr uint32_t kMinimumWorkerCount = 7;
+/// Preset::kPinned is this part of Preset::kFacility, with the same number of slots for each core.
+constexpr double kPinnedScale = 1.0 / 16;
+constexpr uint32_t kPinnedSlotCount = 2;
+constexpr uint32_t kPinnedSpareWorkerCount = 2;
 
 PresetDefinition get_preset_definition(Preset preset) {
   if (preset == Preset::kSmall) {
@@ -82,21 +86,26 @@ void schedule_scans(SimulationOptions first, const WorkloadOptions& options, Wor
 
 Workload make_workload(const WorkloadOptions& options) {
   const PresetDefinition preset = get_preset_definition(options.preset);
-  SimulationOptions simulation = scale_scan(preset.simulation, options.scale);
+  const bool is_pinned = options.preset == Preset::kPinned;
+  const double scale = options.scale * (is_pinned ? kPinnedScale : 1);
+  const uint32_t gang_worker_count = scale_count(preset.gang_worker_count, scale);
+  SimulationOptions simulation = scale_scan(preset.simulation, scale);
   Workload workload{
       .frame_size_bytes = simulation.detector_shape.pixel_count() * sizeof(uint16_t),
       .compresses_frames = options.compresses_frames,
       .socket_type = options.socket_type,
       .maximum_socket_count = options.maximum_socket_count.value_or(preset.maximum_socket_count),
-      .worker_count = std::max(kMinimumWorkerCount, scale_count(preset.worker_count, options.scale)),
-      .slots_per_worker = preset.slots_per_worker,
+      .worker_count = is_pinned ? gang_worker_count + kPinnedSpareWorkerCount
+                                : std::max(kMinimumWorkerCount, scale_count(preset.worker_count, scale)),
+      .slots_per_worker = is_pinned ? kPinnedSlotCount : preset.slots_per_worker,
+      .cores_per_worker = is_pinned ? 1U : 0U,
       .reconstructs = options.kind != BenchmarkKind::kIngest,
       .reconstruction = options.reconstruction};
   // The ten scans of different sizes must be short enough to arrive during the previous scan's rounds.
   const bool keeps_full_rate = options.kind == BenchmarkKind::kPipeline && !options.equal_scan_count;
   const double bytes_per_second = options.gigabytes_per_second
                                       ? *options.gigabytes_per_second * 1e9
-                                      : preset.bytes_per_second * (keeps_full_rate ? 1 : options.scale);
+                                      : preset.bytes_per_second * (keeps_full_rate ? 1 : scale);
   workload.frames_per_second = bytes_per_second / static_cast<double>(workload.frame_size_bytes);
 
   if (!workload.reconstructs)
@@ -111,8 +120,7 @@ Workload make_workload(const WorkloadOptions& options) {
 
   ReconstructionParameters& parameters = workload.reconstruction.parameters;
   parameters.geometry.crop_size = simulation.probe_size;
-  if (parameters.rank_count == 0)
-    parameters.rank_count = scale_count(preset.gang_worker_count, options.scale) * preset.slots_per_worker;
+  if (parameters.rank_count == 0) parameters.rank_count = gang_worker_count * workload.slots_per_worker;
   return workload;
 }
 

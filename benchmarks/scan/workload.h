@@ -7,7 +7,7 @@
 
 namespace lockstep::ptycho {
 
-enum class Preset : uint8_t { kSmall, kHost, kFacility };
+enum class Preset : uint8_t { kSmall, kHost, kFacility, kPinned };
 
 enum class Variant : uint8_t {
   kNone,
@@ -65,6 +65,7 @@ struct Workload {
   uint32_t maximum_socket_count = 1;
   uint32_t worker_count = 0;
   uint32_t slots_per_worker = 0;
+  uint32_t cores_per_worker = 0;  ///< As in LocalClusterOptions.
   bool reconstructs = true;
   ReconstructionOptions reconstruction;
 

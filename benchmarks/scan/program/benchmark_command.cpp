@@ -118,15 +118,40 @@ void add_cluster_figures(const Workload& workload, const RunMeasurement& run, Re
   }
 }
 
+void add_limit_figures(const Workload& workload, const RunMeasurement& run, const HardwareLimits& limits,
+                       Report& report) {
+  const ScanMeasurement& scan = run.scans.front();
+  double limit_seconds = 0;
+  for (const auto& [name, seconds] : compute_roofline_seconds(workload, scan, run.host_count, limits)) {
+    report["roofline_seconds"][name] = seconds;
+    limit_seconds += seconds;
+  }
+  report["limit_seconds"] = limit_seconds;
+  const std::map<std::string, double>& solver_seconds = scan.result->solution.phase_seconds;
+  if (const auto frames = solver_seconds.find("frame_cpu"); frames != solver_seconds.end()) {
+    report["frame_time_share"] = frames->second / count_gang_cores(workload, run.host_count, limits) /
+                                 scan.result->scan_to_result_seconds;
+  }
+  for (const ReplayedWorker& worker : scan.replayed_workers) {
+    report["speed_trace"].push_back({{"worker_id", worker.worker_id},
+                                     {"row_index", worker.row_index},
+                                     {"requested_speed", worker.requested_speed},
+                                     {"granted_speed", worker.granted_speed}});
+  }
+}
+
 Status check_run_conditions(const Workload& workload, const RunOptions& options, const RunMeasurement& run) {
   for (const ScanMeasurement& scan : run.scans) {
+    if (!options.speed_trace_file.empty() && scan.replayed_workers.empty())
+      return Status(ErrorCode::kFailedPrecondition, "the gang ended before --speed-trace could begin");
     LOCKSTEP_RETURN_IF_ERROR(
         check_gang_conditions({workload.reconstruction.parameters.rank_count, options.kill_round,
                                scan.killed_worker_id, options.has_external_fault},
                               scan.attempts));
   }
   if (run.occupancy && !options.has_external_fault)
-    LOCKSTEP_RETURN_IF_ERROR(check_occupancy(options.occupancy, run.occupancy->mean, run.slot_count));
+    LOCKSTEP_RETURN_IF_ERROR(
+        check_occupancy(options.get_occupancy(workload), run.occupancy->mean, run.slot_count));
   return {};
 }
 
@@ -149,12 +174,9 @@ Status run_benchmark_command(const GlobalOptions& global, BenchmarkOptions optio
   for (size_t index = 0; index < reports.size(); ++index)
     reports[index] = evaluator.evaluate_scan(index, run.scans[index]);
   Report report = reports.size() == 1 ? reports.front() : summarize_pipeline(workload, run.scans, reports);
-  if (options.workload.kind == BenchmarkKind::kScan && run.scans.front().result) {
-    for (const auto& [name, seconds] :
-         compute_roofline_seconds(workload, run.scans.front(), run.host_count, options.limits)) {
-      report["roofline_seconds"][name] = seconds;
-    }
-  }
+  if (workload.cores_per_worker > 0) options.limits.core_count = workload.cores_per_worker;
+  if (options.workload.kind == BenchmarkKind::kScan && run.scans.front().result)
+    add_limit_figures(workload, run, options.limits, report);
   add_cluster_figures(workload, run, report);
   report["parameters"] = make_parameter_report(options, workload);
   report["command"] = global.command_line;

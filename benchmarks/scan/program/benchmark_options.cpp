@@ -5,7 +5,10 @@ namespace {
 
 void add_workload_options(CLI::App& command, WorkloadOptions& options) {
   add_choice_option(command, "--preset", options.preset,
-                    {{"small", Preset::kSmall}, {"host", Preset::kHost}, {"facility", Preset::kFacility}},
+                    {{"small", Preset::kSmall},
+                     {"host", Preset::kHost},
+                     {"facility", Preset::kFacility},
+                     {"pinned", Preset::kPinned}},
                     "The sizes of the scan, the gang and the cluster");
   add_choice_option(
       command, "--variant", options.variant,
@@ -44,7 +47,7 @@ void add_run_options(CLI::App& command, BenchmarkOptions& options) {
   command.add_option("--start-time", run.start_time, "Send no frame before this Unix time");
   command
       .add_option("--background-load", run.occupancy,
-                  "The fraction of the slots that other users' tasks hold")
+                  "The fraction of the slots that other users' tasks hold; by default 0.7, or 0 for pinned")
       ->check(CLI::Range(0.0, 0.95));
   command.add_option("--background-labels", run.background_labels, "The labels of those tasks' workers")
       ->delimiter(',');
@@ -53,6 +56,8 @@ void add_run_options(CLI::App& command, BenchmarkOptions& options) {
 void add_scan_benchmark_options(CLI::App& command, BenchmarkOptions& options) {
   command.add_option("--kill-round", options.run.kill_round, "Destroy one worker of the gang at this round")
       ->check(CLI::Range(1u, kMaximumRoundCount));
+  command.add_option("--speed-trace", options.run.speed_trace_file,
+                     "Take CPU time from the workers of the preset pinned, as the rows of this CSV file say");
   command.option_defaults()->group("One host, for the rooflines");
   command.add_option("--host-cores", options.limits.core_count, "The number of cores")
       ->check(CLI::PositiveNumber);

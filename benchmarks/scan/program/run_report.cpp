@@ -11,7 +11,7 @@ Report to_report(const std::optional<Value>& value) {
 }  // namespace
 
 Report make_parameter_report(const BenchmarkOptions& options, const Workload& workload) {
-  constexpr const char* kPresetNames[] = {"small", "host", "facility"};
+  constexpr const char* kPresetNames[] = {"small", "host", "facility", "pinned"};
   constexpr const char* kVariantNames[] = {"none", "wide-probe", "spiral"};
   const SimulationOptions& scan = workload.simulations.front();
   const ReconstructionParameters& job = workload.reconstruction.parameters;
@@ -52,7 +52,9 @@ Report make_parameter_report(const BenchmarkOptions& options, const Workload& wo
           {"probe_delay", to_report(solver.schedule.probe_delay)},
           {"labels", workload.reconstruction.labels},
           {"gateway_labels", run.gateway_labels},
-          {"background_load", run.occupancy},
+          {"background_load", run.get_occupancy(workload)},
+          {"cores_per_worker", workload.cores_per_worker},
+          {"speed_trace", run.speed_trace_file.native()},
           {"background_labels", run.background_labels},
           {"kill_round", to_report(run.kill_round)},
           {"has_external_fault", run.has_external_fault}};
