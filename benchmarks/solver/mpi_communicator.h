@@ -4,6 +4,7 @@
 #include <mpi.h>
 
 #include "lockstep/collectives.h"
+#include "mpi_node_transport.h"
 
 namespace lockstep {
 
@@ -46,7 +47,14 @@ class MpiCommunicator final : public Communicator {
   void set_background_progress(bool) override {}
   void advance_requests() override {}
   void record_span(std::string_view, TimePoint, TimePoint) override {}
-  Status run_on_first_ranks(uint32_t, const std::function<Status()>& body) override { return body(); }
+  Status run_on_first_ranks(uint32_t, const std::function<Status()>& body,
+                            const std::function<void()>&) override {
+    return body();
+  }
+  Result<std::unique_ptr<NodeTransport>> open_node_transport() override {
+    return std::unique_ptr<NodeTransport>(
+        new MpiNodeTransport(transport_count_++, host_rank_count() == rank_count()));
+  }
 
   Status run(const Collective& collective) override { return start(collective).wait(); }
 
@@ -128,6 +136,7 @@ class MpiCommunicator final : public Communicator {
   }
 
   int rank_ = 0;
+  int transport_count_ = 0;
   int host_rank_count_ = 0;
   std::vector<uint32_t> node_rank_counts_;
 };

@@ -11,6 +11,8 @@
 
 namespace lockstep {
 
+class NodeTransport;
+
 /// Page-aligned memory that the ranks of a node can access without a copy. It starts as zeros, and a page is
 /// committed when it is first touched. Copies share the memory, and the last one releases it.
 class SharedBuffer {
@@ -140,7 +142,17 @@ class Communicator {
   ///
   /// In `body`, node and region operations, node_barrier and Gang::save_checkpoint involve only the active
   /// ranks. Sends and receives work as usual. Every other collective gives kFailedPrecondition.
-  virtual Status run_on_first_ranks(uint32_t active_rank_count, const std::function<Status()>& body) = 0;
+  ///
+  /// A rank that is not active calls `helper_body` before it sleeps, unless that is empty. It may call only
+  /// record_span and the const methods, and must return once `body` has. It counts as waiting for the first
+  /// rank, so the stall timeout does not apply to it.
+  virtual Status run_on_first_ranks(uint32_t active_rank_count, const std::function<Status()>& body,
+                                    const std::function<void()>& helper_body) = 0;
+  Status run_on_first_ranks(uint32_t active_rank_count, const std::function<Status()>& body) {
+    return run_on_first_ranks(active_rank_count, body, nullptr);
+  }
+  /// Not collective. Only a node's first rank may call it. See lockstep/node_transport.h.
+  virtual Result<std::unique_ptr<NodeTransport>> open_node_transport() = 0;
 
   /// Collective. Applies to the operations that are called after it.
   virtual Status set_tuning(const CollectiveTuning& tuning) = 0;

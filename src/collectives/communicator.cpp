@@ -7,6 +7,8 @@
 #include "collectives/operation_log.h"
 #include "collectives/progress_engine.h"
 #include "collectives/region/region_allreduce.h"
+#include "collectives/shared_work/link_transport.h"
+#include "common/thread.h"
 
 namespace lockstep::collectives {
 namespace {
@@ -31,6 +33,14 @@ bool is_node_call(const Operation& operation) {
          kind == OperationKind::kRegionAllreduce;
 }
 
+SpanSink serialize_calls(SpanSink sink, std::mutex& mutex) {
+  if (!sink) return nullptr;
+  return [sink = std::move(sink), &mutex](const SpanBatch& batch) {
+    const std::lock_guard lock(mutex);
+    sink(batch);
+  };
+}
+
 class GangCommunicator final : public RuntimeCommunicator {
  public:
   GangCommunicator(Topology topology, std::shared_ptr<NodeMemory> memory, StatusPage page,
@@ -42,11 +52,12 @@ class GangCommunicator final : public RuntimeCommunicator {
         log_(context_.topology, std::move(page)),
         node_barrier_(context_.topology, *context_.memory, context_.poller, context_.executor,
                       &RankControl::node_barrier_step),
-        timeline_(std::move(options.span_sink), get_maximum_span_batch_size(context_.topology)),
+        timeline_(serialize_calls(std::move(options.span_sink), worker_mutex_),
+                  get_maximum_span_batch_size(context_.topology)),
         node_calls_(context_),
         active_ranks_(context_, log_, node_barrier_, node_calls_),
         engine_(context_.topology, *context_.memory, context_.poller, context_.executor, context_.messenger,
-                options) {}
+                context_.node_links, options) {}
 
   Status open_descriptors() { return context_.poller.open_descriptors(); }
 
@@ -104,7 +115,8 @@ class GangCommunicator final : public RuntimeCommunicator {
     return run_node_barriers(NodeCallKind::kBarrier, [this] { return pass_node_barrier(); });
   }
 
-  Status run_on_first_ranks(uint32_t active_rank_count, const std::function<Status()>& body) override {
+  Status run_on_first_ranks(uint32_t active_rank_count, const std::function<Status()>& body,
+                            const std::function<void()>& helper_body) override {
     LOCKSTEP_RETURN_IF_ERROR(check_all_ranks_active("run_on_first_ranks"));
     if (active_rank_count == 0 || active_rank_count > local_rank_count()) {
       return make_error(ErrorCode::kInvalidArgument,
@@ -118,9 +130,19 @@ class GangCommunicator final : public RuntimeCommunicator {
           NodeCallKind::kRunOnFirstRanks, [&] { return active_ranks_.begin_body(active_rank_count); }));
     }
     const bool is_active = local_rank() < active_rank_count;
-    const Status result = is_active ? body() : wait_for_active_ranks();
+    const Status result = is_active ? body() : help_active_ranks(helper_body);
     if (is_active) active_ranks_.finish_body(result);
     return result.ok() ? node_barrier() : result;
+  }
+
+  Result<std::unique_ptr<NodeTransport>> open_node_transport() override {
+    if (local_rank() != 0) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "local_rank is {}, but only a node's first rank can exchange messages with nodes",
+                        local_rank());
+    }
+    count_communication();
+    return create_link_transport(context_, engine_, log_, timeout_, [this] { count_communication(); });
   }
 
   Status set_tuning(const CollectiveTuning& tuning) override {
@@ -317,6 +339,16 @@ class GangCommunicator final : public RuntimeCommunicator {
 
   Task pass_node_barrier() { co_await node_barrier_.synchronize(); }
 
+  /// A thread sends this rank's checkpoint votes while `helper_body` runs.
+  Status help_active_ranks(const std::function<void()>& helper_body) {
+    if (!helper_body) return wait_for_active_ranks();
+    Status result;
+    std::thread voter = start_thread_without_signals([&] { result = wait_for_active_ranks(); });
+    helper_body();
+    voter.join();
+    return result;
+  }
+
   /// Has no timeout, because the active ranks' operations have one.
   Status wait_for_active_ranks() {
     const CallerScope scope(engine_);
@@ -326,6 +358,7 @@ class GangCommunicator final : public RuntimeCommunicator {
           Duration::max());
       LOCKSTEP_RETURN_IF_ERROR(context_.executor.status());
       has_finished = active_ranks_.has_body_finished();
+      const std::lock_guard lock(worker_mutex_);
       while (active_ranks_.has_checkpoint())
         LOCKSTEP_RETURN_IF_ERROR(idle_checkpoint_handler_(active_ranks_.pop_checkpoint()));
     }
@@ -486,6 +519,7 @@ class GangCommunicator final : public RuntimeCommunicator {
   CollectiveTuning tuning_;
   OperationLog log_;
   StepBarrier node_barrier_;
+  std::mutex worker_mutex_;  ///< Separates a helper's spans from its checkpoint votes.
   TimelineRecorder timeline_;
   NodeCalls node_calls_;
   ActiveRanks active_ranks_;

@@ -2,6 +2,7 @@
 
 #include "collectives/algorithms/schedules.h"
 #include "collectives/shared_memory/local_group.h"
+#include "collectives/transport/node_links.h"
 
 namespace lockstep::collectives {
 
@@ -11,7 +12,9 @@ struct Context {
       : topology(std::move(gang_topology)),
         memory(std::move(node_memory)),
         poller(*memory, topology),
-        messenger(topology, *memory, poller, executor, options.attempt_id, std::move(options.link_provider)),
+        link_source(poller, executor, std::move(options.link_provider)),
+        messenger(topology, *memory, poller, executor, options.attempt_id, link_source),
+        node_links(topology, executor, options.attempt_id, link_source),
         ring(topology, *memory, poller, executor),
         local(topology, *memory, poller, executor, ring) {}
 
@@ -29,7 +32,9 @@ struct Context {
   std::shared_ptr<NodeMemory> memory;
   Executor executor;
   Poller poller;
+  LinkSource link_source;
   Messenger messenger;
+  NodeLinks node_links;
   AnnouncementRing ring;
   LocalGroup local;
   // These are kept between calls, so that their pages stay committed.

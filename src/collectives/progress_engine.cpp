@@ -21,12 +21,14 @@ constexpr Duration kMaximumSleepDuration = 1s;
 }  // namespace
 
 ProgressEngine::ProgressEngine(const Topology& topology, NodeMemory& memory, Poller& poller,
-                               Executor& executor, Messenger& messenger, const CommunicatorOptions& options)
+                               Executor& executor, Messenger& messenger, NodeLinks& node_links,
+                               const CommunicatorOptions& options)
     : topology_(topology),
       memory_(memory),
       poller_(poller),
       executor_(executor),
       messenger_(messenger),
+      node_links_(node_links),
       preferred_core_index_(options.attempt_id.value + topology.rank),
       has_dedicated_core_(std::max(options.host_rank_count, topology.local_rank_count) <=
                           count_usable_cores()) {}
@@ -61,9 +63,15 @@ void ProgressEngine::leave_caller() {
   background_condition_.notify_one();
 }
 
+std::optional<uint32_t> ProgressEngine::find_disconnected_rank() const {
+  const std::optional<uint32_t> rank = messenger_.find_disconnected_rank();
+  return rank ? rank : node_links_.find_disconnected_rank();
+}
+
 bool ProgressEngine::make_progress() {
   ++pass_count_;
-  const bool has_transferred = messenger_.advance_transfers();
+  bool has_transferred = messenger_.advance_transfers();
+  if (node_links_.is_active()) has_transferred |= node_links_.advance_transfers();
   return executor_.resume_ready_tasks() || has_transferred || !executor_.status().ok();
 }
 
@@ -76,13 +84,14 @@ bool ProgressEngine::run_until(const std::function<bool()>& is_done, Duration ti
 }
 
 void ProgressEngine::run_ready_tasks() {
-  if (messenger_.has_socket_transfers()) poller_.collect_events(0s);
+  if (has_socket_transfers()) poller_.collect_events(0s);
+  if (node_links_.is_active()) node_links_.advance_transfers();
   while (executor_.has_waiting_task() && make_progress()) {
   }
 }
 
 bool ProgressEngine::spin_until_progress(const std::function<bool()>& is_done) {
-  const bool uses_sockets = messenger_.has_socket_transfers();
+  const bool uses_sockets = has_socket_transfers();
   std::optional<TimePoint> start_time;
   while (true) {
     for (int poll_index = 0; poll_index < kPollsPerClockReading; ++poll_index) {
@@ -104,14 +113,13 @@ bool ProgressEngine::spin_until_progress(const std::function<bool()>& is_done) {
 }
 
 bool ProgressEngine::sleep_until_progress(const std::function<bool()>& is_done, Duration timeout) {
-  const SleepState state = messenger_.has_socket_transfers() ? SleepState::kEpoll : SleepState::kFutex;
+  const SleepState state = has_socket_transfers() ? SleepState::kEpoll : SleepState::kFutex;
   const SharedCounter& node_progress_count = memory_.get_node_control().progress_count;
   uint64_t progress_count = node_progress_count;
   TimePoint progress_time = Clock::now();
   bool has_progress = false;
   for (Duration idle_time{}; idle_time < timeout; idle_time = Clock::now() - progress_time) {
-    if (const auto rank =
-            idle_time >= kFailureReportDelay ? messenger_.find_disconnected_rank() : std::nullopt) {
+    if (const auto rank = idle_time >= kFailureReportDelay ? find_disconnected_rank() : std::nullopt) {
       executor_.report_error(
           make_error(ErrorCode::kAborted, "rank {} lost its connection to rank {}", topology_.rank, *rank));
     }

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "collectives/transport/messenger.h"
+#include "collectives/transport/node_links.h"
 
 namespace lockstep::collectives {
 
@@ -26,7 +27,7 @@ class ProgressEngine {
   };
 
   ProgressEngine(const Topology& topology, NodeMemory& memory, Poller& poller, Executor& executor,
-                 Messenger& messenger, const CommunicatorOptions& options);
+                 Messenger& messenger, NodeLinks& node_links, const CommunicatorOptions& options);
   ~ProgressEngine();
 
   /// Needs a CallerScope. Executes tasks until `is_done()` or an error of the executor. Returns false if the
@@ -45,9 +46,16 @@ class ProgressEngine {
   }
 
  private:
-  bool has_background_task() const { return has_background_progress_ && executor_.has_waiting_task(); }
+  /// Queued node messages always leave in the background: their receivers may be needed for the caller's
+  /// wait.
+  bool has_background_task() const {
+    return (has_background_progress_ && executor_.has_waiting_task()) ||
+           (node_links_.has_queued_messages() && executor_.status().ok());
+  }
+  bool has_socket_transfers() const { return node_links_.is_active() || messenger_.has_socket_transfers(); }
   void enter_caller();
   void leave_caller();
+  std::optional<uint32_t> find_disconnected_rank() const;
   bool make_progress();
   bool spin_until_progress(const std::function<bool()>& is_done);
   bool sleep_until_progress(const std::function<bool()>& is_done, Duration timeout);
@@ -58,6 +66,7 @@ class ProgressEngine {
   Poller& poller_;
   Executor& executor_;
   Messenger& messenger_;
+  NodeLinks& node_links_;
   uint64_t preferred_core_index_;  ///< Consecutive for the ranks of an attempt, from a random start.
   bool has_dedicated_core_;
   uint64_t pass_count_ = 0;

@@ -14,13 +14,13 @@ void BufferList::append_bytes(ByteSpan bytes) {
 }
 
 Messenger::Messenger(const Topology& topology, NodeMemory& memory, Poller& poller, Executor& executor,
-                     AttemptId attempt_id, std::unique_ptr<LinkProvider> link_provider)
+                     AttemptId attempt_id, LinkSource& link_source)
     : topology_(topology),
       memory_(memory),
       poller_(poller),
       executor_(executor),
       attempt_id_(attempt_id),
-      link_provider_(std::move(link_provider)) {}
+      link_source_(link_source) {}
 
 Task Messenger::send_message(Envelope envelope, BufferList payload) {
   Transfer transfer = make_transfer(envelope, payload);
@@ -43,7 +43,8 @@ Task Messenger::receive_message(Envelope envelope, BufferList payload, size_t* r
 
 bool Messenger::advance_transfers() {
   if (active_peers_.empty()) return false;
-  if (Status status = accept_links(); !status.ok()) executor_.report_error(std::move(status));
+  while (std::optional<LinkSource::Link> link = link_source_.take_link(LinkChannel::kCollectives))
+    get_entry(link->peer_rank).peer.add_channel(std::move(link->bytes));
   bool has_progress = false;
   std::erase_if(active_peers_, [&](PeerEntry* entry) {
     if (executor_.status().ok()) has_progress |= entry->peer.advance_transfers();
@@ -88,27 +89,10 @@ Peer& Messenger::activate_peer(uint32_t rank, bool is_initiator) {
         create_ring_channel(memory_, poller_, topology_.local_rank, rank - topology_.get_first_local_rank()));
     return entry.peer;
   }
-  Status status;
-  if (!link_readiness_) {
-    link_readiness_ = Poller::Readiness();
-    status = poller_.watch_descriptor(link_provider_->poll_descriptor(), *link_readiness_);
-  }
-  if (status.ok() && is_initiator && !std::exchange(entry.is_link_requested, true)) {
-    status = link_provider_->request_link(rank, /*channel=*/0);
-  }
-  if (!status.ok()) executor_.report_error(std::move(status));
+  link_source_.expect_links();
+  if (is_initiator && !std::exchange(entry.is_link_requested, true))
+    link_source_.request_link(rank, LinkChannel::kCollectives);
   return entry.peer;
-}
-
-Status Messenger::accept_links() {
-  while (link_readiness_ && link_readiness_->is_readable) {
-    LOCKSTEP_ASSIGN_OR_RETURN(std::optional<OpenedLink> link, link_provider_->receive_link());
-    link_readiness_->is_readable = link.has_value();
-    if (!link) break;
-    LOCKSTEP_ASSIGN_OR_RETURN(auto channel, create_socket_channel(std::move(link->socket), poller_));
-    get_entry(link->peer_rank).peer.add_channel(std::move(channel));
-  }
-  return {};
 }
 
 }  // namespace lockstep::collectives

@@ -2,7 +2,7 @@
 
 #include <unordered_map>
 
-#include "collectives/communicator_factory.h"
+#include "collectives/transport/link_source.h"
 #include "collectives/transport/peer.h"
 
 namespace lockstep::collectives {
@@ -33,7 +33,7 @@ class BufferList {
 class Messenger {
  public:
   Messenger(const Topology& topology, NodeMemory& memory, Poller& poller, Executor& executor,
-            AttemptId attempt_id, std::unique_ptr<LinkProvider> link_provider);
+            AttemptId attempt_id, LinkSource& link_source);
 
   /// May not complete until the peer receives.
   Task send_message(Envelope envelope, BufferList payload);
@@ -59,15 +59,13 @@ class Messenger {
   Transfer make_transfer(const Envelope& envelope, BufferList& payload) const;
   PeerEntry& get_entry(uint32_t rank);
   Peer& activate_peer(uint32_t rank, bool is_initiator);
-  Status accept_links();
 
   const Topology& topology_;
   NodeMemory& memory_;
   Poller& poller_;
   Executor& executor_;
   AttemptId attempt_id_;
-  std::unique_ptr<LinkProvider> link_provider_;
-  std::optional<Poller::Readiness> link_readiness_;  ///< Set by the first transfer between nodes.
+  LinkSource& link_source_;
   std::unordered_map<uint32_t, PeerEntry> peers_;
   std::vector<PeerEntry*> active_peers_;  ///< Includes all that have transfers.
 };

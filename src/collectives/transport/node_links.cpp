@@ -1,0 +1,164 @@
+#include "collectives/transport/node_links.h"
+
+namespace lockstep::collectives {
+namespace {
+
+/// Holds the usual messages of one peer, so that one system call reads them.
+constexpr size_t kReadBufferSizeBytes = 128 * kKibibyte;
+
+iovec make_iovec(ByteSpan bytes) { return {const_cast<std::byte*>(bytes.data()), bytes.size()}; }
+
+void append_bytes(std::vector<std::byte>& destination, ByteSpan bytes) {
+  destination.insert(destination.end(), bytes.begin(), bytes.end());
+}
+
+}  // namespace
+
+uint32_t NodeLinks::open_transport() {
+  if (topology_.node_count > 1) {
+    link_source_.expect_links();
+    read_buffer_.resize(kReadBufferSizeBytes);
+  }
+  inboxes_.try_emplace(opened_transport_count_);
+  ++open_transport_count_;
+  return opened_transport_count_++;
+}
+
+void NodeLinks::close_transport(uint32_t transport_index) {
+  inboxes_.erase(transport_index);
+  --open_transport_count_;
+}
+
+void NodeLinks::prepare_link(uint32_t node_index) {
+  if (topology_.node_index < node_index) request_link(node_index);
+  links_[node_index].is_requested = true;
+}
+
+void NodeLinks::request_link(uint32_t node_index) {
+  Link& link = links_[node_index];
+  if (link.connections.empty() && !std::exchange(link.is_requested, true))
+    link_source_.request_link(topology_.first_ranks[node_index], LinkChannel::kNodeMessages);
+}
+
+void NodeLinks::send_message(uint32_t transport_index, uint32_t node_index, ByteSpan bytes,
+                             bool is_discardable) {
+  if (!executor_.status().ok()) return;
+  request_link(node_index);
+  Link& link = links_[node_index];
+  const Header header{attempt_id_.value, transport_index, bytes.size()};
+  const ByteSpan header_bytes = std::as_bytes(std::span(&header, 1));
+  const size_t size_bytes = sizeof(header) + bytes.size();
+  size_t written_size_bytes = 0;
+  if (!link.connections.empty()) {
+    ByteChannel& channel = *link.connections.front().channel;
+    std::array buffers{make_iovec(header_bytes), make_iovec(bytes)};
+    if (link.queue.empty() && channel.is_writable()) written_size_bytes = channel.write_some(buffers);
+    if (written_size_bytes == size_bytes || channel.is_closed()) return;
+  }
+  queued_size_bytes_ += size_bytes - written_size_bytes;
+  if (queued_size_bytes_ > kMaximumQueuedSizeBytes) {
+    executor_.report_error(make_error(
+        ErrorCode::kResourceExhausted,
+        "node {} has queued more than {} bytes for nodes that lag, of which {} messages are for node {}",
+        topology_.node_index, kMaximumQueuedSizeBytes, link.queue.size(), node_index));
+    return;
+  }
+  QueuedMessage& message = link.queue.emplace_back(QueuedMessage{.transport_index = transport_index,
+                                                                 .is_discardable = is_discardable,
+                                                                 .has_begun = written_size_bytes > 0});
+  message.bytes.reserve(size_bytes - written_size_bytes);
+  append_bytes(message.bytes, clip_span(header_bytes, written_size_bytes, sizeof(header)));
+  append_bytes(message.bytes, bytes.subspan(std::max(written_size_bytes, sizeof(header)) - sizeof(header)));
+}
+
+void NodeLinks::discard_messages(uint32_t transport_index, uint32_t node_index) {
+  links_[node_index].queue.remove_if([&](QueuedMessage& message) {
+    message.is_discarded |= message.is_discardable && message.transport_index == transport_index;
+    if (!message.is_discarded || message.has_begun) return false;
+    queued_size_bytes_ -= message.bytes.size();
+    return true;
+  });
+}
+
+std::optional<uint32_t> NodeLinks::find_unflushed_node() const {
+  for (const auto& [node_index, link] : links_) {
+    if (!std::ranges::all_of(link.queue, &QueuedMessage::is_discarded)) return node_index;
+  }
+  return std::nullopt;
+}
+
+bool NodeLinks::advance_transfers() {
+  while (std::optional<LinkSource::Link> link = link_source_.take_link(LinkChannel::kNodeMessages))
+    links_[topology_.find_node(link->peer_rank)].connections.push_back({std::move(link->bytes)});
+  bool has_progress = false;
+  for (auto& [node_index, link] : links_) {
+    if (!link.queue.empty() && !link.connections.empty()) has_progress |= write_messages(link);
+    for (Connection& connection : link.connections) has_progress |= read_messages(node_index, connection);
+  }
+  return has_progress;
+}
+
+bool NodeLinks::write_messages(Link& link) {
+  ByteChannel& channel = *link.connections.front().channel;
+  bool has_progress = false;
+  // A rank that has closed its connection needs no message. If it has failed, the workers report that.
+  while (!link.queue.empty() && (channel.is_writable() || channel.is_closed())) {
+    QueuedMessage& message = link.queue.front();
+    iovec buffer = make_iovec(ByteSpan(message.bytes).subspan(message.written_size_bytes));
+    const size_t size_bytes = channel.is_closed() ? buffer.iov_len : channel.write_some({&buffer, 1});
+    has_progress |= size_bytes > 0;
+    message.has_begun |= size_bytes > 0;
+    message.written_size_bytes += size_bytes;
+    queued_size_bytes_ -= size_bytes;
+    if (size_bytes == buffer.iov_len) link.queue.pop_front();
+  }
+  return has_progress;
+}
+
+bool NodeLinks::read_messages(uint32_t node_index, Connection& connection) {
+  bool has_progress = false;
+  while (connection.channel->is_readable() && executor_.status().ok()) {
+    iovec buffer = make_iovec(read_buffer_);
+    ByteSpan bytes(read_buffer_.data(), connection.channel->read_some({&buffer, 1}));
+    has_progress |= !bytes.empty();
+    while (!bytes.empty() && executor_.status().ok()) parse_bytes(node_index, connection, bytes);
+  }
+  return has_progress;
+}
+
+void NodeLinks::parse_bytes(uint32_t node_index, Connection& connection, ByteSpan& bytes) {
+  Header& header = connection.header;
+  if (connection.header_size_bytes < sizeof(header)) {
+    const ByteSpan part = clip_span(bytes, 0, sizeof(header) - connection.header_size_bytes);
+    copy_bytes(part, reinterpret_cast<std::byte*>(&header) + connection.header_size_bytes);
+    bytes = bytes.subspan(part.size());
+    connection.header_size_bytes += part.size();
+    if (connection.header_size_bytes < sizeof(header)) return;
+    if (header.attempt_id != attempt_id_.value || header.size_bytes > kMaximumQueuedSizeBytes) {
+      executor_.report_error(
+          make_error(ErrorCode::kAborted,
+                     "rejected a message of {} bytes from node {} with attempt_id {:x}, expected {:x}",
+                     header.size_bytes, node_index, header.attempt_id, attempt_id_.value));
+      return;
+    }
+    connection.payload.reserve(header.size_bytes);
+  }
+  const ByteSpan part = clip_span(bytes, 0, header.size_bytes - connection.payload.size());
+  append_bytes(connection.payload, part);
+  bytes = bytes.subspan(part.size());
+  if (connection.payload.size() < header.size_bytes) return;
+  NodeMessage message{node_index, std::exchange(connection.payload, {})};
+  connection.header_size_bytes = 0;
+  if (header.transport_index >= opened_transport_count_ || inboxes_.contains(header.transport_index))
+    inboxes_[header.transport_index].push_back(std::move(message));
+}
+
+std::optional<uint32_t> NodeLinks::find_disconnected_rank() const {
+  const auto entry = awaited_node_index_ ? links_.find(*awaited_node_index_) : links_.end();
+  const auto is_closed = [](const Connection& connection) { return connection.channel->is_closed(); };
+  if (entry == links_.end() || std::ranges::none_of(entry->second.connections, is_closed))
+    return std::nullopt;
+  return topology_.first_ranks[entry->first];
+}
+
+}  // namespace lockstep::collectives

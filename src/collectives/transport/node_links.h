@@ -1,0 +1,94 @@
+// The connections that carry the messages of a node's NodeTransports. See docs/formats/collectives.md.
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "collectives/transport/link_source.h"
+#include "lockstep/node_transport.h"
+
+namespace lockstep::collectives {
+
+/// Unlike a Messenger, it reads every message when it arrives and copies what it cannot write at once, so
+/// neither end waits for the other. It reports errors to the executor.
+class NodeLinks {
+ public:
+  /// For the messages that are queued for all nodes.
+  static constexpr size_t kMaximumQueuedSizeBytes = 4096 * kMebibyte;
+
+  NodeLinks(const Topology& topology, Executor& executor, AttemptId attempt_id, LinkSource& link_source)
+      : topology_(topology), executor_(executor), attempt_id_(attempt_id), link_source_(link_source) {}
+
+  /// Returns the index of the next transport.
+  uint32_t open_transport();
+  void close_transport(uint32_t transport_index);
+  /// Whether advance_transfers has anything to do.
+  bool is_active() const { return open_transport_count_ > 0 || has_queued_messages(); }
+
+  void prepare_link(uint32_t node_index);
+  void send_message(uint32_t transport_index, uint32_t node_index, ByteSpan bytes, bool is_discardable);
+  void discard_messages(uint32_t transport_index, uint32_t node_index);
+  bool has_queued_messages() const { return queued_size_bytes_ > 0; }
+  /// Returns a node for which a message is queued that has not been discarded.
+  std::optional<uint32_t> find_unflushed_node() const;
+
+  /// The messages that have arrived for an open transport. The reference is valid until that is closed.
+  std::vector<NodeMessage>& get_inbox(uint32_t transport_index) { return inboxes_[transport_index]; }
+
+  /// Uses the events that the poller has collected. Returns whether any byte moved.
+  bool advance_transfers();
+
+  void set_awaited_node(std::optional<uint32_t> node_index) { awaited_node_index_ = node_index; }
+  /// Returns the first rank of the awaited node if its connection is closed.
+  std::optional<uint32_t> find_disconnected_rank() const;
+
+ private:
+  struct Header {
+    uint64_t attempt_id;
+    uint64_t transport_index;
+    uint64_t size_bytes;
+  };
+
+  struct QueuedMessage {
+    std::vector<std::byte> bytes;  ///< With the header, or the part of both that a first write has left.
+    uint32_t transport_index;
+    bool is_discardable;
+    bool has_begun;
+    bool is_discarded = false;
+    size_t written_size_bytes = 0;
+  };
+
+  struct Connection {
+    std::unique_ptr<ByteChannel> channel;
+    Header header{};
+    size_t header_size_bytes = 0;  ///< Received so far.
+    std::vector<std::byte> payload;
+  };
+
+  struct Link {
+    std::list<Connection> connections;  ///< Messages leave through the first, and may arrive through any.
+    std::list<QueuedMessage> queue;
+    bool is_requested = false;
+  };
+
+  void request_link(uint32_t node_index);
+  bool write_messages(Link& link);
+  bool read_messages(uint32_t node_index, Connection& connection);
+  /// Removes a part of one message from the front of `bytes`.
+  void parse_bytes(uint32_t node_index, Connection& connection, ByteSpan& bytes);
+
+  const Topology& topology_;
+  Executor& executor_;
+  AttemptId attempt_id_;
+  LinkSource& link_source_;
+  std::map<uint32_t, Link> links_;  ///< By node.
+  /// By transport index: those that are open, and later ones.
+  std::map<uint64_t, std::vector<NodeMessage>> inboxes_;
+  uint32_t opened_transport_count_ = 0;
+  uint32_t open_transport_count_ = 0;
+  size_t queued_size_bytes_ = 0;
+  std::optional<uint32_t> awaited_node_index_;
+  std::vector<std::byte> read_buffer_;
+};
+
+}  // namespace lockstep::collectives
