@@ -35,7 +35,7 @@ struct SavedDataset {
   std::string name;
 };
 
-/// A task stage consumes the stream while it is open. A gang stage starts when it is sealed.
+/// A task stage consumes the stream while it is open. So does a gang stage with Input::is_batched.
 struct StreamSource {
   std::string name;
 };
@@ -49,6 +49,9 @@ struct Input {
   std::variant<StageIndex, SavedDataset, StreamSource, UploadedDataset> source;
   /// Whether every task or rank reads all partitions. Otherwise task i reads partition i.
   bool is_broadcast = false;
+  /// A gang starts before this input is complete, and reads it as numbered batches: one for each segment of a
+  /// stream or each task of a stage, and otherwise one in total (docs/open-streams.md).
+  bool is_batched = false;
 };
 
 enum class StageKind {
@@ -107,6 +110,12 @@ struct Stage {
   RankResources rank_resources;
   /// With `reserves_slots`, the reservation begins only when the streams among `inputs` are sealed.
   bool defers_reservation = false;
+  /// A gang with batched inputs is `loading` until they are complete: its ranks run and read batches, but
+  /// its slots stay a reservation that other work uses. Gang::wait_for_slots awaits them.
+  bool defers_slots = false;
+  /// Without `defers_slots`: the slots that the gang holds, besides its own, for the tasks that produce its
+  /// batches. Those tasks also use any free slot.
+  uint32_t producer_slot_count = 1;
 };
 
 struct Job {

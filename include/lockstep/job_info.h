@@ -10,7 +10,7 @@
 namespace lockstep {
 
 enum class JobState { kQueued, kRunning, kSucceeded, kFailed, kCancelled };
-enum class AttemptState { kLaunching, kRunning, kFenced, kCommitted };
+enum class AttemptState { kLaunching, kRunning, kFenced, kCommitted, kLoading };
 
 std::string_view to_string(JobState state);
 std::string_view to_string(AttemptState state);
@@ -42,6 +42,7 @@ struct AttemptInfo {
   std::vector<ProcessInfo> ranks;
   double ready_time = 0;  ///< The input was readable and the previous attempt was fenced.
   double allocation_time = 0;
+  double slot_time = 0;     ///< The attempt took its slots: after loading, or else at its allocation_time.
   double end_time = 0;      ///< Fenced or committed.
   double release_time = 0;  ///< No process remained on a reachable worker.
 };

@@ -10,7 +10,7 @@ std::string_view to_string(JobState state) {
 }
 
 std::string_view to_string(AttemptState state) {
-  return std::array{"launching", "running", "fenced", "committed"}.at(static_cast<size_t>(state));
+  return std::array{"launching", "running", "fenced", "committed", "loading"}.at(static_cast<size_t>(state));
 }
 
 std::string_view to_string(StageKind kind) {

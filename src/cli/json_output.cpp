@@ -36,6 +36,7 @@ Json convert_attempt(const AttemptInfo& attempt) {
           {"wire_up_phase_seconds", attempt.wire_up_phase_seconds},
           {"ready_time", attempt.ready_time},
           {"allocation_time", attempt.allocation_time},
+          {"slot_time", attempt.slot_time},
           {"end_time", attempt.end_time},
           {"release_time", attempt.release_time},
           {"ranks", convert_all(attempt.ranks, convert_rank)}};

@@ -37,6 +37,7 @@ AttemptInfo convert_attempt(const proto::AttemptInfo& attempt) {
       .ranks = convert_each(attempt.ranks(), convert_process),
       .ready_time = attempt.ready_time(),
       .allocation_time = attempt.allocation_time(),
+      .slot_time = attempt.slot_time(),
       .end_time = attempt.end_time(),
       .release_time = attempt.release_time(),
   };

@@ -101,6 +101,8 @@ Status JobUploader::add_stage(const Job& job, const Stage& stage, uint32_t progr
   message.set_max_attempts(stage.max_attempts);
   message.set_reserves_slots(stage.reserves_slots);
   message.set_defers_reservation(stage.defers_reservation);
+  message.set_defers_slots(stage.defers_slots);
+  message.set_producer_slot_count(stage.producer_slot_count);
   if (stage.rank_resources.core_count == 0)
     return make_error(ErrorCode::kInvalidArgument, "rank_resources.core_count must be at least 1");
   if (stage.rank_resources != RankResources()) {
@@ -122,6 +124,7 @@ Status JobUploader::add_stage(const Job& job, const Stage& stage, uint32_t progr
   for (const Input& input : stage.inputs) {
     proto::StageInput& input_message = *message.add_inputs();
     input_message.set_edge(get_edge_kind(job, input));
+    input_message.set_is_batched(input.is_batched);
     if (const auto* producer = std::get_if<StageIndex>(&input.source)) {
       input_message.set_stage_index(producer->value);
     } else if (const auto* dataset = std::get_if<SavedDataset>(&input.source)) {

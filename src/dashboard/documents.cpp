@@ -43,7 +43,7 @@ Json convert_worker(const proto::WorkerInfo& worker) {
 }
 
 Json convert_attempt(const proto::AttemptInfo& attempt) {
-  constexpr const char* kStateNames[] = {"launching", "running", "fenced", "committed"};
+  constexpr const char* kStateNames[] = {"launching", "running", "fenced", "committed", "loading"};
   return {{"attempt_number", attempt.attempt_number()},
           {"state", kStateNames[attempt.state()]},
           {"restored_round", attempt.restored_round()},

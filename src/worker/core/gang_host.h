@@ -34,6 +34,8 @@ class GangHost {
   virtual void launch_ranks() = 0;
   /// All ranks of the gang exist: lets the local ranks enter user code.
   virtual void start_ranks(proto::GangData data) = 0;
+  /// GangMachine::get_batches() has further batches, a sealed input or the slots. Follows start_ranks.
+  virtual void handle_input_changed() {}
   /// Answers the fence of every local rank.
   virtual void complete_fence() = 0;
   /// Makes the local ranks' output, or their oldest unacknowledged checkpoint, durable.

@@ -53,7 +53,8 @@ void GangMachine::handle_tick(TimePoint now) {
   for (const StallReport& child_report : child_stall_reports_) {
     for (const proto::StalledRanks& group : child_report) add_stalled_ranks(report, group);
   }
-  if (votes_.is_awaiting_acknowledgement()) commit_wait_time_ = clock_.get_active_time();
+  if (votes_.is_awaiting_acknowledgement() || is_awaiting_batch() || !batches_.has_slots())
+    coordinator_wait_time_ = clock_.get_active_time();
   if (auto failure = detect_silence()) return handle_failure(std::move(*failure));
   if (auto failure = detect_stall(report)) return handle_failure(std::move(*failure));
   if (topology_.is_root()) report_blocked_ranks(report);
@@ -119,14 +120,16 @@ std::optional<proto::Failure> GangMachine::detect_stall(const StallReport& repor
   const double timeout_seconds = definition_->stage().collective_timeout_seconds();
   const Duration timeout = timeout_seconds > 0 ? from_seconds(timeout_seconds) : kDefaultCollectiveTimeout;
   // A gang waits for a coordinator without a limit.
-  const bool has_waited_for_commit = commit_wait_time_ && active_time - *commit_wait_time_ < timeout;
-  return diagnose_stall(report, has_waited_for_commit ? Duration::max() : timeout);
+  const bool has_waited_for_coordinator =
+      coordinator_wait_time_ && active_time - *coordinator_wait_time_ < timeout;
+  return diagnose_stall(report, has_waited_for_coordinator ? Duration::max() : timeout);
 }
 
 void GangMachine::send_ping(uint32_t node_index, StallReport report) {
   proto::PeerMessage message;
   proto::Ping& ping = *message.mutable_ping();
   ping.mutable_stalled_ranks()->Swap(&report);
+  ping.set_is_awaiting_batch(is_awaiting_batch());
   lease_.annotate_ping(node_index, peers_.get_link_silence(), ping);
   send_to_peer(node_index, message);
 }
@@ -180,6 +183,10 @@ void GangMachine::handle_peer_message(uint32_t node_index, proto::PeerMessage me
 void GangMachine::handle_child_message(size_t child_index, proto::PeerMessage& message) {
   if (message.has_ping()) {
     child_stall_reports_[child_index].Swap(message.mutable_ping()->mutable_stalled_ranks());
+    children_awaiting_batch_.erase(child_index);
+    if (message.ping().is_awaiting_batch()) children_awaiting_batch_.insert(child_index);
+  } else if (message.has_batch_limits()) {
+    if (batches_.raise_limits(message.batch_limits())) send_batch_limits();
   } else if (message.has_subtree_launched()) {
     if (!launched_subtrees_.insert(topology_.children()[child_index]).second) return;
     for (const auto& [name, seconds] : message.subtree_launched().phase_seconds())
@@ -205,6 +212,8 @@ void GangMachine::handle_parent_message(proto::PeerMessage& message) {
       node_indices_by_address_ = message.start_ranks().node_indices_by_address();
       pass_start_fence();
     }
+  } else if (message.has_input()) {
+    handle_input(std::move(*message.mutable_input()));
   } else if (message.fence_completed().sequence_number() == exchange_.get_completed_count() + 1) {
     complete_fence(message);
   }
@@ -236,7 +245,9 @@ void GangMachine::pass_start_fence() {
   message.mutable_start_ranks()->set_master_port(master_port_);
   *message.mutable_start_ranks()->mutable_node_indices_by_address() = node_indices_by_address_;
   send_to_children(message);
+  batches_ = BatchLog(definition_->stage(), *data_);
   if (topology_.is_root()) report_wire_up();
+  if (topology_.is_root()) send_batch_limits(/*is_repetition=*/true);
   if (!definition_->program().uses_runtime()) peers_.add_all_links(clock_.get_active_time());
   host_->start_ranks(std::move(*data_));
 }
@@ -250,6 +261,38 @@ void GangMachine::report_wire_up() {
   proto::WorkerEvent event;
   *event.mutable_gang_wired_up() = wire_up_report_;
   callbacks_.send_to_coordinator(std::move(event));
+}
+
+void GangMachine::handle_batch_request(uint32_t input_index, uint64_t batch_number) {
+  if (state_ == State::kRunning && batches_.record_request(input_index, batch_number)) send_batch_limits();
+}
+
+void GangMachine::send_batch_limits(bool is_repetition) {
+  if (!batches_.has_batched_input()) return;
+  if (!topology_.is_root()) {
+    proto::PeerMessage message;
+    *message.mutable_batch_limits() = batches_.get_limits();
+    return send_to_peer(topology_.parent(), message);
+  }
+  proto::WorkerEvent event;
+  proto::RequestBatches& request = *event.mutable_request_batches();
+  request.set_attempt_id(launch_.attempt_id());
+  batches_.add_received_prefixes(*request.mutable_received_prefixes());
+  *request.mutable_batch_limits() = batches_.get_limits().limits();
+  request.set_is_repetition(is_repetition);
+  callbacks_.send_to_coordinator(std::move(event));
+}
+
+bool GangMachine::is_awaiting_batch() const {
+  return batches_.is_awaiting_batch() || !children_awaiting_batch_.empty();
+}
+
+void GangMachine::handle_input(proto::GangInput input) {
+  if (state_ != State::kRunning) return;
+  proto::PeerMessage message;
+  *message.mutable_input() = std::move(input);
+  send_to_children(message);
+  if (batches_.add_input(std::move(*message.mutable_input()))) host_->handle_input_changed();
 }
 
 void GangMachine::advance_fence() {
@@ -280,8 +323,12 @@ void GangMachine::handle_checkpoint(uint32_t local_rank, const proto::Checkpoint
         "the checkpoint of round {} began before the previous one was acknowledged", checkpoint.round());
     return handle_failure(make_user_failure(status, topology_.first_local_rank() + local_rank));
   }
-  progress_.record_checkpoint(local_rank);
   proto::Vote vote;
+  if (const Status status = batches_.copy_consumed_counts(checkpoint.consumed_batch_counts(),
+                                                          *vote.mutable_consumed_batch_counts());
+      !status.ok())
+    return handle_failure(make_user_failure(status, topology_.first_local_rank() + local_rank));
+  progress_.record_checkpoint(local_rank);
   vote.set_round(checkpoint.round());
   vote.set_collective_hash(checkpoint.collective_hash());
   vote.set_expected_key_count(checkpoint.expected_key_count());
@@ -351,6 +398,9 @@ void GangMachine::send_vote() {
   request.set_has_restored_output(vote.has_restored_output());
   request.set_expected_key_count(vote.expected_key_count());
   *request.mutable_manifest()->mutable_parts() = vote.parts();
+  // Every node's batches have passed through the root.
+  batches_.add_received_prefixes(*request.mutable_received_prefixes());
+  *request.mutable_consumed_batch_counts() = vote.consumed_batch_counts();
   if (vote.is_output()) {
     const uint32_t partition_count = definition_->stage().output_partition_count();
     request.mutable_manifest()->set_partition_count(partition_count > 0 ? partition_count
@@ -382,6 +432,7 @@ void GangMachine::handle_acknowledgement(const proto::CommitAcknowledged& acknow
     return;
   }
   const bool is_output = votes_.get_vote().is_output();
+  batches_.release_batches(votes_.get_vote().consumed_batch_counts());
   votes_.complete_commit();
   callbacks_.record_commit(acknowledgement.position());
   proto::PeerMessage message;
@@ -438,6 +489,7 @@ void GangMachine::repeat_reports() {
   if (failure_) report_failure();
   if (state_ != State::kRunning || !topology_.is_root()) return;
   report_wire_up();
+  send_batch_limits(/*is_repetition=*/true);
   if (votes_.is_awaiting_acknowledgement()) send_vote();
 }
 

@@ -4,6 +4,7 @@
 
 #include "common/active_clock.h"
 #include "common/identifiers.h"
+#include "worker/core/batch_log.h"
 #include "worker/core/gang_host.h"
 #include "worker/core/gang_lease.h"
 #include "worker/core/gang_peers.h"
@@ -62,6 +63,10 @@ class GangMachine {
     handle_link_requested(node_index);
     peers_.record_message(node_index);
   }
+  /// A local rank needs this batch, whether or not it has arrived. Requires get_batches().check_request.
+  void handle_batch_request(uint32_t input_index, uint64_t batch_number);
+  /// Valid from GangHost::start_ranks on.
+  const BatchLog& get_batches() const { return batches_; }
   std::optional<std::string_view> find_value(std::string_view key) { return exchange_.find_value(key); }
 
   // Events from other nodes.
@@ -71,6 +76,7 @@ class GangMachine {
 
   // Events from the coordinator.
   void handle_commit_result(const proto::CommitResult& result);
+  void handle_input(proto::GangInput input);
   void handle_abort_command(const proto::Failure& failure);
   /// Sends again what a coordinator needs after it has accepted a registration.
   void repeat_reports();
@@ -114,6 +120,10 @@ class GangMachine {
   void advance_fence();
   void complete_fence(proto::PeerMessage& message);
 
+  // Batched inputs: limits travel up the tree, and batches down.
+  void send_batch_limits(bool is_repetition = false);
+  bool is_awaiting_batch() const;
+
   // Commits: votes travel up the tree, and acknowledgements down.
   void add_rank_vote(uint32_t local_rank, proto::Vote vote);
   void advance_commit();
@@ -141,12 +151,16 @@ class GangMachine {
   uint32_t master_port_ = 0;
   google::protobuf::Map<std::string, uint32_t> node_indices_by_address_;
 
+  BatchLog batches_;
+  std::set<size_t> children_awaiting_batch_;
+
   KeyValueExchange exchange_;
   VoteCollector votes_;
   bool has_restored_output_ = false;
   bool has_kept_header_ = false;
   Duration commit_request_time_{};
-  std::optional<Duration> commit_wait_time_;  ///< Of the latest tick in which a commit was unacknowledged.
+  /// Of the latest tick in which ranks waited for an acknowledgement, a batch or the slots.
+  std::optional<Duration> coordinator_wait_time_;
   std::optional<Duration> vote_mismatch_time_;
 
   GangPeers peers_;

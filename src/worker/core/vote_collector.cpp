@@ -1,5 +1,7 @@
 #include "worker/core/vote_collector.h"
 
+#include <fmt/format.h>
+
 #include "worker/core/failure.h"
 
 namespace lockstep {
@@ -13,6 +15,13 @@ Status compare_votes(const proto::Vote& left, const proto::Vote& right) {
   if (left.is_output() != right.is_output() || left.round() != right.round()) {
     return make_error(ErrorCode::kInvalidArgument, "checkpoint mismatch: rank {} {}, but rank {} {}",
                       left.first_rank(), describe_request(left), right.first_rank(), describe_request(right));
+  }
+  if (!std::ranges::equal(left.consumed_batch_counts(), right.consumed_batch_counts())) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "checkpoint mismatch in round {}: consumed_batch_counts is [{}] on rank {}, but [{}] on rank {}",
+        left.round(), fmt::join(left.consumed_batch_counts(), ", "), left.first_rank(),
+        fmt::join(right.consumed_batch_counts(), ", "), right.first_rank());
   }
   if (left.has_collective_hash() && right.has_collective_hash() &&
       left.collective_hash() != right.collective_hash()) {

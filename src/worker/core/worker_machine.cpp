@@ -163,6 +163,10 @@ void WorkerMachine::execute_command(proto::Command& command, TimePoint now) {
         gang->handle_commit_result(command.commit_result());
       }
       return;
+    case proto::Command::kGangInput:
+      if (GangMachine* gang = find_gang({command.gang_input().attempt_id()}))
+        gang->handle_input(std::move(*command.mutable_gang_input()));
+      return;
     case proto::Command::kRecordPosition:
       return record_position(command.record_position(), /*is_persisted=*/true);
     case proto::Command::kLaunchTask:

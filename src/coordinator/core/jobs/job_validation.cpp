@@ -130,6 +130,8 @@ class JobValidator {
   }
 
   Status validate_gang_options(const proto::Stage& stage) const {
+    if (stage.defers_slots() || std::ranges::any_of(stage.inputs(), &proto::StageInput::is_batched))
+      return make_error(ErrorCode::kInvalidArgument, "is_batched and defers_slots are not supported");
     const uint32_t minimum_count = stage.minimum_rank_count();
     if (stage.kind() != proto::STAGE_KIND_GANG) {
       if (minimum_count == 0 && !stage.replaces_stragglers() && get_rank_resources(stage) == RankResources())

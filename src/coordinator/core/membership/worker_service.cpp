@@ -242,6 +242,7 @@ void WorkerService::handle_event(WorkerId worker_id, const proto::WorkerEvent& e
     case proto::WorkerEvent::kStorage:
       context_.catalog->handle_report(worker_id, event.storage());
       break;
+    case proto::WorkerEvent::kRequestBatches:
     case proto::WorkerEvent::kPlannedStop:
     case proto::WorkerEvent::kRegisterWorker:
     case proto::WorkerEvent::EVENT_NOT_SET:
