@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "net/lifetime.h"
+#include "net/host_resolver.h"
 #include "net/signature.h"
 #include "net/socket_address.h"
 
@@ -16,7 +16,6 @@ constexpr char kSignatureContext[] = "D1";
 /// Fits in one packet of any IPv6 link.
 constexpr size_t kMaximumDatagramSizeBytes = 1200;
 constexpr int kMaximumDatagramsPerTurn = 256;
-constexpr Duration kResolutionLifetime = std::chrono::seconds(1);
 
 class UdpSocket final : public DatagramSocket {
  public:
@@ -25,33 +24,25 @@ class UdpSocket final : public DatagramSocket {
         protocol_(protocol),
         key_(std::move(key)),
         handler_(std::move(handler)),
-        resolver_(loop.get_context()),
+        resolver_(HostResolver::get_instance(loop)),
         watcher_(loop, socket_.get()) {
     watcher_.watch_readable([this] { receive_datagrams(); });
   }
 
   void send_datagram(const Endpoint& endpoint, const proto::Datagram& datagram) override {
     if (const auto address = parse_numeric_address(endpoint)) return send_to_address(*address, datagram);
-    Resolution& resolution = resolutions_[endpoint.host];
-    if (resolution.address) send_to_address({*resolution.address, endpoint.port}, datagram);
-    if (Clock::now() < resolution.expiry_time) return;
-    resolution.expiry_time = TimePoint::max();
-    resolver_.async_resolve(protocol_, endpoint.host, "", Resolver::v4_mapped,
-                            [&resolution, observer = lifetime_.observe()](
-                                const asio::error_code&, const Resolver::results_type& entries) {
-                              if (observer.expired()) return;
-                              if (!entries.empty())
-                                resolution.address = entries.begin()->endpoint().address();
-                              resolution.expiry_time = Clock::now() + kResolutionLifetime;
-                            });
+    const HostResolver::Addresses addresses = resolver_.resolve_host(endpoint.host);
+    const bool is_v6 = protocol_ == asio::ip::tcp::v6();
+    if (const auto address = std::ranges::find(addresses, is_v6, &asio::ip::address::is_v6);
+        address != addresses.end()) {
+      send_to_address({*address, endpoint.port}, datagram);
+    } else if (is_v6 && !addresses.empty()) {
+      send_to_address({asio::ip::make_address_v6(asio::ip::v4_mapped, addresses[0].to_v4()), endpoint.port},
+                      datagram);
+    }
   }
 
  private:
-  struct Resolution {
-    std::optional<asio::ip::address> address;  ///< Stays in use until the next resolution succeeds.
-    TimePoint expiry_time;
-  };
-
   void send_to_address(const SocketAddress& address, const proto::Datagram& datagram) {
     const std::string bytes = sign_body(key_, kSignatureContext, datagram.SerializeAsString());
     ::sendto(socket_.get(), bytes.data(), bytes.size(), 0, address.data(), address.size());
@@ -77,10 +68,8 @@ class UdpSocket final : public DatagramSocket {
   asio::ip::tcp protocol_;  ///< Only its address family matters.
   std::string key_;
   Handler handler_;
-  Resolver resolver_;
-  std::map<std::string, Resolution> resolutions_;
+  HostResolver& resolver_;
   DescriptorWatcher watcher_;
-  Lifetime lifetime_;
 };
 
 }  // namespace

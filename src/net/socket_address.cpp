@@ -18,8 +18,8 @@ std::optional<SocketAddress> parse_numeric_address(const Endpoint& endpoint) {
 Result<SocketAddress> resolve_listen_address(EventLoop& loop, const Endpoint& endpoint) {
   if (const auto address = parse_numeric_address(endpoint)) return *address;
   asio::error_code error;
-  const auto entries =
-      Resolver(loop.get_context()).resolve(endpoint.host, std::to_string(endpoint.port), error);
+  const auto entries = asio::ip::tcp::resolver(loop.get_context())
+                           .resolve(endpoint.host, std::to_string(endpoint.port), error);
   if (error) {
     return make_error(ErrorCode::kInvalidArgument, "cannot resolve \"{}\": {}", endpoint.host,
                       error.message());

@@ -12,7 +12,6 @@
 namespace lockstep {
 
 using SocketAddress = asio::ip::tcp::endpoint;
-using Resolver = asio::ip::tcp::resolver;
 
 /// An option that the kernel does not know has no effect.
 void set_socket_option(const FileDescriptor& socket, int level, int option, int value = 1);

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "common/log.h"
+#include "net/host_resolver.h"
 #include "net/lifetime.h"
 #include "net/socket_address.h"
 
@@ -103,14 +104,17 @@ class ConnectOperation final : public Operation {
 
  private:
   void resolve_host() {
-    resolver_.emplace(loop_.get_context());
-    resolver_->async_resolve(endpoint_.host, std::to_string(endpoint_.port),
-                             [this, observer = lifetime_.observe()](const asio::error_code& error,
-                                                                    const Resolver::results_type& entries) {
-                               if (observer.expired() || !on_connected_) return;
-                               for (const auto& entry : entries) addresses_.push_back(entry.endpoint());
-                               connect_to_next_address(error.message());
-                             });
+    const auto on_resolved = [this, observer = lifetime_.observe()](const auto& addresses) {
+      if (observer.expired() || !on_connected_) return;
+      addresses.ok() ? connect_to_addresses(*addresses) : fail(addresses.status().message());
+    };
+    const auto addresses = HostResolver::get_instance(loop_).resolve_host(endpoint_.host, on_resolved);
+    if (!addresses.empty()) connect_to_addresses(addresses);
+  }
+
+  void connect_to_addresses(const HostResolver::Addresses& addresses) {
+    for (const asio::ip::address& address : addresses) addresses_.emplace_back(address, endpoint_.port);
+    connect_to_next_address({});
   }
 
   void connect_to_next_address(std::string previous_error) {
@@ -155,7 +159,6 @@ class ConnectOperation final : public Operation {
   Endpoint endpoint_;
   SocketCallback on_connected_;
   Timer timer_;
-  std::optional<Resolver> resolver_;
   std::deque<SocketAddress> addresses_;
   FileDescriptor socket_;
   std::optional<DescriptorWatcher> watcher_;
