@@ -63,6 +63,9 @@ struct DatasetInfo {
   double creation_time = 0;  ///< Seconds since the Unix epoch.
   std::map<std::string, std::string> attributes;
   std::vector<std::string> readers;  ///< The users with whom it is shared. "*" stands for all users.
+  /// A lower bound of the time since its creation, which one wrong clock cannot increase. It omits the time
+  /// in which the cluster had no leader. Base deletions on it.
+  double age_seconds = 0;
 };
 
 /// A position in the cluster's sequence of dataset changes. The default precedes all changes.

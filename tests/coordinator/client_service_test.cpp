@@ -114,6 +114,23 @@ TEST(ClientServiceTest, RetentionDeletesOutputButKeepsSavedDataset) {
   EXPECT_EQ(cluster.list_tasks(0).at(0).launch.inputs(0).workers_size(), 3);
 }
 
+TEST(ClientServiceTest, WrongWallClockDoesNotShortenRetentionAndFailoverDoesNotRestartIt) {
+  for (const auto& [end_offset, later_offset] : {std::pair(0h, 9000h), std::pair(-9000h, 0h)}) {
+    ScriptedCluster cluster(4, 2, {.job_retention = {.duration = 100s, .minimum_duration = 0s}});
+    cluster.set_clock_offset(end_offset);
+    ASSERT_OK(cluster.fail_over());
+    const uint64_t job_id = *cluster.submit_job(make_job({{.process_count = 1, .is_output = true}}));
+    cluster.finish_task(cluster.list_tasks(0).at(0), {{0, "output"}});
+    cluster.advance_time(61s);
+    cluster.set_clock_offset(later_offset);
+    ASSERT_OK(cluster.fail_over());
+    cluster.advance_time(35s);
+    EXPECT_OK(cluster.get_output(job_id, 0));
+    cluster.advance_time(10s);
+    EXPECT_THAT(cluster.get_output(job_id, 0), HasErrorCode(ErrorCode::kNotFound));
+  }
+}
+
 TEST(ClientServiceTest, OnlyTheOwnerDeletesTheOutputOfAnEndedJobAndItsSavedDatasetRemains) {
   ScriptedCluster cluster;
   proto::JobSpec spec = make_job({{.process_count = 1, .is_output = true}, {.process_count = 1}});

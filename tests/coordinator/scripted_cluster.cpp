@@ -57,7 +57,7 @@ Status ScriptedCluster::fail_over() {
   stop_reason_ = {};
   ++options_.seed;
   options_.epoch = elect_successor();
-  options_.unix_time_seconds = 1e9 + to_seconds(now_.time_since_epoch());
+  options_.unix_time_seconds = 1e9 + to_seconds(now_.time_since_epoch() + clock_offset_);
   MetadataSnapshot snapshot = database_.read_prefix(kCoordinatorKeyPrefix);
   for (const char* prefix : {"storage/", "recovery/"})
     std::ranges::copy(database_.read_prefix(prefix).entries, std::back_inserter(snapshot.entries));

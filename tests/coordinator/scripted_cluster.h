@@ -44,6 +44,8 @@ class ScriptedCluster {
   void advance_time(Duration duration);
   /// Advances the time without running the leader.
   void pause_leader(Duration duration) { now_ += duration; }
+  /// Shifts the wall clock of the following leaders.
+  void set_clock_offset(Duration offset) { clock_offset_ = offset; }
   /// While held, transactions do not reach the store.
   void hold_transactions(bool is_held);
   /// The next transactions apply, but their outcome is reported as unknown.
@@ -102,6 +104,7 @@ class ScriptedCluster {
   CoordinatorOptions options_;
   const uint32_t slot_count_;
   TimePoint now_;
+  Duration clock_offset_{};
   MemoryDatabase database_;
   std::unique_ptr<CoordinatorCore> core_;
   Status stop_reason_;

@@ -5,6 +5,7 @@
 
 #include "metadata/transaction_writer.h"
 #include "storage/catalog/inventory_queue.h"
+#include "storage/catalog/retention_clock.h"
 #include "storage/catalog/storage_catalog.h"
 #include "storage/catalog/worker_table.h"
 
@@ -27,7 +28,7 @@ struct CatalogContext {
   CatalogEffects effects;
   /// The catalog's clock: the time since it was loaded, without the pauses of its own process.
   Duration uptime{};
-  double unix_time_seconds = options.unix_time_seconds;
+  RetentionClock clock{options.unix_time_seconds};
   uint64_t generation = 0;   ///< See StorageCatalog::set_generation.
   bool has_started = false;  ///< The owner has called advance_time, so it has restored its own records.
 };

@@ -62,6 +62,12 @@ PutOperation make_request_history_put(const wire::RequestHistoryRecord& history)
   return make_put(fmt::format("{}requests/{:016x}", kStorageKeyPrefix, history.session_id()), 0, record);
 }
 
+PutOperation make_clock_put(const wire::ClockRecord& clock) {
+  wire::CatalogRecord record;
+  *record.mutable_clock() = clock;
+  return make_put(fmt::format("{}clock", kStorageKeyPrefix), 0, record);
+}
+
 DeleteOperation make_parts_deletion(uint64_t dataset_id) {
   return {.key = get_dataset_key_prefix(dataset_id) + "parts/", .is_prefix = true};
 }

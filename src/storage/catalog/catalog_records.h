@@ -14,6 +14,7 @@ PutOperation make_parts_put(uint64_t dataset_id, uint64_t first_part_index, cons
 /// Holds the whole manifest of a compacted dataset.
 PutOperation make_merged_parts_put(uint64_t dataset_id, const wire::PartsRecord& parts);
 PutOperation make_writer_put(uint64_t dataset_id, const wire::WriterRecord& writer);
+PutOperation make_clock_put(const wire::ClockRecord& clock);
 PutOperation make_draining_put(uint32_t worker_id);
 PutOperation make_lease_put(const wire::LeaseRecord& lease);
 PutOperation make_request_history_put(const wire::RequestHistoryRecord& history);

@@ -64,7 +64,7 @@ void DatasetCompactor::add_sealed_dataset(const DatasetEntry& dataset) {
       dataset.record.partition_count() > kMaximumPartitionCount) {
     return;
   }
-  queue_candidate(std::min(dataset.record.creation_time(), context_.unix_time_seconds),
+  queue_candidate(std::min(dataset.record.creation_time(), context_.clock.get_unix_time()),
                   {dataset.record.name(), dataset.id, dataset.part_count});
 }
 
@@ -85,7 +85,7 @@ void DatasetCompactor::advance_compactions() {
   if (!context_.knows_replicas()) return;
   while (queued_part_count_ > context_.options.compaction_block_count &&
          compactions_.size() < kMaximumCompactionCount &&
-         queue_.begin()->first <= context_.unix_time_seconds) {
+         queue_.begin()->first <= context_.clock.get_unix_time()) {
     compactions_.push_back({.candidate = std::move(queue_.extract(queue_.begin()).mapped())});
     queued_part_count_ -= compactions_.back().candidate.part_count;
   }
@@ -204,7 +204,7 @@ void DatasetCompactor::end_compaction(const Compaction& compaction) {
   recovery_.remove_writers(compaction.candidate.dataset_id);
   for (const RetentionId retention_id : compaction.retention_ids) blocks_.release_retention(retention_id);
   if (compaction.has_failed)
-    queue_candidate(context_.unix_time_seconds + kRetryDelaySeconds, compaction.candidate);
+    queue_candidate(context_.clock.get_unix_time() + kRetryDelaySeconds, compaction.candidate);
 }
 
 }  // namespace lockstep::storage

@@ -113,7 +113,7 @@ void DatasetService::handle_request(const StorageCaller& caller, const Request& 
   if (request.has_open_dataset()) return open_dataset(name, request.accepts_data_loss(), std::move(respond));
   if (request.has_get_dataset()) {
     wire::CatalogResponse response;
-    *response.add_datasets() = summarize_dataset(*dataset);
+    *response.add_datasets() = datasets_.summarize_dataset(*dataset);
     return respond(std::move(response));
   }
 

@@ -90,7 +90,8 @@ ReplicationPolicy DatasetTable::get_policy(const DatasetEntry& dataset) const {
 }
 
 DatasetEntry& DatasetTable::create_dataset(wire::DatasetRecord record, const proto::Manifest& manifest) {
-  record.set_creation_time(context_.unix_time_seconds);
+  record.set_creation_time(context_.clock.get_unix_time());
+  record.set_creation_running_seconds(context_.clock.get_running_seconds());
   record.set_creation_generation(context_.generation);
   record.set_verified_generation(context_.generation);
   record.set_partition_count(manifest.partition_count());
@@ -304,7 +305,7 @@ Status check_read_permission(const Principal& principal, std::string_view name, 
                     principal.user);
 }
 
-wire::DatasetSummary summarize_dataset(const DatasetEntry& dataset) {
+wire::DatasetSummary DatasetTable::summarize_dataset(const DatasetEntry& dataset) const {
   wire::DatasetSummary summary;
   summary.set_name(dataset.record.name());
   summary.set_user(dataset.record.user());
@@ -314,6 +315,10 @@ wire::DatasetSummary summarize_dataset(const DatasetEntry& dataset) {
   summary.set_record_count(dataset.record_count);
   summary.set_size_bytes(dataset.size_bytes);
   summary.set_creation_time(dataset.record.creation_time());
+  const bool has_running_time = dataset.record.has_creation_running_seconds();
+  summary.set_age_seconds(context_.clock.compute_age_seconds(
+      dataset.record.creation_time(),
+      has_running_time ? std::optional(dataset.record.creation_running_seconds()) : std::nullopt));
   *summary.mutable_attributes() = dataset.record.attributes();
   *summary.mutable_readers() = dataset.record.readers();
   return summary;

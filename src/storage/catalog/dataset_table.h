@@ -42,6 +42,7 @@ class DatasetTable {
   /// Lists only the datasets that `principal` may read.
   wire::CatalogResponse list_datasets(const Principal& principal, const wire::CatalogRequest& request) const;
   std::vector<DatasetChange> take_changes() { return std::exchange(changes_, {}); }
+  wire::DatasetSummary summarize_dataset(const DatasetEntry& dataset) const;
   Status check_new_name(std::string_view name) const;
   ReplicationPolicy get_policy(const DatasetEntry& dataset) const;
 
@@ -92,6 +93,5 @@ Status set_record_attribute(wire::DatasetRecord& record, const wire::Attribute& 
 uint64_t count_distinct_records(const proto::Part& part);
 DatasetAccess get_dataset_access(const wire::DatasetRecord& record);
 Status check_read_permission(const Principal& principal, std::string_view name, const DatasetAccess& access);
-wire::DatasetSummary summarize_dataset(const DatasetEntry& dataset);
 
 }  // namespace lockstep::storage

@@ -49,7 +49,7 @@ bool DatasetWatches::answer_watch(Watch& watch) {
   for (auto name = names.begin(); name != names.end() && !needs_listing; ++name) {
     const DatasetEntry* dataset = datasets_.find_entry(*name);
     if (dataset != nullptr && get_dataset_access(dataset->record).permits_reading(watch.principal)) {
-      size_bytes += (*response.add_datasets() = summarize_dataset(*dataset)).ByteSizeLong();
+      size_bytes += (*response.add_datasets() = datasets_.summarize_dataset(*dataset)).ByteSizeLong();
     } else {
       response.add_deleted_names(std::string(*name));
     }

@@ -14,6 +14,8 @@ namespace {
 
 /// A longer interval between two calls of advance_time is a pause of this process.
 constexpr Duration kMaximumTimeStep = std::chrono::seconds(1);
+/// A failover loses at most this much running time.
+constexpr Duration kClockRecordInterval = std::chrono::minutes(1);
 constexpr size_t kRestoredBlocksPerTick = 5000;
 /// A TargetList has this many workers beyond the replication factor, to replace targets that fail.
 constexpr size_t kSpareTargetCount = 3;
@@ -28,6 +30,8 @@ class Catalog final : public StorageCatalog {
 
   Status restore_snapshot(const MetadataSnapshot& snapshot) {
     DatasetService::Restoration restoration;
+    std::optional<wire::ClockRecord> clock;
+    double newest_creation_time = 0;
     for (const MetadataEntry& entry : snapshot.entries) {
       if (!entry.key.starts_with(kStorageKeyPrefix) || entry.key == kObsoleteSequenceKey) continue;
       LOCKSTEP_ASSIGN_OR_RETURN(wire::CatalogRecord record, parse_catalog_record(entry));
@@ -37,10 +41,14 @@ class Catalog final : public StorageCatalog {
         collector_.restore_lease(record.lease());
       } else if (record.has_request_history()) {
         request_history_.restore_record(record.request_history());
+      } else if (record.has_clock()) {
+        clock = record.clock();
       } else {
+        newest_creation_time = std::max(newest_creation_time, record.dataset().creation_time());
         datasets_.restore_record(record, restoration);
       }
     }
+    clock ? context_.clock.restore_record(*clock) : context_.clock.start_running_time(newest_creation_time);
     datasets_.finish_restoring(restoration);
     return {};
   }
@@ -48,7 +56,11 @@ class Catalog final : public StorageCatalog {
   void advance_time(TimePoint now) override {
     const Duration elapsed = now - std::exchange(last_time_, now);
     context_.uptime += std::min(elapsed, kMaximumTimeStep);
-    context_.unix_time_seconds += to_seconds(elapsed);
+    context_.clock.advance_time(to_seconds(elapsed));
+    if (context_.uptime >= next_clock_record_time_) {
+      next_clock_record_time_ = context_.uptime + kClockRecordInterval;
+      context_.log.submit_mutation({.puts = {make_clock_put(context_.clock.get_record())}});
+    }
     context_.has_started = true;
     context_.inventory_queue.begin_tick(std::bind_front(&Catalog::apply_report, this));
     if (context_.knows_replicas()) blocks_.mark_restored_blocks_changed(kRestoredBlocksPerTick);
@@ -237,6 +249,12 @@ class Catalog final : public StorageCatalog {
     datasets_.save_dataset(std::move(record), manifest);
   }
 
+  double get_running_seconds() const override { return context_.clock.get_running_seconds(); }
+
+  double compute_age_seconds(double unix_time, std::optional<double> running_seconds) const override {
+    return context_.clock.compute_age_seconds(unix_time, running_seconds);
+  }
+
   StorageSpace get_worker_space(WorkerId worker_id) const override { return space_.get_space(worker_id); }
   std::vector<std::string> list_warnings() const override {
     std::vector<std::string> warnings = space_.list_warnings(context_.uptime);
@@ -380,6 +398,7 @@ class Catalog final : public StorageCatalog {
 
   CatalogContext context_;
   TimePoint last_time_;
+  Duration next_clock_record_time_ = kClockRecordInterval;
   BlockTable blocks_{context_};
   ReplicaRepair repair_{context_, blocks_};
   GarbageCollector collector_{context_, blocks_};

@@ -209,6 +209,10 @@ class StorageCatalog {
                             const proto::Manifest& manifest, std::vector<std::string> required_labels,
                             bool permits_repartitioning = false) = 0;
 
+  /// These two are those of RetentionClock. Every expiry uses them.
+  virtual double get_running_seconds() const = 0;
+  virtual double compute_age_seconds(double unix_time, std::optional<double> running_seconds) const = 0;
+
   /// Zero for a worker that is not connected.
   virtual StorageSpace get_worker_space(WorkerId worker_id) const = 0;
   /// Describes the shortages of space that an operator should resolve.

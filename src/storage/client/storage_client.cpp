@@ -32,7 +32,8 @@ DatasetInfo to_dataset_info(const wire::DatasetSummary& summary) {
                    .record_count = summary.record_count(),
                    .size_bytes = summary.size_bytes(),
                    .creation_time = summary.creation_time(),
-                   .readers = to_vector(summary.readers())};
+                   .readers = to_vector(summary.readers()),
+                   .age_seconds = summary.age_seconds()};
   for (const wire::Attribute& attribute : summary.attributes())
     info.attributes[attribute.key()] = attribute.value();
   return info;

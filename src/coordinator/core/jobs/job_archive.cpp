@@ -37,7 +37,10 @@ void JobArchive::update_info(proto::JobInfo info) {
 bool JobArchive::has_expired_job(const RetentionQueue& queue) const {
   if (queue.jobs_by_end_time.empty()) return false;
   const JobRetentionOptions& retention = context_.options.job_retention;
-  const double age_seconds = context_.clock.get_unix_time() - queue.jobs_by_end_time.begin()->first;
+  const proto::EndedJobRecord& oldest = jobs_.at(queue.jobs_by_end_time.begin()->second).record;
+  const double age_seconds = context_.catalog->compute_age_seconds(
+      oldest.info().end_time(),
+      oldest.has_end_running_seconds() ? std::optional(oldest.end_running_seconds()) : std::nullopt);
   if (age_seconds < to_seconds(retention.minimum_duration)) return false;
   return age_seconds > to_seconds(retention.duration) ||
          queue.jobs_by_end_time.size() > retention.maximum_job_count ||

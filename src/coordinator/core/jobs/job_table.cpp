@@ -166,6 +166,7 @@ void JobTable::write_ended_record(JobController& job) {
   const JobId job_id = job.get_job_id();
   ending_jobs_.insert(job_id);
   proto::EndedJobRecord record = job.make_ended_record();
+  record.set_end_running_seconds(context_.catalog->get_running_seconds());
   clear_large_rank_tables(*record.mutable_info());
   if (record.info().state() == proto::JOB_STATE_FAILED) {
     context_.outbox.add_log_line(
