@@ -1,6 +1,6 @@
 """Cuts one link of a pipeline's service, and checks that a later scan succeeds with all its frames.
 
-    python3 -m faults.pipeline_link_trial DIRECTORY beamline|cluster|controller
+    python3 -m faults.pipeline_link_trial DIRECTORY beamline|cluster|controller|large_packets
 
 It needs the namespaces of make_isolated_command.
 """
@@ -14,7 +14,7 @@ from faults.namespace_cluster import NamespaceCluster
 from faults.network import CLIENT_MACHINE, ROUTER
 from support.cluster import run_program, wait_until
 from support.gateways import wait_for_gateways
-from support.scans import ScriptedDetector, SmallScan, bind_socket
+from support.scans import SHORT_HEARTBEAT, ScriptedDetector, SmallScan, bind_socket
 from support.standing_pipeline import Pipeline
 
 
@@ -29,7 +29,8 @@ class Beamline:
         addresses = {"detector": f"tcp://{host}:9001", "positions": f"tcp://{host}:9002"}
         self.detector.socket.bind(addresses["detector"])
         self.publisher.bind(addresses["positions"])
-        self.pipeline = Pipeline(self.cluster, directory, self.scan.get_settings(**addresses))
+        settings = self.scan.get_settings(**addresses, **SHORT_HEARTBEAT)
+        self.pipeline = Pipeline(self.cluster, directory, settings)
         self.gateway_workers = [f"worker-{entry['worker_id']}" for entry in wait_for_gateways(self.pipeline)]
         self.wait_for_subscription()
 
@@ -63,7 +64,7 @@ def cut_beamline_links(beamline):
         beamline.wait_for_subscription()
         beamline.wait_for_warning(warning)
         if port == 9001:
-            beamline.detector.wait_for_disconnections(1)
+            beamline.detector.wait_for_open_connections(1)
             beamline.wait_for_warning("cannot connect")
         beamline.send_scan(number)
         beamline.check_scans(number)
@@ -71,6 +72,23 @@ def cut_beamline_links(beamline):
         wait_for_gateways(beamline.pipeline)
         while beamline.publisher.poll(0):
             beamline.publisher.recv()
+
+
+def drop_large_packets(beamline):
+    nft = [*beamline.cluster.network.get_command_prefix(ROUTER), "nft"]
+    condition = f"oifname {beamline.gateway_workers[0]} tcp sport 9001 ip length gt 1000"
+    rule = f"type filter hook forward priority 0; {condition} drop;"
+    run_program(*nft, f"table ip cut {{ chain forward {{ {rule} }}; }}")
+    beamline.detector.socket.send(bytes(10_000))
+    beamline.wait_for_subscription()
+    beamline.detector.wait_for_open_connections(1)
+    beamline.wait_for_warning("unequal MTUs")
+    for number in 1, 2:
+        beamline.send_scan(number)
+        beamline.check_scans(number)
+    # The rest of the abandoned connection proves that the link works again.
+    run_program(*nft, "delete table ip cut")
+    wait_for_gateways(beamline.pipeline)
 
 
 def cut_gateways_from_cluster(beamline):
@@ -108,5 +126,6 @@ if __name__ == "__main__":
         "beamline": cut_beamline_links,
         "cluster": cut_gateways_from_cluster,
         "controller": cut_controller_from_workers,
+        "large_packets": drop_large_packets,
     }
     trials[sys.argv[2]](Beamline(Path(sys.argv[1])))

@@ -11,24 +11,25 @@ constexpr TimePoint kStart{1h};
 constexpr bool kCaughtUp = true;
 
 TEST(ConnectionPolicyTest, SendsHeartbeatsOnlyToAPushSocketThatSupportsThem) {
-  EXPECT_EQ(ConnectionPolicy(false, true, kStart).take_due_ping(kCaughtUp, kStart), kHeartbeatTimeToLive);
+  EXPECT_EQ(ConnectionPolicy(false, kDetectorTimeToLive, kStart).take_due_ping(kCaughtUp, kStart),
+            kDetectorTimeToLive);
+  EXPECT_FALSE(ConnectionPolicy(false, /*time_to_live=*/0s, kStart).take_due_ping(kCaughtUp, kStart));
   EXPECT_FALSE(
-      ConnectionPolicy(false, /*supports_heartbeats=*/false, kStart).take_due_ping(kCaughtUp, kStart));
-  EXPECT_FALSE(ConnectionPolicy(/*subscribes=*/true, true, kStart).take_due_ping(kCaughtUp, kStart));
+      ConnectionPolicy(/*subscribes=*/true, kDetectorTimeToLive, kStart).take_due_ping(kCaughtUp, kStart));
 }
 
 TEST(ConnectionPolicyTest, CancelsTheTimeToLiveOnceDuringABacklog) {
-  ConnectionPolicy policy(false, true, kStart);
+  ConnectionPolicy policy(false, kDetectorTimeToLive, kStart);
   ASSERT_TRUE(policy.take_due_ping(kCaughtUp, kStart));
   EXPECT_FALSE(policy.take_due_ping(!kCaughtUp, kStart + 200ms));
-  EXPECT_EQ(policy.take_due_ping(!kCaughtUp, kStart + kHeartbeatTimeToLive / 2), 0s);
+  EXPECT_EQ(policy.take_due_ping(!kCaughtUp, kStart + kDetectorTimeToLive / 2), 0s);
   EXPECT_FALSE(policy.take_due_ping(!kCaughtUp, kStart + 1min));
-  EXPECT_EQ(policy.take_due_ping(kCaughtUp, kStart + 1min), kHeartbeatTimeToLive);
+  EXPECT_EQ(policy.take_due_ping(kCaughtUp, kStart + 1min), kDetectorTimeToLive);
 }
 
 TEST(ConnectionPolicyTest, ClosesAPushConnectionOnlyFarFromTheNextMessage) {
   for (Duration period = 1ms; period < 1s; period += 1ms) {
-    ConnectionPolicy policy(false, true, kStart - period);
+    ConnectionPolicy policy(false, kDetectorTimeToLive, kStart - period);
     policy.record_message(kStart);
     Duration silence{};
     while (!policy.should_close(kCaughtUp, TimePoint::max(), kStart + silence)) silence += 1ms;
@@ -37,8 +38,22 @@ TEST(ConnectionPolicyTest, ClosesAPushConnectionOnlyFarFromTheNextMessage) {
   }
 }
 
+TEST(ConnectionPolicyTest, StaysOpenWhileOtherConnectionsGetMessages) {
+  ConnectionPolicy policy(false, kDetectorTimeToLive, kStart);
+  policy.merge_message_times({kStart + 990ms, 10ms});
+  EXPECT_FALSE(policy.should_close(kCaughtUp, TimePoint::max(), kStart + 1s));
+  EXPECT_TRUE(policy.should_close(kCaughtUp, TimePoint::max(), kStart + 2s));
+}
+
+TEST(ConnectionPolicyTest, DoesNotCloseWhileTheSenderIsPausedOrJustAfterwards) {
+  ConnectionPolicy policy(false, kDetectorTimeToLive, kStart);
+  policy.record_overdue_answer(kStart + 2s);
+  EXPECT_FALSE(policy.should_close(kCaughtUp, TimePoint::max(), kStart + 2100ms));
+  EXPECT_TRUE(policy.should_close(kCaughtUp, TimePoint::max(), kStart + 2300ms));
+}
+
 TEST(ConnectionPolicyTest, ClosesAtTheDeadlineAfterTryingToCatchUp) {
-  const ConnectionPolicy policy(false, true, kStart);
+  const ConnectionPolicy policy(false, kDetectorTimeToLive, kStart);
   EXPECT_TRUE(policy.should_close(kCaughtUp, kStart, kStart));
   EXPECT_FALSE(policy.should_close(!kCaughtUp, kStart, kStart));
   EXPECT_TRUE(policy.should_close(!kCaughtUp, kStart, kStart + 2s));

@@ -20,6 +20,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr FrameShape kSmallShape{200, 300};
+constexpr Duration kShortTimeToLive = 1300ms;
 
 class DetectorCaptureTest : public testing::Test {
  protected:
@@ -159,11 +160,12 @@ TEST_F(DetectorCaptureTest, SpoolThatIsFullBeyondTheTimeToLiveLosesNoFrame) {
   constexpr uint64_t kFrameCount = 300;
   bind_detector();
   options_.queue_size_bytes = 1000;
+  options_.time_to_live = kShortTimeToLive;
   spool_ = Spool::open(directory_.path() / "small", {.maximum_size_bytes = 10'000}).value();
   const auto capture = DetectorCapture::connect(options_, *spool_).value();
   for (uint64_t index = 0; index < kFrameCount; ++index) send_frame(index);
   capture->request_stop(kTestTimeout);
-  EXPECT_FALSE(capture->wait_until_stopped(kHeartbeatTimeToLive + 200ms));
+  EXPECT_FALSE(capture->wait_until_stopped(kShortTimeToLive + 200ms));
   EXPECT_LT(capture->get_statistics().message_count, kFrameCount);
   for (uint64_t index = 0; index < kFrameCount; spool_->release_records(++index))
     check_frame(copy_records(*spool_, 1).at(0), index);
@@ -192,37 +194,72 @@ TEST_F(DetectorCaptureTest, DetectorClosesTheConnectionOfASilentGateway) {
   zmq::socket_t monitor(context_, zmq::socket_type::pair);
   monitor.set(zmq::sockopt::rcvtimeo, static_cast<int>(kTestTimeout / 1ms));
   monitor.connect("inproc://events");
-  auto connection =
-      DetectorConnection::open(*parse_tcp_address(options_.address), false, [] { return false; });
+  auto connection = DetectorConnection::open(*parse_tcp_address(options_.address), false, kShortTimeToLive,
+                                             [] { return false; });
   ASSERT_OK(connection->receive_messages());
   EXPECT_TRUE(zmq::multipart_t().recv(monitor));
 }
 
+class StarvedGatewayTest : public DetectorCaptureTest {
+ protected:
+  /// Returns the number of messages that a connection loses if its gateway does not run for 2 s.
+  size_t count_lost_messages(Duration time_to_live) {
+    bind_detector();
+    auto connection = DetectorConnection::open(*parse_tcp_address(options_.address), false, time_to_live,
+                                               [] { return false; });
+    size_t unreceived_count = 0;
+    // The first PING starts the time to live, so the messages must follow it at once.
+    std::vector<zmq::message_t> messages(64);
+    for (zmq::message_t& message : messages) message = zmq::message_t(std::string(size_t{1} << 20, 'a'));
+    EXPECT_OK(connection->receive_messages());
+    detector_.set(zmq::sockopt::sndtimeo, 1000);
+    for (zmq::message_t& message : messages) {
+      ++unreceived_count;
+      if (!detector_.send(message, zmq::send_flags::none)) break;
+    }
+    std::this_thread::sleep_for(2s);
+    for (Result<MessageBatch> batch = connection->receive_messages(); batch.ok();
+         batch = connection->receive_messages()) {
+      if ((unreceived_count -= batch->messages.size()) == 0) break;
+    }
+    return unreceived_count;
+  }
+};
+
+TEST_F(StarvedGatewayTest, LosesNoMessageWithinTheTimeToLive) {
+  EXPECT_EQ(count_lost_messages(kDetectorTimeToLive), 0);
+}
+
 // Known issue: a detector cannot tell a gateway without CPU time from a destroyed one, and discards its
 // queue.
-TEST_F(DetectorCaptureTest, GatewayThatIsStarvedBeyondTheTimeToLiveLosesNoMessage) {
+TEST_F(StarvedGatewayTest, LosesNoMessageBeyondTheTimeToLive) {
+  const size_t lost_count = count_lost_messages(100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
+}
+
+TEST_F(DetectorCaptureTest, TakeoverLeavesAFailedConnectionASmallShare) {
   bind_detector();
-  ASSERT_EQ(zmq_socket_monitor(detector_.handle(), "inproc://events", ZMQ_EVENT_DISCONNECTED), 0);
+  ASSERT_EQ(zmq_socket_monitor(detector_.handle(), "inproc://events",
+                               ZMQ_EVENT_HANDSHAKE_SUCCEEDED | ZMQ_EVENT_DISCONNECTED),
+            0);
   zmq::socket_t monitor(context_, zmq::socket_type::pair);
   monitor.set(zmq::sockopt::rcvtimeo, static_cast<int>(kTestTimeout / 1ms));
   monitor.connect("inproc://events");
-  auto connection =
-      DetectorConnection::open(*parse_tcp_address(options_.address), false, [] { return false; });
-  size_t unreceived_count = 0;
-  // The first PING starts the time to live, so the messages must follow it at once.
-  std::vector<zmq::message_t> messages(64);
-  for (zmq::message_t& message : messages) message = zmq::message_t(std::string(size_t{1} << 20, 'a'));
-  ASSERT_OK(connection->receive_messages());
-  detector_.set(zmq::sockopt::sndtimeo, 1000);
-  for (zmq::message_t& message : messages) {
-    ++unreceived_count;
-    if (!detector_.send(message, zmq::send_flags::none)) break;
-  }
-  std::ignore = zmq::multipart_t().recv(monitor);
-  for (Result<MessageBatch> batch = MessageBatch(); batch.ok() && unreceived_count > 0;
-       batch = connection->receive_messages())
-    unreceived_count -= batch->messages.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreceived_count, 0), "unreceived_count");
+  const auto failed_connection =
+      DetectorConnection::open(*parse_tcp_address(options_.address), false, 0s, [] { return false; });
+  const auto capture = DetectorCapture::connect(options_, *spool_).value();
+  capture->set_peer_connections({.has_failed = true});
+  for (int count = 0; count < 33; ++count) ASSERT_TRUE(zmq::multipart_t().recv(monitor));
+  std::ignore = detector_.get(zmq::sockopt::events);  // The socket attaches the connections.
+  for (uint64_t index = 0; index < 330; ++index) send_frame(index);
+  std::set<uint64_t> indices;
+  for (const CopiedRecord& record : copy_records(*spool_, 320))
+    indices.insert(parse_captured_message(to_bytes(record.payload))->frame_index);
+  EXPECT_EQ(indices.size(), 320);
+
+  capture->set_peer_connections({});
+  for (int count = 0; count < 31; ++count) ASSERT_TRUE(zmq::multipart_t().recv(monitor));
+  EXPECT_TRUE(capture->get_statistics().is_connected);
 }
 
 TEST_F(DetectorCaptureTest, ReportsTheWrongSocketTypeAndStops) {

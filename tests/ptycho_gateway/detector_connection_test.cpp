@@ -52,8 +52,9 @@ Exchange run_exchange(const std::string& peer_bytes) {
   });
   Exchange exchange;
   exchange.end_status = [&]() -> Status {
-    LOCKSTEP_ASSIGN_OR_RETURN(DetectorConnection connection,
-                              DetectorConnection::open(listener.second, false, [] { return false; }));
+    LOCKSTEP_ASSIGN_OR_RETURN(
+        DetectorConnection connection,
+        DetectorConnection::open(listener.second, false, kDetectorTimeToLive, [] { return false; }));
     while (true) {
       LOCKSTEP_ASSIGN_OR_RETURN(const MessageBatch batch, connection.receive_messages());
       for (const std::vector<ByteSpan>& parts : batch.messages) {
@@ -85,8 +86,8 @@ TEST(DetectorConnectionTest, GivesVersion30ATimeToLive) {
 // Known issue: the PING that cancels the time to live makes a closed sender's kernel discard its backlog.
 TEST(DetectorConnectionTest, ReceivesTheBacklogOfAClosedSender) {
   const auto [listener, address] = open_listener();
-  auto opening =
-      std::async(std::launch::async, DetectorConnection::open, address, false, [] { return false; });
+  auto opening = std::async(std::launch::async, DetectorConnection::open, address, false, kDetectorTimeToLive,
+                            [] { return false; });
   FileDescriptor peer(::accept(listener.get(), nullptr, nullptr));
   const std::string handshake = make_push_handshake(1);
   ASSERT_GT(::send(peer.get(), handshake.data(), handshake.size(), 0), 0);
@@ -98,7 +99,7 @@ TEST(DetectorConnectionTest, ReceivesTheBacklogOfAClosedSender) {
   while (::send(peer.get(), message.data(), message.size(), MSG_DONTWAIT) == std::ssize(message))
     ++unreceived_count;
   peer = FileDescriptor();
-  std::this_thread::sleep_for(kHeartbeatTimeToLive / 2);
+  std::this_thread::sleep_for(650ms);
   connection.keep_alive();
   for (auto batch = connection.receive_messages(); batch.ok(); batch = connection.receive_messages())
     unreceived_count -= batch->messages.size();

@@ -13,7 +13,7 @@ import zmq
 from faults.namespace_cluster import pause_processes
 from support.cluster import DEFAULT_TIMEOUT_SECONDS, ClusterClient, wait_until
 from support.gateways import find_spool, list_frame_counts, wait_for_gateways
-from support.scans import bind_socket, wait_for_failure, wait_for_report
+from support.scans import SHORT_HEARTBEAT, bind_socket, wait_for_failure, wait_for_report
 from support.standing_pipeline import Pipeline
 
 
@@ -174,12 +174,11 @@ def test_stop_waits_for_a_series_that_pauses_during_an_update(start_detector, st
 
 def test_stop_waits_for_a_series_that_returns_to_the_primary(start_detector, start_pipeline):
     detector = start_detector()
-    pipeline = start_pipeline(detector=detector.address, rounds=2)
+    pipeline = start_pipeline(detector=detector.address, rounds=2, **SHORT_HEARTBEAT)
     detector.send_series(1)
     pipeline.wait_for_scans(1)
     with pause_processes([wait_for_gateways(pipeline)[0]["pid"]]):
-        detector.wait_for_disconnections(1)
-        detector.drop_closed_connections()
+        detector.wait_for_open_connections(1)
         detector.send_start(2)
         detector.send_frames(2, range(50))
         pipeline.wait_for_frames(50)

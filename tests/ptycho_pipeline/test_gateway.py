@@ -13,7 +13,7 @@ import pytest
 import zmq
 
 from support.cluster import is_process_running, kill_process, wait_until
-from support.scans import read_image, wait_for_failure, wait_for_report
+from support.scans import SHORT_HEARTBEAT, read_image, wait_for_failure, wait_for_report
 from support.standing_pipeline import Pipeline
 
 CLOCK_TOLERANCE_SECONDS = 5
@@ -26,7 +26,8 @@ def start_beamline(start_cluster, start_detector, small_scan, tmp_path):
 
     def start_processes(**cluster_options):
         cluster, detector = start_cluster(slot_count=3, **cluster_options), start_detector()
-        pipeline = Pipeline(cluster, tmp_path, small_scan.get_settings(detector=detector.address))
+        settings = small_scan.get_settings(detector=detector.address, **SHORT_HEARTBEAT)
+        pipeline = Pipeline(cluster, tmp_path, settings)
         detector.wait_for_connections(1)
         return cluster, detector, pipeline
 
@@ -99,6 +100,7 @@ def test_gateways_take_over_and_restart_while_the_cluster_is_down(start_beamline
     detector.send_series(1)
     wait_until_spooled(cluster, detector, standby)
     cluster.kill_node(standby)
+    detector.wait_for_open_connections(0)
     for series_number, worker_id in (2, standby_id), (3, primary_id):
         worker = cluster.start_worker_process(worker_id)
         detector.wait_for_connections(1)
@@ -133,15 +135,13 @@ def test_reconstruct_waits_for_a_delayed_start_message_without_frames(
 ):
     cluster, detector = start_cluster(slot_count=3), start_detector()
     # idle_timeout exceeds the 30 s for which the command waits for an unreachable gateway.
-    arguments = small_scan.get_arguments(output=result_path, name="live", idle_timeout=31)
+    arguments = small_scan.get_arguments(output=result_path, name="live", idle_timeout=31, **SHORT_HEARTBEAT)
     process = cluster.start_command("reconstruct", detector.address, "--json", *arguments)
     detector.wait_for_connections(1)
     primary, _ = wait_for_settled_gateways(cluster, "live")
     with pause_process(primary["pid"]):
         detector.send_start(1)
-        detector.wait_for_connections(1)
-        detector.wait_for_disconnections(1)
-        detector.drop_closed_connections()
+        detector.wait_for_open_connections(1)
         detector.send_frames(1, range(100))
         detector.send_end(1)
         assert any("without a start message" in line for line in process.stderr)
@@ -178,15 +178,13 @@ def test_result_is_provisional_while_a_paused_gateway_may_hold_frames(
     start_detector, start_pipeline, expected_image
 ):
     detector = start_detector()
-    pipeline = start_pipeline(detector=detector.address)
+    pipeline = start_pipeline(detector=detector.address, **SHORT_HEARTBEAT)
     detector.wait_for_connections(1)
     detector.send_start(1)
     detector.send_frames(1, range(40))
     pipeline.wait_for_frames(40)
     with pause_process(pipeline.get_status()["gateways"][0]["pid"]):
-        detector.wait_for_connections(1)
-        detector.wait_for_disconnections(1)
-        detector.drop_closed_connections()
+        detector.wait_for_open_connections(1)
         detector.send_frames(1, range(50, 100))
         detector.send_end(1)
         (scan,) = pipeline.wait_for_scans(1)
@@ -275,7 +273,7 @@ def test_replaced_job_waits_for_its_unreachable_gateway(start_beamline):
     cluster, detector, pipeline = start_beamline()
     gateway = pipeline.get_status()["gateways"][0]
     with pause_process(gateway["pid"]), pause_process(cluster.get_node_pid(f"worker-{gateway['worker_id']}")):
-        detector.wait_for_disconnections(1)
+        detector.wait_for_open_connections(1)
         cluster.run("pipeline", "update", pipeline.definition_path)
         wait_until(lambda: not cluster.get_job(pipeline.job_id)["stages"][0]["running_tasks"])
         detector.send_series(1)

@@ -185,8 +185,7 @@ def test_standby_replaces_a_primary_whose_spool_fails(beamline):
     blocking_directory = find_spool(cluster, primary) / f"{0:016x}.records"
     blocking_directory.mkdir()
     detector.send_series(1)
-    detector.wait_for_connections(2)
-    detector.wait_for_disconnections(1)
+    detector.wait_for_open_connections(1)
     wait_until(lambda: any("accepts no messages" in text for text in pipeline.get_status()["warnings"]))
     wait_for_gateways(pipeline, ["connected", "unreachable"])
     detector.send_series(2)

@@ -1,6 +1,7 @@
 """A connection between a detector and its gateway that stalls without closing."""
 
 import contextlib
+import multiprocessing
 import socket
 import threading
 import time
@@ -12,7 +13,7 @@ import zmq
 from faults.namespace_cluster import pause_processes
 from support.cluster import wait_until
 from support.gateways import list_frame_counts, wait_for_gateways
-from support.scans import SMALL_FRAME_COUNT, ScriptedDetector, read_image, wait_for_report
+from support.scans import SHORT_HEARTBEAT, SMALL_FRAME_COUNT, ScriptedDetector, read_image, wait_for_report
 from support.standing_pipeline import Pipeline
 
 
@@ -93,7 +94,7 @@ def test_stalled_frames_complete_a_scan_that_the_standby_has_ended(
     with proxy.stall_lock:
         detector.send_frames(1, range(40, 50))
         detector.wait_for_connections(1)
-        # The socket alternates between both connections, so each gets frames and an end message.
+        # The socket serves its connections in turn, so the standby gets an end message.
         detector.send_frames(1, range(50, SMALL_FRAME_COUNT))
         detector.send_end(1)
         detector.send_end(1)
@@ -101,6 +102,38 @@ def test_stalled_frames_complete_a_scan_that_the_standby_has_ended(
         assert scan["frame_counts"]["missing"] > 0 and "missing" in scan["warning"]
     wait_until(lambda: pipeline.wait_for_scans(1)[0]["frame_counts"]["used"] == SMALL_FRAME_COUNT)
     assert read_image(pipeline.wait_for_scans(1)[0]["result_file"]) == expected_image
+
+
+def send_series_on_request(connection, frames):
+    detector = ScriptedDetector(frames)
+    connection.send(detector.address)
+    connection.recv()
+    detector.send_start(1)
+    start_time = time.monotonic()
+    for index in range(len(frames)):
+        detector.send_frames(1, [index])
+        time.sleep(max(0, start_time + index / 500 - time.monotonic()))
+    detector.send_end(1)
+    connection.recv()
+
+
+def test_paused_sender_loses_no_frame(shared_cluster, tmp_path):
+    context = multiprocessing.get_context("spawn")
+    connection, child_connection = context.Pipe()
+    frames = np.ones((3000, 16, 16), np.uint16)
+    sender = context.Process(target=send_series_on_request, args=(child_connection, frames), daemon=True)
+    sender.start()
+    pipeline = Pipeline(shared_cluster, tmp_path, {"detector": connection.recv(), "idle_timeout": 10})
+    connection.send("start")
+    for _ in range(2):  # The standby is connected during the second pause, and must not close then.
+        time.sleep(0.7)
+        with pause_processes([sender.pid]):
+            time.sleep(2)
+    wait_until(lambda: [scan["state"] for scan in pipeline.get_status()["scans"]] == ["stored"])
+    shared_cluster.run("pipeline", "stop", pipeline.name)
+    connection.send("exit")
+    sender.join()
+    assert list_frame_counts(pipeline) == [len(frames)]
 
 
 def test_primary_keeps_a_pushed_position_source_after_a_slow_handshake(
@@ -153,7 +186,7 @@ def test_series_that_begins_during_a_close_is_complete(shared_cluster, tmp_path)
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="each version deduplicates by itself")
 def test_upload_that_is_repeated_after_a_seal_adds_no_duplicate(start_cluster, detector, tmp_path):
     cluster = start_cluster(worker_count=3, slot_count=1)
-    pipeline = Pipeline(cluster, tmp_path, {"detector": detector.address})
+    pipeline = Pipeline(cluster, tmp_path, {"detector": detector.address} | SHORT_HEARTBEAT)
     gateway_pid = wait_for_gateways(pipeline)[0]["pid"]
 
     def is_frame_replicated(frame_index):
@@ -171,8 +204,7 @@ def test_upload_that_is_repeated_after_a_seal_adds_no_duplicate(start_cluster, d
             detector.send_frames(1, range(50, 60))
             wait_until(lambda: is_frame_replicated(59))  # The gateway gets no acknowledgement.
             stack.enter_context(pause_processes([gateway_pid]))
-        detector.wait_for_disconnections(1)
-        detector.drop_closed_connections()
+        detector.wait_for_open_connections(1)
         detector.send_frames(1, range(60, SMALL_FRAME_COUNT))
         detector.send_end(1)
         wait_until(lambda: pipeline.get_status()["scans"][0]["state"] == "stored")

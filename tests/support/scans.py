@@ -17,6 +17,7 @@ SMALL_FRAME_COUNT = 100
 SMALL_SCAN_ARGUMENTS = ["--frames", SMALL_FRAME_COUNT, "--object-size", 160, "--probe-size", 64]
 SMALL_SCAN_ARGUMENTS += ["--detector-height", 80, "--detector-width", 96, "--defect-fraction", 0]
 SMALL_SOLVER_SETTINGS = {"crop": 64, "ranks": 3, "rounds": 20}
+SHORT_HEARTBEAT = {"heartbeat_timeout": 1.3}  # For tests that wait for a failed connection's close.
 
 
 @dataclasses.dataclass
@@ -105,6 +106,7 @@ class ScriptedDetector:
         self.socket, self.address = bind_socket(socket_type)
         monitor_address = f"inproc://{self.address}"
         self._event_counts = {zmq.EVENT_HANDSHAKE_SUCCEEDED: 0, zmq.EVENT_DISCONNECTED: 0}
+        self._open_count = 0
         self._monitor = self.socket.get_monitor_socket(sum(self._event_counts), monitor_address)
         self._monitor.rcvtimeo = self.socket.rcvtimeo
 
@@ -119,6 +121,13 @@ class ScriptedDetector:
     def wait_for_disconnections(self, connection_count):
         self._consume_events(zmq.EVENT_DISCONNECTED, connection_count)
 
+    def wait_for_open_connections(self, connection_count):
+        """Return once a connection has closed and `connection_count` remain. Consumes all events."""
+        while self._event_counts[zmq.EVENT_DISCONNECTED] == 0 or self._open_count != connection_count:
+            self._receive_event()
+        self._event_counts = dict.fromkeys(self._event_counts, 0)
+        self.drop_closed_connections()
+
     def drop_closed_connections(self):
         """libzmq reports a disconnection before it stops queueing messages for that connection.
 
@@ -127,6 +136,7 @@ class ScriptedDetector:
         host, port = self.address.removeprefix("tcp://").split(":")
         create_connection((host, int(port))).close()
         self.wait_for_disconnections(1)
+        self._open_count += 1  # That connection had no handshake.
         self.socket.getsockopt(zmq.EVENTS)  # Makes the socket process that thread's commands.
 
     def send_start(self, series_number, **fields):
@@ -151,8 +161,13 @@ class ScriptedDetector:
 
     def _consume_events(self, event, event_count):
         while self._event_counts[event] < event_count:
-            self._event_counts[recv_monitor_message(self._monitor)["event"]] += 1
+            self._receive_event()
         self._event_counts[event] -= event_count
+
+    def _receive_event(self):
+        message = recv_monitor_message(self._monitor)
+        self._event_counts[message["event"]] += 1
+        self._open_count += 1 if message["event"] == zmq.EVENT_HANDSHAKE_SUCCEEDED else -1
 
     def _send_message(self, message_type, series_number, **fields):
         header = {"type": message_type, "series_id": series_number, "series_unique_id": self.unique_id}

@@ -81,6 +81,10 @@ void add_gateway_options(CLI::App& command, GatewayOptions& options, std::vector
                     "The part of each frame to store");
   add_seconds_option(command, "--idle-timeout", options.idle_timeout,
                      "Seconds without a frame that end a series with no end message");
+  // libzmq converts the time to live to 16 bits of milliseconds.
+  add_seconds_option(command, "--heartbeat-timeout", options.heartbeat_timeout,
+                     "Seconds of silence after which a PUSH socket discards its queue for a gateway")
+      ->check(CLI::Range(1.0, 60.0));
 }
 
 }  // namespace

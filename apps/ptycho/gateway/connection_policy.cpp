@@ -1,7 +1,5 @@
 #include "ptycho/gateway/connection_policy.h"
 
-#include <utility>
-
 namespace lockstep::ptycho {
 namespace {
 
@@ -16,16 +14,16 @@ constexpr Duration kCatchUpTimeout = std::chrono::seconds(1);
 
 }  // namespace
 
-void ConnectionPolicy::record_message(TimePoint now) {
-  message_interval_ = now - std::exchange(message_time_, now);
+void ConnectionPolicy::merge_message_times(const MessageTimes& times) {
+  if (times.latest_time >= message_times_.latest_time) message_times_ = times;
 }
 
 std::optional<Duration> ConnectionPolicy::take_due_ping(bool is_caught_up, TimePoint now) {
-  if (!sends_heartbeats_) return std::nullopt;
+  if (!sends_heartbeats()) return std::nullopt;
   if (is_caught_up) {
     if (ping_time_ && now - *ping_time_ < kHeartbeatInterval) return std::nullopt;
     ping_time_ = now;
-    return kHeartbeatTimeToLive;
+    return time_to_live_;
   }
   // A sender with a backlog may have closed its socket, and each PING could make its kernel discard that
   // backlog.
@@ -38,9 +36,9 @@ bool ConnectionPolicy::should_close(bool is_caught_up, TimePoint deadline, TimeP
   // A subscriber's backlog may be older than its successor's subscription.
   if (!is_caught_up) return !subscribes_ && now - kCatchUpTimeout >= deadline;
   if (now >= deadline) return true;
-  const Duration silence = now - message_time_;
-  return silence >= kMinimumCloseSilence &&
-         std::chrono::abs(silence - message_interval_) > kNextMessageMargin;
+  const Duration silence = now - message_times_.latest_time;
+  return silence >= kMinimumCloseSilence && now - overdue_time_ >= kMinimumCloseSilence &&
+         std::chrono::abs(silence - message_times_.interval) > kNextMessageMargin;
 }
 
 }  // namespace lockstep::ptycho

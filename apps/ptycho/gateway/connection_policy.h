@@ -3,25 +3,44 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "lockstep/types.h"
 
 namespace lockstep::ptycho {
 
-/// A PUSH socket closes the connection of a gateway that has been silent for this time.
-inline constexpr Duration kHeartbeatTimeToLive = std::chrono::milliseconds(1300);
+/// A detector's PUSH socket closes the connection of a gateway that has been silent for this time, and
+/// discards its queue. libzmq also does so after a pause of this length of its own process.
+inline constexpr Duration kDetectorTimeToLive = std::chrono::seconds(10);
+/// The same for a position source, to which a successor has only one connection.
+inline constexpr Duration kPositionSourceTimeToLive = std::chrono::milliseconds(1300);
+
+/// When a sender's latest messages arrived.
+struct MessageTimes {
+  TimePoint latest_time;
+  Duration interval{};  ///< Between the last two.
+
+  void record_message(TimePoint now) { interval = now - std::exchange(latest_time, now); }
+};
 
 /// `is_caught_up` means that the gateway has just read everything that had arrived, ending with a whole
 /// message.
 class ConnectionPolicy {
  public:
-  ConnectionPolicy(bool subscribes, bool supports_heartbeats, TimePoint now)
-      : subscribes_(subscribes), sends_heartbeats_(supports_heartbeats && !subscribes), message_time_(now) {}
+  /// A `time_to_live` of 0 disables heartbeats.
+  ConnectionPolicy(bool subscribes, Duration time_to_live, TimePoint now)
+      : subscribes_(subscribes), time_to_live_(subscribes ? Duration() : time_to_live), message_times_{now} {}
 
-  bool sends_heartbeats() const { return sends_heartbeats_; }
+  bool sends_heartbeats() const { return time_to_live_ > Duration(); }
+  Duration get_time_to_live() const { return time_to_live_; }
   /// Returns whether the latest PING has started the sender's time to live.
   bool has_time_to_live() const { return ping_time_.has_value(); }
-  void record_message(TimePoint now);
+  void record_message(TimePoint now) { message_times_.record_message(now); }
+  /// States that the sender owes a PONG. Its process may be paused, and then sends a burst when it resumes,
+  /// so this time does not count as a pause of the detector.
+  void record_overdue_answer(TimePoint now) { overdue_time_ = now; }
+  /// Takes the times of all connections to the sender, of which this one gets only a share.
+  void merge_message_times(const MessageTimes& times);
   /// Returns the time to live of a PING that is due now.
   std::optional<Duration> take_due_ping(bool is_caught_up, TimePoint now);
   /// Returns whether a connection that has to close by about `deadline` should close now.
@@ -29,10 +48,10 @@ class ConnectionPolicy {
 
  private:
   bool subscribes_;
-  bool sends_heartbeats_;
+  Duration time_to_live_;
   std::optional<TimePoint> ping_time_;  ///< Set while the sender's time to live is running.
-  TimePoint message_time_;
-  Duration message_interval_{};  ///< Between the last two messages.
+  MessageTimes message_times_;
+  TimePoint overdue_time_;
 };
 
 }  // namespace lockstep::ptycho

@@ -10,6 +10,10 @@ constexpr Duration kHandshakeTimeout = std::chrono::seconds(30);
 constexpr Duration kReceiveTimeout = std::chrono::milliseconds(10);
 /// How long a silent detector has to answer the end of the stream with its own.
 constexpr Duration kPeerCloseTimeout = std::chrono::seconds(2);
+/// The sender may have received a PING after its last byte that arrived.
+constexpr Duration kTimeToLiveMargin = std::chrono::milliseconds(1300);
+/// Between the interval of the PINGs and the pause after which a connection closes.
+constexpr Duration kOverdueSilence = std::chrono::milliseconds(150);
 constexpr size_t kMaximumReadyCommandSizeBytes = 65'536;
 
 /// Reads no byte beyond the handshake.
@@ -69,13 +73,16 @@ class Handshake {
 }  // namespace
 
 Result<DetectorConnection> DetectorConnection::open(const TcpAddress& address, bool subscribes,
+                                                    Duration time_to_live,
                                                     const std::function<bool()>& is_cancelled) {
   LOCKSTEP_ASSIGN_OR_RETURN(TcpSocket socket, TcpSocket::connect(address, kConnectTimeout));
   const Handshake handshake(socket, subscribes, is_cancelled);
   LOCKSTEP_ASSIGN_OR_RETURN(const ZmtpGreeting greeting, handshake.exchange_greetings());
   if (greeting.has_commands) LOCKSTEP_RETURN_IF_ERROR(handshake.exchange_ready_commands());
   if (subscribes) socket.send_bytes(encode_subscription());
-  return DetectorConnection(std::move(socket), {subscribes, greeting.supports_heartbeats, Clock::now()});
+  return DetectorConnection(
+      std::move(socket),
+      {subscribes, greeting.supports_heartbeats ? time_to_live : Duration(), Clock::now()});
 }
 
 Result<MessageBatch> DetectorConnection::receive_messages() {
@@ -90,10 +97,29 @@ Result<MessageBatch> DetectorConnection::receive_messages() {
   if (!batch.messages.empty()) policy_.record_message(Clock::now());
   LOCKSTEP_RETURN_IF_ERROR(measure_silence(received_bytes > 0));
   if (peer_close_deadline_ && received_bytes > 0) peer_close_deadline_ = Clock::now() + kPeerCloseTimeout;
-  if (peer_close_deadline_ && received_bytes == 0 && Clock::now() > *peer_close_deadline_)
+  if (peer_close_deadline_ && received_bytes == 0 && Clock::now() > *peer_close_deadline_ &&
+      !is_data_blocked())
     return make_error(ErrorCode::kUnavailable, "the detector did not close its end of the connection");
-  send_due_bytes(received_bytes < space.size() && buffer_.get_pending_bytes().empty());
+  is_caught_up_ = received_bytes < space.size() && buffer_.get_pending_bytes().empty();
+  send_due_bytes(is_caught_up_);
   return batch;
+}
+
+Duration DetectorConnection::get_stall_duration() const {
+  const bool is_stalled = policy_.sends_heartbeats() && silence_meter_.get_silence() > Duration() &&
+                          !socket_.is_retransmitting() && !socket_.has_unanswered_probe();
+  return is_stalled ? silence_meter_.get_silence() : Duration();
+}
+
+void DetectorConnection::abandon() {
+  is_abandoned_ = true;
+  if (!peer_close_deadline_) begin_close();
+}
+
+void DetectorConnection::begin_close() {
+  // Unlike close, this keeps the bytes that the detector writes before it reads the end of the stream.
+  socket_.shut_down_sending();
+  peer_close_deadline_ = Clock::now() + kPeerCloseTimeout;
 }
 
 Status DetectorConnection::measure_silence(bool has_received_bytes) {
@@ -101,9 +127,10 @@ Status DetectorConnection::measure_silence(bool has_received_bytes) {
   silence_meter_.record_read(
       has_received_bytes,
       !has_received_bytes && (policy_.sends_heartbeats() || socket_.has_unanswered_probe()), kReceiveTimeout);
+  if (silence_meter_.get_silence() > kOverdueSilence) policy_.record_overdue_answer(Clock::now());
   if (has_received_bytes) had_time_to_live_ = policy_.has_time_to_live();
   // TCP's backoff would delay the detector's reset for up to 25 s after the link is restored.
-  if (had_time_to_live_ && silence_meter_.get_silence() > 2 * kHeartbeatTimeToLive &&
+  if (had_time_to_live_ && silence_meter_.get_silence() > policy_.get_time_to_live() + kTimeToLiveMargin &&
       socket_.is_retransmitting())
     return make_error(ErrorCode::kUnavailable, "the sender acknowledges no heartbeat");
   return {};
@@ -125,9 +152,7 @@ void DetectorConnection::send_due_bytes(bool is_caught_up) {
   if (peer_close_deadline_) return;
   const TimePoint now = Clock::now();
   if (close_deadline_ && policy_.should_close(is_caught_up, *close_deadline_, now)) {
-    // Unlike close, this keeps the bytes that the detector writes before it reads the end of the stream.
-    socket_.shut_down_sending();
-    peer_close_deadline_ = now + kPeerCloseTimeout;
+    begin_close();
   } else if (const std::optional<Duration> time_to_live = policy_.take_due_ping(is_caught_up, now)) {
     socket_.send_bytes(encode_ping_command(*time_to_live));
   }

@@ -138,6 +138,7 @@ class FileSpool final : public Spool {
                                .size_bytes = estimate_size_bytes(),
                                .free_bytes = get_free_bytes(),
                                .bytes_per_second = bytes_per_second_,
+                               .is_full = !has_space(),
                                .alarm = append_error_.empty() ? sync_error_ : append_error_};
     const TimePoint alarm_time = Clock::now() - options_.io_timeout;
     if (write_start_time_.load() < alarm_time) statistics.alarm = describe_hang();

@@ -50,6 +50,7 @@ struct SpoolStatistics {
   uint64_t size_bytes = 0;                ///< Of unreleased records, approximately.
   uint64_t free_bytes = 0;                ///< What can still be appended.
   double bytes_per_second = 0;            ///< Appended during the latest second with appends; 0 before any.
+  bool is_full = false;                   ///< Only a release of records makes room for further ones.
   /// Why append_record or fsync fails, such as a full spool or a disk error. Otherwise empty.
   std::string alarm;
   /// Why an unreleased record has been unreadable for SpoolOptions::io_timeout. Otherwise empty.

@@ -150,4 +150,6 @@ bool TcpSocket::has_unanswered_probe() const { return read_tcp_info(descriptor_)
 
 bool TcpSocket::is_retransmitting() const { return read_tcp_info(descriptor_).tcpi_retransmits > 0; }
 
+bool TcpSocket::awaits_peer_close() const { return read_tcp_info(descriptor_).tcpi_state == TCP_FIN_WAIT2; }
+
 }  // namespace lockstep::ptycho

@@ -37,6 +37,8 @@ class TcpSocket {
   bool has_unanswered_probe() const;
   /// Returns whether the peer's kernel has yet to acknowledge bytes that were sent more than once.
   bool is_retransmitting() const;
+  /// Returns whether the peer's kernel has acknowledged the end of the stream, but its own has not arrived.
+  bool awaits_peer_close() const;
 
  private:
   explicit TcpSocket(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {}

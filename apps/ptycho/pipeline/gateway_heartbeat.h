@@ -10,6 +10,13 @@
 
 namespace lockstep::ptycho {
 
+/// Of a gateway's connection to the detector. The values are sent.
+enum class ConnectionState : uint32_t {
+  kClosed = 0,
+  kWorking = 1,
+  kFailed = 2,  ///< It takes messages, but its link or its spool has failed.
+};
+
 struct Heartbeat {
   GatewayId receiver_id = 0;  ///< A random number that only readers of the pipeline's state know.
   JobId job_id;
@@ -22,6 +29,7 @@ struct Heartbeat {
   uint32_t is_receiving_positions = 0;  ///< An acquisition is in progress, or may be about to begin.
   uint32_t is_shutting_down = 0;
   uint32_t defers_positions = 0;  ///< It has yet to connect to a pushed position source.
+  ConnectionState connection_state = ConnectionState::kClosed;
 
   friend bool operator==(const Heartbeat&, const Heartbeat&) = default;
 

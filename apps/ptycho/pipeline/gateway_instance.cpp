@@ -110,6 +110,7 @@ void GatewayInstance::inspect_captures() {
     const SpoolStatistics statistics = spool->get_statistics();
     is_spool_unreadable_ |= !statistics.read_alarm.empty();
     if (is_spool_unreadable_ || !statistics.alarm.empty()) spool_alarm_time_ = Clock::now();
+    if (statistics.is_full) spool_full_time_ = Clock::now();
   }
   const bool keeps_messages = !has_spool_failed() && !is_spool_slow();
   const LinkHealth& positions = position_state_.link_health;
@@ -128,6 +129,10 @@ void GatewayInstance::inspect_captures() {
                                           is_recent(position_state_.event_time, kAcquisitionPause),
                 .is_shutting_down = shutdown_time_.has_value(),
                 .defers_positions = has_position_source() && !positions_};
+  if (frame_state_.takes_messages) {
+    heartbeat_.connection_state = frame_state_.is_connected && !has_spool_failed() ? ConnectionState::kWorking
+                                                                                   : ConnectionState::kFailed;
+  }
 }
 
 void GatewayInstance::handle_heartbeat(const Heartbeat& peer, JobId current_job_id,
@@ -135,9 +140,12 @@ void GatewayInstance::handle_heartbeat(const Heartbeat& peer, JobId current_job_
   const TimePoint now = Clock::now();
   if (peer.is_position_source_connected != 0)
     peer_times_.receiving_positions = peer.is_receiving_positions != 0 ? now : TimePoint();
+  peer_times_.taking_messages = peer.connection_state != ConnectionState::kClosed ? now : TimePoint();
+  if (peer.connection_state == ConnectionState::kWorking) peer_times_.working = now;
   if (peer.is_shutting_down != 0) peer_times_.shutting_down = now;
   if (peer.is_staying == 0 || peer.job_id < current_job_id) return;
   if (peer.is_position_source_connected != 0) peer_times_.positions_connected = now;
+  if (peer.can_capture()) peer_times_.able_to_capture = now;
   if (peer.defers_positions != 0 && peer.is_standby == 0) peer_times_.deferring_positions = now;
   // A peer replaces this gateway only if it gets all the messages that this one does. Pairing by time needs
   // the frames and the positions on one gateway.
@@ -203,7 +211,7 @@ CaptureEvidence GatewayInstance::collect_evidence(const ClusterView* view, StopR
   const Duration elapsed_time = now - std::exchange(evidence_time_, now);
   CaptureEvidence evidence{.elapsed_seconds = to_seconds(elapsed_time)};
   // A peer may have been paused together with this gateway.
-  for (TimePoint* time : {&peer_times_.preferred, &peer_times_.receiving_positions}) {
+  for (TimePoint* time : {&peer_times_.preferred, &peer_times_.receiving_positions, &peer_times_.working}) {
     if (*time != TimePoint() && elapsed_time > kHeartbeatInterval) *time += elapsed_time;
   }
   report_.is_leaving |= stop_request != StopRequest::kNone;
@@ -243,7 +251,8 @@ bool GatewayInstance::may_connect() const {
 
 Status GatewayInstance::start_detector_capture() {
   CaptureOptions capture{.address = options_.detector_addresses.at(report_.socket_index),
-                         .subscribes = options_.subscribes()};
+                         .subscribes = options_.subscribes(),
+                         .time_to_live = options_.gateway.heartbeat_timeout};
   if (options_.gateway.retains_only_crop) capture.retained_crop = options_.reconstruction.parameters.geometry;
   report_.is_capturing = true;
   // The forwarder must not take the first messages for those of a stopped capture.
@@ -261,6 +270,14 @@ Status GatewayInstance::update_detector_capture(const ClusterView* view, bool mu
   if (detector_ && detector_->wait_until_stopped({})) {
     detector_.reset();
     detector_close_time_ = Clock::now();
+  }
+  if (detector_) {
+    detector_->set_peer_connections(
+        {.is_working = is_recent(peer_times_.working),
+         .can_replace = is_recent(peer_times_.able_to_capture, options_.gateway.heartbeat_timeout),
+         .has_failed = !is_recent(peer_times_.working) && !has_spool_failed() &&
+                       is_recent(peer_times_.taking_messages,
+                                 options_.gateway.heartbeat_timeout + kHeartbeatLifetime)});
   }
   if (policy_.should_capture()) {
     stop_time_.reset();
@@ -318,8 +335,8 @@ bool GatewayInstance::is_scan_in_progress() {
 Status GatewayInstance::update_position_capture(const ClusterView* view, bool must_stop) {
   if (positions_ && position_state_.has_stopped) positions_.reset();
   // Two connections to a PUSH socket would divide the samples of a frame.
-  const bool has_preferred_peer =
-      is_recent(peer_times_.preferred, options_.subscribes() ? kHeartbeatTimeToLive : kHeartbeatLifetime);
+  const bool has_preferred_peer = is_recent(
+      peer_times_.preferred, options_.subscribes() ? kPositionSourceTimeToLive : kHeartbeatLifetime);
   const bool is_responsible = detector_ && has_position_source() &&
                               !(is_pushed_position_url(options_.positions) && has_preferred_peer);
   if (is_responsible && !positions_ && may_connect_positions(view)) {
@@ -383,7 +400,11 @@ void GatewayInstance::update_report() {
   report_.is_position_source_connected = heartbeat_.is_position_source_connected != 0;
   const double spooled_until_time =
       std::min(frame_state_.spooled_until_time, position_state_.spooled_until_time);
-  report_.is_blocked = has_spool_failed() && (policy_.has_successor() || !policy_.should_capture()) &&
+  // A full spool needs the controller to route its parts, which it does only for a reachable gateway.
+  const bool awaits_upload = !options_.subscribes() && !is_spool_unreadable_ &&
+                             is_recent(spool_full_time_, from_seconds(kBlockedSeconds));
+  report_.is_blocked = has_spool_failed() && !awaits_upload &&
+                       (policy_.has_successor() || !policy_.should_capture()) &&
                        (is_spool_unreadable_ || get_unix_time() > spooled_until_time + kBlockedSeconds) &&
                        (options_.subscribes() || !is_recent(message_time_, from_seconds(kBlockedSeconds)));
   report_.position_error = position_state_.error;
@@ -418,7 +439,7 @@ Status GatewayInstance::advance_state(StopRequest stop_request) {
   inspect_captures();
   update_takeover_file();
   update_report();
-  if (view && (is_capturing() || shutdown_time_)) send_heartbeats(*view);
+  if (view && (is_capturing() || shutdown_time_ || heartbeat_ != sent_heartbeat_)) send_heartbeats(*view);
   return {};
 }
 

@@ -39,6 +39,9 @@ class GatewayInstance {
     TimePoint positions_connected;  ///< Stays, and is connected to the position source.
     TimePoint receiving_positions;
     TimePoint shutting_down;
+    TimePoint taking_messages;  ///< Has a connection to the detector. A heartbeat without one resets it.
+    TimePoint working;          ///< Has ConnectionState::kWorking.
+    TimePoint able_to_capture;
     TimePoint deferring_positions;
   };
 
@@ -88,6 +91,7 @@ class GatewayInstance {
   Heartbeat sent_heartbeat_;
   PeerTimes peer_times_;
   TimePoint spool_alarm_time_;
+  TimePoint spool_full_time_;
   TimePoint message_time_;  ///< Of the detector's latest message.
   TimePoint detector_close_time_;
   const TimePoint start_time_ = Clock::now();

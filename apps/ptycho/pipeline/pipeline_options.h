@@ -3,6 +3,7 @@
 #pragma once
 
 #include "ptycho/formats/messages/position_parser.h"
+#include "ptycho/gateway/connection_policy.h"
 #include "ptycho/job/reconstruction_job.h"
 
 namespace lockstep::ptycho {
@@ -16,6 +17,7 @@ struct GatewayOptions {
   bool retains_only_crop = false;
   /// A series without an end message ends when no frame arrives for this time.
   Duration idle_timeout = std::chrono::seconds(60);
+  Duration heartbeat_timeout = kDetectorTimeToLive;
 };
 
 /// In a positions path, this stands for the series number.

@@ -94,7 +94,8 @@ class JsonSource final : public SocketSource {
     const auto has_timed_out = [deadline = Clock::now() + kHandshakeTimeout] {
       return Clock::now() > deadline;
     };
-    Result<DetectorConnection> connection = DetectorConnection::open(address_, subscribes_, has_timed_out);
+    Result<DetectorConnection> connection =
+        DetectorConnection::open(address_, subscribes_, kPositionSourceTimeToLive, has_timed_out);
     if (connection.status().code() == ErrorCode::kCancelled)
       return {ErrorCode::kUnavailable, "the sender does not complete the ZeroMQ handshake"};
     LOCKSTEP_ASSIGN_OR_RETURN(connection_, std::move(connection));

@@ -1,6 +1,12 @@
-# A scan had part of its frames after its gateway's disk was full (open)
+# A scan kept part of its frames after its gateway's disk was full
 
-**Found by** the last rerun of the capture tester's scripts. The primary's disk was completely full during a series of 1,000 frames, and was then freed.
-The detector dropped nothing, but the scan had 481 frames when it first reached a final state. That happened in 1 of 3 runs at c297f7e, and in 1 of 2 at 3c2677f.
+**Found by** filling the primary's disk during a series of 1,000 frames, and freeing it afterwards. In two of three runs the scan stayed provisional with
+about 480 frames, and the others did not arrive in the 12 s that were watched.
 
-The cause is unknown. The script may read a provisional version while the primary still holds the other frames; we have not checked that. No fix was attempted, and no test shows it.
+**Cause.** A deadlock. The gateway held 250 MB in memory, which filled the freed disk again. A spool that refuses messages made its gateway count as unreachable,
+the controller opens a new version only for a reachable gateway, and only the upload to that version could have made room.
+A first guess, that the check had merely read the provisional version too early, was wrong.
+
+**Fix.** A PUSH gateway whose spool is full of records stays reachable. The standby also takes 32 of 33 frames from a gateway whose spool has failed.
+
+**Test.** `test_frames_that_exceed_a_freed_spool_disk_reach_their_scan`.

@@ -9,7 +9,5 @@ One mechanism explains frames that were sent but absent after a takeover. A gate
 detector discards its queue for that connection. A longer time to live would lose more frames to a destroyed gateway, which the detector cannot tell from a starved one.
 Frames that a sender drops because its receiver lacks CPU time cannot be saved either. The two hangs remain unexplained.
 
-**Test.** `DetectorCaptureTest.GatewayThatIsStarvedBeyondTheTimeToLiveLosesNoMessage` is an expected failure.
-
-**Why no gateway can fix it.** A starved gateway and a destroyed one both send nothing, so the detector closes both connections after the same time. The promise of at most 1 s
-of frames after a destroyed gateway bounds that time at 1.4 s, and libzmq discards a closed connection's queue. Only a detector that can repeat frames removes the conflict.
+**Later.** The time to live is now 10 s, at the same cost of a destroyed gateway ([decision](../../decisions/detector-time-to-live.md)).
+`StarvedGatewayTest.LosesNoMessageBeyondTheTimeToLive` is an expected failure.
