@@ -35,8 +35,8 @@ class NodeTransport {
 
   /// Sends or queues a copy of `bytes`, and never blocks. Queued messages leave in the background.
   virtual void send_message(uint32_t node_index, ByteSpan bytes, bool is_discardable) = 0;
-  /// Drops the discardable messages for a node that have not begun to leave. flush_messages then waits for
-  /// none of the node's earlier discardable messages.
+  /// Drops the discardable messages for a node that have not begun to leave. flush_messages no longer waits
+  /// for that node.
   virtual void discard_messages(uint32_t node_index) = 0;
   /// Blocks until the system has accepted all queued messages.
   virtual Status flush_messages() = 0;

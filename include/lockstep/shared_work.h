@@ -27,6 +27,9 @@ struct SharedRegion {
   /// For each tile in row-major order, the number of work items that touch it. A tile without items is never
   /// sent, read or written.
   std::vector<int32_t> tile_item_counts;
+  /// How many nodes there are for each one that sums tiles. More give fewer messages, and more bytes on the
+  /// links of the owners. 0 selects it.
+  uint32_t nodes_per_owner = 0;
 };
 
 /// Sums integers over the nodes of a gang. Any node may add the terms of any work item in its area, so the
@@ -45,7 +48,7 @@ class SumExchange {
   using SumId = uint64_t;
 
   /// Waits for no other node.
-  static Result<SumExchange> create(Communicator& communicator, SharedRegion region);
+  static Result<SumExchange> create(Communicator& communicator, const SharedRegion& region);
 
   SumExchange(SumExchange&&) noexcept;
   SumExchange& operator=(SumExchange&&) noexcept;

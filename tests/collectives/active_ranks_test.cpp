@@ -50,6 +50,31 @@ Status run_pipelined_rounds(Communicator& communicator, const SumRing& ring, siz
 class ActiveRanksTest : public testing::TestWithParam<Placement> {};
 INSTANTIATE_TEST_SUITE_P(Placements, ActiveRanksTest, testing::ValuesIn(list_placements()));
 
+TEST(HelperRanksTest, HelpersVoteOnCheckpointsWhileTheyCompute) {
+  std::atomic<uint32_t> helper_count = 0;
+  std::atomic<uint32_t> vote_count = 0;
+  EXPECT_OK(run_gang({{3}}, [&](Communicator& communicator) -> Status {
+    auto& runtime = dynamic_cast<RuntimeCommunicator&>(communicator);
+    runtime.set_idle_checkpoint_handler([&](const OperationRecord&) {
+      ++vote_count;
+      return Status();
+    });
+    const auto save_checkpoint = [&] {
+      while (helper_count < 2) std::this_thread::yield();
+      runtime.complete_runtime_collective(runtime.enter_runtime_collective(OperationKind::kCheckpoint, 1));
+      return Status();
+    };
+    const auto wait_for_votes = [&] {
+      ++helper_count;
+      while (vote_count < 2) std::this_thread::yield();
+    };
+    LOCKSTEP_RETURN_IF_ERROR(communicator.run_on_first_ranks(1, save_checkpoint, wait_for_votes));
+    return communicator.barrier();
+  }));
+  EXPECT_EQ(helper_count, 2);
+  EXPECT_EQ(vote_count, 2);
+}
+
 TEST_P(ActiveRanksTest, IdleRanksRejoinAfterPipelinedRounds) {
   EXPECT_OK(run_gang(GetParam(), [](Communicator& communicator) -> Status {
     const SumRing ring(communicator);

@@ -32,19 +32,6 @@ Status check_rectangle(const Rectangle& rectangle) {
   return check_range("column_count", rectangle.column_count, 0, kMaximumSideLength);
 }
 
-/// Returns the part of `rectangle` that is inside `array`.
-Result<Rectangle> clip_rectangle(const Rectangle& rectangle, const RegionDeclaration& array) {
-  LOCKSTEP_RETURN_IF_ERROR(check_rectangle(rectangle));
-  const Rectangle area = rectangle.intersect({0, 0, array.row_count, array.column_count});
-  const int64_t tile_size = array.tile_size;
-  if (area.is_empty() || (area.row % tile_size == 0 && area.column % tile_size == 0 &&
-                          (area.end_row() % tile_size == 0 || area.end_row() == array.row_count) &&
-                          (area.end_column() % tile_size == 0 || area.end_column() == array.column_count))) {
-    return area;
-  }
-  return make_error(ErrorCode::kInvalidArgument, "a side is not on the grid of tile_size {}", tile_size);
-}
-
 Status retain_memory(ByteSpan bytes, NodeMemory& memory, std::vector<SharedBuffer>& buffers) {
   const ByteSpan last = buffers.empty() ? ByteSpan() : buffers.back().bytes();
   if (bytes.data() >= last.data() && bytes.data() + bytes.size() <= last.data() + last.size()) return {};
@@ -87,6 +74,18 @@ Status add_patch(const RegionDeclaration& array, size_t array_index, const Array
 }
 
 }  // namespace
+
+Result<Rectangle> clip_rectangle(const Rectangle& rectangle, const RegionDeclaration& array) {
+  LOCKSTEP_RETURN_IF_ERROR(check_rectangle(rectangle));
+  const Rectangle area = rectangle.intersect({0, 0, array.row_count, array.column_count});
+  const int64_t tile_size = array.tile_size;
+  if (area.is_empty() || (area.row % tile_size == 0 && area.column % tile_size == 0 &&
+                          (area.end_row() % tile_size == 0 || area.end_row() == array.row_count) &&
+                          (area.end_column() % tile_size == 0 || area.end_column() == array.column_count))) {
+    return area;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "a side is not on the grid of tile_size {}", tile_size);
+}
 
 Result<TileGrid> TileGrid::create(std::span<const RegionDeclaration> arrays) {
   TileGrid grid;

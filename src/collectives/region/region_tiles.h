@@ -21,6 +21,9 @@ struct TileLocation {
   size_t column;
 };
 
+/// Returns the part of `rectangle` that is inside `array`. Fails unless its sides are on the tile grid.
+Result<Rectangle> clip_rectangle(const Rectangle& rectangle, const RegionDeclaration& array);
+
 /// Numbers the tiles of a plan's arrays: array by array, and row by row.
 class TileGrid {
  public:

@@ -43,8 +43,8 @@ class LinkTransport final : public NodeTransport {
 
   Status flush_messages() override {
     const CallerScope scope(engine_);
-    while (const std::optional<uint32_t> node_index = links_.find_unflushed_node()) {
-      LOCKSTEP_RETURN_IF_ERROR(wait_until([&] { return links_.find_unflushed_node() != node_index; },
+    while (const std::optional<uint32_t> node_index = links_.find_unflushed_node(index_)) {
+      LOCKSTEP_RETURN_IF_ERROR(wait_until([&] { return links_.find_unflushed_node(index_) != node_index; },
                                           {node_index, "sending its queued messages"}));
     }
     return context_.executor.status();

@@ -72,17 +72,21 @@ void NodeLinks::send_message(uint32_t transport_index, uint32_t node_index, Byte
 }
 
 void NodeLinks::discard_messages(uint32_t transport_index, uint32_t node_index) {
-  links_[node_index].queue.remove_if([&](QueuedMessage& message) {
-    message.is_discarded |= message.is_discardable && message.transport_index == transport_index;
-    if (!message.is_discarded || message.has_begun) return false;
+  Link& link = links_[node_index];
+  link.discarding_transports.insert(transport_index);
+  link.queue.remove_if([&](const QueuedMessage& message) {
+    if (!message.is_discardable || message.has_begun || message.transport_index != transport_index)
+      return false;
     queued_size_bytes_ -= message.bytes.size();
     return true;
   });
 }
 
-std::optional<uint32_t> NodeLinks::find_unflushed_node() const {
+std::optional<uint32_t> NodeLinks::find_unflushed_node(uint32_t transport_index) const {
   for (const auto& [node_index, link] : links_) {
-    if (!std::ranges::all_of(link.queue, &QueuedMessage::is_discarded)) return node_index;
+    if (!link.discarding_transports.contains(transport_index) &&
+        std::ranges::find(link.queue, transport_index, &QueuedMessage::transport_index) != link.queue.end())
+      return node_index;
   }
   return std::nullopt;
 }

@@ -3,6 +3,7 @@
 
 #include <list>
 #include <map>
+#include <set>
 
 #include "collectives/transport/link_source.h"
 #include "lockstep/node_transport.h"
@@ -29,8 +30,8 @@ class NodeLinks {
   void send_message(uint32_t transport_index, uint32_t node_index, ByteSpan bytes, bool is_discardable);
   void discard_messages(uint32_t transport_index, uint32_t node_index);
   bool has_queued_messages() const { return queued_size_bytes_ > 0; }
-  /// Returns a node for which a message is queued that has not been discarded.
-  std::optional<uint32_t> find_unflushed_node() const;
+  /// Returns a node for which a transport has queued a message, unless it has discarded that node's messages.
+  std::optional<uint32_t> find_unflushed_node(uint32_t transport_index) const;
 
   /// The messages that have arrived for an open transport. The reference is valid until that is closed.
   std::vector<NodeMessage>& get_inbox(uint32_t transport_index) { return inboxes_[transport_index]; }
@@ -54,7 +55,6 @@ class NodeLinks {
     uint32_t transport_index;
     bool is_discardable;
     bool has_begun;
-    bool is_discarded = false;
     size_t written_size_bytes = 0;
   };
 
@@ -68,6 +68,7 @@ class NodeLinks {
   struct Link {
     std::list<Connection> connections;  ///< Messages leave through the first, and may arrive through any.
     std::list<QueuedMessage> queue;
+    std::set<uint32_t> discarding_transports;
     bool is_requested = false;
   };
 
