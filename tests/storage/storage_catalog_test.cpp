@@ -603,7 +603,8 @@ TEST_F(StorageCatalogTest, NewLeaderKeepsALeaseThatTheClientCannotRenew) {
   EXPECT_THAT(deleting_worker_ids_, ElementsAre());
   advance_time(2s);
   EXPECT_THAT(deleting_worker_ids_, ElementsAre(1));
-  EXPECT_EQ(database_.read_prefix(kStorageKeyPrefix).entries.size(), 0);
+  EXPECT_THAT(database_.read_prefix(kStorageKeyPrefix).entries,
+              ElementsAre(testing::Field(&MetadataEntry::key, "storage/clock")));
 }
 
 TEST_F(StorageCatalogTest, LeaseOfAPausedClientLastsWhileItsConnectionIsOpen) {
