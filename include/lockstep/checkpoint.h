@@ -36,6 +36,8 @@ struct CheckpointState {
   /// How many checkpoints, including this one, may be unacknowledged when save_checkpoint returns: from 1 to
   /// kMaximumPendingCheckpointCount. They commit in order, and each holds a copy of the state until then.
   uint32_t maximum_pending_count = 1;
+  /// For each input, how many of its batches the state includes. Equal on all ranks. Missing elements are 0.
+  std::vector<uint64_t> consumed_batch_counts;
 };
 
 }  // namespace lockstep

@@ -2,15 +2,24 @@
 #pragma once
 
 #include "lockstep/checkpoint.h"
+#include "lockstep/retained_buffer.h"
+#include "lockstep/round_loop.h"
 #include "lockstep/stage_context.h"
 
 namespace lockstep {
 
-class Communicator;  // lockstep/collectives.h
+// lockstep/collectives.h
+class Communicator;
+class SharedBuffer;
 
 struct PartitionSize {
   uint64_t record_count = 0;
   uint64_t size_bytes = 0;
+};
+
+/// The records that one step has added to an input.
+struct InputBatch {
+  std::vector<PartitionSize> partition_sizes;
 };
 
 class Gang : public StageContext {
@@ -27,12 +36,46 @@ class Gang : public StageContext {
   virtual std::unique_ptr<RecordReader> open_partitions(size_t input_index,
                                                         std::span<const uint32_t> partition_indices) = 0;
 
+  /// An input is a sequence of batches, which all ranks and attempts see in the same order. An input that was
+  /// complete before the stage began is one batch. Waits for the batch, and returns nothing if the input was
+  /// sealed with fewer batches. Not collective.
+  virtual Result<std::optional<InputBatch>> wait_for_batch(size_t input_index, uint64_t batch_index);
+  /// Returns how many batches wait_for_batch returns without waiting. It may differ between ranks.
+  virtual Result<uint64_t> get_available_batch_count(size_t /*input_index*/) { return uint64_t{1}; }
+  /// Like open_partitions, for a batch that wait_for_batch has returned.
+  virtual std::unique_ptr<RecordReader> open_batch_partitions(size_t input_index, uint64_t batch_index,
+                                                              std::span<const uint32_t> partition_indices);
+  /// Returns when the attempt has left the state `loading` and has its slots. Not collective.
+  virtual Status wait_for_slots() { return {}; }
+
+  /// Returns zeros that retain_buffer can hand to the worker without a copy. With kNode, it is collective
+  /// over this node's ranks, which pass the same `size_bytes` and get the same memory. Collectives treat it
+  /// as heap memory, not as a node buffer.
+  virtual Result<SharedBuffer> allocate_retainable_buffer(size_t size_bytes, BufferScope scope);
+  /// Makes a buffer of allocate_retainable_buffer read-only, at the same address, and offers it to this
+  /// stage's later attempts. Its content may depend only on the stage's parameters and input. With kNode, it
+  /// is collective over this node's ranks, and makes their writes visible.
+  virtual Result<RetainedBuffer> retain_buffer(std::string_view key, const SharedBuffer& buffer,
+                                               BufferScope scope);
+  /// Returns the buffer that an earlier attempt retained on this worker, if it had the same input. The worker
+  /// may have dropped it, so a program must be able to compute it again. Not collective, but with kNode all
+  /// ranks of a node get the same answer.
+  virtual Result<std::optional<RetainedBuffer>> find_retained_buffer(std::string_view /*key*/,
+                                                                     BufferScope /*scope*/) {
+    return std::nullopt;
+  }
+
   /// Stages an entry of this attempt's key-value store, which the next fence publishes.
   virtual Status put(std::string_view key, std::string_view value) = 0;
   /// Returns when every rank has called it; get then finds the entries that any rank has put before it.
   virtual Status fence() = 0;
   /// Returns kNotFound at once if no fence has published `key`.
   virtual Result<std::string> get(std::string_view key) = 0;
+
+  /// Collective. Restores the checkpoint, calls `compute_round` for each remaining round, and saves
+  /// checkpoints between them. After any retries, the output has the records from before, inside and after
+  /// the loop once. A function calls it at most once, and then does not call save_checkpoint.
+  Status iterate_rounds(RoundLoop loop, const std::function<Status(uint64_t round)>& compute_round);
 
   /// Collective. Selects the rank that stores each tile of `state.arrays`, and reads no elements. Otherwise
   /// save_checkpoint does so for a new layout, which waits for all ranks and fails in run_on_first_ranks.
@@ -60,6 +103,19 @@ class Gang : public StageContext {
   virtual Result<std::string> restore_rank_state() = 0;
   /// Fills `patches` from CheckpointState::arrays[array_index]. Reads only the tiles that they intersect.
   virtual Status restore_array(size_t array_index, std::span<const ArrayPatch> patches) = 0;
+  /// Returns CheckpointState::consumed_batch_counts[input_index], or 0 without a checkpoint.
+  virtual uint64_t get_restored_batch_count(size_t /*input_index*/) const { return 0; }
+
+ private:
+  friend class RoundIterator;
+
+  /// Fails unless the loop is the only source of this attempt's checkpoints.
+  virtual Status enter_round_loop() { return {}; }
+  /// Replaces this rank's records with those of the checkpoint.
+  virtual void restore_loop_output() {}
+  virtual Status save_loop_checkpoint(uint64_t round, const CheckpointState& state) {
+    return save_checkpoint(round, state);
+  }
 };
 
 }  // namespace lockstep

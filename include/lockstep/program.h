@@ -13,8 +13,6 @@ struct FunctionRegistry {
   std::map<std::string, std::function<Status(Gang&)>> gang_functions;
   /// Replaces fork(2), for an interpreter that must be told about a fork.
   std::function<int()> fork_process;
-  /// For a language binding that recomputes the records that a checkpoint of release 0.1.0 omits.
-  bool recovers_omitted_records = false;
 };
 
 /// Call it first in main, while the process has one thread. If a worker started this process, it runs the

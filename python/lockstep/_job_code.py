@@ -13,7 +13,6 @@ from types import FunctionType
 from typing import Any
 
 from . import _classes, _native
-from ._early_release import ReplayFinished
 from ._local_modules import list_module_variables
 from ._namespaces import clear_job_globals, share_globals
 from ._pickler import Pickler, Reduction
@@ -131,11 +130,6 @@ class JobCode:
         ]
 
     def run_stage(self, context: _native.Task | _native.Gang) -> None:
-        with suppress(ReplayFinished):
-            return self._run_copy(context, has_replayed=False)
-        self._run_copy(context, has_replayed=True)
-
-    def _run_copy(self, context: _native.Task | _native.Gang, has_replayed: bool) -> None:
         """Run the stage with a copy of its functions that no earlier call has changed."""
         stages, self._unused_stages = self._unused_stages or self._reload_stages(), None
         stage_index = int(context.parameters)
@@ -148,7 +142,7 @@ class JobCode:
                 seed_generator(generator, seed, self._sequence_key)
         if isinstance(context, _native.Task):
             seed_global_generators(self._seed, self._sequence_key)
-        stages[stage_index].run(context, has_replayed)
+        stages[stage_index].run(context)
 
     def _reload_stages(self) -> Any:
         clear_job_globals()

@@ -5,8 +5,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from . import _native
-from ._early_release import add_record_order_check
-from ._serialization import deserialize_records, serialize_records
+from ._serialization import deserialize_records, serialize_records, serialize_value
 
 # Receives the stage's context and one iterator for each parent. It returns None if it writes a shuffle.
 OperatorFunction = Callable[..., Iterable[Any] | None]
@@ -48,16 +47,22 @@ class StageCode:
     functions: list[OperatorFunction] = field(default_factory=list)
     has_raw_output: bool = False
 
-    def run(self, context: _native.StageContext, has_replayed: bool = False) -> None:
+    def run(self, context: _native.StageContext) -> None:
         readers = map(context.open_input, range(len(self.raw_inputs)))
         iterators = [
             reader if is_raw else deserialize_records(reader)
             for reader, is_raw in zip(readers, self.raw_inputs)
         ]
         for function in self.functions:
-            records = add_record_order_check(function, has_replayed)(context, *iterators)
+            records = function(context, *iterators)
             iterators = [iter(() if records is None else records)]
-        for record in iterators[0] if self.has_raw_output else serialize_records(iterators[0]):
+        output = iterators[0]
+        if not self.has_raw_output and isinstance(context, _native.Gang):
+            # A checkpoint would omit the records of an unfinished batch.
+            output = (serialize_value([record]) for record in output)
+        elif not self.has_raw_output:
+            output = serialize_records(output)
+        for record in output:
             context.write_record(record, None)
 
 

@@ -122,8 +122,7 @@ void bind_runtime(py::module_& module) {
   module.def("serve_functions", [](const py::function& function, const py::function& fork_process) {
     serve_functions({.task_functions = {{"python", adapt_function<Task>(function)}},
                      .gang_functions = {{"python", adapt_function<Gang>(function)}},
-                     .fork_process = [&] { return fork_process().cast<int>(); },
-                     .recovers_omitted_records = true});
+                     .fork_process = [&] { return fork_process().cast<int>(); }});
   });
   module.def("run_gang_function",
              [](const py::function& function) { unwrap(run_gang_function(adapt_function<Gang>(function))); });

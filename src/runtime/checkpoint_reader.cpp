@@ -6,13 +6,12 @@
 
 namespace lockstep {
 
-Result<CheckpointReader> CheckpointReader::open(WorkerChannel& channel, Communicator& communicator,
-                                                bool recovers_omitted_records) {
+Result<CheckpointReader> CheckpointReader::open(WorkerChannel& channel, Communicator& communicator) {
   CheckpointReader reader(channel, communicator);
   std::string content;
   std::string annotation;
   if (communicator.rank() == 0) {
-    LOCKSTEP_ASSIGN_OR_RETURN(content, reader.read_section(kCheckpointHeaderKey, recovers_omitted_records));
+    LOCKSTEP_ASSIGN_OR_RETURN(content, reader.read_section(kCheckpointHeaderKey));
     LOCKSTEP_ASSIGN_OR_RETURN(annotation, reader.read_annotation());
   }
   content += annotation;
@@ -79,9 +78,8 @@ Status CheckpointReader::restore_array(size_t array_index, std::span<const Array
   }
 }
 
-Result<std::string> CheckpointReader::read_section(uint64_t key, bool recovers_omitted_records) const {
+Result<std::string> CheckpointReader::read_section(uint64_t key) const {
   proto::Read selection;
-  selection.set_recovers_omitted_records(recovers_omitted_records);
   selection.set_is_checkpoint(true);
   selection.add_keys(key);
   SectionReader sections(channel_, std::move(selection));

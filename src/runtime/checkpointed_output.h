@@ -13,7 +13,7 @@ namespace lockstep {
 class CheckpointedOutput {
  public:
   /// How far the rank has come in resuming.
-  enum class Phase { kStarted, kHasReadRound, kHasReadState, kHasSaved };
+  enum class Phase { kStarted, kHasReadRound, kHasReadState, kHasEnteredLoop, kHasSaved };
 
   CheckpointedOutput(OutputWriter& output, const proto::StartRank& command)
       : output_(output),
@@ -24,12 +24,14 @@ class CheckpointedOutput {
     return std::exchange(flush_callback_, std::move(callback));
   }
 
+  /// Writes the records that the program buffers.
+  Status flush_records() const { return flush_callback_ ? flush_callback_() : Status(); }
+
   void track_header(RuntimeCommunicator& communicator, const CheckpointAnnotations& annotations) {
     header_tracker_.emplace(output_, communicator, annotations);
     // Buffered records belong to the header too. The output keeps an error of the flush.
     communicator.set_next_communication_handler([this] {
-      if (header_tracker_ && !header_tracker_->is_header_finished() && flush_callback_)
-        static_cast<void>(flush_callback_());
+      if (header_tracker_ && !header_tracker_->is_header_finished()) static_cast<void>(flush_records());
     });
   }
   void handle_record(ByteSpan record) {
@@ -52,14 +54,14 @@ class CheckpointedOutput {
     if (header_tracker_ && phase_ != Phase::kHasSaved) header_tracker_->handle_restore();
     if (phase <= phase_ || !has_checkpoint_output_) return;
     phase_ = phase;
-    if (flush_callback_) static_cast<void>(flush_callback_());  // These records are replaced too.
+    static_cast<void>(flush_records());  // These records are replaced too.
     output_.restore_output();
   }
 
   /// Call it before each Checkpoint request.
   Status save_output() {
     phase_ = Phase::kHasSaved;
-    if (flush_callback_) LOCKSTEP_RETURN_IF_ERROR(flush_callback_());
+    LOCKSTEP_RETURN_IF_ERROR(flush_records());
     // A retry keeps the tails as blocks, which would change the order in a partition with several writers.
     return output_.prepare_checkpoint(/*allows_tail=*/!is_shuffle_);
   }

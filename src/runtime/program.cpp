@@ -43,8 +43,7 @@ Result<int> serve_commands(WorkerChannel channel, const FunctionRegistry& regist
                                         find_function(registry.task_functions, content.run_task().stage())));
     } else if (content.has_start_rank()) {
       const auto function = find_function(registry.gang_functions, content.start_rank().stage());
-      const RankOptions options{.recovers_omitted_records = registry.recovers_omitted_records};
-      return run_rank(channel, std::move(*command), function, options).ok() ? EXIT_SUCCESS : EXIT_FAILURE;
+      return run_rank(channel, std::move(*command), function, {}).ok() ? EXIT_SUCCESS : EXIT_FAILURE;
     } else if (content.has_fork()) {
       LOCKSTEP_ASSIGN_OR_RETURN(auto child_socket,
                                 fork_ranks(channel, std::move(*command), registry.fork_process));

@@ -1,6 +1,7 @@
 #include "runtime/worker_channel.h"
 
 #include "common/error_message.h"
+#include "common/runtime_protocol.h"
 
 namespace lockstep {
 
@@ -11,17 +12,25 @@ Result<WorkerChannel::Message> WorkerChannel::receive_message() {
     return make_error(ErrorCode::kInternal, "the worker sent a malformed message of {} bytes",
                       frame.payload.size());
   }
+  // A worker of version 1 does not compare the versions itself.
+  if (message.content.protocol_version() == 0) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the program has runtime protocol version {}, but the worker has version 1; link the "
+                      "program with the cluster's release of Lockstep",
+                      kRuntimeProtocolVersion);
+  }
   return message;
 }
 
-Status WorkerChannel::send_message(const proto::ProcessMessage& message, std::span<const int> descriptors) {
+Status WorkerChannel::send_message(proto::ProcessMessage message, std::span<const int> descriptors) {
+  message.set_protocol_version(kRuntimeProtocolVersion);
   return send_socket_message(socket_.get(), message.SerializeAsString(), descriptors);
 }
 
 Result<uint64_t> WorkerChannel::send_request(proto::ProcessMessage request,
                                              std::span<const int> descriptors) {
   request.set_request_id(++last_request_id_);
-  LOCKSTEP_RETURN_IF_ERROR(send_message(request, descriptors));
+  LOCKSTEP_RETURN_IF_ERROR(send_message(std::move(request), descriptors));
   return last_request_id_;
 }
 

@@ -19,7 +19,7 @@ class WorkerChannel {
   explicit WorkerChannel(FileDescriptor socket) : socket_(std::move(socket)) {}
 
   Result<Message> receive_message();
-  Status send_message(const proto::ProcessMessage& message, std::span<const int> descriptors = {});
+  Status send_message(proto::ProcessMessage message, std::span<const int> descriptors = {});
 
   /// Sends a message that the worker answers, and returns the identifier for wait_for_reply.
   Result<uint64_t> send_request(proto::ProcessMessage request, std::span<const int> descriptors = {});

@@ -12,8 +12,6 @@ from compatibility.write_snapshot import SOLVER_OPTIONS, hash_result, write_pipe
 from support.cluster import BUILD_DIRECTORY, run_cluster, wait_until
 
 SQUARES = [str(number**2) for number in range(100)]
-# With the release's build, the job resumes on the release's runtime, as an uploaded C++ program does.
-RUNTIME_BUILD_DIRECTORY = Path(os.environ.get("LOCKSTEP_RELEASE_BUILD_DIRECTORY", BUILD_DIRECTORY))
 
 
 @pytest.fixture(scope="module", params=["9997787", "0.1.0"])
@@ -24,7 +22,7 @@ def snapshot(request):
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory, snapshot):
     directory = tmp_path_factory.mktemp("compatibility")
-    install_interpreter(directory, RUNTIME_BUILD_DIRECTORY / "python")
+    install_interpreter(directory, BUILD_DIRECTORY / "python")
     for name, content in snapshot["scan_files"].items():
         (directory / name).write_bytes(decode_bytes(content))
     with pytest.MonkeyPatch.context() as patch:

@@ -7,6 +7,7 @@ namespace lockstep::testing {
 
 void register_task_functions(FunctionRegistry& registry);
 void register_gang_functions(FunctionRegistry& registry);
+void register_round_loop_functions(FunctionRegistry& registry);
 
 /// Iterates with every kind of checkpoint state. In attempt 1, the last rank raises the signal whose number
 /// the parameters hold.
@@ -20,9 +21,6 @@ Status write_header_and_rounds(Gang& gang);
 /// Writes its input as a header, through a combiner if it shuffles, and leaves the restore to rank 0. After
 /// the checkpoint of attempt 1, rank 0 kills the process whose ID is the parameter, or itself.
 Status write_input_as_header(Gang& gang);
-/// Acts as the only rank of a plain program that is linked with release 0.1.0. It writes each round's number
-/// before the round's checkpoint, and fails after round 4 in as many attempts as the parameters say.
-Status run_early_release_rank();
 
 inline int64_t parse_number(std::string_view text) { return std::stoll(std::string(text)); }
 

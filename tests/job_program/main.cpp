@@ -14,7 +14,6 @@ namespace lockstep::testing {
 namespace {
 
 constexpr char kAttachArgument[] = "--attach";
-constexpr char kEarlyReleaseArgument[] = "--early-release";
 
 /// Returns the numbers below `end` in 7 partitions.
 Input make_number_input(int end) {
@@ -75,9 +74,6 @@ Job make_job(Stage stage) {
   } else if (job.name == "attached_iteration") {
     stage.kind = StageKind::kGang;
     stage.program = {.arguments = {kAttachArgument}, .uses_runtime = false};
-  } else if (job.name == "early_release_rank") {
-    stage.kind = StageKind::kGang;
-    stage.program = {.arguments = {kEarlyReleaseArgument}, .uses_runtime = false};
   } else if (job.name == "restore_array_after_worker_loss" || job.name == "write_input_as_header") {
     stage.minimum_rank_count = 1;
   } else if (job.name == "deviate_in_last_rank") {
@@ -117,11 +113,10 @@ Status run_job(const FunctionRegistry& registry, std::span<char*> arguments) {
 
 int main(int argument_count, char** arguments) {
   using namespace lockstep::testing;
-  if (argument_count > 1 && std::string_view(arguments[1]) == kEarlyReleaseArgument)
-    return run_early_release_rank().ok() ? EXIT_SUCCESS : EXIT_FAILURE;
   lockstep::FunctionRegistry registry;
   register_task_functions(registry);
   register_gang_functions(registry);
+  register_round_loop_functions(registry);
   const bool attaches = argument_count > 1 && std::string_view(arguments[1]) == kAttachArgument;
   if (!attaches) lockstep::serve_functions(registry);
   LOCKSTEP_CHECK(argument_count > 1);

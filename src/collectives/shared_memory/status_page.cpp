@@ -22,7 +22,7 @@ struct StoredRecord {
   std::atomic<uint64_t> count;
 };
 
-/// Stored programs of earlier releases use this layout, so new fields go into the padding at the end.
+/// A release that changes this layout needs a new kRuntimeProtocolVersion.
 struct alignas(64) RankEntry {
   std::atomic<uint64_t> entered_sequence_number;
   std::atomic<uint64_t> completed_sequence_number;
@@ -34,7 +34,6 @@ struct alignas(64) RankEntry {
   std::atomic<uint64_t> completed_call_count;
   std::atomic<uint64_t> packed_node_call;
 };
-static_assert(sizeof(RankEntry) == 1088);
 
 uint64_t pack_node_call(NodeCallRecord record) {
   return record.step << 3 | static_cast<uint64_t>(record.kind) << 1 | (record.is_pending ? 1 : 0);

@@ -1,7 +1,5 @@
 #include "worker/server/read_server.h"
 
-#include <unistd.h>
-
 #include "common/failure_message.h"
 #include "storage/node/storage_service.h"
 
@@ -22,25 +20,6 @@ Status check_read(const proto::Read& read, int input_count, bool has_checkpoint,
   if (std::cmp_less(read.input_index(), input_count)) return {};
   return make_error(ErrorCode::kInvalidArgument, "input_index {} is not below input_count {}",
                     read.input_index(), input_count);
-}
-
-/// Whether `page` starts with the header of a checkpoint of version 1 (docs/formats/checkpoint.md).
-bool has_version_1_header(const SectionPage& page) {
-  if (page.reply.sections().empty() || page.reply.sections(0).key() != 0) return false;
-  constexpr std::array<uint32_t, 2> kVersionRecord{sizeof(uint32_t), 1};
-  std::array<uint32_t, 2> first_record{};
-  return pread(page.memory_file.get(), first_record.data(), sizeof(first_record), 0) > 0 &&
-         first_record == kVersionRecord;
-}
-
-proto::Failure make_discarded_checkpoint_failure() {
-  proto::Failure failure = make_infrastructure_failure(
-      {ErrorCode::kAborted,
-       "the gang restarts from round 0, because its checkpoint has the format of release 0.1.0, which omits "
-       "the records written before it; link the program with the current release to resume from "
-       "checkpoints"});
-  failure.set_discards_checkpoint(true);
-  return failure;
 }
 
 }  // namespace
@@ -69,9 +48,6 @@ void ReadServer::serve_read(uint64_t request_id, const proto::Read& read,
     operations_.erase(operation);
     const auto on_failure = on_failure_;
     if (page.status.ok()) {
-      // The worker decides, because a program keeps the runtime with which it was linked.
-      if (read.is_checkpoint() && !read.recovers_omitted_records() && has_version_1_header(page))
-        return on_failure(make_discarded_checkpoint_failure());
       if (cache != nullptr) cache->add_page(read, page);
       return process_.send_reply(request_id, std::move(page.reply), std::move(page.memory_file));
     }

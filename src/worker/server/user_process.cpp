@@ -4,6 +4,8 @@
 
 #include <csignal>
 
+#include "cluster/configuration.h"
+#include "common/runtime_protocol.h"
 #include "worker/core/failure.h"
 #include "worker/server/output_forwarder.h"
 
@@ -90,8 +92,8 @@ Status UserProcess::adopt_process(pid_t pid) {
   return {};
 }
 
-void UserProcess::send_message(const proto::SupervisorMessage& message,
-                               std::vector<FileDescriptor> descriptors) {
+void UserProcess::send_message(proto::SupervisorMessage message, std::vector<FileDescriptor> descriptors) {
+  message.set_protocol_version(kRuntimeProtocolVersion);
   connection_->send(message.SerializeAsString(), std::move(descriptors));
 }
 
@@ -101,7 +103,7 @@ void UserProcess::send_reply(uint64_t request_id, proto::Reply reply, FileDescri
   message.mutable_reply()->set_request_id(request_id);
   std::vector<FileDescriptor> descriptors;
   if (memory_file.is_valid()) descriptors.push_back(std::move(memory_file));
-  send_message(message, std::move(descriptors));
+  send_message(std::move(message), std::move(descriptors));
 }
 
 void UserProcess::kill_process() {
@@ -139,6 +141,15 @@ void UserProcess::handle_frame(Frame frame) {
   proto::ProcessMessage message;
   if (!message.ParseFromString(frame.bytes))
     return report_protocol_error("a malformed message, or a metric or preview name that is not UTF-8");
+  if (const uint32_t version = get_protocol_version(message.protocol_version());
+      version != kRuntimeProtocolVersion) {
+    const Status status = make_error(
+        ErrorCode::kInvalidArgument,
+        "{} has runtime protocol version {}, but worker {} has version {}; link the program with the "
+        "cluster's release of Lockstep, or install that release's Python package, and submit the job again",
+        name(), version, context_.configuration.worker_id, kRuntimeProtocolVersion);
+    return std::shared_ptr(assignment_)->on_failure(make_failure(status, /*is_user_failure=*/true));
+  }
   if (message.has_progress() || message.has_preview() || message.has_work()) {
     proto::ProcessOutput output = make_output();
     output.set_allocated_progress(message.release_progress());

@@ -51,7 +51,7 @@ class UserProcess {
   Result<ChildDescriptors> create_channels();
   Status adopt_process(pid_t pid);
 
-  void send_message(const proto::SupervisorMessage& message, std::vector<FileDescriptor> descriptors = {});
+  void send_message(proto::SupervisorMessage message, std::vector<FileDescriptor> descriptors = {});
   /// `memory_file` may be invalid.
   void send_reply(uint64_t request_id, proto::Reply reply = {}, FileDescriptor memory_file = {});
   /// Leads to on_exit if is_running().

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstdint>
+
+namespace lockstep {
+
+/// A program keeps the runtime with which it was linked, and runs only under a worker of the same version.
+/// Increase it in each release that changes proto/runtime.proto or the status page.
+inline constexpr uint32_t kRuntimeProtocolVersion = 2;
+
+/// Converts the field `protocol_version`, which the messages of version 1 lack.
+constexpr uint32_t get_protocol_version(uint32_t field_value) { return field_value == 0 ? 1 : field_value; }
+
+}  // namespace lockstep

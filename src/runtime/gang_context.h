@@ -1,0 +1,78 @@
+#pragma once
+
+#include "runtime/checkpoint_annotations.h"
+#include "runtime/checkpoint_reader.h"
+#include "runtime/checkpoint_replay.h"
+#include "runtime/checkpoint_writer.h"
+#include "runtime/process_context.h"
+
+namespace lockstep {
+
+struct RankOptions {
+  bool has_external_communication = false;  ///< The ranks may use MPI or PyTorch.
+};
+
+/// The Gang of a rank that a worker has started. The constructor's arguments must outlive it.
+class GangContext final : public ProcessContext<Gang>, public CheckpointAnnotations {
+ public:
+  GangContext(WorkerChannel& channel, const proto::StartRank& command, RuntimeCommunicator& communicator);
+
+  /// Collective. Precedes the program's use of this Gang.
+  Status start_function(RankOptions options);
+  /// Returns `outcome` if it is an error. Otherwise waits until the worker has the output and the last
+  /// checkpoint is acknowledged.
+  Status finish_function(const Status& outcome);
+  /// Calls `function` between start_function and finish_function.
+  Status run_function(const std::function<Status(Gang&)>& function, RankOptions options);
+
+  uint32_t rank() const override { return command_.rank(); }
+  uint32_t rank_count() const override { return communicator_.rank_count(); }
+  Communicator& communicator() override { return communicator_; }
+
+  Result<std::vector<PartitionSize>> get_partition_sizes(size_t input_index) const override;
+  std::unique_ptr<RecordReader> open_input(size_t input_index) override;
+  std::unique_ptr<RecordReader> open_partitions(size_t input_index,
+                                                std::span<const uint32_t> partition_indices) override;
+
+  Status write_record(ByteSpan record) override;
+  Status write_record(uint32_t partition_index, ByteSpan record) override;
+  std::function<Status()> exchange_flush_callback(std::function<Status()> callback) override;
+  void report_work(double work_amount, Duration busy_duration) override;
+
+  Status put(std::string_view key, std::string_view value) override;
+  Status fence() override;
+  Result<std::string> get(std::string_view key) override;
+
+  Status plan_checkpoint(const CheckpointState& state) override;
+  Status save_checkpoint(uint64_t round, const CheckpointState& state) override;
+  Status wait_for_checkpoint() override;
+  uint64_t restored_round() const override;
+  Result<std::string> restore_shared_state() override;
+  Result<std::string> restore_rank_state() override;
+  Status restore_array(size_t array_index, std::span<const ArrayPatch> patches) override;
+
+  void set_annotation(std::string annotation) override;
+  void report_kept_header() override { checkpointed_output_.report_kept_header(); }
+  Result<RestoredAnnotations> read_annotations() const override;
+
+ private:
+  Status enter_round_loop() override;
+  void restore_loop_output() override;
+  Status save_loop_checkpoint(uint64_t round, const CheckpointState& state) override;
+
+  void handle_record(ByteSpan record);
+  uint32_t get_partition_count(size_t input_index) const;
+  Status check_partition_indices(size_t input_index, std::span<const uint32_t> partition_indices) const;
+  Status begin_restore();
+
+  const proto::StartRank& command_;
+  RuntimeCommunicator& communicator_;
+  proto::Fence next_fence_;
+  mutable CheckpointedOutput checkpointed_output_;
+  CheckpointWriter checkpoint_writer_;
+  std::optional<CheckpointReader> checkpoint_reader_;
+  std::optional<CheckpointReplay> replay_;  ///< While it is set, the function sees no checkpoint.
+  bool has_round_loop_ = false;
+};
+
+}  // namespace lockstep
