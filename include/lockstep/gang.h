@@ -36,12 +36,16 @@ class Gang : public StageContext {
   virtual std::unique_ptr<RecordReader> open_partitions(size_t input_index,
                                                         std::span<const uint32_t> partition_indices) = 0;
 
-  /// An input is a sequence of batches, which all ranks and attempts see in the same order. An input that was
-  /// complete before the stage began is one batch. Waits for the batch, and returns nothing if the input was
-  /// sealed with fewer batches. Not collective.
+  /// An input with Input::is_batched is a sequence of batches, which all ranks and attempts see in the same
+  /// order. Any other input is one batch. Waits for the batch, and returns nothing if the input was sealed
+  /// with fewer batches. Not collective.
   virtual Result<std::optional<InputBatch>> wait_for_batch(size_t input_index, uint64_t batch_index);
   /// Returns how many batches wait_for_batch returns without waiting. It may differ between ranks.
   virtual Result<uint64_t> get_available_batch_count(size_t /*input_index*/) { return uint64_t{1}; }
+  /// Reads this rank's share of a batch that wait_for_batch has returned. Without a shuffle or a broadcast,
+  /// batch i belongs to rank i modulo rank_count. open_input reads these shares from the restored batch count
+  /// on.
+  virtual std::unique_ptr<RecordReader> open_batch(size_t input_index, uint64_t batch_index);
   /// Like open_partitions, for a batch that wait_for_batch has returned.
   virtual std::unique_ptr<RecordReader> open_batch_partitions(size_t input_index, uint64_t batch_index,
                                                               std::span<const uint32_t> partition_indices);
@@ -53,8 +57,9 @@ class Gang : public StageContext {
   /// as heap memory, not as a node buffer.
   virtual Result<SharedBuffer> allocate_retainable_buffer(size_t size_bytes, BufferScope scope);
   /// Makes a buffer of allocate_retainable_buffer read-only, at the same address, and offers it to this
-  /// stage's later attempts. Its content may depend only on the stage's parameters and input. With kNode, it
-  /// is collective over this node's ranks, and makes their writes visible.
+  /// stage's later attempts. Its content may depend only on the stage's parameters and input, and only on
+  /// batches that a rank of this node has waited for. With kNode, it is collective over this node's ranks,
+  /// and makes their writes visible.
   virtual Result<RetainedBuffer> retain_buffer(std::string_view key, const SharedBuffer& buffer,
                                                BufferScope scope);
   /// Returns the buffer that an earlier attempt retained on this worker, if it had the same input. The worker

@@ -11,6 +11,10 @@ Result<std::optional<InputBatch>> Gang::wait_for_batch(size_t input_index, uint6
   return InputBatch{std::move(sizes)};
 }
 
+std::unique_ptr<RecordReader> Gang::open_batch(size_t input_index, uint64_t batch_index) {
+  return batch_index == 0 ? open_input(input_index) : open_batch_partitions(input_index, batch_index, {});
+}
+
 std::unique_ptr<RecordReader> Gang::open_batch_partitions(size_t input_index, uint64_t batch_index,
                                                           std::span<const uint32_t> partition_indices) {
   return open_partitions(input_index,

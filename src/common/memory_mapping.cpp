@@ -7,7 +7,7 @@
 namespace lockstep {
 
 Result<FileDescriptor> create_memory_file(const char* name, size_t size_bytes) {
-  FileDescriptor file(memfd_create(name, MFD_CLOEXEC));
+  FileDescriptor file(memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!file.is_valid()) return make_errno_error("create memory file");
   if (size_bytes > 0 && ftruncate(file.get(), static_cast<off_t>(size_bytes)) != 0) {
     return make_errno_error("resize memory file");

@@ -1,6 +1,5 @@
 #include "runtime/checkpoint_writer.h"
 
-#include "common/checksum.h"
 #include "common/record_format.h"
 
 namespace lockstep {
@@ -29,10 +28,17 @@ Status CheckpointWriter::save_checkpoint(uint64_t round, const CheckpointState& 
   communicator_.complete_runtime_collective(sequence_number);
 
   LOCKSTEP_RETURN_IF_ERROR(send_sections(state));
+  proto::Checkpoint request;
+  request.set_round(round);
+  request.set_collective_hash(communicator_.collective_hash());
   // Rank 0 counts the tiles of all ranks, so that the commit detects a tile that its owner did not write.
-  return request_commit(
-      round, communicator_.collective_hash(),
-      (communicator_.rank() == 0 ? 1 + stored_tile_count_ : 0) + (state.rank_state.empty() ? 0 : 1));
+  request.set_expected_key_count((communicator_.rank() == 0 ? 1 + stored_tile_count_ : 0) +
+                                 (state.rank_state.empty() ? 0 : 1));
+  request.mutable_consumed_batch_counts()->Add(state.consumed_batch_counts.begin(),
+                                               state.consumed_batch_counts.end());
+  // Only an idle rank sends no counts.
+  if (request.consumed_batch_counts().empty()) request.add_consumed_batch_counts(0);
+  return request_commit(std::move(request));
 }
 
 Status CheckpointWriter::vote_as_idle_rank(const OperationRecord& checkpoint) {
@@ -45,39 +51,41 @@ Status CheckpointWriter::vote_as_idle_rank(const OperationRecord& checkpoint) {
   }
   LOCKSTEP_RETURN_IF_ERROR(wait_for_commits(kMaximumPendingCheckpointCount - 1));
   LOCKSTEP_RETURN_IF_ERROR(send_sections({}));
-  return request_commit(round, checkpoint.hash, 0);
+  proto::Checkpoint request;
+  request.set_round(round);
+  request.set_collective_hash(checkpoint.hash);
+  return request_commit(std::move(request));
 }
 
 Status CheckpointWriter::send_sections(const CheckpointState& state) {
   LOCKSTEP_RETURN_IF_ERROR(output_.finish_header());
   annotation_ = output_.make_annotation();
+  CheckpointFile content;
+  LOCKSTEP_RETURN_IF_ERROR(copy_sections(state, content));
+  LOCKSTEP_ASSIGN_OR_RETURN(const FileDescriptor file, content.finish_file());
+  if (!file.is_valid()) return {};
   proto::ProcessMessage message;
-  LOCKSTEP_ASSIGN_OR_RETURN(*message.mutable_write(), copy_sections(state));
-  if (message.write().sections().empty()) return {};
-  const int descriptor = buffer_.file.get();
-  return channel_.send_message(message, {&descriptor, 1});
+  *message.mutable_write() = std::move(content.get_write());
+  const int descriptor = file.get();
+  return channel_.send_message(std::move(message), {&descriptor, 1});
 }
 
-Status CheckpointWriter::request_commit(uint64_t round, uint64_t collective_hash,
-                                        uint64_t expected_key_count) {
+Status CheckpointWriter::request_commit(proto::Checkpoint request) {
   LOCKSTEP_RETURN_IF_ERROR(output_.save_output());
+  request.set_expected_key_count(request.expected_key_count() + (annotation_.empty() ? 0 : 1));
+  last_round_ = request.round();
   proto::ProcessMessage message;
-  proto::Checkpoint& checkpoint = *message.mutable_checkpoint();
-  checkpoint.set_round(round);
-  checkpoint.set_collective_hash(collective_hash);
-  checkpoint.set_expected_key_count(expected_key_count + (annotation_.empty() ? 0 : 1));
-  last_round_ = round;
+  *message.mutable_checkpoint() = std::move(request);
   LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t request_id, channel_.send_request(std::move(message)));
-  pending_commits_.push_back({request_id, std::exchange(buffer_, {})});
+  pending_request_ids_.push_back(request_id);
   return {};
 }
 
 Status CheckpointWriter::wait_for_commits(size_t pending_count) {
-  while (pending_commits_.size() > pending_count) {
-    PendingCommit commit = std::move(pending_commits_.front());
-    pending_commits_.pop_front();
-    LOCKSTEP_RETURN_IF_ERROR(channel_.wait_for_reply(commit.request_id).status());
-    buffer_ = std::move(commit.buffer);
+  while (pending_request_ids_.size() > pending_count) {
+    const uint64_t request_id = pending_request_ids_.front();
+    pending_request_ids_.pop_front();
+    LOCKSTEP_RETURN_IF_ERROR(channel_.wait_for_reply(request_id).status());
   }
   return {};
 }
@@ -128,56 +136,30 @@ Status CheckpointWriter::assign_tiles(size_t array_index) {
   return {};
 }
 
-Status CheckpointWriter::Buffer::reserve_bytes(size_t size_bytes) {
-  if (size_bytes <= mapping.bytes().size()) return {};
-  mapping = {};
-  LOCKSTEP_ASSIGN_OR_RETURN(file, create_memory_file("lockstep-checkpoint", size_bytes));
-  LOCKSTEP_ASSIGN_OR_RETURN(mapping, MemoryMapping::map_file(file.get(), MemoryMapping::Access::kReadWrite));
-  return {};
-}
-
-Result<proto::Write> CheckpointWriter::copy_sections(const CheckpointState& state) {
-  const bool is_root = communicator_.rank() == 0;
-  const std::string header =
-      is_root ? encode_checkpoint_header(communicator_.rank_count(), layout_.grids) : "";
-  const size_t header_size_bytes = is_root ? header.size() + state.shared_state.size() : 0;
-  size_t size_bytes = header_size_bytes + state.rank_state.size() + annotation_.size();
-  for (const OwnedTile& tile : owned_tiles_)
-    size_bytes += layout_.grids[tile.array_index].get_tile_size_bytes(tile.tile_index);
-  LOCKSTEP_RETURN_IF_ERROR(buffer_.reserve_bytes(size_bytes));
-
-  proto::Write write;
-  write.set_is_checkpoint(true);
-  std::byte* position = buffer_.mapping.bytes().data();
-  const auto finish_section = [&](uint64_t key, size_t section_size_bytes) {
-    proto::Section& section = *write.add_sections();
-    section.set_key(key);
-    section.set_size_bytes(section_size_bytes);
-    section.set_crc32c(compute_crc32c({position, section_size_bytes}));
-    position += section_size_bytes;
+Status CheckpointWriter::copy_sections(const CheckpointState& state, CheckpointFile& file) {
+  const auto add_section = [&](uint64_t key, ByteSpan content) -> Status {
+    LOCKSTEP_RETURN_IF_ERROR(file.append_bytes(content));
+    file.finish_section(key);
+    return {};
   };
-  if (is_root) {
-    std::ranges::copy(to_bytes(header), position);
-    std::ranges::copy(state.shared_state, position + header.size());
-    finish_section(kCheckpointHeaderKey, header_size_bytes);
+  const uint32_t rank = communicator_.rank();
+  if (rank == 0) {
+    LOCKSTEP_RETURN_IF_ERROR(
+        file.append_bytes(to_bytes(encode_checkpoint_header(communicator_.rank_count(), layout_.grids))));
+    LOCKSTEP_RETURN_IF_ERROR(add_section(kCheckpointHeaderKey, state.shared_state));
   }
-  if (!state.rank_state.empty()) {
-    std::ranges::copy(state.rank_state, position);
-    finish_section(get_rank_state_key(communicator_.rank()), state.rank_state.size());
-  }
+  if (!state.rank_state.empty())
+    LOCKSTEP_RETURN_IF_ERROR(add_section(get_rank_state_key(rank), state.rank_state));
   for (const OwnedTile& tile : owned_tiles_) {
     const TileGrid& grid = layout_.grids[tile.array_index];
+    LOCKSTEP_ASSIGN_OR_RETURN(std::byte* const elements,
+                              file.extend_section(grid.get_tile_size_bytes(tile.tile_index)));
     grid.copy_elements(state.arrays[tile.array_index].patches[tile.patch_index],
-                       grid.view_tile(tile.tile_index, position));
-    finish_section(
-        get_first_tile_key(communicator_.rank_count(), layout_.grids, tile.array_index) + tile.tile_index,
-        grid.get_tile_size_bytes(tile.tile_index));
+                       grid.view_tile(tile.tile_index, elements));
+    file.finish_section(get_first_tile_key(communicator_.rank_count(), layout_.grids, tile.array_index) +
+                        tile.tile_index);
   }
-  if (!annotation_.empty()) {
-    std::ranges::copy(to_bytes(annotation_), position);
-    finish_section(get_annotation_key(communicator_.rank()), annotation_.size());
-  }
-  return write;
+  return annotation_.empty() ? Status() : add_section(get_annotation_key(rank), to_bytes(annotation_));
 }
 
 }  // namespace lockstep

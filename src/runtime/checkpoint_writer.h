@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "collectives/communicator_factory.h"
+#include "runtime/checkpoint_file.h"
 #include "runtime/checkpoint_format.h"
 #include "runtime/checkpointed_output.h"
 #include "runtime/worker_channel.h"
@@ -39,37 +40,24 @@ class CheckpointWriter {
     friend bool operator==(const Layout&, const Layout&) = default;
   };
 
-  struct Buffer {
-    Status reserve_bytes(size_t size_bytes);
-
-    FileDescriptor file;
-    MemoryMapping mapping;
-  };
-
-  struct PendingCommit {
-    uint64_t request_id = 0;
-    Buffer buffer;
-  };
-
   /// Returns when at most `pending_count` checkpoints are unacknowledged.
   Status wait_for_commits(size_t pending_count);
-  /// Takes `buffer_` until the commit is acknowledged.
-  Status request_commit(uint64_t round, uint64_t collective_hash, uint64_t expected_key_count);
+  /// `request` has the round, the hash and the keys of the state.
+  Status request_commit(proto::Checkpoint request);
   Status vote_as_idle_rank(const OperationRecord& checkpoint);
   Status assign_tiles(size_t array_index);
   Status send_sections(const CheckpointState& state);
-  Result<proto::Write> copy_sections(const CheckpointState& state);
+  Status copy_sections(const CheckpointState& state, CheckpointFile& file);
 
   WorkerChannel& channel_;
   RuntimeCommunicator& communicator_;
   CheckpointedOutput& output_;
-  std::deque<PendingCommit> pending_commits_;
+  std::deque<uint64_t> pending_request_ids_;
   uint64_t last_round_;
   std::string annotation_;  // Of the latest checkpoint.
   Layout layout_;
   std::vector<OwnedTile> owned_tiles_;
   size_t stored_tile_count_ = 0;  // Over all ranks.
-  Buffer buffer_;                 // For the next checkpoint.
 };
 
 }  // namespace lockstep

@@ -1,7 +1,5 @@
 #include "runtime/gang_context.h"
 
-#include <numeric>
-
 #include "runtime/user_function.h"
 
 namespace lockstep {
@@ -23,6 +21,7 @@ GangContext::GangContext(WorkerChannel& channel, const proto::StartRank& command
     : ProcessContext(channel, command, command.rank()),
       command_(command),
       communicator_(communicator),
+      buffers_(channel, communicator),
       checkpointed_output_(output(), command),
       checkpoint_writer_(channel, communicator, checkpointed_output_, command.restored_round()) {}
 
@@ -66,40 +65,6 @@ Status GangContext::write_record(ByteSpan record) {
 Status GangContext::write_record(uint32_t partition_index, ByteSpan record) {
   handle_record(record);
   return ProcessContext::write_record(partition_index, record);
-}
-
-Result<std::vector<PartitionSize>> GangContext::get_partition_sizes(size_t input_index) const {
-  LOCKSTEP_RETURN_IF_ERROR(check_input_index(input_index));
-  const proto::InputSummary& summary = command_.inputs(static_cast<int>(input_index));
-  std::vector<PartitionSize> sizes;
-  for (int index = 0; index < summary.partition_record_counts_size(); ++index) {
-    sizes.push_back({summary.partition_record_counts(index), summary.partition_sizes_bytes(index)});
-  }
-  return sizes;
-}
-
-std::unique_ptr<RecordReader> GangContext::open_input(size_t input_index) {
-  if (Status status = check_input_index(input_index); !status.ok())
-    return std::make_unique<FailedReader>(status);
-  const uint64_t partition_count = get_partition_count(input_index);
-  const bool is_broadcast =
-      command_.inputs(static_cast<int>(input_index)).edge() == proto::EDGE_KIND_BROADCAST;
-  const uint64_t begin = is_broadcast ? 0 : partition_count * rank() / rank_count();
-  const uint64_t end = is_broadcast ? partition_count : partition_count * (rank() + 1) / rank_count();
-  std::vector<uint32_t> partition_indices(end - begin);
-  std::iota(partition_indices.begin(), partition_indices.end(), begin);
-  return open_partitions(input_index, partition_indices);
-}
-
-std::unique_ptr<RecordReader> GangContext::open_partitions(size_t input_index,
-                                                           std::span<const uint32_t> partition_indices) {
-  if (Status status = check_partition_indices(input_index, partition_indices); !status.ok())
-    return std::make_unique<FailedReader>(status);
-  if (partition_indices.empty()) return std::make_unique<InputReader>(channel(), std::nullopt);
-  proto::Read selection;
-  selection.set_input_index(input_index);
-  selection.mutable_keys()->Add(partition_indices.begin(), partition_indices.end());
-  return std::make_unique<InputReader>(channel(), std::move(selection));
 }
 
 Status GangContext::put(std::string_view key, std::string_view value) {
@@ -211,22 +176,6 @@ Result<RestoredAnnotations> GangContext::read_annotations() const {
   annotations.has_output_of_other_rank_count =
       command_.has_checkpoint_output() && checkpoint_reader_->get_saved_rank_count() != rank_count();
   return annotations;
-}
-
-uint32_t GangContext::get_partition_count(size_t input_index) const {
-  return command_.inputs(static_cast<int>(input_index)).partition_record_counts_size();
-}
-
-Status GangContext::check_partition_indices(size_t input_index,
-                                            std::span<const uint32_t> partition_indices) const {
-  LOCKSTEP_RETURN_IF_ERROR(check_input_index(input_index));
-  for (const uint32_t partition_index : partition_indices) {
-    if (partition_index < get_partition_count(input_index)) continue;
-    return make_error(ErrorCode::kInvalidArgument,
-                      "partition index {} is not below the partition count {} of input {}", partition_index,
-                      get_partition_count(input_index), input_index);
-  }
-  return {};
 }
 
 Status GangContext::begin_restore() {

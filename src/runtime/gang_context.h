@@ -5,6 +5,7 @@
 #include "runtime/checkpoint_replay.h"
 #include "runtime/checkpoint_writer.h"
 #include "runtime/process_context.h"
+#include "runtime/retainable_buffers.h"
 
 namespace lockstep {
 
@@ -33,6 +34,25 @@ class GangContext final : public ProcessContext<Gang>, public CheckpointAnnotati
   std::unique_ptr<RecordReader> open_input(size_t input_index) override;
   std::unique_ptr<RecordReader> open_partitions(size_t input_index,
                                                 std::span<const uint32_t> partition_indices) override;
+  Result<std::optional<InputBatch>> wait_for_batch(size_t input_index, uint64_t batch_index) override;
+  Result<uint64_t> get_available_batch_count(size_t input_index) override;
+  std::unique_ptr<RecordReader> open_batch(size_t input_index, uint64_t batch_index) override;
+  std::unique_ptr<RecordReader> open_batch_partitions(size_t input_index, uint64_t batch_index,
+                                                      std::span<const uint32_t> partition_indices) override;
+  uint64_t get_restored_batch_count(size_t input_index) const override;
+  Status wait_for_slots() override;
+
+  Result<SharedBuffer> allocate_retainable_buffer(size_t size_bytes, BufferScope scope) override {
+    return buffers_.allocate_buffer(size_bytes, scope);
+  }
+  Result<RetainedBuffer> retain_buffer(std::string_view key, const SharedBuffer& buffer,
+                                       BufferScope scope) override {
+    return buffers_.retain_buffer(key, buffer, scope);
+  }
+  Result<std::optional<RetainedBuffer>> find_retained_buffer(std::string_view key,
+                                                             BufferScope scope) override {
+    return buffers_.find_buffer(key, scope);
+  }
 
   Status write_record(ByteSpan record) override;
   Status write_record(uint32_t partition_index, ByteSpan record) override;
@@ -61,13 +81,19 @@ class GangContext final : public ProcessContext<Gang>, public CheckpointAnnotati
   Status save_loop_checkpoint(uint64_t round, const CheckpointState& state) override;
 
   void handle_record(ByteSpan record);
-  uint32_t get_partition_count(size_t input_index) const;
-  Status check_partition_indices(size_t input_index, std::span<const uint32_t> partition_indices) const;
+  bool is_batched(size_t input_index) const;
+  /// Fails for a batched input.
+  Result<uint32_t> get_partition_count(size_t input_index) const;
+  /// Returns this rank's share of an input's or a batch's partitions.
+  std::vector<uint32_t> select_partitions(size_t input_index, uint32_t partition_count) const;
+  std::unique_ptr<RecordReader> read_partitions(proto::Read selection,
+                                                std::span<const uint32_t> partition_indices);
   Status begin_restore();
 
   const proto::StartRank& command_;
   RuntimeCommunicator& communicator_;
   proto::Fence next_fence_;
+  RetainableBuffers buffers_;
   mutable CheckpointedOutput checkpointed_output_;
   CheckpointWriter checkpoint_writer_;
   std::optional<CheckpointReader> checkpoint_reader_;

@@ -10,13 +10,14 @@ Result<std::optional<SectionReader::Section>> SectionReader::read_next() {
     LOCKSTEP_RETURN_IF_ERROR(fetch_page());
   }
   const proto::Section& section = page_.sections(section_index_++);
-  if (section.size_bytes() > unread_bytes_.size()) {
-    return make_error(ErrorCode::kInternal, "section {} has {} bytes, but the worker delivered {}",
-                      section.key(), section.size_bytes(), unread_bytes_.size());
+  const ByteSpan file = mapping_.bytes();
+  const uint64_t offset = section.has_file_offset() ? section.file_offset() : file_offset_;
+  file_offset_ = offset + section.size_bytes();
+  if (file_offset_ > file.size()) {
+    return make_error(ErrorCode::kInternal, "section {} ends at byte {}, but the worker delivered {}",
+                      section.key(), file_offset_, file.size());
   }
-  const ByteSpan content = unread_bytes_.first(section.size_bytes());
-  unread_bytes_ = unread_bytes_.subspan(content.size());
-  return Section{section.key(), content};
+  return Section{section.key(), file.subspan(offset, section.size_bytes())};
 }
 
 Status SectionReader::fetch_page() {
@@ -30,7 +31,7 @@ Status SectionReader::fetch_page() {
   }
   page_ = std::move(*reply.content.mutable_reply());
   section_index_ = 0;
-  unread_bytes_ = mapping_.bytes();
+  file_offset_ = 0;
   next_page_->set_cursor(page_.next_cursor());
   if (page_.next_cursor() == 0) next_page_.reset();
   return {};

@@ -29,7 +29,7 @@ class SectionReader {
   proto::Reply page_;
   int section_index_ = 0;
   MemoryMapping mapping_;
-  ByteSpan unread_bytes_;
+  uint64_t file_offset_ = 0;  // The end of the previous section.
 };
 
 /// Splits the sections of a dataset into records.

@@ -7,6 +7,7 @@ namespace lockstep::testing {
 
 void register_task_functions(FunctionRegistry& registry);
 void register_gang_functions(FunctionRegistry& registry);
+void register_retained_memory_functions(FunctionRegistry& registry);
 void register_round_loop_functions(FunctionRegistry& registry);
 
 /// Iterates with every kind of checkpoint state. In attempt 1, the last rank raises the signal whose number

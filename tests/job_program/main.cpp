@@ -76,6 +76,9 @@ Job make_job(Stage stage) {
     stage.program = {.arguments = {kAttachArgument}, .uses_runtime = false};
   } else if (job.name == "restore_array_after_worker_loss" || job.name == "write_input_as_header") {
     stage.minimum_rank_count = 1;
+  } else if (job.name == "reuse_memory_with_fewer_ranks") {
+    stage.minimum_rank_count = 1;
+    stage.inputs.clear();
   } else if (job.name == "deviate_in_last_rank") {
     stage.max_attempts = 1;
     if (stage.parameters == "hang") stage.collective_timeout = std::chrono::seconds(2);
@@ -116,6 +119,7 @@ int main(int argument_count, char** arguments) {
   lockstep::FunctionRegistry registry;
   register_task_functions(registry);
   register_gang_functions(registry);
+  register_retained_memory_functions(registry);
   register_round_loop_functions(registry);
   const bool attaches = argument_count > 1 && std::string_view(arguments[1]) == kAttachArgument;
   if (!attaches) lockstep::serve_functions(registry);

@@ -66,15 +66,16 @@ class GangDriver final : public GangHost {
   void start_ranks(proto::GangData data) override {
     end_phase("start_fence");
     data_.manifests = std::move(data);
-    input_identity_ = {.job_id = {machine_.launch().job_id()},
-                       .stage_index = machine_.launch().stage_index(),
-
-                       .rank_count = machine_.topology().local_rank_count(),
-                       .content = identify_content(data_.manifests.inputs())};
-    data_.input_cache = context_.retained_inputs.take_cache(*input_identity_);
+    data_.servers.emplace(context_.retained_memory, machine_, data_.manifests);
     create_commit_writer();
     // This also lets the start message leave for the children first.
     post_while_active([this] { abort_on_error(start_processes(), "start the ranks"); });
+  }
+
+  void handle_input_changed() override {
+    post_while_active([this] {
+      for (RankSession& rank : ranks_) rank.handle_input_changed();
+    });
   }
 
   void complete_fence() override {
@@ -86,23 +87,18 @@ class GangDriver final : public GangHost {
   void store_blocks(bool /*is_output*/) override { data_.commits->finish_commit(); }
 
   void acknowledge_checkpoint() override {
+    data_.servers->memory.handle_checkpoint_acknowledged();
     for (RankSession& rank : ranks_) rank.acknowledge_checkpoint();
   }
 
   void stop_ranks(bool is_committed) override {
-    const proto::LaunchGang& launch = machine_.launch();
-    const InputCache::Usage usage = data_.input_cache.take_usage();
-    log_info(
-        "gang {}: job_id={} stage_index={} attempt_number={} fetched_input_bytes={} reused_input_bytes={}",
-        is_committed ? "committed" : "aborted", launch.job_id(), launch.stage_index(),
-        launch.attempt_number(), usage.fetched_bytes, usage.reused_bytes);
+    log_outcome(is_committed);
     for (RankSession& rank : ranks_) {
       rank.process().kill_process();
       rank.release_resources();
     }
-    InputCache input_cache = std::exchange(data_.input_cache, InputCache());
-    if (!is_committed && input_identity_)
-      context_.retained_inputs.retain_cache(std::move(*input_identity_), std::move(input_cache));
+    if (is_committed) data_.servers->memory.get_lease().finish_stage();
+    data_.servers.reset();
     data_.commits.reset();
     deferred_.post([this] {
       network_.reset();
@@ -163,6 +159,22 @@ class GangDriver final : public GangHost {
     deferred_.post([this, callback = std::move(callback)] {
       if (machine_.is_active()) callback();
     });
+  }
+
+  void log_outcome(bool is_committed) {
+    const proto::LaunchGang& launch = machine_.launch();
+    const auto get_traffic = [&](RetainedFile::Kind kind) {
+      return data_.servers ? data_.servers->memory.get_traffic(kind) : AttemptMemory::Traffic();
+    };
+    const AttemptMemory::Traffic checkpoint = get_traffic(RetainedFile::Kind::kCheckpoint);
+    const AttemptMemory::Traffic input = get_traffic(RetainedFile::Kind::kInput);
+    log_info(
+        "gang {}: job_id={} stage_index={} attempt_number={} fetched_checkpoint_bytes={} "
+        "reused_checkpoint_bytes={} "
+        "reused_buffer_bytes={} fetched_input_bytes={} reused_input_bytes={}",
+        is_committed ? "committed" : "aborted", launch.job_id(), launch.stage_index(),
+        launch.attempt_number(), checkpoint.fetched_bytes, checkpoint.reused_bytes,
+        get_traffic(RetainedFile::Kind::kBuffer).reused_bytes, input.fetched_bytes, input.reused_bytes);
   }
 
   void abort_on_error(const Status& status, std::string_view operation) {
@@ -244,6 +256,7 @@ class GangDriver final : public GangHost {
                                 .required_labels = {labels.begin(), labels.end()}};
     options.on_complete = [this](Result<std::vector<proto::Part>> parts) {
       if (!parts.ok()) return abort_on_error(parts.status(), "store the ranks' blocks");
+      data_.servers->memory.handle_checkpoint_stored(*parts);
       machine_.handle_blocks_stored(std::move(*parts));
     };
     data_.commits.emplace(context_.loop, context_.storage, std::move(options));
@@ -287,7 +300,6 @@ class GangDriver final : public GangHost {
   NodeFiles node_files_;
   std::optional<StatusPage> status_page_;
   NodeData data_;
-  std::optional<InputIdentity> input_identity_;  ///< Set once the ranks have their manifests.
   std::optional<ProcessScope> scope_;
   ScopeWatchdog::Registration watchdog_registration_;
   RankSessions ranks_;

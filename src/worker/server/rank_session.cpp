@@ -16,6 +16,16 @@ constexpr Duration kPlainRankInspectionInterval = std::chrono::milliseconds(500)
 
 }  // namespace
 
+NodeServers::NodeServers(RetainedMemory& retained_memory, GangMachine& machine, const proto::GangData& data)
+    : memory(retained_memory, machine.launch(), machine.topology().local_rank_count(),
+             machine.topology().local_rank_count() *
+                 get_rank_resources(machine.definition().stage()).memory_bytes),
+      versions(data, machine.get_batches()),
+      batches(machine, versions),
+      buffers(machine, memory, versions) {
+  memory.start_attempt(data);
+}
+
 ProcessAssignment make_gang_assignment(GangMachine& machine, uint32_t rank, std::string name) {
   const proto::LaunchGang& launch = machine.launch();
   return {.job_id = launch.job_id(),
@@ -37,8 +47,7 @@ RankSession::RankSession(WorkerContext& context, GangMachine& machine, NodeData&
       process_(context, make_assignment(std::move(on_exit)),
                machine.definition().program().uses_runtime() ? kRuntimeRankInspectionInterval
                                                              : kPlainRankInspectionInterval),
-      reads_(context.storage, process_, std::bind_front(&GangMachine::handle_failure, &machine),
-             &data.input_cache),
+      reads_(context.storage, process_, std::bind_front(&GangMachine::handle_failure, &machine)),
       needs_finish_(machine.definition().program().uses_runtime()) {}
 
 ProcessAssignment RankSession::make_assignment(std::function<void(ProcessExit)> on_exit) {
@@ -86,15 +95,17 @@ void RankSession::handle_checkpoint(uint64_t request_id, const proto::Checkpoint
 void RankSession::submit_oldest_checkpoint() {
   PendingCheckpoint& checkpoint = pending_checkpoints_.front();
   if (checkpoint.write) {
+    data_.servers->memory.add_checkpoint_write(checkpoint.write->content.write,
+                                               std::move(checkpoint.write->file));
     data_.commits->get_writer(acknowledged_checkpoint_count_, proto::Part::ROLE_CONTENT)
-        .add_write(local_rank_, std::move(*checkpoint.write), [] {});
+        .add_write(local_rank_, std::move(checkpoint.write->content), [] {});
   }
   machine_.handle_checkpoint(local_rank_, checkpoint.request);
 }
 
 RankActivity RankSession::get_activity() const {
   if (reads_.has_pending_reads() || pending_write_count_ > 0 || !pending_checkpoints_.empty() ||
-      on_fence_completed_)
+      on_fence_completed_ || waiting_request_)
     return {};
   const std::optional<ThreadUsage> usage = read_main_thread_usage(process_.pid());
   if (!usage) return {};
@@ -110,19 +121,29 @@ void RankSession::release_resources() {
   slot_.reset();
 }
 
-void RankSession::handle_message(proto::ProcessMessage& message,
-                                 std::span<const FileDescriptor> descriptors) {
+void RankSession::handle_message(proto::ProcessMessage& message, std::vector<FileDescriptor> descriptors) {
   if (machine_.state() != GangMachine::State::kRunning || finish_hash_) return;
   needs_finish_ = true;
   ++request_count_;
   const uint64_t request_id = message.request_id();
-  const proto::GangData& manifests = data_.manifests;
   switch (message.message_case()) {
     case proto::ProcessMessage::kRead:
-      return reads_.serve_read(request_id, message.read(), manifests.inputs(),
-                               manifests.has_checkpoint() ? &manifests.checkpoint() : nullptr);
+    case proto::ProcessMessage::kWaitForBatch:
+    case proto::ProcessMessage::kWaitForSlots:
+    case proto::ProcessMessage::kFindBuffer:
+      if (!try_answer(message)) waiting_request_ = std::move(message);
+      return;
+    case proto::ProcessMessage::kCountBatches:
+      return process_.send_reply(request_id, data_.servers->batches.count_batches(message.count_batches()));
+    case proto::ProcessMessage::kAllocateBuffer:
+      return send_file(request_id,
+                       data_.servers->buffers.allocate_buffer(local_rank_, message.allocate_buffer()));
+    case proto::ProcessMessage::kRetainBuffer:
+      if (!descriptors.empty())
+        data_.servers->buffers.retain_buffer(rank_, message.retain_buffer(), std::move(descriptors[0]));
+      return process_.send_reply(request_id);
     case proto::ProcessMessage::kWrite:
-      return handle_write(request_id, std::move(*message.mutable_write()), descriptors);
+      return handle_write(request_id, std::move(*message.mutable_write()), std::move(descriptors));
     case proto::ProcessMessage::kRestoreOutput:
       return restore_output();
     case proto::ProcessMessage::kKeepsHeader:
@@ -142,8 +163,50 @@ void RankSession::handle_message(proto::ProcessMessage& message,
   }
 }
 
+void RankSession::handle_input_changed() {
+  if (waiting_request_ && try_answer(*waiting_request_)) waiting_request_.reset();
+}
+
+bool RankSession::try_answer(const proto::ProcessMessage& message) {
+  const uint64_t request_id = message.request_id();
+  if (message.has_read()) return try_read(request_id, message.read());
+  if (message.has_find_buffer()) return try_find_buffer(request_id, message.find_buffer());
+  std::optional<proto::Reply> reply;
+  if (message.has_wait_for_batch()) {
+    reply = data_.servers->batches.describe_batch(message.wait_for_batch());
+  } else if (machine_.get_batches().has_slots()) {
+    reply.emplace();
+  }
+  if (reply) process_.send_reply(request_id, std::move(*reply));
+  return reply.has_value();
+}
+
+bool RankSession::try_read(uint64_t request_id, const proto::Read& read) {
+  if (read.has_batch_index()) {
+    // The pages of a stream would exhaust the limit of retained input with its first batches.
+    const auto manifest = data_.servers->batches.find_manifest(read);
+    if (manifest) reads_.serve_read(request_id, read, *manifest);
+    return manifest.has_value();
+  }
+  const proto::GangData& manifests = data_.manifests;
+  reads_.serve_read(request_id, read, manifests.inputs(),
+                    manifests.has_checkpoint() ? &manifests.checkpoint() : nullptr, &data_.servers->memory);
+  return true;
+}
+
+bool RankSession::try_find_buffer(uint64_t request_id, const proto::BufferKey& key) {
+  const std::optional<SharedFile> file = data_.servers->buffers.find_buffer(rank_, key);
+  if (file) send_file(request_id, *file ? (*file)->duplicate() : FileDescriptor());
+  return file.has_value();
+}
+
+void RankSession::send_file(uint64_t request_id, Result<FileDescriptor> file) {
+  if (!file.ok()) return process_.send_error(request_id, file.status());
+  process_.send_reply(request_id, {}, std::move(*file));
+}
+
 void RankSession::handle_write(uint64_t request_id, proto::Write write,
-                               std::span<const FileDescriptor> descriptors) {
+                               std::vector<FileDescriptor> descriptors) {
   const bool is_checkpoint = write.is_checkpoint();
   if (is_checkpoint && checkpoint_write_)
     return fail_rank({ErrorCode::kFailedPrecondition, "a checkpoint has more than one Write"});
@@ -153,7 +216,7 @@ void RankSession::handle_write(uint64_t request_id, proto::Write write,
     return machine_.handle_failure(process_.make_failure(mapped_write.status(), is_user_failure));
   }
   if (is_checkpoint) {
-    checkpoint_write_ = std::move(*mapped_write);
+    checkpoint_write_ = CheckpointWrite{std::move(*mapped_write), std::move(descriptors[0])};
     return;
   }
   ++pending_write_count_;

@@ -3,16 +3,29 @@
 #include <deque>
 
 #include "worker/core/gang_machine.h"
+#include "worker/server/batch_server.h"
+#include "worker/server/buffer_server.h"
 #include "worker/server/commit_writer.h"
 #include "worker/server/read_server.h"
 #include "worker/server/slot_table.h"
 
 namespace lockstep {
 
+/// What serves a node's ranks from the start fence until the attempt ends.
+struct NodeServers {
+  /// `data` must outlive this object.
+  NodeServers(RetainedMemory& retained_memory, GangMachine& machine, const proto::GangData& data);
+
+  AttemptMemory memory;
+  InputVersions versions;
+  BatchServer batches;
+  BufferServer buffers;
+};
+
 /// What the ranks of one attempt on one node share.
 struct NodeData {
   proto::GangData manifests;
-  InputCache input_cache;
+  std::optional<NodeServers> servers;
   std::optional<CommitWriter> commits;
   Callback on_first_barrier;
   std::function<bool(uint32_t local_rank)> has_closed_link;
@@ -38,6 +51,8 @@ class RankSession {
   void enter_fence(const KeyValues& entries, Callback on_completed);
   void complete_fence() { std::exchange(on_fence_completed_, nullptr)(); }
   void acknowledge_checkpoint();
+  /// Answers the request that waits for a batch or the slots, if that is possible now.
+  void handle_input_changed();
   /// Inspects the process, unless one of its requests is unanswered. Leaves `stall_timeout` unset.
   RankActivity get_activity() const;
   uint64_t get_request_count() const { return request_count_; }
@@ -48,15 +63,25 @@ class RankSession {
   void release_resources();
 
  private:
+  struct CheckpointWrite {
+    MappedWrite content;
+    FileDescriptor file;
+  };
+
   struct PendingCheckpoint {
     uint64_t request_id = 0;
     proto::Checkpoint request;
-    std::optional<MappedWrite> write;
+    std::optional<CheckpointWrite> write;
   };
 
   ProcessAssignment make_assignment(std::function<void(ProcessExit)> on_exit);
-  void handle_message(proto::ProcessMessage& message, std::span<const FileDescriptor> descriptors);
-  void handle_write(uint64_t request_id, proto::Write write, std::span<const FileDescriptor> descriptors);
+  void handle_message(proto::ProcessMessage& message, std::vector<FileDescriptor> descriptors);
+  /// Returns false if the answer depends on a batch or the slots that the node does not have yet.
+  bool try_answer(const proto::ProcessMessage& message);
+  bool try_read(uint64_t request_id, const proto::Read& read);
+  bool try_find_buffer(uint64_t request_id, const proto::BufferKey& key);
+  void send_file(uint64_t request_id, Result<FileDescriptor> file);
+  void handle_write(uint64_t request_id, proto::Write write, std::vector<FileDescriptor> descriptors);
   void restore_output();
   void handle_checkpoint(uint64_t request_id, const proto::Checkpoint& request);
   void submit_oldest_checkpoint();
@@ -72,8 +97,9 @@ class RankSession {
   UserProcess process_;
   ReadServer reads_;
   Callback on_fence_completed_;
-  std::optional<MappedWrite> checkpoint_write_;        ///< For the next Checkpoint.
-  std::deque<PendingCheckpoint> pending_checkpoints_;  ///< `machine_` knows only the first.
+  std::optional<proto::ProcessMessage> waiting_request_;  ///< The process waits for its answer.
+  std::optional<CheckpointWrite> checkpoint_write_;       ///< For the next Checkpoint.
+  std::deque<PendingCheckpoint> pending_checkpoints_;     ///< `machine_` knows only the first.
   uint64_t acknowledged_checkpoint_count_ = 0;
   uint32_t pending_write_count_ = 0;
   uint64_t request_count_ = 0;

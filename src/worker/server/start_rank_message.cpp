@@ -1,7 +1,6 @@
 #include "worker/server/start_rank_message.h"
 
 namespace lockstep {
-namespace {
 
 proto::InputSummary summarize_input(const proto::Manifest& manifest) {
   proto::InputSummary summary;
@@ -21,8 +20,6 @@ proto::InputSummary summarize_input(const proto::Manifest& manifest) {
   }
   return summary;
 }
-
-}  // namespace
 
 uint32_t count_host_ranks(const proto::LaunchGang& launch) {
   const std::string& host = launch.nodes(static_cast<int>(launch.node_index())).address().host();
@@ -45,6 +42,8 @@ proto::StartRank make_start_rank(const proto::LaunchGang& launch, const proto::S
   for (int index = 0; index < std::min(data.inputs_size(), stage.inputs_size()); ++index) {
     *start.add_inputs() = summarize_input(data.inputs(index));
     start.mutable_inputs(index)->set_edge(stage.inputs(index).edge());
+    if (index < data.consumed_prefixes_size())
+      start.mutable_inputs(index)->set_restored_batch_count(data.consumed_prefixes(index).batch_count());
   }
   start.set_has_checkpoint(data.has_checkpoint());
   start.set_has_checkpoint_output(data.has_checkpoint_output());

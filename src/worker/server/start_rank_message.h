@@ -5,6 +5,8 @@
 
 namespace lockstep {
 
+proto::InputSummary summarize_input(const proto::Manifest& manifest);
+
 /// Returns the ranks of all nodes that have this node's host address.
 uint32_t count_host_ranks(const proto::LaunchGang& launch);
 

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "cluster/configuration.h"
+#include "common/error_message.h"
 #include "common/runtime_protocol.h"
 #include "worker/core/failure.h"
 #include "worker/server/output_forwarder.h"
@@ -104,6 +105,12 @@ void UserProcess::send_reply(uint64_t request_id, proto::Reply reply, FileDescri
   std::vector<FileDescriptor> descriptors;
   if (memory_file.is_valid()) descriptors.push_back(std::move(memory_file));
   send_message(std::move(message), std::move(descriptors));
+}
+
+void UserProcess::send_error(uint64_t request_id, const Status& error) {
+  proto::Reply reply;
+  *reply.mutable_error() = to_proto(error);
+  send_reply(request_id, std::move(reply));
 }
 
 void UserProcess::kill_process() {

@@ -54,6 +54,7 @@ class UserProcess {
   void send_message(proto::SupervisorMessage message, std::vector<FileDescriptor> descriptors = {});
   /// `memory_file` may be invalid.
   void send_reply(uint64_t request_id, proto::Reply reply = {}, FileDescriptor memory_file = {});
+  void send_error(uint64_t request_id, const Status& error);
   /// Leads to on_exit if is_running().
   void kill_process();
   /// Signals the process alone, not its group. Does nothing unless it runs.

@@ -9,7 +9,7 @@ class JobIsolation;
 class OutputForwarder;
 class ProcessSupervisor;
 class ProgramCache;
-class RetainedInputs;
+class RetainedMemory;
 class ScopeWatchdog;
 class SlotTable;
 class StorageService;
@@ -25,7 +25,7 @@ struct WorkerContext {
   ProgramCache& programs;
   SlotTable& slots;
   OutputForwarder& output;
-  RetainedInputs& retained_inputs;
+  RetainedMemory& retained_memory;
   JobIsolation& isolation;
   std::string interface_name;  ///< Through which other machines reach this one. Empty if unknown.
 };

@@ -19,11 +19,11 @@
 #include "worker/server/coordinator_link.h"
 #include "worker/server/gang_driver.h"
 #include "worker/server/gang_port.h"
-#include "worker/server/input_cache.h"
 #include "worker/server/job_isolation.h"
 #include "worker/server/machine_calibration.h"
 #include "worker/server/output_forwarder.h"
 #include "worker/server/program_cache.h"
+#include "worker/server/retained_memory.h"
 #include "worker/server/stateful_services.h"
 #include "worker/server/task_driver.h"
 #include "worker/server/throughput_meter.h"
@@ -74,6 +74,11 @@ class WorkerServer final : public WorkerHost {
         throughput_meter_(loop, gang_port_,
                           [this](const proto::HealthReport& report) { machine_->add_measurement(report); }),
         slots_(configuration.slot_count, configuration.gpus),
+        retained_memory_(
+            loop,
+            {.worker_memory_bytes = configuration.memory_bytes,
+             .slot_count = configuration.slot_count,
+             .run_in_background = [this](Callback work) { storage_->run_on_disk_thread(std::move(work)); }}),
         executors_(slots_),
         tick_timer_(loop),
         position_timer_(loop) {}
@@ -103,7 +108,7 @@ class WorkerServer final : public WorkerHost {
                      Clock::now());
     output_.emplace(*machine_, link_);
     context_.emplace(WorkerContext{loop_, configuration_, *storage_, supervisor_, watchdog_, *programs_,
-                                   slots_, *output_, retained_inputs_, isolation_,
+                                   slots_, *output_, retained_memory_, isolation_,
                                    find_cluster_interface(configuration_)});
     services_.emplace(*context_, executors_, *machine_);
     services_->restore_instances();
@@ -222,7 +227,7 @@ class WorkerServer final : public WorkerHost {
     prefetches_.erase(job_id);
     executors_.release_job(job_id);
     isolation_.release_job(job_id);
-    retained_inputs_.release_job(job_id);
+    retained_memory_.release_job(job_id);
   }
 
  private:
@@ -335,7 +340,7 @@ class WorkerServer final : public WorkerHost {
   GangPort gang_port_;
   ThroughputMeter throughput_meter_;
   SlotTable slots_;
-  RetainedInputs retained_inputs_{loop_, configuration_.slot_count};
+  RetainedMemory retained_memory_;
   std::optional<ProgramCache> programs_;
   std::optional<OutputForwarder> output_;
   std::optional<WorkerContext> context_;
