@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "lockstep/status.h"
-#include "scheduler/rank_packing.h"
 
 namespace lockstep::scheduling {
 namespace {
@@ -94,33 +93,6 @@ uint64_t count_reserved_slots(const Reservation& reservation, const WorkerTier& 
   return count;
 }
 
-WorkerOffer make_offer(const WaitingGang& gang, const SlotSources& sources, WorkerId worker_id) {
-  const WorkerEntry* worker = sources.workers.find_worker(worker_id);
-  if (worker == nullptr) return {};
-  const uint32_t held_count = gang.reservation.slots.get_count(worker_id);
-  uint32_t count = held_count;
-  for (const WorkerTier& tier : sources.tiers) {
-    if (!tier.contains(worker_id)) continue;
-    count += tier.free_slots.get_count(worker_id);
-    for (const Reservation* donor : sources.donors) count += donor->slots.get_count(worker_id);
-    for (const auto& [priority, tasks] : tier.task_slots_by_priority)
-      count += priority < gang.job->policy.priority ? tasks.get_count(worker_id) : 0;
-  }
-  DeviceAmounts devices = worker->devices;
-  devices -= worker->gang_devices;
-  for (const Reservation* other : worker->reservations) {
-    if (other != &gang.reservation && std::ranges::count(sources.donors, other) == 0)
-      devices -= DeviceAmounts::for_slots(other->rank_resources, other->slots.get_count(worker_id));
-  }
-  const RankResources& resources = gang.request.rank_resources;
-  return {.worker_id = worker_id,
-          .condition = worker->condition,
-          .held_slot_count = held_count,
-          .obtainable_slot_count = count,
-          .usable_slot_count = count_fitting_slots(resources, count, devices),
-          .capacity_slot_count = count_fitting_slots(resources, worker->slot_count, worker->devices)};
-}
-
 std::vector<WorkerOffer> list_offers(const WaitingGang& gang, const SlotSources& sources) {
   std::vector<WorkerOffer> offers;
   for (const WorkerTier& tier : sources.tiers) {
@@ -149,6 +121,41 @@ RankPacking plan_ranks(const WaitingGang& gang, const SlotSources& sources) {
 }
 
 }  // namespace
+
+WorkerOffer make_offer(const WaitingGang& gang, const SlotSources& sources, WorkerId worker_id,
+                       uint32_t extra_slot_count) {
+  const WorkerEntry* worker = sources.workers.find_worker(worker_id);
+  if (worker == nullptr) return {};
+  const uint32_t held_count = gang.reservation.slots.get_count(worker_id);
+  uint32_t count = held_count + extra_slot_count;
+  for (const WorkerTier& tier : sources.tiers) {
+    if (!tier.contains(worker_id)) continue;
+    count += tier.free_slots.get_count(worker_id);
+    for (const Reservation* donor : sources.donors) count += donor->slots.get_count(worker_id);
+    for (const auto& [priority, tasks] : tier.task_slots_by_priority)
+      count += priority < gang.job->policy.priority ? tasks.get_count(worker_id) : 0;
+  }
+  DeviceAmounts devices = worker->devices;
+  devices -= worker->gang_devices;
+  const auto is_donor = [&](const Reservation* other) {
+    return std::ranges::count(sources.donors, other) > 0;
+  };
+  for (const Reservation* other : worker->reservations) {
+    if (other != &gang.reservation && !other->is_loading() && !is_donor(other))
+      devices -= DeviceAmounts::for_slots(other->rank_resources, other->slots.get_count(worker_id));
+  }
+  for (const Reservation* other : worker->loading_reservations) {
+    if (other != &gang.reservation && !(sources.preempts_loading_donors && is_donor(other)))
+      devices -= other->get_loading_devices(worker_id);
+  }
+  const RankResources& resources = gang.request.rank_resources;
+  return {.worker_id = worker_id,
+          .condition = worker->condition,
+          .held_slot_count = held_count,
+          .obtainable_slot_count = count,
+          .usable_slot_count = count_fitting_slots(resources, count, devices),
+          .capacity_slot_count = count_fitting_slots(resources, worker->slot_count, worker->devices)};
+}
 
 uint64_t count_capacity_slots(const WaitingGang& gang, const WorkerTable& workers,
                               std::span<const WorkerTier> tiers) {

@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "scheduler/rank_packing.h"
 #include "scheduler/wait_queues.h"
 
 namespace lockstep::scheduling {
@@ -12,7 +13,12 @@ struct SlotSources {
   const WorkerTable& workers;
   std::span<const WorkerTier> tiers;     ///< In order of preference.
   std::span<Reservation* const> donors;  ///< In order of preference.
+  bool preempts_loading_donors = false;  ///< Whether the GPUs and memory of their attempts are available.
 };
+
+/// Counts `extra_slot_count` further slots of the worker as obtainable.
+WorkerOffer make_offer(const WaitingGang& gang, const SlotSources& sources, WorkerId worker_id,
+                       uint32_t extra_slot_count = 0);
 
 /// Counts the slots that the gang's ranks could use if the workers of `tiers` ran nothing.
 uint64_t count_capacity_slots(const WaitingGang& gang, const WorkerTable& workers,

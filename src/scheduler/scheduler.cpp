@@ -1,6 +1,7 @@
 #include "scheduler/scheduler.h"
 
 #include "scheduler/gang_packing.h"
+#include "scheduler/loading_placement.h"
 #include "scheduler/rank_packing.h"
 #include "scheduler/scheduling_pass.h"
 #include "scheduler/service_placement.h"
@@ -67,6 +68,11 @@ std::string describe_gang_wait(const WaitingGang& gang, const scheduling::Worker
     }
     case GangWaitState::kReserved:
       return fmt::format("has reserved {}; waiting for its input or checkpoint to be readable", demand);
+    case GangWaitState::kAwaitingPredecessor:
+      return "waiting for its input, or for an earlier loading gang of its user to take its slots";
+    case GangWaitState::kLoading:
+      return fmt::format("loading; has reserved {} of {} slots{}", gang.reservation.slots.get_total(),
+                         gang.slot_count, gang.request.is_ready ? "" : "; waiting for the rest of its input");
     case GangWaitState::kQueued:
       break;
   }
@@ -75,7 +81,7 @@ std::string describe_gang_wait(const WaitingGang& gang, const scheduling::Worker
 
 scheduling::DeviceAmounts get_free_devices(const WorkerEntry* worker) {
   if (worker == nullptr) return {};
-  return scheduling::DeviceAmounts(worker->devices) -= worker->gang_devices;
+  return scheduling::DeviceAmounts(worker->devices) -= scheduling::sum_held_devices(*worker);
 }
 
 }  // namespace
@@ -204,18 +210,27 @@ uint64_t Scheduler::get_free_memory_bytes(WorkerId worker_id) const {
 }
 
 Status Scheduler::check_gang_size(uint32_t rank_count, const std::vector<std::string>& required_labels,
-                                  const RankResources& resources) const {
+                                  const RankResources& resources, uint32_t producer_slot_count) const {
   const std::vector<const WorkerEntry*> workers = state_->workers.list_workers(required_labels);
   uint64_t fitting_count = 0;
+  uint64_t slot_count = 0;
   RankResources largest{.core_count = 0};
   for (const WorkerEntry* worker : workers) {
+    slot_count += worker->slot_count;
     const auto [gpu_count, memory_bytes] = worker->devices;
     fitting_count += resources.count_fitting_ranks(worker->slot_count, gpu_count, memory_bytes);
     largest = {std::max(largest.core_count, worker->slot_count),
                std::max<uint32_t>(largest.gpu_count, gpu_count),
                std::max(largest.memory_bytes, memory_bytes)};
   }
-  if (rank_count <= fitting_count) return {};
+  if (rank_count <= fitting_count) {
+    const uint64_t rank_slot_count = uint64_t{rank_count} * resources.core_count;
+    if (rank_slot_count + producer_slot_count <= slot_count) return {};
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the ranks' {} slots and producer_slot_count {} exceed the {} slots of the cluster's workers{}",
+        rank_slot_count, producer_slot_count, slot_count, describe_labels(required_labels));
+  }
   if (resources == RankResources()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "rank_count {} exceeds the {} slots of the cluster's workers{}", rank_count,
@@ -242,6 +257,8 @@ void Scheduler::remove_job(JobId job_id) {
   for (const StageKey stage : list_job_stages(state_->queues.tasks, job_id)) set_task_demand(stage, 0);
   for (const StageKey stage : list_job_stages(state_->queues.services, job_id)) set_service_demand(stage, 0);
   for (const StageKey stage : list_job_stages(state_->queues.gangs, job_id)) withdraw_gang(stage);
+  for (const StageKey stage : list_job_stages(state_->queues.producers, job_id))
+    set_producer_slot_count(stage, 0);
   while (!entry->second.allocations.empty()) release_allocation(*entry->second.allocations.begin());
   state_->jobs.erase(entry);
 }
@@ -329,8 +346,32 @@ void Scheduler::request_gang(StageKey stage, const GangRequest& request) {
   gang.job = gang.reservation.job = &state_->get_job(stage.job_id);
   gang.reservation.stage = stage;
   gang.reservation.rank_resources = request.rank_resources;
+  gang.reservation.defers_slots = request.defers_slots;
+  gang.job->defers_slots |= request.defers_slots;
+  if (request.loading_nodes != gang.request.loading_nodes) {
+    state_->ledger.set_loading_slots(
+        gang.reservation, scheduling::convert_to_slots(request.loading_nodes, request.rank_resources));
+    if (gang.reservation.is_loading()) gang.slot_count = gang.reservation.loading_slots.get_total();
+  }
   gang.request = request;
   gang.previous_slots = scheduling::convert_to_slots(request.previous_nodes, request.rank_resources);
+  state_->has_changed = true;
+}
+
+void Scheduler::set_producer_slot_count(StageKey stage, uint32_t slot_count) {
+  auto& reservations = state_->queues.producers;
+  if (const auto entry = reservations.find(stage); entry != reservations.end()) {
+    if (entry->second.slot_count == slot_count) return;
+    state_->ledger.clear_reservation(entry->second.reservation);
+    reservations.erase(entry);
+    state_->has_changed = true;
+  }
+  if (slot_count == 0) return;
+  WaitingGang& producers = reservations[stage];
+  producers.job = producers.reservation.job = &state_->get_job(stage.job_id);
+  producers.reservation.stage = stage;
+  producers.request = {.rank_count = slot_count, .is_ready = false, .reserves_slots = true};
+  producers.slot_count = slot_count;
   state_->has_changed = true;
 }
 
@@ -338,6 +379,7 @@ void Scheduler::withdraw_gang(StageKey stage) {
   const auto entry = state_->queues.gangs.find(stage);
   if (entry == state_->queues.gangs.end()) return;
   state_->ledger.clear_reservation(entry->second.reservation);
+  state_->ledger.set_loading_slots(entry->second.reservation, {});
   state_->queues.gangs.erase(entry);
   state_->has_changed = true;
 }
@@ -376,8 +418,9 @@ AllocationId Scheduler::adopt_service(StageKey stage, WorkerId worker_id) {
 }
 
 AllocationId Scheduler::adopt_gang(StageKey stage, const std::vector<WorkerSlots>& nodes,
-                                   const RankResources& resources) {
+                                   const RankResources& resources, bool defers_slots) {
   state_->has_changed = true;
+  state_->get_job(stage.job_id).defers_slots |= defers_slots;
   return state_->ledger.allocate_gang(state_->get_job(stage.job_id), stage,
                                       scheduling::convert_to_slots(nodes, resources), resources);
 }
@@ -427,7 +470,8 @@ SchedulingDecisions Scheduler::make_decisions(TimePoint now) {
   if (const auto restored = std::exchange(state.restored_state, nullptr))
     state.apply_restored_state(*restored, now);
   SchedulingDecisions decisions =
-      run_scheduling_pass(state.options, state.workers, state.ledger, state.queues, now);
+      scheduling::SchedulingPass(state.options, state.workers, state.ledger, state.queues, now)
+          .make_decisions();
   if (!is_timer_due) return decisions;
 
   state.next_timer_time = now + kTimerInterval;
@@ -442,8 +486,12 @@ SchedulingDecisions Scheduler::make_decisions(TimePoint now) {
 
 std::string Scheduler::get_wait_reason(StageKey stage) const {
   const scheduling::WaitQueues& queues = state_->queues;
-  if (const auto gang = queues.gangs.find(stage); gang != queues.gangs.end())
-    return describe_gang_wait(gang->second, state_->workers);
+  if (const auto gang = queues.gangs.find(stage); gang != queues.gangs.end()) {
+    std::string reason = describe_gang_wait(gang->second, state_->workers);
+    if (const auto producers = queues.producers.find(stage); producers != queues.producers.end())
+      reason += fmt::format("; it also needs {} slots for its producers", producers->second.slot_count);
+    return reason;
+  }
   const WaitingStage* waiting = state_->queues.find_stage(stage);
   if (waiting == nullptr) return {};
   const std::string labels = describe_labels(waiting->job->policy.required_labels);

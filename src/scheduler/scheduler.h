@@ -27,13 +27,14 @@ class Scheduler {
   void set_worker_condition(WorkerId worker_id, WorkerCondition condition);
   /// Returns the slots that run nothing, reserved ones included.
   uint32_t get_free_slot_count(WorkerId worker_id) const;
-  /// These return what no running gang holds.
+  /// These return what no running or loading gang holds.
   uint32_t get_free_gpu_count(WorkerId worker_id) const;
   uint64_t get_free_memory_bytes(WorkerId worker_id) const;
 
-  /// Returns kInvalidArgument if the workers with `required_labels`, live or not, cannot hold the ranks.
+  /// Returns kInvalidArgument if the workers with `required_labels`, live or not, cannot hold the ranks
+  /// and `producer_slot_count` further slots.
   Status check_gang_size(uint32_t rank_count, const std::vector<std::string>& required_labels,
-                         const RankResources& resources = {}) const;
+                         const RankResources& resources = {}, uint32_t producer_slot_count = 0) const;
 
   /// Must precede every call for a stage of the job. A lower `job_id` is older.
   void add_job(JobId job_id, const JobPolicy& policy);
@@ -60,6 +61,10 @@ class Scheduler {
   /// request. To keep a failed gang's slots, release and request it before the next make_decisions, with
   /// is_retry, and with reserves_slots until it is_ready.
   void request_gang(StageKey stage, const GangRequest& request);
+  /// Reserves slots for the tasks of the job that produce the gang's input. A waiting gang starts only
+  /// together with them. Once it runs, they precede all other demand, and it is preempted if gangs hold all
+  /// other slots.
+  void set_producer_slot_count(StageKey stage, uint32_t slot_count);
   /// Withdraws the stage's request and reservation, if it has one.
   void withdraw_gang(StageKey stage);
   /// Returns the workers of the stage's reservation, and up to `spare_count` that would replace them.
@@ -74,7 +79,7 @@ class Scheduler {
   AllocationId adopt_task(StageKey stage, WorkerId worker_id, bool is_borrowed = false);
   AllocationId adopt_service(StageKey stage, WorkerId worker_id);
   AllocationId adopt_gang(StageKey stage, const std::vector<WorkerSlots>& nodes,
-                          const RankResources& resources = {});
+                          const RankResources& resources = {}, bool defers_slots = false);
 
   /// These return the state that a later leader passes to restore_records. Call them directly after
   /// make_decisions.

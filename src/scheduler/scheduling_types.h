@@ -71,6 +71,12 @@ struct GangRequest {
   /// A ready gang with a minimum does not wait for other jobs' slots, as if its reservation had been
   /// complete.
   bool shrinks_at_once = false;
+  /// The gang's attempts load before it is_ready. Any ready gang of at least its priority may take its slots
+  /// meanwhile. Requires `reserves_slots` until it is_ready.
+  bool defers_slots = false;
+  bool can_load = false;  ///< A loading attempt could be launched now.
+  /// The nodes of its loading attempt, which holds their GPUs and memory. It reserves only their slots.
+  std::vector<WorkerSlots> loading_nodes;
 };
 
 /// The waiting tasks of a stage that have failed before, and the workers on which they failed.
@@ -90,10 +96,17 @@ struct ProcessPlacement {
   bool is_borrowed = false;
 };
 
+/// Starts an attempt, or gives a loading attempt the slots of its nodes.
 struct GangPlacement {
-  AllocationId allocation_id;
+  AllocationId allocation_id;  ///< 0: the attempt starts to load, and the gang's request remains.
   StageKey stage;
   std::vector<WorkerSlots> workers;  ///< Distinct workers; ranks are consecutive in this order.
+};
+
+/// An attempt that must end, although it has not failed.
+struct GangPreemption {
+  StageKey stage;
+  std::string reason;
 };
 
 struct QueueTimeout {
@@ -107,6 +120,8 @@ struct SchedulingDecisions {
   /// the stage's demand again, and does not count a failure.
   std::vector<ProcessPlacement> evictions;
   std::vector<GangPlacement> gangs;
+  /// The caller fences each attempt without counting a failure, releases it, and requests the gang again.
+  std::vector<GangPreemption> preemptions;
   /// Reservations that have just been completed or repaired. They have no allocation_id, and can still move.
   std::vector<GangPlacement> reservations;
   std::vector<ProcessPlacement> processes;

@@ -27,7 +27,9 @@ AllocationId SlotLedger::allocate_gang(JobEntry& job, StageKey stage, const std:
     worker.gang_devices += DeviceAmounts::for_slots(rank_resources, slots.slot_count);
     reconcile_worker(worker);
   }
-  return add_allocation({AllocationKind::kGang, stage, &job, workers, rank_resources});
+  return *gang_allocation_ids_
+              .insert(add_allocation({AllocationKind::kGang, stage, &job, workers, rank_resources}))
+              .first;
 }
 
 void SlotLedger::release_allocation(AllocationId allocation_id) {
@@ -56,6 +58,7 @@ void SlotLedger::release_allocation(AllocationId allocation_id) {
   job.used_slot_count -= allocation.slot_count;
   job.last_release_time = now_;
   job.share->add_slots(-int64_t{allocation.slot_count}, now_);
+  gang_allocation_ids_.erase(allocation_id);
   allocations_.erase(entry);
 }
 
@@ -73,10 +76,19 @@ uint32_t SlotLedger::get_slot_count(AllocationId allocation_id) const {
 
 std::map<StageKey, AllocationId> SlotLedger::list_gang_allocations() const {
   std::map<StageKey, AllocationId> gangs;
-  for (const auto& [allocation_id, allocation] : allocations_) {
-    if (allocation.kind == AllocationKind::kGang) gangs[allocation.stage] = allocation_id;
-  }
+  for (const AllocationId allocation_id : gang_allocation_ids_)
+    gangs[get_stage(allocation_id)] = allocation_id;
   return gangs;
+}
+
+WorkerRanking SlotLedger::list_predecessor_slots(const JobEntry& job) const {
+  WorkerRanking slots;
+  for (const AllocationId allocation_id : gang_allocation_ids_) {
+    const Allocation& gang = allocations_.at(allocation_id);
+    if (!gang.job->defers_slots || !gang.job->has_user_and_priority_of(job)) continue;
+    for (const WorkerSlots& node : gang.workers) slots.add_count(node.worker_id, node.slot_count);
+  }
+  return slots;
 }
 
 void SlotLedger::reserve_free_slots(Reservation& reservation, WorkerSlots slots) {
@@ -154,6 +166,16 @@ void SlotLedger::clear_reservations_on_worker(WorkerId worker_id) {
   while (!worker.reservations.empty()) {
     Reservation& reservation = *worker.reservations.back();
     unreserve_slots(reservation, {worker_id, reservation.slots.get_count(worker_id)});
+  }
+}
+
+void SlotLedger::set_loading_slots(Reservation& reservation, std::span<const WorkerSlots> nodes) {
+  for (const auto& [count, worker_id] : reservation.loading_slots.get_entries())
+    std::erase(workers_.get_worker(worker_id).loading_reservations, &reservation);
+  reservation.loading_slots = {};
+  for (const WorkerSlots& node : nodes) {
+    reservation.loading_slots.set_count(node.worker_id, node.slot_count);
+    workers_.get_or_add_worker(node.worker_id).loading_reservations.push_back(&reservation);
   }
 }
 

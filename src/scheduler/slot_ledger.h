@@ -15,6 +15,11 @@ struct JobEntry {
   std::set<AllocationId> allocations;
   uint32_t used_slot_count = 0;
   TimePoint last_release_time = TimePoint::min();
+  bool defers_slots = false;  ///< Some gang of the job has requested that.
+
+  bool has_user_and_priority_of(const JobEntry& other) const {
+    return share == other.share && policy.priority == other.policy.priority;
+  }
 };
 
 /// The slots that a waiting gang holds. Tasks can borrow them until the gang starts.
@@ -27,6 +32,14 @@ struct Reservation {
   std::set<std::pair<WorkerId, AllocationId>> borrowers;
   std::set<AllocationId> foreign_borrowers;  ///< The borrowers that belong to other jobs.
   size_t owner_task_count = 0;               ///< The tasks of its own job that have started on it.
+  /// The slots that the gang's loading attempt needs. It already holds their GPUs and memory.
+  WorkerRanking loading_slots;
+  bool defers_slots = false;
+
+  bool is_loading() const { return !loading_slots.empty(); }
+  DeviceAmounts get_loading_devices(WorkerId worker_id) const {
+    return DeviceAmounts::for_slots(rank_resources, loading_slots.get_count(worker_id));
+  }
 };
 
 class SlotLedger {
@@ -49,6 +62,8 @@ class SlotLedger {
   uint32_t get_slot_count(AllocationId allocation_id) const;
   StageKey get_stage(AllocationId allocation_id) const { return allocations_.at(allocation_id).stage; }
   std::map<StageKey, AllocationId> list_gang_allocations() const;
+  /// Returns the slots of the running gangs with `defers_slots` that have the user and the priority of `job`.
+  WorkerRanking list_predecessor_slots(const JobEntry& job) const;
   /// Counts the allocations and the releases so far.
   uint64_t get_change_count() const { return 2 * allocation_count_ - allocations_.size(); }
 
@@ -65,6 +80,8 @@ class SlotLedger {
   std::vector<AllocationId> unreserve_slots(Reservation& reservation, WorkerSlots slots);
   void clear_reservation(Reservation& reservation);
   void clear_reservations_on_worker(WorkerId worker_id);
+  /// Replaces Reservation::loading_slots.
+  void set_loading_slots(Reservation& reservation, std::span<const WorkerSlots> nodes);
 
   /// Returns the workers that may have gained free slots since the last call, possibly with duplicates.
   std::vector<WorkerId> take_freed_workers() { return std::exchange(freed_workers_, {}); }
@@ -92,6 +109,7 @@ class SlotLedger {
 
   WorkerTable& workers_;
   std::unordered_map<AllocationId, Allocation> allocations_;
+  std::set<AllocationId> gang_allocation_ids_;
   std::vector<WorkerId> freed_workers_;
   uint64_t allocation_count_ = 0;
   TimePoint now_;

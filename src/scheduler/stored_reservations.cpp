@@ -32,6 +32,23 @@ void restore_node(Reservation& reservation, const WorkerEntry& worker, uint32_t 
   if (free_count > 0) ledger.reserve_free_slots(reservation, {worker.worker_id, free_count});
 }
 
+proto::ReservationsRecord::Gang& add_reservation(const WaitingGang& gang, const SlotLedger& ledger,
+                                                 proto::ReservationsRecord& record) {
+  proto::ReservationsRecord::Gang& entry = *record.add_gangs();
+  *entry.mutable_stage() = encode_stage_key(gang.reservation.stage);
+  entry.set_was_complete(gang.was_complete);
+  for (const auto& [slot_count, worker_id] : gang.reservation.slots.get_entries()) {
+    proto::ReservationsRecord::Gang::Node& node = *entry.add_nodes();
+    node.set_worker_id(worker_id.value);
+    node.set_slot_count(slot_count);
+  }
+  for (const AllocationId allocation_id : gang.backfilled_gangs) {
+    if (ledger.get_slot_count(allocation_id) > 0)
+      *entry.add_backfilled_stages() = encode_stage_key(ledger.get_stage(allocation_id));
+  }
+  return entry;
+}
+
 }  // namespace
 
 proto::ReservationsRecord make_reservations_record(const WaitQueues& queues, const SlotLedger& ledger) {
@@ -40,20 +57,9 @@ proto::ReservationsRecord make_reservations_record(const WaitQueues& queues, con
     if (gang.admission_number) admitted_gangs[*gang.admission_number] = &gang;
   }
   proto::ReservationsRecord record;
-  for (const auto& [admission_number, gang] : admitted_gangs) {
-    proto::ReservationsRecord::Gang& entry = *record.add_gangs();
-    *entry.mutable_stage() = encode_stage_key(gang->reservation.stage);
-    entry.set_was_complete(gang->was_complete);
-    for (const auto& [slot_count, worker_id] : gang->reservation.slots.get_entries()) {
-      proto::ReservationsRecord::Gang::Node& node = *entry.add_nodes();
-      node.set_worker_id(worker_id.value);
-      node.set_slot_count(slot_count);
-    }
-    for (const AllocationId allocation_id : gang->backfilled_gangs) {
-      if (ledger.get_slot_count(allocation_id) > 0)
-        *entry.add_backfilled_stages() = encode_stage_key(ledger.get_stage(allocation_id));
-    }
-  }
+  for (const auto& [stage, producers] : queues.producers)
+    add_reservation(producers, ledger, record).set_is_for_producers(true);
+  for (const auto& [admission_number, gang] : admitted_gangs) add_reservation(*gang, ledger, record);
   return record;
 }
 
@@ -61,8 +67,9 @@ void restore_reservations(const proto::ReservationsRecord& record, const std::se
                           const WorkerTable& workers, SlotLedger& ledger, WaitQueues& queues) {
   const std::map<StageKey, AllocationId> running_gangs = ledger.list_gang_allocations();
   for (const proto::ReservationsRecord::Gang& entry : record.gangs()) {
-    const auto waiting = queues.gangs.find(decode_stage_key(entry.stage()));
-    if (waiting == queues.gangs.end()) continue;
+    auto& gangs = entry.is_for_producers() ? queues.producers : queues.gangs;
+    const auto waiting = gangs.find(decode_stage_key(entry.stage()));
+    if (waiting == gangs.end()) continue;
     WaitingGang& gang = waiting->second;
     gang.admission_number = ++queues.admission_count;
     gang.was_complete = entry.was_complete();
@@ -77,7 +84,8 @@ void restore_reservations(const proto::ReservationsRecord& record, const std::se
       const WorkerEntry& worker = *workers.find_worker(worker_id);
       if (worker.count_unclaimed_slots() < 0) continue;
       // pack_ranks reserves partial ranks on every worker, so its total can exceed gang.slot_count.
-      const uint32_t slot_limit = gang.needs_only_slots() ? gang.count_missing_slots() : node.slot_count();
+      uint32_t slot_limit = gang.needs_only_slots() ? gang.count_missing_slots() : node.slot_count();
+      if (gang.reservation.is_loading()) slot_limit = gang.reservation.loading_slots.get_count(worker_id);
       restore_node(gang.reservation, worker, std::min(node.slot_count(), slot_limit), borrowers, ledger);
     }
   }

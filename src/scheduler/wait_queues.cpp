@@ -18,6 +18,11 @@ void WaitQueues::set_task_demand(JobEntry& job, StageKey stage, uint32_t task_co
   }
 }
 
+WaitingGang* WaitQueues::find_producers(const WaitingGang& gang) {
+  const auto entry = producers.find(gang.reservation.stage);
+  return entry == producers.end() ? nullptr : &entry->second;
+}
+
 WaitingStage* WaitQueues::find_stage(StageKey stage) {
   if (const auto entry = tasks.find(stage); entry != tasks.end()) return &entry->second;
   if (const auto entry = services.find(stage); entry != services.end()) return &entry->second;

@@ -33,6 +33,8 @@ enum class GangWaitState {
   kExceedsLiveCapacity,
   kAccumulating,
   kReserved,
+  kAwaitingPredecessor,
+  kLoading,
 };
 
 struct WaitingGang : WaitingStage {
@@ -46,6 +48,7 @@ struct WaitingGang : WaitingStage {
   std::optional<uint64_t> admission_number;
   std::optional<TimePoint> blocked_time;  ///< Since when the gang has lacked slots.
   std::vector<AllocationId> backfilled_gangs;
+  TimePoint next_node_scan_time;  ///< Of a loading gang that lacks slots.
 
   uint32_t count_missing_slots() const {
     return slot_count - std::min<uint64_t>(slot_count, reservation.slots.get_total());
@@ -65,10 +68,13 @@ struct WaitQueues {
   std::map<TaskQueueKey, std::set<StageKey>> task_queues;  ///< Indexes `tasks`. No queue is empty.
   std::map<StageKey, WaitingProcesses> services;
   std::map<StageKey, WaitingGang> gangs;
+  /// By the stage of a waiting or running gang: the slots of its producers, as a gang that is never ready.
+  std::map<StageKey, WaitingGang> producers;
   uint64_t admission_count = 0;
 
   /// Updates `tasks` and `task_queues`. A `task_count` of 0 removes the stage.
   void set_task_demand(JobEntry& job, StageKey stage, uint32_t task_count);
+  WaitingGang* find_producers(const WaitingGang& gang);
   /// Returns null if the stage has no demand.
   WaitingStage* find_stage(StageKey stage);
 };

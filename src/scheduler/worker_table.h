@@ -71,6 +71,7 @@ struct WorkerEntry {
   uint32_t service_count = 0;
   std::map<int32_t, std::set<AllocationId>> tasks_by_priority;  ///< The tasks on unreserved slots.
   std::vector<Reservation*> reservations;
+  std::vector<Reservation*> loading_reservations;  ///< Those whose attempt has a node here.
 
   bool accepts_work() const { return is_live && !is_draining; }
   /// Returns the slots that are neither used nor reserved; negative if adopted work exceeds slot_count.

@@ -35,13 +35,29 @@ TEST(SimulationTest, KeepsPromisesUnderStorageFaults) {
 
 TEST(SimulationTest, KeepsPromisesUnderRandomFaults) {
   BranchCounts branch_counts = check_seeds(400, {});
-  for (const std::string_view name :
-       {"gang restored a checkpoint", "task repeated", "leader deposed", "leader's transaction rejected",
-        "stream writer fenced", "nonempty segment fenced", "read found no replica",
-        "block copy found no source", "connection of an ended attempt refused", "job succeeded",
-        "job cancelled", "worker's read failed", "worker's write failed", "worker quarantined",
-        "straggler replaced", "gang launched with fewer ranks", "seed in which nothing may abort",
-        "fault: transaction applied after its timeout"}) {
+  for (const std::string_view name : {"gang restored a checkpoint",
+                                      "task repeated",
+                                      "leader deposed",
+                                      "leader's transaction rejected",
+                                      "stream writer fenced",
+                                      "nonempty segment fenced",
+                                      "read found no replica",
+                                      "block copy found no source",
+                                      "connection of an ended attempt refused",
+                                      "job succeeded",
+                                      "job cancelled",
+                                      "worker's read failed",
+                                      "worker's write failed",
+                                      "worker quarantined",
+                                      "straggler replaced",
+                                      "gang launched with fewer ranks",
+                                      "seed in which nothing may abort",
+                                      "fault: transaction applied after its timeout",
+                                      "gang ran on an open stream",
+                                      "gang resumed after consumed batches",
+                                      "checkpoint acknowledged while loading",
+                                      "loading gang aborted",
+                                      "loading gang preempted for its memory"}) {
     EXPECT_GT(branch_counts[name], 0U) << name;
   }
 }

@@ -57,7 +57,7 @@ Status BatchLog::copy_consumed_counts(const BatchCounts& counts, BatchCounts& de
                       index, counts[index], batch_count);
   }
   destination = counts;
-  destination.Resize(static_cast<int>(inputs_.size()), 0);
+  if (!counts.empty()) destination.Resize(static_cast<int>(inputs_.size()), 0);
   return {};
 }
 

@@ -39,7 +39,8 @@ class BatchLog {
   bool is_awaiting_batch() const;
   const proto::BatchLimits& get_limits() const { return limits_; }
   void add_received_prefixes(google::protobuf::RepeatedPtrField<proto::BatchPrefix>& prefixes) const;
-  /// Validates a rank's `counts`, and copies them with one element for each input. Missing elements are 0.
+  /// Validates a rank's `counts`, and copies them with one element for each input. Missing elements are 0,
+  /// but empty `counts` stay empty, and abstain in the vote.
   Status copy_consumed_counts(const BatchCounts& counts, BatchCounts& destination) const;
 
   /// These three return whether the limits, or the batches and slots, have changed.

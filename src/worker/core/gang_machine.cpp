@@ -401,6 +401,7 @@ void GangMachine::send_vote() {
   // Every node's batches have passed through the root.
   batches_.add_received_prefixes(*request.mutable_received_prefixes());
   *request.mutable_consumed_batch_counts() = vote.consumed_batch_counts();
+  request.mutable_consumed_batch_counts()->Resize(request.received_prefixes_size(), 0);
   if (vote.is_output()) {
     const uint32_t partition_count = definition_->stage().output_partition_count();
     request.mutable_manifest()->set_partition_count(partition_count > 0 ? partition_count

@@ -16,7 +16,8 @@ Status compare_votes(const proto::Vote& left, const proto::Vote& right) {
     return make_error(ErrorCode::kInvalidArgument, "checkpoint mismatch: rank {} {}, but rank {} {}",
                       left.first_rank(), describe_request(left), right.first_rank(), describe_request(right));
   }
-  if (!std::ranges::equal(left.consumed_batch_counts(), right.consumed_batch_counts())) {
+  if (!left.consumed_batch_counts().empty() && !right.consumed_batch_counts().empty() &&
+      !std::ranges::equal(left.consumed_batch_counts(), right.consumed_batch_counts())) {
     return make_error(
         ErrorCode::kInvalidArgument,
         "checkpoint mismatch in round {}: consumed_batch_counts is [{}] on rank {}, but [{}] on rank {}",
@@ -88,6 +89,8 @@ void VoteCollector::merge_vote(proto::Vote& other) {
     return;
   }
   if (other.has_collective_hash()) vote_.set_collective_hash(other.collective_hash());
+  if (vote_.consumed_batch_counts().empty())
+    *vote_.mutable_consumed_batch_counts() = other.consumed_batch_counts();
   if (other.has_restored_output()) vote_.set_has_restored_output(true);
   if (other.has_kept_header()) vote_.set_has_kept_header(true);
   vote_.set_expected_key_count(vote_.expected_key_count() + other.expected_key_count());

@@ -20,7 +20,10 @@ const Replica* find_readable_replica(World& world, MachineId reader, const proto
 Value decode_section(const World& world, const proto::Part& part, uint64_t key,
                      uint64_t first_sequence_number) {
   const auto content = world.block_contents.find(storage::to_block_key(part.block().id()));
-  if (content != world.block_contents.end()) return content->second.at(key);
+  // A batch gives the only section of a narrow task's output the key 0.
+  if (content != world.block_contents.end())
+    return key == 0 && content->second.size() == 1 ? content->second.begin()->second
+                                                   : content->second.at(key);
   return {compute_stream_sum(first_sequence_number + part.duplicate_record_count(),
                              first_sequence_number + part.block().size_bytes())};
 }

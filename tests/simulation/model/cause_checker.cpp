@@ -69,6 +69,12 @@ void CauseChecker::check_log_line(const std::string& line) {
     const AttemptKey key{parse_number_after(line, "job_id="), parse_number_after(line, "stage_index="),
                          parse_number_after(line, "attempt_number=")};
     fenced_attempts_.insert(key);
+    if (const size_t position = line.find("preempted: "); position != std::string::npos) {
+      const bool lacks_memory = line.find("GPUs or memory", position) != std::string::npos;
+      kernel_.count_branch(lacks_memory ? "loading gang preempted for its memory"
+                                        : "gang preempted for another reason");
+      replaced_attempts_.insert(key);
+    }
     check_saved_verdict(key);
     if (const uint32_t straggler_id = parse_number_after(line, "replace the straggler worker ")) {
       kernel_.count_branch("straggler replaced");

@@ -31,7 +31,23 @@ proto::Stage& add_gang_stage(World& world, proto::JobSpec& spec) {
   proto::Stage& stage = add_stage(spec, proto::STAGE_KIND_GANG, kernel.draw_integer(1, slot_count));
   stage.set_replaces_stragglers(kernel.draw_boolean(0.25));
   if (kernel.draw_boolean(0.3)) stage.set_minimum_rank_count(kernel.draw_integer(1, stage.process_count()));
+  if (kernel.draw_boolean(0.3)) stage.mutable_rank_resources()->set_memory_bytes(kSlotMemoryBytes);
   return stage;
+}
+
+/// Makes `gang` read some of its inputs as batches.
+void add_batching(World& world, proto::Stage& gang, double probability) {
+  Kernel& kernel = world.kernel;
+  for (proto::StageInput& input : *gang.mutable_inputs())
+    input.set_is_batched(kernel.draw_boolean(probability));
+  if (std::ranges::none_of(gang.inputs(), &proto::StageInput::is_batched)) return;
+  gang.set_parameters(std::array{"0", "0", "1", "1000"}[kernel.draw_integer(0, 3)]);
+  gang.set_defers_slots(kernel.draw_boolean(0.5));
+  if (gang.defers_slots()) return;
+  gang.set_producer_slot_count(kernel.draw_integer(1, 2));
+  const uint32_t slot_count = std::reduce(world.shape.slot_counts.begin(), world.shape.slot_counts.end());
+  gang.set_process_count(std::min(gang.process_count(), slot_count - gang.producer_slot_count()));
+  gang.set_minimum_rank_count(std::min(gang.minimum_rank_count(), gang.process_count()));
 }
 
 /// Makes the last stage read the stage `producer_index`.
@@ -62,6 +78,8 @@ void add_random_stage(World& world, proto::JobSpec& spec) {
   }
   if (index >= 1) add_edge(kernel, spec, kernel.draw_boolean(0.8) ? index - 1 : 0);
   if (index >= 2 && kernel.draw_boolean(0.4)) add_edge(kernel, spec, kernel.draw_integer(0, index - 2));
+  if (spec.stages(index).kind() == proto::STAGE_KIND_GANG)
+    add_batching(world, *spec.mutable_stages(index), 0.3);
 }
 
 }  // namespace
@@ -87,12 +105,27 @@ proto::JobSpec generate_batch_job(World& world, const std::string& name) {
 }
 
 proto::JobSpec generate_stream_job(World& world, const std::string& name) {
-  proto::JobSpec spec = make_single_stage_job(name, proto::STAGE_KIND_TASK, 0);
-  spec.mutable_stages(0)->add_inputs()->set_stream_name(name);
+  Kernel& kernel = world.kernel;
+  proto::JobSpec spec = make_empty_job(name);
+  spec.set_priority(kernel.draw_boolean(0.2) ? 1 : 0);
+  spec.mutable_programs(0)->set_uses_runtime(true);
+  const auto add_input = [&](proto::Stage& stage) {
+    proto::StageInput& input = *stage.add_inputs();
+    spec.stages_size() == 1 ? input.set_stream_name(name) : input.set_stage_index(spec.stages_size() - 2);
+  };
+  for (uint32_t remaining_count = kernel.draw_integer(0, 2); remaining_count > 0; --remaining_count) {
+    proto::Stage& stage = add_stage(spec, proto::STAGE_KIND_TASK, 0);
+    add_input(stage);
+    stage.set_is_output(kernel.draw_boolean(0.15));
+    if (kernel.draw_boolean(0.4)) stage.set_function(kNondeterministicFunction);
+    if (remaining_count == 1 && kernel.draw_boolean(0.5))
+      stage.set_output_partition_count(kernel.draw_integer(1, 4));
+  }
   proto::Stage& gang = add_gang_stage(world, spec);
-  gang.add_inputs()->set_stage_index(0);
-  gang.set_reserves_slots(true);
+  add_input(gang);
   gang.set_is_output(true);
+  add_batching(world, gang, 0.75);
+  gang.set_reserves_slots(!gang.inputs(0).is_batched() || kernel.draw_boolean(0.3));
   return spec;
 }
 

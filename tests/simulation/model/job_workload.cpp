@@ -11,10 +11,12 @@ namespace wire = storage::wire;
 std::string describe_stage(const proto::Stage& stage) {
   std::string inputs;
   for (const proto::StageInput& input : stage.inputs())
-    inputs += fmt::format(" {}:{}", input.stage_index(), proto::EdgeKind_Name(input.edge()));
-  return fmt::format("{} {} {} x{}, is_output: {}, reserves_slots: {}, inputs:{}", stage.name(),
-                     stage.function(), proto::StageKind_Name(stage.kind()), stage.process_count(),
-                     stage.is_output(), stage.reserves_slots(), inputs);
+    inputs += fmt::format(" {}:{}{}", input.stage_index(), proto::EdgeKind_Name(input.edge()),
+                          input.is_batched() ? ":batched" : "");
+  return fmt::format("{} {} {} x{}, is_output: {}, reserves_slots: {}, defers_slots: {}, inputs:{}",
+                     stage.name(), stage.function(), proto::StageKind_Name(stage.kind()),
+                     stage.process_count(), stage.is_output(), stage.reserves_slots(), stage.defers_slots(),
+                     inputs);
 }
 
 bool is_nondeterministic(const proto::JobSpec& spec, uint32_t stage_index) {
@@ -122,6 +124,15 @@ void JobWorkload::poll_job() {
 void JobWorkload::check_transition(const proto::JobInfo& info) {
   world_.kernel.check_invariant(!has_ended() || info.state() == info_.state(), "ended job {} changed to {}",
                                 job_id_, proto::JobState_Name(info.state()));
+  if (!stream_ || stream_->has_requested_seal()) return;
+  const proto::Stage& gang = *spec_.stages().rbegin();
+  for (const proto::AttemptInfo& attempt : info.stages().rbegin()->attempts()) {
+    if (attempt.state() == proto::ATTEMPT_STATE_RUNNING)
+      world_.kernel.count_branch("gang ran on an open stream");
+    world_.kernel.check_invariant(attempt.state() != proto::ATTEMPT_STATE_COMMITTED &&
+                                      !(gang.defers_slots() && attempt.slot_time() > 0),
+                                  "job {} has committed or taken its slots before the seal", job_id_);
+  }
 }
 
 void JobWorkload::check_final_state() {
@@ -182,7 +193,9 @@ void JobWorkload::handle_output(uint32_t stage_index, const proto::ClientRespons
 
 void JobWorkload::check_output(uint32_t stage_index, const Sections& sections) {
   std::vector<uint64_t> numbers(expected_outputs_[stage_index].size());
-  for (const auto& [key, value] : sections) numbers.at(key) = value.number;
+  const proto::Stage& stage = spec_.stages(stage_index);
+  const bool has_partition_per_segment = stage.process_count() == 0 && stage.output_partition_count() == 0;
+  for (const auto& [key, value] : sections) numbers.at(has_partition_per_segment ? 0 : key) += value.number;
   world_.kernel.check_invariant(numbers == expected_outputs_[stage_index],
                                 "P5: job {} stage {} has a wrong result", job_id_, stage_index);
   if (spec_.stages(stage_index).kind() == proto::STAGE_KIND_GANG)

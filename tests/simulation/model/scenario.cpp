@@ -44,7 +44,7 @@ class Scenario {
  private:
   void add_job() {
     const std::string name = fmt::format("workload-{}", jobs_.size());
-    const auto generate_job = kernel_.draw_boolean(0.25) ? generate_stream_job : generate_batch_job;
+    const auto generate_job = kernel_.draw_boolean(0.4) ? generate_stream_job : generate_batch_job;
     SimulatedClient& client = kernel_.draw_element(clients_);
     jobs_.emplace_back(cluster_.world, client, generate_job(cluster_.world, name));
   }

@@ -101,6 +101,10 @@ void SimulatedGangNode::launch_ranks() {
 void SimulatedGangNode::start_ranks(proto::GangData data) {
   start_time_ = world_.kernel.get_time();
   world_.checker.record_user_code_entry(machine_.launch(), data.restored_round());
+  batch_reader_.emplace(machine_, transfers_, data);
+  if (data.is_loading()) world_.kernel.count_branch("gang started to load");
+  if (std::ranges::any_of(data.consumed_prefixes(), &proto::BatchPrefix::batch_count))
+    world_.kernel.count_branch("gang resumed after consumed batches");
   std::vector<SimulatedTransfers::Read> reads;
   for (const proto::Manifest& manifest : data.inputs()) reads.push_back({manifest});
   const bool has_rank_state = get_stage().minimum_rank_count() == 0;
@@ -121,10 +125,36 @@ void SimulatedGangNode::start_ranks(proto::GangData data) {
 void SimulatedGangNode::load_data(uint64_t restored_round, const std::vector<Sections>& sections) {
   for (size_t index = 0; index + 1 < sections.size(); ++index)
     input_.add_value(sum_sections(sections[index]));
-  round_ = restored_round;
-  round_start_time_ = world_.kernel.get_time();
+  restored_round_ = restored_round;
+  round_ = restored_round - std::min(restored_round, get_round_offset(get_stage()));
   state_ = sum_sections(sections.back());
+  read_next_batch();
+}
+
+void SimulatedGangNode::read_next_batch() {
+  batch_reader_->read_next_batch([this](std::optional<std::pair<uint64_t, Value>> batch) {
+    if (!batch) return start_rounds();
+    schedule_step(100ms, [this, batch = std::move(*batch)] { add_batch(batch.first, batch.second); });
+  });
+}
+
+void SimulatedGangNode::add_batch(uint64_t position, Value batch) {
+  // The restored state has this batch, so only a change of its origins has an effect.
+  if (position <= restored_round_) batch.number = 0;
+  state_.add_value(batch);
+  if (position <= restored_round_ || position % 2 != 0) return read_next_batch();
+  save_checkpoint(position, [this] { read_next_batch(); });
+}
+
+void SimulatedGangNode::start_rounds() {
+  awaits_slots_ = !machine_.get_batches().has_slots();
+  if (awaits_slots_) return;
+  round_start_time_ = world_.kernel.get_time();
   enter_fence();
+}
+
+void SimulatedGangNode::handle_input_changed() {
+  schedule_step(1ms, [this] { awaits_slots_ ? start_rounds() : batch_reader_->handle_input_changed(); });
 }
 
 std::string SimulatedGangNode::describe_state() const {
@@ -187,19 +217,27 @@ void SimulatedGangNode::continue_after_round() {
       machine_.handle_rank_finished(local_rank, round_);
     return;
   }
-  if (round_ % get_checkpoint_interval(get_stage()) == 0) {
-    awaits_checkpoint_ = pending_checkpoint_.has_value();
-    if (awaits_checkpoint_) return;
-    pending_checkpoint_ = {round_, state_};
-    proto::Checkpoint checkpoint;
-    checkpoint.set_round(round_);
-    for (uint32_t local_rank = 0; local_rank < local_rank_count; ++local_rank) {
-      const uint32_t rank = machine_.topology().first_local_rank() + local_rank;
-      checkpoint.set_expected_key_count(is_writing_rank(get_stage(), rank) ? 1 : 0);
-      machine_.handle_checkpoint(local_rank, checkpoint);
-    }
+  if (round_ % get_checkpoint_interval(get_stage()) != 0) return enter_fence();
+  save_checkpoint(get_round_offset(get_stage()) + round_, [this] { enter_fence(); });
+}
+
+void SimulatedGangNode::save_checkpoint(uint64_t round, Action on_saved) {
+  if (pending_checkpoint_) {
+    on_checkpoint_acknowledged_ = [this, round, on_saved = std::move(on_saved)] {
+      save_checkpoint(round, on_saved);
+    };
+    return;
   }
-  enter_fence();
+  pending_checkpoint_ = {round, state_};
+  proto::Checkpoint checkpoint;
+  checkpoint.set_round(round);
+  batch_reader_->add_consumed_counts(checkpoint);
+  for (uint32_t local_rank = 0; local_rank < machine_.topology().local_rank_count(); ++local_rank) {
+    const uint32_t rank = machine_.topology().first_local_rank() + local_rank;
+    checkpoint.set_expected_key_count(is_writing_rank(get_stage(), rank) ? 1 : 0);
+    machine_.handle_checkpoint(local_rank, checkpoint);
+  }
+  on_saved();
 }
 
 Sections SimulatedGangNode::make_sections(bool is_output) const {
@@ -232,12 +270,15 @@ void SimulatedGangNode::acknowledge_checkpoint() {
   world_.kernel.print_trace("worker {}: round {} of job {} is acknowledged", worker_id_, round,
                             machine_.launch().job_id());
   world_.checker.record_checkpoint_acknowledgement(machine_.launch(), round);
-  if (awaits_checkpoint_) schedule_step(1ms, [this] { continue_after_round(); });
+  if (!machine_.get_batches().has_slots())
+    world_.kernel.count_branch("checkpoint acknowledged while loading");
+  if (on_checkpoint_acknowledged_) schedule_step(1ms, std::exchange(on_checkpoint_acknowledged_, {}));
 }
 
 void SimulatedGangNode::stop_ranks(bool is_committed) {
   world_.kernel.print_trace("worker {} stops its ranks of job {}, committed: {}", worker_id_,
                             machine_.launch().job_id(), is_committed);
+  if (!machine_.get_batches().has_slots()) world_.kernel.count_branch("loading gang aborted");
   if (is_committed) world_.checker.record_output_acknowledgement(attempt_id_);
   if (!is_committed)
     world_.causes.check_abort(machine_.launch(), start_time_, round_ == get_round_count(get_stage()));
@@ -245,6 +286,7 @@ void SimulatedGangNode::stop_ranks(bool is_committed) {
   lifetime_ = lifetime_.create_sibling();
   peers_.clear();
   transfer_.reset();
+  batch_reader_.reset();
   schedule_step(100ms, [this] { machine_.handle_ranks_stopped(); });
 }
 

@@ -1,13 +1,12 @@
 // The ranks and peer connections of one production GangMachine.
 #pragma once
 
-#include "simulation/model/simulated_transfers.h"
-#include "worker/core/gang_machine.h"
+#include "simulation/model/simulated_batch_reader.h"
 
 namespace lockstep::simulation {
 
-/// The ranks read the whole input and run get_round_count rounds. Each round is a fence in which every rank
-/// publishes its attempt, round and state. Checkpoints commit while the next rounds run.
+/// The ranks read the whole input, wait for their slots and run get_round_count rounds. Each round is a fence
+/// in which every rank publishes its attempt, round and state. Checkpoints commit while the next rounds run.
 class SimulatedGangNode final : public GangHost {
  public:
   using Registry = std::map<AttemptId, SimulatedGangNode*>;
@@ -28,6 +27,7 @@ class SimulatedGangNode final : public GangHost {
   std::optional<uint32_t> find_stalled_connection(Duration, Duration) override { return std::nullopt; }
   void launch_ranks() override;
   void start_ranks(proto::GangData data) override;
+  void handle_input_changed() override;
   void complete_fence() override;
   void store_blocks(bool is_output) override;
   void acknowledge_checkpoint() override;
@@ -48,6 +48,11 @@ class SimulatedGangNode final : public GangHost {
   void connect_to_peer(uint32_t node_index);
   /// `sections` has those of the inputs, followed by those of the checkpoint.
   void load_data(uint64_t restored_round, const std::vector<Sections>& sections);
+  void read_next_batch();
+  void add_batch(uint64_t position, Value batch);
+  void start_rounds();
+  /// Saves a checkpoint once the previous one is acknowledged, and then calls `on_saved`.
+  void save_checkpoint(uint64_t round, Action on_saved);
   const proto::Stage& get_stage() const { return machine_.definition().stage(); }
   std::string describe_state() const;
   void enter_fence();
@@ -67,6 +72,9 @@ class SimulatedGangNode final : public GangHost {
   AttemptId attempt_id_;
   std::map<uint32_t, Peer> peers_;
 
+  std::optional<SimulatedBatchReader> batch_reader_;
+  uint64_t restored_round_ = 0;
+  bool awaits_slots_ = false;
   Value input_;
   Value state_;
   uint64_t round_ = 0;  ///< The last completed round.
@@ -74,7 +82,7 @@ class SimulatedGangNode final : public GangHost {
   std::optional<TimePoint> start_time_;  ///< Of user code.
   TimePoint round_start_time_;
   std::optional<std::pair<uint64_t, Value>> pending_checkpoint_;
-  bool awaits_checkpoint_ = false;
+  Action on_checkpoint_acknowledged_;
 };
 
 }  // namespace lockstep::simulation

@@ -33,6 +33,7 @@ WorkerMachineOptions SimulatedWorker::make_machine_options() const {
   address.set_storage_port(worker_id_.value);
   address.set_failure_domain(address.host());
   options.description.set_slot_count(world_.shape.slot_counts[worker_id_.value - 1]);
+  options.description.set_memory_bytes(options.description.slot_count() * kSlotMemoryBytes);
   *options.description.mutable_write_position() = disk_.write_position;
   return options;
 }

@@ -114,6 +114,7 @@ void StreamWorkload::seal_segment() {
 // The last segment stays open, so the catalog must recover its acknowledged records.
 void StreamWorkload::seal_stream() {
   world_.kernel.print_trace("{} requests the seal", name_);
+  has_requested_seal_ = true;
   is_writing_ = false;
   wire::CatalogRequest request;
   request.set_dataset_name(name_);

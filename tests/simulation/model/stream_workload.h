@@ -13,6 +13,7 @@ class StreamWorkload {
 
   /// Abandons the writer without notice. Its successor repeats some acknowledged records.
   void crash_writer();
+  bool has_requested_seal() const { return has_requested_seal_; }
 
  private:
   /// Drops the response if the writer has been replaced meanwhile.
@@ -33,6 +34,7 @@ class StreamWorkload {
   Lifetime writer_lifetime_;
   uint64_t stream_writer_id_ = 0;
   bool is_writing_ = false;
+  bool has_requested_seal_ = false;
   uint64_t next_sequence_number_ = 0;
   std::optional<storage::wire::OpenSegment> segment_;
   uint64_t segment_record_count_ = 0;  ///< Acknowledged records.

@@ -34,7 +34,8 @@ Sections compute_task_output(const proto::Stage& stage, uint32_t task_index, Val
   if (stage.output_partition_count() == 0) return {{task_index, std::move(input)}};
   Sections sections;
   for (uint32_t index = 0; index < stage.output_partition_count(); ++index) {
-    (sections[index] = input).number = combine_hashes(input.number, index);
+    (sections[index] = input).number =
+        stage.process_count() == 0 ? (2 * index + 1) * input.number : combine_hashes(input.number, index);
   }
   return sections;
 }
@@ -60,14 +61,15 @@ std::vector<std::vector<uint64_t>> evaluate_job(const proto::JobSpec& spec, uint
                                                                     : process_count);
     for (uint32_t index = 0; index < process_count; ++index) {
       Value input;
+      Value state;
       for (const proto::StageInput& edge : stage.inputs()) {
         const std::vector<uint64_t>& partitions =
             edge.has_stream_name() ? stream : outputs[edge.stage_index()];
         const bool reads_all = is_gang || edge.edge() == proto::EDGE_KIND_BROADCAST;
-        input.number += reads_all ? std::reduce(partitions.begin(), partitions.end()) : partitions[index];
+        (edge.is_batched() ? state : input).number +=
+            reads_all ? std::reduce(partitions.begin(), partitions.end()) : partitions[index];
       }
       if (is_gang) {
-        Value state;
         for (uint64_t round = 1; round <= get_round_count(stage); ++round)
           state = compute_round(state, input, round);
         if (is_writing_rank(stage, index)) output[index] = compute_rank_output(state, index).number;

@@ -1,6 +1,7 @@
 // The data that simulated jobs compute. It is small, but shows any lost, repeated or mixed input.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <vector>
 
@@ -19,6 +20,16 @@ inline uint64_t get_checkpoint_interval(const proto::Stage& stage) {
 /// With a minimum rank count, only rank 0 has checkpoint state, and the other ranks' output is 0.
 inline bool is_writing_rank(const proto::Stage& stage, uint32_t rank) {
   return rank == 0 || stage.minimum_rank_count() == 0;
+}
+
+/// A gang first adds its batches to its state, with checkpoints whose round is the position of a batch. This
+/// offset in the later checkpoints exceeds every position.
+inline uint64_t get_round_offset(const proto::Stage& stage) {
+  return std::ranges::any_of(stage.inputs(), &proto::StageInput::is_batched) ? 1000 : 0;
+}
+/// The number of batches that a retry reads again, although the checkpoint's state includes them.
+inline uint64_t get_batch_window(const proto::Stage& stage) {
+  return stage.parameters().empty() ? 0 : std::stoul(stage.parameters());
 }
 
 uint64_t combine_hashes(uint64_t first, uint64_t second);
@@ -40,7 +51,7 @@ struct Value {
 using Sections = std::map<uint64_t, Value>;
 
 uint64_t compute_stream_sum(uint64_t first_sequence_number, uint64_t end_sequence_number);
-/// A task without a shuffle is linear in `input`, so the sum over a stream is independent of its segments.
+/// A task over a stream is linear in `input`, so the sum over the stream is independent of its segments.
 Sections compute_task_output(const proto::Stage& stage, uint32_t task_index, Value input);
 Value compute_round(Value state, const Value& input, uint64_t round);
 Value compute_rank_output(Value state, uint32_t rank);

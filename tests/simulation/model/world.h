@@ -18,6 +18,8 @@ inline constexpr MachineId kClientMachine{80'000};
 inline MachineId get_coordinator_machine(size_t index) { return {70'000 + static_cast<uint32_t>(index)}; }
 inline MachineId get_worker_machine(WorkerId worker_id) { return {worker_id.value}; }
 
+inline constexpr uint64_t kSlotMemoryBytes = 100;
+
 struct ClusterShape {
   std::vector<uint32_t> slot_counts;  ///< Element i belongs to worker_id i + 1.
   uint32_t coordinator_count = 1;

@@ -62,8 +62,11 @@ Status GangAttempts::restore_record(const RecordSnapshot& snapshot) {
   if (record.has_manifest()) exchange_last_commit(record.manifest());
   for (const proto::AttemptRecord& attempt : history_.attempts())
     register_attempt(attempt, /*has_processes=*/has_active_attempt() && &attempt == &get_last_attempt());
-  if (has_active_attempt())
-    allocation_id_ = context_.scheduler.adopt_gang(key_, list_nodes(), get_rank_resources(stage_.get_spec()));
+  if (has_active_attempt() && !is_awaiting_slots()) {
+    const proto::Stage& spec = stage_.get_spec();
+    allocation_id_ =
+        context_.scheduler.adopt_gang(key_, list_nodes(), get_rank_resources(spec), spec.defers_slots());
+  }
   return {};
 }
 
@@ -92,19 +95,32 @@ AttemptId GangAttempts::start_attempt(const GangPlacement& placement, Fingerprin
   info.set_restored_round(history_.acknowledged_round());
   info.set_ready_time(ready_time);
   info.set_allocation_time(context_.clock.get_unix_time());
+  attempt.set_lacks_slots(allocation_id_.value == 0);
+  if (!attempt.lacks_slots()) info.set_slot_time(info.allocation_time());
   register_attempt(attempt, /*has_processes=*/true);
   write_record();
   return attempt_id;
 }
 
+void GangAttempts::record_allocation(AllocationId allocation_id) {
+  allocation_id_ = allocation_id;
+  proto::AttemptRecord& attempt = get_active_attempt();
+  attempt.clear_lacks_slots();
+  proto::AttemptInfo& info = *attempt.mutable_info();
+  info.set_slot_time(context_.clock.get_unix_time());
+  if (info.state() == proto::ATTEMPT_STATE_LOADING) info.set_state(proto::ATTEMPT_STATE_RUNNING);
+  write_record();
+}
+
 void GangAttempts::record_wire_up(const proto::GangWiredUp& wired_up) {
   proto::AttemptRecord& attempt = get_active_attempt();
   proto::AttemptInfo& info = *attempt.mutable_info();
-  const bool is_repetition = wired_up.has_completed_barrier() ? attempt.has_completed_barrier()
-                                                              : info.state() == proto::ATTEMPT_STATE_RUNNING;
+  const bool is_repetition = wired_up.has_completed_barrier()
+                                 ? attempt.has_completed_barrier()
+                                 : info.state() != proto::ATTEMPT_STATE_LAUNCHING;
   if (is_repetition) return;
   attempt.set_has_completed_barrier(wired_up.has_completed_barrier());
-  info.set_state(proto::ATTEMPT_STATE_RUNNING);
+  info.set_state(attempt.lacks_slots() ? proto::ATTEMPT_STATE_LOADING : proto::ATTEMPT_STATE_RUNNING);
   info.set_wire_up_seconds(context_.clock.get_unix_time() - info.allocation_time());
   if (wired_up.ByteSizeLong() <= kMaximumWireUpReportSizeBytes) {
     for (const auto& [name, seconds] : wired_up.phase_seconds())
@@ -123,6 +139,7 @@ void GangAttempts::record_commit(const proto::CommitGang& commit) {
   const std::unique_ptr<RetainedManifest> previous_commit = exchange_last_commit(std::move(manifest));
   if (commit.is_output()) return end_attempt(proto::ATTEMPT_STATE_COMMITTED);
   history_.set_acknowledged_round(commit.round());
+  *history_.mutable_consumed_batch_counts() = commit.consumed_batch_counts();
   write_record();
 }
 
@@ -186,7 +203,7 @@ uint64_t GangAttempts::get_commit_count(AttemptId attempt_id) const {
 bool GangAttempts::has_active_attempt() const {
   if (history_.attempts().empty()) return false;
   const proto::AttemptState state = history_.attempts().rbegin()->info().state();
-  return state == proto::ATTEMPT_STATE_LAUNCHING || state == proto::ATTEMPT_STATE_RUNNING;
+  return state != proto::ATTEMPT_STATE_FENCED && state != proto::ATTEMPT_STATE_COMMITTED;
 }
 
 std::optional<WorkerId> GangAttempts::find_unlaunched_worker() const {

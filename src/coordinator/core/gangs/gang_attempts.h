@@ -16,7 +16,8 @@ class GangAttempts {
 
   Status restore_record(const RecordSnapshot& snapshot);
   AttemptId start_attempt(const GangPlacement& placement, Fingerprint input_fingerprint, double ready_time);
-  /// The next three require an active attempt.
+  /// The next four require an active attempt.
+  void record_allocation(AllocationId allocation_id);
   void record_wire_up(const proto::GangWiredUp& wired_up);
   void record_commit(const proto::CommitGang& commit);
   /// Also aborts the attempt's processes, without waiting for the record.
@@ -35,8 +36,10 @@ class GangAttempts {
   /// Returns a checkpoint, finally the output, or nullptr.
   const RetainedManifest* get_last_commit() const { return last_commit_.get(); }
   uint64_t get_commit_count(AttemptId attempt_id) const;
-  /// An active attempt is launching or running.
+  /// An active attempt is launching, loading or running.
   bool has_active_attempt() const;
+  /// Whether an attempt is active, and its slots are still a reservation.
+  bool is_awaiting_slots() const { return has_active_attempt() && get_last_attempt().lacks_slots(); }
   /// Whether no reachable worker has a process of the attempt.
   bool is_released(AttemptId attempt_id) const {
     return processes_.at(attempt_id).unreleased_workers.empty();

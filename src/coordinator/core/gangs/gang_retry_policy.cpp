@@ -14,7 +14,7 @@ constexpr double kReplacementWindowSeconds = 600;
 /// Such a failure concerns the reporter's own disk, unlike that of a replicated write.
 bool is_launch_on_full_disk(const proto::Failure& failure, const proto::GangHistory& history) {
   return !history.attempts().empty() &&
-         history.attempts().rbegin()->info().state() != proto::ATTEMPT_STATE_RUNNING &&
+         history.attempts().rbegin()->info().state() == proto::ATTEMPT_STATE_LAUNCHING &&
          failure.error().message().ends_with(std::generic_category().message(ENOSPC));
 }
 

@@ -44,7 +44,11 @@ bool GangStage::is_released() const {
 }
 
 void GangStage::plan_work() {
-  if (is_committed_ || attempts_.has_active_attempt()) return;
+  if (is_committed_) return;
+  if (!attempts_.has_active_attempt()) batches_.stop_attempt();
+  batches_.plan_batches();
+  if (attempts_.is_awaiting_slots()) return request_loading_slots();
+  if (attempts_.has_active_attempt()) return reserve_producer_slots();
   if (Status status = retry_policy_.check_limits(attempts_.get_history()); !status.ok()) {
     owner_.fail_job(std::move(status));
     return;
@@ -53,35 +57,74 @@ void GangStage::plan_work() {
   request_slots();
 }
 
+void GangStage::handle_fragment_ready() {
+  if (!batches_.has_batched_input() || is_committed_) return;
+  batches_.schedule_send();
+  if (batches_.is_sealed()) request_plan();
+}
+
+GangRequest GangStage::make_request() const {
+  return {.rank_count = spec_.process_count(),
+          .previous_nodes = attempts_.list_nodes(),
+          .avoided_workers = retry_policy_.get_avoided_workers(),
+          .minimum_rank_count = spec_.minimum_rank_count(),
+          // This and every worse defect delays all ranks.
+          .shrink_severity = proto::WORKER_DEFECT_SLOW_PROCESSOR,
+          .rank_resources = get_rank_resources(spec_),
+          .shrinks_at_once = spec_.defers_reservation(),
+          .defers_slots = spec_.defers_slots()};
+}
+
 void GangStage::request_slots() {
-  const bool is_retry = !attempts_.get_history().attempts().empty();
-  const bool is_readable = inputs_.are_readable(kAllPartitions) && can_commit_producers() &&
-                           (!attempts_.get_last_commit() || attempts_.get_last_commit()->is_readable());
-  if (!is_readable || ready_time_ == 0) ready_time_ = is_readable ? context_.clock.get_unix_time() : 0;
+  const bool can_start = inputs_.are_readable(kAllPartitions) && can_commit_producers() &&
+                         (!attempts_.get_last_commit() || attempts_.get_last_commit()->is_readable()) &&
+                         batches_.are_ancestor_gangs_committed() &&
+                         !(batches_.has_batched_input() && owner_.is_waiting_for_lost_data());
+  if (!can_start || ready_time_ == 0) ready_time_ = can_start ? context_.clock.get_unix_time() : 0;
+  const bool can_launch = can_start && !retry_delay_.is_pending() && !release_wait_.is_pending();
   const bool defers_reservation =
       spec_.defers_reservation() && std::ranges::any_of(inputs_.edges, [](const StageInput& input) {
         return input.producer == nullptr && !input.dataset->is_fragment_count_final();
       });
-  GangRequest request{.rank_count = spec_.process_count(),
-                      .is_ready = is_readable && !retry_delay_.is_pending() && !release_wait_.is_pending(),
-                      .reserves_slots = (spec_.reserves_slots() && !defers_reservation &&
-                                         !owner_.is_waiting_for_lost_data()) ||
-                                        (is_retry && is_readable),
-                      .is_retry = is_retry,
-                      .previous_nodes = attempts_.list_nodes(),
-                      .avoided_workers = retry_policy_.get_avoided_workers(),
-                      .minimum_rank_count = spec_.minimum_rank_count(),
-                      // This and every worse defect delays all ranks.
-                      .shrink_severity = proto::WORKER_DEFECT_SLOW_PROCESSOR,
-                      .rank_resources = get_rank_resources(spec_),
-                      .shrinks_at_once = spec_.defers_reservation()};
-  health_monitor_.set_reservation_testing(request.reserves_slots && !is_readable);
-  connection_preparer_.set_enabled(request.reserves_slots && !is_readable);
+  GangRequest request = make_request();
+  request.is_retry = !attempts_.get_history().attempts().empty();
+  request.can_load = can_launch && spec_.defers_slots();
+  request.is_ready = can_launch && (!spec_.defers_slots() || batches_.is_complete());
+  request.reserves_slots =
+      (spec_.reserves_slots() && !defers_reservation && !owner_.is_waiting_for_lost_data()) ||
+      (can_start && (request.is_retry || spec_.defers_slots()));
+  health_monitor_.set_reservation_testing(request.reserves_slots && !can_start);
+  connection_preparer_.set_enabled(request.reserves_slots && !can_start);
   if (request.is_ready || request.reserves_slots) {
     context_.scheduler.request_gang(key_, request);
   } else {
     context_.scheduler.withdraw_gang(key_);
   }
+  // The producers of a loading gang run on its own reservation.
+  if ((request.is_ready || request.reserves_slots) && !spec_.defers_slots()) return reserve_producer_slots();
+  context_.scheduler.set_producer_slot_count(key_, 0);
+}
+
+void GangStage::request_loading_slots() {
+  GangRequest request = make_request();
+  request.is_retry = attempts_.get_last_attempt().info().attempt_number() > 1;
+  request.is_ready = batches_.is_complete();
+  request.reserves_slots = true;
+  request.loading_nodes = request.previous_nodes;
+  context_.scheduler.request_gang(key_, request);
+  health_monitor_.set_reservation_testing(!request.is_ready);
+}
+
+void GangStage::reserve_producer_slots() {
+  context_.scheduler.set_producer_slot_count(key_,
+                                             batches_.needs_task_slots() ? spec_.producer_slot_count() : 0);
+}
+
+std::string GangStage::describe_retry() const {
+  if (!deferred_commit_) return attempts_.has_active_attempt() ? stall_description_ : "";
+  return awaits_input(deferred_commit_->commit)
+             ? "the ranks have finished; the output commit waits for the end of the input"
+             : "a commit waits for the replicas of its blocks";
 }
 
 std::string GangStage::describe_lost_data() const {
@@ -94,16 +137,31 @@ std::string GangStage::describe_lost_data() const {
                      attempts_.get_last_commit()->describe_unreadable_block());
 }
 
+void GangStage::handle_placement(const GangPlacement& placement) {
+  if (!attempts_.is_awaiting_slots()) return launch_attempt(placement);
+  attempts_.record_allocation(placement.allocation_id);
+  health_monitor_.start_attempt(placement.workers);
+  context_.writer.call_when_durable(
+      [this, attempt_id = AttemptId{attempts_.get_last_attempt().attempt_id()}] {
+        if (is_active_attempt(attempt_id)) batches_.grant_slots();
+      });
+  if (deferred_commit_) request_plan();
+}
+
 void GangStage::launch_attempt(const GangPlacement& placement) {
   LOCKSTEP_CHECK(!is_committed_ && !attempts_.has_active_attempt());
   record_start();
+  connection_preparer_.set_enabled(false);
   record_uncommitted_inputs();
   stall_description_.clear();
   const AttemptId attempt_id = attempts_.start_attempt(
       placement, inputs_.compute_fingerprint(kAllPartitions).value(), std::exchange(ready_time_, 0));
   health_monitor_.start_attempt(placement.workers);
+  if (attempts_.is_awaiting_slots()) request_plan();
 
   proto::GangData data;
+  data.set_is_loading(attempts_.is_awaiting_slots());
+  batches_.start_attempt(data);
   inputs_.add_manifests(kAllPartitions, *context_.catalog, *data.mutable_inputs());
   if (attempts_.get_last_commit()) {
     const proto::Manifest& checkpoint = attempts_.get_last_commit()->get_manifest();
@@ -160,12 +218,17 @@ void GangStage::handle_wired_up(const proto::GangWiredUp& wired_up) {
 
 void GangStage::handle_progress(WorkerId worker_id, const proto::Progress& progress) {
   progress_ = progress;
+  if (attempts_.is_awaiting_slots()) return;
   if (const auto straggler = health_monitor_.record_progress(worker_id, progress))
     replace_straggler(*straggler);
 }
 
 void GangStage::handle_stalled(const proto::GangStalled& stalled) {
   if (is_active_attempt({stalled.attempt_id()})) stall_description_ = stalled.description();
+}
+
+void GangStage::handle_batch_request(WorkerId worker_id, const proto::RequestBatches& request) {
+  if (is_active_attempt({request.attempt_id()})) batches_.handle_request(worker_id, request);
 }
 
 void GangStage::handle_released(AttemptId attempt_id, WorkerId worker_id) {
@@ -189,7 +252,10 @@ void GangStage::handle_commit(WorkerId worker_id, const proto::CommitGang& commi
   const uint64_t commit_count = attempts_.get_commit_count(attempt_id);
   if (!accepts_commit(commit) || commit.sequence_number() <= commit_count)
     return answer_commit(context_, worker_id, commit, commit_count);
-  if (deferred_commit_) return;  // A repetition.
+  if (deferred_commit_) {                              // A repetition.
+    if (batches_.has_batched_input()) request_plan();  // Lost batches may have been computed again.
+    return;
+  }
   deferred_commit_ = {worker_id, commit, nullptr};
   commit_timeout_.start(kCommitTimeout, [this] { request_plan(); });
   owner_.update_plan();
@@ -213,8 +279,9 @@ void GangStage::handle_deferred_commit() {
 }
 
 Result<bool> GangStage::check_deferred_commit() {
-  if (context_.is_recovering && !are_producers_committed()) return false;
   auto& [worker_id, commit, data] = *deferred_commit_;
+  if (context_.is_recovering && !(are_producers_committed() && batches_.are_batches_committed(commit)))
+    return false;
   LOCKSTEP_RETURN_IF_ERROR(validate_commit(commit));
   if (data == nullptr) {
     const RetainedManifest* previous = attempts_.get_last_commit();
@@ -228,8 +295,12 @@ Result<bool> GangStage::check_deferred_commit() {
   }
   if (!context_.is_recovering && !data->is_readable())
     return Status(ErrorCode::kUnavailable, data->describe_unreadable_block());
-  const bool is_durable =
-      data->await_durability(key_.job_id) && find_underreplicated_ancestor_output() == nullptr;
+  if (awaits_input(commit)) {
+    commit_timeout_.start(kCommitTimeout, [this] { request_plan(); });
+    return false;
+  }
+  const bool is_durable = data->await_durability(key_.job_id) && batches_.await_durability(commit) &&
+                          find_underreplicated_ancestor_output() == nullptr;
   if (is_durable || commit_timeout_.is_pending()) return is_durable;
   return make_error(ErrorCode::kUnavailable, "its blocks have lacked replicas for {} s",
                     to_seconds(kCommitTimeout));
@@ -249,8 +320,12 @@ bool GangStage::accepts_commit(const proto::CommitGang& commit) const {
 
 bool GangStage::are_producers_committed() const {
   return std::ranges::all_of(inputs_.edges, [](const StageInput& input) {
-    return input.producer == nullptr || input.producer->is_committed();
+    return input.find_unbatched_producer() == nullptr || input.producer->is_committed();
   });
+}
+
+bool GangStage::awaits_input(const proto::CommitGang& commit) const {
+  return commit.is_output() && (!batches_.is_sealed() || attempts_.is_awaiting_slots());
 }
 
 Status GangStage::validate_commit(const proto::CommitGang& commit) {
@@ -262,6 +337,7 @@ Status GangStage::validate_commit(const proto::CommitGang& commit) {
   if (inputs_.compute_fingerprint(kAllPartitions) != attempt.input_fingerprint()) {
     return make_error(ErrorCode::kAborted, "the attempt's input has changed");
   }
+  LOCKSTEP_RETURN_IF_ERROR(batches_.validate_commit(commit));
   if (!can_commit_producers()) {
     return make_error(ErrorCode::kUnavailable, "the output of an earlier stage has to be computed again");
   }
@@ -280,16 +356,21 @@ Status GangStage::validate_commit(const proto::CommitGang& commit) {
 
 void GangStage::apply_commit(const proto::CommitGang& commit) {
   commit_producers();
+  batches_.commit_batches(commit);
   stall_description_.clear();
   // A repeated round is no progress. Otherwise a gang that always fails in a later round would retry forever.
   if (commit.is_output() || commit.round() > attempts_.get_history().discarded_round())
     retry_policy_.record_checkpoint(attempts_.get_history());
   attempts_.record_commit(commit);
   if (!commit.is_output()) {
+    batches_.release_batches();
+    if (attempts_.is_awaiting_slots()) return;
     if (const auto straggler = health_monitor_.record_checkpoint(commit.round()))
       replace_straggler(*straggler);
     return;
   }
+  batches_.stop_attempt();
+  context_.scheduler.set_producer_slot_count(key_, 0);
   retry_policy_.record_success(attempts_.list_nodes());
   end_time_ = context_.clock.get_unix_time();
   mark_committed();
@@ -316,13 +397,21 @@ void GangStage::handle_attempt_lost(AttemptId attempt_id, WorkerId worker_id, co
 }
 
 void GangStage::handle_planned_stop(AttemptId attempt_id, WorkerId worker_id, const Status& cause) {
-  if (is_active_attempt(attempt_id)) {
-    proto::GangHistory& history = attempts_.get_history();
-    history.set_uncounted_attempt_count(history.uncounted_attempt_count() + 1);
-    attempts_.fence_attempt(make_worker_failure(worker_id, cause));
-    request_plan();
-  }
+  if (is_active_attempt(attempt_id)) fence_uncounted_attempt(make_worker_failure(worker_id, cause));
   handle_released(attempt_id, worker_id);
+}
+
+void GangStage::preempt_attempt(const std::string& reason) {
+  if (attempts_.has_active_attempt())
+    fence_uncounted_attempt(
+        make_infrastructure_failure(make_error(ErrorCode::kAborted, "preempted: {}", reason)));
+}
+
+void GangStage::fence_uncounted_attempt(const proto::Failure& failure) {
+  proto::GangHistory& history = attempts_.get_history();
+  history.set_uncounted_attempt_count(history.uncounted_attempt_count() + 1);
+  attempts_.fence_attempt(failure);
+  request_plan();
 }
 
 void GangStage::handle_launch_timeout() {
@@ -339,7 +428,8 @@ void GangStage::handle_launch_timeout() {
 
 void GangStage::discard_stale_work() {
   if (!attempts_.has_active_attempt() ||
-      inputs_.compute_fingerprint(kAllPartitions) == attempts_.get_last_attempt().input_fingerprint()) {
+      (inputs_.compute_fingerprint(kAllPartitions) == attempts_.get_last_attempt().input_fingerprint() &&
+       batches_.has_unchanged_batches())) {
     return;
   }
   fail_attempt(
@@ -350,6 +440,7 @@ void GangStage::stop_processes(const Status& cause) {
   if (attempts_.has_active_attempt())
     attempts_.fence_attempt(truncate_failure(make_infrastructure_failure(cause)));
   answer_deferred_commit();
+  batches_.stop_attempt();
   health_monitor_.set_reservation_testing(false);
   connection_preparer_.set_enabled(false);
   retry_delay_.cancel();
@@ -387,6 +478,7 @@ Status GangStage::restore_record(const RecordSnapshot& snapshot) {
     output_.set_fragment(0, make_output_manifest());
   } else if (attempts_.has_active_attempt()) {
     health_monitor_.start_attempt(attempts_.list_nodes());
+    if (!attempts_.is_awaiting_slots()) batches_.grant_slots();
   }
   return {};
 }

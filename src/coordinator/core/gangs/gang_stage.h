@@ -1,6 +1,7 @@
 // A stage whose ranks start, fail and commit together.
 #pragma once
 
+#include "coordinator/core/gangs/batch_feed.h"
 #include "coordinator/core/gangs/connection_preparer.h"
 #include "coordinator/core/gangs/gang_attempts.h"
 #include "coordinator/core/gangs/gang_health_monitor.h"
@@ -14,7 +15,10 @@ class GangStage final : public StageController {
  public:
   explicit GangStage(const StageDefinition& definition);
 
-  void launch_attempt(const GangPlacement& placement);
+  /// Launches an attempt, or gives the loading attempt its slots.
+  void handle_placement(const GangPlacement& placement);
+  /// Fences the active attempt without counting a failure.
+  void preempt_attempt(const std::string& reason);
 
   /// These require an attempt that the AttemptIndex assigns to this stage. It may be fenced or committed.
   void handle_launched(WorkerId worker_id, const proto::GangLaunched& launched) {
@@ -26,6 +30,7 @@ class GangStage final : public StageController {
   void handle_failed(const proto::GangFailed& failed);
   void handle_stalled(const proto::GangStalled& stalled);
   void handle_released(AttemptId attempt_id, WorkerId worker_id);
+  void handle_batch_request(WorkerId worker_id, const proto::RequestBatches& request);
   void handle_commit(WorkerId worker_id, const proto::CommitGang& commit);
 
   /// Applies or rejects the waiting commit, if that is possible. Call after each plan of the stages.
@@ -33,9 +38,9 @@ class GangStage final : public StageController {
   /// These two require an active attempt.
   void handle_progress(WorkerId worker_id, const proto::Progress& progress);
   void handle_work(WorkerId worker_id, const proto::WorkReport& report) {
-    health_monitor_.record_work(worker_id, report);
+    if (!attempts_.is_awaiting_slots()) health_monitor_.record_work(worker_id, report);
   }
-  /// Whether the attempt is launching or running.
+  /// Whether the attempt is launching, loading or running.
   bool is_active_attempt(AttemptId attempt_id) const;
   /// Whether no reachable worker has a process of any attempt.
   bool is_released() const;
@@ -45,6 +50,7 @@ class GangStage final : public StageController {
   void finish_recovery() override;
   void discard_stale_work() override;
   void plan_work() override;
+  void handle_fragment_ready() override;
   void handle_planned_stop(AttemptId attempt_id, WorkerId worker_id, const Status& cause) override;
   void handle_attempt_lost(AttemptId attempt_id, WorkerId worker_id, const Status& cause) override;
   void stop_processes(const Status& cause) override;
@@ -60,16 +66,18 @@ class GangStage final : public StageController {
   };
 
   void add_details(DescriptionOptions options, proto::StageInfo& info) const override;
-  std::string describe_retry() const override {
-    if (deferred_commit_) return "a commit waits for the replicas of its blocks";
-    return attempts_.has_active_attempt() ? stall_description_ : "";
-  }
+  std::string describe_retry() const override;
 
+  GangRequest make_request() const;
   void request_slots();
+  void request_loading_slots();
+  void reserve_producer_slots();
+  void launch_attempt(const GangPlacement& placement);
   void send_launches(proto::GangData data);
 
   bool are_producers_committed() const;
   bool accepts_commit(const proto::CommitGang& commit) const;
+  bool awaits_input(const proto::CommitGang& commit) const;
   Status validate_commit(const proto::CommitGang& commit);
   /// Returns whether the deferred commit can be applied now, or the reason for its rejection.
   Result<bool> check_deferred_commit();
@@ -79,10 +87,12 @@ class GangStage final : public StageController {
   void handle_launch_timeout();
   /// Fences the active attempt and counts its failure.
   void fail_attempt(const proto::Failure& failure);
-  /// Fences the active attempt without counting a failure.
+  /// These two fence the active attempt without counting a failure.
+  void fence_uncounted_attempt(const proto::Failure& failure);
   void replace_straggler(const Finding& straggler);
 
   GangAttempts attempts_{context_, *this, key_};
+  BatchFeed batches_{context_, owner_, key_.job_id, inputs_, attempts_.get_history()};
   GangRetryPolicy retry_policy_{context_, key_.job_id, spec_};
   GangHealthMonitor health_monitor_{context_, key_, spec_};
   ConnectionPreparer connection_preparer_{context_, key_, inputs_};

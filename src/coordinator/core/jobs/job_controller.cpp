@@ -84,7 +84,8 @@ ReplicationPolicy JobController::choose_output_policy(uint32_t stage_index,
 StageInputs JobController::connect_inputs(proto::Stage& stage) {
   StageInputs inputs{.program = &sources_.get_program(stage.program_index())};
   for (proto::StageInput& input : *stage.mutable_inputs()) {
-    StageInput edge{.is_broadcast = input.edge() == proto::EDGE_KIND_BROADCAST};
+    StageInput edge{.is_broadcast = input.edge() == proto::EDGE_KIND_BROADCAST,
+                    .is_batched = input.is_batched()};
     if (input.has_stage_index()) {
       edge.producer = stages_.at(input.stage_index());
       edge.dataset = &edge.producer->get_output();
@@ -123,6 +124,7 @@ Status JobController::restore_records(const RecordSnapshot& snapshot) {
     if (!snapshot.bodies.contains(make_stage_key(get_job_id(), index))) continue;
     LOCKSTEP_RETURN_IF_ERROR(stages_[index]->restore_record(snapshot));
   }
+  for (auto& [index, stage] : task_stages_) LOCKSTEP_RETURN_IF_ERROR(stage.restore_pages(snapshot));
   return {};
 }
 
@@ -142,6 +144,7 @@ void JobController::update_streams() {
   }
   if (*needs_plan) context_.jobs_to_plan.insert(get_job_id());
   for (auto& [index, stage] : task_stages_) stage.update_task_count();
+  for (auto& [index, stage] : gang_stages_) stage.handle_fragment_ready();
 }
 
 void JobController::update_saved_inputs() {

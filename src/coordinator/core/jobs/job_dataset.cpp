@@ -156,13 +156,13 @@ void JobDataset::add_partition_sections(uint32_t partition_index, proto::Manifes
 }
 
 void JobDataset::clear_requests() {
-  is_all_requested_ = false;
+  first_requested_index_ = UINT32_MAX;
   for (Fragment& fragment : fragments_) fragment.is_requested = false;
 }
 
 void JobDataset::request_partitions(PartitionSelection selection) {
   if (!selection || !is_narrow()) {
-    is_all_requested_ = true;
+    request_fragments_from(0);
   } else if (*selection < fragments_.size()) {
     fragments_[*selection].is_requested = true;
   }

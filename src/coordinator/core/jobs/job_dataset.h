@@ -58,8 +58,11 @@ class JobDataset {
   /// During planning, consumers mark what they still have to read, and the producer then inspects the marks.
   void clear_requests();
   void request_partitions(PartitionSelection selection);
+  void request_fragments_from(uint32_t index) {
+    first_requested_index_ = std::min(first_requested_index_, index);
+  }
   bool is_fragment_requested(uint32_t index) const {
-    return is_all_requested_ || fragments_[index].is_requested;
+    return index >= first_requested_index_ || fragments_[index].is_requested;
   }
   /// Describes a requested fragment whose data has no reachable replica. Empty if there is none.
   std::string describe_unreadable_request() const;
@@ -89,7 +92,7 @@ class JobDataset {
 
   std::vector<Fragment> fragments_;
   bool is_fragment_count_final_ = false;
-  bool is_all_requested_ = false;
+  uint32_t first_requested_index_ = UINT32_MAX;
   size_t readable_fragment_count_ = 0;
   size_t manifest_size_bytes_ = 0;
   uint32_t fingerprint_count_ = 0;

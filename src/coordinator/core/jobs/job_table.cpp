@@ -186,9 +186,7 @@ void JobTable::write_ended_record(JobController& job) {
 
 void JobTable::delete_active_records(const proto::JobRecord& record) {
   // The job's record goes last, so that a new leader can repeat an interrupted deletion.
-  for (int index = 0; index < record.spec().stages_size(); ++index) {
-    context_.writer.delete_record(make_stage_key({record.job_id()}, index));
-  }
+  context_.writer.delete_records(make_stage_key_prefix({record.job_id()}));
   context_.writer.delete_record(make_job_key({record.job_id()}));
 }
 
@@ -214,8 +212,10 @@ void JobTable::apply_decisions(const SchedulingDecisions& decisions) {
   for (const GangPlacement& placement : decisions.gangs) {
     controllers_.at(placement.stage.job_id)
         ->find_gang_stage(placement.stage.stage_index)
-        ->launch_attempt(placement);
+        ->handle_placement(placement);
   }
+  for (const auto& [stage, reason] : decisions.preemptions)
+    controllers_.at(stage.job_id)->find_gang_stage(stage.stage_index)->preempt_attempt(reason);
   for (const ProcessPlacement& placement : decisions.processes) {
     controllers_.at(placement.stage.job_id)
         ->find_task_stage(placement.stage.stage_index)

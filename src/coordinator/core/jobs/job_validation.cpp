@@ -130,8 +130,11 @@ class JobValidator {
   }
 
   Status validate_gang_options(const proto::Stage& stage) const {
-    if (stage.defers_slots() || std::ranges::any_of(stage.inputs(), &proto::StageInput::is_batched))
-      return make_error(ErrorCode::kInvalidArgument, "is_batched and defers_slots are not supported");
+    const bool has_batched_input = std::ranges::any_of(stage.inputs(), &proto::StageInput::is_batched);
+    if (has_batched_input && stage.kind() != proto::STAGE_KIND_GANG)
+      return make_error(ErrorCode::kInvalidArgument, "an input with is_batched requires a gang stage");
+    if (stage.defers_slots() && !has_batched_input)
+      return make_error(ErrorCode::kInvalidArgument, "defers_slots requires an input with is_batched");
     const uint32_t minimum_count = stage.minimum_rank_count();
     if (stage.kind() != proto::STAGE_KIND_GANG) {
       if (minimum_count == 0 && !stage.replaces_stragglers() && get_rank_resources(stage) == RankResources())
@@ -143,9 +146,15 @@ class JobValidator {
       return make_error(ErrorCode::kInvalidArgument, "minimum_rank_count {} exceeds rank_count {}",
                         minimum_count, stage.process_count());
     }
+    const bool has_producer_slots =
+        !stage.defers_slots() && std::ranges::any_of(stage.inputs(), [&](const auto& input) {
+          return input.is_batched() && input.has_stage_index() &&
+                 spec_.stages(static_cast<int>(input.stage_index())).kind() != proto::STAGE_KIND_GANG;
+        });
     const auto& labels = spec_.required_labels();
     return scheduler_.check_gang_size(minimum_count > 0 ? minimum_count : stage.process_count(),
-                                      {labels.begin(), labels.end()}, get_rank_resources(stage));
+                                      {labels.begin(), labels.end()}, get_rank_resources(stage),
+                                      has_producer_slots ? stage.producer_slot_count() : 0);
   }
 
   Status validate_stage_fields(const proto::Stage& stage) const {
@@ -171,6 +180,7 @@ class JobValidator {
     if (stage.max_infrastructure_failures() == 0) {
       stage.set_max_infrastructure_failures(defaults.max_infrastructure_failures);
     }
+    if (stage.producer_slot_count() == 0) stage.set_producer_slot_count(defaults.producer_slot_count);
     if (!stage.saved_name().empty()) stage.set_is_output(true);
     LOCKSTEP_ASSIGN_OR_RETURN(const double timeout_seconds,
                               resolve_timeout("collective_timeout", stage.collective_timeout_seconds(),

@@ -48,6 +48,12 @@ void StageController::update_missing_output() {
   const bool lacks_data = spec_.is_output() && !output_.is_readable(kAllPartitions);
   has_missing_output_ = !is_committed_ && (lacks_data || !can_commit_producers());
   underreplicated_output_ = nullptr;
+  fragment_durabilities_.clear();
+  depends_on_uncommitted_gang_ =
+      !is_committed_ && (spec_.kind() == proto::STAGE_KIND_GANG ||
+                         std::ranges::any_of(inputs_.edges, [](const StageInput& input) {
+                           return input.producer != nullptr && input.producer->depends_on_uncommitted_gang();
+                         }));
   if (is_committed_ || has_missing_output_) return;
   if (spec_.is_output() && !output_.await_durability()) underreplicated_output_ = &output_;
   if (underreplicated_output_ == nullptr) underreplicated_output_ = find_underreplicated_ancestor_output();
@@ -55,27 +61,48 @@ void StageController::update_missing_output() {
 
 const JobDataset* StageController::find_underreplicated_ancestor_output() const {
   for (const StageInput& input : inputs_.edges) {
-    if (input.producer != nullptr && input.producer->get_underreplicated_output() != nullptr)
-      return input.producer->get_underreplicated_output();
+    const StageController* producer = input.find_unbatched_producer();
+    if (producer != nullptr && producer->get_underreplicated_output() != nullptr)
+      return producer->get_underreplicated_output();
   }
   return nullptr;
 }
 
+bool StageController::await_fragment_durability(uint32_t count, bool is_read_again) {
+  if (has_committed_fragments(count)) return true;
+  const auto [entry, is_new] = fragment_durabilities_.try_emplace({count, is_read_again}, true);
+  bool& is_durable = entry->second;
+  if (!is_new) return is_durable;
+  for (uint32_t index = committed_fragment_count_; index < count && (is_read_again || spec_.is_output());
+       ++index) {
+    RetainedManifest* data = output_.get_fragment_data(index);
+    is_durable &= data != nullptr && data->await_durability(key_.job_id);
+  }
+  for (const StageInput& input : inputs_.edges) {
+    StageController* producer = input.producer;
+    if (producer == nullptr) continue;
+    is_durable &= input.is_narrow()
+                      ? producer->await_fragment_durability(count, /*is_read_again=*/false)
+                      : !producer->has_missing_output() && producer->get_underreplicated_output() == nullptr;
+  }
+  return is_durable;
+}
+
 bool StageController::can_commit_producers() const {
   return std::ranges::none_of(inputs_.edges, [](const StageInput& input) {
-    return input.producer != nullptr && input.producer->has_missing_output();
+    return input.find_unbatched_producer() != nullptr && input.producer->has_missing_output();
   });
 }
 
 void StageController::commit_producers() {
   for (const StageInput& input : inputs_.edges) {
-    if (input.producer != nullptr) input.producer->commit_output();
+    if (StageController* producer = input.find_unbatched_producer()) producer->commit_output();
   }
 }
 
 void StageController::record_uncommitted_inputs() {
   for (const StageInput& input : inputs_.edges) {
-    if (input.producer != nullptr) input.producer->record_uncommitted_output();
+    if (StageController* producer = input.find_unbatched_producer()) producer->record_uncommitted_output();
   }
 }
 

@@ -63,6 +63,12 @@ class StageController {
   virtual void commit_output() {}
   /// Lets the next leader find the complete output of the stage and of its ancestors, without fixing it.
   virtual void record_uncommitted_output() {}
+  /// Like commit_output, for the first `count` fragments, which exist. The output may still be growing.
+  virtual void commit_fragments(uint32_t /*count*/) {}
+  /// The calling consumer never reads the first `count` fragments again. They are committed.
+  virtual void release_fragments(uint32_t /*count*/) {}
+  /// An input has a new fragment, or has been sealed.
+  virtual void handle_fragment_ready() {}
   /// Lets a task of a narrow edge start without a new plan.
   virtual void handle_partition_ready(uint32_t /*partition_index*/) {}
   /// The worker no longer has processes of the attempt, or is lost.
@@ -94,6 +100,14 @@ class StageController {
   bool has_missing_output() const { return has_missing_output_; }
   /// Returns output that a commit of this stage would publish and that lacks replicas, or nullptr.
   const JobDataset* get_underreplicated_output() const { return underreplicated_output_; }
+  /// Whether the stage or an ancestor is a gang without an output commit.
+  bool depends_on_uncommitted_gang() const { return depends_on_uncommitted_gang_; }
+  bool has_committed_fragments(uint32_t count) const {
+    return is_committed_ || count <= committed_fragment_count_;
+  }
+  /// Returns whether commit_fragments would fix only durable data, as far as the job publishes it or the
+  /// caller reads it again. If not, the job is planned when replicas have been added.
+  bool await_fragment_durability(uint32_t count, bool is_read_again);
 
   void add_consumer(StageController& consumer) { consumers_.push_back(&consumer); }
   JobDataset& get_output() { return output_; }
@@ -134,6 +148,10 @@ class StageController {
   std::vector<StageController*> consumers_;
   const JobDataset* underreplicated_output_ = nullptr;
   bool has_missing_output_ = false;
+  bool depends_on_uncommitted_gang_ = false;
+  uint32_t committed_fragment_count_ = 0;
+  /// The results of await_fragment_durability in this plan, because many paths can lead to one ancestor.
+  std::map<std::pair<uint32_t, bool>, bool> fragment_durabilities_;
   bool is_committed_ = false;
   bool is_commit_durable_ = false;
   double start_time_ = 0;

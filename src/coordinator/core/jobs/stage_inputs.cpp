@@ -4,7 +4,8 @@ namespace lockstep::coordinator {
 
 const JobDataset* StageInputs::find_unreadable_dataset(PartitionSelection reader) const {
   for (const StageInput& input : edges) {
-    if (!input.dataset->is_readable(input.select_partitions(reader))) return input.dataset;
+    if (!input.is_batched && !input.dataset->is_readable(input.select_partitions(reader)))
+      return input.dataset;
   }
   return program->is_readable(kAllPartitions) ? nullptr : program;
 }
@@ -12,6 +13,7 @@ const JobDataset* StageInputs::find_unreadable_dataset(PartitionSelection reader
 std::optional<Fingerprint> StageInputs::compute_fingerprint(PartitionSelection reader) const {
   Fingerprint combined = 0;
   for (const StageInput& input : edges) {
+    if (input.is_batched) continue;
     const auto fingerprint = input.dataset->get_fingerprint(input.select_partitions(reader));
     if (!fingerprint) return std::nullopt;
     combined = combine_fingerprints(combined, *fingerprint);
@@ -20,7 +22,9 @@ std::optional<Fingerprint> StageInputs::compute_fingerprint(PartitionSelection r
 }
 
 void StageInputs::request_partitions(PartitionSelection reader) const {
-  for (const StageInput& input : edges) input.dataset->request_partitions(input.select_partitions(reader));
+  for (const StageInput& input : edges) {
+    if (!input.is_batched) input.dataset->request_partitions(input.select_partitions(reader));
+  }
   program->request_partitions(kAllPartitions);
 }
 
@@ -28,6 +32,7 @@ void StageInputs::add_manifests(PartitionSelection reader, const StorageCatalog&
                                 google::protobuf::RepeatedPtrField<proto::Manifest>& manifests) const {
   for (const StageInput& input : edges) {
     proto::Manifest& manifest = *manifests.Add();
+    if (input.is_batched) continue;
     manifest = input.dataset->make_manifest(input.select_partitions(reader));
     catalog.fill_locations(manifest);
   }

@@ -9,7 +9,12 @@ struct StageInput {
   JobDataset* dataset = nullptr;
   StageController* producer = nullptr;  ///< nullptr for a stream or an upload.
   bool is_broadcast = false;
+  bool is_batched = false;  ///< A BatchFeed handles it, and StageInputs ignores it.
 
+  /// Whether task i reads only fragment i.
+  bool is_narrow() const { return !is_broadcast && dataset->is_narrow(); }
+  /// Returns the producer unless the input is batched.
+  StageController* find_unbatched_producer() const { return is_batched ? nullptr : producer; }
   PartitionSelection select_partitions(PartitionSelection reader) const {
     return is_broadcast ? kAllPartitions : reader;
   }

@@ -43,6 +43,7 @@ void TaskStage::update_task_count() {
     is_final = input.dataset->is_partition_count_final();
   }
   const uint32_t first_new_index = output_.get_fragment_count();
+  if (task_count < first_new_index) return;  // The pages are restored, but the stream is not yet.
   output_.set_fragment_count(task_count, is_final);
   tasks_.resize(task_count);
   if (context_.is_recovering) return;  // A worker may yet report these tasks.
@@ -54,7 +55,7 @@ void TaskStage::discard_stale_work() {
   for (uint32_t index = 0; index < tasks_.size(); ++index) {
     const Task& task = tasks_[index];
     const std::optional<Fingerprint> input_fingerprint = inputs_.compute_fingerprint(index);
-    if (!is_committed_ && output_.get_fragment_fingerprint(index) &&
+    if (!is_task_committed(index) && output_.get_fragment_fingerprint(index) &&
         input_fingerprint != task.input_fingerprint) {
       output_.reset_fragment(index, std::nullopt);
     }
@@ -153,8 +154,7 @@ void TaskStage::launch_task(const ProcessPlacement& placement) {
   if (++tasks_[task_index].attempt_count > 1) ++retried_task_count_;
   ++context_.counters.task_start_count;
   const bool has_large_manifest = std::ranges::any_of(inputs_.edges, [](const StageInput& input) {
-    return (input.is_broadcast || !input.dataset->is_narrow()) &&
-           input.dataset->get_manifest_size_bytes() > kLargeManifestSizeBytes;
+    return !input.is_narrow() && input.dataset->get_manifest_size_bytes() > kLargeManifestSizeBytes;
   });
   if (placement.is_borrowed) {
     // A new leader can evict the task only if the stored reservation includes its slot.
@@ -310,7 +310,7 @@ Result<proto::Manifest> TaskStage::make_task_manifest(const proto::TaskFinished&
 }
 
 bool TaskStage::is_result_current(uint32_t task_index, Fingerprint input_fingerprint) const {
-  return !output_.is_fragment_readable(task_index) &&
+  return task_index >= released_fragment_count_ && !output_.is_fragment_readable(task_index) &&
          inputs_.compute_fingerprint(task_index) == input_fingerprint;
 }
 
@@ -320,7 +320,7 @@ void TaskStage::accept_output(const Attempt& attempt, Fingerprint input_fingerpr
   if (!is_result_current(task_index, input_fingerprint)) return;
   const std::optional<Fingerprint> previous = output_.get_fragment_fingerprint(task_index);
   const bool has_changed = previous && *previous != compute_fingerprint(manifest);
-  if (has_changed && is_committed_) {
+  if (has_changed && is_task_committed(task_index)) {
     handle_divergence(task_index);
     return;
   }
@@ -333,6 +333,7 @@ void TaskStage::accept_output(const Attempt& attempt, Fingerprint input_fingerpr
       output_.set_fragment(task_index, std::move(manifest));
   const bool is_stored = output_.get_policy().replication_factor > 0;
   if (is_committed_ && is_stored) write_record();
+  if (!is_committed_ && is_task_committed(task_index) && is_stored) write_pages(task_index, task_index + 1);
   const Status size_status = check_manifest_size(
       output_.get_description(), output_.get_manifest_size_bytes(),
       is_stored ? kMaximumCoordinatorMessageSizeBytes : kMaximumUnstoredManifestSizeBytes);
@@ -347,6 +348,7 @@ void TaskStage::accept_output(const Attempt& attempt, Fingerprint input_fingerpr
   } else if (output_.is_narrow()) {
     for (StageController* consumer : consumers_) consumer->handle_partition_ready(task_index);
   }
+  for (StageController* consumer : consumers_) consumer->handle_fragment_ready();
 }
 
 void TaskStage::commit_output() {
@@ -364,11 +366,14 @@ void TaskStage::record_uncommitted_output() {
   is_record_current_ = true;
 }
 
-void TaskStage::write_record(bool is_uncommitted) {
+bool TaskStage::stores_outputs(bool is_uncommitted) const {
   // After one consumer has committed, the others need exactly this content, which a task may not reproduce.
-  const bool stores_outputs = output_.get_policy().replication_factor > 0 ||
-                              (!is_uncommitted && consumers_.size() > 1 &&
-                               output_.get_manifest_size_bytes() <= kMaximumCoordinatorMessageSizeBytes);
+  return output_.get_policy().replication_factor > 0 ||
+         (!is_uncommitted && consumers_.size() > 1 &&
+          output_.get_manifest_size_bytes() <= kMaximumCoordinatorMessageSizeBytes);
+}
+
+void TaskStage::write_record(bool is_uncommitted) {
   proto::TaskStageRecord record;
   record.set_is_uncommitted(is_uncommitted);
   for (uint32_t index = 0; index < tasks_.size(); ++index) {
@@ -376,7 +381,7 @@ void TaskStage::write_record(bool is_uncommitted) {
     if (!fingerprint) record.add_unfinished_task_indices(index);
     record.add_output_fingerprints(fingerprint.value_or(0));
     if (is_uncommitted) record.add_input_fingerprints(tasks_[index].input_fingerprint);
-    if (!stores_outputs) continue;
+    if (!stores_outputs(is_uncommitted)) continue;
     const RetainedManifest* data = output_.get_fragment_data(index);
     *record.add_outputs() = data == nullptr ? proto::Manifest() : data->get_manifest();
   }

@@ -30,12 +30,16 @@ class TaskStage final : public StageController {
   /// During recovery, keeps a result that finish_recovery may accept.
   void add_reported_result(const proto::TaskFinished& finished);
 
+  /// Loads what commit_fragments has stored. Call it after restore_record, whose record may be older.
+  Status restore_pages(const RecordSnapshot& snapshot);
   Status restore_record(const RecordSnapshot& snapshot) override;
   void finish_recovery() override;
   void discard_stale_work() override;
   void plan_work() override;
   void commit_output() override;
   void record_uncommitted_output() override;
+  void commit_fragments(uint32_t count) override;
+  void release_fragments(uint32_t count) override;
   void handle_partition_ready(uint32_t partition_index) override;
   void handle_planned_stop(AttemptId attempt_id, WorkerId worker_id, const Status& cause) override;
   void handle_attempt_lost(AttemptId attempt_id, WorkerId worker_id, const Status& cause) override;
@@ -80,6 +84,7 @@ class TaskStage final : public StageController {
 
   std::string describe_retry() const override;
   bool is_service() const { return spec_.kind() == proto::STAGE_KIND_SERVICE; }
+  bool is_task_committed(uint32_t task_index) const { return has_committed_fragments(task_index + 1); }
   bool is_task_needed(uint32_t task_index) const;
   void queue_task_if_ready(uint32_t task_index);
   void update_demand();
@@ -105,7 +110,11 @@ class TaskStage final : public StageController {
   void verify_adopted_output(uint32_t task_index);
   void clear_reported_results();
   void count_reported_failures();
+  bool stores_outputs(bool is_uncommitted = false) const;
   void write_record(bool is_uncommitted = false);
+  void write_pages(uint32_t first_index, uint32_t end_index);
+  /// `manifest` is nullptr or empty if the record omits the output.
+  void restore_output(uint32_t task_index, Fingerprint fingerprint, proto::Manifest* manifest);
 
   /// Repeats itself. A service instance would otherwise never leave a draining worker.
   void evict_drained_instances();
@@ -130,6 +139,7 @@ class TaskStage final : public StageController {
   std::map<std::pair<uint32_t, uint32_t>, proto::Failure>
       reported_failures_;  ///< By task index and attempt number.
   bool is_record_current_ = false;
+  uint32_t released_fragment_count_ = 0;
   std::vector<uint32_t> diverged_tasks_;
   ScheduledCall divergence_timeout_;
   ScheduledCall drain_check_{context_.clock};

@@ -141,7 +141,8 @@ void TaskStage::discard_recomputable_output(WorkerId holder_id) {
   if (is_committed_ || is_service() || output_.get_policy().replication_factor > 0) return;
   for (uint32_t index = 0; index < tasks_.size(); ++index) {
     const RetainedManifest* data = output_.get_fragment_data(index);
-    if (data == nullptr || !has_replica_on(*context_.catalog, data->get_manifest(), holder_id.value))
+    if (data == nullptr || is_task_committed(index) ||
+        !has_replica_on(*context_.catalog, data->get_manifest(), holder_id.value))
       continue;
     output_.reset_fragment(index, output_.get_fragment_fingerprint(index));
     request_plan();
@@ -195,16 +196,20 @@ Status TaskStage::restore_record(const RecordSnapshot& snapshot) {
     if (std::ranges::binary_search(record.unfinished_task_indices(), static_cast<uint32_t>(index))) continue;
     if (index < record.input_fingerprints_size())
       tasks_[index].input_fingerprint = record.input_fingerprints(index);
-    const Fingerprint fingerprint = record.output_fingerprints(index);
-    if (index < record.outputs_size() && compute_fingerprint(record.outputs(index)) == fingerprint) {
-      output_.set_fragment(index, std::move(*record.mutable_outputs(index)));
-    } else {
-      output_.reset_fragment(index, fingerprint);
-    }
+    restore_output(index, record.output_fingerprints(index),
+                   index < record.outputs_size() ? record.mutable_outputs(index) : nullptr);
   }
   is_committed_ = is_commit_durable_ = !record.is_uncommitted();
   if (!is_committed_) record_start();
   return {};
+}
+
+void TaskStage::restore_output(uint32_t task_index, Fingerprint fingerprint, proto::Manifest* manifest) {
+  if (manifest != nullptr && compute_fingerprint(*manifest) == fingerprint) {
+    output_.set_fragment(task_index, std::move(*manifest));
+  } else {
+    output_.reset_fragment(task_index, fingerprint);
+  }
 }
 
 bool TaskStage::adopt_running_task(WorkerId worker_id, const proto::TaskAttempt& attempt) {
@@ -272,7 +277,8 @@ void TaskStage::accept_reported_result(const proto::TaskFinished& finished) {
   Result<proto::Manifest> manifest = make_task_manifest(finished, index);
   if (!manifest.ok() || !is_result_current(index, finished.input_fingerprint())) return;
   const Fingerprint fingerprint = compute_fingerprint(*manifest);
-  if (is_committed_ && (is_replicated || output_.get_fragment_fingerprint(index) != fingerprint)) return;
+  if (is_task_committed(index) && (is_replicated || output_.get_fragment_fingerprint(index) != fingerprint))
+    return;
 
   // An earlier leader may have discarded this attempt and deleted replicas, so only the inventories count.
   clear_locations(*manifest);

@@ -209,6 +209,11 @@ void WorkerService::handle_event(WorkerId worker_id, const proto::WorkerEvent& e
         stage->handle_released({event.gang_released().attempt_id()}, worker_id);
       }
       break;
+    case proto::WorkerEvent::kRequestBatches:
+      if (GangStage* stage = find_gang_stage(event.request_batches().attempt_id())) {
+        stage->handle_batch_request(worker_id, event.request_batches());
+      }
+      break;
     case proto::WorkerEvent::kCommitGang:
       handle_commit(worker_id, event.commit_gang());
       break;
@@ -242,7 +247,6 @@ void WorkerService::handle_event(WorkerId worker_id, const proto::WorkerEvent& e
     case proto::WorkerEvent::kStorage:
       context_.catalog->handle_report(worker_id, event.storage());
       break;
-    case proto::WorkerEvent::kRequestBatches:
     case proto::WorkerEvent::kPlannedStop:
     case proto::WorkerEvent::kRegisterWorker:
     case proto::WorkerEvent::EVENT_NOT_SET:

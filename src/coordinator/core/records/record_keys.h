@@ -38,8 +38,16 @@ inline std::string make_ended_job_key(JobId job_id) {
   return fmt::format("{}{:016}", kEndedJobKeyPrefix, job_id.value);
 }
 
+inline std::string make_stage_key_prefix(JobId job_id) {
+  return fmt::format("coordinator/stages/{:016}/", job_id.value);
+}
+
 inline std::string make_stage_key(JobId job_id, uint32_t stage_index) {
-  return fmt::format("coordinator/stages/{:016}/{:04}", job_id.value, stage_index);
+  return fmt::format("{}{:04}", make_stage_key_prefix(job_id), stage_index);
+}
+
+inline std::string make_task_page_key(JobId job_id, uint32_t stage_index, uint32_t page_index) {
+  return fmt::format("{}/{:08}", make_stage_key(job_id, stage_index), page_index);
 }
 
 }  // namespace lockstep::coordinator

@@ -39,6 +39,13 @@ void RecordWriter::delete_record(const std::string& key) {
   submit_mutation(std::move(mutation));
 }
 
+void RecordWriter::delete_records(const std::string& prefix) {
+  auto entry = chunk_prefixes_.lower_bound(prefix);
+  while (entry != chunk_prefixes_.end() && entry->first.starts_with(prefix))
+    entry = chunk_prefixes_.erase(entry);
+  submit_mutation({.deletes = {{.key = prefix, .is_prefix = true}}});
+}
+
 void RecordWriter::delete_orphan_chunks(const RecordSnapshot& snapshot) {
   for (const std::string& key : snapshot.orphan_chunk_keys) submit_mutation({.deletes = {{key}}});
 }

@@ -16,6 +16,8 @@ class RecordWriter : public TransactionWriter {
   /// Atomically replaces the record of `key`, whatever its size.
   void put_record(const std::string& key, const google::protobuf::MessageLite& record);
   void delete_record(const std::string& key);
+  /// Deletes every record whose key starts with `prefix`.
+  void delete_records(const std::string& prefix);
   void delete_orphan_chunks(const RecordSnapshot& snapshot);
 
  private:

@@ -1,0 +1,84 @@
+// The commit of the leading tasks of a TaskStage, whose outputs a gang has received as batches.
+#include <algorithm>
+
+#include "coordinator/core/jobs/task_stage.h"
+#include "coordinator/core/records/record_keys.h"
+
+namespace lockstep::coordinator {
+namespace {
+
+/// Each commit replaces the last page, and adds further ones.
+constexpr uint32_t kPageTaskCount = 64;
+
+}  // namespace
+
+void TaskStage::commit_fragments(uint32_t count) {
+  if (has_committed_fragments(count)) return;
+  for (const StageInput& input : inputs_.edges) {
+    if (input.producer == nullptr) continue;
+    if (input.is_narrow()) {
+      input.producer->commit_fragments(count);
+    } else {
+      input.producer->commit_output();
+    }
+  }
+  const uint32_t first_index = std::exchange(committed_fragment_count_, count);
+  write_pages(first_index, count);
+}
+
+void TaskStage::release_fragments(uint32_t count) {
+  if (is_committed_ || spec_.is_output() || consumers_.size() > 1 || count <= released_fragment_count_)
+    return;
+  LOCKSTEP_CHECK(count <= committed_fragment_count_);
+  uint32_t first_index = std::exchange(released_fragment_count_, count);
+  while (first_index < count && output_.get_fragment_data(first_index) == nullptr) ++first_index;
+  if (stores_outputs()) write_pages(first_index, count);  // No record may name the released blocks.
+  for (uint32_t index = first_index; index < count; ++index) {
+    if (tasks_[index].state == TaskState::kRunning) kill_attempt(tasks_[index].attempt_id);
+    output_.reset_fragment(index, output_.get_fragment_fingerprint(index));
+  }
+  for (const StageInput& input : inputs_.edges) {
+    if (input.producer != nullptr && input.is_narrow()) input.producer->release_fragments(count);
+  }
+}
+
+void TaskStage::write_pages(uint32_t first_index, uint32_t end_index) {
+  if (first_index == end_index) return;
+  for (uint32_t page = first_index / kPageTaskCount; page * kPageTaskCount < end_index; ++page) {
+    proto::TaskStageRecord record;
+    const uint32_t page_end = std::min((page + 1) * kPageTaskCount, committed_fragment_count_);
+    for (uint32_t index = page * kPageTaskCount; index < page_end; ++index) {
+      record.add_output_fingerprints(output_.get_fragment_fingerprint(index).value());
+      proto::Manifest& manifest = *record.add_outputs();
+      const RetainedManifest* data = output_.get_fragment_data(index);
+      if (data != nullptr && stores_outputs() && index >= released_fragment_count_)
+        manifest = data->get_manifest();
+    }
+    context_.writer.put_record(make_task_page_key(key_.job_id, key_.stage_index, page), record);
+  }
+}
+
+Status TaskStage::restore_pages(const RecordSnapshot& snapshot) {
+  for (uint32_t page = 0; !is_committed_; ++page) {
+    const std::string key = make_task_page_key(key_.job_id, key_.stage_index, page);
+    if (!snapshot.bodies.contains(key)) break;
+    proto::TaskStageRecord record;
+    LOCKSTEP_RETURN_IF_ERROR(snapshot.parse_record(key, record));
+    if (committed_fragment_count_ != page * kPageTaskCount ||
+        record.outputs_size() != record.output_fingerprints_size())
+      return make_error(ErrorCode::kDataLoss, "metadata record {} does not continue the previous page", key);
+    const uint32_t first_index = committed_fragment_count_;
+    committed_fragment_count_ += record.output_fingerprints_size();
+    if (tasks_.size() < committed_fragment_count_) {
+      tasks_.resize(committed_fragment_count_);
+      output_.set_fragment_count(committed_fragment_count_, /*is_final=*/false);
+    }
+    for (int offset = 0; offset < record.outputs_size(); ++offset)
+      restore_output(first_index + offset, record.output_fingerprints(offset),
+                     record.mutable_outputs(offset));
+    record_start();
+  }
+  return {};
+}
+
+}  // namespace lockstep::coordinator
