@@ -11,7 +11,8 @@
 #include <functional>
 
 #include "ptycho/simulation/simulator.h"
-#include "ptycho/solver/kernel/subpixel_kernel.h"
+#include "ptycho/solver/kernel/interpolating_kernel.h"
+#include "ptycho/solver/kernel/probe_shifter.h"
 #include "utilities/statistics.h"
 
 namespace lockstep::ptycho {
@@ -21,23 +22,30 @@ constexpr size_t kRepeatCount = 21;
 constexpr size_t kFrameCount = 48;
 constexpr uint32_t kScanExtentPixels = 135;
 constexpr uint32_t kMaximumModeCount = 3;
+constexpr Position kFraction{0.2, 0.1};
 constexpr double kErrorTolerance = 1e-4;
 /// The solver's quantization step for a residual that is only Poisson noise.
 constexpr float kResidualStep = 0.06f;
 
+/// How a frame models the fraction of its position.
+enum class Fraction { kNone, kInterpolated, kRefined, kShifted };
+
 struct Workload {
   std::string_view name;
-  bool has_probe_gradient = false;
-  bool is_subpixel = false;
   uint32_t mode_count = 1;
+  Fraction fraction = Fraction::kNone;
+  bool has_probe_gradient = false;
 };
 
 constexpr Workload kWorkloads[] = {
-    {.name = "object"},
-    {.name = "object and probe", .has_probe_gradient = true},
-    {.name = "subpixel, object", .is_subpixel = true},
-    {.name = "subpixel, object and probe", .has_probe_gradient = true, .is_subpixel = true},
-    {.name = "3 modes, object", .mode_count = kMaximumModeCount}};
+    {"object"},
+    {"object and probe", 1, Fraction::kNone, true},
+    {"interpolated, object", 1, Fraction::kInterpolated},
+    {"3 modes, object", 3},
+    {"3 modes, interpolated, object", 3, Fraction::kInterpolated},
+    {"3 modes, interpolated, object and probe", 3, Fraction::kInterpolated, true},
+    {"3 modes, object and position", 3, Fraction::kRefined},
+    {"3 modes, shifted, object", 3, Fraction::kShifted}};
 
 /// The arrays of one node, with the true object and probe.
 class NodeData {
@@ -116,7 +124,7 @@ void measure_variants(std::vector<Variant>& variants) {
     std::vector<double> ratios(kRepeatCount);
     std::ranges::transform(variant.microseconds, variants.front().microseconds, ratios.begin(),
                            std::divides());
-    fmt::print("  {:<36} minimum {:6.1f} us, median {:6.1f} us, maximum {:6.1f} us, {:.2f} times the FFTs\n",
+    fmt::print("  {:<48} minimum {:6.1f} us, median {:6.1f} us, maximum {:6.1f} us, {:.2f} times the FFTs\n",
                variant.name, std::ranges::min(variant.microseconds), compute_median(variant.microseconds),
                std::ranges::max(variant.microseconds), compute_median(ratios));
   }
@@ -131,20 +139,28 @@ void add_kernel_variants(std::string_view name, KernelKind kind, const ScanSimul
   for (size_t index = 0; index < std::size(kWorkloads); ++index) {
     const Workload workload = kWorkloads[index];
     const std::shared_ptr kernel = make_frame_kernel(kind, simulator.get_probe().shape, workload.mode_count);
-    const auto process_frames = [=, subpixel_kernel = SubpixelKernel(*kernel)]() mutable {
-      std::ranges::rotate(*nodes, nodes->begin() + 1);
-      NodeData& node = nodes->front();
-      if (workload.is_subpixel)
-        subpixel_kernel.set_probe(node.get_probe(workload.mode_count), workload.mode_count);
-      double error = 0;
-      for (size_t frame = 0; frame < kFrameCount; ++frame) {
-        const FrameOperands operands = node.get_operands(frame, workload.has_probe_gradient);
-        error += workload.is_subpixel ? subpixel_kernel.accumulate_gradients({0.2, 0.1}, operands)
-                                      : kernel->accumulate_gradients(operands);
-      }
-      if (expected_errors[index] == 0) expected_errors[index] = error;
-      LOCKSTEP_CHECK(std::abs(error / expected_errors[index] - 1) < kErrorTolerance);
-    };
+    const auto process_frames =
+        [=, interpolating_kernel = InterpolatingKernel(*kernel, simulator.get_probe().shape),
+         shifter = ProbeShifter(*kernel)]() mutable {
+          std::ranges::rotate(*nodes, nodes->begin() + 1);
+          NodeData& node = nodes->front();
+          if (workload.fraction == Fraction::kShifted)
+            shifter.set_probe(node.get_probe(workload.mode_count), workload.mode_count);
+          double error = 0;
+          for (size_t frame = 0; frame < kFrameCount; ++frame) {
+            FrameOperands operands = node.get_operands(frame, workload.has_probe_gradient);
+            if (workload.fraction == Fraction::kShifted)
+              operands.probe = shifter.shift_probe(kFraction).data();
+            Position term;
+            const bool is_refined = workload.fraction == Fraction::kRefined;
+            error += is_refined || workload.fraction == Fraction::kInterpolated
+                         ? interpolating_kernel.accumulate_gradients(kFraction, operands,
+                                                                     is_refined ? &term : nullptr)
+                         : kernel->accumulate_gradients(operands);
+          }
+          if (expected_errors[index] == 0) expected_errors[index] = error;
+          LOCKSTEP_CHECK(std::abs(error / expected_errors[index] - 1) < kErrorTolerance);
+        };
     variants.push_back({fmt::format("{}, {}", name, workload.name), process_frames});
   }
 }

@@ -6,7 +6,8 @@
 #include <optional>
 
 #include "ptycho/simulation/random_generator.h"
-#include "ptycho/solver/kernel/subpixel_kernel.h"
+#include "ptycho/solver/kernel/interpolating_kernel.h"
+#include "ptycho/solver/kernel/probe_shifter.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -41,18 +42,17 @@ struct FrameTerms {
   std::vector<Complex> object;
   std::vector<Complex> probe;
   double error = 0;
+  Position position;
 
   friend bool operator==(const FrameTerms&, const FrameTerms&) = default;
 };
-
-enum class ProbeOutput { kNone, kSums, kTerms };
 
 struct KernelOptions {
   PixelType pixel_type = PixelType::kUint16;
   Quantization object_quantization = kObjectQuantization;
   bool has_object_sums = true;
-  ProbeOutput probe_output = ProbeOutput::kSums;
-  std::optional<Position> shift;
+  bool has_probe_sums = true;
+  std::optional<Position> fraction;
   /// Multiplies the probe and the measured amplitudes, and divides the quantization scales accordingly.
   float amplitude_factor = 1;
 };
@@ -61,14 +61,17 @@ FrameTerms run_kernel(KernelKind kind, const FrameProblem& problem, const Kernel
   const FrameShape shape = problem.probe.shape;
   const std::unique_ptr<FrameKernel> kernel = make_frame_kernel(kind, shape, problem.probe.mode_count);
   const std::vector<uint32_t> order = kernel->make_pixel_order();
-  const size_t stride = get_planar_stride(shape.width);
+  const size_t width = shape.width;
+  const size_t stride = get_planar_stride(width + 1);
+  // The first and the last row, and the first and the last column, are outside the patch.
   const auto get_real_index = [&](size_t index) {
-    return index / shape.width * 2 * stride + index % shape.width;
+    return (index / width + 1) * 2 * stride + index % width + 1;
   };
+  const size_t first_index = get_real_index(0);
   const float factor = options.amplitude_factor;
   std::vector<uint16_t> counts(order.size());
   std::vector<float> intensities(order.size());
-  std::vector<float> object(2 * stride * shape.height, NAN);  // Reveals a read outside the frame.
+  std::vector<float> object(2 * stride * (shape.height + 2), NAN);  // Reveals a read outside the patch.
   for (size_t index = 0; index < order.size(); ++index) {
     counts[order[index]] = problem.counts[index];
     intensities[order[index]] =
@@ -80,51 +83,51 @@ FrameTerms run_kernel(KernelKind kind, const FrameProblem& problem, const Kernel
   for (float& value : get_block_values(std::span(probe))) value *= factor;
   std::vector<SumBlock> probe_sums(probe.size());
   std::vector<int32_t> object_sums(object.size(), kInitialObjectSum);
-  std::vector<ComplexBlock> probe_terms(probe.size());
   const FrameOperands operands{
       .pixels =
           options.pixel_type == PixelType::kUint16 ? static_cast<void*>(counts.data()) : intensities.data(),
       .pixel_type = options.pixel_type,
-      .object = {object.data(), stride},
-      .object_sums = {options.has_object_sums ? object_sums.data() : nullptr, stride},
+      .object = {&object[first_index], stride},
+      .object_sums = {options.has_object_sums ? &object_sums[first_index] : nullptr, stride},
       .probe = probe.data(),
-      .probe_sums = options.probe_output == ProbeOutput::kSums ? probe_sums.data() : nullptr,
+      .probe_sums = options.has_probe_sums ? probe_sums.data() : nullptr,
       .object_quantization = {options.object_quantization.scale / factor / factor,
                               options.object_quantization.limit},
-      .probe_quantization = {kProbeQuantization.scale / factor, kProbeQuantization.limit},
-      .probe_terms = options.probe_output == ProbeOutput::kTerms ? probe_terms.data() : nullptr};
+      .probe_quantization = {kProbeQuantization.scale / factor, kProbeQuantization.limit}};
   // An earlier frame fills the scratch memory with NaN.
   const std::vector<float> invalid_object(object.size(), NAN);
-  std::vector<ComplexBlock> invalid_terms(probe.size());
-  kernel->accumulate_gradients({.pixels = counts.data(),
-                                .object = {invalid_object.data(), stride},
-                                .probe = probe.data(),
-                                .probe_terms = invalid_terms.data()});
-  SubpixelKernel subpixel_kernel(*kernel);
-  if (options.shift) subpixel_kernel.set_probe(probe, problem.probe.mode_count);
+  InterpolatingKernel interpolating_kernel(*kernel, shape);
   FrameTerms terms;
-  terms.error = options.shift ? subpixel_kernel.accumulate_gradients(*options.shift, operands)
-                              : kernel->accumulate_gradients(operands);
+  FrameOperands invalid_operands{
+      .pixels = counts.data(), .object = {&invalid_object[first_index], stride}, .probe = probe.data()};
+  if (options.fraction) {
+    interpolating_kernel.accumulate_gradients({}, invalid_operands, &terms.position);
+    terms.error = interpolating_kernel.accumulate_gradients(*options.fraction, operands, &terms.position);
+  } else {
+    std::vector<SumBlock> invalid_sums(probe.size());
+    invalid_operands.probe_sums = invalid_sums.data();
+    kernel->accumulate_gradients(invalid_operands);
+    terms.error = kernel->accumulate_gradients(operands);
+  }
   terms.error /= factor * factor;
   for (int32_t& sum : object_sums) sum -= kInitialObjectSum;
-  for (size_t index = 0; index < order.size(); ++index) {
+  for (size_t index = 0; index < problem.object.size(); ++index) {
     terms.object.emplace_back(std::exchange(object_sums[get_real_index(index)], 0),
                               std::exchange(object_sums[get_real_index(index) + stride], 0));
   }
   EXPECT_EQ(std::ranges::count(object_sums, 0), std::ssize(object_sums)) << "a sum outside the frame changed";
-  if (options.probe_output != ProbeOutput::kTerms) {
-    std::ranges::copy(get_block_values(std::span(probe_sums)),
-                      get_block_values(std::span(probe_terms)).begin());
-  }
+  std::vector<ComplexBlock> probe_terms(probe.size());
+  std::ranges::copy(get_block_values(std::span(probe_sums)),
+                    get_block_values(std::span(probe_terms)).begin());
   terms.probe = convert_to_probe(probe_terms, shape).values;
   return terms;
 }
 
 Probe shift_probe(KernelKind kind, const Probe& probe, Position shift) {
   const std::unique_ptr<FrameKernel> kernel = make_frame_kernel(kind, probe.shape, probe.mode_count);
-  SubpixelKernel subpixel_kernel(*kernel);
-  subpixel_kernel.set_probe(convert_to_blocks(probe), probe.mode_count);
-  return convert_to_probe(subpixel_kernel.shift_probe(shift), probe.shape);
+  ProbeShifter shifter(*kernel);
+  shifter.set_probe(convert_to_blocks(probe), probe.mode_count);
+  return convert_to_probe(shifter.shift_probe(shift), probe.shape);
 }
 
 /// Returns the transpose of the unitary transforms of the rows, computed by their definition.
@@ -181,11 +184,55 @@ bool are_near(const std::vector<Complex>& actual, const std::vector<Complex>& ex
 }
 
 void expect_near(const FrameTerms& actual, const FrameTerms& expected) {
-  // Each mode's term is rounded by itself, by up to 0.5 in each part.
-  const size_t mode_count = expected.probe.size() / expected.object.size();
-  EXPECT_TRUE(are_near(actual.object, expected.object, std::max(4.0f, 0.71f * mode_count)));
+  EXPECT_TRUE(are_near(actual.object, expected.object, 4));
   EXPECT_TRUE(are_near(actual.probe, expected.probe, 2));
   EXPECT_NEAR(actual.error / expected.error, 1, 1e-4);
+}
+
+/// Keys' cubic convolution.
+double compute_tap(double distance) {
+  constexpr double kSlope = -0.75;
+  const double length = std::abs(distance);
+  if (length <= 1) return (kSlope + 2) * std::pow(length, 3) - (kSlope + 3) * length * length + 1;
+  return kSlope * (std::pow(length, 3) - 5 * length * length + 8 * length - 4);
+}
+
+FrameTerms compute_interpolated_terms(const FrameProblem& problem, Position fraction) {
+  const FrameShape shape = problem.probe.shape;
+  const auto visit_taps = [&](auto visit) {
+    for (size_t pixel = 0; pixel < shape.pixel_count(); ++pixel) {
+      for (int row = 0; row < 4; ++row) {
+        for (int column = 0; column < 4; ++column) {
+          visit(pixel,
+                (pixel / shape.width + row + shape.height - 1) % shape.height * shape.width +
+                    (pixel + column + shape.width - 1) % shape.width,
+                static_cast<float>(compute_tap(row - 1 - fraction.row) *
+                                   compute_tap(column - 1 - fraction.column)));
+        }
+      }
+    }
+  };
+  FrameProblem interpolated = problem;
+  interpolated.object.assign(shape.pixel_count(), 0);
+  visit_taps([&](size_t pixel, size_t source, float tap) {
+    interpolated.object[pixel] += tap * problem.object[source];
+  });
+  FrameTerms terms = compute_expected_terms(interpolated);
+  const std::vector<Complex> patch_terms =
+      std::exchange(terms.object, std::vector<Complex>(problem.object.size()));
+  visit_taps(
+      [&](size_t pixel, size_t source, float tap) { terms.object[source] += tap * patch_terms[pixel]; });
+  const size_t width = shape.width;
+  for (size_t index = width; index + width < shape.pixel_count(); ++index) {
+    if (index % width == 0 || index % width == width - 1) continue;
+    const auto multiply_slope = [&](size_t distance) {
+      return std::real(std::conj(problem.object[index + distance] - problem.object[index - distance]) *
+                       terms.object[index]) /
+             2;
+    };
+    terms.position = {terms.position.row + multiply_slope(width), terms.position.column + multiply_slope(1)};
+  }
+  return terms;
 }
 
 void expect_kernels_match_definition(FrameShape shape, uint32_t mode_count) {
@@ -204,6 +251,25 @@ TEST(KernelDefinitionTest, HoldsForEverySideUpTo260) {
   }
 }
 
+TEST(KernelDefinitionTest, HoldsForInterpolatedFrames) {
+  for (uint32_t side = 1; side <= 70; ++side) {
+    for (const FrameShape shape :
+         {FrameShape{side, side % 16 == 0 ? 32 : 1 + side % 5}, {1 + side % 7, side}}) {
+      SCOPED_TRACE(testing::Message() << shape.height << " x " << shape.width);
+      const FrameProblem problem(shape, 1 + side % 3);
+      const Position fraction{side % 10 / 10.0, side % 7 / 7.0};
+      const FrameTerms expected = compute_interpolated_terms(problem, fraction);
+      for (const KernelKind kind : {KernelKind::kGeneral, KernelKind::kAvx2, KernelKind::kAvx512}) {
+        if (!is_kernel_supported(kind, shape)) continue;
+        const FrameTerms terms = run_kernel(kind, problem, {.fraction = fraction});
+        expect_near(terms, expected);
+        EXPECT_NEAR(terms.position.row, expected.position.row, 1);
+        EXPECT_NEAR(terms.position.column, expected.position.column, 1);
+      }
+    }
+  }
+}
+
 TEST(KernelDefinitionTest, HoldsForTheGreatestSideAndModeCount) {
   expect_kernels_match_definition({kMaximumFrameSide, 1}, 1);
   expect_kernels_match_definition({1, kMaximumFrameSide}, 1);
@@ -219,8 +285,13 @@ TEST(SimdKernelTest, MatchesTheGeneralKernelWithTheSameBitsOnEachInstructionSet)
     if (!is_kernel_supported(KernelKind::kAvx2, {32, 32})) GTEST_SKIP() << "the CPU lacks AVX2";
     SCOPED_TRACE(testing::Message() << shape.height << " x " << shape.width);
     for (const uint32_t mode_count : {1, 2}) {
-      const FrameProblem problem(shape, mode_count);
-      for (const KernelOptions& options : {KernelOptions{}, KernelOptions{.shift = Position{0.3, 0.9}}}) {
+      const Probe probe = FrameProblem(shape, mode_count).probe;
+      const Probe shifted = shift_probe(KernelKind::kAvx2, probe, {0.3, 0.9});
+      EXPECT_TRUE(
+          are_near(shifted.values, shift_probe(KernelKind::kGeneral, probe, {0.3, 0.9}).values, 1e-4f));
+      EXPECT_TRUE(shifted == shift_probe(select_fastest_kernel(shape), probe, {0.3, 0.9}));
+      for (const KernelOptions& options : {KernelOptions{}, KernelOptions{.fraction = Position{0.3, 0.9}}}) {
+        const FrameProblem problem(shape, mode_count);
         const FrameTerms terms = run_kernel(KernelKind::kAvx2, problem, options);
         expect_near(terms, run_kernel(KernelKind::kGeneral, problem, options));
         EXPECT_TRUE(terms == run_kernel(select_fastest_kernel(shape), problem, options));
@@ -250,29 +321,26 @@ INSTANTIATE_TEST_SUITE_P(AllKinds, FrameKernelTest,
                                           testing::Values(FrameShape{32, 64}, FrameShape{21, 50})));
 
 TEST_P(FrameKernelTest, OmitsAnOutputWithoutChangingTheOthers) {
-  for (const std::optional<Position> shift : {std::optional<Position>(), {{0.5, 0.2}}}) {
-    const FrameTerms all = run_kernel(kind_, problem_, {.shift = shift});
-    const std::vector<Complex> zeros(shape_.pixel_count());
-    EXPECT_TRUE(run_kernel(kind_, problem_, {.probe_output = ProbeOutput::kNone, .shift = shift}) ==
-                (FrameTerms{all.object, zeros, all.error}));
-    EXPECT_TRUE(run_kernel(kind_, problem_, {.has_object_sums = false, .shift = shift}) ==
-                (FrameTerms{zeros, all.probe, all.error}));
-    EXPECT_TRUE(run_kernel(kind_, problem_,
-                           {.has_object_sums = false, .probe_output = ProbeOutput::kNone, .shift = shift}) ==
-                (FrameTerms{zeros, zeros, all.error}));
+  for (const std::optional<Position> fraction : {std::optional<Position>(), {{0.5, 0.2}}}) {
+    const FrameProblem problem(shape_, 2);
+    const FrameTerms all = run_kernel(kind_, problem, {.fraction = fraction});
+    for (const auto& [has_object_sums, has_probe_sums] :
+         {std::pair(true, false), {false, true}, {false, false}}) {
+      FrameTerms expected = all;
+      if (!has_object_sums) std::ranges::fill(expected.object, 0);
+      if (!has_probe_sums) std::ranges::fill(expected.probe, 0);
+      EXPECT_TRUE(expected == run_kernel(kind_, problem,
+                                         {.has_object_sums = has_object_sums,
+                                          .has_probe_sums = has_probe_sums,
+                                          .fraction = fraction}));
+    }
   }
 }
 
-TEST_P(FrameKernelTest, ShiftsTheProbeAndShiftsItsTermsBack) {
-  const Position shift{0.7, 0.4};
-  const FrameProblem problem(shape_, 2);
-  FrameProblem shifted_problem = problem;
-  shifted_problem.probe = shift_probe(kind_, problem.probe, shift);
-  FrameTerms expected = run_kernel(kind_, shifted_problem);
-  expected.probe = shift_probe(kind_, {2, shape_, expected.probe}, {-shift.row, -shift.column}).values;
-  for (const ProbeOutput output : {ProbeOutput::kSums, ProbeOutput::kTerms}) {
-    expect_near(run_kernel(kind_, problem, {.probe_output = output, .shift = shift}), expected);
-  }
+TEST_P(FrameKernelTest, ClampsInterpolatedTermsAtTheLimit) {
+  const KernelOptions options{.object_quantization = {1e15f, 7}, .fraction = {{0.5, 0.5}}};
+  for (const Complex term : run_kernel(kind_, FrameProblem(shape_, 3), options).object)
+    ASSERT_EQ(Complex(std::abs(term.real()), std::abs(term.imag())), Complex(7, 7));
 }
 
 TEST_P(FrameKernelTest, TreatsCountsAndIntensitiesAlike) {

@@ -98,9 +98,12 @@ TEST_F(SolverTest, StaysStableWithMoreProbeModesThanTheBeamHas) {
 TEST_F(SolverTest, ReportsTheScheduleThatRan) {
   simulate_scan(20, 32, 60);
   EXPECT_EQ(run_gang({1}, {}).value().schedule, (ScheduleSummary{1, 4, 3}));
-  const ScheduleSummary synchronous{.object_delay = 0, .probe_interval = 1, .probe_delay = 1};
-  EXPECT_EQ(run_gang({1}, {.probe_mode_count = 2}).value().schedule, synchronous);
-  EXPECT_EQ(run_gang({1}, {.position_mode = PositionMode::kRefined}).value().schedule, synchronous);
+  EXPECT_EQ(run_gang({1}, {.probe_mode_count = 2}).value().schedule, (ScheduleSummary{1, 3, 2}));
+  EXPECT_EQ(run_gang({1}, {.round_count = 99, .position_mode = PositionMode::kRefined}).value().schedule,
+            (ScheduleSummary{1, 2, 1}));
+  EXPECT_EQ(
+      run_gang({1}, {.probe_mode_count = 2, .schedule = {.mode = UpdateMode::kSynchronous}}).value().schedule,
+      (ScheduleSummary{0, 1, 1}));
 }
 
 TEST_F(SolverTest, CorrectsAWrongPosition) {
@@ -246,6 +249,10 @@ INSTANTIATE_TEST_SUITE_P(
         Variant{"Synchronous", 32, {.schedule = kSynchronousSchedule}},
         Variant{"LongDelays", 32, {.schedule = {.object_delay = 2, .probe_interval = 2, .probe_delay = 3}}},
         Variant{.name = "EstimatedProbe", .has_probe = false},
+        Variant{"Subpixel", 32, {.position_mode = PositionMode::kSubpixel}},
+        Variant{"SynchronousRefinement",
+                21,
+                {.position_mode = PositionMode::kRefined, .schedule = kSynchronousSchedule}},
         Variant{"ModesMomentumAndRefinement",
                 32,
                 {.probe_mode_count = 2, .momentum = 0.9, .schedule = {.probe_interval = 2}}}),

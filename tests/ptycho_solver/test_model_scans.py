@@ -125,7 +125,9 @@ def test_error_decreases_with_a_small_beam_and_too_few_modes(
     reconstruct(scan, "--position-mode", position_mode, "--rounds", 99)
     with h5py.File(tmp_path / "result.h5") as result:
         errors = result["entry_1/process_1/error_history"][10:]  # The first probe steps overshoot.
-    assert max(errors / np.minimum.accumulate(errors)) < 1.1
+    # The last 10 rounds shift the probe instead of interpolating the object, which has another error.
+    for model_errors in errors[:-10], errors[-10:]:
+        assert max(model_errors / np.minimum.accumulate(model_errors)) < 1.1
 
 
 STRONG_PHASE_FAILURE = pytest.mark.xfail(
@@ -142,9 +144,6 @@ def test_wrong_scale_with_a_good_fit_is_corrected_or_reported(reconstruct, seed,
     assert any("scale" in warning for warning in reconstruct(scan)["warnings"])
 
 
-REFINED_SCALE_FAILURE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="refined positions compensate for the scale of a small scan"
-)
 POOR_FIT_FAILURE = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="large position errors cause a poor fit at every scale"
 )
@@ -154,7 +153,7 @@ POOR_FIT_FAILURE = pytest.mark.xfail(
     "beam, position_error",
     [
         ("gaussian", 0.3),
-        pytest.param("lens", 0.3, marks=REFINED_SCALE_FAILURE),
+        ("lens", 0.3),
         pytest.param("lens", 0.7, marks=POOR_FIT_FAILURE),
     ],
 )

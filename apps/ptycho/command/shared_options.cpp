@@ -144,8 +144,7 @@ void add_solver_options(CLI::App& command, ReconstructionOptions& options) {
       "The fraction of the previous step to add, from 0 to below 1; the default depends on --update-mode");
   add_choice_option(command, "--update-mode", solver.schedule.mode,
                     {{"pipelined", UpdateMode::kPipelined}, {"synchronous", UpdateMode::kSynchronous}},
-                    "Whether a round's image sums are exchanged during the next round or before it; several "
-                    "modes or refined positions are pipelined only with --probe-interval");
+                    "Whether a round's image sums are exchanged during the next round or before it");
   command
       .add_option("--object-delay", solver.schedule.object_delay,
                   "In pipelined mode, the rounds by which an image sum is applied late")

@@ -47,7 +47,7 @@ struct UpdateSchedule {
 enum class PositionMode : uint8_t {
   kAutomatic,  ///< Selected by the solver (docs/solver.md).
   kWhole,      ///< Rounds each position to a pixel.
-  kSubpixel,   ///< Models the fractional part as a Fourier shift of the probe, at three times the FFTs.
+  kSubpixel,   ///< Models the fractional part too, at about 1.5 times the cost with one mode.
   kRefined,    ///< Like kSubpixel, and also corrects each position. Use it for an imprecise stage.
 };
 

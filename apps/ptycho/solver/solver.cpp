@@ -178,7 +178,7 @@ Result<std::optional<StartingPoint>> reconstruct_scan(Gang& gang, SolverInput& i
 Status run_solver(Gang& gang) {
   PhaseTimer timer;
   LOCKSTEP_ASSIGN_OR_RETURN(const SolverParameters parameters, decode_solver_parameters(gang.parameters()));
-  LOCKSTEP_ASSIGN_OR_RETURN(LoadedScan scan, load_scan(gang, /*has_borders=*/true));
+  LOCKSTEP_ASSIGN_OR_RETURN(LoadedScan scan, load_scan(gang, /*shares_frames=*/true));
   SolverInput input{std::move(scan), parameters};
   timer.end_phase("input");
 

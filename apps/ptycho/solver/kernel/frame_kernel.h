@@ -25,7 +25,8 @@ class FrameKernel {
   virtual std::vector<uint32_t> make_pixel_order() const = 0;
 
   /// Computes each mode's residual chi = modulus_projection(probe * object) - probe * object. Adds the
-  /// quantized conj(probe) * chi to `object_sums` and conj(object) * chi to `probe_sums`.
+  /// quantized sum of conj(probe) * chi over the modes to `object_sums`, and conj(object) * chi to
+  /// `probe_sums`.
   /// Returns the sum of (modelled amplitude - measured amplitude)^2 over the valid pixels.
   virtual float accumulate_gradients(const FrameOperands& operands) = 0;
 

@@ -43,9 +43,10 @@ class GeneralKernel final : public FrameKernel {
     for (size_t row = 0; row < shape_.height; ++row) replace_row_with_residual(operands, row);
     for (size_t mode = 0; mode < waves_.size() && operands.has_output(); ++mode) {
       waves_[mode].transform_backward();
-      if (operands.object_sums.data != nullptr) add_object_terms(operands, mode);
-      add_probe_terms(operands, mode);
+      if (operands.probe_sums != nullptr) add_probe_terms(operands, mode);
+      sum_object_terms(operands, mode);
     }
+    write_object_terms(operands);
     return std::accumulate(column_errors_.begin(), column_errors_.end(), 0.0f);
   }
 
@@ -145,43 +146,48 @@ class GeneralKernel final : public FrameKernel {
     }
   }
 
-  LOCKSTEP_VECTOR_CLONES void add_object_terms(const FrameOperands& operands, size_t mode) {
+  /// Adds the object's terms of `mode` to those of the earlier modes, which replace the first wave.
+  LOCKSTEP_VECTOR_CLONES void sum_object_terms(const FrameOperands& operands, size_t mode) {
     const ComplexBlock* probe = operands.probe + mode * layout_.get_block_count();
-    visit_pixels(
-        waves_[mode], [=](const Complex& residual, size_t row, size_t column, size_t block, size_t lane) {
-          const Complex term = multiply_finite({probe[block].real[lane], -probe[block].imaginary[lane]},
-                                               {residual.real(), residual.imag()});
-          operands.object_sums.get_real_row(row)[column] +=
-              quantize_term(term.real(), operands.object_quantization);
-          operands.object_sums.get_imaginary_row(row)[column] +=
-              quantize_term(term.imag(), operands.object_quantization);
-        });
+    visit_pixels(waves_[mode], [=](Complex& value, size_t, size_t, size_t block, size_t lane) {
+      const Complex term = multiply_finite({probe[block].real[lane], -probe[block].imaginary[lane]},
+                                           {value.real(), value.imag()});
+      value.real(term.real());
+      value.imag(term.imag());
+    });
+    for (size_t row = 0; row < shape_.height && mode > 0; ++row) {
+      const std::span<Complex> sums = waves_.front().get_row(row);
+      std::ranges::transform(sums, waves_[mode].get_row(row), sums.begin(), std::plus());
+    }
+  }
+
+  LOCKSTEP_VECTOR_CLONES void write_object_terms(const FrameOperands& operands) {
+    const Quantization quantization = operands.object_quantization;
+    if (const PlanarView<float> terms = operands.object_terms; terms.data != nullptr) {
+      visit_pixels(waves_.front(), [=](const Complex& term, size_t row, size_t column, size_t, size_t) {
+        terms.get_real_row(row)[column] = term.real() * quantization.scale;
+        terms.get_imaginary_row(row)[column] = term.imag() * quantization.scale;
+      });
+    } else if (const PlanarView<int32_t> sums = operands.object_sums; sums.data != nullptr) {
+      visit_pixels(waves_.front(), [=](const Complex& term, size_t row, size_t column, size_t, size_t) {
+        sums.get_real_row(row)[column] += quantize_term(term.real(), quantization);
+        sums.get_imaginary_row(row)[column] += quantize_term(term.imag(), quantization);
+      });
+    }
   }
 
   LOCKSTEP_VECTOR_CLONES void add_probe_terms(const FrameOperands& operands, size_t mode) {
-    const auto compute_term = [object = operands.object](const Complex& residual, size_t row, size_t column) {
-      return multiply_finite({object.get_real_row(row)[column], -object.get_imaginary_row(row)[column]},
-                             {residual.real(), residual.imag()});
-    };
+    const PlanarView<const float> object = operands.object;
     const Quantization quantization = operands.probe_quantization;
-    if (operands.probe_sums != nullptr) {
-      SumBlock* sums = operands.probe_sums + mode * layout_.get_block_count();
-      visit_pixels(waves_[mode],
-                   [=](const Complex& residual, size_t row, size_t column, size_t block, size_t lane) {
-                     const Complex term = compute_term(residual, row, column);
-                     sums[block].real[lane] += quantize_term(term.real(), quantization);
-                     sums[block].imaginary[lane] += quantize_term(term.imag(), quantization);
-                   });
-    }
-    if (operands.probe_terms != nullptr) {
-      ComplexBlock* terms = operands.probe_terms + mode * layout_.get_block_count();
-      visit_pixels(waves_[mode],
-                   [=](const Complex& residual, size_t row, size_t column, size_t block, size_t lane) {
-                     const Complex term = compute_term(residual, row, column);
-                     terms[block].real[lane] = term.real() * quantization.scale;
-                     terms[block].imaginary[lane] = term.imag() * quantization.scale;
-                   });
-    }
+    SumBlock* sums = operands.probe_sums + mode * layout_.get_block_count();
+    visit_pixels(
+        waves_[mode], [=](const Complex& residual, size_t row, size_t column, size_t block, size_t lane) {
+          const Complex term =
+              multiply_finite({object.get_real_row(row)[column], -object.get_imaginary_row(row)[column]},
+                              {residual.real(), residual.imag()});
+          sums[block].real[lane] += quantize_term(term.real(), quantization);
+          sums[block].imaginary[lane] += quantize_term(term.imag(), quantization);
+        });
   }
 
   FrameShape shape_;

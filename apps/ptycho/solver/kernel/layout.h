@@ -72,14 +72,13 @@ struct FrameOperands {
   SumBlock* probe_sums = nullptr;
   Quantization object_quantization;
   Quantization probe_quantization;
-  /// Receives the terms of `probe_sums`, with their scale but neither clamped nor rounded. It may equal
-  /// `probe`.
-  ComplexBlock* probe_terms = nullptr;
+  /// Receives the terms of `object_sums` in their place, with their scale but neither clamped nor rounded. It
+  /// may equal `object`. Its rows must have room for whole blocks.
+  PlanarView<float> object_terms;
 
-  [[gnu::always_inline]] bool has_probe_output() const {
-    return probe_sums != nullptr || probe_terms != nullptr;
+  [[gnu::always_inline]] bool has_output() const {
+    return object_sums.data != nullptr || object_terms.data != nullptr || probe_sums != nullptr;
   }
-  [[gnu::always_inline]] bool has_output() const { return object_sums.data != nullptr || has_probe_output(); }
 };
 
 }  // namespace lockstep::ptycho

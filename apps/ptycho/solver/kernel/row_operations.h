@@ -62,6 +62,17 @@ inline size_t get_probe_row_index(const SimdPlan& plan, size_t mode, size_t row)
   return (mode * plan.vertical.size + row) * plan.horizontal.block_count;
 }
 
+/// One row of each mode's residual.
+struct RowResiduals {
+  const ComplexBlock& get_block(size_t mode, size_t block) const {
+    return blocks[mode * mode_stride + block * block_stride];
+  }
+
+  const ComplexBlock* blocks;
+  size_t block_stride;
+  size_t mode_stride;
+};
+
 /// Computes a frame's outputs from residuals that have the object's quantization scale.
 class TermWriter {
  public:
@@ -70,47 +81,66 @@ class TermWriter {
         operands_(operands),
         probe_scale_(operands.probe_quantization.scale / operands.object_quantization.scale) {}
 
-  /// The row's blocks are `stride` apart in `residuals`. Prefetches for `next_row`, which is within the
-  /// frame.
-  [[gnu::flatten, gnu::noinline]] void write_row(size_t mode, size_t row, size_t next_row,
-                                                 const ComplexBlock* residuals, size_t stride) const {
-    const size_t first_block = get_probe_row_index(plan_, mode, row);
-    const size_t next_block = get_probe_row_index(plan_, mode, next_row);
-    if (operands_.object_sums.data != nullptr) add_object_terms(mode, row, next_row, residuals, stride);
-    if (SumBlock* const sums = operands_.probe_sums) {
-      const FloatVector limit = broadcast_value(operands_.probe_quantization.limit);
-      const auto add_terms = [&](FloatVector terms, int32_t* values) {
-        store_vector(load_vector<IntegerVector>(values) + round_clamped(terms, limit), values);
-      };
-      visit_probe_terms(row, next_row, residuals, stride, [&](RowVector vector, const ComplexVector& terms) {
-        prefetch_block(sums + next_block + vector.block, vector.first_lane);
-        add_terms(terms.real, sums[first_block + vector.block].real + vector.first_lane);
-        add_terms(terms.imaginary, sums[first_block + vector.block].imaginary + vector.first_lane);
-      });
+  /// Prefetches for `next_row`, which is within the frame.
+  [[gnu::flatten, gnu::noinline]] void write_row(size_t row, size_t next_row, RowResiduals residuals) const {
+    if (operands_.probe_sums != nullptr) {
+      for (size_t mode = 0; mode < plan_.mode_count; ++mode) add_probe_terms(mode, row, next_row, residuals);
     }
-    if (ComplexBlock* const output = operands_.probe_terms) {
-      visit_probe_terms(row, next_row, residuals, stride, [&](RowVector vector, const ComplexVector& terms) {
-        store_lanes(terms, output[first_block + vector.block], vector.first_lane);
+    const auto write_object_terms = [&](auto mode_count) {
+      if (operands_.object_terms.data != nullptr) {
+        store_object_terms(row, next_row, residuals, mode_count);
+      } else if (operands_.object_sums.data != nullptr) {
+        add_object_terms(row, next_row, residuals, mode_count);
+      }
+    };
+    if (plan_.mode_count == 1) return write_object_terms(std::integral_constant<size_t, 1>());
+    write_object_terms(plan_.mode_count);
+  }
+
+ private:
+  /// Returns a function of a block and a first lane, which sums conj(probe) * residual over the modes.
+  auto make_object_term_function(size_t row, size_t next_row, RowResiduals residuals, auto mode_count) const {
+    return [=, probe = operands_.probe + get_probe_row_index(plan_, 0, row),
+            next_probe = operands_.probe + get_probe_row_index(plan_, 0, next_row),
+            mode_stride = get_probe_row_index(plan_, 1, 0)](size_t block, size_t lane) {
+      const auto compute_term = [&](size_t mode) {
+        prefetch_block(next_probe + mode * mode_stride + block, lane);
+        return multiply_conjugate(load_lanes(residuals.get_block(mode, block), lane),
+                                  load_lanes(probe[mode * mode_stride + block], lane));
+      };
+      ComplexVector sum = compute_term(0);
+      for (size_t mode = 1; mode < mode_count; ++mode) {
+        const ComplexVector term = compute_term(mode);
+        sum = {sum.real + term.real, sum.imaginary + term.imaginary};
+      }
+      return sum;
+    };
+  }
+
+  void store_object_terms(size_t row, size_t next_row, RowResiduals residuals, auto mode_count) const {
+    const auto compute_terms = make_object_term_function(row, next_row, residuals, mode_count);
+    const PlanarView<float> output = operands_.object_terms;
+    const size_t block_count = plan_.horizontal.block_count;
+    for (size_t block = 0; block < block_count; ++block) {
+      prefetch_pixel(output, next_row, block * kBlockSize);
+      visit_block_vectors([&](size_t lane) {
+        const ComplexVector terms = compute_terms(block, lane);
+        store_vector(terms.real, output.get_real_row(row) + block * kBlockSize + lane);
+        store_vector(terms.imaginary, output.get_imaginary_row(row) + block * kBlockSize + lane);
       });
     }
   }
 
- private:
-  void add_object_terms(size_t mode, size_t row, size_t next_row, const ComplexBlock* residuals,
-                        size_t stride) const {
+  void add_object_terms(size_t row, size_t next_row, RowResiduals residuals, auto mode_count) const {
+    const auto compute_terms = make_object_term_function(row, next_row, residuals, mode_count);
     const FloatVector limit = broadcast_value(operands_.object_quantization.limit);
     const PlanarView<int32_t> sums = operands_.object_sums;
-    const size_t first_block = get_probe_row_index(plan_, mode, row);
-    const size_t next_block = get_probe_row_index(plan_, mode, next_row);
-    const ComplexBlock* const probe = operands_.probe;
+    const size_t first_block = get_probe_row_index(plan_, 0, row);
+    const size_t next_block = get_probe_row_index(plan_, 0, next_row);
     uint8_t* const is_in_beam = plan_.is_block_in_beam;
     visit_row_blocks(plan_.horizontal.size, [&](size_t block, auto visit_vectors) {
       ComplexVector terms[kBlockSize / kLaneCount];
-      visit_block_vectors([&](size_t lane) {
-        prefetch_block(probe + next_block + block, lane);
-        terms[lane / kLaneCount] = multiply_conjugate(load_lanes(residuals[block * stride], lane),
-                                                      load_lanes(probe[first_block + block], lane));
-      });
+      visit_block_vectors([&](size_t lane) { terms[lane / kLaneCount] = compute_terms(block, lane); });
       if (is_in_beam[next_block + block]) prefetch_pixel(sums, next_row, (block + 1) * kBlockSize - 1);
       // Outside the beam, the terms round to 0 and the sums need no access.
       if (!is_in_beam[first_block + block]) {
@@ -130,15 +160,22 @@ class TermWriter {
     });
   }
 
-  template <typename Visitor>
-  void visit_probe_terms(size_t row, size_t next_row, const ComplexBlock* residuals, size_t stride,
-                         Visitor visit) const {
+  void add_probe_terms(size_t mode, size_t row, size_t next_row, RowResiduals residuals) const {
     const FloatVector scale = broadcast_value(probe_scale_);
+    const FloatVector limit = broadcast_value(operands_.probe_quantization.limit);
     const PlanarView<const float> object = operands_.object;
+    SumBlock* const sums = operands_.probe_sums + get_probe_row_index(plan_, mode, row);
+    const SumBlock* const next_sums = operands_.probe_sums + get_probe_row_index(plan_, mode, next_row);
+    const auto add_terms = [&](FloatVector terms, int32_t* values) {
+      store_vector(load_vector<IntegerVector>(values) + round_clamped(terms, limit), values);
+    };
     visit_row_vectors(plan_.horizontal.size, [&](RowVector vector) {
       if (vector.first_lane == 0) prefetch_pixel(object, next_row, vector.block * kBlockSize);
-      const ComplexVector residual = load_lanes(residuals[vector.block * stride], vector.first_lane);
-      visit(vector, multiply_conjugate(residual * scale, vector.load_pixels(object, row)));
+      prefetch_block(next_sums + vector.block, vector.first_lane);
+      const ComplexVector residual = load_lanes(residuals.get_block(mode, vector.block), vector.first_lane);
+      const ComplexVector terms = multiply_conjugate(residual * scale, vector.load_pixels(object, row));
+      add_terms(terms.real, sums[vector.block].real + vector.first_lane);
+      add_terms(terms.imaginary, sums[vector.block].imaginary + vector.first_lane);
     });
   }
 

@@ -108,7 +108,7 @@ class SimdKernel final : public FrameKernel {
         horizontal_(shape.width, horizontal_radices),
         plan_{vertical_.get_plan(), horizontal_.get_plan(), mode_count},
         scratch_(std::make_unique_for_overwrite<ComplexBlock[]>(passes.get_scratch_block_count(plan_))),
-        is_block_in_beam_(size_t{mode_count} * shape.height * get_block_count(shape.width)) {
+        is_block_in_beam_(shape.height * get_block_count(shape.width)) {
     plan_.is_block_in_beam = is_block_in_beam_.data();
     plan_.scratch = scratch_.get();
   }

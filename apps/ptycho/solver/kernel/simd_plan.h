@@ -33,7 +33,7 @@ struct SimdPlan {
   AxisPlan horizontal;
   size_t mode_count = 0;
   ComplexBlock* scratch = nullptr;  ///< Not initialized.
-  /// For each block of the probe, whether a recent frame had a nonzero object term there. No result depends
+  /// For each block of a mode, whether a recent frame had a nonzero object term there. No result depends
   /// on it.
   uint8_t* is_block_in_beam = nullptr;
 };

@@ -160,12 +160,13 @@ inline float accumulate_gradients(const SimdPlan& plan, const FrameOperands& ope
     for (size_t mode = output_mode_count; mode-- > 0;)
       transform_band_backward(plan, spectra + mode * width, band, get_wave(plan, mode));
   }
-  const TermWriter writer(plan, operands);
-  for (size_t mode = 0; mode < output_mode_count; ++mode) {
+  if (!operands.has_output()) return projection.get_error();
+  for (size_t mode = 0; mode < plan.mode_count; ++mode)
     transform_strips<kBackward>(plan, get_wave(plan, mode));
-    for (size_t row = 0; row < height; ++row)
-      writer.write_row(mode, row, row + 1 < height ? row + 1 : 0, get_wave(plan, mode) + row,
-                       get_strip_stride(plan));
+  const TermWriter writer(plan, operands);
+  for (size_t row = 0; row < height; ++row) {
+    writer.write_row(row, row + 1 < height ? row + 1 : 0,
+                     {get_wave(plan, 0) + row, get_strip_stride(plan), get_mode_stride(plan)});
   }
   return projection.get_error();
 }

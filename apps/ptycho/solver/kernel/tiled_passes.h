@@ -21,19 +21,20 @@ namespace tiled {
 // pointer plus a constant. Unused pages cost nothing. The padding spreads the rows over the cache sets.
 constexpr size_t kMaximumRadix = kTiledRadices[std::extent_v<decltype(kTiledRadices)> - 1];
 constexpr size_t kRowStride = kMaximumRadix + 9;
+constexpr size_t kRowsStride = kMaximumRadix * kRowStride;
 constexpr size_t kSlabStride = kMaximumRadix * kMaximumRadix + 34;
 constexpr size_t kModeStride = kBlockSize * kSlabStride + 1;
 
-/// The rows of one slab, between its horizontal and its vertical pass.
-inline ComplexBlock* get_rows(const SimdPlan& plan) { return plan.scratch; }
+/// The rows of one slab of one mode, between its horizontal and its vertical pass.
+inline ComplexBlock* get_rows(const SimdPlan& plan, size_t mode) { return plan.scratch + mode * kRowsStride; }
 /// One tile's spectrum for each mode.
-inline ComplexBlock* get_spectra(const SimdPlan& plan) { return plan.scratch + kMaximumRadix * kRowStride; }
+inline ComplexBlock* get_spectra(const SimdPlan& plan) { return get_rows(plan, plan.mode_count); }
 /// The slabs of one mode. Block i of each belongs to tile i.
 inline ComplexBlock* get_wave(const SimdPlan& plan, size_t mode) {
   return get_spectra(plan) + plan.mode_count * kBlockSize + mode * kModeStride;
 }
 inline size_t get_scratch_block_count(const SimdPlan& plan) {
-  return kMaximumRadix * kRowStride + plan.mode_count * (kBlockSize + kModeStride);
+  return plan.mode_count * (kRowsStride + kBlockSize + kModeStride);
 }
 
 inline size_t get_tile_count(const SimdPlan& plan) {
@@ -92,13 +93,12 @@ template <size_t kRadix>
   transform_row<kForward, kRadix>(plan.horizontal.steps->twiddles, load_product, output);
 }
 
-/// Transforms get_rows into slab `slab_index` of `wave`, or the reverse.
+/// Transforms `rows` into slab `slab_index` of `wave`, or the reverse.
 template <Direction kDirection, size_t kRadix>
-[[gnu::flatten, gnu::noinline]] void run_vertical_pass(const SimdPlan& plan, ComplexBlock* wave,
-                                                       size_t slab_index) {
+[[gnu::flatten, gnu::noinline]] void run_vertical_pass(const SimdPlan& plan, ComplexBlock* rows,
+                                                       ComplexBlock* wave, size_t slab_index) {
   const ComplexBlock* twiddles = plan.vertical.steps->twiddles;
   ComplexBlock* slab = wave + slab_index * kSlabStride;
-  ComplexBlock* rows = get_rows(plan);
   for (const ComplexBlock* end = rows + plan.horizontal.block_count; rows != end; ++rows, slab += kRadix) {
     loop_over_block_vectors([&](size_t lane) {
       keep_in_registers(twiddles, slab, rows);
@@ -114,20 +114,44 @@ template <Direction kDirection, size_t kRadix>
   }
 }
 
-/// Sweep 1 or 3. `process_row(radix, row, blocks)` runs the horizontal pass of a row into or out of `blocks`.
-template <Direction kDirection, typename ProcessRow>
-void sweep_slabs(const SimdPlan& plan, ComplexBlock* wave, ProcessRow process_row) {
+template <Direction kDirection>
+void transform_slab(const SimdPlan& plan, ComplexBlock* rows, size_t mode, size_t slab) {
+  dispatch_radix<kTiledRadices>(plan.vertical.block_count, [&](auto radix) {
+    run_vertical_pass<kDirection, decltype(radix)::value>(plan, rows, get_wave(plan, mode), slab);
+  });
+}
+
+/// Calls `visit(radix, row, blocks)` for each row of `slab`. `blocks` is that row in get_rows of mode 0.
+template <typename Visitor>
+void visit_slab_rows(const SimdPlan& plan, size_t slab, Visitor visit) {
+  dispatch_radix<kTiledRadices>(plan.horizontal.block_count, [&](auto radix) {
+    for (size_t index = 0; index < plan.vertical.block_count; ++index)
+      visit(radix, slab + index * kBlockSize, get_rows(plan, 0) + index * kRowStride);
+  });
+}
+
+/// Sweep 1. `process_row(radix, mode, row, blocks)` runs the horizontal pass of a row into `blocks`. All
+/// modes process a slab while the object's rows are in the cache.
+template <typename ProcessRow>
+void sweep_forward(const SimdPlan& plan, size_t mode_count, ProcessRow process_row) {
   for (size_t slab = 0; slab < kBlockSize; ++slab) {
-    const auto process_rows = [&](auto radix) {
-      for (size_t index = 0; index < plan.vertical.block_count; ++index) {
-        process_row(radix, slab + index * kBlockSize, get_rows(plan) + index * kRowStride);
-      }
-    };
-    if (kDirection == kForward) dispatch_radix<kTiledRadices>(plan.horizontal.block_count, process_rows);
-    dispatch_radix<kTiledRadices>(plan.vertical.block_count, [&](auto radix) {
-      run_vertical_pass<kDirection, decltype(radix)::value>(plan, wave, slab);
-    });
-    if (kDirection == kBackward) dispatch_radix<kTiledRadices>(plan.horizontal.block_count, process_rows);
+    for (size_t mode = 0; mode < mode_count; ++mode) {
+      visit_slab_rows(plan, slab, [&](auto radix, size_t row, ComplexBlock* blocks) {
+        process_row(radix, mode, row, blocks);
+      });
+      transform_slab<kForward>(plan, get_rows(plan, 0), mode, slab);
+    }
+  }
+}
+
+/// Sweep 3. `process_row(radix, row, blocks)` runs the horizontal passes of a row of all modes, which are
+/// kRowsStride apart in `blocks`.
+template <typename ProcessRow>
+void sweep_backward(const SimdPlan& plan, size_t mode_count, ProcessRow process_row) {
+  for (size_t slab = 0; slab < kBlockSize; ++slab) {
+    for (size_t mode = 0; mode < mode_count; ++mode)
+      transform_slab<kBackward>(plan, get_rows(plan, mode), mode, slab);
+    visit_slab_rows(plan, slab, process_row);
   }
 }
 
@@ -182,30 +206,30 @@ void project_tile(const SimdPlan& plan, size_t tile, const Pixel* pixels, Modulu
 }
 
 inline float accumulate_gradients(const SimdPlan& plan, const FrameOperands& operands) {
-  for (size_t mode = 0; mode < plan.mode_count; ++mode) {
-    const ComplexBlock* probe = operands.probe + get_probe_row_index(plan, mode, 0);
-    sweep_slabs<kForward>(plan, get_wave(plan, mode), [&](auto radix, size_t row, ComplexBlock* blocks) {
-      run_exit_wave_pass<decltype(radix)::value>(plan, operands.object, probe, row, blocks);
-    });
-  }
+  sweep_forward(plan, plan.mode_count, [&](auto radix, size_t mode, size_t row, ComplexBlock* blocks) {
+    run_exit_wave_pass<decltype(radix)::value>(
+        plan, operands.object, operands.probe + get_probe_row_index(plan, mode, 0), row, blocks);
+  });
   ModulusProjection projection(plan.vertical.size * plan.horizontal.size, operands.object_quantization.scale);
   dispatch_pixels(operands, [&](const auto* pixels) {
     for (size_t tile = 0; tile < get_tile_count(plan); ++tile)
       project_tile(plan, tile, pixels + tile * kBlockSize * kBlockSize, projection);
   });
+  if (!operands.has_output()) return projection.get_error();
   const TermWriter writer(plan, operands);
-  for (size_t mode = 0; mode < plan.mode_count && operands.has_output(); ++mode) {
-    sweep_slabs<kBackward>(plan, get_wave(plan, mode), [&](auto radix, size_t row, ComplexBlock* blocks) {
-      run_horizontal_pass<kBackward, decltype(radix)::value>(plan, blocks, blocks);
-      writer.write_row(mode, row, get_next_row(plan, row), blocks, 1);
-    });
-  }
+  sweep_backward(plan, plan.mode_count, [&](auto radix, size_t row, ComplexBlock* blocks) {
+    for (size_t mode = 0; mode < plan.mode_count; ++mode) {
+      ComplexBlock* mode_blocks = blocks + mode * kRowsStride;
+      run_horizontal_pass<kBackward, decltype(radix)::value>(plan, mode_blocks, mode_blocks);
+    }
+    writer.write_row(row, get_next_row(plan, row), {blocks, 1, kRowsStride});
+  });
   return projection.get_error();
 }
 
 inline void compute_spectrum(const SimdPlan& plan, const ComplexBlock* mode, ComplexBlock* spectrum) {
   ComplexBlock* wave = get_wave(plan, 0);
-  sweep_slabs<kForward>(plan, wave, [&](auto radix, size_t row, ComplexBlock* blocks) {
+  sweep_forward(plan, 1, [&](auto radix, size_t, size_t row, ComplexBlock* blocks) {
     run_horizontal_pass<kForward, decltype(radix)::value>(plan, mode + row * radix, blocks);
   });
   for (size_t tile = 0; tile < get_tile_count(plan); ++tile)
@@ -223,7 +247,7 @@ inline void compute_shifted_mode(const SimdPlan& plan, const ComplexBlock* spect
       transform_tile_backward(get_spectra(plan), tile);
     }
   }
-  sweep_slabs<kBackward>(plan, get_wave(plan, 0), [&](auto radix, size_t row, const ComplexBlock* blocks) {
+  sweep_backward(plan, 1, [&](auto radix, size_t row, const ComplexBlock* blocks) {
     run_horizontal_pass<kBackward, decltype(radix)::value>(plan, blocks, mode + row * radix);
   });
 }

@@ -49,7 +49,7 @@ struct ProbeSummary {
 
 }  // namespace
 
-Result<LoadedScan> load_scan(Gang& gang, bool has_borders) {
+Result<LoadedScan> load_scan(Gang& gang, bool shares_frames) {
   LoadedScan loaded;
   GivenProbe& given = loaded.given;
   ProbeSummary summary;
@@ -75,7 +75,7 @@ Result<LoadedScan> load_scan(Gang& gang, bool has_borders) {
   std::ranges::copy(given.probe.values, values.begin());
   Request request;
   if (!values.empty()) request = gang.communicator().start_node_allreduce(buffer.as_span<int32_t>());
-  LOCKSTEP_ASSIGN_OR_RETURN(loaded.frames, load_node_frames(gang, std::move(input), has_borders));
+  LOCKSTEP_ASSIGN_OR_RETURN(loaded.frames, load_node_frames(gang, std::move(input), shares_frames));
   LOCKSTEP_RETURN_IF_ERROR(request.wait());
   if (summary.mode_count == 0) return loaded;
   const ScanSummary& scan = loaded.frames.scan;

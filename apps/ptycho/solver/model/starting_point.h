@@ -20,7 +20,7 @@ struct LoadedScan {
 
 /// Collective. Calls load_node_frames, and reads the optional input 1. Returns kInvalidArgument if the
 /// probe's shape is not the frames'.
-Result<LoadedScan> load_scan(Gang& gang, bool has_borders);
+Result<LoadedScan> load_scan(Gang& gang, bool shares_frames);
 
 struct StartingPoint {
   ScanModel model;

@@ -56,6 +56,8 @@ Result<std::vector<TrialResult>> run_trials(Gang& gang, const TrialSample& sampl
       NodeState state, allocate_node_state(gang.communicator(),
                                            {.round_count = options.round_count, .schedule = kTrialSchedule},
                                            sample.frames, {options.placement, options.mode_count}));
+  // No file holds a trial, so its errors can all be those of the interpolated object.
+  state.rule.first_shifting_round = UINT32_MAX;
   state.held_out_frame_count = sample.node_held_out_count;
   LOCKSTEP_ASSIGN_OR_RETURN(Reconstruction reconstruction,
                             Reconstruction::create(gang.communicator(), state));

@@ -19,8 +19,8 @@ void restore_shared_state(const Communicator& communicator, const NodeState& sta
   }
   if (communicator.node_index() == 0) std::ranges::copy(shared.errors, state.node_errors.begin());
   for (size_t index = 0; index < state.corrections.size(); ++index) {
-    state.next_corrections[index] = state.corrections[index] =
-        shared.corrections[state.frames.record_indices[index]];
+    state.corrections[index] = shared.corrections[2 * state.frames.record_indices[index]];
+    state.next_corrections[index] = shared.corrections[2 * state.frames.record_indices[index] + 1];
   }
 }
 
@@ -30,7 +30,7 @@ Result<SharedSnapshot> SharedSnapshot::create(Communicator& communicator, const 
   const ScanSummary& scan = state.frames.scan;
   const size_t error_count = state.parameters.round_count;
   const size_t correction_count = state.model.placement.position_mode == PositionMode::kRefined
-                                      ? scan.frame_count + scan.rejection_count + scan.duplicate_count
+                                      ? 2 * (scan.frame_count + scan.rejection_count + scan.duplicate_count)
                                       : 0;
   const ProbeSums::Shape sum_shape{state.probe.size(), scan.frame_shape.pixel_count(), 1};
   std::vector<std::span<int32_t>> sum_values(state.rule.get_probe_slot_count());
@@ -108,7 +108,11 @@ void CheckpointSaver::copy_state(uint32_t round) const {
   std::ranges::copy(state_->node_errors.first(round), shared_.errors.begin());
   if (state_->corrections.empty()) return;
   for (const uint32_t index : state_->balancer.get_active_frames()) {
-    shared_.corrections[state_->frames.record_indices[index]] = state_->corrections[index];
+    shared_.corrections[2 * state_->frames.record_indices[index]] = state_->corrections[index];
+    // Without a pending step, other ranks may already be computing the next one.
+    shared_.corrections[2 * state_->frames.record_indices[index] + 1] =
+        (state_->scalars->next_weight_round.value_or(round) < round ? state_->next_corrections
+                                                                    : state_->corrections)[index];
   }
 }
 

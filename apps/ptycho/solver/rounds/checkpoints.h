@@ -22,8 +22,9 @@ struct SharedSnapshot {
   /// The memory of `errors` and `corrections`, which one allreduce collects. One node writes each correction,
   /// so an integer sum copies its bits.
   std::span<int64_t> distributed_values;
-  std::span<int64_t> errors;        ///< The sums of NodeState::node_errors.
-  std::span<Position> corrections;  ///< Of each input record. Empty unless positions are refined.
+  std::span<int64_t> errors;  ///< The sums of NodeState::node_errors.
+  /// The current and the next one of each input record. Empty unless positions are refined.
+  std::span<Position> corrections;
   SharedBuffer buffer;
 };
 

@@ -1,20 +1,29 @@
 #include "ptycho/solver/rounds/frame_processor.h"
 
+#include "ptycho/solver/rounds/position_refinement.h"
+
 namespace lockstep::ptycho {
+
+PassOptions make_pass_options(const UpdateRule& rule, uint32_t round, bool computes_weights) {
+  return {.computes_probe_gradient = rule.is_probe_round(round),
+          .refines_positions = computes_weights && rule.can_refine_positions(round),
+          .avoids_wrapping = round >= rule.first_shifting_round / 2,
+          .shifts_probe = rule.shifts_probe(round)};
+}
 
 FrameProcessor::FrameProcessor(const NodeState& state)
     : state_(&state),
       kernel_(
           make_frame_kernel(state.frames.kernel_kind, state.frames.scan.frame_shape, state.model.mode_count)),
-      subpixel_kernel_(*kernel_) {}
+      probe_shifter_(*kernel_) {
+  if (state.model.placement.position_mode != PositionMode::kWhole)
+    interpolating_kernel_.emplace(*kernel_, state.frames.scan.frame_shape);
+}
 
 void FrameProcessor::begin_pass(const PassOptions& options) {
+  LOCKSTEP_CHECK(!options.shifts_probe || !(options.computes_probe_gradient || options.refines_positions));
   options_ = options;
-  position_refiner_.reset();
-  has_probe_spectrum_ = false;
-  if (!options.refines_positions) return;
-  position_refiner_.emplace(*state_, get_subpixel_kernel());
-  probe_terms_.resize(state_->probe.size());
+  if (options.shifts_probe) probe_shifter_.set_probe(state_->probe, state_->model.mode_count);
 }
 
 float FrameProcessor::process_frame(size_t frame_index, std::span<int32_t> object_sums,
@@ -28,22 +37,26 @@ float FrameProcessor::process_frame(size_t frame_index, std::span<int32_t> objec
                          .probe = state_->probe.data(),
                          .object_quantization = state_->get_object_quantization(),
                          .probe_quantization = state_->get_probe_quantization()};
-  const Position shift{position.row - area.row, position.column - area.column};
+  const Position fraction{position.row - area.row, position.column - area.column};
   const bool is_held_out = state_->is_held_out(frame_index);
   if (options_.computes_object_gradient && !is_held_out)
     operands.object_sums = state_->region.get_view(object_sums, area);
   if (options_.computes_probe_gradient && !is_held_out) operands.probe_sums = probe_sums.data();
-  if (position_refiner_) operands.probe_terms = probe_terms_.data();
-  const float error = shift == Position{} ? kernel_->accumulate_gradients(operands)
-                                          : get_subpixel_kernel().accumulate_gradients(shift, operands);
-  if (position_refiner_) position_refiner_->refine_position(frame_index, probe_terms_);
+  float error = 0;
+  if (options_.refines_positions) {
+    Position term;
+    error = interpolating_kernel_->accumulate_gradients(fraction, operands, &term);
+    state_->next_corrections[frame_index] =
+        compute_next_correction(*state_, frame_index, term, options_.avoids_wrapping);
+  } else if (fraction == Position{}) {
+    error = kernel_->accumulate_gradients(operands);
+  } else if (options_.shifts_probe) {
+    operands.probe = probe_shifter_.shift_probe(fraction).data();
+    error = kernel_->accumulate_gradients(operands);
+  } else {
+    error = interpolating_kernel_->accumulate_gradients(fraction, operands);
+  }
   return !state_->held_out_frame_count || is_held_out != options_.measures_fitted_frames ? error : 0;
-}
-
-SubpixelKernel& FrameProcessor::get_subpixel_kernel() {
-  if (!std::exchange(has_probe_spectrum_, true))
-    subpixel_kernel_.set_probe(state_->probe, state_->model.mode_count);
-  return subpixel_kernel_;
 }
 
 }  // namespace lockstep::ptycho

@@ -1,7 +1,9 @@
 // The gradient terms of one frame, at a whole or a sub-pixel position.
 #pragma once
 
-#include "ptycho/solver/rounds/position_refinement.h"
+#include "ptycho/solver/kernel/interpolating_kernel.h"
+#include "ptycho/solver/kernel/probe_shifter.h"
+#include "ptycho/solver/rounds/node_state.h"
 
 namespace lockstep::ptycho {
 
@@ -10,9 +12,16 @@ struct PassOptions {
   bool computes_object_gradient = true;
   bool computes_probe_gradient = true;
   bool refines_positions = false;  ///< Computes NodeState::next_corrections.
+  bool avoids_wrapping = false;    ///< As in compute_next_correction.
+  /// Models a position's fraction as the result file does, instead of interpolating the object. It excludes
+  /// the probe's gradient and refinement.
+  bool shifts_probe = false;
   /// Whether a trial's error is that of its fitted frames instead of its held-out frames.
   bool measures_fitted_frames = false;
 };
+
+/// Returns the options of `round`, which may sum new weights of the object.
+PassOptions make_pass_options(const UpdateRule& rule, uint32_t round, bool computes_weights);
 
 /// Not thread-safe: each rank has its own.
 class FrameProcessor {
@@ -28,16 +37,11 @@ class FrameProcessor {
   float process_frame(size_t frame_index, std::span<int32_t> object_sums, std::span<SumBlock> probe_sums);
 
  private:
-  /// Sets its probe at the first call of a pass, so that whole positions do not pay for that transform.
-  SubpixelKernel& get_subpixel_kernel();
-
   const NodeState* state_;
   std::unique_ptr<FrameKernel> kernel_;
-  SubpixelKernel subpixel_kernel_;
-  bool has_probe_spectrum_ = false;
+  std::optional<InterpolatingKernel> interpolating_kernel_;  ///< Unless all positions are whole.
+  ProbeShifter probe_shifter_;
   PassOptions options_;
-  std::optional<PositionRefiner> position_refiner_;
-  std::vector<ComplexBlock> probe_terms_;  ///< Of the latest frame, for `position_refiner_`.
 };
 
 }  // namespace lockstep::ptycho

@@ -30,8 +30,7 @@ Quantization make_quantization(float maximum_term, uint64_t term_count, float mi
 Quantization NodeState::get_object_quantization() const {
   const auto probe_amplitude =
       static_cast<float>(std::sqrt(frames.scan.mean_frame_intensity / frames.scan.frame_shape.pixel_count()));
-  return make_quantization(kMaximumRelativeTerm * scalars->peak_intensity,
-                           uint64_t{region.maximum_overlap} * model.mode_count,
+  return make_quantization(kMaximumRelativeTerm * scalars->peak_intensity, region.maximum_overlap,
                            get_residual_step(*this) * probe_amplitude);
 }
 

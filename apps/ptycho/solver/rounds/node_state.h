@@ -72,7 +72,7 @@ struct NodeState {
 
   // For each held frame, but current only for the active ones. Empty unless positions are refined.
   std::span<Position> corrections;
-  std::span<Position> next_corrections;
+  std::span<Position> next_corrections;  ///< Replace `corrections` together with `next_illumination`.
 
   std::span<float> probe_intensity;   ///< In ProbeLayout, summed over the modes.
   std::vector<ProbeSums> probe_sums;  ///< By slot.
@@ -92,9 +92,11 @@ struct NodeState {
   bool is_held_out(size_t frame_index) const {
     return held_out_frame_count && frame_index >= get_fitted_positions().size();
   }
-  Position get_position(size_t frame_index) const {
+  Position get_position(size_t frame_index) const { return get_position(frame_index, corrections); }
+  /// `offsets` is `corrections` or `next_corrections`.
+  Position get_position(size_t frame_index, std::span<const Position> offsets) const {
     const Position position = frames.get_held_positions()[frame_index];
-    const Position correction = corrections.empty() ? Position{} : corrections[frame_index];
+    const Position correction = offsets.empty() ? Position{} : offsets[frame_index];
     return {position.row + correction.row, position.column + correction.column};
   }
   const ProbeSums& get_probe_sums(uint32_t round) const { return probe_sums[rule.get_probe_slot(round)]; }

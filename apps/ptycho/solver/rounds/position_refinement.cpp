@@ -1,66 +1,92 @@
 #include "ptycho/solver/rounds/position_refinement.h"
 
+#include <numeric>
+
+#include "utilities/vector_clones.h"
+
 namespace lockstep::ptycho {
 namespace {
 
-/// The distance of the central difference that differentiates the probe.
-constexpr float kDifferencePixels = 0.125f;
 /// Amplitudes constrain half of a wave's change, so the error's curvature is at most half of the estimate.
 constexpr double kStepSize = 2;
+/// For each round of UpdateRule::position_interval.
 constexpr double kMaximumStepPixels = 0.1;
-/// The curvature only scales the step, so a sample of the rows and columns suffices.
-constexpr size_t kCurvatureSampleInterval = 3;
-
-std::vector<ComplexBlock> differentiate_probe(SubpixelKernel& kernel, Position direction) {
-  const auto shift_probe = [&](double distance) {
-    const std::span modes = kernel.shift_probe({distance * direction.row, distance * direction.column});
-    return std::vector(modes.begin(), modes.end());
-  };
-  std::vector<ComplexBlock> derivative = shift_probe(kDifferencePixels / 2);
-  std::vector<ComplexBlock> subtrahend = shift_probe(-kDifferencePixels / 2);
-  const std::span<float> values = get_block_values(std::span(derivative));
-  std::ranges::transform(values, get_block_values(std::span(subtrahend)), values.begin(),
-                         [](float left, float right) { return (left - right) / kDifferencePixels; });
-  return derivative;
-}
+/// Of estimate_wrap_errors. The probe adapts to a part of that error, and a greater weight costs accuracy.
+constexpr double kWrapErrorWeight = 0.1;
+/// The curvature only scales the step, so a sample of the rows suffices.
+constexpr int64_t kCurvatureRowInterval = 3;
 
 /// Estimates the sum of |probe|^2 |gradient of the object|^2 over `area`.
-double estimate_curvature(const NodeState& state, const Rectangle& area) {
+LOCKSTEP_VECTOR_CLONES double estimate_curvature(const NodeState& state, const Rectangle& area) {
+  const PlanarView<float> object = state.region.get_view(state.object, area);
+  const auto width = static_cast<size_t>(area.column_count);
+  std::array<float, kBlockSize> sums{};
+  for (int64_t row = 0; row + 1 < area.row_count; row += kCurvatureRowInterval) {
+    for (size_t start = 0; start + 1 < width; start += kBlockSize) {
+      const int32_t* illumination = &state.illumination[row * width + start];
+      const size_t lane_count = std::min(kBlockSize, width - 1 - start);
+      for (const float* values : {object.get_real_row(row) + start, object.get_imaginary_row(row) + start}) {
+#pragma omp simd
+        for (size_t lane = 0; lane < lane_count; ++lane) {
+          const float vertical = values[lane + 2 * object.stride] - values[lane];
+          const float horizontal = values[lane + 1] - values[lane];
+          sums[lane] +=
+              static_cast<float>(illumination[lane]) * (vertical * vertical + horizontal * horizontal);
+        }
+      }
+    }
+  }
+  return std::accumulate(sums.begin(), sums.end(), 0.0) * kCurvatureRowInterval /
+         state.scalars->weight_scales.scale;
+}
+
+/// A position's fraction wraps that part of the probe's last row around, to the object's first row. Returns
+/// the sum of |probe|^2 |difference of these rows of the object|^2, and the same for the columns.
+Position estimate_wrap_errors(const NodeState& state, const Rectangle& area) {
   const PlanarView<float> object = state.region.get_view(state.object, area);
   const auto get_pixel = [&](int64_t row, int64_t column) {
     return Complex(object.get_real_row(row)[column], object.get_imaginary_row(row)[column]);
   };
-  double sum = 0;
-  for (int64_t row = 0; row + 1 < area.row_count; row += kCurvatureSampleInterval) {
-    for (int64_t column = 0; column + 1 < area.column_count; column += kCurvatureSampleInterval) {
-      const Complex pixel = get_pixel(row, column);
-      sum += static_cast<double>(state.illumination[row * area.column_count + column]) *
-             (std::norm(get_pixel(row + 1, column) - pixel) + std::norm(get_pixel(row, column + 1) - pixel));
-    }
+  const auto get_intensity = [&](int64_t row, int64_t column) {
+    return state.illumination[row * area.column_count + column] / double{state.scalars->weight_scales.scale};
+  };
+  Position errors;
+  for (int64_t column = 0; column < area.column_count; ++column) {
+    errors.row += get_intensity(area.row_count - 1, column) *
+                  std::norm(get_pixel(area.row_count - 1, column) - get_pixel(0, column));
   }
-  return sum * kCurvatureSampleInterval * kCurvatureSampleInterval / state.scalars->weight_scales.scale;
+  for (int64_t row = 0; row < area.row_count; ++row) {
+    errors.column += get_intensity(row, area.column_count - 1) *
+                     std::norm(get_pixel(row, area.column_count - 1) - get_pixel(row, 0));
+  }
+  return errors;
 }
 
 }  // namespace
 
-PositionRefiner::PositionRefiner(const NodeState& state, SubpixelKernel& kernel)
-    : state_(&state),
-      derivatives_{differentiate_probe(kernel, {1, 0}), differentiate_probe(kernel, {0, 1})} {}
-
-void PositionRefiner::refine_position(size_t frame_index, std::span<const ComplexBlock> probe_term) const {
-  const double denominator = state_->get_probe_quantization().scale *
-                             estimate_curvature(*state_, get_frame_area(state_->get_position(frame_index),
-                                                                        state_->frames.scan.frame_shape));
-  if (!std::isnormal(denominator)) return;
-  const auto add_step = [&](double correction, std::span<const ComplexBlock> derivative) {
-    const double step = kStepSize * compute_inner_product(derivative, probe_term) / denominator;
+Position compute_next_correction(const NodeState& state, size_t frame_index, Position position_term,
+                                 bool avoids_wrapping) {
+  const Position correction = state.corrections[frame_index];
+  const Position position = state.get_position(frame_index);
+  const Rectangle area = get_frame_area(position, state.frames.scan.frame_shape);
+  const double curvature = estimate_curvature(state, area);
+  if (!std::isnormal(curvature)) return correction;
+  const double step_size = kStepSize / (state.get_object_quantization().scale * curvature);
+  const double limit = kMaximumStepPixels * state.rule.position_interval;
+  const Position wrap_errors = avoids_wrapping ? estimate_wrap_errors(state, area) : Position{};
+  const auto add_step = [&](double Position::*axis) {
     // Unlike std::clamp, fmin and fmax discard a NaN, with which the frame would leave the node's region.
-    return std::clamp(correction + std::fmin(std::fmax(step, -kMaximumStepPixels), kMaximumStepPixels),
-                      -kMaximumCorrectionPixels, kMaximumCorrectionPixels);
+    double step = std::fmin(std::fmax(step_size * (position_term.*axis), -limit), limit);
+    // The gradient does not show that the wrapped part vanishes at the next whole pixel.
+    const double fraction = std::fmod(position.*axis + step, 1);
+    if ((1 - fraction) * (1 - fraction) * curvature / 2 <
+        kWrapErrorWeight * fraction * fraction * (wrap_errors.*axis))
+      step += 1 - fraction + kCorrectionResolutionPixels;
+    return std::clamp(
+        correction.*axis + std::round(step / kCorrectionResolutionPixels) * kCorrectionResolutionPixels,
+        -kMaximumCorrectionPixels, kMaximumCorrectionPixels);
   };
-  const Position correction = state_->corrections[frame_index];
-  state_->next_corrections[frame_index] = {add_step(correction.row, derivatives_[0]),
-                                           add_step(correction.column, derivatives_[1])};
+  return {add_step(&Position::row), add_step(&Position::column)};
 }
 
 }  // namespace lockstep::ptycho

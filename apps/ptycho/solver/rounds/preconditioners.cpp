@@ -31,33 +31,37 @@ Quantization get_probe_weight_quantization(const NodeState& state) {
 
 }  // namespace
 
-LOCKSTEP_VECTOR_CLONES void accumulate_object_weights(const NodeState& state,
-                                                      std::span<const int32_t> illumination,
-                                                      size_t part_index, size_t part_count) {
+LOCKSTEP_VECTOR_CLONES void accumulate_object_weights(const NodeState& state, WeightVersion version,
+                                                      std::span<const uint32_t> frame_indices,
+                                                      std::span<int32_t> weights, size_t part_index,
+                                                      size_t part_count) {
   const Rectangle& bounds = state.region.bounds;
   const IndexRange rows = get_equal_part(bounds.row_count, part_index, part_count);
   const Rectangle area{bounds.row + static_cast<int64_t>(rows.begin), bounds.column,
                        static_cast<int64_t>(rows.size()), bounds.column_count};
   const FrameShape shape = state.frames.scan.frame_shape;
-  for (const uint32_t frame_index : state.balancer.get_active_frames()) {
+  const bool is_next = version == WeightVersion::kNext;
+  const std::span<const int32_t> illumination = is_next ? state.next_illumination : state.illumination;
+  for (const uint32_t frame_index : frame_indices) {
     if (state.is_held_out(frame_index)) continue;
-    const Position position = state.get_position(frame_index);
+    const Position position =
+        state.get_position(frame_index, is_next ? state.next_corrections : state.corrections);
     const Rectangle frame = get_frame_area(position, shape);
     const auto row_shift = static_cast<int32_t>(kShiftUnit * (position.row - frame.row));
     const auto column_shift = static_cast<int32_t>(kShiftUnit * (position.column - frame.column));
     const Rectangle overlap = frame.intersect(area);
-    const PlanarView<int32_t> sums = state.region.get_view(state.object_weights, frame);
+    const PlanarView<int32_t> sums = state.region.get_view(weights, frame);
     for (int64_t row = overlap.row - frame.row; row < overlap.end_row() - frame.row; ++row) {
-      int32_t* __restrict weights = sums.get_real_row(row);
+      int32_t* __restrict row_sums = sums.get_real_row(row);
       const int32_t* terms = &illumination[row * shape.width];
       if (row_shift == 0 && column_shift == 0) {
-        for (size_t column = 0; column < shape.width; ++column) weights[column] += terms[column];
+        for (size_t column = 0; column < shape.width; ++column) row_sums[column] += terms[column];
         continue;
       }
       // The probe is shifted cyclically by the position's fraction, so its intensity is too.
       const int32_t* previous_terms = &illumination[(row + shape.height - 1) % shape.height * shape.width];
       const auto add_term = [&](size_t column, size_t previous_column) {
-        weights[column] +=
+        row_sums[column] +=
             interpolate_terms(
                 interpolate_terms(terms[column], previous_terms[column], row_shift),
                 interpolate_terms(terms[previous_column], previous_terms[previous_column], row_shift),
@@ -92,12 +96,16 @@ void convert_object_weights(const NodeState& state, const Rectangle& patch, cons
   }
 }
 
-LOCKSTEP_VECTOR_CLONES void accumulate_probe_weights(const NodeState& state, std::span<int32_t> weights,
-                                                     size_t part_index, size_t part_count) {
+LOCKSTEP_VECTOR_CLONES void accumulate_probe_weights(const NodeState& state,
+                                                     std::span<const uint32_t> frame_indices,
+                                                     std::span<int32_t> weights, size_t part_index,
+                                                     size_t part_count) {
   const FrameShape shape = state.frames.scan.frame_shape;
   const IndexRange rows = get_equal_part(shape.height, part_index, part_count);
   const Quantization quantization = get_probe_weight_quantization(state);
-  for (const Position& position : state.get_fitted_positions()) {
+  for (const uint32_t frame_index : frame_indices) {
+    if (state.is_held_out(frame_index)) continue;
+    const Position position = state.frames.get_held_positions()[frame_index];
     const PlanarView<float> object = state.region.get_view(state.object, get_frame_area(position, shape));
     for (size_t row = rows.begin; row < rows.end; ++row) {
       const float* real = object.get_real_row(row);

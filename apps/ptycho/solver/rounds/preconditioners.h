@@ -6,8 +6,15 @@
 
 namespace lockstep::ptycho {
 
-/// Adds `illumination` at each active frame's corrected position to one part of `object_weights`' rows.
-void accumulate_object_weights(const NodeState& state, std::span<const int32_t> illumination,
+enum class WeightVersion {
+  kCurrent,  ///< Of `illumination` and `corrections`.
+  kNext,     ///< Of `next_illumination` and `next_corrections`.
+};
+
+/// Adds the illumination at each frame's corrected position to one part of the rows of `weights`, which is
+/// like `object_weights`.
+void accumulate_object_weights(const NodeState& state, WeightVersion version,
+                               std::span<const uint32_t> frame_indices, std::span<int32_t> weights,
                                size_t part_index, size_t part_count);
 
 /// Sets `patch_weights[patch_index]` from the summed `object_weights`, which are `scale` times the true ones.
@@ -16,9 +23,9 @@ void measure_patch_weight(const NodeState& state, size_t patch_index, float scal
 /// Converts the summed `object_weights` within `patch` to `object_step_sizes`, and clears them.
 void convert_object_weights(const NodeState& state, const Rectangle& patch, const WeightScales& scales);
 
-/// Adds the object's intensity under each of the node's frames to `weights`, within one part of its rows.
-void accumulate_probe_weights(const NodeState& state, std::span<int32_t> weights, size_t part_index,
-                              size_t part_count);
+/// Adds the object's intensity under each frame to `weights`, within one part of its rows.
+void accumulate_probe_weights(const NodeState& state, std::span<const uint32_t> frame_indices,
+                              std::span<int32_t> weights, size_t part_index, size_t part_count);
 
 /// Converts the summed `weights` to `probe_step_sizes`.
 void convert_probe_weights(const NodeState& state, std::span<const int32_t> weights);

@@ -1,14 +1,11 @@
 #include "ptycho/solver/rounds/reconstruction.h"
 
 #include "ptycho/solver/model/initial_probe.h"
-#include "ptycho/solver/rounds/preconditioners.h"
 #include "ptycho/solver/rounds/updates.h"
 
 namespace lockstep::ptycho {
 namespace {
 
-/// Earlier objects are too blurred to locate a frame in.
-constexpr uint32_t kFirstPositionRefinementRound = 20;
 /// More parts than ranks, so that a delayed rank delays no other.
 constexpr size_t kWeightPartCount = 16;
 
@@ -42,6 +39,8 @@ Status Reconstruction::start_from_probe(Probe probe, bool is_on_all_nodes) {
   if (communicator_->local_rank() == 0) {
     std::ranges::fill(state_->replicated_buffer.as_span<int32_t>(), 0);
     std::ranges::fill(state_->node_errors, 0);
+    for (const std::span<Position> corrections : {state_->corrections, state_->next_corrections})
+      std::ranges::fill(corrections, Position{});
     for (const Rectangle& patch : state_->region.patches) reset_object_patch(*state_, patch);
   }
   if ((is_on_all_nodes ? communicator_->local_rank() : communicator_->rank()) == 0) {
@@ -61,8 +60,7 @@ Status Reconstruction::run_on_team(const std::function<Status()>& run_rounds) {
   communicator_->set_background_progress(false);
   Status status = communicator_->run_on_first_ranks(team_.get_rank_count(), [&] {
     // A checkpoint does not store pending weights.
-    if (!has_refined_positions() && scalars_.next_weight_round.value_or(round_) < round_)
-      start_weight_allreduce(state_->next_illumination);
+    if (scalars_.next_weight_round.value_or(round_) < round_) start_weight_allreduce(WeightVersion::kNext);
     const Status outcome = run_rounds();
     const Status final_status = gradient_pass_.finish_passes();
     return outcome.ok() ? final_status : outcome;
@@ -71,15 +69,17 @@ Status Reconstruction::run_on_team(const std::function<Status()>& run_rounds) {
   return status;
 }
 
-void Reconstruction::start_weight_allreduce(std::span<const int32_t> illumination) {
+void Reconstruction::start_weight_allreduce(WeightVersion version) {
   team_.process_items(kWeightPartCount, [&](size_t index) {
-    accumulate_object_weights(*state_, illumination, index, kWeightPartCount);
+    accumulate_object_weights(*state_, version, state_->balancer.get_active_frames(), state_->object_weights,
+                              index, kWeightPartCount);
   });
+  team_.wait_for_items();
   weight_request_ = state_->start_object_allreduce(*communicator_, state_->object_weights);
 }
 
-Status Reconstruction::sum_object_weights(std::span<const int32_t> illumination, float scale) {
-  start_weight_allreduce(illumination);
+Status Reconstruction::sum_object_weights(float scale) {
+  start_weight_allreduce(WeightVersion::kCurrent);
   LOCKSTEP_RETURN_IF_ERROR(weight_request_.wait());
   team_.process_items(state_->region.patches.size(),
                       [&](size_t index) { measure_patch_weight(*state_, index, scale); });
@@ -98,7 +98,7 @@ void Reconstruction::replace_step_sizes(const WeightScales& scales) {
 Status Reconstruction::initialize_step_sizes() {
   scalars_ = *state_->scalars;
   WeightScales& scales = scalars_.weight_scales;
-  LOCKSTEP_RETURN_IF_ERROR(sum_object_weights(state_->illumination, scales.scale));
+  LOCKSTEP_RETURN_IF_ERROR(sum_object_weights(scales.scale));
   if (round_ == 0) {
     double maximum_weight = team_.is_member() ? state_->get_maximum_node_weight() : 0;
     LOCKSTEP_RETURN_IF_ERROR(communicator_->allreduce(std::span(&maximum_weight, 1), Reduction::kMaximum));
@@ -113,17 +113,10 @@ Result<PassWork> Reconstruction::compute_gradients() {
   const bool is_probe_round = rule.is_probe_round(round_);
   const ProbeSums& probe_sums = state_->get_probe_sums(round_);
   const bool computes_probe_weights = is_probe_round && std::exchange(scalars_.needs_probe_weights, false);
-  if (has_refined_positions()) {
-    const bool is_due = is_next_illumination_due();
-    const WeightScales& scales = is_due ? scalars_.next_weight_scales : scalars_.weight_scales;
-    LOCKSTEP_RETURN_IF_ERROR(
-        sum_object_weights(is_due ? state_->next_illumination : state_->illumination, scales.scale));
-    replace_step_sizes(scales);
-  } else if (scalars_.next_weight_round == round_) {
-    start_weight_allreduce(state_->next_illumination);
-  }
+  const bool computes_weights = scalars_.next_weight_round == round_;
   team_.process_items(computes_probe_weights ? kWeightPartCount : 0, [&](size_t index) {
-    accumulate_probe_weights(*state_, probe_sums.get_weights(), index, kWeightPartCount);
+    accumulate_probe_weights(*state_, state_->balancer.get_active_frames(), probe_sums.get_weights(), index,
+                             kWeightPartCount);
   });
 
   // The probe may change as soon as this rank has processed its frames.
@@ -135,12 +128,11 @@ Result<PassWork> Reconstruction::compute_gradients() {
       probe_sums.set_maximum_object_weight(communicator_->node_index(), state_->get_maximum_node_weight());
     }
   }
-  const PassOptions options{
-      .computes_probe_gradient = is_probe_round,
-      .refines_positions = !state_->corrections.empty() && round_ >= kFirstPositionRefinementRound};
+  const PassOptions options = make_pass_options(rule, round_, computes_weights);
   const PassSums sums{state_->get_object_sums(round_), probe_sums.get_gradient(),
                       &state_->node_errors[round_]};
   LOCKSTEP_ASSIGN_OR_RETURN(const PassWork work, sum_frames(options, sums));
+  if (computes_weights) start_weight_allreduce(WeightVersion::kNext);
   unreported_frame_count_ += work.frame_count;
   unreported_frame_time_ += work.busy_duration;
   if (communicator_->local_rank() == 0) statistics_->offload_wait += work.wait_duration;
@@ -220,7 +212,7 @@ Status Reconstruction::apply_gradients() {
 }
 
 Status Reconstruction::apply_object_sums(uint32_t round) {
-  const bool has_weights = !has_refined_positions() && scalars_.next_weight_round == round;
+  const bool has_weights = scalars_.next_weight_round == round;
   if (has_weights) LOCKSTEP_RETURN_IF_ERROR(wait_for_request(weight_request_, statistics_->object_wait));
   LOCKSTEP_RETURN_IF_ERROR(wait_for_object_sums(round));
   const std::vector<Rectangle>& patches = state_->region.patches;
@@ -255,11 +247,11 @@ void Reconstruction::update_replicated_state() const {
   ReplicatedScalars& scalars = *state_->scalars = scalars_;
   if (is_next_illumination_due()) {
     std::ranges::copy(state_->next_illumination, state_->illumination.begin());
+    std::ranges::copy(state_->next_corrections, state_->corrections.begin());
     scalars.weight_scales = scalars.next_weight_scales;
     scalars.next_weight_round.reset();
   }
   if (rule.is_probe_round(int64_t{round_} - rule.probe_delay)) apply_probe_sums(round_ - rule.probe_delay);
-  std::ranges::copy(state_->next_corrections, state_->corrections.begin());
 }
 
 void Reconstruction::apply_probe_sums(uint32_t round) const {
@@ -273,7 +265,7 @@ void Reconstruction::apply_probe_sums(uint32_t round) const {
   scalars.latest_maximum_weight = sums.get_maximum_object_weight();
   statistics_->add_frame_times(*communicator_, sums.get_node_times(), node_frame_times_);
   // Only the node that refines a frame's position has its correction.
-  if (!has_refined_positions() || round_ < kFirstPositionRefinementRound)
+  if (state_->rule.position_interval == 0 || round_ < UpdateRule::kFirstPositionRound)
     state_->balancer.balance_frames(sums.get_node_times(), sums.get_node_frame_counts());
   if (header.has_weights) convert_probe_weights(*state_, sums.get_weights());
   update_probe(*state_, sums.get_gradient(), header.scale);
@@ -284,6 +276,7 @@ void Reconstruction::apply_probe_sums(uint32_t round) const {
 Status Reconstruction::accumulate_errors(bool measures_fitted_frames, int64_t* error_sum) {
   const PassOptions options{.computes_object_gradient = false,
                             .computes_probe_gradient = false,
+                            .shifts_probe = state_->rule.shifts_probe(round_),
                             .measures_fitted_frames = measures_fitted_frames};
   const PassSums sums{state_->get_object_sums(round_), state_->get_probe_sums(round_).get_gradient(),
                       error_sum};

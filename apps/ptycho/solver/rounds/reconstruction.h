@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ptycho/solver/rounds/gradient_pass.h"
+#include "ptycho/solver/rounds/preconditioners.h"
 #include "ptycho/solver/rounds/round_statistics.h"
 
 namespace lockstep::ptycho {
@@ -53,14 +54,9 @@ class Reconstruction {
   Reconstruction(Communicator& communicator, const NodeState& state, NodeTeam team,
                  GradientPass gradient_pass);
 
-  void start_weight_allreduce(std::span<const int32_t> illumination);
-  /// Refined positions move, so each round computes its own `object_step_sizes`. A step size diverges where
-  /// the weight has doubled since it was computed.
-  bool has_refined_positions() const {
-    return state_->model.placement.position_mode == PositionMode::kRefined;
-  }
+  void start_weight_allreduce(WeightVersion version);
   /// Sets `object_weights` and `patch_weights`, and waits for the neighbouring nodes.
-  Status sum_object_weights(std::span<const int32_t> illumination, float scale);
+  Status sum_object_weights(float scale);
   /// Converts `object_weights` to `object_step_sizes`.
   void replace_step_sizes(const WeightScales& scales);
   /// Computes the first `object_step_sizes` of an attempt, and waits for the other nodes to do so.

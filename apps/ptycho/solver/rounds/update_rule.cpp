@@ -21,26 +21,34 @@ constexpr uint32_t kDefaultProbeInterval = 4;
 /// With fewer steps, the probe of a measured scan has not converged.
 constexpr uint32_t kMinimumProbeStepCount = 75;
 
-/// Returns the user's schedule with a probe_interval.
-UpdateSchedule complete_schedule(const SolverParameters& parameters, const ScanModel& model) {
-  UpdateSchedule schedule = parameters.schedule;
-  if (schedule.probe_interval) return schedule;
-  // With late object sums or rare probe steps, weak modes oscillate and refined positions drift. Their rounds
-  // also compute several times as long, so waiting is a smaller part of them.
-  if (model.mode_count > 1 || model.placement.position_mode == PositionMode::kRefined) {
-    return {.mode = UpdateMode::kSynchronous, .probe_interval = 1};
-  }
-  schedule.probe_interval =
-      std::clamp(parameters.round_count / kMinimumProbeStepCount, 1u, kDefaultProbeInterval);
-  return schedule;
+// journal/decisions/solver-interpolation.md has the measurements behind these values.
+
+/// For several modes or refined positions. Rarer steps cause bursts of the error, and a step in every round
+/// would be stale.
+constexpr uint32_t kMinimumExtendedProbeInterval = 2;
+constexpr uint32_t kMaximumExtendedProbeInterval = 3;
+constexpr uint32_t kMinimumExtendedProbeStepCount = 100;
+constexpr uint32_t kPipelinedPositionInterval = 4;
+/// The last rounds shift the probe, but at most one in kRoundsPerShiftingRound.
+constexpr uint32_t kShiftingRoundCount = 10;
+constexpr uint32_t kRoundsPerShiftingRound = 5;
+
+uint32_t select_probe_interval(const SolverParameters& parameters, const ScanModel& model) {
+  if (model.mode_count == 1 && model.placement.position_mode != PositionMode::kRefined)
+    return std::clamp(parameters.round_count / kMinimumProbeStepCount, 1u, kDefaultProbeInterval);
+  if (parameters.schedule.mode == UpdateMode::kSynchronous) return 1;
+  // An estimated probe needs more steps.
+  if (model.normalized_defocus) return kMinimumExtendedProbeInterval;
+  return std::clamp(parameters.round_count / kMinimumExtendedProbeStepCount, kMinimumExtendedProbeInterval,
+                    kMaximumExtendedProbeInterval);
 }
 
 }  // namespace
 
 UpdateRule make_update_rule(const SolverParameters& parameters, const ScanModel& model) {
-  const UpdateSchedule schedule = complete_schedule(parameters, model);
+  const UpdateSchedule& schedule = parameters.schedule;
   const uint32_t object_delay = schedule.get_object_delay();
-  const uint32_t probe_interval = *schedule.probe_interval;
+  const uint32_t probe_interval = schedule.probe_interval.value_or(select_probe_interval(parameters, model));
   UpdateRule rule{.round_count = parameters.round_count,
                   .object_delay = object_delay,
                   .probe_interval = probe_interval,
@@ -55,6 +63,11 @@ UpdateRule make_update_rule(const SolverParameters& parameters, const ScanModel&
   } else {
     rule.probe_gains = kStaleProbeGains[object_delay];
   }
+  if (model.placement.position_mode == PositionMode::kRefined)
+    rule.position_interval = object_delay == 0 ? 1 : kPipelinedPositionInterval;
+  if (model.placement.position_mode != PositionMode::kWhole)
+    rule.first_shifting_round =
+        rule.round_count - std::min(kShiftingRoundCount, rule.round_count / kRoundsPerShiftingRound);
   if (parameters.momentum) rule.object_gains.momentum = static_cast<float>(*parameters.momentum);
   return rule;
 }

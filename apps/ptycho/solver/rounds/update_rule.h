@@ -22,18 +22,32 @@ struct StepGains {
 struct UpdateRule {
   /// In earlier rounds the object is still nearly uniform.
   static constexpr uint32_t kFirstProbeRound = 2;
+  /// Earlier objects are too blurred to locate a frame in.
+  static constexpr uint32_t kFirstPositionRound = 20;
 
   uint32_t round_count = 0;
   uint32_t object_delay = 0;
   uint32_t probe_interval = 1;
   uint32_t probe_delay = 0;
+  /// The least rounds between two scheduled steps of the positions; 0 unless they are refined.
+  uint32_t position_interval = 0;
+  /// From this round, a position's fraction is a Fourier shift of the probe, as in the result file. These
+  /// rounds change only the object. The error after the last round counts as round `round_count`.
+  uint32_t first_shifting_round = UINT32_MAX;
   StepGains object_gains;
   StepGains probe_gains;
 
   /// Returns whether `round`, which may be negative, computes the probe's gradient.
   bool is_probe_round(int64_t round) const {
     return round >= kFirstProbeRound && (round - kFirstProbeRound) % probe_interval == 0 &&
-           round + probe_delay < round_count;
+           round + probe_delay < round_count && round < first_shifting_round;
+  }
+  bool shifts_probe(uint32_t round) const { return round >= first_shifting_round; }
+  /// Returns whether `round` computes a step of the positions if it sums new weights. The weights include
+  /// that step, and both are applied with the round's object sum.
+  bool can_refine_positions(uint32_t round) const {
+    return position_interval > 0 && round >= kFirstPositionRound && round + object_delay < round_count &&
+           !shifts_probe(round);
   }
 
   // A sum occupies a slot of a ring from its round until it is applied.

@@ -207,9 +207,13 @@ void analyze_probe(const NodeState& state, uint32_t round) {
   ReplicatedScalars& scalars = *state.scalars;
   scalars.peak_intensity = compute_probe_intensity(state);
   if (scalars.next_weight_round) return;
+  const UpdateRule& rule = state.rule;
   if (round >= scalars.scheduled_weight_round) {
     scalars.scheduled_weight_round *= kWeightScheduleBase;
   } else if (!has_illumination_changed(state)) {
+    // Any `position_interval` consecutive rounds contain one multiple of it.
+    if (rule.can_refine_positions(round) && round % rule.position_interval < rule.probe_interval)
+      scalars.next_weight_round = round;
     return;
   }
   compute_next_illumination(state);
