@@ -40,6 +40,12 @@ class MpiCommunicator final : public Communicator {
   Result<SharedBuffer> allocate_node_buffer(size_t size_bytes) override {
     return allocate_buffer(size_bytes);
   }
+  Result<std::unique_ptr<Communicator>> split(std::optional<int64_t>, int64_t) override {
+    return reject_operation();
+  }
+  Result<std::unique_ptr<Communicator>> create_group(std::span<const uint32_t>) override {
+    return reject_operation();
+  }
   Status node_barrier() override { return {}; }
   Status set_tuning(const CollectiveTuning&) override { return {}; }
 

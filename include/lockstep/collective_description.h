@@ -21,6 +21,10 @@ enum class CollectiveKind : uint8_t {
   kAllToAllV,      ///< The same, with the block sizes `input_counts` and `output_counts`.
   kSend,           ///< Sends `input` to `peer`. It may not complete until `peer` receives.
   kReceive,        ///< Receives the next message with `tag` from `peer`. It must exactly fill `output`.
+  // The values in between identify other operations in the status page.
+  kGatherV = 20,    ///< As kGather, with the block sizes `output_counts`, which are equal on all ranks.
+  kScatterV,        ///< As kScatter, with the block sizes `input_counts`, which are equal on all ranks.
+  kReduceScatterV,  ///< As kReduceScatter, with the block sizes `input_counts`, which are equal on all ranks.
 };
 
 /// Fields that `kind` does not use on this rank are ignored. `input` and `output` must not overlap, except

@@ -128,6 +128,17 @@ class Communicator {
   /// The gang's ranks that share this machine's cores. It exceeds local_rank_count if several nodes do.
   virtual uint32_t host_rank_count() const = 0;
 
+  /// Collective over `ranks`, which all pass the same list. Returns their communicator, whose rank i is
+  /// `ranks[i]`. Its nodes are the runs of consecutive ranks that share memory.
+  ///
+  /// Its collectives are independent of those of any other communicator, and it can use their buffers. It has
+  /// no run_on_first_ranks and no node transport. It must not outlive the gang's communicator, with which it
+  /// shares its errors, its background progress and its lack of thread safety. Destruction is not collective.
+  virtual Result<std::unique_ptr<Communicator>> create_group(std::span<const uint32_t> ranks) = 0;
+  /// Collective. Calls create_group for the ranks that pass the same `color`, in the order of their `key` and
+  /// then of their rank. Returns null if this rank passes no color.
+  virtual Result<std::unique_ptr<Communicator>> split(std::optional<int64_t> color, int64_t key) = 0;
+
   /// Allocates a buffer for this rank, which collectives use without staging. Not collective.
   virtual Result<SharedBuffer> allocate_buffer(size_t size_bytes) = 0;
   /// Collective over this node's ranks, which pass the same `size_bytes` and get the same memory. If they all
@@ -251,6 +262,25 @@ class Communicator {
   template <typename T>
   Status scatter(Input<T> input, std::span<T> output, uint32_t root) {
     return run(describe<T>({.kind = CollectiveKind::kScatter, .root = root}, input, output));
+  }
+  template <typename T>
+  Status gather_v(Input<T> input, std::span<T> output, Counts output_counts, uint32_t root) {
+    static_assert(sizeof(T) == get_element_size(get_data_type<T>()), "pass other types as bytes");
+    return run(describe<T>({.kind = CollectiveKind::kGatherV, .root = root, .output_counts = output_counts},
+                           input, output));
+  }
+  template <typename T>
+  Status scatter_v(Input<T> input, Counts input_counts, std::span<T> output, uint32_t root) {
+    static_assert(sizeof(T) == get_element_size(get_data_type<T>()), "pass other types as bytes");
+    return run(describe<T>({.kind = CollectiveKind::kScatterV, .root = root, .input_counts = input_counts},
+                           input, output));
+  }
+  template <Reducible T>
+  Status reduce_scatter_v(Input<T> input, Counts input_counts, std::span<T> output,
+                          Reduction reduction = Reduction::kSum) {
+    return run(describe<T>(
+        {.kind = CollectiveKind::kReduceScatterV, .reduction = reduction, .input_counts = input_counts},
+        input, output));
   }
   template <typename T>
   Status all_to_all(Input<T> input, std::span<T> output) {

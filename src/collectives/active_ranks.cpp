@@ -71,7 +71,7 @@ void ActiveRanks::set_active_rank_count(std::optional<uint32_t> rank_count) {
 }
 
 void ActiveRanks::wake_idle_ranks() {
-  context_.poller.wake_ranks([this](uint32_t local_rank) { return local_rank >= *active_rank_count_; });
+  context_.waker.wake_ranks([this](uint32_t local_rank) { return local_rank >= *active_rank_count_; });
 }
 
 }  // namespace lockstep::collectives

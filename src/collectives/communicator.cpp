@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include <deque>
 #include <map>
 
@@ -5,9 +7,9 @@
 #include "collectives/algorithms/two_level.h"
 #include "collectives/node_calls.h"
 #include "collectives/operation_log.h"
-#include "collectives/progress_engine.h"
 #include "collectives/region/region_allreduce.h"
 #include "collectives/shared_work/link_transport.h"
+#include "collectives/subgroup.h"
 #include "common/thread.h"
 
 namespace lockstep::collectives {
@@ -17,11 +19,6 @@ constexpr size_t kMinimumSegmentSizeBytes = 4 * kKibibyte;
 constexpr size_t kMaximumSegmentSizeBytes = 16 * kMebibyte;
 
 using CallerScope = ProgressEngine::CallerScope;
-
-/// Bounds the spans that a gang sends to the coordinator in a second, at about 8 bytes each.
-size_t get_maximum_span_batch_size(const Topology& topology) {
-  return std::clamp<size_t>(200'000 / topology.node_count, 1000, 10'000);
-}
 
 bool is_point_to_point(const Operation& operation) {
   return operation.kind == CollectiveKind::kSend || operation.kind == CollectiveKind::kReceive;
@@ -33,48 +30,36 @@ bool is_node_call(const Operation& operation) {
          kind == OperationKind::kRegionAllreduce;
 }
 
-SpanSink serialize_calls(SpanSink sink, std::mutex& mutex) {
-  if (!sink) return nullptr;
-  return [sink = std::move(sink), &mutex](const SpanBatch& batch) {
-    const std::lock_guard lock(mutex);
-    sink(batch);
-  };
-}
-
+/// The communicator of the gang or of a subgroup.
 class GangCommunicator final : public RuntimeCommunicator {
  public:
-  GangCommunicator(Topology topology, std::shared_ptr<NodeMemory> memory, StatusPage page,
-                   CommunicatorOptions& options)
-      : context_(std::move(topology), std::move(memory), options),
-        timeout_(options.timeout),
-        host_rank_count_(std::max(options.host_rank_count, context_.topology.local_rank_count)),
-        on_first_barrier_(std::move(options.on_first_barrier)),
-        log_(context_.topology, std::move(page)),
-        node_barrier_(context_.topology, *context_.memory, context_.poller, context_.executor,
+  GangCommunicator(std::shared_ptr<Endpoint> endpoint, Subgroup group,
+                   std::function<void()> on_first_barrier = nullptr)
+      : endpoint_(std::move(endpoint)),
+        engine_(endpoint_->engine),
+        timeline_(endpoint_->timeline),
+        context_(*endpoint_, std::move(group.topology), std::move(group.memory), group.communicator_id),
+        on_first_barrier_(std::move(on_first_barrier)),
+        log_(*endpoint_, context_),
+        node_barrier_(context_.topology, *context_.memory, context_.waker, context_.executor,
                       &RankControl::node_barrier_step),
-        timeline_(serialize_calls(std::move(options.span_sink), worker_mutex_),
-                  get_maximum_span_batch_size(context_.topology)),
         node_calls_(context_),
-        active_ranks_(context_, log_, node_barrier_, node_calls_),
-        engine_(context_.topology, *context_.memory, context_.poller, context_.executor, context_.messenger,
-                context_.node_links, options) {}
-
-  Status open_descriptors() { return context_.poller.open_descriptors(); }
+        active_ranks_(context_, log_, node_barrier_, node_calls_) {}
 
   uint32_t rank() const override { return context_.topology.rank; }
   uint32_t rank_count() const override { return context_.topology.rank_count; }
   uint32_t node_index() const override { return context_.topology.node_index; }
   uint32_t local_rank() const override { return context_.topology.local_rank; }
   std::span<const uint32_t> node_rank_counts() const override { return context_.topology.node_rank_counts; }
-  uint32_t host_rank_count() const override { return host_rank_count_; }
+  uint32_t host_rank_count() const override { return endpoint_->host_rank_count; }
   uint64_t collective_hash() const override { return log_.hash(); }
-  uint64_t communication_count() const override { return communication_count_; }
+  uint64_t communication_count() const override { return endpoint_->communication_count; }
   void set_next_communication_handler(std::function<void()> handler) override {
-    next_communication_handler_ = std::move(handler);
+    endpoint_->next_communication_handler = std::move(handler);
   }
 
   uint64_t enter_runtime_collective(OperationKind kind, uint64_t argument) override {
-    if (kind != OperationKind::kCheckpoint) count_communication();
+    if (kind != OperationKind::kCheckpoint) endpoint_->count_communication();
     const OperationRecord record = log_.enter_operation({.kind = kind, .count = argument});
     log_.begin_wait();
     return record.sequence_number;
@@ -91,6 +76,33 @@ class GangCommunicator final : public RuntimeCommunicator {
 
   void set_idle_checkpoint_handler(std::function<Status(const OperationRecord&)> handler) override {
     idle_checkpoint_handler_ = std::move(handler);
+  }
+
+  Result<std::unique_ptr<Communicator>> create_group(std::span<const uint32_t> ranks) override {
+    LOCKSTEP_ASSIGN_OR_RETURN(Topology topology,
+                              make_group_topology(endpoint_->topology, context_.topology, ranks));
+    uint64_t digest = context_.messenger.communicator_id();
+    for (const uint32_t member : ranks) digest = extend_hash(digest, member);
+    Subgroup group{std::move(topology), nullptr, extend_hash(digest, group_counts_[digest]++)};
+    {
+      const CallerScope scope(engine_);
+      LOCKSTEP_RETURN_IF_ERROR(context_.executor.status());
+      LOCKSTEP_RETURN_IF_ERROR(
+          wait_for_task(share_group_memory(*endpoint_, context_, ranks, group), nullptr));
+    }
+    return std::make_unique<GangCommunicator>(endpoint_, std::move(group));
+  }
+
+  Result<std::unique_ptr<Communicator>> split(std::optional<int64_t> color, int64_t key) override {
+    const SplitArguments own{color ? 1 : 0, color.value_or(0), key};
+    std::vector<SplitArguments> arguments(rank_count());
+    Operation operation;
+    LOCKSTEP_RETURN_IF_ERROR(prepare_operation({CollectiveKind::kAllgather, std::as_bytes(std::span(&own, 1)),
+                                                std::as_writable_bytes(std::span(arguments))},
+                                               context_.topology, operation));
+    operation.record.arguments = {.kind = OperationKind::kSplit};
+    LOCKSTEP_RETURN_IF_ERROR(run_operation(operation));
+    return color ? create_group(list_split_members(arguments, *color)) : std::unique_ptr<Communicator>();
   }
 
   Result<SharedBuffer> allocate_buffer(size_t size_bytes) override {
@@ -117,6 +129,7 @@ class GangCommunicator final : public RuntimeCommunicator {
 
   Status run_on_first_ranks(uint32_t active_rank_count, const std::function<Status()>& body,
                             const std::function<void()>& helper_body) override {
+    LOCKSTEP_RETURN_IF_ERROR(check_gang("run_on_first_ranks"));
     LOCKSTEP_RETURN_IF_ERROR(check_all_ranks_active("run_on_first_ranks"));
     if (active_rank_count == 0 || active_rank_count > local_rank_count()) {
       return make_error(ErrorCode::kInvalidArgument,
@@ -136,13 +149,14 @@ class GangCommunicator final : public RuntimeCommunicator {
   }
 
   Result<std::unique_ptr<NodeTransport>> open_node_transport() override {
+    LOCKSTEP_RETURN_IF_ERROR(check_gang("open_node_transport"));
     if (local_rank() != 0) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "local_rank is {}, but only a node's first rank can exchange messages with nodes",
                         local_rank());
     }
-    count_communication();
-    return create_link_transport(context_, engine_, log_, timeout_, [this] { count_communication(); });
+    endpoint_->count_communication();
+    return create_link_transport(*endpoint_, log_);
   }
 
   Status set_tuning(const CollectiveTuning& tuning) override {
@@ -186,7 +200,9 @@ class GangCommunicator final : public RuntimeCommunicator {
 
   void flush_timeline() override { timeline_.flush_spans(Clock::now()); }
 
-  void set_stall_timeout(Duration timeout) override { log_.set_stall_timeout(timeout); }
+  void set_stall_timeout(Duration timeout) override {
+    endpoint_->status_page.write_stall_timeout(endpoint_->topology.local_rank, timeout);
+  }
 
   Status run(const Collective& collective) override {
     Operation operation;
@@ -280,13 +296,21 @@ class GangCommunicator final : public RuntimeCommunicator {
     Task task;
   };
 
-  void count_communication() {
-    if (next_communication_handler_) std::exchange(next_communication_handler_, nullptr)();
-    ++communication_count_;
+  bool is_gang() const { return context_.topology.gang_ranks.empty(); }
+
+  Status check_gang(std::string_view operation_name) const {
+    if (is_gang()) return {};
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} needs the gang's communicator, not a sub-communicator", operation_name);
+  }
+
+  Task execute_operation(const Operation& operation) {
+    return is_gang() ? execute_collective(context_, operation)
+                     : execute_verified_collective(context_, operation);
   }
 
   Status enter_operation(Operation& operation) {
-    count_communication();
+    endpoint_->count_communication();
     if (!context_.executor.status().ok()) return context_.executor.status();
     operation.tuning = tuning_;
     if (is_point_to_point(operation)) return {};
@@ -307,7 +331,7 @@ class GangCommunicator final : public RuntimeCommunicator {
     if (!is_point_to_point(operation)) {
       const bool is_only_collective =
           !is_deferred && completed_collective_count_ == started_collective_count_;
-      return is_only_collective ? execute_collective(context_, operation)
+      return is_only_collective ? execute_operation(operation)
                                 : execute_in_order(operation, is_deferred, nullptr);
     }
     const Envelope envelope{&operation.record, operation.root, operation.tag};
@@ -321,8 +345,7 @@ class GangCommunicator final : public RuntimeCommunicator {
     const uint64_t index = started_collective_count_++;
     if (is_deferred) co_await engine_.defer_task();
     co_await context_.executor.wait_until([this, index] { return completed_collective_count_ == index; });
-    const Task task =
-        plan ? build_region_plan(context_, operation, *plan) : execute_collective(context_, operation);
+    const Task task = plan ? build_region_plan(context_, operation, *plan) : execute_operation(operation);
     co_await task;
     ++completed_collective_count_;
   }
@@ -358,7 +381,7 @@ class GangCommunicator final : public RuntimeCommunicator {
           Duration::max());
       LOCKSTEP_RETURN_IF_ERROR(context_.executor.status());
       has_finished = active_ranks_.has_body_finished();
-      const std::lock_guard lock(worker_mutex_);
+      const std::lock_guard lock(endpoint_->worker_mutex);
       while (active_ranks_.has_checkpoint())
         LOCKSTEP_RETURN_IF_ERROR(idle_checkpoint_handler_(active_ranks_.pop_checkpoint()));
     }
@@ -479,7 +502,7 @@ class GangCommunicator final : public RuntimeCommunicator {
   }
 
   Status wait_for_task(const Task& task, const Operation* operation) {
-    count_communication();
+    endpoint_->count_communication();
     if (operation && task.is_done() && context_.executor.status().ok()) {
       log_.end_wait(operation->record.sequence_number);
       return {};
@@ -489,46 +512,58 @@ class GangCommunicator final : public RuntimeCommunicator {
 
   /// `operation` is null for a barrier or an allocation of the node.
   Status wait_until(const std::function<bool()>& is_done, const Operation* operation) {
-    log_.begin_wait(operation && is_point_to_point(*operation) ? std::optional(operation->root)
-                                                               : std::nullopt);
-    if (!engine_.run_until(is_done, timeout_)) {
+    const Topology& topology = context_.topology;
+    const bool has_peer = operation && is_point_to_point(*operation);
+    log_.begin_wait(has_peer ? std::optional(topology.get_gang_rank(operation->root)) : std::nullopt);
+    std::function<void()> before_sleep;
+    if (operation && !has_peer && !is_gang())
+      before_sleep = [this, operation] { log_.begin_wait(find_awaited_rank(operation->record)); };
+    if (!engine_.run_until(is_done, endpoint_->timeout, before_sleep)) {
       context_.executor.report_error(make_error(
           ErrorCode::kDeadlineExceeded, "collective timeout: rank {} made no progress for {:g} s in {}",
-          rank(), to_seconds(timeout_), describe_wait(operation)));
+          endpoint_->topology.rank, to_seconds(endpoint_->timeout), describe_wait(operation)));
     }
     if (!context_.executor.status().ok()) context_.local.abandon_operation();
     log_.end_wait(operation ? operation->record.sequence_number : 0);
     return context_.executor.status();
   }
 
-  std::string describe_wait(const Operation* operation) const {
-    if (!operation) return "node_barrier or allocate_node_buffer";
-    const std::string call = describe_arguments(operation->record.arguments);
-    if (is_point_to_point(*operation))
-      return fmt::format("{} with peer {} and tag {}", call, operation->root, operation->tag);
-    const std::string ranks = log_.list_missing_ranks(operation->record.sequence_number);
-    return fmt::format("{}; missing ranks of its node: {}", call, ranks.empty() ? "none" : ranks);
+  /// The worker sees no operation of a sub-communicator, but reports a wait for a rank that has ended.
+  std::optional<uint32_t> find_awaited_rank(const OperationRecord& record) const {
+    const std::vector<uint32_t> ranks = log_.list_missing_ranks(record.sequence_number);
+    return ranks.empty() ? endpoint_->peers.find_awaited_rank(context_.messenger.communicator_id())
+                         : ranks.front();
   }
 
+  std::string describe_wait(const Operation* operation) const {
+    if (!operation) return "node_barrier, allocate_node_buffer or create_group";
+    const std::string call =
+        describe_arguments(operation->record.arguments) + (is_gang() ? "" : " of a sub-communicator");
+    if (is_point_to_point(*operation)) {
+      return fmt::format("{} with peer {} and tag {}", call, context_.topology.get_gang_rank(operation->root),
+                         operation->tag);
+    }
+    const std::vector<uint32_t> ranks = log_.list_missing_ranks(operation->record.sequence_number);
+    return fmt::format("{}; missing ranks of its node: {}{}", call, fmt::join(ranks, ", "),
+                       ranks.empty() ? "none" : "");
+  }
+
+  std::shared_ptr<Endpoint> endpoint_;
+  ProgressEngine& engine_;
+  TimelineRecorder& timeline_;
   Context context_;
-  Duration timeout_;
-  uint32_t host_rank_count_;
-  uint64_t communication_count_ = 0;
-  std::function<void()> next_communication_handler_;
   std::function<void()> on_first_barrier_;
   CollectiveTuning tuning_;
   OperationLog log_;
   StepBarrier node_barrier_;
-  std::mutex worker_mutex_;  ///< Separates a helper's spans from its checkpoint votes.
-  TimelineRecorder timeline_;
   NodeCalls node_calls_;
   ActiveRanks active_ranks_;
   std::function<Status(const OperationRecord&)> idle_checkpoint_handler_;
   std::deque<RegionAllreduce> region_allreduces_;
   std::map<std::pair<uint64_t, size_t>, TileProgress*> incremental_calls_;  ///< By plan and offset.
+  std::map<uint64_t, uint64_t> group_counts_;  ///< The calls of create_group, by the digest of their ranks.
   uint64_t started_collective_count_ = 0;
   uint64_t completed_collective_count_ = 0;
-  ProgressEngine engine_;  ///< Last, so that its thread stops first.
 };
 
 }  // namespace
@@ -554,10 +589,11 @@ Result<std::unique_ptr<RuntimeCommunicator>> create_communicator(CommunicatorOpt
       auto memory, collectives::NodeMemory::map_file(options.files.memory.get(), topology.local_rank_count));
   LOCKSTEP_ASSIGN_OR_RETURN(StatusPage page,
                             StatusPage::map_file(options.files.status_page.get(), topology.local_rank_count));
-  auto communicator = std::make_unique<collectives::GangCommunicator>(std::move(topology), std::move(memory),
-                                                                      std::move(page), options);
-  LOCKSTEP_RETURN_IF_ERROR(communicator->open_descriptors());
-  return communicator;
+  auto endpoint = std::make_shared<collectives::Endpoint>(topology, memory, std::move(page), options);
+  LOCKSTEP_RETURN_IF_ERROR(endpoint->poller.open_descriptors());
+  return std::make_unique<collectives::GangCommunicator>(
+      std::move(endpoint), collectives::Subgroup{std::move(topology), std::move(memory), 0},
+      std::move(options.on_first_barrier));
 }
 
 }  // namespace lockstep

@@ -1,22 +1,22 @@
 #pragma once
 
 #include "collectives/algorithms/schedules.h"
+#include "collectives/endpoint.h"
 #include "collectives/shared_memory/local_group.h"
-#include "collectives/transport/node_links.h"
 
 namespace lockstep::collectives {
 
 /// The parts of a rank's communicator that algorithms use.
 struct Context {
-  Context(Topology gang_topology, std::shared_ptr<NodeMemory> node_memory, CommunicatorOptions& options)
-      : topology(std::move(gang_topology)),
+  Context(Endpoint& endpoint, Topology own_topology, std::shared_ptr<NodeMemory> node_memory,
+          uint64_t communicator_id)
+      : topology(std::move(own_topology)),
         memory(std::move(node_memory)),
-        poller(*memory, topology),
-        link_source(poller, executor, std::move(options.link_provider)),
-        messenger(topology, *memory, poller, executor, options.attempt_id, link_source),
-        node_links(topology, executor, options.attempt_id, link_source),
-        ring(topology, *memory, poller, executor),
-        local(topology, *memory, poller, executor, ring) {}
+        executor(endpoint.executor),
+        waker(endpoint.poller, topology),
+        messenger(topology, endpoint.peers, executor, endpoint.attempt_id, communicator_id),
+        ring(topology, *memory, waker, executor),
+        local(topology, *memory, waker, executor, ring) {}
 
   Group make_group(const OperationRecord& record, uint64_t tag = 0) {
     return Group::span_nodes(messenger, topology, record, tag);
@@ -30,11 +30,9 @@ struct Context {
 
   Topology topology;
   std::shared_ptr<NodeMemory> memory;
-  Executor executor;
-  Poller poller;
-  LinkSource link_source;
+  Executor& executor;
+  LocalWaker waker;
   Messenger messenger;
-  NodeLinks node_links;
   AnnouncementRing ring;
   LocalGroup local;
   // These are kept between calls, so that their pages stay committed.

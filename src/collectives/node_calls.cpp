@@ -21,7 +21,7 @@ uint64_t NodeCalls::start_call(const OperationRecord& record, uint64_t buffer_of
   RankControl& control = get_control(context_.topology.local_rank);
   control.calls[get_slot_index(index)] = {record, buffer_offset};
   control.started_call_count.store(started_count_);
-  if (context_.topology.local_rank != 0 && have_all_started(index, rank_count_)) context_.poller.wake_rank(0);
+  if (context_.topology.local_rank != 0 && have_all_started(index, rank_count_)) context_.waker.wake_rank(0);
   return index;
 }
 
@@ -41,8 +41,8 @@ Task NodeCalls::wait_for_ranks(uint64_t index, uint32_t rank_count) {
     const NodeCall& other = get_control(local_rank).calls[get_slot_index(index)];
     const uint32_t other_rank = topology.get_first_local_rank() + local_rank;
     if (other.record.hash != own.record.hash) {
-      co_await executor.report_error(
-          make_mismatch_error(topology.rank, own.record, other_rank, other.record));
+      co_await executor.report_error(make_mismatch_error(topology.get_gang_rank(topology.rank), own.record,
+                                                         topology.get_gang_rank(other_rank), other.record));
     }
     if (other.buffer_offset == own.buffer_offset) continue;
     const Status error =
@@ -59,7 +59,7 @@ Task NodeCalls::wait_for_ranks(uint64_t index, uint32_t rank_count) {
 
 void NodeCalls::complete_call(uint64_t index) {
   context_.memory->get_node_control().completed_calls[get_slot_index(index)] = index + 1;
-  context_.poller.wake_ranks([&](uint32_t local_rank) {
+  context_.waker.wake_ranks([&](uint32_t local_rank) {
     return local_rank != context_.topology.local_rank &&
            get_control(local_rank).awaited_call_count == index + 1;
   });

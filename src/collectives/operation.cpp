@@ -15,7 +15,8 @@ Status check_size(std::string_view name, ByteSpan buffer, size_t expected_size_b
 
 Status check_elements(std::string_view name, ByteSpan buffer, DataType type) {
   const size_t element_size = get_element_size(type);
-  const size_t alignment = type >= DataType::kComplex64 ? element_size / 2 : element_size;
+  const size_t alignment =
+      type == DataType::kComplex64 || type == DataType::kComplex128 ? element_size / 2 : element_size;
   if ((buffer.size() & (element_size - 1)) != 0) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} has {} bytes, which is not a multiple of the element size {}", name, buffer.size(),
@@ -25,26 +26,36 @@ Status check_elements(std::string_view name, ByteSpan buffer, DataType type) {
   return make_error(ErrorCode::kInvalidArgument, "{} is not aligned to {} bytes", name, alignment);
 }
 
+/// Returns the kind with equal blocks whose algorithms also run `kind`.
+CollectiveKind get_algorithm_kind(CollectiveKind kind) {
+  if (kind == kGatherV) return kGather;
+  if (kind == kScatterV) return kScatter;
+  return kind == kReduceScatterV ? kReduceScatter : kind;
+}
+
+/// `buffer` is absent on a rank that does not have the blocks.
 Result<std::vector<size_t>> compute_offsets(std::string_view name, std::span<const uint64_t> counts,
-                                            ByteSpan buffer, DataType type, uint32_t rank_count) {
+                                            std::optional<ByteSpan> buffer, DataType type,
+                                            uint32_t rank_count) {
   if (counts.size() != rank_count) {
     return make_error(ErrorCode::kInvalidArgument, "{}_counts has {} entries, expected rank_count {}", name,
                       counts.size(), rank_count);
   }
+  const size_t size_bytes = buffer ? buffer->size() : kNodeMemorySizeBytes;
   std::vector<size_t> offsets(rank_count + 1);
   for (uint32_t rank = 0; rank < rank_count; ++rank) {
-    if (counts[rank] > buffer.size()) {
+    if (counts[rank] > size_bytes) {
       return make_error(ErrorCode::kInvalidArgument, "{0}_counts[{1}] is {2}, but {0} has only {3} bytes",
-                        name, rank, counts[rank], buffer.size());
+                        name, rank, counts[rank], size_bytes);
     }
     offsets[rank + 1] = offsets[rank] + counts[rank] * get_element_size(type);
   }
-  LOCKSTEP_RETURN_IF_ERROR(check_size(name, buffer, offsets.back()));
+  if (buffer) LOCKSTEP_RETURN_IF_ERROR(check_size(name, *buffer, offsets.back()));
   return offsets;
 }
 
 Status select_buffers(const Collective& collective, bool is_root, Operation& operation) {
-  const CollectiveKind kind = collective.kind;
+  const CollectiveKind kind = operation.kind;
   if (!is_one_of(kind, kBroadcast, kReceive) && (kind != kScatter || is_root))
     operation.input = collective.input;
   if (kind != kSend && (!is_one_of(kind, kReduce, kGather) || is_root)) operation.output = collective.output;
@@ -102,6 +113,22 @@ Status divide_into_blocks(const Collective& collective, uint32_t rank_count, uin
                                                                          input, collective.type, rank_count));
       return {};
     }
+    case kGatherV:
+    case kScatterV:
+    case kReduceScatterV: {
+      const bool is_gather = collective.kind == kGatherV;
+      const bool has_blocks = is_root || collective.kind == kReduceScatterV;
+      operation.block_size_bytes = 0;
+      LOCKSTEP_ASSIGN_OR_RETURN(
+          const std::vector<size_t> offsets,
+          compute_offsets(is_gather ? "output" : "input",
+                          is_gather ? collective.output_counts : collective.input_counts,
+                          has_blocks ? std::optional(is_gather ? output : input) : std::nullopt,
+                          collective.type, rank_count));
+      operation.input_offsets = operation.output_offsets = offsets;
+      return check_size(is_gather ? "input" : "output", is_gather ? input : output,
+                        offsets[rank + 1] - offsets[rank]);
+    }
     default:
       return {};
   }
@@ -110,16 +137,16 @@ Status divide_into_blocks(const Collective& collective, uint32_t rank_count, uin
 }  // namespace
 
 Status prepare_operation(const Collective& collective, const Topology& topology, Operation& operation) {
-  const CollectiveKind kind = collective.kind;
+  const CollectiveKind kind = get_algorithm_kind(collective.kind);
   if (kind == kBarrier) return {};
-  if (kind > kReceive || collective.type > DataType::kComplex128) {
+  if (kind > kReceive || static_cast<size_t>(collective.type) >= kDataTypeCount) {
     return make_error(ErrorCode::kInvalidArgument, "kind {} or type {} is not defined",
                       static_cast<int>(kind), static_cast<int>(collective.type));
   }
   operation.kind = kind;
   operation.tag = collective.tag;
   OperationArguments& arguments = operation.record.arguments;
-  arguments = {static_cast<OperationKind>(kind), static_cast<uint8_t>(collective.type)};
+  arguments = {static_cast<OperationKind>(collective.kind), static_cast<uint8_t>(collective.type)};
   const bool has_peer = is_one_of(kind, kSend, kReceive);
   // A collective has no untyped form, so its bytes and uint8 are one type.
   if (collective.type == DataType::kByte &&
@@ -134,9 +161,9 @@ Status prepare_operation(const Collective& collective, const Topology& topology,
   LOCKSTEP_RETURN_IF_ERROR(select_buffers(collective, topology.rank == collective.root, operation));
   LOCKSTEP_RETURN_IF_ERROR(divide_into_blocks(collective, topology.rank_count, topology.rank, operation));
   arguments.count = operation.block_size_bytes / get_element_size(collective.type);
-  if (kind == kAllgatherV) {
-    for (const uint64_t count : collective.output_counts)
-      arguments.count = extend_hash(arguments.count, count);
+  if (kind != kAllToAllV) {
+    for (const size_t offset : operation.output_offsets)
+      arguments.count = extend_hash(arguments.count, offset);
   }
   if (!is_one_of(kind, kAllreduce, kReduce, kReduceScatter)) return {};
   arguments.reduction = static_cast<uint8_t>(collective.reduction);

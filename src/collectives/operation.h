@@ -24,7 +24,7 @@ struct Operation {
     return clip_span(output, get_output_offset(rank), get_output_offset(rank + 1) - get_output_offset(rank));
   }
 
-  CollectiveKind kind = CollectiveKind::kBarrier;
+  CollectiveKind kind = CollectiveKind::kBarrier;  ///< A gather, scatter or reduce-scatter may have offsets.
   OperationRecord record;
   ByteSpan input;  ///< For a broadcast, the root's `output`.
   MutableByteSpan output;

@@ -21,13 +21,13 @@ constexpr Duration kMaximumSleepDuration = 1s;
 }  // namespace
 
 ProgressEngine::ProgressEngine(const Topology& topology, NodeMemory& memory, Poller& poller,
-                               Executor& executor, Messenger& messenger, NodeLinks& node_links,
+                               Executor& executor, PeerTable& peers, NodeLinks& node_links,
                                const CommunicatorOptions& options)
     : topology_(topology),
       memory_(memory),
       poller_(poller),
       executor_(executor),
-      messenger_(messenger),
+      peers_(peers),
       node_links_(node_links),
       preferred_core_index_(options.attempt_id.value + topology.rank),
       has_dedicated_core_(std::max(options.host_rank_count, topology.local_rank_count) <=
@@ -55,7 +55,7 @@ void ProgressEngine::leave_caller() {
   if (!has_background_task()) return mutex_.unlock();
   // The background thread may still sleep from before this call, so announce the sleep on its behalf.
   poller_.announce_sleep(SleepState::kEpoll);
-  messenger_.advance_transfers();
+  peers_.advance_transfers();
   if (executor_.has_ready_task()) poller_.wake_rank(topology_.local_rank);
   if (!background_thread_.joinable())
     background_thread_ = start_thread_without_signals([this] { run_background_thread(); });
@@ -64,21 +64,22 @@ void ProgressEngine::leave_caller() {
 }
 
 std::optional<uint32_t> ProgressEngine::find_disconnected_rank() const {
-  const std::optional<uint32_t> rank = messenger_.find_disconnected_rank();
+  const std::optional<uint32_t> rank = peers_.find_disconnected_rank();
   return rank ? rank : node_links_.find_disconnected_rank();
 }
 
 bool ProgressEngine::make_progress() {
   ++pass_count_;
-  bool has_transferred = messenger_.advance_transfers();
+  bool has_transferred = peers_.advance_transfers();
   if (node_links_.is_active()) has_transferred |= node_links_.advance_transfers();
   return executor_.resume_ready_tasks() || has_transferred || !executor_.status().ok();
 }
 
-bool ProgressEngine::run_until(const std::function<bool()>& is_done, Duration timeout) {
+bool ProgressEngine::run_until(const std::function<bool()>& is_done, Duration timeout,
+                               const std::function<void()>& before_sleep) {
   while (executor_.status().ok() && !is_done()) {
     if (make_progress() || (has_dedicated_core_ && spin_until_progress(is_done))) continue;
-    if (!sleep_until_progress(is_done, timeout)) return false;
+    if (!sleep_until_progress(is_done, timeout, before_sleep)) return false;
   }
   return true;
 }
@@ -112,7 +113,8 @@ bool ProgressEngine::spin_until_progress(const std::function<bool()>& is_done) {
   }
 }
 
-bool ProgressEngine::sleep_until_progress(const std::function<bool()>& is_done, Duration timeout) {
+bool ProgressEngine::sleep_until_progress(const std::function<bool()>& is_done, Duration timeout,
+                                          const std::function<void()>& before_sleep) {
   const SleepState state = has_socket_transfers() ? SleepState::kEpoll : SleepState::kFutex;
   const SharedCounter& node_progress_count = memory_.get_node_control().progress_count;
   uint64_t progress_count = node_progress_count;
@@ -126,6 +128,7 @@ bool ProgressEngine::sleep_until_progress(const std::function<bool()>& is_done, 
     poller_.announce_sleep(state);
     has_progress = make_progress() || is_done();
     if (has_progress) break;
+    if (before_sleep) before_sleep();
     const Duration duration = std::min(kMaximumSleepDuration, timeout - idle_time);
     state == SleepState::kEpoll ? poller_.collect_events(duration) : poller_.sleep_on_futex(duration);
     poller_.announce_sleep(SleepState::kAwake);

@@ -5,8 +5,8 @@
 #include <mutex>
 #include <thread>
 
-#include "collectives/transport/messenger.h"
 #include "collectives/transport/node_links.h"
+#include "collectives/transport/peer_table.h"
 
 namespace lockstep::collectives {
 
@@ -27,12 +27,13 @@ class ProgressEngine {
   };
 
   ProgressEngine(const Topology& topology, NodeMemory& memory, Poller& poller, Executor& executor,
-                 Messenger& messenger, NodeLinks& node_links, const CommunicatorOptions& options);
+                 PeerTable& peers, NodeLinks& node_links, const CommunicatorOptions& options);
   ~ProgressEngine();
 
   /// Needs a CallerScope. Executes tasks until `is_done()` or an error of the executor. Returns false if the
-  /// node made no progress for `timeout`.
-  bool run_until(const std::function<bool()>& is_done, Duration timeout);
+  /// node made no progress for `timeout`. Calls `before_sleep`, unless it is empty, before each sleep.
+  bool run_until(const std::function<bool()>& is_done, Duration timeout,
+                 const std::function<void()>& before_sleep = {});
 
   /// Needs a CallerScope. Executes tasks until all of them wait.
   void run_ready_tasks();
@@ -52,20 +53,21 @@ class ProgressEngine {
     return (has_background_progress_ && executor_.has_waiting_task()) ||
            (node_links_.has_queued_messages() && executor_.status().ok());
   }
-  bool has_socket_transfers() const { return node_links_.is_active() || messenger_.has_socket_transfers(); }
+  bool has_socket_transfers() const { return node_links_.is_active() || peers_.has_socket_transfers(); }
   void enter_caller();
   void leave_caller();
   std::optional<uint32_t> find_disconnected_rank() const;
   bool make_progress();
   bool spin_until_progress(const std::function<bool()>& is_done);
-  bool sleep_until_progress(const std::function<bool()>& is_done, Duration timeout);
+  bool sleep_until_progress(const std::function<bool()>& is_done, Duration timeout,
+                            const std::function<void()>& before_sleep);
   void run_background_thread();
 
   const Topology& topology_;
   NodeMemory& memory_;
   Poller& poller_;
   Executor& executor_;
-  Messenger& messenger_;
+  PeerTable& peers_;
   NodeLinks& node_links_;
   uint64_t preferred_core_index_;  ///< Consecutive for the ranks of an attempt, from a random start.
   bool has_dedicated_core_;

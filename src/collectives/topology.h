@@ -31,10 +31,14 @@ struct Topology {
   /// All ranks must agree on this, so it assumes 32 cores instead of reading the rank's affinity.
   bool is_oversubscribed() const { return is_single_host && rank_count > 32; }
   uint32_t get_first_local_rank() const { return rank - local_rank; }
+  uint32_t get_gang_rank(uint32_t any_rank) const {
+    return gang_ranks.empty() ? any_rank : gang_ranks[any_rank];
+  }
   bool is_local(uint32_t any_rank) const { return any_rank - get_first_local_rank() < local_rank_count; }
 
   std::vector<uint32_t> node_rank_counts;
   std::vector<uint32_t> first_ranks{0};  ///< Of each node, followed by `rank_count`.
+  std::vector<uint32_t> gang_ranks;      ///< For each rank of a sub-communicator. Empty for the gang.
   uint32_t rank;
   uint32_t rank_count;
   uint32_t node_index;

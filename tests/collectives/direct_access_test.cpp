@@ -39,6 +39,7 @@ class DirectAccessTest : public testing::Test {
   static constexpr size_t kBlockSizeBytes = 100'000;
 
   struct Rank {
+    std::optional<Endpoint> endpoint;
     std::optional<Context> context;
     std::vector<std::byte> output{kBlockSizeBytes};
     Operation operation;
@@ -50,8 +51,10 @@ class DirectAccessTest : public testing::Test {
     for (uint32_t index = 0; index < 2; ++index) {
       Rank& rank = ranks_[index];
       CommunicatorOptions options;
-      rank.context.emplace(Topology(index, {2}, 0), NodeMemory::map_file(files.memory.get(), 2).value(),
-                           options);
+      Endpoint& endpoint =
+          rank.endpoint.emplace(Topology(index, {2}, 0), NodeMemory::map_file(files.memory.get(), 2).value(),
+                                StatusPage::map_file(files.status_page.get(), 2).value(), options);
+      rank.context.emplace(endpoint, endpoint.topology, endpoint.memory, /*communicator_id=*/0);
       ASSERT_OK(prepare_operation({CollectiveKind::kScatter, input_, rank.output}, rank.context->topology,
                                   rank.operation));
     }

@@ -15,7 +15,8 @@ uint32_t count_ranks(const Placement& placement) {
 }
 
 bool has_block_per_receiver(CollectiveKind kind) {
-  return kind == kReduceScatter || kind == kScatter || kind == kAllToAll || kind == kAllToAllV;
+  return kind == kScatterV || kind == kReduceScatterV || kind == kReduceScatter || kind == kScatter ||
+         kind == kAllToAll || kind == kAllToAllV;
 }
 
 SharedBuffer allocate_values(Communicator& communicator, size_t count, bool is_shared) {
@@ -85,8 +86,8 @@ CheckedCollective::CheckedCollective(Communicator& communicator, CollectiveKind 
       expected_output_(make_expected_output()) {
   const uint32_t rank = communicator.rank();
   for (uint32_t peer = 0; peer < communicator.rank_count(); ++peer) {
-    input_counts_.push_back(get_block_size(rank, peer));
-    output_counts_.push_back(get_block_size(peer, rank));
+    input_counts_.push_back(get_block_size(kind == kScatterV ? root_ : rank, peer));
+    output_counts_.push_back(get_block_size(peer, kind == kGatherV ? root_ : rank));
   }
   const auto is_shared = [&](uint32_t period) {
     return buffer_kind == BufferKind::kShared ||
@@ -106,7 +107,10 @@ size_t CheckedCollective::get_block_size(uint32_t sender, uint32_t receiver) con
   if (kind_ == kBarrier) return 0;
   if (kind_ == kBroadcast || kind_ == kScatter) return sender == root_ ? count_ : 0;
   if (kind_ == kReduce || kind_ == kGather) return receiver == root_ ? count_ : 0;
-  if (kind_ == kAllgatherV) return count_ * ((sender + seed_) % 3);
+  if (kind_ == kGatherV) return receiver == root_ ? get_unequal_count(sender) : 0;
+  if (kind_ == kScatterV) return sender == root_ ? get_unequal_count(receiver) : 0;
+  if (kind_ == kReduceScatterV) return get_unequal_count(receiver);
+  if (kind_ == kAllgatherV) return get_unequal_count(sender);
   if (kind_ == kAllToAllV)
     return receiver == root_ ? communicator_->rank_count() * count_
                              : (count_ + 3) / 4 * ((sender + 2 * receiver) % 3);
@@ -134,7 +138,8 @@ std::vector<int64_t> CheckedCollective::make_expected_output() const {
   std::vector<int64_t> output;
   for (uint32_t sender = 0; sender < communicator_->rank_count(); ++sender) {
     const std::vector<int64_t> block = make_block(sender, communicator_->rank());
-    if (sender > 0 && (kind_ == kAllreduce || kind_ == kReduce || kind_ == kReduceScatter)) {
+    if (sender > 0 &&
+        (kind_ == kAllreduce || kind_ == kReduce || kind_ == kReduceScatter || kind_ == kReduceScatterV)) {
       for (size_t index = 0; index < block.size(); ++index) output[index] += block[index];
     } else {
       output.insert(output.end(), block.begin(), block.end());
@@ -160,8 +165,8 @@ Status CheckedCollective::run_and_check() const {
 }
 
 std::vector<CollectiveKind> list_collective_kinds() {
-  return {kBarrier,    kAllreduce, kReduce,  kReduceScatter, kBroadcast, kAllgather,
-          kAllgatherV, kGather,    kScatter, kAllToAll,      kAllToAllV};
+  return {kBarrier, kAllreduce, kReduce,   kReduceScatter, kBroadcast, kAllgather, kAllgatherV,
+          kGather,  kScatter,   kAllToAll, kAllToAllV,     kGatherV,   kScatterV,  kReduceScatterV};
 }
 
 }  // namespace lockstep::collectives

@@ -44,6 +44,7 @@ class CheckedCollective {
   Status run_and_check() const;
 
  private:
+  size_t get_unequal_count(uint32_t rank) const { return count_ * ((rank + seed_) % 3); }
   size_t get_block_size(uint32_t sender, uint32_t receiver) const;
   std::vector<int64_t> make_block(uint32_t sender, uint32_t receiver) const;
   std::vector<int64_t> make_input() const;

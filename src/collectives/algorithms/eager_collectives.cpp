@@ -105,6 +105,7 @@ Task reduce_through_first_rank(Context& context, const Operation& operation) {
 }  // namespace
 
 bool is_eager(const Topology& topology, const Operation& operation) {
+  if (!operation.output_offsets.empty()) return false;
   const CollectiveKind kind = operation.kind;
   const size_t input_size_bytes = get_input_size(topology, operation);
   const bool is_small = input_size_bytes <= LocalGroup::kMaximumEagerSizeBytes;
@@ -113,7 +114,7 @@ bool is_eager(const Topology& topology, const Operation& operation) {
     return operation.block_size_bytes <= kMaximumRootedBlockSizeBytes &&
            input_size_bytes <= kPayloadSlotSizeBytes;
   }
-  return is_small && kind != kAllgatherV && kind != kAllToAllV;
+  return is_small;
 }
 
 Task execute_eagerly(Context& context, const Operation& operation) {

@@ -22,7 +22,7 @@ Status check_shape(const RegionDeclaration& array) {
   LOCKSTEP_RETURN_IF_ERROR(check_range("column_count", array.column_count, 0, kMaximumSideLength));
   LOCKSTEP_RETURN_IF_ERROR(check_range("tile_size", array.tile_size, 1, kMaximumSideLength));
   LOCKSTEP_RETURN_IF_ERROR(check_range("channel_count", array.channel_count, 1, kMaximumChannelCount));
-  return check_range("type", static_cast<int>(array.type), 0, static_cast<int>(DataType::kComplex128));
+  return check_range("type", static_cast<int>(array.type), 0, kDataTypeCount - 1);
 }
 
 Status check_rectangle(const Rectangle& rectangle) {

@@ -99,7 +99,7 @@ bool AnnouncementRing::is_published(const Selection& selection) const {
 
 void AnnouncementRing::wake_waiting_ranks() {
   std::optional<bool> is_complete;
-  poller_.wake_ranks([&](uint32_t local_rank) {
+  waker_.wake_ranks([&](uint32_t local_rank) {
     const RankControl& control = memory_.get_rank_control(local_rank);
     if (local_rank == topology_.local_rank || control.awaited_announcement_index != index_) return false;
     if (control.awaited_local_rank != kAllRanks) return control.awaited_local_rank == topology_.local_rank;
@@ -119,8 +119,9 @@ Status AnnouncementRing::describe_mismatch(uint32_t local_rank, uint64_t index) 
          get_record(local_rank, index - 1).hash != get_record(topology_.local_rank, index - 1).hash) {
     --index;
   }
-  return make_mismatch_error(topology_.rank, get_record(topology_.local_rank, index),
-                             topology_.get_first_local_rank() + local_rank, get_record(local_rank, index));
+  return make_mismatch_error(topology_.get_gang_rank(topology_.rank), get_record(topology_.local_rank, index),
+                             topology_.get_gang_rank(topology_.get_first_local_rank() + local_rank),
+                             get_record(local_rank, index));
 }
 
 }  // namespace lockstep::collectives

@@ -13,8 +13,8 @@ namespace lockstep::collectives {
 /// writer and its reader agree on all calls so far.
 class AnnouncementRing {
  public:
-  AnnouncementRing(const Topology& topology, NodeMemory& memory, Poller& poller, Executor& executor)
-      : topology_(topology), memory_(memory), poller_(poller), executor_(executor) {}
+  AnnouncementRing(const Topology& topology, NodeMemory& memory, LocalWaker& waker, Executor& executor)
+      : topology_(topology), memory_(memory), waker_(waker), executor_(executor) {}
 
   /// Publishes the next announcement at once, which becomes the current one. `payload` has at most
   /// kPayloadSlotSizeBytes. The task completes when the ring has space for another.
@@ -49,7 +49,7 @@ class AnnouncementRing {
 
   const Topology& topology_;
   NodeMemory& memory_;
-  Poller& poller_;
+  LocalWaker& waker_;
   Executor& executor_;
   uint64_t index_ = 0;           ///< Of the current announcement, from 1.
   uint64_t verified_index_ = 0;  ///< The latest index at which this rank has waited for all ranks.

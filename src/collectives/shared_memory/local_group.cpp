@@ -21,7 +21,7 @@ void StepBarrier::arrive(uint64_t step_count) {
   // Of ranks that arrive at the same time, at least one sees all the others' steps.
   const uint64_t minimum_step = get_minimum_step();
   if (minimum_step <= previous_step) return;
-  poller_.wake_ranks([&](uint32_t local_rank) {
+  waker_.wake_ranks([&](uint32_t local_rank) {
     return local_rank != topology_.local_rank && local_rank < rank_count_ &&
            memory_.get_rank_control(local_rank).*counter_ <= minimum_step;
   });

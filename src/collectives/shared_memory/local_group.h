@@ -10,9 +10,9 @@ namespace lockstep::collectives {
 /// A barrier in which each rank counts its own steps, and waits until no rank is behind it.
 class StepBarrier {
  public:
-  StepBarrier(const Topology& topology, NodeMemory& memory, Poller& poller, Executor& executor,
+  StepBarrier(const Topology& topology, NodeMemory& memory, LocalWaker& waker, Executor& executor,
               SharedCounter RankControl::*counter)
-      : topology_(topology), memory_(memory), poller_(poller), executor_(executor), counter_(counter) {}
+      : topology_(topology), memory_(memory), waker_(waker), executor_(executor), counter_(counter) {}
 
   /// Returns an awaitable. A rank with no work between consecutive barriers passes them all with one
   /// `step_count`, and is woken once.
@@ -36,7 +36,7 @@ class StepBarrier {
 
   const Topology& topology_;
   NodeMemory& memory_;
-  Poller& poller_;
+  LocalWaker& waker_;
   Executor& executor_;
   SharedCounter RankControl::*counter_;
   uint32_t rank_count_ = topology_.local_rank_count;
@@ -56,13 +56,13 @@ class LocalGroup {
   /// Up to this size, staging a shared buffer costs less than the barrier that must follow direct access.
   static constexpr size_t kMaximumEagerSizeBytes = 2 * kKibibyte;
 
-  LocalGroup(const Topology& topology, NodeMemory& memory, Poller& poller, Executor& executor,
+  LocalGroup(const Topology& topology, NodeMemory& memory, LocalWaker& waker, Executor& executor,
              AnnouncementRing& ring)
       : topology_(topology),
         memory_(memory),
         executor_(executor),
         ring_(ring),
-        barrier_(topology, memory, poller, executor, &RankControl::collective_step),
+        barrier_(topology, memory, waker, executor, &RankControl::collective_step),
         reader_(topology, memory) {}
 
   auto synchronize(uint64_t step_count = 1) { return barrier_.synchronize(step_count); }

@@ -14,8 +14,9 @@ using InputArray = std::array<const std::byte*, kMaximumLocalRankCount>;
 /// directly. Ranks with private inputs stage one piece of every other rank's slice per round.
 class SlicedReduction {
  public:
+  /// `slice_offsets` is empty if all slices have `slice_size_bytes`, which is otherwise the largest size.
   SlicedReduction(Context& context, const Operation& operation, size_t offset, size_t size_bytes,
-                  size_t slice_size_bytes)
+                  size_t slice_size_bytes, std::span<const size_t> slice_offsets = {})
       : context_(context),
         operation_(operation),
         own_rank_(context.topology.local_rank),
@@ -23,6 +24,7 @@ class SlicedReduction {
         offset_(offset),
         size_bytes_(size_bytes),
         slice_size_bytes_(slice_size_bytes),
+        slice_offsets_(slice_offsets),
         piece_size_bytes_(std::min(slice_size_bytes, LocalGroup::kRoundSizeBytes / rank_count_ /
                                                          kCacheLineSizeBytes * kCacheLineSizeBytes)) {
     for (uint32_t rank = 0; rank < rank_count_; ++rank) has_staged_input_ |= is_staged(rank);
@@ -69,9 +71,15 @@ class SlicedReduction {
     return context_.local.get_announcement(local_rank).input_offset == Announcement::kPrivate;
   }
 
+  size_t get_slice_offset(uint32_t local_rank) const {
+    return slice_offsets_.empty() ? std::min(size_bytes_, local_rank * slice_size_bytes_)
+                                  : slice_offsets_[local_rank];
+  }
+
   Piece get_piece(uint32_t local_rank, size_t position) const {
-    const size_t offset = std::min(size_bytes_, local_rank * slice_size_bytes_ + position);
-    return {offset, std::min({piece_size_bytes_, slice_size_bytes_ - position, size_bytes_ - offset})};
+    const size_t end_offset = get_slice_offset(local_rank + 1);
+    const size_t offset = std::min(end_offset, get_slice_offset(local_rank) + position);
+    return {offset, std::min(piece_size_bytes_, end_offset - offset)};
   }
 
   /// A rank stages no input for itself, so that part of its slot holds its result.
@@ -130,6 +138,7 @@ class SlicedReduction {
   size_t offset_;
   size_t size_bytes_;
   size_t slice_size_bytes_;
+  std::span<const size_t> slice_offsets_;
   size_t piece_size_bytes_;
   bool has_staged_input_ = false;
   std::vector<const std::byte*> inputs_ = std::vector<const std::byte*>(rank_count_);
@@ -147,8 +156,10 @@ Task reduce_within_node(Context& context, const Operation& operation) {
   co_await local.announce_operation(operation);
   const size_t size_bytes = operation.input.size();
   const bool is_scattered = operation.kind == CollectiveKind::kReduceScatter;
-  SlicedReduction reduction(context, operation, 0, size_bytes,
-                            is_scattered ? operation.block_size_bytes : get_slice_size(context, size_bytes));
+  size_t slice_size_bytes = is_scattered ? 0 : get_slice_size(context, size_bytes);
+  for (uint32_t rank = 0; is_scattered && rank < context.topology.rank_count; ++rank)
+    slice_size_bytes = std::max(slice_size_bytes, operation.get_input_block(rank).size());
+  SlicedReduction reduction(context, operation, 0, size_bytes, slice_size_bytes, operation.input_offsets);
   bool has_private_output = false;
   if (is_scattered) {
     reduction.add_slice_output(operation.output.data());

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <mutex>
+#include <numeric>
 
 namespace lockstep::collectives {
 namespace {
@@ -14,6 +15,14 @@ namespace {
 constexpr size_t kMaximumAllocationCount = 65536;
 
 size_t round_up_to_pages(size_t size_bytes) { return round_up(size_bytes, getpagesize()); }
+
+/// In the order of NodeMemory::locate_sections.
+std::array<size_t, 5> list_section_sizes(size_t local_rank_count) {
+  return {round_up_to_pages(sizeof(NodeControl)), round_up_to_pages(local_rank_count * sizeof(RankControl)),
+          round_up_to_pages(local_rank_count * kAnnouncementSlotCount * sizeof(AnnouncementSlot)),
+          round_up_to_pages(local_rank_count * kPayloadSlotCount * kPayloadSlotSizeBytes),
+          round_up_to_pages(local_rank_count * 2 * kStagingSlotSizeBytes)};
+}
 
 /// Includes the swap space.
 uint64_t get_machine_memory_size() {
@@ -83,18 +92,44 @@ Result<std::shared_ptr<NodeMemory>> NodeMemory::map_file(int descriptor, uint32_
 NodeMemory::NodeMemory(MemoryMapping mapping, uint32_t local_rank_count)
     : mapping_(std::move(mapping)),
       base_(reinterpret_cast<uintptr_t>(mapping_.bytes().data())),
+      size_bytes_(mapping_.bytes().size()),
       local_rank_count_(local_rank_count) {
-  const auto add_section = [this]<typename T>(T*& section, size_t count) {
-    section = reinterpret_cast<T*>(get_address(heap_offset_));
-    heap_offset_ += round_up_to_pages(count * sizeof(T));
+  heap_offset_ = locate_sections(0);
+  table_ = reinterpret_cast<AllocationTable*>(get_address(heap_offset_));
+  heap_offset_ += round_up_to_pages(sizeof(AllocationTable));
+  rings_ = reinterpret_cast<SharedRing*>(get_address(heap_offset_));
+  heap_offset_ += round_up_to_pages(sizeof(SharedRing) * local_rank_count * local_rank_count);
+}
+
+NodeMemory::NodeMemory(std::shared_ptr<NodeMemory> gang_memory, SharedBuffer sections,
+                       uint32_t local_rank_count)
+    : gang_memory_(std::move(gang_memory)),
+      sections_(std::move(sections)),
+      base_(gang_memory_->base_),
+      size_bytes_(gang_memory_->size_bytes_),
+      local_rank_count_(local_rank_count),
+      table_(gang_memory_->table_),
+      heap_offset_(gang_memory_->heap_offset_) {
+  locate_sections(get_offset(sections_.bytes().data()));
+}
+
+size_t NodeMemory::get_section_size_bytes(uint32_t local_rank_count) {
+  const auto sizes_bytes = list_section_sizes(local_rank_count);
+  return std::reduce(sizes_bytes.begin(), sizes_bytes.end());
+}
+
+uint64_t NodeMemory::locate_sections(uint64_t offset) {
+  const auto sizes_bytes = list_section_sizes(local_rank_count_);
+  size_t index = 0;
+  const auto add_section = [&]<typename T>(T*& section) {
+    section = reinterpret_cast<T*>(get_address(std::exchange(offset, offset + sizes_bytes[index++])));
   };
-  add_section(node_control_, 1);
-  add_section(rank_controls_, local_rank_count);
-  add_section(table_, 1);
-  add_section(announcement_slots_, kAnnouncementSlotCount * local_rank_count);
-  add_section(payload_slots_, kPayloadSlotCount * kPayloadSlotSizeBytes * local_rank_count);
-  add_section(staging_slots_, 2 * kStagingSlotSizeBytes * local_rank_count);
-  add_section(rings_, size_t{local_rank_count} * local_rank_count);
+  add_section(node_control_);
+  add_section(rank_controls_);
+  add_section(announcement_slots_);
+  add_section(payload_slots_);
+  add_section(staging_slots_);
+  return offset;
 }
 
 Result<SharedBuffer> NodeMemory::allocate_from(uint64_t minimum_offset, size_t size_bytes) {
@@ -138,7 +173,8 @@ std::optional<SharedBuffer> NodeMemory::retain_buffer(ByteSpan bytes) {
 }
 
 SharedBuffer NodeMemory::make_buffer(const Allocation& allocation) {
-  auto release = [self = shared_from_this(), owner_pid = getpid()](std::byte* data) {
+  auto release = [self = gang_memory_ ? gang_memory_ : shared_from_this(),
+                  owner_pid = getpid()](std::byte* data) {
     // A process that the rank forked has copies of its buffers, but holds no references.
     if (getpid() == owner_pid) self->release_buffer(self->get_offset(data));
   };

@@ -63,6 +63,7 @@ struct RankControl {
   alignas(SharedCounter) std::atomic<uint64_t> awaited_announcement_index;
   std::atomic<uint32_t> awaited_local_rank;
   alignas(SharedCounter) ProcessIdentity process;
+  SharedCounter entered_sequence_number;  ///< Only in a sub-communicator.
   SharedCounter started_call_count;
   std::atomic<uint64_t> awaited_call_count;
   std::array<char, 8> wakeup_address;
@@ -108,6 +109,10 @@ class NodeMemory : public std::enable_shared_from_this<NodeMemory> {
  public:
   static Result<std::shared_ptr<NodeMemory>> map_file(int descriptor, uint32_t local_rank_count);
   NodeMemory(MemoryMapping mapping, uint32_t local_rank_count);
+  /// For a sub-communicator, which has the heap of `gang_memory` and no rings. Its own sections are in
+  /// `sections`, which has get_section_size_bytes.
+  NodeMemory(std::shared_ptr<NodeMemory> gang_memory, SharedBuffer sections, uint32_t local_rank_count);
+  static size_t get_section_size_bytes(uint32_t local_rank_count);
 
   NodeControl& get_node_control() const { return *node_control_; }
   RankControl& get_rank_control(uint32_t local_rank) const { return rank_controls_[local_rank]; }
@@ -147,14 +152,19 @@ class NodeMemory : public std::enable_shared_from_this<NodeMemory> {
   struct Allocation;
   struct AllocationTable;
 
-  size_t get_size_bytes() const { return mapping_.bytes().size(); }
+  size_t get_size_bytes() const { return size_bytes_; }
+  /// Returns the end of the sections that each communicator has.
+  uint64_t locate_sections(uint64_t offset);
   uint64_t get_node_buffer_offset() const { return get_size_bytes() / 4; }
   Result<SharedBuffer> allocate_from(uint64_t minimum_offset, size_t size_bytes);
   SharedBuffer make_buffer(const Allocation& allocation);
   void release_buffer(uint64_t offset);
 
   MemoryMapping mapping_;
+  std::shared_ptr<NodeMemory> gang_memory_;  ///< Null if this is it.
+  SharedBuffer sections_;
   uintptr_t base_;
+  size_t size_bytes_;
   uint32_t local_rank_count_;
   NodeControl* node_control_;
   RankControl* rank_controls_;
@@ -162,7 +172,7 @@ class NodeMemory : public std::enable_shared_from_this<NodeMemory> {
   AnnouncementSlot* announcement_slots_;
   std::byte* payload_slots_;
   std::byte* staging_slots_;
-  SharedRing* rings_;
+  SharedRing* rings_ = nullptr;
   uint64_t heap_offset_ = 0;
 };
 

@@ -70,12 +70,18 @@ constexpr KindFormat kKindFormats[] = {
     {"fence", ""},
     {"checkpoint", "round={0}"},
     {"node_reduce", "count={0}, type={1}, reduction={2}"},
+    {"gather_v", "counts_digest={0:x}, type={1}, root={3}"},
+    {"scatter_v", "counts_digest={0:x}, type={1}, root={3}"},
+    {"reduce_scatter_v", "counts_digest={0:x}, type={1}, reduction={2}"},
+    {"split", ""},
 };
-static_assert(std::size(kKindFormats) == static_cast<size_t>(OperationKind::kNodeReduce) + 1);
+static_assert(std::size(kKindFormats) == static_cast<size_t>(OperationKind::kSplit) + 1);
 
-constexpr std::string_view kTypeNames[] = {"byte",    "int32",   "uint32",    "int64",     "uint64",
-                                           "float32", "float64", "complex64", "complex128"};
-constexpr std::string_view kReductionNames[] = {"sum", "product", "minimum", "maximum"};
+constexpr std::string_view kTypeNames[kDataTypeCount] = {
+    "byte",      "int32",      "uint32", "int64", "uint64", "float32", "float64",
+    "complex64", "complex128", "int8",   "int16", "uint16", "float16", "bfloat16"};
+constexpr std::string_view kReductionNames[] = {"sum",         "product",    "minimum",    "maximum",
+                                                "bitwise_and", "bitwise_or", "bitwise_xor"};
 constexpr std::string_view kNodeCallNames[] = {"node_barrier", "allocate_node_buffer", "run_on_first_ranks"};
 
 std::string_view get_name(std::span<const std::string_view> names, size_t index) {
@@ -216,8 +222,12 @@ void StatusPage::write_entered(uint32_t local_rank, const OperationRecord& recor
 }
 
 void StatusPage::write_completed(uint32_t local_rank, uint64_t sequence_number) {
+  get_entry(mapping_, local_rank).completed_sequence_number.store(sequence_number, std::memory_order_release);
+  count_completed_call(local_rank);
+}
+
+void StatusPage::count_completed_call(uint32_t local_rank) {
   RankEntry& entry = get_entry(mapping_, local_rank);
-  entry.completed_sequence_number.store(sequence_number, std::memory_order_release);
   entry.completed_call_count.store(entry.completed_call_count + 1, std::memory_order_release);
 }
 

@@ -32,7 +32,8 @@ enum class OperationKind : uint8_t {
   kTuning,
   kFence,
   kCheckpoint,
-  kNodeReduce
+  kNodeReduce,
+  kSplit = 23,
 };
 
 /// The arguments on which all ranks must agree. Unused fields are zero.
@@ -105,6 +106,8 @@ class StatusPage {
 
   void write_entered(uint32_t local_rank, const OperationRecord& record);
   void write_completed(uint32_t local_rank, uint64_t sequence_number);
+  /// For a call that has no sequence number in the gang.
+  void count_completed_call(uint32_t local_rank);
   void write_waiting(uint32_t local_rank, bool is_waiting, std::optional<uint32_t> awaited_peer = {});
   void write_stall_timeout(uint32_t local_rank, Duration timeout);
   void write_node_call(uint32_t local_rank, NodeCallRecord record);

@@ -7,14 +7,8 @@ using CallerScope = ProgressEngine::CallerScope;
 
 class LinkTransport final : public NodeTransport {
  public:
-  LinkTransport(Context& context, ProgressEngine& engine, OperationLog& log, Duration timeout,
-                std::function<void()> count_communication)
-      : context_(context),
-        links_(context.node_links),
-        engine_(engine),
-        log_(log),
-        timeout_(timeout),
-        count_communication_(std::move(count_communication)) {
+  LinkTransport(Endpoint& endpoint, OperationLog& log)
+      : endpoint_(endpoint), links_(endpoint.node_links), engine_(endpoint.engine), log_(log) {
     const CallerScope scope(engine_);
     index_ = links_.open_transport();
   }
@@ -24,7 +18,7 @@ class LinkTransport final : public NodeTransport {
     links_.close_transport(index_);
   }
 
-  bool is_single_host() const override { return context_.topology.is_single_host; }
+  bool is_single_host() const override { return endpoint_.topology.is_single_host; }
 
   void prepare_link(uint32_t node_index) override {
     const CallerScope scope(engine_);
@@ -47,19 +41,19 @@ class LinkTransport final : public NodeTransport {
       LOCKSTEP_RETURN_IF_ERROR(wait_until([&] { return links_.find_unflushed_node(index_) != node_index; },
                                           {node_index, "sending its queued messages"}));
     }
-    return context_.executor.status();
+    return endpoint_.executor.status();
   }
 
   Status receive_messages(std::vector<NodeMessage>& messages) override {
-    count_communication_();
+    endpoint_.count_communication();
     const CallerScope scope(engine_);
     std::vector<NodeMessage>& inbox = links_.get_inbox(index_);
-    if (context_.topology.node_count > 1 && !std::exchange(has_just_waited_, false))
+    if (endpoint_.topology.node_count > 1 && !std::exchange(has_just_waited_, false))
       engine_.run_ready_tasks();
     std::ranges::move(inbox, std::back_inserter(messages));
     inbox.clear();
     log_.end_wait(0);
-    return context_.executor.status();
+    return endpoint_.executor.status();
   }
 
   Status wait_for_message(const Wait& wait) override {
@@ -71,45 +65,41 @@ class LinkTransport final : public NodeTransport {
 
  private:
   bool check_peer(uint32_t node_index) const {
-    const Topology& topology = context_.topology;
+    const Topology& topology = endpoint_.topology;
     if (node_index < topology.node_count && node_index != topology.node_index) return true;
-    context_.executor.report_error(make_error(ErrorCode::kInvalidArgument,
-                                              "node_index is {}, expected another node below node_count {}",
-                                              node_index, topology.node_count));
+    endpoint_.executor.report_error(make_error(ErrorCode::kInvalidArgument,
+                                               "node_index is {}, expected another node below node_count {}",
+                                               node_index, topology.node_count));
     return false;
   }
 
   Status wait_until(const std::function<bool()>& is_done, const Wait& wait) {
-    const Topology& topology = context_.topology;
+    const Topology& topology = endpoint_.topology;
     links_.set_awaited_node(wait.node_index);
     log_.begin_wait(wait.node_index ? std::optional(topology.first_ranks[*wait.node_index]) : std::nullopt);
-    if (!engine_.run_until(is_done, timeout_)) {
-      context_.executor.report_error(make_error(
+    if (!engine_.run_until(is_done, endpoint_.timeout)) {
+      endpoint_.executor.report_error(make_error(
           ErrorCode::kDeadlineExceeded, "collective timeout: rank {} made no progress for {:g} s in {}{}",
-          topology.rank, to_seconds(timeout_), wait.description,
+          topology.rank, to_seconds(endpoint_.timeout), wait.description,
           wait.node_index ? fmt::format("; it waited for node {}", *wait.node_index) : ""));
     }
     log_.end_wait(0);
     links_.set_awaited_node(std::nullopt);
-    return context_.executor.status();
+    return endpoint_.executor.status();
   }
 
-  Context& context_;
+  Endpoint& endpoint_;
   NodeLinks& links_;
   ProgressEngine& engine_;
   OperationLog& log_;
-  Duration timeout_;
-  std::function<void()> count_communication_;
   uint32_t index_ = 0;
   bool has_just_waited_ = false;  ///< The wait has collected the poller's events.
 };
 
 }  // namespace
 
-std::unique_ptr<NodeTransport> create_link_transport(Context& context, ProgressEngine& engine,
-                                                     OperationLog& log, Duration timeout,
-                                                     std::function<void()> count_communication) {
-  return std::make_unique<LinkTransport>(context, engine, log, timeout, std::move(count_communication));
+std::unique_ptr<NodeTransport> create_link_transport(Endpoint& endpoint, OperationLog& log) {
+  return std::make_unique<LinkTransport>(endpoint, log);
 }
 
 }  // namespace lockstep::collectives

@@ -1,9 +1,6 @@
 #pragma once
 
-#include <unordered_map>
-
-#include "collectives/transport/link_source.h"
-#include "collectives/transport/peer.h"
+#include "collectives/transport/peer_table.h"
 
 namespace lockstep::collectives {
 
@@ -29,11 +26,16 @@ class BufferList {
   size_t size_bytes_ = 0;
 };
 
-/// Sends messages between any two ranks, and opens links when they are first used.
+/// Sends messages between the ranks of one communicator.
 class Messenger {
  public:
-  Messenger(const Topology& topology, NodeMemory& memory, Poller& poller, Executor& executor,
-            AttemptId attempt_id, LinkSource& link_source);
+  Messenger(const Topology& topology, PeerTable& peers, Executor& executor, AttemptId attempt_id,
+            uint64_t communicator_id)
+      : topology_(topology),
+        peers_(peers),
+        executor_(executor),
+        attempt_id_(attempt_id),
+        communicator_id_(communicator_id) {}
 
   /// May not complete until the peer receives.
   Task send_message(Envelope envelope, BufferList payload);
@@ -41,33 +43,16 @@ class Messenger {
   Task receive_message(Envelope envelope, BufferList payload, size_t* received_size_bytes = nullptr);
 
   Executor& executor() const { return executor_; }
-
-  /// Uses the events that the poller has collected. Returns whether anything progressed.
-  bool advance_transfers();
-  bool has_socket_transfers() const;
-  /// Returns a rank for which a transfer waits, and whose connection is closed.
-  std::optional<uint32_t> find_disconnected_rank() const;
+  uint64_t communicator_id() const { return communicator_id_; }
 
  private:
-  struct PeerEntry {
-    Peer peer;
-    uint32_t rank;
-    bool is_link_requested = false;
-    bool is_active = false;
-  };
-
   Transfer make_transfer(const Envelope& envelope, BufferList& payload) const;
-  PeerEntry& get_entry(uint32_t rank);
-  Peer& activate_peer(uint32_t rank, bool is_initiator);
 
   const Topology& topology_;
-  NodeMemory& memory_;
-  Poller& poller_;
+  PeerTable& peers_;
   Executor& executor_;
   AttemptId attempt_id_;
-  LinkSource& link_source_;
-  std::unordered_map<uint32_t, PeerEntry> peers_;
-  std::vector<PeerEntry*> active_peers_;  ///< Includes all that have transfers.
+  uint64_t communicator_id_;
 };
 
 }  // namespace lockstep::collectives

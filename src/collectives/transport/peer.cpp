@@ -6,7 +6,8 @@ namespace {
 constexpr size_t kMaximumBufferCount = 256;
 
 bool is_same_message(const MessageHeader& left, const MessageHeader& right) {
-  return left.sequence_number == right.sequence_number && left.tag == right.tag;
+  return left.sequence_number == right.sequence_number && left.tag == right.tag &&
+         left.communicator_id == right.communicator_id;
 }
 
 OperationRecord get_record(const MessageHeader& header) {
@@ -71,6 +72,12 @@ void Peer::add_channel(std::unique_ptr<ByteChannel> channel) {
 bool Peer::is_closed() const {
   return std::ranges::any_of(connections_,
                              [](const Connection& connection) { return connection.channel->is_closed(); });
+}
+
+bool Peer::has_unmatched_receive(uint64_t communicator_id) const {
+  return std::ranges::any_of(unmatched_receives_, [&](const Transfer* receive) {
+    return receive->header.communicator_id == communicator_id;
+  });
 }
 
 void Peer::post_send(Transfer& transfer) {

@@ -10,6 +10,7 @@ namespace lockstep::collectives {
 
 struct MessageHeader {
   uint64_t attempt_id;
+  uint64_t communicator_id;  ///< 0 for the gang.
   uint64_t sequence_number;  ///< 0 for a send.
   uint64_t tag;
   uint64_t hash;
@@ -51,6 +52,8 @@ class Peer {
   void post_send(Transfer& transfer);
   void post_receive(Transfer& transfer);
   bool has_transfers() const { return !sends_.empty() || receive_count_ > 0; }
+  /// Whether a receive of the communicator is posted whose message has not begun to arrive.
+  bool has_unmatched_receive(uint64_t communicator_id) const;
 
   /// Returns whether any byte moved.
   bool advance_transfers();

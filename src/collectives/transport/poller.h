@@ -33,21 +33,14 @@ class Poller {
   /// Sleeps until collect_events has something to collect. Unlike the other methods, it is thread-safe.
   void wait_for_events(Duration timeout) const;
 
-  /// Wakes each sleeping local rank for which `is_selected(local_rank)` is true. The caller has published
-  /// the awaited state with a sequentially consistent store.
-  template <typename Predicate>
-  void wake_ranks(Predicate is_selected) {
-    uint32_t futex_mask = 0;
-    for (uint32_t local_rank = 0; local_rank < topology_.local_rank_count; ++local_rank) {
-      if (is_sleeping(local_rank) && is_selected(local_rank)) futex_mask |= claim_wakeup(local_rank);
-    }
-    wake_futex(futex_mask);
-  }
+  /// The caller has published the awaited state with a sequentially consistent store.
   void wake_rank(uint32_t local_rank) {
     if (is_sleeping(local_rank)) wake_futex(claim_wakeup(local_rank));
   }
 
  private:
+  friend class LocalWaker;
+
   bool is_sleeping(uint32_t local_rank) const {
     return memory_.get_rank_control(local_rank).sleep_state != 0;
   }
@@ -64,6 +57,34 @@ class Poller {
   uint32_t futex_value_ = 0;
   SleepState announced_state_ = SleepState::kAwake;
   int unread_wakeup_count_ = 0;  ///< -1 if a datagram was read before announce_sleep counted it.
+};
+
+/// Wakes the local ranks of one communicator, like Poller::wake_rank.
+class LocalWaker {
+ public:
+  LocalWaker(Poller& poller, const Topology& topology) : poller_(poller) {
+    for (uint32_t local_rank = 0; local_rank < topology.local_rank_count; ++local_rank) {
+      gang_local_ranks_.push_back(topology.get_gang_rank(topology.get_first_local_rank() + local_rank) -
+                                  poller.topology_.get_first_local_rank());
+    }
+  }
+
+  /// Wakes each sleeping local rank for which `is_selected(local_rank)` is true.
+  template <typename Predicate>
+  void wake_ranks(Predicate is_selected) {
+    uint32_t futex_mask = 0;
+    for (uint32_t local_rank = 0; const uint32_t gang_local_rank : gang_local_ranks_) {
+      if (poller_.is_sleeping(gang_local_rank) && is_selected(local_rank))
+        futex_mask |= poller_.claim_wakeup(gang_local_rank);
+      ++local_rank;
+    }
+    poller_.wake_futex(futex_mask);
+  }
+  void wake_rank(uint32_t local_rank) { poller_.wake_rank(gang_local_ranks_[local_rank]); }
+
+ private:
+  Poller& poller_;
+  std::vector<uint32_t> gang_local_ranks_;
 };
 
 }  // namespace lockstep::collectives
