@@ -97,6 +97,9 @@ class Gang : public StageContext {
   /// without waits for other nodes. Call it once per round. Stage::replaces_stragglers compares the reports
   /// of each node's first rank to find slow machines.
   virtual void report_work(double /*work_amount*/, Duration /*busy_duration*/) {}
+  /// Names the part of the function that ends now, for `lockstep job explain`. Not collective; the calls of
+  /// each node's first rank count. A repeated name extends its phase, and at most 16 phases are kept.
+  virtual void end_phase(std::string_view /*name*/) {}
 
   /// The round of the last checkpoint that was acknowledged before this attempt, or 0 if there is none.
   /// The restore functions read that checkpoint, and return kNotFound without one. Call them before the

@@ -28,6 +28,35 @@ struct ProcessInfo {
   uint32_t pid = 0;  ///< 0 until the worker has reported it.
 };
 
+/// The times at which half of the machines, 90% and all had ended a phase.
+struct PhaseInfo {
+  std::string name;
+  double median_seconds = 0;
+  double p90_seconds = 0;
+  double last_seconds = 0;
+  std::string detail;
+};
+
+/// Divides the time of a gang's cores (docs/explain.md).
+struct CoreSeconds {
+  double compute = 0;
+  double communication = 0;
+  double disk = 0;
+  double wait = 0;
+};
+
+struct SlowWorker {
+  uint32_t worker_id = 0;
+  std::string reason;
+};
+
+struct GangProfile {
+  /// After the start fence. The last one has no name, and ends when a node's ranks have finished.
+  std::vector<PhaseInfo> phases;
+  CoreSeconds core_seconds;
+  std::vector<SlowWorker> slowest_workers;
+};
+
 struct AttemptInfo {
   uint32_t attempt_number = 0;
   AttemptState state = AttemptState::kLaunching;
@@ -45,6 +74,10 @@ struct AttemptInfo {
   double slot_time = 0;     ///< The attempt took its slots: after loading, or else at its allocation_time.
   double end_time = 0;      ///< Fenced or committed.
   double release_time = 0;  ///< No process remained on a reachable worker.
+  double start_time = 0;    ///< Its ranks passed the start fence.
+  /// The last other job whose gang released slots for which this attempt waited.
+  std::optional<JobId> awaited_job_id;
+  std::optional<GangProfile> profile;  ///< Of a committed attempt.
 };
 
 struct StageInfo {
@@ -61,6 +94,8 @@ struct StageInfo {
   Progress progress;
   double start_time = 0;
   double end_time = 0;
+  double median_end_time = 0;  ///< Of a task stage: half of its tasks had finished.
+  double p90_end_time = 0;
 };
 
 struct JobInfo {

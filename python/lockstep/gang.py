@@ -180,6 +180,10 @@ class Gang(Collectives[Array]):
         """Report one round's work and its time without waits, so that slow machines can be found."""
         self._context.report_work(work_amount, busy_seconds)
 
+    def end_phase(self, name: str) -> None:
+        """Name the part of the function that ends now, for `lockstep job explain`."""
+        self._context.end_phase(name)
+
     def restore_checkpoint(self, shared_state: object = None, rank_state: object = None) -> Checkpoint:
         """Return the last checkpoint of an earlier attempt, or else round 0 with the given initial state.
 

@@ -49,6 +49,7 @@ void bind_gang(py::module_& module) {
   py::class_<Gang, StageContext>(module, "Gang")
       .def_property_readonly("communicator", &Gang::communicator)
       .def_property_readonly("restored_round", &Gang::restored_round)
+      .def("end_phase", &Gang::end_phase)
       .def("report_work",
            [](Gang& gang, double work_amount, double busy_seconds) {
              gang.report_work(work_amount, from_seconds(busy_seconds));

@@ -274,6 +274,8 @@ class CommandLine {
     add_job_command("logs", "Print the output of a job's processes", [this](Client& client) {
       return show_logs(client, global_, job_id_, follows_logs_);
     }).add_flag("--follow", follows_logs_, "Continue until the job ends");
+    add_job_command("explain", "Show where a job's time went, and its slowest workers",
+                    [this](Client& client) { return print_explanation(client, global_, job_id_); });
     add_job_command("timeline", "Write the timeline of a job's gangs to a file that Perfetto opens",
                     [this](Client& client) { return export_timeline(client, job_id_, export_.output_file); })
         .add_option("--output", export_.output_file, "The JSON file")

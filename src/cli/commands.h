@@ -61,6 +61,7 @@ Status show_job(Client& client, const GlobalOptions& global, JobId job_id);
 Status wait_for_job(Client& client, const GlobalOptions& global, JobId job_id, double timeout_seconds);
 Status cancel_job(Client& client, const GlobalOptions& global, JobId job_id, bool is_forced);
 Status show_logs(Client& client, const GlobalOptions& global, JobId job_id, bool follows);
+Status print_explanation(Client& client, const GlobalOptions& global, JobId job_id);
 Status export_timeline(Client& client, JobId job_id, const std::string& output_file);
 Status run_program(const GlobalOptions& global, const RunOptions& options);
 

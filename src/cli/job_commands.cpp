@@ -3,6 +3,8 @@
 
 #include "cli/output.h"
 #include "common/file.h"
+#include "common/text.h"
+#include "lockstep/job_explanation.h"
 #include "utilities/service_metrics.h"
 
 namespace lockstep::cli {
@@ -109,6 +111,18 @@ Status show_logs(Client& client, const GlobalOptions& global, JobId job_id, bool
     std::fflush(stdout);
   } while (!page.is_complete && (follows || !page.chunks.empty()));
   if (global.prints_json) print_json(json_chunks);
+  return {};
+}
+
+Status print_explanation(Client& client, const GlobalOptions& global, JobId job_id) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, client.wait_for_job(job_id, {}));
+  const JobExplanation explanation = explain_job(job, job.submit_time);
+  if (!global.prints_json) {
+    fmt::print("job {} is {}{}. The times are seconds after its submission.\n\n", job_id,
+               to_string(job.state),
+               job.wait_reason.empty() ? "" : ": " + escape_control_characters(job.wait_reason));
+  }
+  fmt::print("{}", global.prints_json ? format_json(explanation) : format_text(explanation));
   return {};
 }
 

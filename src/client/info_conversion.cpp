@@ -22,6 +22,17 @@ ProcessInfo convert_process(const proto::ProcessInfo& process) {
   return {.index = process.index(), .worker_id = process.worker_id(), .pid = process.pid()};
 }
 
+GangProfile convert_profile(const proto::GangProfile& message) {
+  GangProfile profile{.core_seconds = {message.compute_seconds(), message.communication_seconds(),
+                                       message.disk_seconds(), message.wait_seconds()}};
+  for (const proto::GangProfile::Phase& phase : message.phases())
+    profile.phases.push_back(
+        {phase.name(), phase.median_seconds(), phase.p90_seconds(), phase.last_seconds()});
+  for (const proto::GangProfile::SlowWorker& worker : message.slowest_workers())
+    profile.slowest_workers.push_back({worker.worker_id(), worker.reason()});
+  return profile;
+}
+
 AttemptInfo convert_attempt(const proto::AttemptInfo& attempt) {
   return {
       .attempt_number = attempt.attempt_number(),
@@ -40,6 +51,10 @@ AttemptInfo convert_attempt(const proto::AttemptInfo& attempt) {
       .slot_time = attempt.slot_time(),
       .end_time = attempt.end_time(),
       .release_time = attempt.release_time(),
+      .start_time = attempt.start_time(),
+      .awaited_job_id =
+          attempt.awaited_job_id() > 0 ? std::optional(JobId{attempt.awaited_job_id()}) : std::nullopt,
+      .profile = attempt.has_profile() ? std::optional(convert_profile(attempt.profile())) : std::nullopt,
   };
 }
 
@@ -59,6 +74,8 @@ StageInfo convert_stage(const proto::StageInfo& stage) {
       .progress = {progress.completed_count(), progress.total_count(), convert_metrics(progress.metrics())},
       .start_time = stage.start_time(),
       .end_time = stage.end_time(),
+      .median_end_time = stage.median_end_time(),
+      .p90_end_time = stage.p90_end_time(),
   };
 }
 

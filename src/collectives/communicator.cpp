@@ -204,6 +204,11 @@ class GangCommunicator final : public RuntimeCommunicator {
     endpoint_->status_page.write_stall_timeout(endpoint_->topology.local_rank, timeout);
   }
 
+  CollectiveTime get_collective_time() override {
+    const CallerScope scope(engine_);
+    return engine_.get_time();
+  }
+
   Status run(const Collective& collective) override {
     Operation operation;
     LOCKSTEP_RETURN_IF_ERROR(prepare_operation(collective, context_.topology, operation));

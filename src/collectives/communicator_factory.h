@@ -52,6 +52,12 @@ struct CommunicatorOptions {
   std::optional<bool> uses_single_host_schedules;
 };
 
+/// The time that a rank's threads have spent in its collectives, without the time in which they slept.
+struct CollectiveTime {
+  Duration working{};
+  Duration polling{};
+};
+
 /// A Communicator whose sequence also includes the collectives that the runtime implements.
 class RuntimeCommunicator : public Communicator {
  public:
@@ -73,6 +79,7 @@ class RuntimeCommunicator : public Communicator {
   virtual void set_idle_checkpoint_handler(std::function<Status(const OperationRecord&)> handler) = 0;
   /// Passes the remaining spans to CommunicatorOptions::span_sink.
   virtual void flush_timeline() = 0;
+  virtual CollectiveTime get_collective_time() = 0;
 };
 
 /// Waits for no other rank, opens no link and starts no thread. The first asynchronous operation starts one.

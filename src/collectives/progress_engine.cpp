@@ -11,6 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using SleepState = Poller::SleepState;
+using Activity = TimeMeter::Activity;
 
 /// A rank with its own core polls for kSpinDuration, and yields between polls after kBusySpinDuration.
 constexpr Duration kBusySpinDuration = 5us;
@@ -45,13 +46,16 @@ ProgressEngine::~ProgressEngine() {
 }
 
 void ProgressEngine::enter_caller() {
-  if (mutex_.try_lock()) return;
-  is_caller_entering_ = true;
-  mutex_.lock();
-  is_caller_entering_ = false;
+  if (!mutex_.try_lock()) {
+    is_caller_entering_ = true;
+    mutex_.lock();
+    is_caller_entering_ = false;
+  }
+  meter_.end_activity(Activity::kNone);
 }
 
 void ProgressEngine::leave_caller() {
+  meter_.end_activity(Activity::kWorking);
   if (!has_background_task()) return mutex_.unlock();
   // The background thread may still sleep from before this call, so announce the sleep on its behalf.
   poller_.announce_sleep(SleepState::kEpoll);
@@ -94,6 +98,7 @@ void ProgressEngine::run_ready_tasks() {
 bool ProgressEngine::spin_until_progress(const std::function<bool()>& is_done) {
   const bool uses_sockets = has_socket_transfers();
   std::optional<TimePoint> start_time;
+  meter_.end_activity(Activity::kWorking);
   while (true) {
     for (int poll_index = 0; poll_index < kPollsPerClockReading; ++poll_index) {
       if (uses_sockets) poller_.collect_events(0s);
@@ -102,11 +107,13 @@ bool ProgressEngine::spin_until_progress(const std::function<bool()>& is_done) {
       __builtin_ia32_pause();
 #endif
     }
+    meter_.end_activity(Activity::kPolling);
     const TimePoint now = Clock::now();
     if (!start_time) start_time = now;
     if (now - *start_time > kSpinDuration) return false;
     if (now - *start_time <= kBusySpinDuration) continue;
     sched_yield();
+    meter_.end_activity(Activity::kPolling);
     // Another thread ran. The kernel can leave two polling ranks on one core for a second while another is
     // idle.
     if (Clock::now() - now > kBusySpinDuration) move_to_core(preferred_core_index_);
@@ -130,7 +137,9 @@ bool ProgressEngine::sleep_until_progress(const std::function<bool()>& is_done, 
     if (has_progress) break;
     if (before_sleep) before_sleep();
     const Duration duration = std::min(kMaximumSleepDuration, timeout - idle_time);
+    meter_.end_activity(Activity::kWorking);
     state == SleepState::kEpoll ? poller_.collect_events(duration) : poller_.sleep_on_futex(duration);
+    meter_.end_activity(Activity::kNone);
     poller_.announce_sleep(SleepState::kAwake);
     if (make_progress() || is_done()) return true;
     if (const uint64_t count = node_progress_count; std::exchange(progress_count, count) != count) {
@@ -148,9 +157,14 @@ void ProgressEngine::run_background_thread() {
         lock, [this] { return is_stopping_ || (!is_caller_entering_ && has_background_task()); });
     if (is_stopping_) return;
     poller_.announce_sleep(SleepState::kAwake);
-    if (make_progress()) continue;
-    poller_.announce_sleep(SleepState::kEpoll);
-    if (make_progress()) continue;
+    meter_.end_activity(Activity::kNone);
+    bool has_progress = make_progress();
+    if (!has_progress) {
+      poller_.announce_sleep(SleepState::kEpoll);
+      has_progress = make_progress();
+    }
+    meter_.end_activity(Activity::kWorking);
+    if (has_progress) continue;
     lock.unlock();
     poller_.wait_for_events(kMaximumSleepDuration);
     lock.lock();

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "collectives/time_meter.h"
 #include "collectives/transport/node_links.h"
 #include "collectives/transport/peer_table.h"
 
@@ -41,6 +42,9 @@ class ProgressEngine {
   /// Needs a CallerScope.
   void set_background_progress(bool is_enabled) { has_background_progress_ = is_enabled; }
 
+  /// Needs a CallerScope.
+  CollectiveTime get_time() { return meter_.get_time(); }
+
   /// Returns an awaitable that completes once a thread executes tasks, so that `start` returns at once.
   auto defer_task() {
     return executor_.wait_until([this, pass_count = pass_count_] { return pass_count_ != pass_count; });
@@ -72,6 +76,7 @@ class ProgressEngine {
   uint64_t preferred_core_index_;  ///< Consecutive for the ranks of an attempt, from a random start.
   bool has_dedicated_core_;
   uint64_t pass_count_ = 0;
+  TimeMeter meter_;
 
   std::mutex mutex_;
   std::condition_variable background_condition_;

@@ -1,7 +1,9 @@
 #include "process/process_supervisor.h"
 
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/signalfd.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -15,6 +17,10 @@ namespace lockstep {
 namespace {
 
 constexpr Duration kMaximumTickInterval = std::chrono::milliseconds(600);
+
+Duration to_duration(timeval time) {
+  return std::chrono::seconds(time.tv_sec) + std::chrono::microseconds(time.tv_usec);
+}
 
 }  // namespace
 
@@ -110,7 +116,11 @@ bool ProcessSupervisor::has_children() const {
 void ProcessSupervisor::reap_children() {
   signalfd_siginfo signal{};
   if (read(signal_file_.get(), &signal, sizeof(signal)) < 0) return;
-  for (siginfo_t event{}; waitid(P_ALL, 0, &event, WEXITED | WSTOPPED | WNOHANG) == 0 && event.si_pid != 0;
+  // Only the system call has the parameter for the resource usage (waitid(2), "C library/kernel
+  // differences").
+  rusage usage{};
+  for (siginfo_t event{};
+       syscall(SYS_waitid, P_ALL, 0, &event, WEXITED | WSTOPPED | WNOHANG, &usage) == 0 && event.si_pid != 0;
        event = {}) {
     const bool has_exited = event.si_code != CLD_STOPPED && event.si_code != CLD_TRAPPED;
     if (has_exited) orphans_.erase(event.si_pid);
@@ -122,8 +132,10 @@ void ProcessSupervisor::reap_children() {
     children_.erase(entry);
     child.is_reaped_ = true;
     child.kill_group();
-    const ProcessExit exit = event.si_code == CLD_EXITED ? ProcessExit{.exit_status = event.si_status}
-                                                         : ProcessExit{.signal_number = event.si_status};
+    ProcessExit exit = event.si_code == CLD_EXITED ? ProcessExit{.exit_status = event.si_status}
+                                                   : ProcessExit{.signal_number = event.si_status};
+    exit.user_time = to_duration(usage.ru_utime);
+    exit.system_time = to_duration(usage.ru_stime);
     std::exchange(child.options_.on_exit, nullptr)(exit);
   }
   kill_unowned_orphans();

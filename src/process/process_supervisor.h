@@ -18,6 +18,8 @@ class ProcessSupervisor;
 struct ProcessExit {
   int exit_status = 0;
   int signal_number = 0;  ///< Nonzero if a signal ended the process.
+  Duration user_time{};   ///< With that of the children for which it has waited, like `system_time`.
+  Duration system_time{};
 
   bool is_success() const { return exit_status == 0 && signal_number == 0; }
   /// Returns "exited with status 1" or "was killed by signal 9 (SIGKILL)".

@@ -40,7 +40,10 @@ Status GangContext::finish_function(const Status& outcome) {
   LOCKSTEP_RETURN_IF_ERROR(outcome);
   LOCKSTEP_RETURN_IF_ERROR(checkpointed_output_.finish_header());
   LOCKSTEP_RETURN_IF_ERROR(flush_output());
-  return wait_for_checkpoint();
+  LOCKSTEP_RETURN_IF_ERROR(wait_for_checkpoint());
+  proto::ProcessMessage message;
+  *message.mutable_profile() = profiler_.get_profile();
+  return channel().send_message(std::move(message));
 }
 
 Status GangContext::run_function(const std::function<Status(Gang&)>& function, RankOptions options) {
@@ -145,6 +148,7 @@ std::function<Status()> GangContext::exchange_flush_callback(std::function<Statu
 }
 
 void GangContext::report_work(double work_amount, Duration busy_duration) {
+  profiler_.add_work(work_amount);
   if (command_.stage().replaces_stragglers() && communicator_.local_rank() == 0)
     progress_reporter().report_work(work_amount, busy_duration);
 }

@@ -5,6 +5,7 @@
 #include "runtime/checkpoint_replay.h"
 #include "runtime/checkpoint_writer.h"
 #include "runtime/process_context.h"
+#include "runtime/rank_profiler.h"
 #include "runtime/retainable_buffers.h"
 
 namespace lockstep {
@@ -58,6 +59,7 @@ class GangContext final : public ProcessContext<Gang>, public CheckpointAnnotati
   Status write_record(uint32_t partition_index, ByteSpan record) override;
   std::function<Status()> exchange_flush_callback(std::function<Status()> callback) override;
   void report_work(double work_amount, Duration busy_duration) override;
+  void end_phase(std::string_view name) override { profiler_.end_phase(name); }
 
   Status put(std::string_view key, std::string_view value) override;
   Status fence() override;
@@ -93,6 +95,7 @@ class GangContext final : public ProcessContext<Gang>, public CheckpointAnnotati
   const proto::StartRank& command_;
   RuntimeCommunicator& communicator_;
   proto::Fence next_fence_;
+  RankProfiler profiler_{channel(), communicator_};
   RetainableBuffers buffers_;
   mutable CheckpointedOutput checkpointed_output_;
   CheckpointWriter checkpoint_writer_;

@@ -98,7 +98,9 @@ Status GangContext::wait_for_slots() {
   const TimelineSpan span(communicator_, "wait_for_slots");
   proto::ProcessMessage request;
   request.set_wait_for_slots(true);
-  return channel().call_worker(std::move(request)).status();
+  LOCKSTEP_RETURN_IF_ERROR(channel().call_worker(std::move(request)).status());
+  if (command_.stage().defers_slots()) profiler_.exclude_loading();
+  return {};
 }
 
 bool GangContext::is_batched(size_t input_index) const {

@@ -30,11 +30,14 @@ Status WorkerChannel::send_message(proto::ProcessMessage message, std::span<cons
 Result<uint64_t> WorkerChannel::send_request(proto::ProcessMessage request,
                                              std::span<const int> descriptors) {
   request.set_request_id(++last_request_id_);
+  if (request.has_read() || request.has_write() || request.has_checkpoint())
+    storage_request_ids_.insert(last_request_id_);
   LOCKSTEP_RETURN_IF_ERROR(send_message(std::move(request), descriptors));
   return last_request_id_;
 }
 
 Result<WorkerChannel::Message> WorkerChannel::wait_for_reply(uint64_t request_id) {
+  const TimePoint start_time = Clock::now();
   while (!unclaimed_replies_.contains(request_id)) {
     LOCKSTEP_ASSIGN_OR_RETURN(Message message, receive_message());
     if (!message.content.has_reply()) {
@@ -44,6 +47,7 @@ Result<WorkerChannel::Message> WorkerChannel::wait_for_reply(uint64_t request_id
     const uint64_t answered_request_id = message.content.reply().request_id();
     unclaimed_replies_.emplace(answered_request_id, std::move(message));
   }
+  if (storage_request_ids_.erase(request_id) > 0) storage_wait_ += Clock::now() - start_time;
   Message message = std::move(unclaimed_replies_.extract(request_id).mapped());
   LOCKSTEP_RETURN_IF_ERROR(to_status(message.content.reply().error()));
   return message;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "common/message_socket.h"
 #include "proto/runtime.pb.h"
@@ -26,11 +27,15 @@ class WorkerChannel {
   /// Returns the Reply, or the error that it holds.
   Result<Message> wait_for_reply(uint64_t request_id);
   Result<Message> call_worker(proto::ProcessMessage request);
+  /// Returns the time spent in wait_for_reply for reads, writes and checkpoints.
+  Duration get_storage_wait() const { return storage_wait_; }
 
  private:
   FileDescriptor socket_;
   uint64_t last_request_id_ = 0;
   std::map<uint64_t, Message> unclaimed_replies_;
+  std::set<uint64_t> storage_request_ids_;
+  Duration storage_wait_{};
 };
 
 /// At most one request whose Reply is awaited later.

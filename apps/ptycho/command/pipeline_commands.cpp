@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "lockstep/job_explanation.h"
 #include "ptycho/command/pipeline_file.h"
 #include "ptycho/command/report.h"
 #include "ptycho/job/scan_export.h"
@@ -197,6 +198,29 @@ Status run_pipeline_stop_command(const GlobalOptions& global, const PipelineComm
            (state.controller.is_drained && !state.controller.unreachable_gateway_ids.empty());
   }));
   return run_pipeline_status_command(global, options);
+}
+
+Status run_pipeline_explain_command(const GlobalOptions& global, const PipelineCommandOptions& options) {
+  LOCKSTEP_ASSIGN_OR_RETURN(const auto client, connect_client(global));
+  LOCKSTEP_ASSIGN_OR_RETURN(const ScanStatus scan, read_sealed_scan(*client, options.target));
+  if (scan.job_id == JobId()) {
+    return make_error(ErrorCode::kFailedPrecondition, "scan {} has no job{}", scan.name,
+                      scan.error.empty() ? " yet" : ": " + scan.error);
+  }
+  LOCKSTEP_ASSIGN_OR_RETURN(const JobInfo job, client->wait_for_job(scan.job_id, {}));
+  JobExplanation explanation = explain_job(job, scan.end_time);
+  explanation.add_phase("wait for late frames", scan.seal_time);
+  if (scan.is_queued && !job.stages.back().attempts.empty()) {
+    const std::string name = job.stages.back().name + ": wait for input";
+    for (PhaseInfo& phase : explanation.phases) {
+      if (phase.name == name) phase.detail = "earlier scans needed the solver";
+    }
+  }
+  if (scan.result.is_delivered)
+    explanation.add_phase("read the image", scan.end_time + scan.result.scan_to_result_seconds);
+  if (!global.prints_json) fmt::print("The times are seconds after the end of scan {}.\n\n", scan.name);
+  fmt::print("{}", global.prints_json ? format_json(explanation) : format_text(explanation));
+  return {};
 }
 
 Status run_pipeline_export_command(const GlobalOptions& global, const PipelineCommandOptions& options) {

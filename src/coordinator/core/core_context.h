@@ -47,6 +47,8 @@ struct CoreContext {
   std::unordered_map<RetentionId, RetainedManifest*> retained_manifests;
   /// The workers that list each name in their UnusedStateDirectories.
   std::map<std::string, std::set<WorkerId>> unused_state_directories;
+  /// For each worker, when a gang last released slots there, and its job.
+  std::unordered_map<WorkerId, std::pair<double, JobId>> last_gang_releases;
   CoreCounters counters;
   uint64_t generated_id_count = 0;
   /// Of the launches with large manifests since the last tick.

@@ -41,6 +41,8 @@ class GangHost {
   /// Makes the local ranks' output, or their oldest unacknowledged checkpoint, durable.
   /// Leads to handle_blocks_stored.
   virtual void store_blocks(bool is_output) = 0;
+  /// Called when the output of the local ranks is durable.
+  virtual proto::NodeProfile get_profile() const { return {}; }
   /// Answers the oldest unacknowledged checkpoint of every local rank.
   virtual void acknowledge_checkpoint() = 0;
   /// The last call. Ends the local ranks, and closes the connections after their queued messages.

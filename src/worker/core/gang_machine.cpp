@@ -1,6 +1,7 @@
 #include "worker/core/gang_machine.h"
 
 #include "worker/core/failure.h"
+#include "worker/core/gang_profile.h"
 
 namespace lockstep {
 namespace {
@@ -354,6 +355,7 @@ void GangMachine::add_rank_vote(uint32_t local_rank, proto::Vote vote) {
 
 void GangMachine::handle_blocks_stored(std::vector<proto::Part> parts) {
   if (state_ != State::kRunning) return;
+  if (votes_.get_vote().is_output()) votes_.add_profile(host_->get_profile());
   votes_.add_stored_parts(std::move(parts));
   advance_commit();
 }
@@ -403,6 +405,7 @@ void GangMachine::send_vote() {
   *request.mutable_consumed_batch_counts() = vote.consumed_batch_counts();
   request.mutable_consumed_batch_counts()->Resize(request.received_prefixes_size(), 0);
   if (vote.is_output()) {
+    *request.mutable_profile() = summarize_profiles(vote.profiles());
     const uint32_t partition_count = definition_->stage().output_partition_count();
     request.mutable_manifest()->set_partition_count(partition_count > 0 ? partition_count
                                                                         : topology_.rank_count());

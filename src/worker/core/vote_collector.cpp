@@ -95,6 +95,7 @@ void VoteCollector::merge_vote(proto::Vote& other) {
   if (other.has_kept_header()) vote_.set_has_kept_header(true);
   vote_.set_expected_key_count(vote_.expected_key_count() + other.expected_key_count());
   for (proto::Part& part : *other.mutable_parts()) vote_.mutable_parts()->Add(std::move(part));
+  for (proto::NodeProfile& profile : *other.mutable_profiles()) add_profile(std::move(profile));
 }
 
 }  // namespace lockstep

@@ -20,6 +20,7 @@ class VoteCollector {
   void add_child_vote(size_t child_index, proto::Vote vote);
   /// Completes kStoreBlocks.
   void add_stored_parts(std::vector<proto::Part> parts);
+  void add_profile(proto::NodeProfile profile) { vote_.mutable_profiles()->Add(std::move(profile)); }
   /// Returns each action once, when it becomes possible. Call it after every other mutation.
   Action take_next_action();
   /// Requires is_awaiting_acknowledgement().

@@ -1,8 +1,11 @@
 #include "worker/server/gang_driver.h"
 
+#include "cluster/configuration.h"
 #include "collectives/shared_memory/status_page.h"
 #include "common/log.h"
+#include "common/rank_resources.h"
 #include "process/scope_watchdog.h"
+#include "utilities/core_count.h"
 #include "worker/core/failure.h"
 #include "worker/server/gang_network.h"
 #include "worker/server/job_isolation.h"
@@ -68,13 +71,18 @@ class GangDriver final : public GangHost {
     data_.manifests = std::move(data);
     data_.servers.emplace(context_.retained_memory, machine_, data_.manifests);
     create_commit_writer();
+    create_profiler();
     // This also lets the start message leave for the children first.
-    post_while_active([this] { abort_on_error(start_processes(), "start the ranks"); });
+    post_while_active([this] {
+      abort_on_error(start_processes(), "start the ranks");
+      if (machine_.get_batches().has_slots()) data_.profiler->start_usage();
+    });
   }
 
   void handle_input_changed() override {
     post_while_active([this] {
       for (RankSession& rank : ranks_) rank.handle_input_changed();
+      if (machine_.get_batches().has_slots()) data_.profiler->start_usage();
     });
   }
 
@@ -85,6 +93,8 @@ class GangDriver final : public GangHost {
   }
 
   void store_blocks(bool /*is_output*/) override { data_.commits->finish_commit(); }
+
+  proto::NodeProfile get_profile() const override { return data_.profiler->get_profile(); }
 
   void acknowledge_checkpoint() override {
     data_.servers->memory.handle_checkpoint_acknowledged();
@@ -247,6 +257,15 @@ class GangDriver final : public GangHost {
       rank.process().send_message(message, std::move(descriptors));
     }
     return launcher_->start_processes();
+  }
+
+  void create_profiler() {
+    const proto::LaunchGang& launch = machine_.launch();
+    const auto rank_count = static_cast<double>(ranks_.size());
+    const double cores_per_rank =
+        std::min<double>(get_rank_resources(machine_.definition().stage()).core_count,
+                         1.0 * count_usable_cores() / count_host_ranks(launch));
+    data_.profiler.emplace(context_.configuration.worker_id, ranks_.size(), rank_count * cores_per_rank);
   }
 
   void create_commit_writer() {

@@ -156,6 +156,9 @@ void RankSession::handle_message(proto::ProcessMessage& message, std::vector<Fil
       return handle_get(request_id, message.get());
     case proto::ProcessMessage::kHasCompletedBarrier:
       return data_.on_first_barrier();
+    case proto::ProcessMessage::kProfile:
+      profile_ = std::move(*message.mutable_profile());
+      return;
     case proto::ProcessMessage::kFinish:
       return handle_finish(message.finish());
     default:
@@ -263,12 +266,17 @@ void RankSession::handle_finish(const proto::Finish& finish) {
 void RankSession::report_success() {
   // The coordinator may launch the next gang on these GPUs before this node hears of the commit.
   slot_.reset();
+  if (data_.profiler) data_.profiler->add_rank(profile_, /*is_first_rank=*/local_rank_ == 0);
   machine_.handle_rank_finished(local_rank_, finish_hash_);
 }
 
 void RankSession::handle_exit(ProcessExit exit) {
   if (finish_hash_ && machine_.definition().program().uses_runtime()) return;
   const bool has_succeeded = exit.is_success() && (finish_hash_ || !needs_finish_);
+  if (!profile_.has_usage()) {
+    profile_.mutable_usage()->set_cpu_seconds(to_seconds(exit.user_time + exit.system_time));
+    profile_.mutable_usage()->set_communication_seconds(to_seconds(exit.system_time));
+  }
   if (has_succeeded) return report_success();
   machine_.handle_failure(process_.make_exit_failure(exit));
 }

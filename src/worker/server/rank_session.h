@@ -6,6 +6,7 @@
 #include "worker/server/batch_server.h"
 #include "worker/server/buffer_server.h"
 #include "worker/server/commit_writer.h"
+#include "worker/server/node_profiler.h"
 #include "worker/server/read_server.h"
 #include "worker/server/slot_table.h"
 
@@ -27,6 +28,7 @@ struct NodeData {
   proto::GangData manifests;
   std::optional<NodeServers> servers;
   std::optional<CommitWriter> commits;
+  std::optional<NodeProfiler> profiler;
   Callback on_first_barrier;
   std::function<bool(uint32_t local_rank)> has_closed_link;
 };
@@ -101,6 +103,7 @@ class RankSession {
   std::optional<CheckpointWrite> checkpoint_write_;       ///< For the next Checkpoint.
   std::deque<PendingCheckpoint> pending_checkpoints_;     ///< `machine_` knows only the first.
   uint64_t acknowledged_checkpoint_count_ = 0;
+  proto::RankProfile profile_;
   uint32_t pending_write_count_ = 0;
   uint64_t request_count_ = 0;
   bool needs_finish_;                    ///< The process uses the runtime, which may buffer output.

@@ -8,7 +8,9 @@ namespace lockstep::coordinator {
 namespace {
 
 constexpr int kMaximumRecordedAttemptCount = 100;
-constexpr size_t kMaximumWireUpReportSizeBytes = 4096;
+constexpr size_t kMaximumReportSizeBytes = 4096;
+/// A loading attempt has waited for a gang if it gets its slots within this time of that gang's end.
+constexpr double kHandoverSeconds = 0.1;
 
 std::optional<uint32_t> find_first_rank(const proto::AttemptRecord& attempt, uint32_t worker_id) {
   uint32_t rank = 0;
@@ -31,6 +33,20 @@ bool should_use_single_host_schedules(const proto::GangHistory& history, const M
   return std::ranges::all_of(attempt->node_worker_ids(), [&](uint32_t worker_id) {
     return membership.get_address({worker_id}).host() == host;
   });
+}
+
+/// Returns the other job whose gang was the last to release slots of the attempt's workers after
+/// `ready_time`.
+JobId find_awaited_job(const CoreContext& context, const proto::AttemptRecord& attempt, JobId own_job_id,
+                       double ready_time) {
+  std::pair<double, JobId> latest{ready_time, {}};
+  for (const uint32_t worker_id : attempt.node_worker_ids()) {
+    const auto release = context.last_gang_releases.find({worker_id});
+    if (release != context.last_gang_releases.end() && release->second.second != own_job_id &&
+        release->second.first > latest.first)
+      latest = release->second;
+  }
+  return latest.second;
 }
 
 void record_failure(const proto::Failure& failure, proto::AttemptRecord& attempt) {
@@ -97,6 +113,7 @@ AttemptId GangAttempts::start_attempt(const GangPlacement& placement, Fingerprin
   info.set_allocation_time(context_.clock.get_unix_time());
   attempt.set_lacks_slots(allocation_id_.value == 0);
   if (!attempt.lacks_slots()) info.set_slot_time(info.allocation_time());
+  info.set_awaited_job_id(find_awaited_job(context_, attempt, key_.job_id, ready_time).value);
   register_attempt(attempt, /*has_processes=*/true);
   write_record();
   return attempt_id;
@@ -108,6 +125,8 @@ void GangAttempts::record_allocation(AllocationId allocation_id) {
   attempt.clear_lacks_slots();
   proto::AttemptInfo& info = *attempt.mutable_info();
   info.set_slot_time(context_.clock.get_unix_time());
+  info.set_awaited_job_id(
+      find_awaited_job(context_, attempt, key_.job_id, info.slot_time() - kHandoverSeconds).value);
   if (info.state() == proto::ATTEMPT_STATE_LOADING) info.set_state(proto::ATTEMPT_STATE_RUNNING);
   write_record();
 }
@@ -121,8 +140,9 @@ void GangAttempts::record_wire_up(const proto::GangWiredUp& wired_up) {
   if (is_repetition) return;
   attempt.set_has_completed_barrier(wired_up.has_completed_barrier());
   info.set_state(attempt.lacks_slots() ? proto::ATTEMPT_STATE_LOADING : proto::ATTEMPT_STATE_RUNNING);
+  if (info.start_time() == 0) info.set_start_time(context_.clock.get_unix_time());
   info.set_wire_up_seconds(context_.clock.get_unix_time() - info.allocation_time());
-  if (wired_up.ByteSizeLong() <= kMaximumWireUpReportSizeBytes) {
+  if (wired_up.ByteSizeLong() <= kMaximumReportSizeBytes) {
     for (const auto& [name, seconds] : wired_up.phase_seconds())
       (*info.mutable_wire_up_phase_seconds())[name] = seconds;
   }
@@ -137,7 +157,11 @@ void GangAttempts::record_commit(const proto::CommitGang& commit) {
   if (commit.is_output()) manifest.set_partition_count(stage_.get_output().get_partition_count());
   // It must outlive the update of the record that names it.
   const std::unique_ptr<RetainedManifest> previous_commit = exchange_last_commit(std::move(manifest));
-  if (commit.is_output()) return end_attempt(proto::ATTEMPT_STATE_COMMITTED);
+  if (commit.is_output()) {
+    if (commit.profile().ByteSizeLong() <= kMaximumReportSizeBytes)
+      *get_active_attempt().mutable_info()->mutable_profile() = commit.profile();
+    return end_attempt(proto::ATTEMPT_STATE_COMMITTED);
+  }
   history_.set_acknowledged_round(commit.round());
   *history_.mutable_consumed_batch_counts() = commit.consumed_batch_counts();
   write_record();
@@ -239,6 +263,8 @@ void GangAttempts::end_attempt(proto::AttemptState state) {
   attempt.mutable_info()->set_state(state);
   attempt.mutable_info()->set_end_time(context_.clock.get_unix_time());
   context_.scheduler.release_allocation(allocation_id_);
+  for (const uint32_t worker_id : attempt.node_worker_ids())
+    context_.last_gang_releases[{worker_id}] = {attempt.info().end_time(), key_.job_id};
   write_record();
   // Until then, a successor of this leader could still accept a commit of the attempt's blocks.
   context_.writer.call_when_durable(

@@ -341,6 +341,7 @@ void TaskStage::accept_output(const Attempt& attempt, Fingerprint input_fingerpr
   if (!attempt.input_fingerprint) verify_adopted_output(task_index);
 
   const bool is_complete = output_.get_fingerprint(kAllPartitions).has_value();
+  if (!is_service() && end_time_ == 0) finish_times_.push_back(context_.clock.get_unix_time());
   if (is_complete && !previous) end_time_ = context_.clock.get_unix_time();
   if (is_service() || has_changed || (is_complete && !previous) || output_.is_readable(kAllPartitions) ||
       !output_.is_fragment_readable(task_index)) {
@@ -402,6 +403,10 @@ void TaskStage::add_details(DescriptionOptions options, proto::StageInfo& info) 
   info.set_process_count(output_.get_fragment_count());
   info.set_succeeded_task_count(output_.get_fingerprint_count());
   info.set_retried_task_count(retried_task_count_);
+  if (end_time_ > 0 && !finish_times_.empty()) {
+    info.set_median_end_time(finish_times_[(finish_times_.size() - 1) / 2]);
+    info.set_p90_end_time(finish_times_[(9 * finish_times_.size() - 1) / 10]);
+  }
   if (!spec_.is_output() && output_.get_fingerprint(kAllPartitions))
     info.set_state(proto::JOB_STATE_SUCCEEDED);
   if (!attempts_.empty()) info.set_state(proto::JOB_STATE_RUNNING);

@@ -147,6 +147,7 @@ class TaskStage final : public StageController {
   ScheduledCall launch_delay_{context_.clock};
   std::optional<std::pair<uint32_t, std::string>> last_retried_failure_;  ///< The task index and the cause.
   uint32_t retried_task_count_ = 0;
+  std::deque<double> finish_times_;  ///< Ascending, of the tasks that finished before `end_time_`.
 };
 
 }  // namespace lockstep::coordinator
