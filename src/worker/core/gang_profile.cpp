@@ -106,10 +106,9 @@ struct Delay {
 /// which it would lose with the median node's work, because a gang that shares its work gives it less.
 Delay find_largest_delay(const NodeFigures& node, const NodeFigures& median) {
   const double work_seconds = std::max(node.compute_seconds, median.compute_seconds);
+  const double wall_factor = 1 / std::max(median.granted_fraction, 0.01);
   std::vector<Delay> delays{
-      {work_seconds *
-           (1 / std::max(node.granted_fraction, 0.01) - 1 / std::max(median.granted_fraction, 0.01)),
-       0,
+      {work_seconds * (1 / std::max(node.granted_fraction, 0.01) - wall_factor), 0,
        fmt::format("its ranks got {:.0f}% of the CPU time that they requested, against {:.0f}% on the median "
                    "worker; its host or other programs took the rest",
                    100 * node.granted_fraction, 100 * median.granted_fraction)},
@@ -120,15 +119,15 @@ Delay find_largest_delay(const NodeFigures& node, const NodeFigures& median) {
     const double work_ratio = node.work_amount / median.work_amount;
     const double cost_ratio = node.compute_seconds / median.compute_seconds / work_ratio;
     // A node that has more work only because it is faster delays nobody.
+    delays.push_back({wall_factor * std::min(median.compute_seconds * (work_ratio - 1),
+                                             node.compute_seconds - median.compute_seconds),
+                      0, fmt::format("it had {:.2f} times the work of the median worker", work_ratio)});
     delays.push_back(
-        {std::min(median.compute_seconds * (work_ratio - 1), node.compute_seconds - median.compute_seconds),
-         0, fmt::format("it had {:.2f} times the work of the median worker", work_ratio)});
-    delays.push_back(
-        {node.compute_seconds * (1 - 1 / cost_ratio), 0,
+        {wall_factor * node.compute_seconds * (1 - 1 / cost_ratio), 0,
          fmt::format("it needed {:.2f} times the median worker's CPU time for a unit of work", cost_ratio)});
   } else {
     delays.push_back(
-        {node.compute_seconds - median.compute_seconds, 0,
+        {wall_factor * (node.compute_seconds - median.compute_seconds), 0,
          fmt::format("it computed for {:.2f} s, against {:.2f} s on the median worker: more work or a "
                      "slower processor",
                      node.compute_seconds, median.compute_seconds)});
