@@ -1,5 +1,6 @@
 #include "coordinator/scripted_cluster.h"
 #include "proto/storage_control.pb.h"
+#include "storage/format/section_table.h"
 #include "support/status_matchers.h"
 
 namespace lockstep {
@@ -63,6 +64,47 @@ TEST_F(TaskStageTest, SendsShuffleConsumerOnlyItsSectionsAfterAllProducers) {
   ASSERT_EQ(input.parts_size(), 1);
   EXPECT_THAT(input.parts(0).section_keys(), ElementsAre(UINT64_MAX, 2, UINT64_MAX));
   EXPECT_THAT(input.parts(0).section_sizes_bytes(), ElementsAre(3, 4, 2));
+}
+
+TEST(SharedInputTest, WorkerReceivesAShuffleWithSectionTablesOnceAndAgainAfterItsRecomputation) {
+  ScriptedCluster cluster(3, 1, {.replication_factor = 1});
+  ASSERT_OK(cluster.submit_job(
+      make_job({{.process_count = 1, .output_partition_count = 40}, {.input_stages = {0}}})));
+  const auto finish_producer = [&] {
+    const RunningTask task = cluster.list_tasks(0).at(0);
+    Sections sections;
+    for (uint64_t key = 0; key < 40; ++key) sections[key] = std::string(100, 'a');
+    proto::WorkerEvent event;
+    proto::TaskFinished& finished = *event.mutable_task_finished();
+    *finished.mutable_attempt() = task.launch.attempt();
+    proto::Part& part = *finished.add_parts() =
+        cluster.store_block(task.launch.attempt().attempt_id(), sections, task.worker_id, 1);
+    EXPECT_FALSE(storage::make_section_table(part).empty());
+    storage::remove_indexed_sections({&part, 1});
+    cluster.get_worker(task.worker_id).tasks.clear();
+    cluster.send_event(task.worker_id, event);
+    return task.worker_id;
+  };
+  const auto finish_consumers = [&] {
+    for (const RunningTask& task : cluster.list_tasks(1)) {
+      EXPECT_EQ(task.launch.inputs(0).parts_size(), 0);
+      cluster.finish_task(task);
+    }
+  };
+  const uint32_t first_holder_id = finish_producer();
+  finish_consumers();
+  finish_consumers();
+  cluster.crash_worker(first_holder_id);
+  finish_consumers();
+  const uint32_t second_holder_id = finish_producer();
+  finish_consumers();
+
+  std::vector<uint32_t> holder_ids;
+  for (const proto::Command& command : cluster.get_worker(second_holder_id).commands) {
+    for (const proto::Manifest& input : command.define_stage().shared_inputs())
+      holder_ids.push_back(input.parts(0).block().worker_ids(0));
+  }
+  EXPECT_THAT(holder_ids, ElementsAre(first_holder_id, second_holder_id));
 }
 
 TEST_F(TaskStageTest, PublishesOutputOnlyWhenItsCommitIsDurable) {

@@ -137,6 +137,29 @@ TEST_F(ReplicaPlacementTest, RepairTargetIsFarFromTheRemainingHolders) {
   }
 }
 
+TEST_F(ReplicaPlacementTest, EachSubstituteIndexHasItsOwnDistantTarget) {
+  add_workers(1000);
+  const Targets holders = {workers_.find_worker({1}), workers_.find_worker({334})};
+  std::set<uint32_t> target_ids;
+  for (uint32_t index = 0; index < 8; ++index) {
+    const TargetCriteria criteria{.replication_factor = 3,
+                                  .target_count = 1,
+                                  .holders = holders,
+                                  .first_worker_id = WorkerId{1},
+                                  .substitute_index = index};
+    target_ids.insert(get_worker_ids(workers_.select_targets(criteria)).at(0));
+  }
+  EXPECT_GE(target_ids.size(), 7);
+  EXPECT_THAT(target_ids, testing::Each(testing::AllOf(testing::Ge(167), testing::Le(835))));
+}
+
+TEST_F(ReplicaPlacementTest, FindsTheOnlyWorkerOfAnotherRackInALargeCluster) {
+  for (uint32_t worker_id = 1; worker_id <= 3000; ++worker_id)
+    add_worker(worker_id, worker_id == 77 ? "b" : "a");
+  for (uint32_t writer_id = 1; writer_id <= 3000; writer_id += 100)
+    EXPECT_EQ(count_racks(select_replica_set(writer_id)), 2);
+}
+
 TEST_F(ReplicaPlacementTest, PrefersHealthyThenDegradedThenQuarantinedOrFullWorkers) {
   workers_.set_health({1}, HealthState::kQuarantined);
   add_workers(5);

@@ -4,6 +4,9 @@
 #include "common/checksum.h"
 #include "common/file.h"
 #include "common/memory_mapping.h"
+#include "storage/catalog/replica_repair.h"
+#include "storage/format/fingerprint.h"
+#include "storage/format/section_table.h"
 #include "storage/loopback_cluster.h"
 #include "support/status_matchers.h"
 
@@ -42,6 +45,8 @@ class StorageServiceTest : public testing::Test {
       part.add_section_record_counts(1);
       part.add_section_crc32cs(compute_crc32c(to_bytes(content)));
     }
+    const std::string table = replication_factor == 0 ? make_section_table(part) : "";
+    write.ranges.push_back(to_bytes(table));
     proto::BlockRef block = *part.mutable_block() = cluster_.write_block(worker_id, write).value();
     cluster_.use_catalog([&](StorageCatalog& catalog) {
       proto::Manifest retained;
@@ -50,6 +55,33 @@ class StorageServiceTest : public testing::Test {
       catalog.fill_locations(manifest_);
     });
     return block;
+  }
+
+  /// Writes `count` sections, whose keys are multiples of `key_stride`, and again the second of them.
+  void write_shuffle_part(uint32_t worker_id, const std::string& prefix, uint64_t count,
+                          uint64_t key_stride) {
+    Sections sections;
+    for (uint64_t index = 0; index < count; ++index)
+      sections.emplace_back(index * key_stride, fmt::format("{}{},", prefix, index * key_stride));
+    sections.emplace_back(key_stride, prefix + "again,");
+    write_part(worker_id, std::move(sections), 0);
+  }
+
+  void remove_sections_from_manifest() {
+    std::vector<proto::Part> parts(manifest_.parts().begin(), manifest_.parts().end());
+    remove_indexed_sections(parts);
+    manifest_.mutable_parts()->Assign(parts.begin(), parts.end());
+  }
+
+  std::string read_all_pages(const std::vector<uint64_t>& keys) {
+    std::string content;
+    uint64_t cursor = 0;
+    do {
+      const SectionPage page = cluster_.read_sections(4, manifest_, keys, cursor);
+      content += read_content(page);
+      cursor = page.reply.next_cursor();
+    } while (cursor != 0);
+    return content;
   }
 
   bool is_durable() {
@@ -70,6 +102,41 @@ class StorageServiceTest : public testing::Test {
   proto::Manifest manifest_;
   RetentionId retention_id_;
 };
+
+TEST_F(StorageServiceTest, SectionTablesGiveTheSameContentAndFingerprintAsListedSections) {
+  write_shuffle_part(1, "dense", 100, 1);
+  write_shuffle_part(2, "listed", 3, 64);
+  write_shuffle_part(4, "sparse", 50, 64);
+  proto::Manifest listed = manifest_;
+  for (proto::Part& part : *listed.mutable_parts()) part.clear_section_table();
+  remove_sections_from_manifest();
+  EXPECT_LT(manifest_.parts(0).ByteSizeLong(), 64);
+  EXPECT_EQ(compute_fingerprint(manifest_), compute_fingerprint(listed));
+  EXPECT_EQ(read_all_pages({64}), "dense64,listed64,listedagain,sparse64,sparseagain,");
+  for (const std::vector<uint64_t>& keys : {std::vector<uint64_t>{}, {1}, {53}, {9999}, {3136, 0, 53, 0}})
+    EXPECT_EQ(read_all_pages(keys), read_content(cluster_.read_sections(4, listed, keys)));
+}
+
+TEST_F(StorageServiceTest, ReadsOnePartitionOfManySectionTablesInPages) {
+  write_shuffle_part(1, "a", 40, 1);
+  write_shuffle_part(2, "b", 50, 1);
+  remove_sections_from_manifest();
+  const proto::Manifest original = manifest_;
+  for (int count = 0; count < 9000; ++count) *manifest_.add_parts() = original.parts(0);
+  *manifest_.add_parts() = original.parts(1);
+  EXPECT_EQ(read_all_pages({45}), "b45,b45,");
+  EXPECT_EQ(read_all_pages({7}).size(), 9003 * 3);
+}
+
+TEST_F(StorageServiceTest, CorruptSectionTableIsDataLossOfItsHolder) {
+  write_shuffle_part(2, "a", 40, 1);
+  remove_sections_from_manifest();
+  std::fstream(cluster_.list_block_files(2).at(0), std::ios::in | std::ios::out).seekp(-8, std::ios::end)
+      << "x";
+  const SectionPage page = cluster_.read_sections(4, manifest_, {39});
+  EXPECT_THAT(page.status, HasErrorCode(ErrorCode::kDataLoss));
+  EXPECT_EQ(page.suspect_worker_id, 2);
+}
 
 TEST_F(StorageServiceTest, ReadsSectionsInKeyOrderAndThenPartOrder) {
   write_part(1, {{0, "a0"}, {1, "a1"}, {2, ""}, {1, "A1"}}, 0);
@@ -186,10 +253,11 @@ TEST_F(StorageServiceTest, RepairSkipsACorruptSource) {
   write_part(1, {{0, content}}, 3);
   ASSERT_TRUE(wait_until([&] { return is_durable(); }));
   const auto holder_ids = manifest_.parts(0).block().worker_ids();
-  corrupt_file(cluster_.list_block_files(holder_ids[0]).at(0));
+  const int source_index = select_first_source(to_block_key(manifest_.parts(0).block().id()), 2);
+  corrupt_file(cluster_.list_block_files(holder_ids[source_index]).at(0));
   cluster_.stop_worker(holder_ids[2]);
   ASSERT_TRUE(wait_until([&] { return cluster_.get_metric("copies_total") >= 2 && is_durable(); }));
-  cluster_.stop_worker(holder_ids[1]);
+  cluster_.stop_worker(holder_ids[1 - source_index]);
   EXPECT_TRUE(read_content(cluster_.read_sections(5, manifest_)) == content);
 }
 

@@ -1,12 +1,16 @@
 #include "storage/catalog/replica_placement.h"
 
-#include <random>
+#include <numeric>
 #include <tuple>
 
 #include "storage/format/containers.h"
+#include "storage/format/fingerprint.h"
 
 namespace lockstep::storage {
 namespace {
+
+/// A search ends after this many workers, unless the best one would endanger the block.
+constexpr size_t kSampleSize = 128;
 
 /// The disadvantages of a candidate, in order of decreasing importance.
 struct Penalty {
@@ -16,7 +20,6 @@ struct Penalty {
   uint32_t same_rack_count = 0;
   bool is_degraded = false;
   size_t missing_distance = 0;  ///< By how many workers it is too close to another replica.
-  uint64_t order = 0;           ///< The members of the replica set precede all other workers.
 
   friend auto operator<=>(const Penalty&, const Penalty&) = default;
 };
@@ -29,53 +32,85 @@ bool have_same_rack(const WorkerEntry& left, const WorkerEntry& right) {
   return !left.address.rack().empty() && left.address.rack() == right.address.rack();
 }
 
-std::vector<Penalty> compute_initial_penalties(std::span<const WorkerEntry* const> ring, size_t first_index,
-                                               const TargetCriteria& criteria) {
-  const size_t set_size = criteria.replication_factor;
-  std::vector<Penalty> penalties(ring.size());
-  // Each replica set has its own fixed order of substitutes, so that no worker substitutes for many.
-  std::minstd_rand random_engine(first_index * first_index + 1);
-  random_engine.discard(1);
-  for (size_t index = 0; index < ring.size(); ++index) {
-    const WorkerEntry& worker = *ring[index];
-    penalties[index] = {.has_failed = contains_value(criteria.failed_worker_ids, worker.get_id().value),
-                        .is_avoided = worker.health == HealthState::kQuarantined || worker.is_full ||
-                                      contains_value(criteria.avoided_worker_ids, worker.get_id().value),
-                        .is_degraded = worker.health != HealthState::kHealthy,
-                        .order = set_size + random_engine()};
+/// Among equal candidates, the members of the replica set come first, then the workers halfway between them,
+/// and then all others in a pseudorandom order, so that no worker substitutes for many sets.
+class TargetSearch {
+ public:
+  TargetSearch(std::span<const WorkerEntry* const> ring, size_t first_index, const TargetCriteria& criteria)
+      : ring_(ring), first_index_(first_index), criteria_(criteria) {
+    const Fingerprint seed = combine_fingerprints(first_index, criteria.substitute_index.value_or(0));
+    start_index_ = seed % ring.size();
+    stride_ = (seed >> 32) % ring.size();
+    while (std::gcd(stride_, ring.size()) != 1) ++stride_;
   }
-  for (size_t member = set_size; member-- > 0;) {
-    penalties[(first_index + member * ring.size() / set_size) % ring.size()].order = member;
+
+  void add_holder(const WorkerEntry& holder) {
+    holders_.emplace_back(
+        &holder, std::ranges::lower_bound(ring_, holder.get_id(), {}, &WorkerEntry::get_id) - ring_.begin());
   }
-  return penalties;
-}
+
+  /// Returns nullptr if every worker shares a failure domain with a holder.
+  const WorkerEntry* find_best_target() const {
+    std::pair<Penalty, const WorkerEntry*> best{{.shares_failure_domain = true}, nullptr};
+    const auto examine_worker = [&](size_t index) {
+      const Penalty penalty = compute_penalty(index % ring_.size());
+      if (penalty < best.first) best = {penalty, ring_[index % ring_.size()]};
+    };
+    const size_t set_size = criteria_.replication_factor;
+    const bool is_spare = holders_.size() >= set_size;
+    if (!criteria_.substitute_index) {
+      for (size_t member = 0; member < set_size; ++member)
+        examine_worker(first_index_ + member * ring_.size() / set_size);
+      for (size_t member = 0; is_spare && member < set_size; ++member)
+        examine_worker(first_index_ + (2 * member + 1) * ring_.size() / (2 * set_size));
+    }
+    const Penalty tolerable_penalty{
+        .same_rack_count = is_spare ? UINT32_MAX : 0, .is_degraded = true, .missing_distance = SIZE_MAX};
+    for (size_t count = 0; count < ring_.size(); ++count) {
+      if (best.first <= (count < kSampleSize ? Penalty() : tolerable_penalty)) break;
+      examine_worker(start_index_ + count * stride_);
+    }
+    return best.second;
+  }
+
+ private:
+  Penalty compute_penalty(size_t index) const {
+    const WorkerEntry& worker = *ring_[index];
+    Penalty penalty{.has_failed = contains_value(criteria_.failed_worker_ids, worker.get_id().value),
+                    .is_avoided = worker.health == HealthState::kQuarantined || worker.is_full ||
+                                  contains_value(criteria_.avoided_worker_ids, worker.get_id().value),
+                    .is_degraded = worker.health != HealthState::kHealthy};
+    const size_t minimum_distance = ring_.size() / (size_t{2} * criteria_.replication_factor);
+    for (const auto& [holder, holder_index] : holders_) {
+      const size_t difference = std::max(index, holder_index) - std::min(index, holder_index);
+      const size_t distance = std::min({difference, ring_.size() - difference, minimum_distance});
+      penalty.shares_failure_domain |= have_same_failure_domain(worker, *holder);
+      penalty.same_rack_count += have_same_rack(worker, *holder) ? 1 : 0;
+      penalty.missing_distance = std::max(penalty.missing_distance, minimum_distance - distance);
+    }
+    return penalty;
+  }
+
+  const std::span<const WorkerEntry* const> ring_;
+  const size_t first_index_;
+  const TargetCriteria& criteria_;
+  size_t start_index_ = 0;
+  size_t stride_ = 0;
+  std::vector<std::pair<const WorkerEntry*, size_t>> holders_;  ///< With their indices in the ring.
+};
 
 }  // namespace
 
 std::vector<const WorkerEntry*> select_replica_targets(std::span<const WorkerEntry* const> ring,
                                                        size_t first_index, const TargetCriteria& criteria) {
   if (ring.empty()) return {};
-  std::vector<Penalty> penalties = compute_initial_penalties(ring, first_index % ring.size(), criteria);
-  const size_t minimum_distance = ring.size() / (size_t{2} * criteria.replication_factor);
-  const auto add_holder = [&](const WorkerEntry& holder) {
-    const size_t holder_index =
-        std::ranges::lower_bound(ring, holder.get_id(), {}, &WorkerEntry::get_id) - ring.begin();
-    for (size_t index = 0; index < ring.size(); ++index) {
-      const size_t difference = std::max(index, holder_index) - std::min(index, holder_index);
-      const size_t distance = std::min({difference, ring.size() - difference, minimum_distance});
-      Penalty& penalty = penalties[index];
-      penalty.shares_failure_domain |= have_same_failure_domain(*ring[index], holder);
-      penalty.same_rack_count += have_same_rack(*ring[index], holder) ? 1 : 0;
-      penalty.missing_distance = std::max(penalty.missing_distance, minimum_distance - distance);
-    }
-  };
-  for (const WorkerEntry* holder : criteria.holders) add_holder(*holder);
-
+  TargetSearch search(ring, first_index % ring.size(), criteria);
+  for (const WorkerEntry* holder : criteria.holders) search.add_holder(*holder);
   std::vector<const WorkerEntry*> targets;
   while (targets.size() < criteria.target_count) {
-    const auto best = std::ranges::min_element(penalties);
-    if (best->shares_failure_domain) break;
-    add_holder(*targets.emplace_back(ring[best - penalties.begin()]));
+    const WorkerEntry* target = search.find_best_target();
+    if (target == nullptr) break;
+    search.add_holder(*targets.emplace_back(target));
   }
   return targets;
 }

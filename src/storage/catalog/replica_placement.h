@@ -32,6 +32,8 @@ struct TargetCriteria {
   std::vector<uint32_t> failed_worker_ids;   ///< Selected after all others.
   /// Selects the replica set of this worker. Without it, consecutive selections rotate through all sets.
   std::optional<WorkerId> first_worker_id;
+  /// Ignores the members of that set, and selects one of its orders of substitutes.
+  std::optional<uint32_t> substitute_index;
 };
 
 /// Returns up to `criteria.target_count` workers of `ring`, which is sorted by worker ID, best first.

@@ -7,12 +7,19 @@ namespace {
 
 /// Urgent copies may exceed it. Each worker also limits the rate of its copies.
 constexpr size_t kMaximumConcurrentCopyCount = 256;
+/// The blocks of one replica set are repaired on this many workers. More would be faster, but each adds a
+/// set of workers whose simultaneous loss destroys data (journal/decisions/replica-placement.md).
+constexpr uint32_t kSubstituteCount = 8;
 constexpr Duration kRetryInterval = std::chrono::seconds(1);
 /// A worker has this time for its next result, plus that of its largest copy at the minimum rate.
 constexpr Duration kCopyResultTimeout = std::chrono::seconds(10);
 constexpr double kMinimumCopyBytesPerSecond = 5e6;
 
 }  // namespace
+
+int select_first_source(BlockKey key, int source_count) {
+  return static_cast<int>(key.unique_id / kSubstituteCount % source_count);
+}
 
 std::vector<const WorkerEntry*> ReplicaRepair::find_keepers(const BlockEntry& block, uint32_t factor) const {
   std::vector<const WorkerEntry*> holders;
@@ -61,7 +68,8 @@ void ReplicaRepair::start_due_copies() {
 }
 
 std::vector<const WorkerEntry*> ReplicaRepair::select_copy_targets(BlockKey key, const BlockEntry& block,
-                                                                   const ReplicationPolicy& policy) {
+                                                                   const BlockRequirement& requirement) {
+  const ReplicationPolicy& policy = requirement.policy;
   WorkerTable& workers = context_.workers;
   std::vector<uint32_t>& failed_worker_ids = repairs_.at(key).failed_worker_ids;
   // These workers have a durable replica, or are about to report one.
@@ -105,6 +113,7 @@ std::vector<const WorkerEntry*> ReplicaRepair::select_copy_targets(BlockKey key,
                           .holders = holders,
                           .failed_worker_ids = failed_worker_ids};
   if (!holders.empty()) criteria.first_worker_id = holders[0]->get_id();
+  if (!requirement.is_urgent) criteria.substitute_index = key.unique_id % kSubstituteCount;
   std::ranges::copy(workers.select_targets(criteria), std::back_inserter(targets));
   // Every candidate has failed, so all are tried again in turn.
   if (!targets.empty() && contains_value(failed_worker_ids, targets.back()->get_id().value))
@@ -119,7 +128,7 @@ void ReplicaRepair::start_copies(BlockKey key, const BlockEntry& block) {
   schedule_repair(key, context_.uptime + kRetryInterval);
 
   const BlockRequirement requirement = blocks_.get_requirement(block);
-  std::vector<const WorkerEntry*> targets = select_copy_targets(key, block, requirement.policy);
+  std::vector<const WorkerEntry*> targets = select_copy_targets(key, block, requirement);
   // A copy that has become urgent is ordered again, so that it overtakes the worker's rate-limited ones.
   for (auto copy = copies_in_flight_.lower_bound({key, {}});
        requirement.is_urgent && copy != copies_in_flight_.end() && copy->first == key; ++copy) {
@@ -142,6 +151,9 @@ void ReplicaRepair::start_copies(BlockKey key, const BlockEntry& block) {
     for (const ReplicaEntry& replica : block.replicas) {
       if (!block.is_complete(replica) || replica.worker_id == target->get_id()) continue;
       *copy.add_sources() = context_.workers.find_worker(replica.worker_id)->address;
+    }
+    if (auto& sources = *copy.mutable_sources(); !sources.empty()) {
+      std::rotate(sources.begin(), sources.begin() + select_first_source(key, sources.size()), sources.end());
     }
   }
 }

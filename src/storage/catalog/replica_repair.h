@@ -5,6 +5,9 @@
 
 namespace lockstep::storage {
 
+/// Returns the index of the replica that a copy of the block tries first. All holders thus share a repair.
+int select_first_source(BlockKey key, int source_count);
+
 class ReplicaRepair {
  public:
   ReplicaRepair(CatalogContext& context, BlockTable& blocks) : context_(context), blocks_(blocks) {}
@@ -46,7 +49,7 @@ class ReplicaRepair {
   /// Returns the workers, in distinct failure domains, whose replicas count toward `factor`.
   std::vector<const WorkerEntry*> find_keepers(const BlockEntry& block, uint32_t factor) const;
   std::vector<const WorkerEntry*> select_copy_targets(BlockKey key, const BlockEntry& block,
-                                                      const ReplicationPolicy& policy);
+                                                      const BlockRequirement& requirement);
   void start_copies(BlockKey key, const BlockEntry& block);
   void schedule_repair(BlockKey key, Duration due_time);
   void forget_repair(BlockKey key);

@@ -4,70 +4,16 @@
 #include <unistd.h>
 
 #include "common/error_message.h"
-#include "common/memory_mapping.h"
 #include "common/random.h"
 #include "storage/node/disk_watchdog.h"
+#include "storage/node/page_read.h"
 #include "storage/node/program_download.h"
 #include "storage/node/storage_directory.h"
 #include "storage/node/storage_node.h"
 #include "storage/transfer/replicated_write.h"
-#include "storage/transfer/section_page.h"
 
 namespace lockstep::storage {
 namespace {
-
-constexpr uint64_t kPageSizeBytes = uint64_t{64} << 20;
-
-/// Reads one page of sections into a new memory file, on the network thread.
-class PageRead final : public Operation {
- public:
-  PageRead(PagePlan plan, uint64_t next_cursor, std::function<void(SectionPage)> on_read)
-      : plan_(std::move(plan)), on_read_(std::move(on_read)) {
-    page_.reply.set_next_cursor(next_cursor);
-  }
-
-  Status start_fetch(TransferContext& context) {
-    LOCKSTEP_ASSIGN_OR_RETURN(page_.memory_file,
-                              create_memory_file("lockstep-input", plan_.get_size_bytes()));
-    // Unlike stores to a mapping, writes neither clear the new pages nor build page tables.
-    const RangeSink sink = [this](uint64_t offset, ByteSpan bytes) {
-      return write_file_range(page_.memory_file.get(), offset, bytes, "the input's memory file");
-    };
-    fetch_ = fetch_ranges(context, plan_.take_fetch_plan(sink), [this](const FetchResult& result) {
-      if (!result.status.ok()) return on_read_({result.status, result.last_holder.worker_id()});
-      page_.status = complete_page();
-      on_read_(std::move(page_));
-    });
-    return {};
-  }
-
- private:
-  Status remove_duplicates() {
-    LOCKSTEP_ASSIGN_OR_RETURN(
-        const MemoryMapping mapping,
-        MemoryMapping::map_file(page_.memory_file.get(), MemoryMapping::Access::kReadWrite));
-    LOCKSTEP_RETURN_IF_ERROR(plan_.remove_duplicates(mapping.bytes()));
-    if (ftruncate(page_.memory_file.get(), static_cast<off_t>(plan_.get_size_bytes())) == 0) return {};
-    return make_errno_error("resize the input's memory file");
-  }
-
-  Status complete_page() {
-    if (plan_.has_duplicates()) LOCKSTEP_RETURN_IF_ERROR(remove_duplicates());
-    if (plan_.get_size_bytes() == 0) page_.memory_file.reset();
-    for (const SelectedSection& selected : plan_.get_sections()) {
-      proto::Section& section = *page_.reply.add_sections();
-      section.set_key(selected.key);
-      section.set_size_bytes(selected.size_bytes);
-      section.set_record_count(selected.record_count);
-    }
-    return {};
-  }
-
-  PagePlan plan_;
-  std::function<void(SectionPage)> on_read_;
-  SectionPage page_;
-  PendingOperation fetch_;
-};
 
 /// Passes calls from the worker's thread to the StorageNode, and its results back.
 class Service final : public StorageService {
@@ -127,19 +73,9 @@ class Service final : public StorageService {
 
   PendingOperation read_sections(const proto::Manifest& manifest, std::span<const uint64_t> keys,
                                  uint64_t cursor, std::function<void(SectionPage)> on_read) override {
-    const Result<std::vector<SelectedSection>> selection = select_sections(manifest, keys);
-    std::span<const SelectedSection> sections;
-    if (selection.ok() && cursor < selection->size()) sections = std::span(*selection).subspan(cursor);
-    PagePlan plan(manifest, sections, kPageSizeBytes, options_.worker_id);
-    const size_t section_count = plan.get_sections().size();
-    const uint64_t next_cursor = section_count < sections.size() ? cursor + section_count : 0;
-    return start_operation(std::move(on_read), [this, plan = std::move(plan), next_cursor,
-                                                status = selection.status()](const auto& on_done) mutable {
-      auto read = std::make_unique<PageRead>(std::move(plan), next_cursor, on_done);
-      if (status.ok()) status = read->start_fetch(node_->get_context());
-      if (!status.ok()) on_done({.status = status});
-      return read;
-    });
+    return start_operation(std::move(on_read),
+                           [this, start = plan_page_read(manifest, keys, cursor, options_.worker_id)](
+                               const auto& on_done) { return start(node_->get_context(), on_done); });
   }
 
   PendingOperation fetch_program_file(const proto::ProgramFile& file,

@@ -59,6 +59,7 @@ class StorageService {
 
   /// Reads one page of the sections of `manifest` that have one of `keys`, as proto::Read specifies.
   /// Empty `keys` select all sections, by ascending key. `manifest` and `keys` are used only during the call.
+  /// `cursor` is 0 or a page's next_cursor. With section tables, a page other than the last can be empty.
   [[nodiscard]] virtual PendingOperation read_sections(const proto::Manifest& manifest,
                                                        std::span<const uint64_t> keys, uint64_t cursor,
                                                        std::function<void(SectionPage)> on_read) = 0;

@@ -48,7 +48,8 @@ class HolderBalancer {
 }  // namespace
 
 Result<std::vector<SelectedSection>> select_sections(const proto::Manifest& manifest,
-                                                     std::span<const uint64_t> keys) {
+                                                     std::span<const uint64_t> keys,
+                                                     std::span<const SelectedSection> table_sections) {
   std::map<uint64_t, std::vector<SelectedSection>> sections_by_key;
   for (const uint64_t key : keys) sections_by_key[key];
   const uint64_t minimum_key = keys.empty() ? 0 : sections_by_key.begin()->first;
@@ -56,6 +57,11 @@ Result<std::vector<SelectedSection>> select_sections(const proto::Manifest& mani
 
   for (int part_index = 0; part_index < manifest.parts_size(); ++part_index) {
     const proto::Part& part = manifest.parts(part_index);
+    for (; !table_sections.empty() && table_sections[0].part_index == part_index;
+         table_sections = table_sections.subspan(1)) {
+      if (keys.empty() || sections_by_key.contains(table_sections[0].key))
+        sections_by_key[table_sections[0].key].push_back(table_sections[0]);
+    }
     const int section_count = part.section_keys_size();
     if (part.section_sizes_bytes_size() != section_count ||
         part.section_record_counts_size() != section_count || part.section_crc32cs_size() != section_count) {

@@ -17,8 +17,10 @@ struct SelectedSection {
 
 /// Returns the sections with one of `keys`, ordered by the key's index in `keys` and then by part.
 /// Empty `keys` select all sections, by ascending key. Returns kInvalidArgument for an inconsistent part.
+/// `table_sections` are those that the parts' section tables hold for `keys`, ordered by part.
 Result<std::vector<SelectedSection>> select_sections(const proto::Manifest& manifest,
-                                                     std::span<const uint64_t> keys);
+                                                     std::span<const uint64_t> keys,
+                                                     std::span<const SelectedSection> table_sections = {});
 
 /// Consecutive sections that are read into one buffer.
 class PagePlan {

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include "storage/format/section_table.h"
+
 namespace lockstep {
 namespace {
 
@@ -91,7 +93,11 @@ void PartWriter::store_block(Block& block, Callback on_stored) {
   for (const MemoryMapping& content : block.contents) {
     if (!content.bytes().empty()) write.ranges.push_back(content.bytes());
   }
-  write.owner = std::make_shared<std::vector<MemoryMapping>>(std::move(block.contents));
+  const auto owner = std::make_shared<std::pair<std::vector<MemoryMapping>, std::string>>(
+      std::move(block.contents),
+      options_.replication_factor == 0 ? storage::make_section_table(block.part) : "");
+  if (!owner->second.empty()) write.ranges.push_back(to_bytes(owner->second));
+  write.owner = owner;
   ++pending_block_count_;
   block.operation = storage_.write_block(
       std::move(write), [this, &block, on_stored = std::move(on_stored)](Result<proto::BlockRef> reference) {
@@ -108,6 +114,7 @@ void PartWriter::complete_if_stored() {
   if (!final_blocks_ || pending_block_count_ > 0) return;
   std::vector<proto::Part> parts;
   for (Block& block : *final_blocks_) parts.push_back(std::move(block.part));
+  storage::remove_indexed_sections(parts);
   std::exchange(options_.on_complete, nullptr)(std::move(parts));
 }
 

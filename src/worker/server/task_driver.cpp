@@ -131,7 +131,10 @@ void TaskDriver::handle_read(uint64_t request_id, proto::Read& read) {
       inputs[static_cast<int>(read.input_index())].edge() != proto::EDGE_KIND_BROADCAST) {
     read.add_keys(launch_.attempt().task_index());
   }
-  reads_->serve_read(request_id, read, launch_.inputs(), nullptr);
+  const auto& shared_inputs = definition_->shared_inputs();
+  const bool is_shared = std::cmp_less(read.input_index(), shared_inputs.size()) &&
+                         !shared_inputs[static_cast<int>(read.input_index())].parts().empty();
+  reads_->serve_read(request_id, read, is_shared ? shared_inputs : launch_.inputs(), nullptr);
 }
 
 void TaskDriver::handle_finish(const proto::Finish& finish) {

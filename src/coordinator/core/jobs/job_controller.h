@@ -63,8 +63,8 @@ class JobController final : private StageOwner {
     JobDataset* dataset = nullptr;
   };
 
-  void define_stage(WorkerId worker_id, uint32_t stage_index) override {
-    distributor_.define_stage(worker_id, stage_index);
+  size_t define_stage(WorkerId worker_id, uint32_t stage_index) override {
+    return distributor_.define_stage(worker_id, stage_index, stages_[stage_index]->get_inputs());
   }
   void discard_recomputable_output(WorkerId holder_id) override {
     for (auto& [index, stage] : task_stages_) stage.discard_recomputable_output(holder_id);

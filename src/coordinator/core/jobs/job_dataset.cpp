@@ -23,6 +23,11 @@ void copy_section(const proto::Part& source, int section_index, proto::Part& des
   destination.add_section_crc32cs(source.section_crc32cs(section_index));
 }
 
+bool has_section_table(const RetainedManifest* data) {
+  return data != nullptr &&
+         std::ranges::any_of(data->get_manifest().parts(), &proto::Part::has_section_table);
+}
+
 }  // namespace
 
 JobDataset::JobDataset(CoreContext& context, JobId job_id, std::string description,
@@ -43,6 +48,7 @@ std::unique_ptr<RetainedManifest> JobDataset::set_fragment(uint32_t index, proto
   set_fingerprint(index, compute_fingerprint(manifest));
   const auto on_readability_changed = [this](bool is_readable) {
     readable_fragment_count_ += is_readable ? 1 : -1;
+    ++change_count_;
     context_.jobs_to_plan.insert(job_id_);
   };
   return exchange_data(index, std::make_unique<RetainedManifest>(context_, std::move(manifest), policy_,
@@ -70,7 +76,10 @@ std::unique_ptr<RetainedManifest> JobDataset::exchange_data(uint32_t index,
   sections_by_partition_.clear();
   if (is_fragment_readable(index)) --readable_fragment_count_;
   if (data) manifest_size_bytes_ += data->get_manifest().ByteSizeLong();
+  indexed_fragment_count_ += has_section_table(data.get());
   std::swap(fragments_[index].data, data);
+  ++change_count_;
+  indexed_fragment_count_ -= has_section_table(data.get());
   if (data) manifest_size_bytes_ -= data->get_manifest().ByteSizeLong();
   if (is_fragment_readable(index)) ++readable_fragment_count_;
   return data;
@@ -139,6 +148,7 @@ void JobDataset::build_section_index() {
 }
 
 void JobDataset::add_partition_sections(uint32_t partition_index, proto::Manifest& manifest) {
+  LOCKSTEP_CHECK(!has_section_tables());
   if (sections_by_partition_.empty()) build_section_index();
   const std::vector<SectionLocation>& sections = sections_by_partition_.at(partition_index);
   for (auto section = sections.begin(); section != sections.end();) {

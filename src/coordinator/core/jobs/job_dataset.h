@@ -43,6 +43,10 @@ class JobDataset {
   const ReplicationPolicy& get_policy() const { return policy_; }
   /// Of all fragments that have data.
   size_t get_manifest_size_bytes() const { return manifest_size_bytes_; }
+  /// Whether the index of some sections is in their blocks. make_manifest then selects only all partitions.
+  bool has_section_tables() const { return indexed_fragment_count_ > 0; }
+  /// Counts the changes of the fragments' data and readability.
+  uint64_t get_change_count() const { return change_count_; }
   bool is_narrow() const { return !partition_count_; }
   uint32_t get_partition_count() const { return partition_count_.value_or(get_fragment_count()); }
   bool is_partition_count_final() const { return !is_narrow() || is_fragment_count_final_; }
@@ -95,6 +99,8 @@ class JobDataset {
   uint32_t first_requested_index_ = UINT32_MAX;
   size_t readable_fragment_count_ = 0;
   size_t manifest_size_bytes_ = 0;
+  size_t indexed_fragment_count_ = 0;
+  uint64_t change_count_ = 0;
   uint32_t fingerprint_count_ = 0;
   Fingerprint fingerprint_sum_ = 0;
   std::vector<std::vector<SectionLocation>> sections_by_partition_;  ///< Empty until it is needed.

@@ -16,8 +16,9 @@ class StageOwner {
  public:
   /// The job ends in its next plan, with the first error.
   virtual void fail_job(Status error) = 0;
-  /// Sends DefineStage unless the worker's current connection has received it.
-  virtual void define_stage(WorkerId worker_id, uint32_t stage_index) = 0;
+  /// Sends DefineStage unless the worker's current connection has received it. Returns the size of
+  /// the shared inputs that it has sent.
+  virtual size_t define_stage(WorkerId worker_id, uint32_t stage_index) = 0;
   /// Discards the unreplicated, uncommitted output of all stages on a worker that readers cannot reach.
   virtual void discard_recomputable_output(WorkerId holder_id) = 0;
   /// Brings all stages up to date with the job's data.
@@ -110,6 +111,7 @@ class StageController {
   bool await_fragment_durability(uint32_t count, bool is_read_again);
 
   void add_consumer(StageController& consumer) { consumers_.push_back(&consumer); }
+  const StageInputs& get_inputs() const { return inputs_; }
   JobDataset& get_output() { return output_; }
   /// Whether the job's success requires a commit of this stage. Other stages run on demand.
   const proto::Stage& get_spec() const { return spec_; }

@@ -10,11 +10,13 @@ constexpr size_t kDownloadFanout = 4;
 
 }  // namespace
 
-void StageDistributor::define_stage(WorkerId worker_id, uint32_t stage_index) {
+size_t StageDistributor::define_stage(WorkerId worker_id, uint32_t stage_index, const StageInputs& inputs) {
   WorkerState& worker = workers_[worker_id];
   const ConnectionId connection_id = context_.membership.get_connection_id(worker_id);
   if (std::exchange(worker.connection_id, connection_id) != connection_id) worker.defined_stages.clear();
-  if (!worker.defined_stages.insert(stage_index).second) return;
+  const uint64_t version = inputs.get_shared_version();
+  const auto [entry, is_new] = worker.defined_stages.try_emplace(stage_index, version);
+  if (std::exchange(entry->second, version) == version && !is_new) return 0;
 
   const proto::JobSpec& spec = record_.spec();
   const proto::Stage& stage = spec.stages(static_cast<int>(stage_index));
@@ -28,7 +30,19 @@ void StageDistributor::define_stage(WorkerId worker_id, uint32_t stage_index) {
   *definition.mutable_required_labels() = spec.required_labels();
   if (!definition.program().files().empty())
     add_program_holders(worker_id, stage.program_index(), definition);
-  context_.membership.send_command(worker_id, command);
+  const std::string& shared_inputs = serialize_shared_inputs(stage_index, inputs);
+  context_.membership.send_command(worker_id, command, shared_inputs);
+  return shared_inputs.size();
+}
+
+const std::string& StageDistributor::serialize_shared_inputs(uint32_t stage_index,
+                                                             const StageInputs& inputs) {
+  SharedInputs& shared = shared_inputs_[stage_index];
+  const uint64_t version = inputs.get_shared_version();
+  if (std::exchange(shared.version, version) == version) return shared.command;
+  proto::Command command;
+  inputs.add_shared_manifests(*context_.catalog, *command.mutable_define_stage()->mutable_shared_inputs());
+  return shared.command = command.SerializeAsString();
 }
 
 void StageDistributor::add_program_holders(WorkerId worker_id, uint32_t program_index,

@@ -28,9 +28,19 @@ struct StageInputs {
   /// Returns nothing unless the content of all the reader's input is known.
   std::optional<Fingerprint> compute_fingerprint(PartitionSelection reader) const;
   void request_partitions(PartitionSelection reader) const;
-  /// Adds one manifest with current locations for each input. Requires are_readable.
+  /// Adds one manifest with current locations for each input. Requires are_readable. That of a shared input
+  /// is empty.
   void add_manifests(PartitionSelection reader, const StorageCatalog& catalog,
                      google::protobuf::RepeatedPtrField<proto::Manifest>& manifests) const;
+
+  /// An input is shared if its dataset has section tables. All tasks then use its whole manifest, which each
+  /// worker receives once. This adds those manifests, and an empty one for each other input.
+  void add_shared_manifests(const StorageCatalog& catalog,
+                            google::protobuf::RepeatedPtrField<proto::Manifest>& manifests) const;
+  /// Changes with the shared inputs. 0 if there is none.
+  uint64_t get_shared_version() const;
+  /// Without their locations.
+  size_t get_shared_size_bytes() const;
 
   std::vector<StageInput> edges;
   JobDataset* program = nullptr;

@@ -207,14 +207,15 @@ size_t TaskStage::send_launch(AttemptId attempt_id) {
   launch.set_task_count(output_.is_fragment_count_final() ? output_.get_fragment_count() : 0);
   launch.set_output_replication_factor(output_.get_policy().replication_factor);
   const size_t size_bytes = command.ByteSizeLong();
-  if (Status status = check_manifest_size("a task's input", size_bytes, kMaximumCoordinatorMessageSizeBytes);
+  if (Status status = check_manifest_size("a task's input", size_bytes + inputs_.get_shared_size_bytes(),
+                                          kMaximumCoordinatorMessageSizeBytes);
       !status.ok()) {
     owner_.fail_job(std::move(status));
     return size_bytes;
   }
-  owner_.define_stage(placement.worker_id, key_.stage_index);
+  const size_t definition_size_bytes = owner_.define_stage(placement.worker_id, key_.stage_index);
   context_.membership.send_command(placement.worker_id, command);
-  return size_bytes;
+  return definition_size_bytes + size_bytes;
 }
 
 void TaskStage::evict_task(AllocationId allocation_id) {
@@ -302,9 +303,14 @@ Result<proto::Manifest> TaskStage::make_task_manifest(const proto::TaskFinished&
                                                       uint32_t task_index) const {
   proto::Manifest manifest;
   *manifest.mutable_parts() = finished.parts();
-  const Status status = output_.is_narrow()
-                            ? validate_dataset_manifest(manifest, task_index, task_index + 1)
-                            : validate_dataset_manifest(manifest, 0, output_.get_partition_count());
+  Status status;
+  if (output_.is_narrow()) {
+    status = validate_dataset_manifest(manifest, task_index, task_index + 1);
+  } else if (output_.get_policy().replication_factor > 0) {
+    status = validate_dataset_manifest(manifest, 0, output_.get_partition_count());
+  } else {
+    status = validate_unreplicated_shuffle_manifest(manifest, output_.get_partition_count());
+  }
   if (status.ok()) return manifest;
   return status.with_context(fmt::format("the output of task {} of stage \"{}\"", task_index, spec_.name()));
 }

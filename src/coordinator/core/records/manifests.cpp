@@ -4,16 +4,10 @@
 #include <numeric>
 #include <vector>
 
+#include "storage/format/section_table.h"
+
 namespace lockstep::coordinator {
 namespace {
-
-// The output function of SplitMix64.
-uint64_t mix_bits(uint64_t value) {
-  value += 0x9e3779b97f4a7c15;
-  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
-  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
-  return value ^ (value >> 31);
-}
 
 Status validate_part(const proto::Part& part) {
   const int section_count = part.section_keys_size();
@@ -29,37 +23,35 @@ Status validate_part(const proto::Part& part) {
                     part.block().size_bytes());
 }
 
+Status validate_key(uint64_t key, uint64_t first_key, uint64_t end_key) {
+  if (key >= first_key && key < end_key) return {};
+  return make_error(ErrorCode::kInvalidArgument, "partition index {} is outside the range [{}, {})", key,
+                    first_key, end_key);
+}
+
 Status validate_dataset_part(const proto::Part& part, uint64_t first_key, uint64_t end_key) {
-  for (const uint64_t key : part.section_keys()) {
-    if (key >= first_key && key < end_key) continue;
-    return make_error(ErrorCode::kInvalidArgument, "partition index {} is outside the range [{}, {})", key,
-                      first_key, end_key);
-  }
+  for (const uint64_t key : part.section_keys())
+    LOCKSTEP_RETURN_IF_ERROR(validate_key(key, first_key, end_key));
   return validate_part(part);
 }
 
 }  // namespace
 
-Fingerprint combine_fingerprints(Fingerprint first, Fingerprint second) {
-  return mix_bits(mix_bits(first) + second);
-}
-
-Fingerprint compute_fingerprint(const proto::Manifest& manifest) {
-  Fingerprint fingerprint = 0;
-  for (const proto::Part& part : manifest.parts()) {
-    for (int index = 0; index < part.section_keys_size(); ++index) {
-      fingerprint = combine_fingerprints(fingerprint, part.section_keys(index));
-      fingerprint = combine_fingerprints(fingerprint, part.section_sizes_bytes(index));
-      fingerprint = combine_fingerprints(fingerprint, part.section_crc32cs(index));
-    }
-    for (const uint64_t hash : part.content_hashes()) fingerprint = combine_fingerprints(fingerprint, hash);
-  }
-  return fingerprint;
-}
-
 Status validate_dataset_manifest(const proto::Manifest& manifest, uint64_t first_key, uint64_t end_key) {
   for (const proto::Part& part : manifest.parts()) {
     LOCKSTEP_RETURN_IF_ERROR(validate_dataset_part(part, first_key, end_key));
+  }
+  return {};
+}
+
+Status validate_unreplicated_shuffle_manifest(const proto::Manifest& manifest, uint32_t partition_count) {
+  for (const proto::Part& part : manifest.parts()) {
+    if (part.has_section_table()) {
+      LOCKSTEP_RETURN_IF_ERROR(validate_key(part.section_table().maximum_key(), 0, partition_count));
+      LOCKSTEP_RETURN_IF_ERROR(storage::validate_section_table(part));
+    } else {
+      LOCKSTEP_RETURN_IF_ERROR(validate_dataset_part(part, 0, partition_count));
+    }
   }
   return {};
 }

@@ -5,18 +5,15 @@
 
 #include "lockstep/status.h"
 #include "proto/worker.pb.h"
+#include "storage/format/fingerprint.h"
 
 namespace lockstep::coordinator {
 
-/// Identifies content by its checksums, independently of the blocks that store it.
-using Fingerprint = uint64_t;
-
-/// Depends on the order of its arguments.
-Fingerprint combine_fingerprints(Fingerprint first, Fingerprint second);
-Fingerprint compute_fingerprint(const proto::Manifest& manifest);
-
 /// Checks that the sections of each part add up to its block, and have keys in [`first_key`, `end_key`).
 Status validate_dataset_manifest(const proto::Manifest& manifest, uint64_t first_key, uint64_t end_key);
+
+/// Like validate_dataset_manifest, but a part may also have a section table.
+Status validate_unreplicated_shuffle_manifest(const proto::Manifest& manifest, uint32_t partition_count);
 /// Checks that the sections of each part add up to its block, that the state has `expected_key_count`
 /// distinct keys, and that the keys of stage output are below `partition_count`.
 Status validate_checkpoint_manifest(const proto::Manifest& manifest, uint64_t expected_key_count,
