@@ -5,7 +5,7 @@
 namespace lockstep::storage {
 namespace {
 
-// Each turn of the thread serves the three queues with these shares, so none of them starves.
+// Each turn of the thread serves its queues with these shares, so none of them starves.
 constexpr size_t kStreamGroupSizeBytes = size_t{32} << 20;
 constexpr size_t kBlockGroupSizeBytes = size_t{4} << 20;
 constexpr Duration kTaskTimeSlice = std::chrono::milliseconds(5);
@@ -60,6 +60,24 @@ void DiskThread::submit_urgent_work(std::function<void(BlockStore&)> work) {
   work_available_.notify_one();
 }
 
+void DiskThread::submit_deletion(BlockKey key) {
+  {
+    const std::lock_guard lock(mutex_);
+    deletions_.insert(key);
+  }
+  work_available_.notify_one();
+}
+
+void DiskThread::expedite_deletion(BlockKey key) {
+  const std::lock_guard lock(mutex_);
+  if (deletions_.erase(key) > 0) tasks_.push_back({[key](BlockStore& store) { store.delete_replica(key); }});
+}
+
+void DiskThread::cancel_deletions() {
+  const std::lock_guard lock(mutex_);
+  deletions_.clear();
+}
+
 DiskSpeed DiskThread::take_disk_speed() {
   const std::lock_guard lock(mutex_);
   return meter_.take_speed();
@@ -70,13 +88,15 @@ void DiskThread::process_queues() {
     {
       std::unique_lock lock(mutex_);
       work_available_.wait(lock, [this] {
-        return is_stopping_ || !stream_appends_.empty() || !block_appends_.empty() || !tasks_.empty();
+        return is_stopping_ || !stream_appends_.empty() || !block_appends_.empty() || !tasks_.empty() ||
+               !deletions_.empty();
       });
       if (is_stopping_) return;
     }
     execute_append_group(stream_appends_, kStreamGroupSizeBytes);
     execute_append_group(block_appends_, kBlockGroupSizeBytes);
     execute_tasks();
+    execute_deletions();
   }
 }
 
@@ -123,11 +143,24 @@ void DiskThread::execute_tasks() {
     lock.unlock();
 
     next.work(store_);
-    // Tasks without a callback, such as the deletions of one command, share one report.
+    // Tasks without a callback, such as the probes of one command, share one report.
     if (!next.on_done) continue;
     post_report(store_.take_report());
     loop_.post(std::move(next.on_done));
   } while (Clock::now() < deadline);
+  post_report(store_.take_report());
+}
+
+void DiskThread::execute_deletions() {
+  const TimePoint deadline = Clock::now() + kTaskTimeSlice;
+  for (bool may_continue = true; may_continue && Clock::now() < deadline;) {
+    std::unique_lock lock(mutex_);
+    if (deletions_.empty()) break;
+    const BlockKey key = deletions_.extract(deletions_.begin()).value();
+    may_continue = tasks_.empty();
+    lock.unlock();
+    store_.delete_replica(key);
+  }
   post_report(store_.take_report());
 }
 

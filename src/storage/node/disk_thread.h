@@ -3,6 +3,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <set>
 #include <thread>
 
 #include "net/event_loop.h"
@@ -31,6 +32,12 @@ class DiskThread {
   void submit_work(std::function<void(BlockStore&)> work, Callback on_done = nullptr);
   /// Like submit_work, but overtakes the waiting tasks.
   void submit_urgent_work(std::function<void(BlockStore&)> work);
+  /// Deletions give way to tasks, so that a long list of them delays no launch.
+  void submit_deletion(BlockKey key);
+  /// Makes a waiting deletion of `key` precede all later tasks.
+  void expedite_deletion(BlockKey key);
+  void cancel_deletions();
+
   DiskSpeed take_disk_speed();
 
  private:
@@ -48,6 +55,7 @@ class DiskThread {
   void process_queues();
   void execute_append_group(std::deque<QueuedAppend>& queue, size_t maximum_size_bytes);
   void execute_tasks();
+  void execute_deletions();
   void post_report(wire::WorkerStorageReport report);
 
   EventLoop& loop_;
@@ -58,6 +66,7 @@ class DiskThread {
   std::deque<QueuedAppend> stream_appends_;
   std::deque<QueuedAppend> block_appends_;
   std::deque<QueuedTask> tasks_;
+  std::set<BlockKey> deletions_;
   DiskMeter meter_;
   bool is_stopping_ = false;
   std::thread thread_;

@@ -53,6 +53,7 @@ void ReplicaCopier::start_copy(wire::CopyBlock command) {
   // The result of the copy in progress also answers this command.
   if (active_copies_.contains(key)) return;
   ActiveCopy& copy = active_copies_[key] = {std::move(command), {kTemporaryWriterId, generate_random_id()}};
+  disk_thread_.expedite_deletion(key);
   disk_thread_.submit_task(
       [block = copy.command.block()](BlockStore& store) { return store.verify_complete_replica(block); },
       [this, &copy](const Status& status) { status.ok() ? finish_copy(copy, status) : download_copy(copy); });

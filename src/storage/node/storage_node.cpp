@@ -48,6 +48,8 @@ StorageNode::StorageNode(EventLoop& loop, const StorageServiceOptions& options, 
 
 void StorageNode::handle_coordinator_connected(uint64_t connection_number) {
   copier_.clear_queues();
+  // The catalog counts the replicas of the new inventory, so no earlier deletion may follow it.
+  disk_thread_.cancel_deletions();
   // The reports that precede the inventory keep the previous connection's number, and are dropped.
   const auto pages = std::make_shared<std::vector<wire::WorkerStorageReport>>();
   disk_thread_.submit_work([pages](BlockStore& store) { *pages = store.make_inventory(); },
@@ -64,15 +66,15 @@ void StorageNode::handle_command(const proto::StorageCommand& envelope) {
   if (!command.ParseFromString(envelope.body())) return log_error("a storage command is malformed");
   if (command.resets_verification())
     disk_thread_.submit_work([](BlockStore& store) { store.reset_verification(); });
+  for (const proto::BlockId& id : command.deletions()) disk_thread_.submit_deletion(to_block_key(id));
   // Each command is a task of its own, so that appends interleave with a long list.
-  for (const proto::BlockId& id : command.deletions()) {
-    disk_thread_.submit_work([key = to_block_key(id)](BlockStore& store) { store.delete_replica(key); });
-  }
   for (const proto::BlockId& id : command.probes()) {
+    disk_thread_.expedite_deletion(to_block_key(id));
     disk_thread_.submit_work([key = to_block_key(id)](BlockStore& store) { store.probe_replica(key); });
   }
   for (const wire::CopyBlock& copy : command.copies()) copier_.add_copy(copy);
   for (const wire::FenceSegment& fence : command.fences()) {
+    disk_thread_.expedite_deletion(to_block_key(fence.id()));
     disk_thread_.submit_work([fence](BlockStore& store) { store.fence_segment(fence); });
   }
   for (const wire::LookupResult& result : command.lookup_results()) {
