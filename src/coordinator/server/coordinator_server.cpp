@@ -147,6 +147,7 @@ class CoordinatorServer {
     proto::ClusterInfo info;
     directory_.describe_coordinators(info);
     add_process_metrics(info);
+    driver_.get_step_meter().add_metrics(info);
     driver_.get_core()->set_driver_info(std::move(info));
   }
 

@@ -34,7 +34,10 @@ void CoreDriver::accept_connection(FileDescriptor socket) {
   const ConnectionId connection_id{++last_connection_id_.value};
   peers_[connection_id].connection = Connection::create_tls_server(
       loop_, std::move(socket), tls_context_,
-      {.on_frame = [this, connection_id](const Frame& frame) { handle_frame(connection_id, frame.bytes); },
+      {.on_frame =
+           [this, connection_id](const Frame& frame) {
+             step_meter_.run_step("message", [&] { handle_frame(connection_id, frame.bytes); });
+           },
        .on_closed =
            [this, connection_id](const Status& status) {
              if (status.code() != ErrorCode::kUnavailable)
@@ -48,7 +51,7 @@ void CoreDriver::accept_connection(FileDescriptor socket) {
 void CoreDriver::start_core(std::unique_ptr<CoordinatorCore> core) {
   core_ = std::move(core);
   tick_timer_.start_periodic(kTickInterval, [this] {
-    core_->advance_time(Clock::now());
+    step_meter_.run_step("tick", [this] { core_->advance_time(Clock::now()); });
     schedule_effects();
   });
   schedule_effects();
@@ -111,7 +114,8 @@ bool CoreDriver::handle_client_frame(ConnectionId connection_id, const PeerIdent
 void CoreDriver::close_connection(ConnectionId connection_id) {
   peers_.erase(connection_id);
   if (!core_) return;
-  core_->handle_connection_closed(connection_id, Clock::now());
+  step_meter_.run_step("disconnection",
+                       [&] { core_->handle_connection_closed(connection_id, Clock::now()); });
   schedule_effects();
 }
 
@@ -119,7 +123,7 @@ void CoreDriver::schedule_effects() {
   if (std::exchange(are_effects_scheduled_, true)) return;
   loop_.post([this] {
     are_effects_scheduled_ = false;
-    if (core_) apply_effects();
+    if (core_) step_meter_.run_step("effects", [this] { apply_effects(); });
   });
 }
 
@@ -144,7 +148,7 @@ void CoreDriver::apply_effects() {
 void CoreDriver::execute_transaction(Transaction transaction) {
   const auto on_result = [this, count = stopped_core_count_](const TransactionResult& result) {
     if (count != stopped_core_count_) return;
-    core_->handle_transaction_result(result, Clock::now());
+    step_meter_.run_step("transaction", [&] { core_->handle_transaction_result(result, Clock::now()); });
     schedule_effects();
   };
   store_.execute_transaction(std::move(transaction), on_result);

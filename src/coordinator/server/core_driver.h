@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "coordinator/core/coordinator_core.h"
+#include "coordinator/server/step_meter.h"
 #include "metadata/metadata_store.h"
 #include "net/connection.h"
 
@@ -24,6 +25,8 @@ class CoreDriver {
   void stop_core();
   /// Returns nullptr on a standby.
   CoordinatorCore* get_core() const { return core_.get(); }
+
+  const StepMeter& get_step_meter() const { return step_meter_; }
 
  private:
   enum class Protocol { kUndetermined, kWorker, kClient };
@@ -54,6 +57,7 @@ class CoreDriver {
   ConnectionId last_connection_id_;
   bool are_effects_scheduled_ = false;
   Timer tick_timer_;
+  StepMeter step_meter_;
 };
 
 }  // namespace lockstep::coordinator
