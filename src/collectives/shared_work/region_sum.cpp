@@ -233,8 +233,9 @@ void RegionSum::send_result(size_t cell_index, const Cell::User& user) {
   const Cell& cell = layout_.cells()[cell_index];
   std::byte* output = outbox_.begin_record(user.tile_count * get_maximum_packed_size(get_tile_size_bytes()));
   for (size_t index = 0; index < cell.tiles.size(); ++index) {
-    if (cell.tiles[index].is_inside(layout_.get_node_tiles(user.node_index)))
-      output = std::ranges::copy(cells_[cell_index].packed_sums[index], output).out;
+    if (!cell.tiles[index].is_inside(layout_.get_node_tiles(user.node_index))) continue;
+    const ByteSpan packed = cells_[cell_index].packed_sums[index];
+    copy_bytes(packed, std::exchange(output, output + packed.size()));
   }
   outbox_.send_result(
       user.node_index, description().get_role(user.node_index),
