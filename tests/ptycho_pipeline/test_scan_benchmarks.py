@@ -59,3 +59,17 @@ def test_pipeline_repeats_three_equal_scans_on_a_fixed_period(shared_cluster):
     assert (report["failed_scan_count"], report["lost_frame_count"]) == (0, 0)
     worst_scan = report["scans"][report["worst_scan_number"] - 1]
     assert worst_scan["scan_to_result_seconds"] == report["maximum_seconds"]
+
+
+@pytest.mark.parametrize(
+    "arguments, message",
+    [
+        (["--preset", "small", "--speed-trace", "speeds.csv"], "--speed-trace needs --preset pinned"),
+        (["--preset", "pinned", "--speed-trace", "speeds.csv"], "has 1 rows, but the cluster has 27 workers"),
+    ],
+)
+def test_unusable_speed_trace_is_refused_before_the_run(arguments, message, tmp_path):
+    (tmp_path / "speeds.csv").write_text("100,50\n")
+    result = run_lockstep("bench", "scan", *arguments, "--frames", 30, check=False, cwd=tmp_path)
+    assert result.returncode == 1
+    assert message in result.stderr
