@@ -44,3 +44,26 @@ The worker itself still found an orphan's attempt by an environment variable, un
 
 `bench wire-up --ranks 200 --repeats 9` on 25 workers of one 8-core host, alternating, at a load average of 30 to 50. Medians without
 isolation: 0.56, 0.66, 0.41, 0.62 s. With it: 0.60, 0.49, 0.46, 0.65 s. Both have the watcher. This noise would hide a cost below about 20%.
+
+## The search after a worker's death
+
+The watcher's shell script read `limits` and `mounts` of every process on the host, at least twice, and the watchdog did the same. Killing 1,400 workers
+stalled their host for five minutes.
+
+| Option | Result |
+|---|---|
+| A guard that is the worker's parent and a subreaper | It would know exactly the orphans, but the started process must stay the worker: PID files, systemd and `SIGSTOP` name it |
+| The worker reports its descendants | A daemon that starts after the last report is missed |
+| Wait for the end of the mount namespace (`IN_UNMOUNT`), and search only after a timeout | It needs isolation, and in a mass failure all timeouts would expire. Not built |
+| Examine only the children of the process that adopts orphans | Chosen |
+
+Every survivor is a child of that process or lies below a marked one. One `prlimit` call rejects each other child. `mounts` is read only for a process with a
+lowered hard limit, which is the orphan of some job. The cost still grows with the adopter's children, three for each worker of a local cluster, but not with their jobs.
+The search is C++ now, so the watcher's shell executes `lockstep-cleanup`. The kernel's list of children can omit one while others exit, so the search ends after three more passes without a find.
+
+CPU time of both searches for one killed worker, from `wait4`, with 20 of 40 idle workers killed at once on two cores. One run each:
+
+| Processes on the host | Script | Now |
+|---|---|---|
+| About 560 | 93 ms | 8.0 ms |
+| About 3,580 | 389 ms | 7.6 ms |

@@ -96,6 +96,14 @@ int enter_first_directory(const char** paths) {
   return result;
 }
 
+/// Makes a file system that does not answer delay the launch, and not one rank of a gang that has started.
+void open_first_file(const char** paths) {
+  int descriptor = -ENOENT;
+  for (; *paths != nullptr && descriptor < 0; ++paths)
+    descriptor = invoke_system_call(SYS_openat, AT_FDCWD, *paths, O_RDONLY | O_NOCTTY);
+  if (descriptor >= 0) invoke_system_call(SYS_close, descriptor);
+}
+
 int wait_for_event(int descriptor) {
   uint64_t event_count = 0;
   const int result = invoke_system_call(SYS_read, descriptor, &event_count, int{sizeof(event_count)});
@@ -129,7 +137,7 @@ int execute_first_file(const ChildStartup& startup) {
 }  // namespace
 
 int run_child_startup(void* startup) {
-  const ChildStartup& child = *static_cast<const ChildStartup*>(startup);
+  ChildStartup& child = *static_cast<ChildStartup*>(startup);
   const int namespace_result = enter_namespaces(child);
   // Covers the time until the parent has created the ProcessGroupGuard.
   invoke_system_call(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
@@ -138,7 +146,11 @@ int run_child_startup(void* startup) {
   exit_on_error(namespace_result, "isolate", child);
   reset_signals();
   exit_on_error(enter_first_directory(child.working_directories), "enter the working directory of", child);
+  child.step = StartupStep::kOpeningProgram;
+  open_first_file(child.executable_paths);
+  child.step = StartupStep::kReady;
   exit_on_error(wait_for_event(child.descriptor_count), "wait for the start of", child);
+  child.step = StartupStep::kExecuting;
   exit_on_error(invoke_system_call(SYS_setpriority, PRIO_PROCESS, 0, child.nice_value),
                 "lower the priority of", child);
   exit_on_error(execute_first_file(child), "execute", child);

@@ -3,6 +3,8 @@
 
 #include <sys/types.h>
 
+#include <atomic>
+
 // The other name of clone(2) in glibc. ThreadSanitizer intercepts `clone`, and treats it as a fork.
 extern "C" int clone_process(int (*function)(void*), void* stack_top, int flags, void* argument,
                              ...) asm("__clone");
@@ -11,6 +13,9 @@ namespace lockstep {
 
 /// The exit status of a process whose exec failed. It has written the reason to its standard error.
 inline constexpr int kExecFailureExitStatus = 127;
+
+/// The steps in which a child can wait for a user's file system, and the wait for its parent between them.
+enum class StartupStep : int { kEnteringDirectory, kOpeningProgram, kReady, kExecuting };
 
 /// Each array of strings ends with nullptr.
 struct ChildStartup {
@@ -24,10 +29,10 @@ struct ChildStartup {
   const char** working_directories = nullptr;
   /// A shell, and then the program's arguments. The shell runs a script that has no #! line.
   const char** shell_arguments = nullptr;
-
-  // The child reads these after the eventfd.
   const char** executable_paths = nullptr;  ///< The first that exists is executed.
-  const char** environment = nullptr;
+
+  const char** environment = nullptr;                               ///< The child reads it after the eventfd.
+  std::atomic<StartupStep> step = StartupStep::kEnteringDirectory;  ///< The child writes it.
 };
 
 /// The entry point for clone(2). `startup` points to a ChildStartup.

@@ -13,52 +13,45 @@
 namespace lockstep {
 namespace {
 
-// A shell waits in far less memory than a second copy of this program. Zombies remain in /proc, so the search
-// ends when its result stops changing.
-constexpr char kWatcherScript[] = R"(
-exec >/dev/null 2>&1
-PATH=/usr/bin:/bin
-read -r line && exit
-while pids=$(printf '%s\n' /proc/[0-9]*/limits /proc/[0-9]*/mounts |
-  xargs grep -l -e "^Max file locks  *$1 " -e "^lockstep-$1 " | cut -d/ -f3)
-  [ "$pids" != "$killed_pids" ]
-do
-  kill -KILL $pids
-  killed_pids=$pids
-done)";
-
-[[noreturn]] void execute_watcher(int input_descriptor, const std::string& marker_text) {
-  // Without the marker, the watcher does not find itself.
-  if (rlimit limit{}; getrlimit(RLIMIT_LOCKS, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max;
-    if (setrlimit(RLIMIT_LOCKS, &limit) == 0 && setsid() >= 0 &&
-        dup2(input_descriptor, STDIN_FILENO) == STDIN_FILENO)
-      execl("/bin/sh", "sh", "-c", kWatcherScript, "descendant-guard", marker_text.c_str(), nullptr);
-  }
-  _exit(EXIT_FAILURE);
-}
+// A shell waits in less memory than the cleanup program.
+constexpr char kWatcherScript[] = R"(exec >/dev/null 2>&1; read -r line || exec "$1" "$2" "$4")";
 
 }  // namespace
 
 std::string get_marked_mount_source() {
   rlimit marker{};
   getrlimit(RLIMIT_LOCKS, &marker);
-  return fmt::format("lockstep-{}", marker.rlim_cur);
+  return get_mount_source(marker.rlim_cur);
 }
 
-Result<DescendantGuard> DescendantGuard::create() {
+void DescendantGuard::execute_watcher(int input_descriptor) const {
+  // With the marker, the other search would kill the watcher.
+  if (rlimit limit{}; getrlimit(RLIMIT_LOCKS, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    if (setrlimit(RLIMIT_LOCKS, &limit) == 0 && setsid() >= 0 &&
+        dup2(input_descriptor, STDIN_FILENO) == STDIN_FILENO)
+      execl("/bin/sh", "sh", "-c", kWatcherScript, "sh", cleanup_program_.c_str(), owner_pid_text_.c_str(),
+            "descendant-guard", marker_text_.c_str(), nullptr);
+  }
+  _exit(EXIT_FAILURE);
+}
+
+Result<DescendantGuard> DescendantGuard::create(std::filesystem::path cleanup_program) {
   // Linux ignores RLIMIT_LOCKS but passes it to every descendant, so its value can mark them.
   rlimit marker{};
   if (getrlimit(RLIMIT_LOCKS, &marker) != 0) return make_errno_error("read RLIMIT_LOCKS");
   DescendantGuard guard;
   LOCKSTEP_ASSIGN_OR_RETURN(const FileDescriptor read_end, guard.open_pipe());
   marker.rlim_cur = generate_random_id() >> 1;
-  guard.marker_text_ = std::to_string(marker.rlim_cur);
+  guard.mark_ = {getpid(), marker.rlim_cur};
+  guard.cleanup_program_ = std::move(cleanup_program);
+  guard.owner_pid_text_ = std::to_string(guard.mark_.owner_pid);
+  guard.marker_text_ = std::to_string(guard.mark_.marker);
 
   const pid_t pid = fork();
   if (pid == 0) {
     const pid_t watcher_pid = fork();
-    if (watcher_pid == 0) execute_watcher(read_end.get(), guard.marker_text_);
+    if (watcher_pid == 0) guard.execute_watcher(read_end.get());
     _exit(watcher_pid > 0 ? EXIT_SUCCESS : EXIT_FAILURE);
   }
   if (int wait_status = 0; pid < 0 || waitpid(pid, &wait_status, 0) != pid || wait_status != 0)
@@ -81,11 +74,9 @@ Status DescendantGuard::replace_killed_watcher() {
   LOCKSTEP_ASSIGN_OR_RETURN(const FileDescriptor read_end, open_pipe());
   // This process may be a subreaper by now, so only a sibling stays outside its descendants.
   const auto pid = syscall(SYS_clone, CLONE_PARENT | SIGCHLD, nullptr, nullptr, nullptr, nullptr);
-  if (pid == 0) execute_watcher(read_end.get(), marker_text_);
+  if (pid == 0) execute_watcher(read_end.get());
   return pid > 0 ? Status() : make_errno_error("create the process that watches descendants");
 }
-
-void DescendantGuard::execute_cleanup() const { execute_watcher(open("/dev/null", O_RDONLY), marker_text_); }
 
 void DescendantGuard::cancel_cleanup() {
   static_cast<void>(write_all(pipe_.get(), to_bytes("\n")));  // It fails only if the watcher has ended.

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <filesystem>
+
 #include "common/file_descriptor.h"
+#include "process/descendant_cleanup.h"
 
 namespace lockstep {
 
@@ -8,24 +11,28 @@ namespace lockstep {
 /// have left their process group or replaced their environment (journal/decisions/job-isolation.md).
 class DescendantGuard {
  public:
-  /// Call it while the process has one thread and is not a subreaper.
-  static Result<DescendantGuard> create();
+  /// Call it while the process has one thread and is not a subreaper. `cleanup_program` is lockstep-cleanup.
+  static Result<DescendantGuard> create(std::filesystem::path cleanup_program);
 
   /// Starts another watcher process if the last one has ended. Call it periodically.
   Status replace_killed_watcher();
 
-  /// Saves the search through all processes when no descendant is left.
+  /// Saves the search when no descendant is left.
   void cancel_cleanup();
 
-  /// For a forked copy of this process that has outlived it: becomes a second watcher, which searches at
-  /// once.
-  [[noreturn]] void execute_cleanup() const;
+  /// With it, a forked copy of this process that has outlived it can call kill_marked_descendants too.
+  DescendantMark get_mark() const { return mark_; }
 
  private:
   /// Returns the read end, for a new watcher.
   Result<FileDescriptor> open_pipe();
+  [[noreturn]] void execute_watcher(int input_descriptor) const;
 
   FileDescriptor pipe_;
+  DescendantMark mark_;
+  // The watcher's arguments, because the child of a process with threads must not allocate.
+  std::filesystem::path cleanup_program_;
+  std::string owner_pid_text_;
   std::string marker_text_;
 };
 

@@ -16,10 +16,9 @@ namespace {
 constexpr size_t kChildStackSizeBytes = size_t{32} << 10;
 
 /// Returns the paths that execvp would try.
-std::vector<std::string> list_executable_paths(const std::string& command, const Environment& environment) {
+std::vector<std::string> list_executable_paths(const std::string& command, const std::string& search_path) {
   if (command.find('/') != std::string::npos) return {command};
-  const auto search_path = environment.find("PATH");
-  std::istringstream directories(search_path == environment.end() ? "/bin:/usr/bin" : search_path->second);
+  std::istringstream directories(search_path);
   std::vector<std::string> paths;
   for (std::string directory; std::getline(directories, directory, ':');) {
     paths.push_back(fmt::format("{}/{}", directory.empty() ? "." : directory, command));
@@ -85,14 +84,17 @@ Result<ForkedProcess> ForkedProcess::fork_child(const ProcessImage& image,
   memory.descriptors.push_back(process.start_event_.get());
   std::vector<std::string> shell_arguments = image.arguments;
   shell_arguments.emplace(shell_arguments.begin(), "/bin/sh");
-  memory.startup = {.parent_pid = getpid(),
-                    .nice_value = getpriority(PRIO_PROCESS, 0) + image.nice_increment,
-                    .user_namespace = image.user_namespace ? image.user_namespace->get() : -1,
-                    .mount_namespace = image.mount_namespace ? image.mount_namespace->get() : -1,
-                    .descriptors = memory.descriptors.data(),
-                    .descriptor_count = static_cast<int>(memory.descriptors.size()),
-                    .working_directories = memory.store_strings(image.working_directories),
-                    .shell_arguments = memory.store_strings(std::move(shell_arguments))};
+  ChildStartup& startup = memory.startup;
+  startup.parent_pid = getpid();
+  startup.nice_value = getpriority(PRIO_PROCESS, 0) + image.nice_increment;
+  startup.user_namespace = image.user_namespace ? image.user_namespace->get() : -1;
+  startup.mount_namespace = image.mount_namespace ? image.mount_namespace->get() : -1;
+  startup.descriptors = memory.descriptors.data();
+  startup.descriptor_count = static_cast<int>(memory.descriptors.size());
+  startup.working_directories = memory.store_strings(image.working_directories);
+  startup.shell_arguments = memory.store_strings(std::move(shell_arguments));
+  startup.executable_paths =
+      memory.store_strings(list_executable_paths(image.arguments[0], image.search_path));
 
   memory.is_in_use = 1;
   process.pid_ =
@@ -111,16 +113,33 @@ Result<ForkedProcess> ForkedProcess::fork_child(const ProcessImage& image,
   return process;
 }
 
-Status ForkedProcess::execute_program(const Environment& environment) && {
-  const std::shared_ptr<ChildMemory> memory = std::move(memory_);
+Status ForkedProcess::execute_program(const Environment& environment) {
   const FileDescriptor start_event = std::move(start_event_);
   std::vector<std::string> entries;
   for (const auto& [name, value] : environment) entries.push_back(fmt::format("{}={}", name, value));
-  ChildStartup& startup = memory->startup;
-  startup.environment = memory->store_strings(std::move(entries));
-  startup.executable_paths =
-      memory->store_strings(list_executable_paths(startup.shell_arguments[1], environment));
+  memory_->startup.environment = memory_->store_strings(std::move(entries));
   return eventfd_write(start_event.get(), 1) == 0 ? Status() : make_errno_error("start process");
+}
+
+void ForkedProcess::release_unused_memory() {
+  if (memory_ && memory_->is_in_use == 0 && !start_event_.is_valid()) memory_.reset();
+}
+
+bool ForkedProcess::is_ready() const {
+  return !memory_ || memory_->is_in_use == 0 || memory_->startup.step >= StartupStep::kReady;
+}
+
+std::optional<std::string> ForkedProcess::describe_file_operation() const {
+  if (!memory_ || memory_->is_in_use == 0) return std::nullopt;
+  const ChildStartup& startup = memory_->startup;
+  const StartupStep step = startup.step;
+  if (step == StartupStep::kReady) return std::nullopt;
+  if (step == StartupStep::kEnteringDirectory) {
+    const char* const directory = startup.working_directories[0];
+    return fmt::format("enter the working directory {}", directory != nullptr ? directory : "");
+  }
+  return fmt::format("{} {}", step == StartupStep::kExecuting ? "execute" : "open",
+                     startup.shell_arguments[1]);
 }
 
 }  // namespace lockstep

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "common/file_descriptor.h"
@@ -15,13 +16,14 @@ namespace lockstep {
 using Environment = std::map<std::string, std::string, std::less<>>;
 
 struct ProcessImage {
-  std::vector<std::string> arguments;            ///< arguments[0] is looked up in the environment's PATH.
+  std::vector<std::string> arguments;            ///< arguments[0] is looked up in `search_path`.
   std::vector<std::string> working_directories;  ///< The process uses the first that exists.
   int nice_increment = 0;
   /// Both or neither, from process/namespaces.h.
   std::shared_ptr<const FileDescriptor> user_namespace;
   std::shared_ptr<const FileDescriptor> mount_namespace;
   uint64_t scope_id = 0;  ///< Set by ProcessScope::mark_image.
+  std::string search_path = "/bin:/usr/bin";
 };
 
 /// Returns the `scope_id` with which this process started `pid` or its ancestor, or 0 if that is unknown.
@@ -40,7 +42,15 @@ class ForkedProcess {
                                           std::span<const FileDescriptor> descriptors);
 
   pid_t pid() const { return pid_; }
-  Status execute_program(const Environment& environment) &&;
+  /// Call it once.
+  Status execute_program(const Environment& environment);
+
+  /// Whether the child has entered its working directory and opened its program, or has exited.
+  bool is_ready() const;
+  /// Returns what the child does, such as "enter the working directory /a", if that uses a file system.
+  std::optional<std::string> describe_file_operation() const;
+  /// Frees the child's stack and arguments if it has called exec.
+  void release_unused_memory();
 
  private:
   struct ChildMemory;

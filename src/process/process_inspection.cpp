@@ -82,6 +82,21 @@ std::vector<pid_t> list_children(pid_t pid) {
   return children;
 }
 
+std::vector<pid_t> list_visible_processes() {
+  std::vector<pid_t> pids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc", error);
+       !error && entry != std::filesystem::directory_iterator(); entry.increment(error)) {
+    if (const pid_t pid = std::atoi(entry->path().filename().c_str()); pid > 0) pids.push_back(pid);
+  }
+  return pids;
+}
+
+std::string read_wait_channel(pid_t pid) {
+  const std::string name = read_proc_file(pid, "wchan");
+  return name == "0" ? std::string() : name;
+}
+
 std::vector<uint64_t> list_socket_inodes(pid_t pid) {
   constexpr std::string_view kPrefix = "socket:[";
   std::vector<uint64_t> inodes;

@@ -14,6 +14,8 @@ namespace lockstep {
 std::vector<pid_t> list_main_thread_children(pid_t pid);
 /// Returns the children of all threads of `pid`.
 std::vector<pid_t> list_children(pid_t pid);
+/// Returns the processes that /proc shows.
+std::vector<pid_t> list_visible_processes();
 /// Returns the inode numbers of the sockets that `pid` and its descendants have open.
 std::vector<uint64_t> list_socket_inodes(pid_t pid);
 
@@ -23,6 +25,9 @@ struct ThreadUsage {
 };
 
 std::optional<ThreadUsage> read_main_thread_usage(pid_t pid);
+
+/// Returns the kernel function in which the main thread sleeps, or an empty string.
+std::string read_wait_channel(pid_t pid);
 
 /// Two equal samples show that the process has not run between them.
 struct SuspendedProcess {

@@ -33,7 +33,7 @@ class ProcessSupervisorTest : public testing::Test {
 
   void execute_program() {
     const Environment environment{{"PATH", "/usr/bin:/bin"}, {"NAME", "value"}};
-    ASSERT_OK(std::move(process_).execute_program(environment));
+    ASSERT_OK(process_.execute_program(environment));
   }
 
   void run_script(const std::string& script) {

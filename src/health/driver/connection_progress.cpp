@@ -11,6 +11,7 @@
 #include <array>
 #include <cstring>
 #include <functional>
+#include <system_error>
 
 namespace lockstep {
 namespace {
@@ -70,8 +71,17 @@ void parse_socket(nlmsghdr& header, const SocketVisitor& visitor) {
   visitor(*description, statistics);
 }
 
+/// Both NLMSG_DONE and NLMSG_ERROR begin with a negated error number. A missing module gives the former.
+Status check_dump_result(nlmsghdr& header) {
+  int result = 0;
+  std::memcpy(&result, NLMSG_DATA(&header), std::min<size_t>(sizeof(result), NLMSG_PAYLOAD(&header, 0)));
+  if (result >= 0) return {};
+  return make_error(ErrorCode::kUnavailable, "the kernel lists no TCP sockets ({}); it needs tcp_diag",
+                    std::generic_category().message(-result));
+}
+
 /// See sock_diag(7).
-Status dump_sockets(uint8_t family, uint32_t state_mask, const SocketVisitor& visitor) {
+Status dump_sockets(uint8_t family, uint8_t protocol, uint32_t state_mask, const SocketVisitor& visitor) {
   const FileDescriptor netlink(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
   struct Request {
     nlmsghdr header;
@@ -81,7 +91,7 @@ Status dump_sockets(uint8_t family, uint32_t state_mask, const SocketVisitor& vi
                          .nlmsg_type = SOCK_DIAG_BY_FAMILY,
                          .nlmsg_flags = NLM_F_REQUEST | NLM_F_DUMP},
                         {.sdiag_family = family,
-                         .sdiag_protocol = IPPROTO_TCP,
+                         .sdiag_protocol = protocol,
                          .idiag_ext = 1U << (INET_DIAG_INFO - 1),
                          .idiag_states = state_mask}};
   if (!netlink.is_valid() || ::send(netlink.get(), &request, sizeof(request), 0) < 0)
@@ -92,17 +102,16 @@ Status dump_sockets(uint8_t family, uint32_t state_mask, const SocketVisitor& vi
     if (size_bytes <= 0) return make_errno_error("read the list of TCP sockets");
     for (auto* header = reinterpret_cast<nlmsghdr*>(buffer.data()); NLMSG_OK(header, size_bytes);
          header = NLMSG_NEXT(header, size_bytes)) {
-      if (header->nlmsg_type == NLMSG_DONE) return {};
-      if (header->nlmsg_type == NLMSG_ERROR)
-        return make_error(ErrorCode::kUnavailable, "the kernel lists no TCP sockets; it needs tcp_diag");
+      if (header->nlmsg_type == NLMSG_DONE || header->nlmsg_type == NLMSG_ERROR)
+        return check_dump_result(*header);
       parse_socket(*header, visitor);
     }
   }
 }
 
-Status visit_sockets(uint32_t state_mask, const SocketVisitor& visitor) {
-  LOCKSTEP_RETURN_IF_ERROR(dump_sockets(AF_INET, state_mask, visitor));
-  return dump_sockets(AF_INET6, state_mask, visitor);
+Status visit_sockets(uint32_t state_mask, const SocketVisitor& visitor, uint8_t protocol = IPPROTO_TCP) {
+  LOCKSTEP_RETURN_IF_ERROR(dump_sockets(AF_INET, protocol, state_mask, visitor));
+  return dump_sockets(AF_INET6, protocol, state_mask, visitor);
 }
 
 }  // namespace
@@ -117,7 +126,7 @@ TcpSample sample_connection(const FileDescriptor& socket) {
   return make_sample(statistics, queued_size_bytes);
 }
 
-Result<std::map<uint64_t, SendingSocket>> list_sending_sockets() {
+Result<std::map<uint64_t, SendingSocket>> list_sending_sockets(uint8_t protocol) {
   std::map<uint64_t, SendingSocket> sockets;
   const auto add_socket = [&](const inet_diag_msg& description, const TcpStatistics& statistics) {
     // A SYN counts as one queued byte.
@@ -125,7 +134,8 @@ Result<std::map<uint64_t, SendingSocket>> list_sending_sockets() {
     sockets[description.idiag_inode] = {format_peer_address(description),
                                         make_sample(statistics, description.idiag_wqueue)};
   };
-  LOCKSTEP_RETURN_IF_ERROR(visit_sockets(1U << kEstablishedState | 1U << kSynSentState, add_socket));
+  LOCKSTEP_RETURN_IF_ERROR(
+      visit_sockets(1U << kEstablishedState | 1U << kSynSentState, add_socket, protocol));
   return sockets;
 }
 

@@ -26,7 +26,8 @@ struct SendingSocket {
 };
 
 /// Returns the TCP sockets of this network namespace that connect or have queued bytes, by inode number.
-Result<std::map<uint64_t, SendingSocket>> list_sending_sockets();
+/// Fails if the kernel has no diagnostics for `protocol`, which defaults to IPPROTO_TCP.
+Result<std::map<uint64_t, SendingSocket>> list_sending_sockets(uint8_t protocol = 6);
 
 struct OpenSocket {
   uint16_t local_port = 0;

@@ -20,6 +20,9 @@ namespace {
 
 /// The latest collectives of a stalled rank that are compared with those of other ranks.
 constexpr uint64_t kReportedCallCount = 8;
+/// A forked rank usually opens its program at once, so polling is cheaper than a descriptor for each.
+constexpr Duration kFirstReadinessInterval = std::chrono::milliseconds(1);
+constexpr Duration kLastReadinessInterval = std::chrono::milliseconds(32);
 
 class GangDriver final : public GangHost {
  public:
@@ -235,7 +238,12 @@ class GangDriver final : public GangHost {
     return pids;
   }
 
-  void report_launch() {
+  void report_launch(Duration poll_interval = kFirstReadinessInterval) {
+    if (!machine_.is_active()) return;
+    if (!std::ranges::all_of(ranks_, [](RankSession& rank) { return rank.process().is_ready(); })) {
+      return readiness_timer_.start(
+          poll_interval, [=, this] { report_launch(std::min(2 * poll_interval, kLastReadinessInterval)); });
+    }
     end_phase("process_launch");
     std::vector<uint32_t> pids;
     for (RankSession& rank : ranks_) pids.push_back(rank.process().pid());
@@ -323,6 +331,7 @@ class GangDriver final : public GangHost {
   ScopeWatchdog::Registration watchdog_registration_;
   RankSessions ranks_;
   std::unique_ptr<RankLauncher> launcher_;
+  Timer readiness_timer_{context_.loop};
   DeferredCalls deferred_;
 };
 

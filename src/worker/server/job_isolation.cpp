@@ -107,8 +107,12 @@ Result<fs::path> JobIsolation::isolate_service(const proto::DefineStage& definit
 
 Status JobIsolation::hide_secret_paths() const {
   for (const fs::path& path : list_secret_paths(configuration_)) {
-    const bool has_node_data = path == configuration_.cluster_directory / "data";
-    LOCKSTEP_RETURN_IF_ERROR(hide_path(path, has_node_data ? configuration_.data_directory : fs::path()));
+    // Jobs need the worker's programs and working directory. Its blocks and state are hidden separately.
+    std::error_code error;
+    const fs::path data_path = fs::relative(configuration_.data_directory, path, error);
+    if (data_path == ".") continue;
+    const bool has_data_directory = !data_path.empty() && *data_path.begin() != "..";
+    LOCKSTEP_RETURN_IF_ERROR(hide_path(path, has_data_directory ? path / data_path : fs::path()));
   }
   return {};
 }

@@ -42,6 +42,10 @@ ProcessImage make_process_image(const WorkerConfiguration& configuration,
                      .nice_increment = definition.stage().kind() == proto::STAGE_KIND_SERVICE
                                            ? kServiceNiceIncrement
                                            : kSlotNiceIncrement};
+  if (const char* search_path = std::getenv("PATH")) image.search_path = search_path;
+  for (const std::string& entry : program.environment()) {
+    if (entry.starts_with("PATH=")) image.search_path = entry.substr(entry.find('=') + 1);
+  }
   if (is_uploaded(program)) image.arguments[0] = program_directory / image.arguments[0];
   return image;
 }

@@ -7,6 +7,7 @@
 #include "cluster/configuration.h"
 #include "common/error_message.h"
 #include "common/runtime_protocol.h"
+#include "process/process_inspection.h"
 #include "worker/core/failure.h"
 #include "worker/server/output_forwarder.h"
 
@@ -14,6 +15,7 @@ namespace lockstep {
 namespace {
 
 constexpr size_t kLogTailSizeBytes = 4096;
+constexpr Duration kFileSystemTimeout = std::chrono::seconds(15);
 
 /// These signals come from an operator or from the kernel's out-of-memory killer, not from a defect.
 bool is_external_signal(int signal_number) {
@@ -37,7 +39,7 @@ proto::LogChunk make_chunk(const ProcessAssignment& assignment, std::string text
 }  // namespace
 
 UserProcess::UserProcess(WorkerContext& context, ProcessAssignment assignment, Duration inspection_interval)
-    : context_(context), inspection_interval_(inspection_interval) {
+    : context_(context), inspection_interval_(inspection_interval), startup_timer_(context.loop) {
   assign_work(std::move(assignment));
 }
 
@@ -56,11 +58,27 @@ Status UserProcess::fork_process(const ProcessImage& image, FileDescriptor extra
   LOCKSTEP_ASSIGN_OR_RETURN(forked_process_, ForkedProcess::fork_child(image, descriptors));
   const Status status = adopt_process(forked_process_.pid());
   if (!status.ok()) kill(forked_process_.pid(), SIGKILL);
+  watch_startup();
   return status;
 }
 
 Status UserProcess::execute_program(const Environment& environment) {
-  return std::move(forked_process_).execute_program(environment);
+  // The deadline of an earlier step continues.
+  if (forked_process_.is_ready()) watch_startup();
+  return forked_process_.execute_program(environment);
+}
+
+void UserProcess::watch_startup() {
+  startup_timer_.start(kFileSystemTimeout, [this] {
+    const std::optional<std::string> operation = forked_process_.describe_file_operation();
+    if (!operation) return forked_process_.release_unused_memory();
+    // It may only lack a CPU.
+    if (const auto usage = read_main_thread_usage(pid_); usage && usage->is_runnable) return watch_startup();
+    const Status status = make_error(
+        ErrorCode::kDeadlineExceeded, "{} cannot {} on worker {}: the file system has not answered for {} s",
+        name(), *operation, context_.configuration.worker_id, to_seconds(kFileSystemTimeout));
+    std::shared_ptr(assignment_)->on_failure(make_failure(status, /*is_user_failure=*/false));
+  });
 }
 
 Result<UserProcess::ChildDescriptors> UserProcess::create_channels() {
@@ -155,7 +173,9 @@ void UserProcess::handle_frame(Frame frame) {
         "{} has runtime protocol version {}, but worker {} has version {}; link the program with the "
         "cluster's release of Lockstep, or install that release's Python package, and submit the job again",
         name(), version, context_.configuration.worker_id, kRuntimeProtocolVersion);
-    return std::shared_ptr(assignment_)->on_failure(make_failure(status, /*is_user_failure=*/true));
+    proto::Failure failure = make_failure(status, /*is_user_failure=*/true);
+    failure.set_is_permanent(true);
+    return std::shared_ptr(assignment_)->on_failure(std::move(failure));
   }
   if (message.has_progress() || message.has_preview() || message.has_work()) {
     proto::ProcessOutput output = make_output();

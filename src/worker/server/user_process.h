@@ -23,7 +23,7 @@ struct ProcessAssignment {
   std::function<void(proto::ProcessMessage&, std::vector<FileDescriptor>)> on_message;
   /// Follows all of the process's messages and output.
   std::function<void(ProcessExit)> on_exit;
-  /// The process is suspended, or has sent a malformed message.
+  /// The process is suspended, waits for a file system at its start, or has sent an invalid message.
   std::function<void(proto::Failure)> on_failure;
 };
 
@@ -40,6 +40,8 @@ class UserProcess {
   /// kRuntimeDescriptor.
   Status fork_process(const ProcessImage& image, FileDescriptor extra_descriptor = {});
   Status execute_program(const Environment& environment);
+  /// False while a process of fork_process enters its working directory and opens its program.
+  bool is_ready() const { return forked_process_.is_ready(); }
 
   /// The child's ends of the channels of a process.
   struct ChildDescriptors {
@@ -73,6 +75,8 @@ class UserProcess {
   const std::string& name() const { return assignment_->name; }
 
  private:
+  /// Reports a failure if the process is still waiting for a file system after the timeout.
+  void watch_startup();
   void handle_frame(Frame frame);
   void report_protocol_error(std::string_view reason);
   void handle_socket_closed(const Status& reason);
@@ -90,6 +94,7 @@ class UserProcess {
   std::list<LineReader> output_readers_;
   std::string log_tail_;
   ForkedProcess forked_process_;
+  Timer startup_timer_;
   pid_t pid_ = 0;
   std::optional<ProcessExit> exit_;
   std::unique_ptr<ChildProcess> child_;

@@ -7,6 +7,7 @@
 #include <future>
 #include <thread>
 
+#include "cluster/subprocess.h"
 #include "common/error_message.h"
 #include "common/log.h"
 #include "common/random.h"
@@ -380,14 +381,18 @@ Status run_worker(const WorkerConfiguration& configuration) {
   LOCKSTEP_ASSIGN_OR_RETURN(const FileDescriptor directory_lock,
                             open_data_directory(configuration.data_directory));
   std::signal(SIGCHLD, SIG_DFL);
-  Result<DescendantGuard> descendant_guard = DescendantGuard::create();
+  const Result<std::filesystem::path> cleanup_program = locate_executable("lockstep-cleanup");
+  if (!cleanup_program.ok())
+    log_warning("processes of jobs may outlive this worker: reason={:?}", cleanup_program.status().message());
+  Result<DescendantGuard> descendant_guard =
+      DescendantGuard::create(cleanup_program.ok() ? *cleanup_program : "");
   if (!descendant_guard.ok())
     log_warning("processes of jobs may outlive this worker: reason={:?}",
                 descendant_guard.status().message());
   // A signal to all processes whose command line has "lockstep" reaches the guard's watcher, but not the
   // watchdog.
   const auto kill_descendants = [&] {
-    if (descendant_guard.ok()) descendant_guard->execute_cleanup();
+    if (descendant_guard.ok()) kill_marked_descendants(descendant_guard->get_mark());
   };
   LOCKSTEP_ASSIGN_OR_RETURN(ScopeWatchdog watchdog,
                             ScopeWatchdog::create(kWorkerLeaseDuration, kill_descendants));

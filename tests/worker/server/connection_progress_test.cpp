@@ -30,5 +30,12 @@ TEST(ConnectionProgressTest, ClosedWindowStallsOnlyAfterSeveralUnansweredProbes)
   EXPECT_EQ(measure_stall({.queued_size_bytes = 1, .unanswered_probe_count = 3}), 20s);
 }
 
+TEST(ConnectionProgressTest, MissingDiagnosticsModuleIsAnErrorAndNotAnEmptyList) {
+  constexpr uint8_t kUnassignedProtocol = 200;
+  const auto sockets = list_sending_sockets(kUnassignedProtocol);
+  ASSERT_FALSE(sockets.ok());
+  EXPECT_TRUE(sockets.status().message().ends_with("it needs tcp_diag")) << sockets.status().message();
+}
+
 }  // namespace
 }  // namespace lockstep

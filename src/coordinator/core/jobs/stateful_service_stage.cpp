@@ -248,7 +248,8 @@ void StatefulServiceStage::handle_failure(const proto::TaskFinished& finished) {
                     .with_context(fmt::format("instance {} of stage \"{}\" failed in attempt {} on worker {}",
                                               attempt.instance_index, spec_.name(),
                                               finished.attempt().attempt_number(), attempt.worker_id));
-  if (is_final || !FailureCounts{user_failure_count_, infrastructure_failure_count_}.allows_retry(spec_))
+  if (is_final || failure.is_permanent() ||
+      !FailureCounts{user_failure_count_, infrastructure_failure_count_}.allows_retry(spec_))
     return owner_.fail_job(last_error_);
   ++retry_count_;
 }

@@ -57,7 +57,7 @@ void TaskStage::handle_failure(const Attempt& attempt, const proto::Failure& fai
                      .with_context(fmt::format("{} {} of stage \"{}\" failed in attempt {} on worker {}",
                                                is_service() ? "instance" : "task", attempt.task_index,
                                                spec_.name(), task.attempt_count, attempt.worker_id));
-  if (task.failure_counts.allows_retry(spec_)) {
+  if (!failure.is_permanent() && task.failure_counts.allows_retry(spec_)) {
     if (!is_user_failure && !is_service()) last_retried_failure_ = {attempt.task_index, error.message()};
     retry_task_after(attempt.task_index,
                      compute_retry_delay(is_user_failure ? task.failure_counts.user_count

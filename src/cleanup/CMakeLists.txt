@@ -1,0 +1,1 @@
+lockstep_add_program(lockstep-cleanup lockstep_process)
