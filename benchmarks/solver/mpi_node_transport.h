@@ -53,6 +53,8 @@ class MpiNodeTransport final : public NodeTransport {
     return {};
   }
 
+  Duration take_link_delay() override { return {}; }
+
  private:
   /// Above the tags of the solver's sends.
   static constexpr int kFirstTag = 1000;

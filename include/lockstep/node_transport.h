@@ -45,6 +45,9 @@ class NodeTransport {
   virtual Status receive_messages(std::vector<NodeMessage>& messages) = 0;
   /// Blocks until receive_messages has a message.
   virtual Status wait_for_message(const Wait& wait) = 0;
+
+  /// See SumExchange::take_link_delay.
+  virtual Duration take_link_delay() = 0;
 };
 
 }  // namespace lockstep

@@ -75,6 +75,15 @@ class SumExchange {
   /// sums in which it is not a relay or a leaf are complete, with unspecified results.
   bool is_detached() const;
 
+  /// Returns the runs of tiles that this node stores in a checkpoint or a result. Over all nodes they have
+  /// each tile with items once. A relay stores it if one holds it, and otherwise a leaf, a follower or a
+  /// detached node. Requires a role for each node.
+  std::vector<Rectangle> list_stored_areas(std::span<const NodeRole> roles) const;
+  /// Returns the median over this node's peers of their longest round trips since the previous call, or zero
+  /// without any. A round trip has the time in queues and until the receiver's next poll, so it shows a slow
+  /// link.
+  Duration take_link_delay();
+
   /// Queues a copy of `bytes` for any other node. It leaves in the next call that sends or polls, in one
   /// write with that call's terms for the node. Messages between two nodes keep their order.
   void post_message(uint32_t node_index, ByteSpan bytes);

@@ -180,6 +180,51 @@ TEST_P(SumExchangeTest, DenseSumsHaveTheValuesOfRelaysAndLeaves) {
   }));
 }
 
+TEST_P(SumExchangeTest, EachTileWithItemsIsStoredByOneNodeWithWork) {
+  const auto node_count = static_cast<uint32_t>(GetParam().node_rank_counts.size());
+  const Workload workload(node_count, 32, 5);
+  Roles roles;
+  workload.assign_items(1, 0, roles);
+  std::vector<int32_t> store_counts(workload.region.tile_item_counts.size());
+  EXPECT_OK(run_gang(GetParam(), [&](Communicator& communicator) -> Status {
+    if (communicator.local_rank() != 0) return {};
+    LOCKSTEP_ASSIGN_OR_RETURN(const SumExchange exchange, SumExchange::create(communicator, workload.region));
+    for (const Rectangle& area : exchange.list_stored_areas(roles)) {
+      EXPECT_EQ(area.intersect(workload.region.node_areas[communicator.node_index()]), area);
+      EXPECT_LE(roles[communicator.node_index()], NodeRole::kLeaf);
+      for (int64_t column = area.column; column < area.end_column(); column += 32)
+        ++std::atomic_ref(store_counts[area.row / 32 * 11 + column / 32]);
+    }
+    return {};
+  }));
+  for (size_t index = 0; index < store_counts.size(); ++index)
+    EXPECT_EQ(store_counts[index], std::min(workload.region.tile_item_counts[index], 1));
+}
+
+TEST(SumExchangeLagTest, LinkDelayIncludesTheTimeForWhichAMessageWaited) {
+  constexpr Duration kDelay = std::chrono::milliseconds(30);
+  std::latch first_message(1);
+  EXPECT_OK(run_gang(make_placement(2), [&](Communicator& communicator) -> Status {
+    LOCKSTEP_ASSIGN_OR_RETURN(SumExchange exchange, SumExchange::create(communicator, {}));
+    if (communicator.node_index() == 1) {
+      first_message.wait();
+      std::this_thread::sleep_for(kDelay);
+      LOCKSTEP_RETURN_IF_ERROR(exchange.wait_for_event());
+      exchange.post_message(0, {});
+      return exchange.finish();
+    }
+    const TimePoint start_time = Clock::now();
+    exchange.post_message(1, {});
+    LOCKSTEP_RETURN_IF_ERROR(exchange.poll());
+    first_message.count_down();
+    LOCKSTEP_RETURN_IF_ERROR(exchange.wait_for_event());
+    const Duration delay = exchange.take_link_delay();
+    EXPECT_TRUE(delay >= kDelay && delay <= Clock::now() - start_time) << to_seconds(delay);
+    EXPECT_EQ(exchange.take_link_delay(), Duration());
+    return {};
+  }));
+}
+
 constexpr uint32_t kLagRoundCount = 30;
 
 /// Node 0 adds the only item. Returns whether the results were right.

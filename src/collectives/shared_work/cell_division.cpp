@@ -17,12 +17,6 @@ Rectangle get_range(const Rectangle& tiles, Axis axis, int64_t begin, int64_t en
                              : Rectangle{tiles.row, tiles.column + begin, tiles.row_count, end - begin};
 }
 
-int64_t get_squared_distance(const Rectangle& first, const Rectangle& second) {
-  const int64_t rows = first.row + first.end_row() - second.row - second.end_row();
-  const int64_t columns = first.column + first.end_column() - second.column - second.end_column();
-  return rows * rows + columns * columns;
-}
-
 /// Bisects recursively. Each cut separates the fewest areas, because a node exchanges messages with the owner
 /// of every cell that its area touches.
 class CellDivider {

@@ -6,6 +6,13 @@
 
 namespace lockstep::collectives {
 
+/// Between the rectangles' centres, in half tiles.
+inline int64_t get_squared_distance(const Rectangle& first, const Rectangle& second) {
+  const int64_t rows = first.row + first.end_row() - second.row - second.end_row();
+  const int64_t columns = first.column + first.end_column() - second.column - second.end_column();
+  return rows * rows + columns * columns;
+}
+
 struct CellArea {
   Rectangle tiles;
   std::vector<Cell::User> users;  ///< In the order in which they become the owner.

@@ -63,6 +63,11 @@ class LinkTransport final : public NodeTransport {
     return wait_until([&inbox] { return !inbox.empty(); }, wait);
   }
 
+  Duration take_link_delay() override {
+    const CallerScope scope(engine_);
+    return links_.take_link_delay();
+  }
+
  private:
   bool check_peer(uint32_t node_index) const {
     const Topology& topology = endpoint_.topology;

@@ -152,6 +152,36 @@ std::vector<uint32_t> RegionLayout::list_peers() const {
   return {peers.begin(), peers.end()};
 }
 
+// The nearest holder gives compact areas of similar sizes.
+bool RegionLayout::stores_tile(TilePosition position, std::span<const NodeRole> roles) const {
+  const uint32_t cell_index = get_area_tile(position).cell_index;
+  if (cell_index >= cells_.size()) return cell_index == kPrivateTile;
+  const auto get_cost = [&](uint32_t node_index) {
+    return std::tuple(roles[node_index],
+                      get_squared_distance({position.row, position.column, 1, 1}, node_tiles_[node_index]),
+                      node_index);
+  };
+  const auto own_cost = get_cost(node_index_);
+  return std::ranges::none_of(cells_[cell_index].users, [&](const Cell::User& user) {
+    return position.is_inside(node_tiles_[user.node_index]) && get_cost(user.node_index) < own_cost;
+  });
+}
+
+std::vector<Rectangle> RegionLayout::list_stored_areas(std::span<const NodeRole> roles) const {
+  const Rectangle& tiles = get_own_tiles();
+  std::vector<Rectangle> areas;
+  for (auto row = static_cast<int32_t>(tiles.row); row < tiles.end_row(); ++row) {
+    for (auto column = static_cast<int32_t>(tiles.column); column < tiles.end_column(); ++column) {
+      if (!stores_tile({row, column}, roles)) continue;
+      if (areas.empty() || areas.back().row != row || areas.back().end_column() != column)
+        areas.push_back({row, column, 1, 0});
+      ++areas.back().column_count;
+    }
+  }
+  for (Rectangle& area : areas) area = get_elements(area);
+  return areas;
+}
+
 std::optional<uint32_t> select_owner(const Cell& cell, std::span<const NodeRole> roles) {
   for (const NodeRole role : {NodeRole::kRelay, NodeRole::kLeaf}) {
     for (const Cell::User& user : cell.users) {

@@ -67,7 +67,11 @@ class RegionLayout {
   /// Returns the other nodes with which this one will probably exchange messages.
   std::vector<uint32_t> list_peers() const;
 
+  /// See SumExchange::list_stored_areas.
+  std::vector<Rectangle> list_stored_areas(std::span<const NodeRole> roles) const;
+
  private:
+  bool stores_tile(TilePosition position, std::span<const NodeRole> roles) const;
   Status set_node_tiles(const SharedRegion& region, uint32_t node_count);
   void index_area_tiles(const SharedRegion& region, int64_t tile_column_count);
 

@@ -82,6 +82,12 @@ class SumExchange::Implementation {
   bool is_complete(SumId id) const { return status_.ok() && !pending_sums_.contains(id); }
   bool is_detached() const { return is_detached_; }
 
+  std::vector<Rectangle> list_stored_areas(std::span<const NodeRole> roles) const {
+    LOCKSTEP_CHECK(roles.size() == node_count_);
+    return layout_.list_stored_areas(roles);
+  }
+  Duration take_link_delay() { return transport_->take_link_delay(); }
+
   Status post_message(uint32_t node_index, ByteSpan bytes) {
     if (node_index >= node_count_ || node_index == node_index_) {
       return make_error(ErrorCode::kInvalidArgument,
@@ -317,6 +323,12 @@ void SumExchange::post_message(uint32_t node_index, ByteSpan bytes) {
 bool SumExchange::is_complete(SumId id) const { return implementation_->is_complete(id); }
 bool SumExchange::is_detached() const { return implementation_->is_detached(); }
 std::optional<NodeMessage> SumExchange::take_message() { return implementation_->take_message(); }
+
+std::vector<Rectangle> SumExchange::list_stored_areas(std::span<const NodeRole> roles) const {
+  return implementation_->list_stored_areas(roles);
+}
+
+Duration SumExchange::take_link_delay() { return implementation_->take_link_delay(); }
 
 Status SumExchange::poll() {
   return implementation_->run_unless_failed([&] { return implementation_->poll(); });

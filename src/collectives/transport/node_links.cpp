@@ -45,7 +45,8 @@ void NodeLinks::send_message(uint32_t transport_index, uint32_t node_index, Byte
   if (!executor_.status().ok()) return;
   request_link(node_index);
   Link& link = links_[node_index];
-  const Header header{attempt_id_.value, transport_index, bytes.size()};
+  const Header header{attempt_id_.value, transport_index, bytes.size(), Clock::now().time_since_epoch(),
+                      std::exchange(link.next_reported_transit, link.minimum_transit)};
   const ByteSpan header_bytes = std::as_bytes(std::span(&header, 1));
   const size_t size_bytes = sizeof(header) + bytes.size();
   size_t written_size_bytes = 0;
@@ -151,10 +152,28 @@ void NodeLinks::parse_bytes(uint32_t node_index, Connection& connection, ByteSpa
   append_bytes(connection.payload, part);
   bytes = bytes.subspan(part.size());
   if (connection.payload.size() < header.size_bytes) return;
+  // The difference of the clocks cancels in the sum of both directions.
+  Link& link = links_[node_index];
+  const Duration transit = link.next_reported_transit = Clock::now().time_since_epoch() - header.send_time;
+  link.minimum_transit = std::min(link.minimum_transit, transit);
+  if (header.reverse_transit != kUnknownTransit)
+    link.longest_round_trip =
+        std::max(link.longest_round_trip.value_or(Duration()), transit + header.reverse_transit);
   NodeMessage message{node_index, std::exchange(connection.payload, {})};
   connection.header_size_bytes = 0;
   if (header.transport_index >= opened_transport_count_ || inboxes_.contains(header.transport_index))
     inboxes_[header.transport_index].push_back(std::move(message));
+}
+
+Duration NodeLinks::take_link_delay() {
+  std::vector<Duration> round_trips;
+  for (auto& [node_index, link] : links_) {
+    if (link.longest_round_trip) round_trips.push_back(*std::exchange(link.longest_round_trip, std::nullopt));
+  }
+  if (round_trips.empty()) return {};
+  const auto median = round_trips.begin() + (std::ssize(round_trips) - 1) / 2;
+  std::ranges::nth_element(round_trips, median);
+  return *median;
 }
 
 std::optional<uint32_t> NodeLinks::find_disconnected_rank() const {

@@ -39,15 +39,24 @@ class NodeLinks {
   /// Uses the events that the poller has collected. Returns whether any byte moved.
   bool advance_transfers();
 
+  /// See SumExchange::take_link_delay.
+  Duration take_link_delay();
+
   void set_awaited_node(std::optional<uint32_t> node_index) { awaited_node_index_ = node_index; }
   /// Returns the first rank of the awaited node if its connection is closed.
   std::optional<uint32_t> find_disconnected_rank() const;
 
  private:
+  static constexpr Duration kUnknownTransit = Duration::max();
+
   struct Header {
     uint64_t attempt_id;
     uint64_t transport_index;
     uint64_t size_bytes;
+    Duration send_time;  ///< On the sender's clock.
+    /// The receive time minus the `send_time` of the latest message in the other direction. After it has been
+    /// sent once, it is the least such time, so that a link that is used in one direction forgets a delay.
+    Duration reverse_transit;
   };
 
   struct QueuedMessage {
@@ -70,6 +79,10 @@ class NodeLinks {
     std::list<QueuedMessage> queue;
     std::set<uint32_t> discarding_transports;
     bool is_requested = false;
+    // Of the messages from the node. They include the difference of the clocks.
+    Duration next_reported_transit = kUnknownTransit;
+    Duration minimum_transit = kUnknownTransit;
+    std::optional<Duration> longest_round_trip;  ///< Since take_link_delay.
   };
 
   void request_link(uint32_t node_index);
