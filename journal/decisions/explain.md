@@ -18,7 +18,8 @@ An aborted attempt has no vote, and so no profile. Its row has only its duration
 ## Measuring the shares
 
 The machine's counters cannot separate jobs on one machine, and count polling as computing. A thread's CPU clock is a system call, too slow for each collective. The progress engine
-therefore reads the time-stamp counter when a call begins and ends, and around polls and sleeps. That is wall time: a rank that is preempted within a collective overstates `communication`.
+therefore reads the time-stamp counter when a call begins and ends, and around polls and sleeps. That is wall time. On a busy host it exceeded a short scan's whole CPU time, and `compute` came out as 0.
+Each rank now scales it by its CPU time's share of the time in which it was runnable, which assumes that waits for a core are spread evenly.
 
 ## Finding the slow workers
 

@@ -38,7 +38,14 @@ void RankProfiler::add_work(double work_amount) {
 proto::RankProfile RankProfiler::get_profile() const {
   proto::RankProfile profile = profile_;
   *profile.mutable_usage() = measure_usage();
-  add_usage(initial_usage_, -1, *profile.mutable_usage());
+  proto::TimeUsage& usage = *profile.mutable_usage();
+  add_usage(initial_usage_, -1, usage);
+  // The collectives measure wall time, which includes the waits for a core.
+  if (usage.run_queue_seconds() > 0) {
+    const double cpu_fraction = usage.cpu_seconds() / (usage.cpu_seconds() + usage.run_queue_seconds());
+    usage.set_communication_seconds(cpu_fraction * usage.communication_seconds());
+    usage.set_polling_seconds(cpu_fraction * usage.polling_seconds());
+  }
   return profile;
 }
 
