@@ -59,10 +59,12 @@ struct RecordingGangHost : GangHost {
 /// The machines of all nodes of one attempt, connected by queues.
 class InMemoryGang {
  public:
-  InMemoryGang(uint32_t node_count, uint32_t ranks_per_node, bool has_one_host = false) {
+  InMemoryGang(uint32_t node_count, uint32_t ranks_per_node, bool has_one_host = false,
+               bool has_batched_input = false) {
     auto definition = std::make_shared<proto::DefineStage>();
     definition->mutable_program()->set_uses_runtime(true);
     definition->mutable_stage()->set_collective_timeout_seconds(20);
+    if (has_batched_input) definition->mutable_stage()->add_inputs()->set_is_batched(true);
     const GangMachine::Callbacks callbacks{
         .create_host =
             [this](GangMachine&) {
@@ -72,10 +74,10 @@ class InMemoryGang {
         .record_commit = [](const proto::WritePosition&) {}};
     for (uint32_t node_index = 0; node_index < node_count; ++node_index) {
       monitors.emplace_back(/*seed=*/2, now_);
-      nodes
-          .emplace_back(make_test_launch(std::vector(node_count, ranks_per_node), node_index, has_one_host),
-                        definition, callbacks, monitors.back(), now_)
-          .start_launch();
+      proto::LaunchGang launch =
+          make_test_launch(std::vector(node_count, ranks_per_node), node_index, has_one_host);
+      if (has_batched_input && node_index == 0) launch.mutable_data()->add_consumed_prefixes();
+      nodes.emplace_back(std::move(launch), definition, callbacks, monitors.back(), now_).start_launch();
     }
   }
 
