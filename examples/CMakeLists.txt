@@ -1,1 +1,2 @@
+add_subdirectory(sensor_monitor)
 add_subdirectory(word_count)

@@ -5,6 +5,9 @@ target_include_directories(lockstep-fault-workload PRIVATE ${PROJECT_SOURCE_DIR}
 target_link_libraries(lockstep-fault-workload PRIVATE lockstep_client lockstep_runtime
                                                       nlohmann_json::nlohmann_json)
 
+add_executable(lockstep-stream-workload stream_workload/main.cpp)
+target_link_libraries(lockstep-stream-workload PRIVATE lockstep_client lockstep_runtime)
+
 add_library(disk_faults MODULE disk_fault_library.cpp)
 target_compile_options(disk_faults PRIVATE -U_FORTIFY_SOURCE)
 set_target_properties(disk_faults PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin CXX_VISIBILITY_PRESET default)

@@ -103,7 +103,8 @@ bool BatchLog::add_range(proto::BatchRange& range) {
 void BatchLog::release_batches(const BatchCounts& consumed_counts) {
   for (int index = 0; index < consumed_counts.size(); ++index) {
     InputLog& input = inputs_[index];
-    while (input.get_consumed_count() < consumed_counts[index]) input.batches.pop_front();
+    while (!input.batches.empty() && input.get_consumed_count() < consumed_counts[index])
+      input.batches.pop_front();
   }
 }
 

@@ -427,6 +427,7 @@ void GangMachine::handle_commit_result(const proto::CommitResult& result) {
   proto::CommitAcknowledged acknowledgement;
   acknowledgement.set_sequence_number(result.sequence_number());
   *acknowledgement.mutable_position() = result.position();
+  *acknowledgement.mutable_consumed_batch_counts() = votes_.get_vote().consumed_batch_counts();
   handle_acknowledgement(acknowledgement);
 }
 
@@ -436,7 +437,7 @@ void GangMachine::handle_acknowledgement(const proto::CommitAcknowledged& acknow
     return;
   }
   const bool is_output = votes_.get_vote().is_output();
-  batches_.release_batches(votes_.get_vote().consumed_batch_counts());
+  batches_.release_batches(acknowledgement.consumed_batch_counts());
   votes_.complete_commit();
   callbacks_.record_commit(acknowledgement.position());
   proto::PeerMessage message;

@@ -278,6 +278,7 @@ void WorkerMachine::record_position(const proto::WritePosition& position, bool i
 void WorkerMachine::launch_task(proto::LaunchTask launch) {
   const AttemptId attempt_id{launch.attempt().attempt_id()};
   if (running_tasks_.contains(attempt_id) || !remember_attempt(attempt_id)) return;
+  forget_recorded_tasks(launch);
   proto::TaskFinished& report = running_tasks_[attempt_id];
   *report.mutable_attempt() = launch.attempt();
   report.set_input_fingerprint(launch.input_fingerprint());
@@ -286,6 +287,23 @@ void WorkerMachine::launch_task(proto::LaunchTask launch) {
   proto::TaskFinished outcome;
   *outcome.mutable_failure() = make_infrastructure_failure(definition.status());
   handle_task_finished(attempt_id, std::move(outcome));
+}
+
+void WorkerMachine::forget_recorded_tasks(const proto::LaunchTask& launch) {
+  const auto job = jobs_.find({launch.attempt().job_id()});
+  if (job == jobs_.end()) return;
+  const uint32_t stage_index = launch.attempt().stage_index();
+  uint32_t& recorded_count = job->second.recorded_task_counts[stage_index];
+  if (launch.recorded_task_count() <= recorded_count) return;
+  recorded_count = launch.recorded_task_count();
+  auto& tasks = job->second.finished_tasks;
+  std::erase_if(tasks, [&](const auto& entry) {
+    const proto::TaskAttempt& attempt = entry.second.attempt();
+    return attempt.stage_index() == stage_index && attempt.task_index() < recorded_count;
+  });
+  std::erase_if(finished_task_order_, [&](const auto& entry) {
+    return entry.first == job->first && !tasks.contains(entry.second);
+  });
 }
 
 void WorkerMachine::add_restored_task(const proto::TaskAttempt& attempt) {

@@ -63,6 +63,7 @@ class WorkerMachine {
   struct JobState {
     std::map<uint32_t, std::shared_ptr<const proto::DefineStage>> stages;
     std::map<AttemptId, proto::TaskFinished> finished_tasks;
+    std::map<uint32_t, uint32_t> recorded_task_counts;  ///< By stage index.
   };
 
   void execute_command(proto::Command& command, TimePoint now);
@@ -78,6 +79,7 @@ class WorkerMachine {
   void report_gang_released(AttemptId attempt_id);
   void record_position(const proto::WritePosition& position, bool is_persisted);
   void launch_task(proto::LaunchTask launch);
+  void forget_recorded_tasks(const proto::LaunchTask& launch);
   void kill_task(const proto::KillTask& command);
   Result<std::shared_ptr<const proto::DefineStage>> find_stage(JobId job_id, uint32_t stage_index) const;
   /// Returns false if the attempt was already known.

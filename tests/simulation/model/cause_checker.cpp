@@ -22,13 +22,17 @@ void CauseChecker::record_fault(Severity severity, std::set<WorkerId> worker_ids
 }
 
 void CauseChecker::check_abort(const proto::LaunchGang& launch, std::optional<TimePoint> start_time,
-                               bool has_finished) {
+                               bool has_finished, bool has_batched_input) {
   const AttemptKey key{launch.job_id(), launch.stage_index(), launch.attempt_number()};
   if (replaced_attempts_.contains(key)) return;
   if (cancelled_job_ids_.contains(launch.job_id())) return;
+  // Until a commit has recorded a task's batch, only the worker that ran it can report it to a new leader.
+  const bool may_lack_reports = has_batched_input && std::ranges::any_of(faults_, [](const Fault& fault) {
+                                  return fault.severity == Severity::kFailure && !fault.worker_ids.empty();
+                                });
   const bool has_cause = std::ranges::any_of(faults_, [&](const Fault& fault) {
     return fault.severity == Severity::kFailure && kernel_.get_time() <= fault.end_time + kAbortLimit &&
-           (!fault.worker_ids.empty() || !start_time || fault.start_time <= *start_time);
+           (!fault.worker_ids.empty() || may_lack_reports || !start_time || fault.start_time <= *start_time);
   });
   if (has_cause) return;
   attempts_stopped_without_cause_.insert(key);

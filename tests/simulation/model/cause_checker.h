@@ -25,7 +25,8 @@ class CauseChecker {
   /// replacement of a straggler. A node that `has_finished` its rounds may only have missed the
   /// acknowledgement of the output, so its verdict is saved, and asserted if the attempt is or becomes
   /// fenced.
-  void check_abort(const proto::LaunchGang& launch, std::optional<TimePoint> start_time, bool has_finished);
+  void check_abort(const proto::LaunchGang& launch, std::optional<TimePoint> start_time, bool has_finished,
+                   bool has_batched_input = false);
   /// A failure of one of the workers that it names must precede the abort cause in `failure`.
   void check_cause(const proto::LaunchGang& launch, const proto::Failure& failure) const;
   /// A recent fault of a worker or of one of its links must precede the leader's line about its

@@ -171,12 +171,6 @@ void GangAttempts::fence_attempt(const proto::Failure& failure, bool is_replaced
   proto::AttemptRecord& attempt = get_active_attempt();
   attempt.mutable_info()->set_is_replaced(is_replaced);
   record_failure(failure, attempt);
-  std::unique_ptr<RetainedManifest> discarded_commit;  // It must outlive the update of the record.
-  if (failure.discards_checkpoint()) {
-    discarded_commit = std::move(last_commit_);
-    history_.set_discarded_round(std::max(history_.discarded_round(), history_.acknowledged_round()));
-    history_.clear_acknowledged_round();
-  }
   end_attempt(proto::ATTEMPT_STATE_FENCED);
   ++context_.counters.gang_fence_count;
   context_.outbox.add_log_line(

@@ -21,8 +21,8 @@ bool is_launch_on_full_disk(const proto::Failure& failure, const proto::GangHist
 }  // namespace
 
 void GangRetryPolicy::count_failure(const proto::Failure& failure, proto::GangHistory& history) {
-  // The workers stopped as a precaution while no leader ran, or before any rank's function was called.
-  if (failure.cause().kind() == proto::AbortCause::KIND_WORKER_ISOLATED || failure.discards_checkpoint())
+  // The workers stopped as a precaution while no leader ran.
+  if (failure.cause().kind() == proto::AbortCause::KIND_WORKER_ISOLATED)
     return history.set_uncounted_attempt_count(history.uncounted_attempt_count() + 1);
   last_failure_code_ = to_status(failure.error()).code();
   ++failure_count_;

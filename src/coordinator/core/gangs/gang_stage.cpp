@@ -358,9 +358,7 @@ void GangStage::apply_commit(const proto::CommitGang& commit) {
   commit_producers();
   batches_.commit_batches(commit);
   stall_description_.clear();
-  // A repeated round is no progress. Otherwise a gang that always fails in a later round would retry forever.
-  if (commit.is_output() || commit.round() > attempts_.get_history().discarded_round())
-    retry_policy_.record_checkpoint(attempts_.get_history());
+  retry_policy_.record_checkpoint(attempts_.get_history());
   attempts_.record_commit(commit);
   if (!commit.is_output()) {
     batches_.release_batches();

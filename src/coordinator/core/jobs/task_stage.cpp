@@ -205,6 +205,7 @@ size_t TaskStage::send_launch(AttemptId attempt_id) {
   inputs_.add_manifests(task_index, *context_.catalog, *launch.mutable_inputs());
   launch.set_input_fingerprint(placement.input_fingerprint.value());
   launch.set_task_count(output_.is_fragment_count_final() ? output_.get_fragment_count() : 0);
+  launch.set_recorded_task_count(recorded_task_count_);
   launch.set_output_replication_factor(output_.get_policy().replication_factor);
   const size_t size_bytes = command.ByteSizeLong();
   if (Status status = check_manifest_size("a task's input", size_bytes + inputs_.get_shared_size_bytes(),

@@ -112,6 +112,7 @@ class TaskStage final : public StageController {
   void count_reported_failures();
   bool stores_outputs(bool is_uncommitted = false) const;
   void write_record(bool is_uncommitted = false);
+  void update_recorded_task_count();
   void write_pages(uint32_t first_index, uint32_t end_index);
   /// `manifest` is nullptr or empty if the record omits the output.
   void restore_output(uint32_t task_index, Fingerprint fingerprint, proto::Manifest* manifest);
@@ -140,6 +141,7 @@ class TaskStage final : public StageController {
       reported_failures_;  ///< By task index and attempt number.
   bool is_record_current_ = false;
   uint32_t released_fragment_count_ = 0;
+  uint32_t recorded_task_count_ = 0;  ///< Durable pages have their outputs, or those are released.
   std::vector<uint32_t> diverged_tasks_;
   ScheduledCall divergence_timeout_;
   ScheduledCall drain_check_{context_.clock};

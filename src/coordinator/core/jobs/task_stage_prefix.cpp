@@ -24,6 +24,13 @@ void TaskStage::commit_fragments(uint32_t count) {
   }
   const uint32_t first_index = std::exchange(committed_fragment_count_, count);
   write_pages(first_index, count);
+  update_recorded_task_count();
+}
+
+void TaskStage::update_recorded_task_count() {
+  const uint32_t count =
+      output_.get_policy().replication_factor > 0 ? committed_fragment_count_ : released_fragment_count_;
+  context_.writer.call_when_durable([this, count] { recorded_task_count_ = count; });
 }
 
 void TaskStage::release_fragments(uint32_t count) {
@@ -37,6 +44,7 @@ void TaskStage::release_fragments(uint32_t count) {
     if (tasks_[index].state == TaskState::kRunning) kill_attempt(tasks_[index].attempt_id);
     output_.reset_fragment(index, output_.get_fragment_fingerprint(index));
   }
+  update_recorded_task_count();
   for (const StageInput& input : inputs_.edges) {
     if (input.producer != nullptr && input.is_narrow()) input.producer->release_fragments(count);
   }
