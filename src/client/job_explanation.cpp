@@ -10,23 +10,29 @@
 namespace lockstep {
 namespace {
 
-/// `origin_time` is the time from which the values of `phase` count.
-void insert_phase(PhaseInfo phase, double origin_time, JobExplanation& explanation) {
+/// `origin_time` is the time from which the values of `phase` count. None of them becomes later than
+/// `end_time`.
+void insert_phase(PhaseInfo phase, double origin_time, double end_time, JobExplanation& explanation) {
   for (double* seconds : {&phase.median_seconds, &phase.p90_seconds, &phase.last_seconds})
-    *seconds += origin_time - explanation.start_time;
+    *seconds = std::min(origin_time + *seconds, end_time) - explanation.start_time;
   std::vector<PhaseInfo>& phases = explanation.phases;
   const auto position = std::ranges::upper_bound(phases, phase.last_seconds, {}, &PhaseInfo::last_seconds);
   phases.insert(position, std::move(phase));
 }
 
+/// The coordinator hears of the start fence a little after the nodes have passed it.
+double get_start_time(const AttemptInfo& attempt) {
+  if (!attempt.profile || attempt.profile->phases.empty()) return attempt.start_time;
+  return std::max(
+      attempt.allocation_time,
+      std::min(attempt.start_time, attempt.end_time - attempt.profile->phases.back().last_seconds));
+}
+
 void add_profile(const GangProfile& profile, const std::string& prefix, const AttemptInfo& attempt,
                  JobExplanation& explanation) {
-  // The coordinator hears of the start fence a little after the nodes have passed it.
-  const double origin_time =
-      std::min(attempt.start_time, attempt.end_time - profile.phases.back().last_seconds);
   for (PhaseInfo phase : profile.phases) {
     phase.name = prefix + (phase.name.empty() ? "ranks finish" : phase.name);
-    insert_phase(std::move(phase), origin_time, explanation);
+    insert_phase(std::move(phase), get_start_time(attempt), attempt.end_time, explanation);
   }
   CoreSeconds& sum =
       explanation.core_seconds ? *explanation.core_seconds : explanation.core_seconds.emplace();
@@ -45,10 +51,9 @@ void add_attempt(const AttemptInfo& attempt, const std::string& stage_name, JobE
       attempt.awaited_job_id ? fmt::format("job {} held the slots", *attempt.awaited_job_id) : "";
   if (attempt.attempt_number == 1) explanation.add_phase(prefix + "wait for input", attempt.ready_time);
   explanation.add_phase(prefix + "wait for slots", attempt.allocation_time, has_loaded ? "" : wait_detail);
-  explanation.add_phase(prefix + "launch", attempt.start_time);
+  explanation.add_phase(prefix + "launch", get_start_time(attempt));
   if (has_loaded) explanation.add_phase(prefix + "loading", attempt.slot_time, wait_detail);
-  if (attempt.profile && !attempt.profile->phases.empty())
-    add_profile(*attempt.profile, prefix, attempt, explanation);
+  if (attempt.profile) add_profile(*attempt.profile, prefix, attempt, explanation);
   const bool is_committed = attempt.state == AttemptState::kCommitted;
   explanation.add_phase(prefix + (is_committed ? "commit" : "aborted"), attempt.end_time,
                         attempt.abort_reason);
@@ -63,7 +68,7 @@ void add_task_stage(const StageInfo& stage, JobExplanation& explanation) {
           : "";
   insert_phase({stage.name + ": tasks", get_time(stage.median_end_time), get_time(stage.p90_end_time),
                 stage.end_time, detail},
-               0, explanation);
+               0, stage.end_time, explanation);
 }
 
 std::vector<std::pair<std::string, double>> compute_shares(const CoreSeconds& seconds) {
@@ -78,7 +83,8 @@ std::vector<std::pair<std::string, double>> compute_shares(const CoreSeconds& se
 }  // namespace
 
 void JobExplanation::add_phase(std::string name, double end_time, std::string detail) {
-  if (end_time > 0) insert_phase({.name = std::move(name), .detail = std::move(detail)}, end_time, *this);
+  if (end_time > 0)
+    insert_phase({.name = std::move(name), .detail = std::move(detail)}, end_time, end_time, *this);
 }
 
 JobExplanation explain_job(const JobInfo& job, double start_time) {
