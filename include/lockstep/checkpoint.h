@@ -1,6 +1,7 @@
 // The state that Gang::save_checkpoint stores.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "lockstep/rectangle.h"
@@ -23,12 +24,16 @@ struct RegionArray {
   ByteSpan fill_value;     ///< One element: the value of the tiles that no rank holds.
   /// Each side of a patch lies on the tile grid or on the array's edge. Elements outside are ignored.
   std::vector<ArrayPatch> patches;
+  /// If it is set, each rank stores all tiles of its patches, which may change with every checkpoint and need
+  /// no collective. It is their total over all ranks, and a commit with another number of distinct tiles
+  /// fails.
+  std::optional<uint64_t> stored_tile_count;
 };
 
 inline constexpr uint32_t kMaximumPendingCheckpointCount = 4;
 
 struct CheckpointState {
-  ByteSpan shared_state;  ///< Equal on all ranks; rank 0's copy is stored.
+  ByteSpan shared_state;  ///< Only the copy of `shared_state_rank` is stored.
   ByteSpan rank_state;
   std::vector<RegionArray> arrays;  ///< Equal on all ranks, except for the patches.
   /// Tile owners are computed once. When any rank's rectangles change, every rank must pass a new value.
@@ -38,6 +43,7 @@ struct CheckpointState {
   uint32_t maximum_pending_count = 1;
   /// For each input, how many of its batches the state includes. Equal on all ranks. Missing elements are 0.
   std::vector<uint64_t> consumed_batch_counts;
+  uint32_t shared_state_rank = 0;  ///< Equal on all ranks, and not idle in run_on_first_ranks.
 };
 
 }  // namespace lockstep

@@ -35,7 +35,8 @@ class CheckpointWriter {
   struct Layout {
     uint64_t version = 0;
     std::vector<TileGrid> grids;
-    std::vector<std::vector<Rectangle>> rectangles;
+    std::vector<bool> has_elected_owners;
+    std::vector<std::vector<Rectangle>> rectangles;  // Only of arrays with elected owners.
 
     friend bool operator==(const Layout&, const Layout&) = default;
   };
@@ -46,6 +47,7 @@ class CheckpointWriter {
   Status request_commit(proto::Checkpoint request);
   Status vote_as_idle_rank(const OperationRecord& checkpoint);
   Status assign_tiles(size_t array_index);
+  std::vector<OwnedTile> list_stored_tiles(const CheckpointState& state) const;
   Status send_sections(const CheckpointState& state);
   Status copy_sections(const CheckpointState& state, CheckpointFile& file);
 
@@ -57,7 +59,7 @@ class CheckpointWriter {
   std::string annotation_;  // Of the latest checkpoint.
   Layout layout_;
   std::vector<OwnedTile> owned_tiles_;
-  size_t stored_tile_count_ = 0;  // Over all ranks.
+  size_t stored_tile_count_ = 0;  // Over all ranks, for the arrays with elected owners.
 };
 
 }  // namespace lockstep

@@ -68,7 +68,9 @@ def test_node_may_have_more_ranks_than_one_fork_message_holds(start_cluster):
     assert job.read_rows() == make_expected_exchange(90)
 
 
-@pytest.mark.parametrize("job_name", ["iterate_with_checkpoints", "attached_iteration"])
+@pytest.mark.parametrize(
+    "job_name", ["iterate_with_checkpoints", "iterate_with_moving_owners", "attached_iteration"]
+)
 @pytest.mark.parametrize("signal_number, restored_round", [(0, 0), (signal.SIGKILL, 5)])
 def test_gang_restores_shared_rank_and_array_state(shared_cluster, job_name, signal_number, restored_round):
     round_count, elements_per_tile_row = 9, 24

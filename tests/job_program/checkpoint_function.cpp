@@ -41,6 +41,30 @@ Status save_state(Gang& gang, int64_t round, IterationState& state) {
                               {encode_value(state.shared_value), encode_value(state.rank_value), {array}});
 }
 
+/// The writers of the shared state and of the tiles that two ranks hold change with every round.
+Status save_state_with_moving_owners(Gang& gang, int64_t round, IterationState& state) {
+  ArrayPatch patch = state.get_patch();
+  const bool stores_second_row = round % 2 == 1;
+  if (gang.rank() != (stores_second_row ? 0 : gang.rank_count() - 1)) {
+    const int64_t row = stores_second_row ? kTileSize : 0;
+    patch = {{state.first_row + row, 0, kTileSize, kColumnCount},
+             &state.elements[row * kColumnCount],
+             patch.row_stride_bytes};
+  }
+  const RegionArray array{get_row_count(gang),
+                          kColumnCount,
+                          kTileSize,
+                          encode_value(kFillValue),
+                          {patch},
+                          /*stored_tile_count=*/2 * (gang.rank_count() + 1)};
+  const auto writer = static_cast<uint32_t>(3 * round % gang.rank_count());
+  return gang.save_checkpoint(
+      round, {.shared_state = encode_value(gang.rank() == writer ? state.shared_value : kFillValue),
+              .rank_state = encode_value(state.rank_value),
+              .arrays = {array},
+              .shared_state_rank = writer});
+}
+
 Status restore_state(Gang& gang, IterationState& state) {
   LOCKSTEP_ASSIGN_OR_RETURN(const std::string shared_state, gang.restore_shared_state());
   LOCKSTEP_ASSIGN_OR_RETURN(state.shared_value, decode_value<int64_t>(to_bytes(shared_state)));
@@ -61,9 +85,7 @@ Status raise_signal_in_first_attempt(Gang& gang) {
   return {};
 }
 
-}  // namespace
-
-Status iterate_with_checkpoints(Gang& gang) {
+Status iterate_and_save(Gang& gang, Status (*save)(Gang&, int64_t, IterationState&)) {
   IterationState state(gang);
   if (gang.restored_round() > 0) LOCKSTEP_RETURN_IF_ERROR(restore_state(gang, state));
   LOCKSTEP_ASSIGN_OR_RETURN(const int64_t input_sum, sum_records(*gang.open_input()));
@@ -74,11 +96,18 @@ Status iterate_with_checkpoints(Gang& gang) {
     state.rank_value += gang.rank();
     for (int64_t index = state.first_row * kColumnCount; int64_t & element : state.elements)
       element += index++;
-    LOCKSTEP_RETURN_IF_ERROR(save_state(gang, round, state));
+    LOCKSTEP_RETURN_IF_ERROR(save(gang, round, state));
     if (round == kFaultRound) LOCKSTEP_RETURN_IF_ERROR(raise_signal_in_first_attempt(gang));
   }
   return write_numbers(gang, gang.restored_round(), state.shared_value, state.rank_value,
                        state.elements.front(), state.elements.back());
+}
+
+}  // namespace
+
+Status iterate_with_checkpoints(Gang& gang) { return iterate_and_save(gang, save_state); }
+Status iterate_with_moving_owners(Gang& gang) {
+  return iterate_and_save(gang, save_state_with_moving_owners);
 }
 
 Status restore_array_after_worker_loss(Gang& gang) {

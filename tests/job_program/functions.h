@@ -13,6 +13,8 @@ void register_round_loop_functions(FunctionRegistry& registry);
 /// Iterates with every kind of checkpoint state. In attempt 1, the last rank raises the signal whose number
 /// the parameters hold.
 Status iterate_with_checkpoints(Gang& gang);
+/// The same, with ranks that select their own parts of each checkpoint.
+Status iterate_with_moving_owners(Gang& gang);
 /// Saves an array and kills the worker whose process ID is the parameter. The retry writes the array's ends.
 Status restore_array_after_worker_loss(Gang& gang);
 /// Shuffles combined pairs in every round, with a checkpoint after each. The parameters hold a signal, as

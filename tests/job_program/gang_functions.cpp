@@ -76,6 +76,7 @@ void register_gang_functions(FunctionRegistry& registry) {
                              {"exchange_values", exchange_values},
                              {"deviate_in_last_rank", deviate_in_last_rank},
                              {"repeat_allreduce_in_first_attempt", repeat_allreduce_in_first_attempt},
+                             {"iterate_with_moving_owners", iterate_with_moving_owners},
                              {"restore_array_after_worker_loss", restore_array_after_worker_loss},
                              {"write_pairs_with_checkpoints", write_pairs_with_checkpoints},
                              {"write_header_and_rounds", write_header_and_rounds},
