@@ -1,5 +1,6 @@
 """k-means clustering as a gang stage that resumes from its last checkpoint after a failure."""
 from collections.abc import Iterator
+from types import SimpleNamespace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,15 +21,14 @@ def generate_points(seed: int) -> Points:
 
 def fit_centers(gang: lockstep.Gang, batches: Iterator[Points]) -> Iterator[Points]:
     points = np.concatenate(list(batches))
-    restored_round, centers, _ = gang.restore_checkpoint(np.array([[1.0, 1.0], [3.0, 2.0], [2.0, 3.0]]))
-    for round_number in range(restored_round + 1, ROUND_COUNT + 1):
-        distances = np.linalg.norm(points[:, np.newaxis] - centers, axis=2)
-        membership = np.eye(len(centers))[distances.argmin(axis=1)].T
-        centers = gang.allreduce(membership @ points) / gang.allreduce(membership.sum(axis=1, keepdims=True))
-        if round_number % 5 == 0:
-            gang.save_checkpoint(round_number, centers)
+    state = SimpleNamespace(centers=np.array([[1.0, 1.0], [3.0, 2.0], [2.0, 3.0]]))
+    for _ in gang.iterate_rounds(ROUND_COUNT, state, checkpoint_interval=5):
+        distances = np.linalg.norm(points[:, np.newaxis] - state.centers, axis=2)
+        membership = np.eye(len(state.centers))[distances.argmin(axis=1)].T
+        point_counts = gang.allreduce(membership.sum(axis=1, keepdims=True))
+        state.centers = gang.allreduce(membership @ points) / point_counts
     if gang.rank == 0:
-        yield centers
+        yield state.centers
 
 
 if __name__ == "__main__":

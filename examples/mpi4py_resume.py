@@ -5,6 +5,7 @@ lockstep run --ranks 10 -- /usr/bin/python3 examples/mpi4py_resume.py --crash-ro
 import argparse
 import os
 import signal
+from types import SimpleNamespace
 
 import numpy as np
 from mpi4py import MPI
@@ -16,17 +17,18 @@ ROUND_COUNT, SAMPLES_PER_ROUND = 40, 10_000
 
 def estimate_pi(gang: lockstep.Gang, crash_round: int | None) -> None:
     world = MPI.COMM_WORLD
-    restored_round, hit_count, random = gang.restore_checkpoint(0, np.random.default_rng(world.rank))
-    for round_number in range(restored_round + 1, ROUND_COUNT + 1):
+    shared = SimpleNamespace(hit_count=0)
+    random = np.random.default_rng(world.rank)
+    restored_round = ROUND_COUNT
+    for round_number in gang.iterate_rounds(ROUND_COUNT, shared, rank_state={"random": random}):
+        restored_round = min(restored_round, round_number - 1)
         is_inside = np.hypot(*random.random((2, SAMPLES_PER_ROUND))) < 1
-        hit_count += world.allreduce(int(is_inside.sum()))
-        if round_number % 10 == 0:
-            gang.save_checkpoint(round_number, shared_state=hit_count, rank_state=random)
+        shared.hit_count += world.allreduce(int(is_inside.sum()))
         if (gang.attempt_number, world.rank, round_number) == (1, 1, crash_round):
             gang.wait_for_checkpoint()
             os.kill(os.getpid(), signal.SIGKILL)
     if world.rank == 0:
-        pi = 4 * hit_count / (world.size * ROUND_COUNT * SAMPLES_PER_ROUND)
+        pi = 4 * shared.hit_count / (world.size * ROUND_COUNT * SAMPLES_PER_ROUND)
         print(f"ranks={world.size} restored_round={restored_round} result={pi}")
 
 

@@ -22,7 +22,8 @@ def solve_scan(gang: lockstep.Gang, scan: Scan) -> Solution:
     total_intensity = gang.allreduce([scan.frames.sum(dtype=float)])[0]
 
     image = np.ones(scan.region_shape, np.complex64)
-    restored_round, (probe, errors) = scan.restore_checkpoint((scan.probe, []), image)
+    probe = scan.probe
+    errors: list[float] = []
     image_gradient = gang.allocate_array(scan.region_shape, np.complex64)
     image_weight = gang.allocate_array(scan.region_shape, np.float32)
     image_allreduce = scan.plan_region_allreduce(image_gradient, image_weight)
@@ -51,12 +52,11 @@ def solve_scan(gang: lockstep.Gang, scan: Scan) -> Solution:
         request.wait()
         return float(squared_error[0] / total_intensity)
 
-    for round_number in range(restored_round + 1, scan.round_count + 1):
+    state = {"image": image, "probe": probe, "errors": errors}
+    for round_number in scan.iterate_rounds(state, "image"):
         errors.append(compute_gradients())
         maximum_weight = gang.allreduce([image_weight.max()], "maximum")[0]
         image += image_gradient / (image_weight + REGULARIZATION * maximum_weight)
         probe += PROBE_STEP_SIZE * probe_gradient / probe_weight
         scan.report_round(round_number, errors[-1], image, probe)
-        if scan.is_checkpoint_due(round_number):
-            scan.save_checkpoint(round_number, (probe, errors), image)
     return Solution(image, probe, compute_gradients(), errors, positions=corners)

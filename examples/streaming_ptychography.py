@@ -32,13 +32,13 @@ def has_signal(frame: Frame) -> bool:
 
 def solve_image(gang: lockstep.Gang, records: Iterator[Frame]) -> Iterator[NDArray[Any]]:
     frames = list(records)
-    restored_round, image, _ = gang.restore_checkpoint(np.ones((IMAGE_SIZE, IMAGE_SIZE), complex))
+    image = np.ones((IMAGE_SIZE, IMAGE_SIZE), complex)
     weight = np.zeros(image.shape)
     for frame in frames:
         weight[frame.window] += abs(PROBE) ** 2
     weight = gang.allreduce(weight)
     gradient = gang.allocate_array(image.shape, complex)
-    for round_number in range(restored_round + 1, ROUND_COUNT + 1):
+    for round_number in gang.iterate_rounds(ROUND_COUNT, {"image": image}):
         gradient[:] = 0
         for window, counts in frames:
             spectrum = np.fft.fft2(PROBE * image[window], norm="ortho")
@@ -46,8 +46,6 @@ def solve_image(gang: lockstep.Gang, records: Iterator[Frame]) -> Iterator[NDArr
             gradient[window] += PROBE.conj() * residual
         image += gang.allreduce(gradient, out=gradient) / (0.95 * weight + 0.05 * weight.max())
         gang.report_progress(round_number, ROUND_COUNT)
-        if round_number % 10 == 0:
-            gang.save_checkpoint(round_number, image)
     if gang.rank == 0:
         yield image
 

@@ -18,17 +18,14 @@ def train_model(gang: lockstep.Gang, crash_round: int | None) -> None:
     torch.manual_seed(0)
     model = torch.nn.parallel.DistributedDataParallel(torch.nn.Linear(4, 1))
     optimizer = torch.optim.SGD(model.parameters(), lr=0.1, momentum=0.5)
-    restored_round, state, _ = gang.restore_checkpoint((model.state_dict(), optimizer.state_dict()))
-    model.load_state_dict(state[0])
-    optimizer.load_state_dict(state[1])
-    for round_number in range(restored_round + 1, ROUND_COUNT + 1):
+    restored_round = ROUND_COUNT
+    for round_number in gang.iterate_rounds(ROUND_COUNT, {"model": model, "optimizer": optimizer}):
+        restored_round = min(restored_round, round_number - 1)
         torch.manual_seed(round_number * gang.rank_count + gang.rank)
         features = torch.randn(64, 4)
         optimizer.zero_grad()
         torch.nn.functional.mse_loss(model(features), features.sum(dim=1, keepdim=True)).backward()
         optimizer.step()
-        if round_number % 10 == 0:
-            gang.save_checkpoint(round_number, (model.state_dict(), optimizer.state_dict()))
         if (gang.attempt_number, gang.rank, round_number) == (1, 1, crash_round):
             gang.wait_for_checkpoint()
             os.kill(os.getpid(), signal.SIGKILL)

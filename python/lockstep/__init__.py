@@ -1,7 +1,7 @@
 """Dataflow jobs whose stages can run as gangs. See docs/python.md."""
-from ._executor import run_gang_function
 from ._local_modules import record_imports
 from ._native import ClusterInfo, DatasetInfo, JobInfo
+from ._open_gang import open_gang, run_gang_function
 from ._representation import install_representations
 from .client import Client, connect
 from .collectives import Patch, RegionArray, RegionPlan, Request
@@ -59,5 +59,6 @@ __all__ = [
     "StreamWriter",
     "UnavailableError",
     "connect",
+    "open_gang",
     "run_gang_function",
 ]

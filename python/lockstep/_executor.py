@@ -7,10 +7,9 @@ import secrets
 import site
 import sys
 import sysconfig
-import traceback
 from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 import cloudpickle
 import numpy as np
@@ -18,18 +17,15 @@ import numpy as np
 from . import _bootstrap, _native
 from ._job_code import JobCode, serialize_stages
 from ._local_modules import archive_local_modules, install_archive
+from ._mpi_import import EarlyForkFinder, copy_rank_environment, finalize_mpi
+from ._open_gang import Failure, capture_failure
 from ._plan import StageCode
 from ._random_generators import seed_global_generators
-from .errors import InvalidArgumentError, LockstepError
-from .gang import Gang
 
-T = TypeVar("T")
 StageFunction = Callable[[Any], None]  # Receives a _native.Task or a _native.Gang.
-Failure = tuple[bytes, bool]  # The end of a traceback, and whether the engine rejected an argument.
 
 CODE_FILE_NAME = "stages.pickle"
 MODULES_FILE_NAME = "modules.zip"
-MAXIMUM_TRACEBACK_SIZE_BYTES = 3500
 
 
 def build_environment(executable: str, variables: dict[str, str]) -> dict[str, str]:
@@ -57,37 +53,6 @@ def build_program(
     return program
 
 
-def format_user_traceback(error: BaseException) -> str:
-    """Format `error` without the frames of this package."""
-    report = traceback.TracebackException.from_exception(error)
-    frames = [frame for frame in report.stack if Path(frame.filename).parent != Path(__file__).parent]
-    report.stack = traceback.StackSummary.from_list(frames)
-    # A long message must not displace the exception's type and the frames.
-    limit = MAXIMUM_TRACEBACK_SIZE_BYTES // 4
-    entries = (entry.encode(errors="replace") for entry in report.format())
-    parts = (text if len(text) <= 2 * limit else text[:limit] + b"..." + text[-limit:] for text in entries)
-    return b"".join(parts).decode(errors="ignore")
-
-
-def capture_failure(function: Callable[[], object]) -> Failure | None:
-    try:
-        function()
-        return None
-    except BaseException as error:
-        text = format_user_traceback(error).encode(errors="replace")[-MAXIMUM_TRACEBACK_SIZE_BYTES:]
-        return text.decode(errors="ignore").encode(), isinstance(error, InvalidArgumentError)
-    finally:
-        sys.stdout.flush()
-        sys.stderr.flush()
-
-
-def copy_rank_environment() -> None:
-    """Update os.environ with the variables, such as CUDA_VISIBLE_DEVICES, that a rank got after its fork."""
-    for name, _, value in (entry.partition(b"=") for entry in _native.list_environment()):
-        if name and os.environb.get(name) != value:
-            os.environb[name] = value
-
-
 def serve_stages() -> None:
     serve_function(load_stages)
 
@@ -103,7 +68,9 @@ def serve_function(load_function: Callable[[Path], StageFunction]) -> None:
     assert isinstance(sys.stdout, io.TextIOWrapper)
     sys.stdout.reconfigure(line_buffering=True)
     functions: list[StageFunction] = []
+    sys.meta_path.insert(0, EarlyForkFinder)
     load_failure = capture_failure(lambda: functions.append(load_function(program_directory)))
+    sys.meta_path.remove(EarlyForkFinder)
     os.register_at_fork(after_in_child=np.random.seed)  # A process that a task forks gets its own sequence.
     gc.freeze()  # A collection would otherwise copy the template's pages into every rank.
     gc.set_threshold(50_000)  # Records are allocated in large batches and seldom form cycles.
@@ -113,32 +80,7 @@ def serve_function(load_function: Callable[[Path], StageFunction]) -> None:
             copy_rank_environment()
             # A rank that resumes from a checkpoint must not repeat the numbers of its first rounds.
             seed_global_generators(secrets.randbits(128), ())
-        return load_failure or capture_failure(lambda: functions[0](context))
+        failure = load_failure or capture_failure(lambda: functions[0](context))
+        return failure or (capture_failure(finalize_mpi) if isinstance(context, _native.Gang) else None)
 
     _native.serve_functions(run_stage, os.fork)
-
-
-def run_gang_function(function: Callable[[Gang], T]) -> T:
-    """Call `function` with the Gang of a rank that `lockstep run` started, and return its result.
-
-    Every rank calls it once. It gives MPI and PyTorch programs checkpoints, stage input and stage output.
-    """
-    results: list[T] = []
-    errors: list[BaseException] = []
-
-    def call_function(context: _native.Gang) -> None:
-        try:
-            with Gang(context) as gang:
-                results.append(function(gang))
-        except BaseException as error:
-            errors.append(error)
-            raise
-
-    try:
-        _native.run_gang_function(lambda context: capture_failure(lambda: call_function(context)))
-    except LockstepError:
-        if not errors:
-            raise
-    if errors:
-        raise errors[0]
-    return results[0]

@@ -1,17 +1,24 @@
 """What a user's solver and filter receive and return (docs/own-solver.md)."""
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from . import _ptycho
+from ._loop_state import LoopState, get_children
+from ._ptycho_frames import (
+    FrameDirectory, FrameList, convert_frame_indices, extract_mask, find_rows, gather_rows,
+)
+from ._ptycho_region import TILE_SIZE, Region, check_shape
 from ._serialization import deserialize_value, serialize_value
-from .collectives import Array, Patch, RegionArray, RegionPlan
+from ._tensors import view_array
+from .collectives import Array, RegionPlan
+from .errors import FailedPreconditionError
 from .gang import Gang
 
-TILE_SIZE = 32
 PREVIEW_INTERVAL = 25
 
 
@@ -30,6 +37,7 @@ class Geometry(NamedTuple):
     wavelength: float
     object_pixel_height: float
     object_pixel_width: float
+    detector_distance: float = float("nan")
 
 
 @dataclass
@@ -41,6 +49,7 @@ class Solution:
     error: float
     error_history: Sequence[float] = ()
     positions: ArrayLike | None = None  # Of this rank's frames, if the solver has changed them.
+    frame_indices: ArrayLike | None = None  # Of `positions`, if the ranks have divided the frames themselves.
 
 
 class SolverState(NamedTuple):
@@ -65,27 +74,18 @@ def convert_restored_array(index: int, restored: Array, values: Array) -> None:
     )
 
 
-def extract_mask(intensities: Array) -> Array:
-    """Return which of `intensities` are invalid, and set those to zero."""
-    mask: Array = intensities < 0
-    intensities[mask] = 0
-    return mask
-
-
-def check_shape(name: str, values: Array, expected: tuple[int, ...]) -> None:
-    if values.shape != expected:
-        raise ValueError(f"{name} has shape {values.shape}, expected {expected}")
-
-
 class Scan:
     """One rank's share of a screened scan. Valid until the solver returns."""
 
-    def __init__(self, gang: Gang, geometry: Geometry, metadata: dict[str, Any]) -> None:
-        self._gang = gang
+    def __init__(
+        self, gang: Gang, geometry: Geometry, metadata: dict[str, Any], options: dict[str, Any]
+    ) -> None:
+        self.gang = gang
         self._session = _ptycho.SolverSession(gang._context)
         share = self._session.describe_share()
         self.geometry = geometry
         self.metadata = metadata
+        self.options = options
         self.frames: Array = share["intensities"]
         self.mask = extract_mask(self.frames)
         self.frame_indices: Array = share["frame_indices"]
@@ -96,17 +96,44 @@ class Scan:
         self.checkpoint_interval: int = share["checkpoint_interval"]
         self._frame_counts: dict[str, int] = share["frame_counts"]
         self._frames_shape = self.frames.shape  # The solver may replace the public attributes.
-        self._initial_positions = self.positions.copy()
-        self._plan_region()
+        self._held_frames = (self.frames, self.mask)
+        self._initial_list = FrameList(self.frame_indices.astype(np.int64), self.positions.copy())
+        self._region = Region(gang, self.positions, self._frames_shape[1:], self.object_shape)
+        self.region = self._region.slices
+        self.region_origin = self._region.origin
+        self.region_shape = self._region.shape
+        self._has_solution = False
+
+    def list_frames(self) -> FrameList:
+        """Return the indices and the positions of all ranks' frames. The first call is collective."""
+        return FrameList(*map(np.copy, self._directory.frame_list))
+
+    def read_frames(self, frame_indices: ArrayLike) -> tuple[Array, Array]:
+        """Return the pixels and the mask of any frames of list_frames, in the given order. Collective."""
+        return self._directory.exchange_frames(frame_indices, *self._held_frames)
 
     def plan_region_allreduce(self, *arrays: Array) -> RegionPlan:
         """Plan the in-place sum of `arrays`, each from gang.allocate_array(region_shape, ...). Collective."""
-        declarations = []
-        for values in arrays:
-            check_shape("the array", values, self.region_shape)
-            patch = Patch(*self.region_origin, values)
-            declarations.append(RegionArray(self.object_shape, values.dtype, [patch], tile_size=TILE_SIZE))
-        return self._gang.plan_region_allreduce(*declarations)
+        return self._region.plan_allreduce(*map(view_array, arrays))
+
+    def iterate_rounds(self, state: object, *region_names: str) -> Iterator[int]:
+        """Yield the remaining round numbers. Restore `state` before the first, and save it after due rounds.
+
+        `state` is as in Gang.iterate_rounds, and is equal on all ranks, except for its entries
+        `region_names`: arrays of the region's shape, of which the first is the object. Collective.
+        """
+        loop_state = LoopState("state", state, excluded_keys=region_names)
+
+        def list_arrays() -> list[Array]:
+            return [(get_children(state) or {})[name] for name in region_names]
+
+        restored_round, snapshot = self._restore_state(None, list_arrays())
+        if restored_round:
+            loop_state.restore_snapshot(snapshot)
+        for round_number in range(restored_round + 1, self.round_count + 1):
+            yield round_number
+            if self.is_checkpoint_due(round_number):
+                self._save_state(round_number, loop_state.take_snapshot(), list_arrays())
 
     def is_checkpoint_due(self, round_number: int) -> bool:
         interval = self.checkpoint_interval
@@ -117,113 +144,110 @@ class Scan:
 
         Overlapping regions must have equal values. Any number of ranks can restore the checkpoint.
         """
-        entries = []
-        for index, values in enumerate((image, *arrays)):
-            check_shape("the checkpoint's array", values, self.region_shape)
-            if values.dtype.hasobject:
-                raise TypeError(f"array {index} of the checkpoint holds Python objects; use shared_state")
-            fill_value = np.array(1 if index == 0 else 0, values.dtype)
-            entries.append((np.ascontiguousarray(values), fill_value.tobytes()))
-        state = SolverState(shared_state, [values.dtype for values, _ in entries], self._covered_tiles)
-        content = serialize_value(state, is_job_local=True) if self._gang.rank == 0 else b""
-        row, column = self.region_origin
-        _ptycho.save_checkpoint(
-            self._gang._context, round_number, content, self.object_shape, TILE_SIZE, row, column, entries
-        )
+        self._save_state(round_number, shared_state, (image, *arrays))
 
     def restore_checkpoint(self, shared_state: Any, image: Array, *arrays: Array) -> tuple[int, Any]:
         """Fill `image` and `arrays` from the last checkpoint, and return its round number and shared state.
 
         Without a checkpoint, leave the arrays unchanged and return 0 and `shared_state`.
         """
-        context = self._gang._context
-        arrays = (image, *arrays)
+        return self._restore_state(shared_state, (image, *arrays))
+
+    def report_round(self, round_number: int, error: float, image: ArrayLike, probe: ArrayLike) -> None:
+        """Update the job's progress, and its previews every PREVIEW_INTERVAL rounds. Collective."""
+        if self.gang.rank == 0:
+            self.gang.report_progress(round_number, self.round_count, error=error, **self._frame_counts)
+        if round_number % PREVIEW_INTERVAL == 0:
+            self._publish_previews(self._convert_object(image), self._convert_probe(probe))
+
+    def write_solution(self, solution: Solution) -> None:
+        """Make `solution` the scan's result, which is committed when all ranks have succeeded. Collective."""
+        if self._has_solution:
+            raise FailedPreconditionError("the scan already has a solution")
+        image, probe = self._convert_object(solution.object), self._convert_probe(solution.probe)
+        positions, error = self._convert_positions(solution), float(solution.error)
+        fields = dict(object=image, probe=probe, positions=positions, error=np.array(error))
+        for name, values in fields.items():
+            if not np.isfinite(values).all():
+                raise ValueError(f"Solution.{name} has a value that is not finite")
+        self._region.check_overlaps(image)
+        self._publish_previews(image, probe)
+        for rows, columns in self._region.list_owned_slices():
+            row, column = np.add(self._region.origin, (rows.start, columns.start)).tolist()
+            record = _ptycho.encode_object_patch(self.object_shape, row, column, image[rows, columns])
+            self.gang._context.write_record(record, None)
+        self._session.write_output(positions, probe, error, list(map(float, solution.error_history)))
+        self._has_solution = True
+
+    @cached_property
+    def _directory(self) -> FrameDirectory:
+        return FrameDirectory(self.gang, *self._initial_list)
+
+    def _save_state(self, round_number: int, shared_state: object, arrays: Sequence[Array]) -> None:
+        entries = []
+        for index, values in enumerate(map(view_array, arrays)):
+            check_shape("the checkpoint's array", values, self._region.shape)
+            if values.dtype.hasobject:
+                raise TypeError(f"array {index} of the checkpoint holds Python objects; use shared_state")
+            fill_value = np.array(1 if index == 0 else 0, values.dtype)
+            entries.append((np.ascontiguousarray(values), fill_value.tobytes()))
+        state = SolverState(shared_state, [values.dtype for values, _ in entries], self._region.covered_tiles)
+        content = serialize_value(state, is_job_local=True) if self.gang.rank == 0 else b""
+        row, column = self._region.origin
+        _ptycho.save_checkpoint(
+            self.gang._context, round_number, content, self.object_shape, TILE_SIZE, row, column, entries
+        )
+
+    def _restore_state(self, shared_state: Any, arrays: Sequence[Array]) -> tuple[int, Any]:
+        context = self.gang._context
+        arrays = [view_array(values, is_output=True) for values in arrays]
         for values in arrays:
-            check_shape("the checkpoint's array", values, self.region_shape)
+            check_shape("the checkpoint's array", values, self._region.shape)
         if context.restored_round == 0:
             return 0, shared_state
         state = deserialize_value(context.restore_shared_state(), is_checkpoint=True)
         if not isinstance(state, SolverState):  # An earlier release saved it without the dtypes.
-            state = SolverState(state, [values.dtype for values in arrays], np.ones_like(self._covered_tiles))
+            all_tiles = np.ones_like(self._region.covered_tiles)
+            state = SolverState(state, [values.dtype for values in arrays], all_tiles)
         if len(arrays) > len(state.dtypes):
             raise ValueError(f"the checkpoint has {len(state.dtypes)} arrays, but {len(arrays)} were given")
-        tile_indices = [np.arange(axis.start, axis.stop) // TILE_SIZE for axis in self.region]
-        is_saved = state.saved_tiles[np.ix_(*tile_indices)]
+        is_saved = self._region.expand_tiles(state.saved_tiles)
         for index, (values, dtype) in enumerate(zip(arrays, state.dtypes)):
             restored = np.empty(values.shape, dtype)
-            _ptycho.restore_array(context, index, *self.region_origin, restored)
+            _ptycho.restore_array(context, index, *self._region.origin, restored)
             converted = values[is_saved]
             convert_restored_array(index, restored[is_saved], converted)
             values[is_saved] = converted
         return context.restored_round, state.shared_state
 
-    def report_round(self, round_number: int, error: float, image: Array, probe: Array) -> None:
-        """Update the job's progress, and its previews every PREVIEW_INTERVAL rounds. Collective."""
-        if self._gang.rank == 0:
-            self._gang.report_progress(round_number, self.round_count, error=error, **self._frame_counts)
-        if round_number % PREVIEW_INTERVAL == 0:
-            self._publish_previews(self._convert_object(image), self._convert_probe(probe))
-
-    def _plan_region(self) -> None:
-        """Set the region to the tiles around this rank's frames. A tile's owner is its lowest rank."""
-        corners = self.positions if len(self.positions) else np.zeros((1, 2))
-        first_tile = corners.min(0).astype(np.int64) // TILE_SIZE
-        end_tile = np.ceil((corners.max(0) + self._frames_shape[1:]) / TILE_SIZE).astype(np.int64)
-        row, column = (first_tile * TILE_SIZE).tolist()
-        end_row, end_column = np.minimum(end_tile * TILE_SIZE, self.object_shape).tolist()
-        self.region = (slice(row, end_row), slice(column, end_column))
-        self.region_origin: tuple[int, int] = (row, column)
-        self.region_shape: tuple[int, int] = (end_row - row, end_column - column)
-        self._is_tile_owned = np.ones(end_tile - first_tile, bool)
-        regions = self._gang.allgather([first_tile, end_tile])
-        self._covered_tiles = np.zeros([-(-size // TILE_SIZE) for size in self.object_shape], bool)
-        for first, end in regions.tolist() if self._gang.rank == 0 else ():
-            self._covered_tiles[tuple(map(slice, first, end))] = True
-        lower_regions = regions[: self._gang.rank]
-        for first, end in np.maximum(lower_regions - first_tile, 0).tolist():
-            self._is_tile_owned[tuple(map(slice, first, end))] = False
-
     def _convert_object(self, image: ArrayLike) -> Array:
-        values = np.asarray(image, np.complex64)
+        values = view_array(image)
         if values.shape == self.object_shape:
-            values = values[self.region]
-        check_shape("the object", values, self.region_shape)
-        return values
+            values = values[self._region.slices]
+        check_shape("the object", values, self._region.shape)
+        return values.astype(np.complex64, copy=False)
 
     def _convert_probe(self, probe: ArrayLike) -> Array:
-        modes = np.array(probe, np.complex64, ndmin=3)
+        modes = np.array(view_array(probe), np.complex64, ndmin=3)
         check_shape("the probe", modes, (max(len(modes), 1), *self._frames_shape[1:]))
         return modes
 
-    def _publish_previews(self, image: Array, probe: Array) -> None:
-        step = self._session.get_preview_step()
-        row, column = self.region_origin
-        height, width = self.region_shape
-        rows, columns = np.ix_(np.arange(-row % step, height, step), np.arange(-column % step, width, step))
-        is_owned = self._is_tile_owned[rows // TILE_SIZE, columns // TILE_SIZE]
-        samples = np.zeros([-(-size // step) for size in self.object_shape], np.complex64)
-        samples[(row + rows) // step, (column + columns) // step] = image[rows, columns] * is_owned
-        samples = self._gang.reduce(samples)
-        if self._gang.rank == 0 and np.isfinite(samples).all() and np.isfinite(probe).all():
-            self._session.publish_previews(samples, probe)
+    def _convert_positions(self, solution: Solution) -> Array:
+        """Return the final positions of the frames that this rank was given."""
+        if solution.positions is None:
+            return self._initial_list.positions
+        positions = np.asarray(view_array(solution.positions), float)
+        if solution.frame_indices is None:
+            check_shape("positions", positions, (self._frames_shape[0], 2))
+            return positions
+        indices = convert_frame_indices(solution.frame_indices)
+        check_shape("positions", positions, (len(indices), 2))
+        all_indices, row_counts = gather_rows(self.gang, indices)
+        order = np.argsort(all_indices, kind="stable")
+        rows = find_rows(all_indices[order], self._initial_list.frame_indices, "any Solution.frame_indices")
+        return np.asarray(self.gang.allgather_v(positions, row_counts)[order[rows]])
 
-    def _write_solution(self, solution: Solution) -> None:
-        image, probe = self._convert_object(solution.object), self._convert_probe(solution.probe)
-        has_positions = solution.positions is not None
-        positions = np.asarray(solution.positions if has_positions else self._initial_positions, float)
-        check_shape("positions", positions, (self._frames_shape[0], 2))
-        error = float(solution.error)
-        fields = dict(object=image, probe=probe, positions=positions, error=np.array(error))
-        for name, values in fields.items():
-            if not np.isfinite(values).all():
-                raise ValueError(f"Solution.{name} has a value that is not finite")
-        self._publish_previews(image, probe)
-        row, column = self.region_origin
-        for tile_row, is_owned in enumerate(self._is_tile_owned):
-            offset = tile_row * TILE_SIZE
-            edges = np.flatnonzero(np.diff(is_owned, prepend=False, append=False)) * TILE_SIZE
-            for begin, end in edges.reshape(-1, 2).tolist():
-                patch = image[offset:, begin:end][:TILE_SIZE]
-                record = _ptycho.encode_object_patch(self.object_shape, row + offset, column + begin, patch)
-                self._gang.write_output([record], is_raw=True)
-        self._session.write_output(positions, probe, error, list(map(float, solution.error_history)))
+    def _publish_previews(self, image: Array, probe: Array) -> None:
+        samples = self._region.gather_samples(image, self._session.get_preview_step())
+        if self.gang.rank == 0 and np.isfinite(samples).all() and np.isfinite(probe).all():
+            self._session.publish_previews(samples, probe)

@@ -1,4 +1,4 @@
-"""Finds the records that every attempt of a rank writes once before its rounds."""
+"""Reports a record that every attempt of a rank writes once before its rounds, so that a retry repeats it."""
 import hashlib
 from types import FrameType
 
@@ -9,7 +9,7 @@ from ._code_position import (
 from .errors import InvalidArgumentError
 
 
-class HeaderFilter:
+class HeaderChecker:
     """`entries` has the call stack and the digest of each record of the header."""
 
     def __init__(self, restored_entries: list[list[str]] | None, has_other_rank_count: bool) -> None:
@@ -19,7 +19,6 @@ class HeaderFilter:
         self._unseen_entries = self.entries.copy()
         # With another rank count, these calls may write the records that other ranks wrote before.
         self._redistributed_stacks = {stack for stack, _ in self.entries if has_other_rank_count}
-        self._dropped_digests: set[str] = set()
         self.may_know_round = False  # Whether the rank has restored or communicated.
         self._candidates: list[tuple[list[Position], str, bool]] = []
 
@@ -27,27 +26,30 @@ class HeaderFilter:
     def is_active(self) -> bool:
         return bool(self.entries) or not self._is_classified
 
-    def accept_record(self, stack: list[Position], content: bytes, is_output_restored: bool) -> bool:
-        """Return False if the restored output already has this record."""
+    def check_record(self, stack: list[Position], content: bytes, is_output_restored: bool) -> None:
+        """Raise InvalidArgumentError if the restored output seems to have this record already."""
         digest = hashlib.sha256(content).hexdigest()[:16]
         if not self._is_classified:
             self._candidates.append((stack, digest, self.may_know_round))
-        elif (entry := [format_stack(stack), digest]) in self._unseen_entries:
-            self._unseen_entries.remove(entry)
-            if is_output_restored:
-                self._dropped_digests.add(digest)
-                return False
-            self.has_kept_repetition = True
-        elif entry[0] in self._redistributed_stacks:
+        elif (entry := [format_stack(stack), digest]) in self._unseen_entries and is_output_restored:
+            raise InvalidArgumentError(
+                f"cannot resume from the checkpoint: line {stack[-1].line} repeats a record that precedes "
+                "the rounds; use iterate_rounds, or write it before every rank calls restore_checkpoint"
+            )
+        elif entry in self._unseen_entries or entry[0] in self._redistributed_stacks:
             self.has_kept_repetition = True
         elif any(map(list_enclosing_loops, stack)):
-            self._exclude_digest(digest)
-        return True
+            # A record that the rounds write too may belong to a first round that precedes the loop.
+            self.entries = [entry for entry in self.entries if entry[1] != digest]
+
+    def handle_communication(self, has_runtime_check: bool) -> None:
+        if has_runtime_check and not self.may_know_round:
+            self._candidates.clear()
+        self.may_know_round = True
 
     def handle_restore(self) -> None:
         """A restore replaces the records that precede it, so they cannot repeat."""
         self._candidates.clear()
-        self._dropped_digests.clear()
         self.may_know_round = True
 
     def handle_save(self, frames: list[FrameType], single_call_stack: list[Position]) -> None:
@@ -64,16 +66,6 @@ class HeaderFilter:
         ]
         self._candidates.clear()
         self._is_classified = True
-
-    def _exclude_digest(self, digest: str) -> None:
-        """A record that the rounds write too may belong to a first round that precedes the loop."""
-        if digest in self._dropped_digests:
-            raise InvalidArgumentError(
-                "cannot resume from the checkpoint: a record before the loop equals one inside it, so it may "
-                "be a header or a round's record; write a header before restore_checkpoint, and each round's "
-                "records inside the loop"
-            )
-        self.entries = [entry for entry in self.entries if entry[1] != digest]
 
 
 def _runs_once_before(

@@ -1,4 +1,7 @@
-"""Keeps a resumed rank from repeating or omitting records (docs/formats/checkpoint.md#annotations)."""
+"""Reports a program with its own save_checkpoint calls whose retry repeats or omits records.
+
+The checks infer the program's loops, so they never change its output (docs/formats/checkpoint.md).
+"""
 import json
 from collections.abc import Iterable
 from types import FrameType, GeneratorType
@@ -6,7 +9,7 @@ from typing import Any
 
 from . import _native
 from ._code_position import Position, list_positions, list_user_frames
-from ._repeated_header import HeaderFilter
+from ._repeated_header import HeaderChecker
 from ._serialization import serialize_value
 from ._skipped_records import Iteration, LoopHistory, SkipDetector
 
@@ -14,17 +17,21 @@ MAXIMUM_HEADER_LENGTH = 256
 
 
 class ResumedOutput:
-    """`owner` is the frame that calls the gang function."""
+    """`owner` is the frame that calls the gang function.
 
-    def __init__(self, context: _native.Gang, owner: FrameType) -> None:
+    With `is_forked`, the runtime handles the records that precede the rank's first communication.
+    """
+
+    def __init__(self, context: _native.Gang, owner: FrameType, is_forked: bool) -> None:
         context.set_annotation("")
         own_text, root_text, has_other_rank_count = context.read_annotations()
         own, root = json.loads(own_text or "{}"), json.loads(root_text or "{}")
         iteration = (own or root).get("iteration")
         self._context: _native.Gang | None = context
         self._owner: FrameType | None = owner
+        self._is_forked = is_forked
         self._is_root = context.communicator.rank == 0
-        self._header = HeaderFilter(own.get("header", []) if root else None, has_other_rank_count)
+        self._header = HeaderChecker(own.get("header", []) if root else None, has_other_rank_count)
         self._skips = SkipDetector(iteration and Iteration(*iteration), LoopHistory(**own.get("history", {})))
         self._root_restores = bool(root.get("has_restored"))
         self._restore_stack: list[Position] | None = None
@@ -34,29 +41,35 @@ class ResumedOutput:
         if self._root_restores and own and not own["has_restored"]:
             self._skips.start_tracing([])
 
-    def filter_records(self, records: Iterable[Any]) -> Iterable[Any]:
-        def accept_record(record: Any) -> bool:
+    def check_records(self, records: Iterable[Any]) -> Iterable[Any]:
+        """Return the same records, which are checked as they are read."""
+
+        def check_record(record: Any) -> Any:
             if not self._remaining_record_count and not self._skips.awaits_record:
-                return True
+                return record
             frames = list_user_frames(self._owner, records)
             if self._remaining_record_count:
                 self._remaining_record_count -= 1
                 if frames and self._header.is_active:
-                    content = serialize_value(record)
                     is_restored = self._root_restores or self._restore_stack is not None
-                    if not self._header.accept_record(list_positions(frames), content, is_restored):
-                        return False
+                    self._header.check_record(list_positions(frames), serialize_value(record), is_restored)
             self._skips.handle_record(frames)
-            return True
+            return record
 
         if not isinstance(records, GeneratorType) and not list_user_frames(self._owner):
             self._is_iterating_result = True
-        if isinstance(records, range):  # It is stored as one object.
-            return records if accept_record(records) else ()
-        return filter(accept_record, records)
+        if isinstance(records, range):
+            check_record(records)
+            return records
+        return map(check_record, records)
+
+    def stop_checks(self) -> None:
+        """The engine owns the loop from now on."""
+        self._remaining_record_count = 0
+        self._skips.stop_tracing()
 
     def handle_communication(self) -> None:
-        self._header.may_know_round = True
+        self._header.handle_communication(has_runtime_check=self._is_forked)
 
     def handle_restore(self) -> None:
         frames = list_user_frames(self._owner)

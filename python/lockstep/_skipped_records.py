@@ -109,7 +109,7 @@ class SkipDetector:
             raise InvalidArgumentError(
                 f"cannot resume from the checkpoint of round {self.history.skipped_round}: each round writes "
                 "records after its save_checkpoint, and the retry skipped those of that round; write a "
-                "round's records before its save_checkpoint"
+                "round's records before its save_checkpoint, or use iterate_rounds"
             )
 
     def _trace_frame(self, frame: FrameType, event: str, _: object) -> Any:

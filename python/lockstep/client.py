@@ -107,7 +107,7 @@ class Client:
         """Create a stream, or refer to this user's stream of that name."""
         idle_timeout = timedelta(seconds=idle_timeout_seconds)
         self._connection.create_stream(name, self.options.required_labels, idle_timeout)
-        return Stream(self, self._connection, name, is_raw)
+        return Stream(self, self._connection, name, is_raw, self._stream_writers.add)
 
     def submit(self, *outputs: Dataset[Any] | Output, options: JobOptions | None = None) -> Job:
         """Start one job that computes all `outputs`, and each of their common ancestors once."""

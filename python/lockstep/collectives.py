@@ -7,10 +7,19 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from . import _native
+from ._tensors import view_array
 
 Array = NDArray[Any]
 Reduction = Literal["sum", "product", "minimum", "maximum"]
 Outcome = TypeVar("Outcome")
+
+
+def view_input(values: ArrayLike) -> Array:
+    return np.asarray(view_array(values), order="C")
+
+
+def view_output(out: Array) -> Array:
+    return view_array(out, is_output=True)
 
 
 class Request:
@@ -90,8 +99,9 @@ class RegionPlan:
 class Collectives(Generic[Outcome]):
     """The operations of a gang. The blocking forms return an array, and the asynchronous ones a Request.
 
-    Contiguous arrays are not copied. The result is `out`, or else a new array; it is empty on a rank that
-    receives nothing. Operations that split or join arrays do so along the first axis.
+    Contiguous arrays are not copied, and a DLPack object in the CPU's memory can replace any array. The
+    result is `out`, or else a new array; it is empty on a rank that receives nothing. Operations that split
+    or join arrays do so along the first axis.
     """
 
     def __init__(
@@ -106,13 +116,13 @@ class Collectives(Generic[Outcome]):
 
     def allreduce(self, values: ArrayLike, reduction: Reduction = "sum", out: Array | None = None) -> Outcome:
         """Reduce element-wise over all ranks. `out` may be `values`."""
-        array = np.asarray(values, order="C")
+        array = view_input(values)
         return self._exchange("allreduce", array, out, array.shape, reduction)
 
     def reduce(
         self, values: ArrayLike, root: int = 0, reduction: Reduction = "sum", out: Array | None = None
     ) -> Outcome:
-        array = np.asarray(values, order="C")
+        array = view_input(values)
         shape = array.shape if self.rank == root else (0,)
         return self._exchange("reduce", array, out, shape, reduction, root)
 
@@ -125,11 +135,11 @@ class Collectives(Generic[Outcome]):
 
     def broadcast(self, values: Array, root: int = 0) -> Outcome:
         """Overwrite `values` with those of `root`."""
-        return self._execute(_native.Collective("broadcast", out=values, root=root), values)
+        return self._execute(_native.Collective("broadcast", out=view_output(values), root=root), values)
 
     def allgather(self, values: ArrayLike, out: Array | None = None) -> Outcome:
         """Stack all ranks' values, so that result[r] comes from rank r."""
-        array = np.asarray(values, order="C")
+        array = view_input(values)
         return self._exchange("allgather", array, out, (self.rank_count, *array.shape))
 
     def allgather_v(self, values: ArrayLike, counts: ArrayLike, out: Array | None = None) -> Outcome:
@@ -137,14 +147,14 @@ class Collectives(Generic[Outcome]):
         return self._exchange_rows("allgather_v", values, [], counts, out)
 
     def gather(self, values: ArrayLike, root: int = 0, out: Array | None = None) -> Outcome:
-        array = np.asarray(values, order="C")
+        array = view_input(values)
         shape = (self.rank_count if self.rank == root else 0, *array.shape)
         return self._exchange("gather", array, out, shape, "sum", root)
 
     def scatter(self, values: ArrayLike | None, out: Array, root: int = 0) -> Outcome:
         """Fill `out` of rank r with values[r] of `root`. The other ranks' `values` are ignored."""
         array = self._convert_blocks(values) if self.rank == root and values is not None else None
-        return self._execute(_native.Collective("scatter", array, out, root=root), out)
+        return self._execute(_native.Collective("scatter", array, view_output(out), root=root), out)
 
     def all_to_all(self, values: ArrayLike, out: Array | None = None) -> Outcome:
         """Send values[r] to rank r; result[r] comes from rank r."""
@@ -158,15 +168,15 @@ class Collectives(Generic[Outcome]):
         return self._exchange_rows("all_to_all_v", values, send_counts, receive_counts, out)
 
     def send(self, values: ArrayLike, peer: int, tag: int = 0) -> Outcome:
-        array = np.asarray(values, order="C")
+        array = view_input(values)
         return self._execute(_native.Collective("send", array, peer=peer, tag=tag), np.empty(0))
 
     def receive(self, out: Array, peer: int, tag: int = 0) -> Outcome:
         """Receive the next message with `tag` from `peer`. It must exactly fill `out`."""
-        return self._execute(_native.Collective("receive", out=out, peer=peer, tag=tag), out)
+        return self._execute(_native.Collective("receive", out=view_output(out), peer=peer, tag=tag), out)
 
     def _convert_blocks(self, values: ArrayLike) -> Array:
-        array = np.asarray(values, order="C")
+        array = view_input(values)
         if array.shape[:1] != (self.rank_count,):
             raise ValueError(f"values has shape {array.shape}, expected {self.rank_count} rows, one per rank")
         return array
@@ -176,12 +186,12 @@ class Collectives(Generic[Outcome]):
     ) -> Outcome:
         if out is None:
             out = np.empty(shape, array.dtype)
-        return self._execute(_native.Collective(kind, array, out, *arguments), out)
+        return self._execute(_native.Collective(kind, array, view_output(out), *arguments), out)
 
     def _exchange_rows(
         self, kind: str, values: ArrayLike, sent_rows: ArrayLike, received_rows: ArrayLike, out: Array | None
     ) -> Outcome:
-        array = np.ascontiguousarray(values)
+        array = np.ascontiguousarray(view_array(values))
         row_size = int(np.prod(array.shape[1:]))
         counts = [(np.asarray(rows) * row_size).tolist() for rows in (sent_rows, received_rows)]
         shape = (int(np.sum(received_rows)), *array.shape[1:])

@@ -3,7 +3,7 @@ import functools
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from itertools import chain, islice
-from typing import TYPE_CHECKING, Any, Generic, TypeVar
+from typing import Any, Generic, Protocol, TypeVar
 
 from . import _native, _shuffle
 from ._plan import Node, Operator, OperatorFunction
@@ -11,9 +11,6 @@ from ._serialization import copy_records, deserialize_records
 from .errors import DeadlineExceededError, UnavailableError
 from .gang import Gang
 from .job import Job, JobOptions, Output
-
-if TYPE_CHECKING:
-    from .client import Client
 
 T = TypeVar("T", covariant=True)
 U = TypeVar("U")
@@ -27,10 +24,23 @@ def check_positive(name: str, value: int) -> int:
     return value
 
 
+class JobSubmitter(Protocol):
+    """What a dataset needs of its Client."""
+
+    def submit(self, *outputs: "Dataset[Any] | Output", options: JobOptions | None = None) -> Job:
+        ...
+
+    def delete_job_output(self, job_id: int) -> None:
+        ...
+
+    def get_default_partition_count(self) -> int:
+        ...
+
+
 class Dataset(Generic[T]):
     """A recipe for records. Each action (collect, count, reduce, save, submit) runs it as a new job."""
 
-    def __init__(self, client: "Client", node: Node, partition_count: int | None = None) -> None:
+    def __init__(self, client: JobSubmitter, node: Node, partition_count: int | None = None) -> None:
         self._client = client
         self._node = node
         self._partition_count = partition_count

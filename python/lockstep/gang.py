@@ -11,10 +11,12 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from . import _native
+from ._loop_state import LoopState
 from ._resumed_output import ResumedOutput
 from ._serialization import deserialize_records, deserialize_value, serialize_records, serialize_value
+from ._tensors import view_array
 from .collectives import Array, Collectives, Reduction, RegionArray, RegionPlan, Request
-from .errors import FailedPreconditionError
+from .errors import FailedPreconditionError, InvalidArgumentError
 
 
 class Checkpoint(NamedTuple):
@@ -25,6 +27,12 @@ class Checkpoint(NamedTuple):
 
 # Destroying a request waits for its peers, which would delay a failed rank's report.
 _abandoned_requests: list[Request] = []
+_open_gangs: list["Gang"] = []
+
+
+def get_current_gang() -> "Gang | None":
+    """Return the Gang whose function or `with` block is running in this process."""
+    return _open_gangs[-1] if _open_gangs else None
 
 
 class Gang(Collectives[Array]):
@@ -33,7 +41,7 @@ class Gang(Collectives[Array]):
     `start` has the asynchronous form of each collective: gang.start.allreduce(values).wait().
     """
 
-    def __init__(self, context: _native.Gang) -> None:
+    def __init__(self, context: _native.Gang, is_forked: bool = True) -> None:
         communicator = context.communicator
         super().__init__(communicator.rank, communicator.rank_count, self._run_collective)
         self.start = Collectives(self.rank, self.rank_count, self._start_collective)
@@ -50,9 +58,11 @@ class Gang(Collectives[Array]):
         self._rank_state_buffer = io.BytesIO()
         self._output_batch: list[Any] = []
         self._assigned_partitions: list[int] | None = None  # By map_gang's partitioner.
-        self._resumed_output = ResumedOutput(context, sys._getframe(1))
+        self._resumed_output = ResumedOutput(context, sys._getframe(1), is_forked)
 
     def __enter__(self) -> "Gang":
+        _open_gangs.append(self)
+        self._context.set_flush_callback(self._flush_output)
         return self
 
     def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
@@ -62,6 +72,8 @@ class Gang(Collectives[Array]):
             if error_type is None:
                 self._resumed_output.check_output()
         finally:
+            _open_gangs.remove(self)
+            self._context.set_flush_callback(None)
             self._resumed_output.close()
             _abandoned_requests.extend(self._pending_requests)
             self._handles = None
@@ -96,7 +108,7 @@ class Gang(Collectives[Array]):
         In `body`, node and region operations, node_barrier and save_checkpoint involve only the active ranks.
         Other collectives raise FailedPreconditionError.
         """
-        self._flush_output()  # An idle rank takes part in checkpoints without running Python code.
+        self._flush_output()
         self._context.set_annotation(self._resumed_output.make_annotation(is_idle=True))
         self._communicator.run_on_first_ranks(active_rank_count, body)
 
@@ -141,12 +153,59 @@ class Gang(Collectives[Array]):
         self._context.put(key, serialize_value(value, is_job_local=True))
 
     def fence(self) -> None:
+        self._resumed_output.handle_communication()
         self._context.fence()
 
     def get(self, key: str) -> Any:
         """Return a value that a fence has published, or raise NotFoundError."""
         self._resumed_output.handle_communication()
         return deserialize_value(self._context.get(key))
+
+    def iterate_rounds(
+        self,
+        round_count: int | None,
+        shared_state: object = None,
+        rank_state: object = None,
+        *,
+        checkpoint_interval: int = 10,
+        maximum_pending_count: int = 1,
+    ) -> Iterator[int]:
+        """Yield the numbers of the remaining rounds, from 1 to `round_count`, or without end for None.
+
+        A retry restores the states and the output before its first round. A checkpoint follows the body of
+        every `checkpoint_interval`-th round, so each record appears once. Collective, once in each attempt.
+
+        A state is a dict or an object with attributes, whose entries the rounds change or replace.
+        `shared_state` is equal on all ranks.
+        """
+        for name, value in (("round_count", round_count or 0), ("checkpoint_interval", checkpoint_interval)):
+            if value < 0:
+                raise ValueError(f"{name} must be at least 0, not {value}")
+        shared, own = LoopState("shared_state", shared_state), LoopState("rank_state", rank_state)
+
+        def get_state() -> tuple[bytes, bytes]:
+            snapshot = None if rank_state is None else own.take_snapshot()
+            return self._serialize_states(shared.take_snapshot() if self.rank == 0 else None, snapshot)
+
+        def restore_state() -> None:
+            shared_snapshot, own_snapshot = self._read_states()
+            shared.restore_snapshot(shared_snapshot)
+            if (own_snapshot is None) != (rank_state is None):
+                raise InvalidArgumentError("only one of the checkpoint and this attempt has a rank_state")
+            if own_snapshot is not None:
+                own.restore_snapshot(own_snapshot)
+
+        self._resumed_output.stop_checks()
+        last_round = 2**64 - 1 if round_count is None else round_count
+        rounds = _native.RoundIterator(
+            self._context, last_round, checkpoint_interval, maximum_pending_count, get_state, restore_state
+        )
+
+        def start_next_round() -> int | None:
+            self._get_handles()
+            return rounds.start_next_round()
+
+        return iter(start_next_round, None)
 
     def save_checkpoint(
         self,
@@ -165,12 +224,8 @@ class Gang(Collectives[Array]):
         self._flush_output()
         self._resumed_output.handle_save(int(round_number))
         self._context.set_annotation(self._resumed_output.make_annotation(is_idle=False))
-        shared_content = rank_content = b""
-        if self.rank == 0:
-            shared_content = serialize_value(shared_state, self._shared_state_buffer, is_job_local=True)
-        if rank_state is not None:
-            rank_content = serialize_value(rank_state, self._rank_state_buffer, is_job_local=True)
-        self._context.save_checkpoint(round_number, shared_content, rank_content, maximum_pending_count)
+        contents = self._serialize_states(shared_state, rank_state)
+        self._context.save_checkpoint(round_number, *contents, maximum_pending_count)
 
     def wait_for_checkpoint(self) -> None:
         """Return when the latest save_checkpoint is acknowledged."""
@@ -194,12 +249,7 @@ class Gang(Collectives[Array]):
         self._resumed_output.handle_restore()
         if restored_round == 0:
             return Checkpoint(0, shared_state, rank_state)
-        rank_content = self._context.restore_rank_state()
-        return Checkpoint(
-            restored_round,
-            deserialize_value(self._context.restore_shared_state(), is_checkpoint=True),
-            deserialize_value(rank_content, is_checkpoint=True) if rank_content else None,
-        )
+        return Checkpoint(restored_round, *self._read_states())
 
     def read_input(self, input_index: int = 0, *, is_raw: bool = False) -> Iterator[Any]:
         """Iterate over this rank's share of a stage input; with `is_raw`, over its byte records."""
@@ -218,12 +268,27 @@ class Gang(Collectives[Array]):
     def write_output(self, records: Iterable[Any], *, is_raw: bool = False) -> None:
         """Append to this rank's partition of the stage output, which is committed when all ranks succeed."""
         self._flush_output()
-        records = self._resumed_output.filter_records(records)
+        records = self._resumed_output.check_records(records)
         for record in records if is_raw else serialize_records(records, self._output_batch):
             self._context.write_record(record, None)
 
     def report_progress(self, completed_count: int, total_count: int, **metrics: float) -> None:
         self._context.report_progress(completed_count, total_count, metrics)
+
+    def _serialize_states(self, shared_state: object, rank_state: object) -> tuple[bytes, bytes]:
+        shared_content = rank_content = b""
+        if self.rank == 0:
+            shared_content = serialize_value(shared_state, self._shared_state_buffer, is_job_local=True)
+        if rank_state is not None:
+            rank_content = serialize_value(rank_state, self._rank_state_buffer, is_job_local=True)
+        return shared_content, rank_content
+
+    def _read_states(self) -> tuple[Any, Any]:
+        rank_content = self._context.restore_rank_state()
+        return (
+            deserialize_value(self._context.restore_shared_state(), is_checkpoint=True),
+            deserialize_value(rank_content, is_checkpoint=True) if rank_content else None,
+        )
 
     def _flush_output(self) -> None:
         if self._output_batch:
@@ -250,7 +315,8 @@ class Gang(Collectives[Array]):
 
     def _start_node_reduction(self, kind: str, values: Array, reduction: Reduction) -> Request:
         self._resumed_output.handle_communication()
-        request = self._communicator.start_node_reduction(_native.Collective(kind, values, values, reduction))
+        array = view_array(values, is_output=True)
+        request = self._communicator.start_node_reduction(_native.Collective(kind, array, array, reduction))
         return Request(request, values, self._pending_requests)
 
     def _start_collective(self, collective: _native.Collective, result: Array) -> Request:

@@ -4,35 +4,68 @@ import os
 import subprocess
 import time
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from . import _ptycho
 from .__main__ import make_command_environment
+from ._ptycho_frames import FrameList
+from ._ptycho_results import Result, load_result, load_results
 from ._ptycho_scan import Frame, Geometry, Scan, Solution
+from ._ptycho_stages import open_scan
 from .client import LOCKSTEP_PROGRAM, Client, PathLike
 from .collectives import Array
 from .errors import DeadlineExceededError, InvalidArgumentError, LockstepError, NotFoundError
 
-__all__ = ["Frame", "Geometry", "Pipeline", "Scan", "Solution", "StoredScan", "start_pipeline"]
+__all__ = [
+    "DetectorGeometry",
+    "Frame",
+    "FrameList",
+    "Geometry",
+    "Pipeline",
+    "Result",
+    "Scan",
+    "Solution",
+    "StoredScan",
+    "load_result",
+    "load_results",
+    "open_scan",
+    "start_pipeline",
+]
 
 POLL_INTERVAL_SECONDS = 0.25
 FINAL_SCAN_STATES = ("succeeded", "failed", "stored")
+
+
+class DetectorGeometry(NamedTuple):
+    """Lengths are in metres. A value is None if neither the detector nor the pipeline has stated it."""
+
+    detector_shape: tuple[int, int]
+    wavelength: float | None
+    detector_distance: float | None
+    detector_pixel_height: float | None
+    detector_pixel_width: float | None
+    beam_center: tuple[float, float] | None  # The row and the column.
 
 
 class StoredScan:
     """The raw frames of a scan in the cluster.
 
     `translations` has the (x, y) of each frame in metres, and `metadata` the detector's user data.
+    `mask` has the detector's shape, and is True for a pixel that the detector has marked as defective.
     """
 
     def __init__(self, client: Client, name: str) -> None:
         self._client = client
         self.name = name
-        self._stream_name, translations, metadata = _ptycho.describe_stored_scan(client._connection, name)
-        self.translations = np.array(translations).reshape(-1, 2)
-        self.metadata: dict[str, Any] = json.loads(metadata or "{}")
+        description = _ptycho.describe_stored_scan(client._connection, name)
+        self._stream_name: str = description["stream_name"]
+        self.translations: Array = description["translations"]
+        self.metadata: dict[str, Any] = json.loads(description["metadata"] or "{}")
+        self.geometry = DetectorGeometry(**description["geometry"])
+        self.mask = np.zeros(self.geometry.detector_shape, bool)
+        self.mask.flat[description["masked_pixels"]] = True
 
     def read_frames(self) -> Iterator[tuple[int, Array]]:
         """Yield the index and the pixels of each frame once, in the order of storage.

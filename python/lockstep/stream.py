@@ -1,13 +1,11 @@
 """Named datasets that grow until they are sealed."""
-from typing import TYPE_CHECKING, Any
+from collections.abc import Callable
+from typing import Any
 
 from . import _native
 from ._plan import Source
 from ._serialization import serialize_value
-from .dataset import Dataset
-
-if TYPE_CHECKING:
-    from .client import Client
+from .dataset import Dataset, JobSubmitter
 
 
 class StreamWriter:
@@ -53,17 +51,25 @@ class StreamWriter:
 class Stream:
     """The result of Client.create_stream."""
 
-    def __init__(self, client: "Client", connection: _native.Client, name: str, is_raw: bool) -> None:
+    def __init__(
+        self,
+        client: JobSubmitter,
+        connection: _native.Client,
+        name: str,
+        is_raw: bool,
+        register_writer: Callable[[StreamWriter], None],
+    ) -> None:
         self.name = name
         self._client = client
         self._connection = connection
         self._is_raw = is_raw
+        self._register_writer = register_writer
 
     def open_writer(self, writer_name: str = "", first_sequence_number: int = 0) -> StreamWriter:
         """Appends are idempotent by `writer_name`, which is random by default, and sequence number."""
         native_writer = self._connection.open_stream_writer(self.name, writer_name, first_sequence_number)
         writer = StreamWriter(native_writer, self._is_raw)
-        self._client._stream_writers.add(writer)
+        self._register_writer(writer)
         return writer
 
     def to_dataset(self) -> Dataset[Any]:

@@ -18,6 +18,7 @@ void bind_client(py::module_& module);
 void bind_records(py::module_& module);
 void bind_runtime(py::module_& module);
 void bind_collectives(py::module_& module);
+void bind_dlpack(py::module_& module);
 
 /// pybind11 before 2.12 reads `itemsize` and `nbytes` at the offsets of NumPy 1, so these ask Python instead.
 inline py::ssize_t get_item_size(py::handle dtype) { return dtype.attr("itemsize").cast<py::ssize_t>(); }

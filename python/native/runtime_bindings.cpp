@@ -4,22 +4,71 @@
 #include "bindings.h"
 #include "lockstep/collectives.h"
 #include "lockstep/program.h"
+#include "lockstep/rank_handle.h"
+#include "lockstep/round_loop.h"
 #include "lockstep/shuffle.h"
 #include "runtime/checkpoint_annotations.h"
 
 namespace lockstep::python {
 namespace {
 
-/// `function` returns None, or the traceback of its failure and whether the engine rejected an argument.
+/// `failure` is None, or a traceback and whether the engine rejected an argument.
+Status convert_failure(const py::object& failure) {
+  if (failure.is_none()) return {};
+  const auto [traceback, is_invalid_argument] = failure.cast<std::pair<std::string, bool>>();
+  return {is_invalid_argument ? ErrorCode::kInvalidArgument : ErrorCode::kInternal, traceback};
+}
+
 template <typename Context>
 std::function<Status(Context&)> adapt_function(const py::function& function) {
   return [&function](Context& context) {
-    const py::object failure = function(py::cast(&context, py::return_value_policy::reference));
-    if (failure.is_none()) return Status();
-    const auto [traceback, is_invalid_argument] = failure.cast<std::pair<std::string, bool>>();
-    return Status(is_invalid_argument ? ErrorCode::kInvalidArgument : ErrorCode::kInternal, traceback);
+    return convert_failure(function(py::cast(&context, py::return_value_policy::reference)));
   };
 }
+
+/// Calls Python from the runtime, and keeps the states that it returns until they have been copied.
+class PythonRoundIterator {
+ public:
+  /// `get_state` returns the serialized shared state and rank state.
+  PythonRoundIterator(Gang& gang, uint64_t round_count, uint64_t checkpoint_interval,
+                      uint32_t maximum_pending_count, py::function get_state, py::function restore_state)
+      : get_state_(std::move(get_state)),
+        restore_state_(std::move(restore_state)),
+        state_{.maximum_pending_count = maximum_pending_count},
+        iterator_(gang, {.round_count = round_count,
+                         .checkpoint_interval = checkpoint_interval,
+                         .get_state = [this] { return call_get_state(); },
+                         .restore_state = [this] { return call_restore_state(); }}) {}
+  PythonRoundIterator(const PythonRoundIterator&) = delete;
+
+  std::optional<uint64_t> start_next_round() {
+    const std::optional<uint64_t> round = call_without_gil([&] { return iterator_.start_next_round(); });
+    contents_ = {};
+    return round;
+  }
+
+ private:
+  Result<CheckpointState> call_get_state() {
+    const py::gil_scoped_acquire gil;
+    contents_ = get_state_();
+    const auto [shared_state, rank_state] = contents_.cast<std::pair<std::string_view, std::string_view>>();
+    state_.shared_state = to_bytes(shared_state);
+    state_.rank_state = to_bytes(rank_state);
+    return state_;
+  }
+
+  Status call_restore_state() {
+    const py::gil_scoped_acquire gil;
+    restore_state_();
+    return {};
+  }
+
+  py::function get_state_;
+  py::function restore_state_;
+  py::object contents_;
+  CheckpointState state_;
+  RoundIterator iterator_;
+};
 
 template <typename... Arguments>
 auto wrap_bytes_method(Result<std::string> (Gang::*method)(Arguments...)) {
@@ -43,6 +92,20 @@ void write_pairs(StageContext& context, const py::iterable& pairs) {
     }
     return {};
   }));
+}
+
+/// Call it with None before the Gang ends, because only a thread with the GIL may release `function`.
+void set_flush_callback(Gang& gang, const std::optional<py::function>& function) {
+  const auto call_function = [function]() -> Status {
+    const py::gil_scoped_acquire gil;
+    try {
+      (*function)();
+      return {};
+    } catch (const py::error_already_set& error) {
+      return {ErrorCode::kInternal, error.what()};
+    }
+  };
+  gang.exchange_flush_callback(function ? std::function(call_function) : nullptr);
 }
 
 void bind_gang(py::module_& module) {
@@ -73,6 +136,7 @@ void bind_gang(py::module_& module) {
                                                    .maximum_pending_count = maximum_pending_count});
              });
            })
+      .def("set_flush_callback", set_flush_callback)
       .def("set_annotation",
            [](Gang& gang, std::string annotation) {
              dynamic_cast<CheckpointAnnotations&>(gang).set_annotation(std::move(annotation));
@@ -83,7 +147,8 @@ void bind_gang(py::module_& module) {
            [](Gang& gang) {
              const RestoredAnnotations annotations = call_without_gil(
                  [&] { return dynamic_cast<CheckpointAnnotations&>(gang).read_annotations(); });
-             return py::make_tuple(annotations.rank_annotation, annotations.root_annotation,
+             return py::make_tuple(split_annotation(annotations.rank_annotation).binding,
+                                   split_annotation(annotations.root_annotation).binding,
                                    annotations.has_output_of_other_rank_count);
            })
       .def("wait_for_checkpoint", wrap_method(&Gang::wait_for_checkpoint))
@@ -107,6 +172,17 @@ void bind_runtime(py::module_& module) {
       });
   py::class_<Task, StageContext>(module, "Task").def_property_readonly("task_index", &Task::task_index);
   bind_gang(module);
+  py::class_<PythonRoundIterator>(module, "RoundIterator")
+      .def(py::init<Gang&, uint64_t, uint64_t, uint32_t, py::function, py::function>())
+      .def("start_next_round", &PythonRoundIterator::start_next_round);
+  // Destroying the communicator would wait for the requests of a rank that has failed.
+  py::class_<RankHandle, std::unique_ptr<RankHandle, py::nodelete>>(module, "RankHandle")
+      .def(py::init([] { return call_without_gil(open_gang).release(); }))
+      .def_property_readonly("gang", &RankHandle::gang)
+      .def("close", [](RankHandle& handle, const py::object& failure) {
+        const Status outcome = convert_failure(failure);
+        call_without_gil([&] { return handle.close(outcome); });
+      });
 
   py::class_<GroupReader, RecordReader>(module, "GroupReader").def("advance_key", [](GroupReader& reader) {
     return reader.read_next_key().has_value();
@@ -124,6 +200,9 @@ void bind_runtime(py::module_& module) {
     serve_functions({.task_functions = {{"python", adapt_function<Task>(function)}},
                      .gang_functions = {{"python", adapt_function<Gang>(function)}},
                      .fork_process = [&] { return fork_process().cast<int>(); }});
+  });
+  module.def("fork_ranks_early", [](const py::function& fork_process) {
+    fork_ranks_early([&] { return fork_process().cast<int>(); });
   });
   module.def("run_gang_function",
              [](const py::function& function) { unwrap(run_gang_function(adapt_function<Gang>(function))); });

@@ -1,24 +1,12 @@
 // The extension module lockstep._ptycho. Its Python callers validate the arrays' shapes.
-#include <pybind11/numpy.h>
-
-#include "../native/bindings.h"
-#include "ptycho/job/stored_scan.h"
+#include "arrays.h"
 #include "ptycho/records/input_records.h"
 #include "ptycho/records/output_records.h"
 #include "ptycho/stages/filter_stage.h"
-#include "ptycho/stages/frame_cropper.h"
 #include "ptycho/user_solver/solver_session.h"
 
 namespace lockstep::ptycho {
 namespace {
-
-namespace py = pybind11;
-using python::call_without_gil;
-using python::unwrap;
-
-template <typename Value>
-using Array = py::array_t<Value, py::array::c_style | py::array::forcecast>;
-using Shape = std::vector<size_t>;
 
 template <typename Value>
 std::span<const Value> get_values(const Array<Value>& array) {
@@ -125,33 +113,6 @@ void run_filter(Task& task, const py::function& function) {
   }));
 }
 
-/// Returns the name of the scan's latest version, the (x, y) of each frame in metres, and the user metadata.
-auto describe_stored_scan(Client& client, const std::string& short_name) {
-  const std::string name = call_without_gil([&] { return resolve_scan_name(client, short_name); });
-  const StoredScan scan(client,
-                        call_without_gil([&] { return StoredScan(client, name).find_latest_version(); }));
-  const ScanDescription description = call_without_gil([&] { return scan.read_description(); });
-  std::vector<std::pair<double, double>> translations;
-  for (const Translation& translation : description.translations)
-    translations.emplace_back(translation.x, translation.y);
-  return std::tuple(scan.get_name(), translations, description.metadata.user_metadata);
-}
-
-/// Returns the frame index and the pixels, with the detector's shape and type.
-py::tuple decode_stored_frame(std::string_view record) {
-  const StoredFrame stored = unwrap(parse_stored_frame(to_bytes(record)));
-  FrameCropper cropper;
-  std::vector<std::byte> buffer;
-  const FrameView frame = unwrap(decompress_frame(unwrap(cropper.expand_frame(stored)), buffer));
-  const size_t pixel_size_bytes = get_pixel_size_bytes(frame.pixel_type);
-  const py::dtype type(
-      fmt::format("<{}{}", frame.pixel_type == PixelType::kFloat32 ? 'f' : 'u', pixel_size_bytes));
-  // The strides are explicit because pybind11 before 2.12 misreads the item size of NumPy 2.
-  const Shape strides{frame.shape.width * pixel_size_bytes, pixel_size_bytes};
-  return py::make_tuple(stored.frame_index, py::array(type, Shape{frame.shape.height, frame.shape.width},
-                                                      strides, frame.bytes.data()));
-}
-
 }  // namespace
 
 PYBIND11_MODULE(_ptycho, module) {
@@ -166,8 +127,7 @@ PYBIND11_MODULE(_ptycho, module) {
   module.def("save_checkpoint", save_checkpoint);
   module.def("restore_array", restore_array);
   module.def("run_filter", run_filter);
-  module.def("describe_stored_scan", describe_stored_scan);
-  module.def("decode_stored_frame", decode_stored_frame);
+  bind_stored_scans(module);
 }
 
 }  // namespace lockstep::ptycho

@@ -11,4 +11,7 @@ inline constexpr uint32_t kRuntimeProtocolVersion = 2;
 /// Converts the field `protocol_version`, which the messages of version 1 lack.
 constexpr uint32_t get_protocol_version(uint32_t field_value) { return field_value == 0 ? 1 : field_value; }
 
+/// The descriptor of a rank's PMI-1 socket.
+inline constexpr int kPmiDescriptor = 4;
+
 }  // namespace lockstep

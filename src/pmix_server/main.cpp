@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "common/message_socket.h"
+#include "pmix_server/inherited_listener.h"
 #include "pmix_server/namespace_registration.h"
 
 namespace lockstep {
@@ -48,7 +49,7 @@ Request pop_request(std::deque<Request>& requests) {
   return request;
 }
 
-/// Once ranks exist, only the library's thread sends events.
+/// Once clients are accepted, only the library's thread sends events.
 pmix_status_t send_event(const proto::PmixEvent& event, pmix_status_t success_status) {
   return send_socket_message(kWorkerSocket, event.SerializeAsString()).ok() ? success_status
                                                                             : PMIX_ERR_UNREACH;
@@ -99,26 +100,28 @@ void complete_fence(std::string data) {
                  owned_data);
 }
 
-Status handle_setup(const proto::PmixSetup& setup) {
+Status handle_setup(const proto::PmixSetup& setup, FileDescriptor listener) {
   get_state().rank_count = std::reduce(setup.node_rank_counts().begin(), setup.node_rank_counts().end());
   static pmix_server_module_t callbacks{.client_connected = handle_connected,
                                         .client_finalized = handle_finalized,
                                         .abort = handle_abort,
                                         .fence_nb = handle_fence};
+  LOCKSTEP_RETURN_IF_ERROR(start_pmix_server(setup, callbacks));
   proto::PmixEvent event;
-  LOCKSTEP_ASSIGN_OR_RETURN(*event.mutable_ready(), start_pmix_server(setup, callbacks));
-  return send_socket_message(kWorkerSocket, event.SerializeAsString());
+  event.set_is_ready(true);
+  LOCKSTEP_RETURN_IF_ERROR(send_socket_message(kWorkerSocket, event.SerializeAsString()));
+  return accept_clients_from(std::move(listener));
 }
 
 /// Returns only after an error, because the worker kills this process at the end of the attempt.
 Status serve_ranks() {
   while (true) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const SocketMessage message, receive_socket_message(kWorkerSocket));
+    LOCKSTEP_ASSIGN_OR_RETURN(SocketMessage message, receive_socket_message(kWorkerSocket));
     proto::PmixCommand command;
     if (!command.ParseFromString(message.payload))
       return make_error(ErrorCode::kInvalidArgument, "malformed PmixCommand");
     if (command.has_setup()) {
-      LOCKSTEP_RETURN_IF_ERROR(handle_setup(command.setup()));
+      LOCKSTEP_RETURN_IF_ERROR(handle_setup(command.setup(), std::move(message.descriptors.at(0))));
     } else if (command.has_fence_data()) {
       complete_fence(std::move(*command.mutable_fence_data()));
     } else {

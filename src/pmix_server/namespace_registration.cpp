@@ -98,25 +98,16 @@ Status register_namespace(const proto::PmixSetup& setup, const std::string& sess
                                                 attributes.data(), attributes.size(), nullptr, nullptr));
 }
 
-Result<proto::PmixEvent::RankEnvironment> register_rank(const proto::PmixSetup& setup, uint32_t rank) {
+Status register_rank(const proto::PmixSetup& setup, uint32_t rank) {
   pmix_proc_t process;
   PMIX_LOAD_PROCID(&process, setup.namespace_name().c_str(), rank);
-  LOCKSTEP_RETURN_IF_ERROR(
-      check_call("PMIx_server_register_client",
-                 PMIx_server_register_client(&process, geteuid(), getegid(), nullptr, nullptr, nullptr)));
-  char** entries = nullptr;
-  LOCKSTEP_RETURN_IF_ERROR(check_call("PMIx_server_setup_fork", PMIx_server_setup_fork(&process, &entries)));
-  proto::PmixEvent::RankEnvironment environment;
-  for (char** entry = entries; *entry != nullptr; ++entry)
-    environment.add_entries(MallocString(*entry, &std::free).get());
-  std::free(entries);
-  return environment;
+  return check_call("PMIx_server_register_client",
+                    PMIx_server_register_client(&process, geteuid(), getegid(), nullptr, nullptr, nullptr));
 }
 
 }  // namespace
 
-Result<proto::PmixEvent::Ready> start_pmix_server(const proto::PmixSetup& setup,
-                                                  pmix_server_module_t& callbacks) {
+Status start_pmix_server(const proto::PmixSetup& setup, pmix_server_module_t& callbacks) {
   // Open MPI deletes the content of its session directory, which therefore differs from the server's.
   const std::string session_directory = setup.temporary_directory() + "/session";
   std::error_code error;
@@ -126,7 +117,7 @@ Result<proto::PmixEvent::Ready> start_pmix_server(const proto::PmixSetup& setup,
   Attributes attributes;
   attributes.add_string(PMIX_SERVER_TMPDIR, setup.temporary_directory());
   attributes.add_string(PMIX_SYSTEM_TMPDIR, setup.temporary_directory());
-  attributes.add_string(PMIX_SERVER_NSPACE, setup.namespace_name() + "-servers");
+  attributes.add_string(PMIX_SERVER_NSPACE, setup.server_namespace_name());
   attributes.add_rank(PMIX_SERVER_RANK, setup.node_index());
   attributes.add_string(PMIX_HOSTNAME, make_node_name(setup.node_index()));
   attributes.add_string(PMIX_TCP_IF_INCLUDE, "lo");
@@ -134,12 +125,11 @@ Result<proto::PmixEvent::Ready> start_pmix_server(const proto::PmixSetup& setup,
       check_call("PMIx_server_init", PMIx_server_init(&callbacks, attributes.data(), attributes.size())));
   LOCKSTEP_RETURN_IF_ERROR(register_namespace(setup, session_directory));
 
-  proto::PmixEvent::Ready ready;
   const uint32_t first_rank = get_first_rank(setup, setup.node_index());
   for (uint32_t local_rank = 0; local_rank < get_local_rank_count(setup); ++local_rank) {
-    LOCKSTEP_ASSIGN_OR_RETURN(*ready.add_local_ranks(), register_rank(setup, first_rank + local_rank));
+    LOCKSTEP_RETURN_IF_ERROR(register_rank(setup, first_rank + local_rank));
   }
-  return ready;
+  return {};
 }
 
 }  // namespace lockstep

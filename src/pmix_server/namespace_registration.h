@@ -7,9 +7,7 @@
 
 namespace lockstep {
 
-/// Starts libpmix's server with `callbacks`, registers the attempt and its local ranks, and returns the
-/// variables with which each of these ranks finds the server.
-Result<proto::PmixEvent::Ready> start_pmix_server(const proto::PmixSetup& setup,
-                                                  pmix_server_module_t& callbacks);
+/// Starts libpmix's server with `callbacks`, and registers the attempt and its local ranks.
+Status start_pmix_server(const proto::PmixSetup& setup, pmix_server_module_t& callbacks);
 
 }  // namespace lockstep

@@ -14,12 +14,24 @@ struct RestoredAnnotations {
   bool has_output_of_other_rank_count = false;
 };
 
+/// A stored annotation has a part of HeaderTracker and a part of the language binding.
+struct AnnotationParts {
+  std::string_view header;
+  std::string_view binding;
+};
+
+inline AnnotationParts split_annotation(std::string_view annotation) {
+  if (annotation.starts_with('{')) return {.binding = annotation};  // A binding's, from before the parts.
+  const size_t end = std::min(annotation.find('\n'), annotation.size());
+  return {annotation.substr(0, end), annotation.substr(std::min(end + 1, annotation.size()))};
+}
+
 /// Lets a language binding store its own data in checkpoints. The Gang of run_rank implements it.
 class CheckpointAnnotations {
  public:
   virtual ~CheckpointAnnotations() = default;
 
-  /// Sets this rank's annotation for all later checkpoints, including those in which it is idle.
+  /// Sets the binding's part for all later checkpoints, including those in which this rank is idle.
   virtual void set_annotation(std::string annotation) = 0;
   /// Unlike the restore functions of Gang, it does not restore the stage output.
   virtual Result<RestoredAnnotations> read_annotations() const = 0;

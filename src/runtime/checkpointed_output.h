@@ -39,14 +39,11 @@ class CheckpointedOutput {
   }
   Status finish_header() { return header_tracker_ ? header_tracker_->finish_header() : Status(); }
 
-  /// A language binding that sets annotations finds repeated headers itself.
-  void set_annotation(std::string annotation) {
-    header_tracker_.reset();
-    annotation_ = std::move(annotation);
-  }
+  void set_annotation(std::string annotation) { annotation_ = std::move(annotation); }
   void report_kept_header() { output_.report_kept_header(); }
   std::string make_annotation() const {
-    return header_tracker_ ? header_tracker_->make_annotation() : annotation_;
+    return (header_tracker_ ? header_tracker_->make_annotation() : "") +
+           (annotation_.empty() ? "" : "\n" + annotation_);
   }
 
   /// Restores the output, unless the rank has reached `phase` before.

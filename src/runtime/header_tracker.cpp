@@ -50,16 +50,18 @@ std::string HeaderTracker::make_annotation() const {
 
 Status HeaderTracker::discard_repeated_header() {
   LOCKSTEP_ASSIGN_OR_RETURN(const RestoredAnnotations restored, annotations_.read_annotations());
+  const std::string_view restored_header = split_annotation(restored.rank_annotation).header;
   // With another rank count, other ranks wrote this header's records.
-  if (restored.rank_annotation.empty() && !restored.has_output_of_other_rank_count) return {};
-  if (restored.root_annotation != kRestoringAnnotation) {
+  if (restored_header.empty() && !restored.has_output_of_other_rank_count) return {};
+  if (split_annotation(restored.root_annotation).header != kRestoringAnnotation) {
     has_unreported_repetition_ = true;
     return {};
   }
-  if (!restored.has_output_of_other_rank_count && restored.rank_annotation != make_annotation()) {
+  if (!restored.has_output_of_other_rank_count && restored_header != make_annotation()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the records that rank {} wrote before its first communication differ from those in "
-                      "the restored checkpoint; call restored_round in every rank after writing them",
+                      "the restored checkpoint; call restored_round (in Python, restore_checkpoint) in every "
+                      "rank after writing them",
                       communicator_.rank());
   }
   output_.restore_output();

@@ -2,22 +2,28 @@
 
 #include <unistd.h>
 
+#include "common/runtime_protocol.h"
+
 namespace lockstep {
 namespace {
 
 constexpr size_t kDescriptorsPerChild = 3;
 
-Status prepare_child(const proto::Fork::Child& child, int standard_output, int standard_error) {
-  if (dup2(standard_output, STDOUT_FILENO) < 0 || dup2(standard_error, STDERR_FILENO) < 0) {
-    return make_errno_error("redirect output");
-  }
-  for (const std::string& entry : child.environment()) {
+Status set_variables(const google::protobuf::RepeatedPtrField<std::string>& entries) {
+  for (const std::string& entry : entries) {
     const size_t separator = entry.find('=');
     if (setenv(entry.substr(0, separator).c_str(), entry.c_str() + separator + 1, /*replace=*/1) != 0) {
       return make_errno_error(entry);
     }
   }
   return {};
+}
+
+Status prepare_child(const proto::Fork::Child& child, int standard_output, int standard_error) {
+  if (dup2(standard_output, STDOUT_FILENO) < 0 || dup2(standard_error, STDERR_FILENO) < 0) {
+    return make_errno_error("redirect output");
+  }
+  return set_variables(child.environment());
 }
 
 }  // namespace
@@ -45,6 +51,13 @@ Result<std::optional<FileDescriptor>> fork_ranks(WorkerChannel& channel, WorkerC
   }
   LOCKSTEP_RETURN_IF_ERROR(channel.send_message(answer));
   return std::nullopt;
+}
+
+Status complete_rank_environment(WorkerChannel::Message& command) {
+  // The socket replaces the template's, so the number is not in use for anything else.
+  if (dup2(command.descriptors.back().get(), kPmiDescriptor) < 0) return make_errno_error("set PMI_FD");
+  command.descriptors.pop_back();
+  return set_variables(command.content.start_rank().environment());
 }
 
 }  // namespace lockstep

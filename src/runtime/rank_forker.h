@@ -11,4 +11,7 @@ namespace lockstep {
 Result<std::optional<FileDescriptor>> fork_ranks(WorkerChannel& channel, WorkerChannel::Message command,
                                                  const std::function<int()>& fork_process);
 
+/// Gives a forked rank the variables and the PMI_FD of its StartRank, and removes that descriptor.
+Status complete_rank_environment(WorkerChannel::Message& command);
+
 }  // namespace lockstep

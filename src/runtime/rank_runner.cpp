@@ -34,6 +34,33 @@ CommunicatorOptions make_communicator_options(WorkerChannel& channel, const prot
   return options;
 }
 
+class OpenRank final : public RankHandle {
+ public:
+  OpenRank(WorkerChannel channel, proto::StartRank start)
+      : channel_(std::move(channel)), start_(std::move(start)) {}
+
+  Status start_rank(std::vector<FileDescriptor> descriptors, RankOptions options) {
+    LOCKSTEP_ASSIGN_OR_RETURN(communicator_, create_communicator(make_communicator_options(
+                                                 channel_, start_, std::move(descriptors))));
+    return context_.emplace(channel_, start_, *communicator_).start_function(options);
+  }
+
+  Gang& gang() override { return *context_; }
+
+  Status close(const Status& outcome) override {
+    const Status status = context_ ? context_->finish_function(outcome) : outcome;
+    LOCKSTEP_RETURN_IF_ERROR(
+        send_finish(channel_, status, status.ok() ? communicator_->collective_hash() : 0));
+    return status;
+  }
+
+ private:
+  WorkerChannel channel_;
+  proto::StartRank start_;
+  std::unique_ptr<RuntimeCommunicator> communicator_;
+  std::optional<GangContext> context_;
+};
+
 }  // namespace
 
 Status run_rank(WorkerChannel& channel, WorkerChannel::Message command,
@@ -47,6 +74,14 @@ Status run_rank(WorkerChannel& channel, WorkerChannel::Message command,
   LOCKSTEP_RETURN_IF_ERROR(
       send_finish(channel, outcome, outcome.ok() ? (*communicator)->collective_hash() : 0));
   return outcome;
+}
+
+Result<std::unique_ptr<RankHandle>> open_rank(WorkerChannel channel, WorkerChannel::Message command,
+                                              RankOptions options) {
+  auto rank = std::make_unique<OpenRank>(std::move(channel), command.content.start_rank());
+  if (const Status status = rank->start_rank(std::move(command.descriptors), options); !status.ok())
+    return rank->close(status);
+  return std::unique_ptr<RankHandle>(std::move(rank));
 }
 
 }  // namespace lockstep

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "lockstep/program.h"
+#include "lockstep/rank_handle.h"
 #include "runtime/gang_context.h"
 
 namespace lockstep {
@@ -9,5 +10,9 @@ namespace lockstep {
 /// and returns it.
 Status run_rank(WorkerChannel& channel, WorkerChannel::Message command,
                 const std::function<Status(Gang&)>& function, RankOptions options);
+
+/// Like run_rank, but leaves the function to the caller.
+Result<std::unique_ptr<RankHandle>> open_rank(WorkerChannel channel, WorkerChannel::Message command,
+                                              RankOptions options);
 
 }  // namespace lockstep

@@ -43,7 +43,8 @@ def test_ucx_uses_no_tcp_between_the_workers_of_one_host(shared_cluster):
 
 def test_pmix_server_has_the_low_priority_of_its_ranks(shared_cluster):
     """The servers of a large gang must not delay the heartbeats of their host's workers."""
-    job_id = shared_cluster.submit_program("--ranks", 1, "--", "sh", "-c", "nice; exec sleep 600")
+    source = "from mpi4py import MPI; import os, signal; print(os.nice(0), flush=True); signal.pause()"
+    job_id = shared_cluster.submit_program("--ranks", 1, "--", sys.executable, "-c", source)
     [rank] = shared_cluster.wait_for_running_attempt(job_id)["ranks"]
     rank_output = wait_until(lambda: shared_cluster.run("job", "logs", job_id).stdout)
     nice_values = [

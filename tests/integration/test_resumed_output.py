@@ -322,9 +322,7 @@ def mark_ambiguous(*values):
     "function, expected",
     [
         (yield_header_before_broadcast, ["header", *ROUNDS]),
-        (yield_headers_after_restore, [*"abcd", *ROUNDS, "a"]),
         mark_ambiguous(yield_header_with_attempt_number, [-1, *ROUNDS]),
-        (yield_header_by_rank, ["header", *ROUNDS]),
         (yield_first_round_before_loop, ["equal"] * 6),
         (yield_restored_round_again, [0, *ROUNDS]),
         (yield_marker_of_each_pair, ["pair", 1, 2, "pair", 3, 4, "pair", 5, 6, "pair"]),
@@ -342,7 +340,6 @@ def mark_ambiguous(*values):
         (yield_first_value_before_loop, [0, 3, 0, 4, 2, 1, 5]),
         (HitCounter().yield_first_count_before_loop, [0, 3, 0, 4, 2, 1, 5]),
         (yield_header_from_list_of_the_loop, [7, *ROUNDS]),
-        (yield_header_from_constants_of_the_loop, ["round", *ROUNDS]),
         (save_at_row_markers, list("abcdef")),
         (skip_restored_steps_in_nested_loop, list(range(8))),
         (write_parameters_from_locals, [(2, False)] * 6),
@@ -358,6 +355,14 @@ def test_each_record_appears_once(run_gang, function, expected):
 )
 def test_retry_that_skips_records_fails_with_the_remedy(run_gang, function):
     with pytest.raises(lockstep.JobFailedError, match="records before its save_checkpoint"):
+        run_gang(function)
+
+
+@pytest.mark.parametrize(
+    "function", [yield_headers_after_restore, yield_header_by_rank, yield_header_from_constants_of_the_loop]
+)
+def test_retry_that_repeats_a_header_fails_with_the_remedy(run_gang, function):
+    with pytest.raises(lockstep.JobFailedError, match="repeats a record that precedes the rounds"):
         run_gang(function)
 
 
@@ -400,7 +405,7 @@ def test_python_gang_that_restores_only_in_a_retry_fails_with_the_remedy(run_gan
         run_gang(restore_root_only_in_retries)
 
 
-def test_python_header_that_another_rank_count_repeats_fails_with_the_remedy(start_cluster):
+def test_python_header_appears_once_with_another_rank_count(start_cluster):
     cluster = start_cluster(worker_count=4, slot_count=1)
     worker_pid = cluster.get_status()["workers"][-1]["pid"]
 
@@ -414,8 +419,9 @@ def test_python_header_that_another_rank_count_repeats_fails_with_the_remedy(sta
 
     with connect_test_module(cluster, __name__) as client:
         dataset = client.parallelize([0]).map_gang(yield_share_of_header, 4, minimum_rank_count=3)
-        with pytest.raises(lockstep.JobFailedError, match="in every rank and attempt"):
-            dataset.collect()
+        job = dataset.submit()
+        assert sorted(job.collect()) == list(range(12))
+    assert len(get_gang_stage(cluster.get_job(job.job_id))["attempts"][-1]["ranks"]) == 3
 
 
 def test_restored_state_keeps_the_closure_of_each_rank(run_gang):

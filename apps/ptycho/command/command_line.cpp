@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "ptycho/command/user_code_options.h"
 #include "ptycho/job/job_monitor.h"
 #include "utilities/decimal_options.h"
 
@@ -20,7 +21,10 @@ CommandLine::CommandLine() {
 int CommandLine::run_command(int argument_count, char** arguments) {
   parse_integers_as_decimal(application_);
   try {
-    application_.parse(argument_count, arguments);
+    std::vector<std::string> expanded =
+        expand_solver_command(application_, {arguments + 1, arguments + argument_count});
+    std::ranges::reverse(expanded);  // CLI11 consumes a vector from its end.
+    application_.parse(expanded);
   } catch (const CLI::ParseError& error) {
     return application_.exit(error) == 0 ? EXIT_SUCCESS : kSyntaxErrorExitStatus;
   }

@@ -46,22 +46,6 @@ void add_sender_options(CLI::App& command, SimulateOptions& options) {
 
 }  // namespace
 
-void add_user_code_options(CLI::App& command, UserCode& code) {
-  command.option_defaults()->group("Python functions");
-  const auto add_function_option = [&](const char* name, UserFunction& function, const char* description) {
-    const auto assign_function = [&function](const std::string& text) {
-      function = parse_user_function(text);
-    };
-    command.add_option_function<std::string>(name, assign_function, description)
-        ->type_name("FILE.py:FUNCTION");
-  };
-  add_function_option("--solver", code.solver, "Replaces the built-in solver");
-  add_function_option("--filter", code.filter, "Changes or rejects each frame after the built-in filter");
-  command
-      .add_option("--python", code.interpreter, "The interpreter that runs these functions on the workers")
-      ->envname("LOCKSTEP_PYTHON");
-}
-
 void add_reconstruct_options(CLI::App& command, ReconstructOptions& options) {
   command
       .add_option(

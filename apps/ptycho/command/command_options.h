@@ -3,11 +3,9 @@
 
 #include "ptycho/command/commands.h"
 #include "ptycho/command/shared_options.h"
+#include "ptycho/command/user_code_options.h"
 
 namespace lockstep::ptycho {
-
-/// Adds --solver, --filter and --python.
-void add_user_code_options(CLI::App& command, UserCode& code);
 
 void add_reconstruct_options(CLI::App& command, ReconstructOptions& options);
 void add_simulate_options(CLI::App& command, SimulateOptions& options);

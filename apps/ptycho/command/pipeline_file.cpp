@@ -22,9 +22,11 @@ constexpr double kMaximumRetentionDays = 36500;
 Status append_arguments(const std::string& option, const toml::node& node,
                         std::vector<std::string>& arguments) {
   if (const toml::array* array = node.as_array()) {
-    if (!array->empty() && !option.empty()) arguments.push_back(option);
+    // These options take one element at a time, which may begin with a hyphen.
+    const bool is_repeated = option == "--solver-command" || option == "--solver-option";
+    if (!array->empty() && !option.empty() && !is_repeated) arguments.push_back(option);
     for (const toml::node& element : *array)
-      LOCKSTEP_RETURN_IF_ERROR(append_arguments("", element, arguments));
+      LOCKSTEP_RETURN_IF_ERROR(append_arguments(is_repeated ? option : "", element, arguments));
     return {};
   }
   std::string text = node.value_or("");
@@ -99,6 +101,7 @@ Result<PipelineOptions> read_pipeline_file(const std::filesystem::path& path) {
                       &options->output_directory, &code.solver.file_path, &code.filter.file_path}) {
     if (!entry->empty()) *entry = directory / *entry;
   }
+  code.working_directory = directory;
   if (code.interpreter.find('/') != std::string::npos) code.interpreter = directory / code.interpreter;
   if (!options->positions.empty() && !is_position_url(options->positions))
     options->positions = directory / options->positions;

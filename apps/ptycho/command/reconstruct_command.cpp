@@ -259,6 +259,8 @@ Status run_reconstruct_command(const GlobalOptions& global, ReconstructOptions o
   LOCKSTEP_RETURN_IF_ERROR(check_result_paths(options.output_path));
   LOCKSTEP_ASSIGN_OR_RETURN(options.pipeline.reconstruction.solver_program, find_program(kSolverProgramName));
   LOCKSTEP_RETURN_IF_ERROR(prepare_user_code(options.pipeline.reconstruction.user_code));
+  if (options.pipeline.reconstruction.user_code.skips_solver)
+    return make_input_error("--solver none applies only to a pipeline, which then stores its scans");
   const std::string& source = options.sources.front();
   if (source.find("://") != std::string::npos) return reconstruct_live_scan(global, options);
   std::error_code error;

@@ -192,15 +192,14 @@ Result<ReconstructionJob> make_reconstruction_job(Client& client, const StoredSc
                  .rank_resources = options.parameters.rank_resources});
   Stage& solver = job.stages.back();
   // Other gangs cannot be preempted. A user's solver may save rank_state, which needs a constant rank count.
-  if (options.parameters.rank_count == 0 && options.user_code.solver.file_path.empty()) {
+  if (options.parameters.rank_count == 0 && !options.user_code.has_solver()) {
     if (solver.minimum_rank_count == 0) solver.minimum_rank_count = std::max(rank_count / 2, 1U);
     // The gang has no input stream, so this only lets it shrink instead of waiting for other jobs.
     solver.defers_reservation = true;
   }
-  if (!options.user_code.solver.file_path.empty())
-    solver.program.files["scan_metadata.json"] =
-        plan.metadata.user_metadata.empty() ? "{}" : plan.metadata.user_metadata;
-  LOCKSTEP_ASSIGN_OR_RETURN(solver, apply_user_solver(options.user_code, geometry, std::move(solver)));
+  LOCKSTEP_ASSIGN_OR_RETURN(
+      solver, apply_user_solver(options.user_code, plan.metadata, options.parameters.geometry, geometry,
+                                std::move(solver)));
   return ReconstructionJob{std::move(job), geometry, probe,
                            complete_settings(options.settings, plan, rank_count)};
 }

@@ -32,26 +32,6 @@ void apply_geometry(const ScanGeometry& geometry, ScanMetadata& metadata) {
     metadata.beam_center = center;
 }
 
-/// A detector often reports no distance or beam centre, which the pipeline's options then supply.
-ScanMetadata make_effective_metadata(const ScanDescription& description, const Settings& settings) {
-  ScanMetadata metadata = description.metadata;
-  if (metadata.is_beam_center_inferred) metadata.beam_center.reset();
-  if (description.geometry && metadata.series && settings.empty())
-    apply_geometry(*description.geometry, metadata);
-  const GeometryOptions options = parse_geometry_options(settings);
-  if (options.photon_energy_ev)
-    metadata.wavelength = kPhotonEnergyTimesWavelength / *options.photon_energy_ev;
-  // This value has no rounding error from the conversion to an energy.
-  if (description.geometry && metadata.series && !description.settings.contains("assumed_energy"))
-    metadata.wavelength = description.geometry->wavelength;
-  if (options.detector_distance) metadata.detector_distance = options.detector_distance;
-  if (options.pixel_size) metadata.pixel_height = metadata.pixel_width = options.pixel_size;
-  if (options.beam_center) metadata.beam_center = options.beam_center;
-  // The file has the frames as the detector sent them, so its basis vectors state the orientation.
-  if (options.detector_orientation) metadata.detector_axes = options.detector_orientation->get_inverse();
-  return metadata;
-}
-
 /// Passes the first copy of each stored frame to a sink.
 class FrameCopier {
  public:
@@ -79,6 +59,25 @@ class FrameCopier {
 };
 
 }  // namespace
+
+ScanMetadata make_effective_metadata(const ScanDescription& description, const Settings& settings) {
+  ScanMetadata metadata = description.metadata;
+  if (metadata.is_beam_center_inferred) metadata.beam_center.reset();
+  if (description.geometry && metadata.series && settings.empty())
+    apply_geometry(*description.geometry, metadata);
+  const GeometryOptions options = parse_geometry_options(settings);
+  if (options.photon_energy_ev)
+    metadata.wavelength = kPhotonEnergyTimesWavelength / *options.photon_energy_ev;
+  // This value has no rounding error from the conversion to an energy.
+  if (description.geometry && metadata.series && !description.settings.contains("assumed_energy"))
+    metadata.wavelength = description.geometry->wavelength;
+  if (options.detector_distance) metadata.detector_distance = options.detector_distance;
+  if (options.pixel_size) metadata.pixel_height = metadata.pixel_width = options.pixel_size;
+  if (options.beam_center) metadata.beam_center = options.beam_center;
+  // The file has the frames as the detector sent them, so its basis vectors state the orientation.
+  if (options.detector_orientation) metadata.detector_axes = options.detector_orientation->get_inverse();
+  return metadata;
+}
 
 Result<ExportSummary> export_stored_frames(Client& client, const std::string& name,
                                            const std::filesystem::path& path, bool omits_lost_frames,

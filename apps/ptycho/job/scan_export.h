@@ -12,6 +12,9 @@ struct ExportSummary {
   std::vector<std::string> warnings;  ///< Empty if the file has every frame that was announced or stored.
 };
 
+/// A detector often reports no distance or beam centre, which the pipeline's `settings` then supply.
+ScanMetadata make_effective_metadata(const ScanDescription& description, const Settings& settings);
+
 /// Writes the latest version of the sealed scan `name`. Returns kAlreadyExists instead of replacing a file.
 /// Without `omits_lost_frames`, it returns kDataLoss if the cluster has lost a part of the scan.
 Result<ExportSummary> export_stored_frames(Client& client, const std::string& name,

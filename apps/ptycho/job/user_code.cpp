@@ -1,5 +1,7 @@
 #include "ptycho/job/user_code.h"
 
+#include <nlohmann/json.hpp>
+
 #include "lockstep/local_cluster.h"
 #include "ptycho/formats/files/file_io.h"
 #include "ptycho/formats/input_error.h"
@@ -51,6 +53,25 @@ Result<Stage> apply_function(const UserCode& code, const UserFunction& function,
   return stage;
 }
 
+Result<Settings> parse_solver_options(const std::vector<std::string>& entries) {
+  Settings options;
+  for (const std::string& entry : entries) {
+    const size_t separator_index = entry.find('=');
+    if (separator_index == 0 || separator_index == std::string::npos)
+      return make_input_error("--solver-option {} must have the form KEY=VALUE", quote_input(entry));
+    options[entry.substr(0, separator_index)] = entry.substr(separator_index + 1);
+  }
+  return options;
+}
+
+Status check_solver_options(const UserCode& code) {
+  if (!code.solver_command.empty() && (code.skips_solver || !code.solver.file_path.empty()))
+    return make_input_error("--solver and --solver-command exclude each other");
+  if (!code.solver_options.empty() && !code.has_solver())
+    return make_input_error("--solver-option needs a function in --solver, or --solver-command");
+  return parse_solver_options(code.solver_options).status();
+}
+
 }  // namespace
 
 UserFunction parse_user_function(std::string_view text) {
@@ -60,6 +81,10 @@ UserFunction parse_user_function(std::string_view text) {
 }
 
 Status prepare_user_code(UserCode& code) {
+  LOCKSTEP_RETURN_IF_ERROR(check_solver_options(code));
+  if (std::error_code error; code.working_directory.empty())
+    code.working_directory = std::filesystem::current_path(error);
+  if (const char* python_path = std::getenv("PYTHONPATH")) code.python_path = python_path;
   code.module_directories.clear();
   LOCKSTEP_RETURN_IF_ERROR(prepare_function("--solver", code.solver, code.module_directories));
   LOCKSTEP_RETURN_IF_ERROR(prepare_function("--filter", code.filter, code.module_directories));
@@ -69,10 +94,29 @@ Status prepare_user_code(UserCode& code) {
   return {};
 }
 
-Result<Stage> apply_user_solver(const UserCode& code, const ScanGeometry& geometry, Stage stage) {
-  const std::string call = fmt::format("serve_solver({}, {}, {})", geometry.wavelength,
-                                       geometry.object_pixel_height, geometry.object_pixel_width);
-  return apply_function(code, code.solver, call, std::move(stage));
+Result<Stage> apply_user_solver(const UserCode& code, const ScanMetadata& metadata,
+                                const GeometryOptions& options, const ScanGeometry& geometry, Stage stage) {
+  if (!code.has_solver()) return stage;
+  LOCKSTEP_ASSIGN_OR_RETURN(const Settings solver_options, parse_solver_options(code.solver_options));
+  const nlohmann::json settings{
+      {"geometry",
+       {{"wavelength", geometry.wavelength},
+        {"object_pixel_height", geometry.object_pixel_height},
+        {"object_pixel_width", geometry.object_pixel_width},
+        {"detector_distance", options.detector_distance.value_or(metadata.detector_distance.value_or(0))}}},
+      {"metadata", metadata.user_metadata},
+      {"options", solver_options}};
+  stage.program.files["solver_settings.json"] =
+      settings.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
+  if (code.solver_command.empty())
+    return apply_function(code, code.solver, "serve_solver()", std::move(stage));
+  Program& program = stage.program;
+  program.executable.clear();
+  program.arguments = code.solver_command;
+  program.working_directory = code.working_directory;
+  program.uses_runtime = false;
+  if (!code.python_path.empty()) program.environment["PYTHONPATH"] = code.python_path;
+  return stage;
 }
 
 Result<Stage> apply_user_filter(const UserCode& code, Stage stage) {

@@ -221,8 +221,7 @@ class GangDriver final : public GangHost {
     launch.environment["LOCKSTEP_RANK_COUNT"] = std::to_string(machine_.topology().rank_count());
     launch.environment["LOCKSTEP_LOCAL_RANK_COUNT"] = std::to_string(ranks_.size());
     launch.environment["LOCKSTEP_ATTEMPT_NUMBER"] = std::to_string(machine_.launch().attempt_number());
-    if (!definition.program().uses_runtime() &&
-        count_host_ranks(machine_.launch()) < machine_.topology().rank_count())
+    if (count_host_ranks(machine_.launch()) < machine_.topology().rank_count())
       library_connections_.emplace(context_.loop, machine_, [this] { return list_running_pids(); });
     const auto create_launcher =
         definition.program().uses_runtime() ? create_template_launcher : create_plain_launcher;
@@ -262,6 +261,9 @@ class GangDriver final : public GangHost {
       LOCKSTEP_ASSIGN_OR_RETURN(descriptors.emplace_back(), files.memory.duplicate());
       LOCKSTEP_ASSIGN_OR_RETURN(descriptors.emplace_back(), files.status_page.duplicate());
       LOCKSTEP_ASSIGN_OR_RETURN(descriptors.emplace_back(), network_->create_link_socket());
+      const uint32_t local_rank = message.start_rank().rank() - machine_.topology().first_local_rank();
+      LOCKSTEP_RETURN_IF_ERROR(
+          launcher_->extend_start_rank(local_rank, *message.mutable_start_rank(), descriptors));
       rank.process().send_message(message, std::move(descriptors));
     }
     return launcher_->start_processes();

@@ -11,7 +11,7 @@ namespace lockstep {
 
 class GangMachine;
 
-/// Watches the TCP connections that MPI, PyTorch or another library of a plain program opens to the other
+/// Watches the TCP connections that MPI, PyTorch or another library of a rank opens to the other
 /// machines of its gang. The worker has no descriptors of them, so it asks the kernel for all sockets.
 class LibraryConnections {
  public:

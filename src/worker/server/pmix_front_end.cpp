@@ -1,5 +1,8 @@
 #include "worker/server/pmix_front_end.h"
 
+#include <netinet/in.h>
+#include <sys/socket.h>
+
 #include "cluster/subprocess.h"
 #include "worker/server/process_setup.h"
 #include "worker/server/worker_directory.h"
@@ -29,6 +32,7 @@ PmixFrontEnd::PmixFrontEnd(const RankLaunch& launch, std::string namespace_name)
       clients_(launch.ranks.size()) {}
 
 PmixFrontEnd::~PmixFrontEnd() {
+  if (!server_) return;
   server_.reset();
   launch_.context.storage.run_on_disk_thread([directory = temporary_directory_] {
     std::error_code ignored_error;
@@ -36,15 +40,51 @@ PmixFrontEnd::~PmixFrontEnd() {
   });
 }
 
-Status PmixFrontEnd::start_server(Callback on_ready) {
-  on_ready_ = std::move(on_ready);
+Status PmixFrontEnd::open_port(Callback on_connection) {
+  listener_.reset(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t address_size_bytes = sizeof(address);
+  if (!listener_.is_valid() ||
+      bind(listener_.get(), reinterpret_cast<sockaddr*>(&address), sizeof(address)) != 0 ||
+      listen(listener_.get(), SOMAXCONN) != 0 ||
+      getsockname(listener_.get(), reinterpret_cast<sockaddr*>(&address), &address_size_bytes) != 0) {
+    return make_errno_error("listen for PMIx clients");
+  }
+  port_ = ntohs(address.sin_port);
+  listener_watcher_.emplace(launch_.context.loop, listener_.get());
+  listener_watcher_->watch_readable([this, on_connection = std::move(on_connection)] {
+    listener_watcher_->watch_readable(nullptr);
+    on_connection();
+  });
+  return {};
+}
+
+Environment PmixFrontEnd::make_client_environment() const {
+  // PMIx_server_setup_fork sets the same variables, but only in a running server.
+  const uint32_t node_index = launch_.machine.topology().node_index();
+  Environment environment{{"PMIX_NAMESPACE", namespace_name_},
+                          {"PMIX_HOSTNAME", fmt::format("node{}", node_index)},
+                          {"PMIX_VERSION", LOCKSTEP_PMIX_VERSION},
+                          {"PMIX_GDS_MODULE", "hash"},
+                          {"PMIX_SECURITY_MODE", "native"},
+                          {"PMIX_BFROP_BUFFER_TYPE", "PMIX_BFROP_BUFFER_NON_DESC"},
+                          {"PMIX_SERVER_TMPDIR", temporary_directory_},
+                          {"PMIX_SYSTEM_TMPDIR", temporary_directory_}};
+  const std::string uri =
+      fmt::format("{}.{};tcp4://127.0.0.1:{}", get_server_namespace_name(), node_index, port_);
+  for (const char* protocol_version : {"2", "21", "3", "4", "41"})
+    environment[fmt::format("PMIX_SERVER_URI{}", protocol_version)] = uri;
+  return environment;
+}
+
+Status PmixFrontEnd::start_server() {
   ProcessAssignment assignment =
       make_gang_assignment(launch_.machine, launch_.machine.topology().first_local_rank(), "the PMIx server");
   assignment.on_message = [](auto&&...) {};
   assignment.on_exit = [this](ProcessExit exit) {
     proto::Failure failure = server_->make_exit_failure(exit);
     failure.set_is_user_failure(false);
-    // No rank has started yet, so the failure counts against this worker, whose disk may be full.
+    // No rank has reached the server yet, so the failure counts against this worker, whose disk may be full.
     if (!is_server_ready_) failure.clear_process_index();
     launch_.machine.handle_failure(std::move(failure));
   };
@@ -60,11 +100,11 @@ Status PmixFrontEnd::start_server(Callback on_ready) {
   LOCKSTEP_RETURN_IF_ERROR(server_->fork_process(image, std::move(sockets.child_end)));
   connection_ = Connection::create(launch_.context.loop, std::move(sockets.parent_end),
                                    {.on_frame = std::bind_front(&PmixFrontEnd::handle_event, this)});
-  send_setup();
+  LOCKSTEP_RETURN_IF_ERROR(send_setup());
   return server_->execute_program(make_server_environment());
 }
 
-void PmixFrontEnd::send_setup() {
+Status PmixFrontEnd::send_setup() {
   proto::PmixCommand command;
   proto::PmixSetup& setup = *command.mutable_setup();
   setup.set_namespace_name(namespace_name_);
@@ -72,13 +112,17 @@ void PmixFrontEnd::send_setup() {
   for (const proto::GangNode& node : launch_.machine.launch().nodes())
     setup.add_node_rank_counts(node.rank_count());
   setup.set_temporary_directory(temporary_directory_);
-  connection_->send(command.SerializeAsString());
+  setup.set_server_namespace_name(get_server_namespace_name());
+  std::vector<FileDescriptor> descriptors;
+  LOCKSTEP_ASSIGN_OR_RETURN(descriptors.emplace_back(), listener_.duplicate());
+  connection_->send(command.SerializeAsString(), std::move(descriptors));
+  return {};
 }
 
 void PmixFrontEnd::handle_event(const Frame& frame) {
   proto::PmixEvent event;
   if (!launch_.machine.is_active() || !event.ParseFromString(frame.bytes)) return;
-  if (event.has_ready()) return handle_ready(event.ready());
+  is_server_ready_ = true;  // The first event has only this meaning.
   if (event.has_fence_data()) {
     queued_fence_data_.push_back(std::move(*event.mutable_fence_data()));
     return start_next_fence();
@@ -97,15 +141,6 @@ void PmixFrontEnd::handle_event(const Frame& frame) {
                                                    "rank {} called MPI_Abort with status {}", event.rank(),
                                                    event.abort().exit_status()));
   }
-}
-
-void PmixFrontEnd::handle_ready(const proto::PmixEvent::Ready& ready) {
-  for (int local_rank = 0; local_rank < ready.local_ranks_size(); ++local_rank) {
-    for (const std::string& entry : ready.local_ranks(local_rank).entries())
-      set_variable(clients_.at(local_rank).environment, entry);
-  }
-  is_server_ready_ = true;
-  on_ready_();
 }
 
 void PmixFrontEnd::handle_connected(uint32_t local_rank) {

@@ -15,25 +15,25 @@ class PmixFrontEnd {
   /// Kills the server and deletes the temporary directory.
   ~PmixFrontEnd();
 
-  /// Calls `on_ready` when get_rank_environment can be used.
-  Status start_server(Callback on_ready);
-  const Environment& get_rank_environment(uint32_t local_rank) const {
-    return clients_[local_rank].environment;
-  }
+  /// Listens for the ranks without a server. The first connection calls `on_connection`, and waits for
+  /// start_server.
+  Status open_port(Callback on_connection);
+  /// Returns the variables with which a client finds the port, except PMIX_RANK.
+  Environment make_client_environment() const;
+  Status start_server();
   const std::filesystem::path& temporary_directory() const { return temporary_directory_; }
   /// Whether the rank has connected and has not finalized.
   bool is_initialized(uint32_t local_rank) const { return clients_[local_rank].is_initialized; }
 
  private:
   struct Client {
-    Environment environment;
     bool has_connected = false;
     bool is_initialized = false;
   };
 
-  void send_setup();
+  std::string get_server_namespace_name() const { return namespace_name_ + "-servers"; }
+  Status send_setup();
   void handle_event(const Frame& frame);
-  void handle_ready(const proto::PmixEvent::Ready& ready);
   void handle_connected(uint32_t local_rank);
   void start_next_fence();
   void complete_fence();
@@ -42,7 +42,9 @@ class PmixFrontEnd {
   const RankLaunch& launch_;
   std::string namespace_name_;
   std::filesystem::path temporary_directory_;
-  Callback on_ready_;
+  FileDescriptor listener_;
+  std::optional<DescriptorWatcher> listener_watcher_;
+  uint16_t port_ = 0;
   bool is_server_ready_ = false;
   std::optional<UserProcess> server_;
   std::unique_ptr<Connection> connection_;

@@ -20,6 +20,11 @@ class RankLauncher {
 
   /// Leads to on_launched, possibly before it returns.
   virtual Status create_processes() = 0;
+  /// Called after the start fence for each rank in order, before it is sent `start` and `descriptors`.
+  virtual Status extend_start_rank(uint32_t /*local_rank*/, proto::StartRank& /*start*/,
+                                   std::vector<FileDescriptor>& /*descriptors*/) {
+    return {};
+  }
   /// Called after the start fence.
   virtual Status start_processes() { return {}; }
   /// Returns an error if the rank's peers cannot continue although it has exited with status 0.

@@ -1,6 +1,6 @@
 #include "worker/core/failure.h"
+#include "worker/server/library_front_ends.h"
 #include "worker/server/process_setup.h"
-#include "worker/server/rank_launcher.h"
 
 namespace lockstep {
 namespace {
@@ -11,7 +11,7 @@ constexpr Duration kTemplateInspectionInterval = std::chrono::seconds(1);
 
 class TemplateLauncher final : public RankLauncher {
  public:
-  explicit TemplateLauncher(RankLaunch launch) : launch_(std::move(launch)) {}
+  explicit TemplateLauncher(RankLaunch launch) : launch_(std::move(launch)), libraries_(launch_) {}
 
   Status create_processes() override {
     ProcessAssignment assignment =
@@ -24,13 +24,28 @@ class TemplateLauncher final : public RankLauncher {
       template_.reset();
     };
     template_.emplace(launch_.context, std::move(assignment), kTemplateInspectionInterval);
-    LOCKSTEP_RETURN_IF_ERROR(template_->fork_process(launch_.image));
-    LOCKSTEP_RETURN_IF_ERROR(template_->execute_program(launch_.environment));
+    LOCKSTEP_RETURN_IF_ERROR(libraries_.open_ports());
+    LOCKSTEP_ASSIGN_OR_RETURN(FileDescriptor pmi_socket, libraries_.create_template_pmi_socket());
+    LOCKSTEP_RETURN_IF_ERROR(template_->fork_process(launch_.image, std::move(pmi_socket)));
+    LOCKSTEP_RETURN_IF_ERROR(template_->execute_program(libraries_.make_node_environment()));
     for (size_t first_index = 0; first_index < launch_.ranks.size(); first_index += kMaximumRanksPerFork) {
       LOCKSTEP_RETURN_IF_ERROR(
           send_fork(first_index, std::min(first_index + kMaximumRanksPerFork, launch_.ranks.size())));
     }
     return {};
+  }
+
+  Status extend_start_rank(uint32_t local_rank, proto::StartRank& start,
+                           std::vector<FileDescriptor>& descriptors) override {
+    start.clear_environment();
+    for (const auto& [name, value] : libraries_.make_start_environment())
+      start.add_environment(name + "=" + value);
+    LOCKSTEP_ASSIGN_OR_RETURN(descriptors.emplace_back(), libraries_.create_pmi_socket(local_rank));
+    return {};
+  }
+
+  bool is_rendezvous_blocked(uint32_t running_rank_count) override {
+    return libraries_.is_rendezvous_blocked(running_rank_count);
   }
 
  private:
@@ -41,7 +56,7 @@ class TemplateLauncher final : public RankLauncher {
     for (size_t index = first_index; index < end_index; ++index) {
       RankSession& rank = launch_.ranks[index];
       proto::Fork::Child& child = *message.mutable_fork()->add_children();
-      for (const auto& [name, value] : rank.make_rank_environment())
+      for (const auto& [name, value] : libraries_.make_rank_environment(index))
         child.add_environment(name + "=" + value);
       LOCKSTEP_ASSIGN_OR_RETURN(UserProcess::ChildDescriptors channels, rank.process().create_channels());
       descriptors.push_back(std::move(channels.socket));
@@ -74,6 +89,7 @@ class TemplateLauncher final : public RankLauncher {
   }
 
   RankLaunch launch_;
+  LibraryFrontEnds libraries_;
   std::optional<UserProcess> template_;
   bool has_forked_ = false;
 };

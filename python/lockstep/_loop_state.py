@@ -1,0 +1,159 @@
+"""Saves the state of iterate_rounds, and restores it into the objects that the program refers to.
+
+An object that the state had when the loop began may have other references, such as a local variable or a
+planned region allreduce. If it is still in the state at a checkpoint, the rounds have changed it in place, so
+a retry does too. Any other object is restored as a copy (docs/formats/python-records.md).
+"""
+import collections
+import inspect
+from collections.abc import Collection
+from types import ModuleType
+from typing import Any
+
+import numpy as np
+
+from ._tensors import view_array
+
+Path = tuple[Any, ...]  # The keys, indices and attribute names that lead from the state to an object.
+Snapshot = tuple[Path | None, Any]  # The path and content of an initial object, or None and a value.
+
+SCALAR_TYPES = frozenset((type(None), bool, int, float, complex, str, bytes))
+
+
+def is_constant(value: object) -> bool:
+    if type(value) in SCALAR_TYPES or isinstance(value, (type, ModuleType)) or inspect.isroutine(value):
+        return True
+    if isinstance(value, tuple):
+        return all(map(is_constant, value))
+    return type(value).__hash__ not in (None, object.__hash__) and not hasattr(value, "__dlpack__")
+
+
+def get_children(value: Any) -> dict[Any, Any] | None:
+    """Return the entries of a container by key, or None if `value` is saved as a whole."""
+    if hasattr(value, "load_state_dict") or hasattr(value, "__dlpack__") or hasattr(value, "__setstate__"):
+        return None
+    if isinstance(value, dict):
+        return value
+    if isinstance(value, (list, tuple, collections.deque)):
+        return dict(enumerate(value))
+    return None if isinstance(value, (set, bytearray)) else getattr(value, "__dict__", None)
+
+
+def set_children(target: Any, children: dict[Any, Any]) -> Any:
+    if isinstance(target, tuple):
+        return target  # Its entries are the initial ones.
+    if isinstance(target, (list, collections.deque)):
+        target.clear()
+        target.extend(children.values())
+    else:
+        entries = target if isinstance(target, dict) else vars(target)
+        entries.clear()
+        for key, child in children.items():
+            entries[key] = child
+    return target
+
+
+def get_content(value: Any, path: Path) -> Any:
+    if hasattr(value, "load_state_dict"):
+        return value.state_dict()
+    if isinstance(value, (np.ndarray, set, bytearray)):
+        return value
+    if hasattr(value, "copy_"):  # A tensor of PyTorch, on any device.
+        return value.detach()
+    if hasattr(value, "__dlpack__"):
+        return view_array(value)
+    if isinstance(value, np.random.Generator):
+        return value.bit_generator.state
+    if hasattr(value, "__setstate__"):
+        return value.__reduce_ex__(4)[2]
+    raise TypeError(f"{format_path(path)} is a {type(value).__name__}, which cannot be restored in place")
+
+
+def set_content(target: Any, content: Any, path: Path) -> None:
+    if hasattr(target, "load_state_dict"):
+        target.load_state_dict(content)
+    elif isinstance(target, set):
+        target.clear()
+        target.update(content)
+    elif isinstance(target, bytearray):
+        target[:] = content
+    elif isinstance(target, np.random.Generator):
+        target.bit_generator.state = content
+    elif hasattr(target, "__dlpack__"):
+        array = target.detach() if hasattr(target, "copy_") else view_array(target, is_output=True)
+        if (array.shape, array.dtype) != (content.shape, content.dtype):
+            raise ValueError(
+                f"{format_path(path)} is {array.dtype} of shape {array.shape}, but it was "
+                f"{content.dtype} of shape {content.shape} in the attempt that saved the checkpoint"
+            )
+        if not isinstance(array, np.ndarray) or array.flags.writeable:
+            array[...] = content
+    else:
+        target.__setstate__(content)
+
+
+def format_path(path: Path) -> str:
+    return str(path[0]) + "".join(f"[{key!r}]" for key in path[1:])
+
+
+class LoopState:
+    """`name` is that of the argument `state`. The caller saves the entries `excluded_keys` itself."""
+
+    def __init__(self, name: str, state: object, excluded_keys: Collection[str] = ()) -> None:
+        is_container = get_children(state) is not None and not isinstance(state, tuple)
+        if state is not None and not is_container and not hasattr(state, "load_state_dict"):
+            # An assignment to the caller's variable would bypass the checkpoint.
+            raise TypeError(
+                f"{name} is a {type(state).__name__}, expected a dict or an object with attributes, such as "
+                "types.SimpleNamespace, that holds the values which the rounds change"
+            )
+        self._state = state
+        self._excluded_paths = {(name, key) for key in excluded_keys}
+        self._objects: dict[Path, Any] = {}
+        self._paths: dict[int, Path] = {}
+        self._add_object(state, (name,))
+
+    def take_snapshot(self) -> Snapshot:
+        """Return a picklable value that refers to the state's arrays."""
+        return self._capture_value(self._state, set())
+
+    def restore_snapshot(self, snapshot: Snapshot) -> Any:
+        path, content = snapshot
+        if path is None:
+            return content
+        if path not in self._objects:
+            raise ValueError(f"the checkpoint has {format_path(path)}, but this attempt's state does not")
+        target = self._objects[path]
+        if content is None:  # Another reference or the caller has the content.
+            return target
+        if get_children(target) is not None:
+            return set_children(target, {key: self.restore_snapshot(child) for key, child in content.items()})
+        set_content(target, content, path)
+        return target
+
+    def _add_object(self, value: object, path: Path) -> None:
+        if is_constant(value):
+            return
+        self._objects[path] = value
+        if self._paths.setdefault(id(value), path) is not path:
+            return
+        if (children := get_children(value)) is None:
+            get_content(value, path)  # An unsuitable object fails before the first round.
+            return
+        for key, child in children.items():
+            self._add_object(child, (*path, key))
+
+    def _capture_value(self, value: object, captured_ids: set[int]) -> Snapshot:
+        path = self._paths.get(id(value))
+        if path is None:
+            return None, value
+        if id(value) in captured_ids:
+            return path, None
+        captured_ids.add(id(value))
+        if (children := get_children(value)) is None:
+            return path, get_content(value, path)
+        content = {}
+        for key, child in children.items():
+            is_excluded = value is self._state and (*path, key) in self._excluded_paths
+            content[key] = ((*path, key), None) if is_excluded else self._capture_value(child, captured_ids)
+        return path, content
