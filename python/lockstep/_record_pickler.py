@@ -13,6 +13,7 @@ from typing import Any
 from . import _classes
 from ._namespaces import find_namespace, share_globals
 from ._pickler import DeterministicPickler, DeterministicUnpickler, Pickler, Reduction
+from ._tensors import is_plain_tensor, rebuild_tensor, view_array
 
 _definitions: weakref.WeakKeyDictionary[type, bytes] = weakref.WeakKeyDictionary()
 _definition_lock = threading.RLock()
@@ -94,6 +95,8 @@ class RecordPickler(Pickler):
     def reduce_instance(self, value: object) -> Any:
         if isinstance(value, enum.Enum) and value._name_ in type(value)._member_names_:
             return getattr, (type(value), value._name_)  # A later version of the script may renumber it.
+        if self._is_job_local and is_plain_tensor(value):
+            return rebuild_tensor, (view_array(value),)  # PyTorch's own reduction copies the data twice.
         if type(value) is getattr(sys.modules.get("torch"), "TypedStorage", None):
             return _reduce_tensor_storage(value)
         return NotImplemented

@@ -1,4 +1,5 @@
 """NumPy views of DLPack objects, such as PyTorch's tensors."""
+import sys
 from typing import Any
 
 import numpy as np
@@ -7,6 +8,9 @@ from numpy.typing import NDArray
 from . import _native
 
 DLPACK_CPU_DEVICE_TYPES = (1, 3)  # Ordinary and pinned memory.
+PLAIN_TENSOR_TYPE_NAMES = frozenset(
+    "bool uint8 int8 int16 int32 int64 bfloat16 float16 float32 float64 complex64 complex128".split()
+)
 
 
 def view_array(values: Any, *, is_output: bool = False) -> NDArray[Any]:
@@ -25,7 +29,28 @@ def view_array(values: Any, *, is_output: bool = False) -> NDArray[Any]:
             raise TypeError("the output is a conjugated or negated view of a tensor")
         values = values.detach().resolve_conj().resolve_neg()
         if str(values.dtype) == "torch.bool":
-            return view_array(values.view(values.byte().dtype)).view(bool)
+            return view_array(values.view(sys.modules["torch"].uint8)).view(bool)
     if values.__dlpack_device__()[0] not in DLPACK_CPU_DEVICE_TYPES:
         raise TypeError(f"the {type(values).__name__} is not in the CPU's memory; copy it there first")
     return _native.import_dlpack(values.__dlpack__())
+
+
+def is_plain_tensor(value: Any) -> bool:
+    """Whether `value` is a contiguous tensor of PyTorch that its elements, type and shape describe fully."""
+    torch = sys.modules.get("torch")
+    return (
+        type(value) is getattr(torch, "Tensor", None)
+        and str(value.dtype).removeprefix("torch.") in PLAIN_TENSOR_TYPE_NAMES
+        and (value.device.type, str(value.layout)) == ("cpu", "torch.strided")
+        and not (value.requires_grad or value.is_nested or vars(value))
+        and value.is_contiguous()
+    )
+
+
+def rebuild_tensor(values: NDArray[Any]) -> Any:
+    """Reverses view_array. Checkpoints refer to this function."""
+    import torch
+
+    if values.dtype.names:
+        return torch.tensor(values.view(np.int16)).view(torch.bfloat16)
+    return torch.tensor(values)

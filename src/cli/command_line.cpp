@@ -11,6 +11,7 @@
 #include "launcher/node_processes.h"
 #include "launcher/temporary_cluster.h"
 #include "utilities/decimal_options.h"
+#include "utilities/library_options.h"
 #include "utilities/resource_options.h"
 #include "worker/server/worker_server.h"
 
@@ -244,6 +245,7 @@ class CommandLine {
         ->allow_extra_args(false);
     run.add_option("--file", run_.files, "Upload a file to LOCKSTEP_PROGRAM_DIRECTORY")
         ->allow_extra_args(false);
+    add_library_options(run, run_.library_environment);
     run.add_flag("--no-upload", run_.skips_upload, "The program's path exists on the workers");
     run.add_flag("--prefix-output", run_.prefixes_output, "Start each line with its attempt and rank");
     run.add_flag("--detach", run_.detaches, "Print the job ID and return");

@@ -24,7 +24,8 @@ struct RunOptions {
   int32_t priority = 0;
   std::vector<std::string> labels;
   double queue_timeout_seconds = to_seconds(Job().queue_timeout);
-  std::vector<std::string> environment;  ///< NAME=VALUE, or NAME for the client's value.
+  std::vector<std::string> environment;                    ///< NAME=VALUE, or NAME for the client's value.
+  std::map<std::string, std::string> library_environment;  ///< Of add_library_options.
   std::vector<std::string> files;
   bool skips_upload = false;
   bool prefixes_output = false;

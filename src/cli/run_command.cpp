@@ -55,6 +55,7 @@ Result<Program> make_program(const RunOptions& options) {
     program.arguments.erase(program.arguments.begin());
   }
   LOCKSTEP_ASSIGN_OR_RETURN(program.environment, resolve_environment(options.environment));
+  for (const auto& [name, value] : options.library_environment) program.environment[name] = value;
   for (const std::string& path : options.files) {
     const std::string name = fs::path(path).filename();
     if (program.files.contains(name))

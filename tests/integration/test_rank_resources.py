@@ -59,3 +59,16 @@ def test_temporary_cluster_uses_the_visible_gpus():
     command = [LOCKSTEP, "run", "--ranks", 2, "--gpus-per-rank", 1, "--cores-per-rank", 6]
     output = run_program(*command, "--", *PRINT_DEVICES, env=environment).stdout
     assert sorted(output.split()) == ["3/6", "5/6"]
+
+
+def test_device_with_the_local_rank_is_the_own_one_with_either_visibility(cluster):
+    def list_devices(*options):
+        command = ["sh", "-c", "echo $CUDA_VISIBLE_DEVICES/$LOCAL_RANK/$LOCAL_WORLD_SIZE/$NCCL_SOCKET_IFNAME"]
+        output = cluster.run("run", "--ranks", 6, "--gpus-per-rank", 1, *options, "--", *command).stdout
+        return sorted(output.split())
+
+    assert list_devices() == [f"{gpu}/0/1/=lo" for gpu in "abcdef"]
+    expected = [f"{gpus}/{local_rank}/2/=lo" for gpus in ("a,b", "c,d", "e,f") for local_rank in (0, 1)]
+    assert list_devices("--gpu-visibility", "node") == expected
+    result = cluster.run("run", "--ranks", 1, "--env=LOCKSTEP_GPU_VISIBILITY=all", "--", "true", check=False)
+    assert "LOCKSTEP_GPU_VISIBILITY is 'all', expected 'rank' or 'node'" in result.stderr

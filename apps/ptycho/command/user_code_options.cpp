@@ -1,5 +1,7 @@
 #include "ptycho/command/user_code_options.h"
 
+#include "utilities/library_options.h"
+
 namespace lockstep::ptycho {
 namespace {
 
@@ -35,6 +37,7 @@ void add_user_code_options(CLI::App& command, UserCode& code) {
   command.add_option("--solver-option", code.solver_options, "An entry of the solver's scan.options")
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);
+  add_library_options(command, code.solver_environment);
   const auto assign_filter = [&code](const std::string& text) { code.filter = parse_user_function(text); };
   command
       .add_option_function<std::string>("--filter", assign_filter,

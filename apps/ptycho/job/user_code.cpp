@@ -84,7 +84,8 @@ Status prepare_user_code(UserCode& code) {
   LOCKSTEP_RETURN_IF_ERROR(check_solver_options(code));
   if (std::error_code error; code.working_directory.empty())
     code.working_directory = std::filesystem::current_path(error);
-  if (const char* python_path = std::getenv("PYTHONPATH")) code.python_path = python_path;
+  if (const char* python_path = std::getenv("PYTHONPATH"); python_path && !code.solver_command.empty())
+    code.solver_environment["PYTHONPATH"] = python_path;
   code.module_directories.clear();
   LOCKSTEP_RETURN_IF_ERROR(prepare_function("--solver", code.solver, code.module_directories));
   LOCKSTEP_RETURN_IF_ERROR(prepare_function("--filter", code.filter, code.module_directories));
@@ -108,6 +109,7 @@ Result<Stage> apply_user_solver(const UserCode& code, const ScanMetadata& metada
       {"options", solver_options}};
   stage.program.files["solver_settings.json"] =
       settings.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
+  stage.program.environment.insert(code.solver_environment.begin(), code.solver_environment.end());
   if (code.solver_command.empty())
     return apply_function(code, code.solver, "serve_solver()", std::move(stage));
   Program& program = stage.program;
@@ -115,7 +117,6 @@ Result<Stage> apply_user_solver(const UserCode& code, const ScanMetadata& metada
   program.arguments = code.solver_command;
   program.working_directory = code.working_directory;
   program.uses_runtime = false;
-  if (!code.python_path.empty()) program.environment["PYTHONPATH"] = code.python_path;
   return stage;
 }
 

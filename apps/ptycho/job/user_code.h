@@ -18,7 +18,7 @@ struct UserCode {
   std::vector<std::string> module_directories;   ///< The solver's, the filter's, and then this package's.
   std::vector<std::string> solver_command;       ///< A program on the workers, and its arguments.
   std::filesystem::path working_directory;       ///< Of `solver_command`. By default the user's.
-  std::string python_path;                       ///< Of `solver_command`: the user's PYTHONPATH.
+  Settings solver_environment;                   ///< The variables of the solver's ranks.
   std::vector<std::string> solver_options;       ///< KEY=VALUE.
   bool skips_solver = false;                     ///< A pipeline only stores its scans.
 

@@ -17,7 +17,7 @@ void visit_fields(Options& options, const Visitor& visitor) {
           reconstruction.mask_path, reconstruction.solver_program, reconstruction.settings);
   auto& code = reconstruction.user_code;
   visitor(code.solver.file_path, code.solver.name, code.filter.file_path, code.filter.name, code.interpreter,
-          code.module_directories, code.solver_command, code.working_directory, code.python_path,
+          code.module_directories, code.solver_command, code.working_directory, code.solver_environment,
           code.solver_options, code.skips_solver, options.options_digest);
 }
 

@@ -5,6 +5,7 @@
 #include "common/runtime_protocol.h"
 #include "utilities/core_count.h"
 #include "worker/core/failure.h"
+#include "worker/server/gpu_visibility.h"
 #include "worker/server/process_setup.h"
 #include "worker/server/start_rank_message.h"
 
@@ -60,6 +61,16 @@ Environment make_library_defaults(const proto::LaunchGang& launch, const std::st
   return environment;
 }
 
+/// Returns `choices[0]` if the job's environment lacks `name`.
+Result<std::string> read_choice(const Environment& environment, const char* name,
+                                const std::array<std::string_view, 2>& choices) {
+  const auto entry = environment.find(name);
+  if (entry == environment.end()) return std::string(choices[0]);
+  if (std::ranges::count(choices, entry->second) > 0) return entry->second;
+  return make_error(ErrorCode::kInvalidArgument, "{} is '{}', expected '{}' or '{}'", name, entry->second,
+                    choices[0], choices[1]);
+}
+
 }  // namespace
 
 LibraryFrontEnds::LibraryFrontEnds(const RankLaunch& launch)
@@ -73,12 +84,28 @@ LibraryFrontEnds::LibraryFrontEnds(const RankLaunch& launch)
                     .find_value = std::bind_front(&GangMachine::find_value, &launch.machine)},
       finalization_monitor_(launch.context.loop, pmi1_front_ends_) {}
 
-Status LibraryFrontEnds::open_ports() {
+Status LibraryFrontEnds::prepare_launch() {
+  if (const Status status = read_options(); !status.ok()) {
+    launch_.machine.handle_failure(make_user_failure(status, launch_.machine.topology().first_local_rank()));
+    return status;
+  }
   if (launch_.machine.topology().is_root()) {
     LOCKSTEP_ASSIGN_OR_RETURN(const uint16_t master_port, torch_rendezvous_.reserve_port());
     launch_.machine.set_master_port(master_port);
   }
   return pmix_.open_port([this] { handle_pmix_connection(); });
+}
+
+Status LibraryFrontEnds::read_options() {
+  LOCKSTEP_ASSIGN_OR_RETURN(const std::string gpu_visibility,
+                            read_choice(launch_.environment, "LOCKSTEP_GPU_VISIBILITY", {"rank", "node"}));
+  if (gpu_visibility == "node") {
+    std::vector<std::string> rank_lists;
+    for (const RankSession& rank : launch_.ranks)
+      rank_lists.push_back(rank.make_rank_environment()[kGpuVariable]);
+    node_gpus_ = merge_gpu_lists(rank_lists);
+  }
+  return {};
 }
 
 Environment LibraryFrontEnds::make_node_environment() const {
@@ -104,6 +131,14 @@ Environment LibraryFrontEnds::make_rank_environment(uint32_t local_rank) const {
   environment["PMI_RANK"] = environment["PMIX_RANK"] = environment["RANK"] =
       std::to_string(launch_.machine.topology().first_local_rank() + local_rank);
   environment["LOCAL_RANK"] = std::to_string(local_rank);
+  if (!node_gpus_.empty()) {
+    environment[kGpuVariable] = node_gpus_;
+  } else if (environment.contains(kGpuVariable) && !environment[kGpuVariable].empty()) {
+    // PyTorch programs select device LOCAL_RANK, so a rank that sees only its own is a node for them.
+    environment["LOCAL_RANK"] = "0";
+    environment["LOCAL_WORLD_SIZE"] = "1";
+    environment["GROUP_RANK"] = environment["RANK"];
+  }
   return environment;
 }
 

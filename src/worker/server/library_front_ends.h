@@ -13,8 +13,8 @@ class LibraryFrontEnds {
   /// `launch` must outlive this object.
   explicit LibraryFrontEnds(const RankLaunch& launch);
 
-  /// Call it first.
-  Status open_ports();
+  /// Call it first. Reads the options in RankLaunch::environment, and opens the ports.
+  Status prepare_launch();
   /// Returns RankLaunch::environment with the libraries' variables that are equal for this node's ranks.
   Environment make_node_environment() const;
   /// Returns the variables that differ between the ranks.
@@ -33,11 +33,13 @@ class LibraryFrontEnds {
   bool is_rendezvous_blocked(uint32_t running_rank_count);
 
  private:
+  Status read_options();
   void handle_pmix_connection();
   void reject_early_initialization();
 
   const RankLaunch& launch_;
   std::string namespace_name_;
+  std::string node_gpus_;  ///< Empty unless each rank sees all of them.
   TorchRendezvous torch_rendezvous_;
   PmixFrontEnd pmix_;
   Pmi1Session::Options pmi1_options_;

@@ -9,7 +9,7 @@ class PlainLauncher final : public RankLauncher {
   explicit PlainLauncher(RankLaunch launch) : launch_(std::move(launch)), libraries_(launch_) {}
 
   Status create_processes() override {
-    LOCKSTEP_RETURN_IF_ERROR(libraries_.open_ports());
+    LOCKSTEP_RETURN_IF_ERROR(libraries_.prepare_launch());
     for (uint32_t local_rank = 0; local_rank < launch_.ranks.size(); ++local_rank) {
       LOCKSTEP_ASSIGN_OR_RETURN(FileDescriptor pmi_socket, libraries_.create_pmi_socket(local_rank));
       LOCKSTEP_RETURN_IF_ERROR(

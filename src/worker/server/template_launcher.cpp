@@ -24,7 +24,7 @@ class TemplateLauncher final : public RankLauncher {
       template_.reset();
     };
     template_.emplace(launch_.context, std::move(assignment), kTemplateInspectionInterval);
-    LOCKSTEP_RETURN_IF_ERROR(libraries_.open_ports());
+    LOCKSTEP_RETURN_IF_ERROR(libraries_.prepare_launch());
     LOCKSTEP_ASSIGN_OR_RETURN(FileDescriptor pmi_socket, libraries_.create_template_pmi_socket());
     LOCKSTEP_RETURN_IF_ERROR(template_->fork_process(launch_.image, std::move(pmi_socket)));
     LOCKSTEP_RETURN_IF_ERROR(template_->execute_program(libraries_.make_node_environment()));
