@@ -2,6 +2,7 @@
 // Workers and etcd answer at once, so sockets and TLS are not included.
 #include <CLI/CLI.hpp>
 
+#include "common/allocator.h"
 #include "common/cpu_time.h"
 #include "coordinator/core/coordinator_core.h"
 #include "instant_worker.h"
@@ -150,7 +151,7 @@ class StepBenchmark {
       if (!effects.transaction) continue;
       const TransactionResult result = database_.execute_transaction(*effects.transaction);
       measure_step("transaction", [&] { core_->handle_transaction_result(result, now_); });
-    } while (effects.transaction);
+    } while (effects.transaction || effects.has_backlog);
   }
 
   void deliver_frame(const CoordinatorEffects::OutgoingFrame& frame) {
@@ -197,5 +198,6 @@ int main(int argument_count, char** arguments) {
   application.add_option("--limit-seconds", options.limit_seconds, "A longer step fails the benchmark");
   CLI11_PARSE(application, argument_count, arguments);
 
+  lockstep::disable_deferred_coalescing();
   return lockstep::StepBenchmark(options).run_phases() ? EXIT_SUCCESS : EXIT_FAILURE;
 }

@@ -49,6 +49,8 @@ class TransactionWriter {
   /// Permits the repetition of a transaction with an unknown outcome. The caller's interval is the backoff.
   void allow_retry();
 
+  /// Counts the mutations and callbacks that wait for a transaction.
+  size_t get_callback_count() const { return queue_.size() + callbacks_.size(); }
   Revision get_epoch() const { return epoch_; }
   Revision get_last_write_revision() const { return last_write_revision_; }
   uint64_t get_transaction_count() const { return transaction_count_; }

@@ -472,6 +472,7 @@ SchedulingDecisions Scheduler::make_decisions(TimePoint now) {
   SchedulingDecisions decisions =
       scheduling::SchedulingPass(state.options, state.workers, state.ledger, state.queues, now)
           .make_decisions();
+  state.has_changed |= decisions.is_truncated;
   if (!is_timer_due) return decisions;
 
   state.next_timer_time = now + kTimerInterval;

@@ -4,6 +4,9 @@
 
 namespace lockstep::scheduling {
 
+/// Bounds the leader's step. The next pass continues at the same position of the queue.
+constexpr size_t kMaximumPassTaskCount = 1000;
+
 SchedulingDecisions SchedulingPass::make_decisions() && {
   enqueue_gangs();
   for (auto& [stage, producers] : queues_.producers) {
@@ -15,6 +18,9 @@ SchedulingDecisions SchedulingPass::make_decisions() && {
     candidates_.pop();
     if (candidate.gang != nullptr) {
       serve_gang(*candidate.gang);
+    } else if (decisions_.processes.size() >= kMaximumPassTaskCount) {
+      decisions_.is_truncated = true;
+      break;
     } else {
       serve_task_queue(*candidate.task_queue);
     }

@@ -126,6 +126,7 @@ struct SchedulingDecisions {
   std::vector<GangPlacement> reservations;
   std::vector<ProcessPlacement> processes;
   /// Stages that waited for JobPolicy::queue_timeout while their job ran nothing. Their demand is withdrawn.
+  bool is_truncated = false;  ///< The next call may place further tasks without any change.
   std::vector<QueueTimeout> timeouts;
 };
 

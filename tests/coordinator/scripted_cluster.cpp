@@ -95,7 +95,7 @@ void ScriptedCluster::deliver_messages() {
       if (worker.connection_id == connection_id) worker.connection_id.reset();
     }
     if (effects.transaction) transaction_ = std::move(effects.transaction);
-    if (worker_messages_.empty() && (!transaction_ || are_transactions_held_)) return;
+    if (!effects.has_backlog && worker_messages_.empty() && (!transaction_ || are_transactions_held_)) return;
 
     for (const auto& [connection_id, message] : std::exchange(worker_messages_, {})) {
       core_->handle_worker_message(connection_id, message, now_);

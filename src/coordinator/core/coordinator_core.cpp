@@ -77,14 +77,18 @@ class LeaderCore final : public CoordinatorCore {
 
   CoordinatorEffects take_effects() override {
     context_.clock.run_due_calls();
+    // The blocks that the backlog releases wait for a transaction, which must not complete too many at once.
+    if (context_.writer.get_callback_count() < kStepItemCount) context_.backlog.run_step();
+    context_.catalog->run_backlog_step();
     apply_catalog_effects();
-    workers_.check_recovery();
+    bool has_backlog = workers_.check_recovery();
     update_plans();
     // Decisions are applied only to plans that are up to date.
     if (!context_.is_recovering) {
       const SchedulingDecisions decisions = context_.scheduler.make_decisions(context_.clock.get_time());
       context_.scheduling_store.write_records(decisions);
       jobs_.apply_decisions(decisions);
+      has_backlog |= decisions.is_truncated;
     }
     update_plans();
     context_.scheduling_store.write_eviction_counts();
@@ -92,6 +96,9 @@ class LeaderCore final : public CoordinatorCore {
     context_.rollback_detector.distribute_position(context_.membership);
     CoordinatorEffects effects = context_.outbox.take_effects();
     effects.transaction = context_.writer.take_transaction();
+    effects.has_backlog =
+        has_backlog || context_.catalog->has_backlog() ||
+        (!context_.backlog.is_empty() && context_.writer.get_callback_count() < kStepItemCount);
     effects.stop_reason =
         leadership_error_.ok() ? context_.rollback_detector.get_rollback_error() : leadership_error_;
     return effects;
@@ -130,8 +137,8 @@ class LeaderCore final : public CoordinatorCore {
     CatalogEffects effects = context_.catalog->take_effects();
     send_catalog_messages(effects);
     for (const RetentionId retention_id : effects.changed_retentions) {
-      const auto entry = context_.retained_manifests.find(retention_id);
-      if (entry != context_.retained_manifests.end()) entry->second->update_readability();
+      if (auto* manifest = context_.retained_manifests.find_value(retention_id))
+        (*manifest)->update_readability();
     }
     for (const std::string& name : effects.changed_datasets) jobs_.handle_dataset_changed(name);
     for (const CatalogEffects::SaveResult& result : effects.save_results) {

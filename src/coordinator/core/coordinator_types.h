@@ -65,6 +65,7 @@ struct CoordinatorEffects {
   std::vector<ConnectionId> closed_connections;  ///< To be closed after `frames` are sent.
   std::optional<Transaction> transaction;        ///< One is in flight until handle_transaction_result.
   std::vector<std::string> log_lines;            ///< Events for the operator, as "event: key=value ...".
+  bool has_backlog = false;  ///< The driver should call take_effects again, after the events that are ready.
   /// If this is an error, the driver discards the core and closes all connections. kUnavailable means that
   /// another should lead. kDataLoss means that the metadata store was rolled back, and the process exits.
   Status stop_reason;

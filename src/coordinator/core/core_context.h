@@ -3,6 +3,8 @@
 
 #include <set>
 
+#include "common/sharded_map.h"
+#include "coordinator/core/backlog.h"
 #include "coordinator/core/jobs/attempt_index.h"
 #include "coordinator/core/membership/health_service.h"
 #include "coordinator/core/records/rollback_detector.h"
@@ -44,7 +46,7 @@ struct CoreContext {
   Membership membership;
   AttemptIndex attempts;
   HealthService health_service{*this};
-  std::unordered_map<RetentionId, RetainedManifest*> retained_manifests;
+  ShardedMap<RetentionId, RetainedManifest*> retained_manifests;
   /// The workers that list each name in their UnusedStateDirectories.
   std::map<std::string, std::set<WorkerId>> unused_state_directories;
   /// For each worker, when a gang last released slots there, and its job.
@@ -60,6 +62,7 @@ struct CoreContext {
   std::set<JobId> jobs_to_plan;
   /// Jobs that have ended or have new log output, for which clients may be waiting.
   std::set<JobId> updated_jobs;
+  Backlog backlog;  ///< Destroyed first, because its work uses the other members.
 };
 
 }  // namespace lockstep::coordinator

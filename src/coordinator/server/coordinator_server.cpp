@@ -7,6 +7,7 @@
 #include <csignal>
 #include <thread>
 
+#include "common/allocator.h"
 #include "common/log.h"
 #include "common/random.h"
 #include "common/signal_file.h"
@@ -188,6 +189,7 @@ EtcdOptions make_etcd_options(const CoordinatorConfiguration& configuration) {
 
 Status run_coordinator(const CoordinatorConfiguration& configuration) {
   std::signal(SIGPIPE, SIG_IGN);
+  disable_deferred_coalescing();
   LOCKSTEP_ASSIGN_OR_RETURN(const FileDescriptor signals, create_signal_file({SIGTERM, SIGINT}));
   LOCKSTEP_ASSIGN_OR_RETURN(TlsContext tls_context, TlsContext::load(configuration.credentials));
   EventLoop loop;

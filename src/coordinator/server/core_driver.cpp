@@ -142,6 +142,7 @@ void CoreDriver::apply_effects() {
   }
   for (const ConnectionId connection_id : effects.closed_connections) peers_.erase(connection_id);
   for (const std::string& line : effects.log_lines) log_info("{}", line);
+  if (effects.has_backlog) schedule_effects();
   if (!effects.stop_reason.ok()) on_stopped_(effects.stop_reason);
 }
 

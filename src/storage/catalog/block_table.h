@@ -4,6 +4,7 @@
 #include <array>
 #include <unordered_map>
 
+#include "common/sharded_map.h"
 #include "storage/catalog/catalog_context.h"
 #include "storage/format/block_key.h"
 
@@ -141,7 +142,7 @@ class BlockTable {
   std::array<Shard, kShardCount> shards_;
   std::set<BlockKey> unretained_keys_;
   std::vector<BlockKey> restored_keys_;
-  std::unordered_map<RetentionId, Retention> retentions_;
+  ShardedMap<RetentionId, Retention> retentions_;
   std::unordered_map<WorkerId, std::vector<Shard::pointer>> worker_blocks_;
   std::set<WorkerId> returning_worker_ids_;
   BlockTotals totals_;

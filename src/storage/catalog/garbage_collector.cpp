@@ -16,7 +16,9 @@ constexpr Duration kProvisionalRepairDelay = std::chrono::seconds(2);
 constexpr size_t kMaximumLeaseRecordSizeBytes = 800'024;
 constexpr Duration kManifestLeaseDuration = std::chrono::seconds(5);
 constexpr int kMaximumLeasedWriterCount = 1'000'000;
-constexpr size_t kMaximumCollectionBlockCount = 10'000;
+// These two apply to one tick.
+constexpr size_t kMaximumProvisionalBlockCount = 5000;
+constexpr size_t kMaximumCollectionBlockCount = 2000;
 
 }  // namespace
 
@@ -143,7 +145,7 @@ std::shared_ptr<const ReplicationPolicy> GarbageCollector::find_provisional_poli
     return nullptr;
   }
   if (block->unretained_policy) return block->unretained_policy;
-  if (const auto* policy = find_value(writer_policies_, key.writer_id)) return *policy;
+  if (const auto* policy = writer_policies_.find_value(key.writer_id)) return *policy;
   if (const auto* policy = find_value(upload_policies_, key.writer_id)) return *policy;
   return std::make_shared<ReplicationPolicy>(ReplicationPolicy{context_.options.replication_factor});
 }
@@ -157,8 +159,9 @@ void GarbageCollector::examine_block(BlockKey key) {
 }
 
 void GarbageCollector::collect_garbage() {
-  for (; !provisional_candidates_.empty() && provisional_candidates_.front().first <= context_.uptime;
-       provisional_candidates_.pop_front()) {
+  for (size_t count = 0; count < kMaximumProvisionalBlockCount && !provisional_candidates_.empty() &&
+                         provisional_candidates_.front().first <= context_.uptime;
+       ++count, provisional_candidates_.pop_front()) {
     const BlockKey key = provisional_candidates_.front().second;
     if (auto policy = find_provisional_policy(key); policy && blocks_.find_block(key)->is_readable)
       blocks_.set_provisional_policy(key, std::move(policy));
@@ -171,10 +174,11 @@ void GarbageCollector::collect_garbage() {
     return;
   }
   std::vector<BlockKey> keys;
-  while (!candidates_.empty() && keys.size() < kMaximumCollectionBlockCount) {
+  for (size_t count = 0; !candidates_.empty() && count < kMaximumCollectionBlockCount; ++count) {
     const BlockKey key = candidates_.extract(candidates_.begin()).value();
     if (is_garbage(key)) keys.push_back(key);
   }
+  if (!candidates_.empty()) next_collection_time_ = context_.uptime;
   if (keys.empty()) return;
   // A deposed leader does not know the writers and manifests of its successor. The barrier shows that the
   // blocks were unprotected at a time when there was no successor.

@@ -51,7 +51,7 @@ class GarbageCollector {
 
   CatalogContext& context_;
   BlockTable& blocks_;
-  std::unordered_map<uint64_t, std::shared_ptr<const ReplicationPolicy>> writer_policies_;
+  ShardedMap<uint64_t, std::shared_ptr<const ReplicationPolicy>> writer_policies_;
   std::deque<std::pair<Duration, BlockKey>> provisional_candidates_;  ///< In order of their due time.
   std::map<uint64_t, Lease> session_leases_;
   std::deque<Lease> manifest_leases_;                  ///< In order of expiry.

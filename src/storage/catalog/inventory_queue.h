@@ -1,4 +1,4 @@
-// Spreads large inventories over several ticks, so that the leader keeps sending its heartbeats.
+// Spreads large inventories over several steps, so that the leader keeps sending its heartbeats.
 #pragma once
 
 #include <deque>
@@ -11,14 +11,14 @@ namespace lockstep::storage {
 
 class InventoryQueue {
  public:
-  static constexpr size_t kBytesPerTick = size_t{2} << 20;
+  static constexpr size_t kBytesPerStep = size_t{128} << 10;
 
   bool is_empty() const { return reports_.empty(); }
   void remove_worker(WorkerId worker_id) { reports_.erase(worker_id); }
 
   /// Returns false if the caller must apply `report` now. The reports of one worker keep their order.
   bool defer_report(WorkerId worker_id, const std::string& report, bool is_inventory) {
-    if (reports_.contains(worker_id) || (is_inventory && applied_bytes_ >= kBytesPerTick)) {
+    if (reports_.contains(worker_id) || (is_inventory && applied_bytes_ >= kBytesPerStep)) {
       reports_[worker_id].push_back(report);
       return true;
     }
@@ -26,10 +26,10 @@ class InventoryQueue {
     return false;
   }
 
-  /// Passes the reports of one tick to `apply_report(worker_id, report)`.
+  /// Passes the reports of one step to `apply_report(worker_id, report)`.
   template <typename Function>
-  void begin_tick(const Function& apply_report) {
-    for (applied_bytes_ = 0; applied_bytes_ < kBytesPerTick && !reports_.empty();) {
+  void begin_step(const Function& apply_report) {
+    for (applied_bytes_ = 0; applied_bytes_ < kBytesPerStep && !reports_.empty();) {
       auto& [worker_id, reports] = *reports_.begin();
       applied_bytes_ += reports.front().size();
       apply_report(worker_id, reports.front());

@@ -1,5 +1,7 @@
 #include "storage/catalog/storage_catalog.h"
 
+#include <variant>
+
 #include "common/error_message.h"
 #include "storage/catalog/catalog_records.h"
 #include "storage/catalog/dataset_service.h"
@@ -62,13 +64,19 @@ class Catalog final : public StorageCatalog {
       context_.log.submit_mutation({.puts = {make_clock_put(context_.clock.get_record())}});
     }
     context_.has_started = true;
-    context_.inventory_queue.begin_tick(std::bind_front(&Catalog::apply_report, this));
+    run_backlog_step();
     if (context_.knows_replicas()) blocks_.mark_restored_blocks_changed(kRestoredBlocksPerTick);
     repair_.expire_copies();
     datasets_.advance_all_streams();
     examine_changed_blocks();
     collector_.collect_garbage();
   }
+
+  void run_backlog_step() override {
+    context_.inventory_queue.begin_step(std::bind_front(&Catalog::apply_report, this));
+  }
+
+  bool has_backlog() const override { return !context_.inventory_queue.is_empty(); }
 
   CatalogEffects take_effects() override {
     examine_changed_blocks();
@@ -177,7 +185,9 @@ class Catalog final : public StorageCatalog {
   void remove_writer(uint64_t writer_id) override { collector_.remove_writer(writer_id); }
 
   RetentionId retain_manifest(const proto::Manifest& manifest, const ReplicationPolicy& policy) override {
-    return *owner_retention_ids_.insert(blocks_.retain_manifest(manifest, policy)).first;
+    const RetentionId retention_id = blocks_.retain_manifest(manifest, policy);
+    owner_retention_ids_[retention_id] = {};
+    return retention_id;
   }
 
   void release_manifest(RetentionId retention_id) override {
@@ -405,7 +415,8 @@ class Catalog final : public StorageCatalog {
   DatasetService datasets_{context_, blocks_, collector_};
   SpaceMonitor space_;
   RequestHistory request_history_;
-  std::unordered_set<RetentionId> owner_retention_ids_;  ///< The others belong to datasets and recoveries.
+  ShardedMap<RetentionId, std::monostate>
+      owner_retention_ids_;  ///< The others belong to datasets and recoveries.
   std::set<WorkerId> stopped_drained_worker_ids_;
   std::set<WorkerId> expected_worker_ids_;
 };

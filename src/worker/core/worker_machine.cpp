@@ -10,7 +10,7 @@ namespace {
 constexpr size_t kRememberedAttemptCount = 4096;
 /// The nodes of a gang that write each commit's position to disk. All nodes keep it in memory.
 constexpr uint32_t kPositionPersistingNodeCount = 3;
-constexpr size_t kFinishedTaskPageSizeBytes = size_t{4} << 20;
+constexpr size_t kFinishedTaskPageSizeBytes = size_t{256} << 10;
 
 /// Returns the failure of an attempt whose result does not fit into a frame. A retry would have the same
 /// size.

@@ -178,6 +178,12 @@ void JobController::prepare_workers(const GangPlacement& reservation) {
     define_stage(slots.worker_id, reservation.stage.stage_index);
 }
 
+bool JobController::accept_reported_results(size_t& item_budget) {
+  return !is_running() || std::ranges::all_of(task_stages_, [&](auto& entry) {
+    return entry.second.accept_reported_results(item_budget);
+  });
+}
+
 void JobController::finish_recovery() {
   if (!is_running()) return;
   for (StageController* stage : stages_) stage->finish_recovery();

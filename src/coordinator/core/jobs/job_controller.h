@@ -21,6 +21,8 @@ class JobController final : private StageOwner {
   Status restore_records(const RecordSnapshot& snapshot);
   /// Call once the job's record is durable.
   void start();
+  /// As in TaskStage, for producers before their consumers.
+  bool accept_reported_results(size_t& item_budget);
   void finish_recovery();
   void update_plan() override;
   void fail_job(Status error) override;

@@ -38,6 +38,16 @@ JobDataset::JobDataset(CoreContext& context, JobId job_id, std::string descripti
       partition_count_(partition_count),
       policy_(std::move(policy)) {}
 
+JobDataset::~JobDataset() {
+  *observer_ = nullptr;
+  if (data_fragment_count_ <= kStepItemCount) return;
+  context_.backlog.add_work([observer = observer_, fragments = std::make_shared<std::vector<Fragment>>(
+                                                       std::move(fragments_))](size_t& item_budget) {
+    for (; item_budget > 0 && !fragments->empty(); --item_budget) fragments->pop_back();
+    return fragments->empty();
+  });
+}
+
 void JobDataset::set_fragment_count(uint32_t fragment_count, bool is_final) {
   LOCKSTEP_CHECK(!is_fragment_count_final_ && fragment_count >= fragments_.size());
   fragments_.resize(fragment_count);
@@ -46,10 +56,11 @@ void JobDataset::set_fragment_count(uint32_t fragment_count, bool is_final) {
 
 std::unique_ptr<RetainedManifest> JobDataset::set_fragment(uint32_t index, proto::Manifest manifest) {
   set_fingerprint(index, compute_fingerprint(manifest));
-  const auto on_readability_changed = [this](bool is_readable) {
-    readable_fragment_count_ += is_readable ? 1 : -1;
-    ++change_count_;
-    context_.jobs_to_plan.insert(job_id_);
+  const auto on_readability_changed = [observer = observer_.get(), index](bool is_readable) {
+    JobDataset* dataset = *observer;
+    if (dataset == nullptr) return;
+    dataset->set_readable(index, is_readable);
+    dataset->context_.jobs_to_plan.insert(dataset->job_id_);
   };
   return exchange_data(index, std::make_unique<RetainedManifest>(context_, std::move(manifest), policy_,
                                                                  on_readability_changed));
@@ -74,19 +85,25 @@ void JobDataset::set_fingerprint(uint32_t index, std::optional<Fingerprint> fing
 std::unique_ptr<RetainedManifest> JobDataset::exchange_data(uint32_t index,
                                                             std::unique_ptr<RetainedManifest> data) {
   sections_by_partition_.clear();
-  if (is_fragment_readable(index)) --readable_fragment_count_;
+  data_fragment_count_ += data != nullptr;
   if (data) manifest_size_bytes_ += data->get_manifest().ByteSizeLong();
   indexed_fragment_count_ += has_section_table(data.get());
   std::swap(fragments_[index].data, data);
-  ++change_count_;
+  data_fragment_count_ -= data != nullptr;
   indexed_fragment_count_ -= has_section_table(data.get());
   if (data) manifest_size_bytes_ -= data->get_manifest().ByteSizeLong();
-  if (is_fragment_readable(index)) ++readable_fragment_count_;
+  set_readable(index, fragments_[index].data && fragments_[index].data->is_readable());
   return data;
 }
 
+void JobDataset::set_readable(uint32_t index, bool is_readable) {
+  readable_fragment_count_ -= std::exchange(fragments_[index].is_readable, is_readable);
+  readable_fragment_count_ += is_readable;
+  ++change_count_;
+}
+
 bool JobDataset::is_fragment_readable(uint32_t index) const {
-  return index < fragments_.size() && fragments_[index].data && fragments_[index].data->is_readable();
+  return index < fragments_.size() && fragments_[index].is_readable;
 }
 
 std::optional<Fingerprint> JobDataset::get_fragment_fingerprint(uint32_t index) const {
@@ -181,7 +198,7 @@ void JobDataset::request_partitions(PartitionSelection selection) {
 std::string JobDataset::describe_unreadable_request() const {
   for (uint32_t index = 0; index < fragments_.size(); ++index) {
     const RetainedManifest* data = get_fragment_data(index);
-    if (data == nullptr || data->is_readable() || !is_fragment_requested(index)) continue;
+    if (data == nullptr || is_fragment_readable(index) || !is_fragment_requested(index)) continue;
     return fmt::format("{} is unreadable: {}", description_, data->describe_unreadable_block());
   }
   return {};

@@ -20,6 +20,8 @@ class JobDataset {
   JobDataset(CoreContext& context, JobId job_id, std::string description,
              std::optional<uint32_t> partition_count, ReplicationPolicy policy);
   JobDataset(const JobDataset&) = delete;
+  /// Leaves the release of many fragments to the backlog.
+  ~JobDataset();
 
   /// Grows the dataset. `is_final` states that it will not grow again.
   void set_fragment_count(uint32_t fragment_count, bool is_final);
@@ -76,6 +78,7 @@ class JobDataset {
     std::optional<Fingerprint> fingerprint;
     std::unique_ptr<RetainedManifest> data;
     bool is_requested = false;
+    bool is_readable = false;  ///< A copy, so that a plan does not visit `data`.
   };
   struct SectionLocation {
     const proto::Part* part = nullptr;
@@ -85,6 +88,7 @@ class JobDataset {
 
   void set_fingerprint(uint32_t index, std::optional<Fingerprint> fingerprint);
   std::unique_ptr<RetainedManifest> exchange_data(uint32_t index, std::unique_ptr<RetainedManifest> data);
+  void set_readable(uint32_t index, bool is_readable);
   void build_section_index();
   void add_partition_sections(uint32_t partition_index, proto::Manifest& manifest);
 
@@ -94,10 +98,13 @@ class JobDataset {
   const std::optional<uint32_t> partition_count_;
   const ReplicationPolicy policy_;
 
+  /// For the callbacks of the fragments, which can outlive this object. They then find nullptr.
+  std::shared_ptr<JobDataset*> observer_ = std::make_shared<JobDataset*>(this);
   std::vector<Fragment> fragments_;
   bool is_fragment_count_final_ = false;
   uint32_t first_requested_index_ = UINT32_MAX;
   size_t readable_fragment_count_ = 0;
+  size_t data_fragment_count_ = 0;
   size_t manifest_size_bytes_ = 0;
   size_t indexed_fragment_count_ = 0;
   uint64_t change_count_ = 0;

@@ -95,6 +95,11 @@ Status JobTable::load_records(const RecordSnapshot& snapshot) {
   return {};
 }
 
+bool JobTable::accept_reported_results(size_t& item_budget) {
+  return std::ranges::all_of(
+      controllers_, [&](const auto& entry) { return entry.second->accept_reported_results(item_budget); });
+}
+
 void JobTable::finish_recovery() {
   for (const auto& [job_id, job] : controllers_) job->finish_recovery();
 }

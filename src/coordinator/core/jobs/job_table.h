@@ -19,6 +19,8 @@ class JobTable final : public ClusterView {
       : context_(context), archive_(context), logs_(context.options.epoch) {}
 
   Status load_records(const RecordSnapshot& snapshot);
+  /// As in TaskStage, for all jobs.
+  bool accept_reported_results(size_t& item_budget);
   void finish_recovery();
 
   /// Queues the job's record, or finds the user's job with the same submission_key.

@@ -27,8 +27,11 @@ class TaskStage final : public StageController {
 
   /// During recovery, takes over an attempt of an earlier leader. Returns false if it has to be killed.
   bool adopt_running_task(WorkerId worker_id, const proto::TaskAttempt& attempt);
-  /// During recovery, keeps a result that finish_recovery may accept.
+  /// During recovery, keeps a result for accept_reported_results.
   void add_reported_result(const proto::TaskFinished& finished);
+  /// Call when the workers have reported, until it returns true, and then finish_recovery. Has the contract
+  /// of Backlog::Work.
+  bool accept_reported_results(size_t& item_budget);
 
   /// Loads what commit_fragments has stored. Call it after restore_record, whose record may be older.
   Status restore_pages(const RecordSnapshot& snapshot);
@@ -136,7 +139,9 @@ class TaskStage final : public StageController {
   bool has_lacked_space_ = false;  ///< Its failures then say nothing about the workers that ran the tasks.
   std::set<uint32_t> protected_tasks_;  ///< As in TaskRetries::protected_task_count.
   std::map<uint32_t, proto::Progress> progress_by_task_;
-  std::vector<proto::TaskFinished> reported_results_;
+  /// By attempt number. An earlier leader most likely accepted the latest attempt, so accepting that one
+  /// first keeps its consumers' results valid.
+  std::map<uint32_t, std::deque<proto::TaskFinished>, std::greater<>> reported_results_;
   std::map<std::pair<uint32_t, uint32_t>, proto::Failure>
       reported_failures_;  ///< By task index and attempt number.
   bool is_record_current_ = false;

@@ -242,16 +242,21 @@ void TaskStage::add_reported_result(const proto::TaskFinished& finished) {
   }
   if (finished.has_failure()) return;
   context_.catalog->add_writer(finished.attempt().attempt_id(), output_.get_policy());
-  reported_results_.push_back(finished);
+  reported_results_[finished.attempt().attempt_number()].push_back(finished);
+}
+
+bool TaskStage::accept_reported_results(size_t& item_budget) {
+  for (; item_budget > 0 && !reported_results_.empty(); --item_budget) {
+    std::deque<proto::TaskFinished>& results = reported_results_.begin()->second;
+    accept_reported_result(results.front());
+    context_.catalog->remove_writer(results.front().attempt().attempt_id());
+    results.pop_front();
+    if (results.empty()) reported_results_.erase(reported_results_.begin());
+  }
+  return reported_results_.empty();
 }
 
 void TaskStage::finish_recovery() {
-  // An earlier leader most likely accepted the latest attempt, so its consumers' results stay valid.
-  std::ranges::stable_sort(reported_results_, std::greater(), [](const proto::TaskFinished& finished) {
-    return finished.attempt().attempt_number();
-  });
-  for (const proto::TaskFinished& finished : reported_results_) accept_reported_result(finished);
-  clear_reported_results();
   count_reported_failures();
   for (const auto& [task_index, eviction_count] : context_.scheduling_store.get_eviction_counts(key_)) {
     if (task_index < tasks_.size()) set_eviction_count(task_index, eviction_count);
@@ -300,8 +305,13 @@ void TaskStage::verify_adopted_output(uint32_t task_index) {
 }
 
 void TaskStage::clear_reported_results() {
-  for (const proto::TaskFinished& finished : std::exchange(reported_results_, {})) {
-    context_.catalog->remove_writer(finished.attempt().attempt_id());
+  for (auto& [attempt_number, results] : std::exchange(reported_results_, {})) {
+    context_.backlog.add_work(
+        [&catalog = *context_.catalog, results = std::move(results)](size_t& item_budget) mutable {
+          for (; item_budget > 0 && !results.empty(); --item_budget, results.pop_front())
+            catalog.remove_writer(results.front().attempt().attempt_id());
+          return results.empty();
+        });
   }
 }
 

@@ -346,8 +346,8 @@ void WorkerService::handle_worker_lost(WorkerId worker_id, std::string_view reas
   }
 }
 
-void WorkerService::check_recovery() {
-  if (!context_.is_recovering) return;
+bool WorkerService::check_recovery() {
+  if (!context_.is_recovering) return false;
   const CoordinatorOptions& options = context_.options;
   Duration deadline = options.maximum_recovery_duration;
   if (last_report_time_) {
@@ -356,7 +356,10 @@ void WorkerService::check_recovery() {
                                  : options.minimum_recovery_duration;
     deadline = std::clamp(*last_report_time_ + kRecoveryIdleTimeout, minimum, deadline);
   }
-  if (awaited_workers_.empty() || context_.clock.get_active_time() >= deadline) finish_recovery();
+  if (!awaited_workers_.empty() && context_.clock.get_active_time() < deadline) return false;
+  if (size_t item_budget = kStepItemCount; !jobs_.accept_reported_results(item_budget)) return true;
+  finish_recovery();
+  return false;
 }
 
 void WorkerService::finish_recovery() {

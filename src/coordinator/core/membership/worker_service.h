@@ -16,8 +16,9 @@ class WorkerService {
   void handle_connection_closed(ConnectionId connection_id);
   /// Declares silent workers lost.
   void check_workers();
-  /// Ends the recovery if all workers have reported or its time has passed.
-  void check_recovery();
+  /// Ends the recovery if all workers have reported or its time has passed. Returns true if that needs
+  /// further steps.
+  bool check_recovery();
 
  private:
   /// Returns whether the worker was accepted.
