@@ -10,7 +10,7 @@ namespace wire = storage::wire;
 constexpr uint64_t kBlockSizeBytes = 100'000'000;
 // These two are the page sizes of a real worker.
 constexpr size_t kFinishedTaskPageSizeBytes = size_t{256} << 10;
-constexpr int kInventoryPageReplicaCount = 4000;
+constexpr int kInventoryPageReplicaCount = 2000;
 
 proto::BlockId make_block_id(uint64_t writer_id) {
   proto::BlockId id;

@@ -2,6 +2,7 @@
 // Sockets, TLS and etcd are simulated, so their costs are not included.
 #include <CLI/CLI.hpp>
 
+#include "common/allocator.h"
 #include "simulation/model/job_generator.h"
 #include "simulation/model/simulated_client.h"
 #include "simulation/model/simulated_cluster.h"
@@ -12,7 +13,6 @@ namespace {
 constexpr uint32_t kWorkerSlotCount = 8;
 constexpr uint32_t kUserCount = 30;
 constexpr uint32_t kJobTaskCount = 100;
-constexpr uint32_t kGangRankCount = 3200;
 constexpr double kOccupancy = 0.7;
 constexpr Duration kPhaseDuration = 10s;
 
@@ -29,7 +29,8 @@ class LoadBenchmark {
       clients_.emplace_back(cluster_.world, fmt::format("user-{}", index));
   }
 
-  bool run_phases() {
+  /// Returns whether all invariants have held, and no step has exceeded `limit_seconds`.
+  bool run_phases(uint32_t gang_rank_count, double limit_seconds) {
     fmt::print("{:<26}{:>8}{:>18}{:>10}{:>16}{:>16}\n", "10 s of", "cores", "longest step (ms)", "frames/s",
                "task starts/s", "transactions/s");
     measure_phase("registration");
@@ -38,13 +39,13 @@ class LoadBenchmark {
     kernel_.run_for(cluster_.world.shape.maximum_task_duration);
     measure_phase("tasks");
     submit_job(proto::STAGE_KIND_GANG,
-               std::min<uint32_t>(kGangRankCount, cluster_.workers.size() * kWorkerSlotCount));
+               std::min<uint32_t>(gang_rank_count, cluster_.workers.size() * kWorkerSlotCount));
     measure_phase("tasks and a large gang");
     cluster_.crash_coordinator(0, 100ms);
     kernel_.run_until([&] { return cluster_.coordinators[0] != nullptr; }, kPhaseDuration);
     measure_phase("tasks and a failover");
     fmt::print(stderr, "{}", kernel_.get_violation());
-    return kernel_.get_violation().empty();
+    return kernel_.get_violation().empty() && to_seconds(longest_step_duration_) <= limit_seconds;
   }
 
  private:
@@ -72,6 +73,7 @@ class LoadBenchmark {
     coordinator.take_load();
     kernel_.run_for(kPhaseDuration);
     const SimulatedCoordinator::Load load = coordinator.take_load();
+    longest_step_duration_ = std::max(longest_step_duration_, load.longest_step_duration);
     const auto compute_rate = [](auto total) {
       return static_cast<double>(total) / to_seconds(kPhaseDuration);
     };
@@ -86,6 +88,7 @@ class LoadBenchmark {
   Duration job_interval_;
   std::deque<SimulatedClient> clients_;
   uint64_t job_count_ = 0;
+  Duration longest_step_duration_{};
 };
 
 }  // namespace
@@ -94,13 +97,19 @@ class LoadBenchmark {
 int main(int argument_count, char** arguments) {
   uint32_t worker_count = 1400;
   double mean_task_seconds = 20;
+  uint32_t gang_rank_count = 3200;
+  double limit_seconds = 0.1;
   CLI::App application("Measures the coordinator's core on a simulated cluster that is 70% busy");
   application.option_defaults()->always_capture_default();
   application.add_option("--workers", worker_count, "Workers of 8 slots")->check(CLI::Range(4, 50'000));
   application.add_option("--mean-task-seconds", mean_task_seconds, "The mean duration of a task")
       ->check(CLI::Range(0.1, 60.0));
+  application.add_option("--gang-ranks", gang_rank_count, "The size of the large gang")
+      ->check(CLI::PositiveNumber);
+  application.add_option("--limit-seconds", limit_seconds, "A longer step fails the benchmark");
   CLI11_PARSE(application, argument_count, arguments);
 
-  return lockstep::simulation::LoadBenchmark(worker_count, mean_task_seconds).run_phases() ? EXIT_SUCCESS
-                                                                                           : EXIT_FAILURE;
+  lockstep::disable_deferred_coalescing();
+  lockstep::simulation::LoadBenchmark benchmark(worker_count, mean_task_seconds);
+  return benchmark.run_phases(gang_rank_count, limit_seconds) ? EXIT_SUCCESS : EXIT_FAILURE;
 }

@@ -9,6 +9,8 @@ namespace lockstep::storage {
 namespace {
 
 constexpr size_t kMaximumLastHolderCount = 5;
+/// Bounds the duration of one call.
+constexpr size_t kStepBlockCount = 1000;
 
 void record_holder(BlockEntry& block, uint32_t worker_id) {
   std::vector<uint32_t>& holder_ids = block.last_holder_ids;
@@ -83,16 +85,35 @@ void BlockTable::assume_replica(BlockKey key, BlockEntry& block, WorkerId worker
 }
 
 void BlockTable::release_retention(RetentionId retention_id) {
-  const auto node = retentions_.extract(retention_id);
-  LOCKSTEP_CHECK(!node.empty());
-  changed_retentions_.erase(retention_id);
-  for (const BlockKey key : node.mapped().keys) {
-    BlockEntry& block = get_block(key);
+  if (!release_blocks(retention_id)) released_retention_ids_.push_back(retention_id);
+}
+
+void BlockTable::continue_releases() {
+  if (!released_retention_ids_.empty() && release_blocks(released_retention_ids_.front()))
+    released_retention_ids_.pop_front();
+}
+
+bool BlockTable::release_blocks(RetentionId retention_id) {
+  Retention& retention = retentions_.at(retention_id);
+  for (size_t count = 0; count < kStepBlockCount && !retention.keys.empty();
+       ++count, retention.keys.pop_back()) {
+    BlockEntry& block = get_block(retention.keys.back());
     std::erase(block.retention_ids, retention_id);
-    if (node.mapped().policy->replication_factor > 0) block.unretained_policy = node.mapped().policy;
+    if (retention.policy->replication_factor > 0) block.unretained_policy = retention.policy;
     block.is_change_deferred = false;
-    refresh_block(key, block);
+    refresh_block(retention.keys.back(), block);
   }
+  if (!retention.keys.empty()) return false;
+  changed_retentions_.erase(retention_id);
+  retentions_.erase(retention_id);
+  return true;
+}
+
+std::vector<BlockKey> BlockTable::take_changed_blocks() {
+  std::vector<BlockKey> keys;
+  while (!changed_blocks_.empty() && keys.size() < kStepBlockCount)
+    keys.push_back(changed_blocks_.extract(changed_blocks_.begin()).value());
+  return keys;
 }
 
 void BlockTable::expedite_repair(RetentionId retention_id) {

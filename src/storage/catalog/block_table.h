@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <unordered_map>
 
 #include "common/sharded_map.h"
@@ -67,7 +68,11 @@ class BlockTable {
 
   RetentionId retain_manifest(const proto::Manifest& manifest, const ReplicationPolicy& policy);
   RetentionId retain_block(const proto::BlockRef& block, const ReplicationPolicy& policy);
+  /// The blocks of a large retention are released by the following calls of continue_releases.
   void release_retention(RetentionId retention_id);
+  void continue_releases();
+  /// Whether continue_releases or take_changed_blocks has more work.
+  bool has_backlog() const { return !released_retention_ids_.empty() || !changed_blocks_.empty(); }
   void expedite_repair(RetentionId retention_id);
   bool is_readable(RetentionId retention_id) const;
   bool is_durable(RetentionId retention_id) const;
@@ -106,8 +111,8 @@ class BlockTable {
   /// The blocks that a new leader restores do not count as changed while their replicas are being reported.
   /// This ends that state for up to `block_count` of them.
   void mark_restored_blocks_changed(size_t block_count);
-  /// Returns the blocks whose replicas or retentions have changed since the previous call.
-  std::set<BlockKey> take_changed_blocks() { return std::exchange(changed_blocks_, {}); }
+  /// Returns a bounded number of the blocks whose replicas or retentions have changed.
+  std::vector<BlockKey> take_changed_blocks();
   std::set<RetentionId> take_changed_retentions() { return std::exchange(changed_retentions_, {}); }
 
  private:
@@ -131,6 +136,8 @@ class BlockTable {
   BlockEntry& get_or_add_block(BlockKey key) { return shards_[get_shard_index(key)][key]; }
   Status make_location_error(BlockKey key) const;
   void add_block(RetentionId retention_id, Retention& retention, const proto::BlockRef& reference);
+  /// Releases a bounded number of blocks. Erases the retention and returns true if none remains.
+  bool release_blocks(RetentionId retention_id);
   void assume_replica(BlockKey key, BlockEntry& block, WorkerId worker_id);
   ReplicaEntry& get_or_add_replica(BlockKey key, BlockEntry& block, WorkerId worker_id);
   void remove_replica(BlockKey key, WorkerId worker_id);
@@ -147,6 +154,7 @@ class BlockTable {
   std::set<WorkerId> returning_worker_ids_;
   BlockTotals totals_;
   uint64_t last_retention_id_ = 0;
+  std::deque<RetentionId> released_retention_ids_;
   std::set<BlockKey> changed_blocks_;
   std::set<RetentionId> changed_retentions_;
 };

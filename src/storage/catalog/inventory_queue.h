@@ -11,7 +11,7 @@ namespace lockstep::storage {
 
 class InventoryQueue {
  public:
-  static constexpr size_t kBytesPerStep = size_t{128} << 10;
+  static constexpr size_t kBytesPerStep = size_t{32} << 10;
 
   bool is_empty() const { return reports_.empty(); }
   void remove_worker(WorkerId worker_id) { reports_.erase(worker_id); }

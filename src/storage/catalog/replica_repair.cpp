@@ -7,6 +7,8 @@ namespace {
 
 /// Urgent copies may exceed it. Each worker also limits the rate of its copies.
 constexpr size_t kMaximumConcurrentCopyCount = 256;
+/// Bounds a call if the blocks find no target.
+constexpr size_t kMaximumStepRepairCount = 1000;
 /// The blocks of one replica set are repaired on this many workers. More would be faster, but each adds a
 /// set of workers whose simultaneous loss destroys data (journal/decisions/replica-placement.md).
 constexpr uint32_t kSubstituteCount = 8;
@@ -59,11 +61,15 @@ void ReplicaRepair::examine_block(BlockKey key) {
 }
 
 void ReplicaRepair::start_due_copies() {
-  while (!schedule_.empty() && schedule_.begin()->first <= context_.uptime &&
-         copies_in_flight_.size() < kMaximumConcurrentCopyCount) {
+  for (size_t count = 0;
+       count < kMaximumStepRepairCount && !schedule_.empty() && schedule_.begin()->first <= context_.uptime &&
+       copies_in_flight_.size() < kMaximumConcurrentCopyCount;
+       ++count) {
     const BlockKey key = schedule_.begin()->second;
     repairs_.at(key).is_backing_off = false;
-    start_copies(key, *blocks_.find_block(key));
+    // The examination of a block's last change may still be in the backlog.
+    const BlockEntry* block = blocks_.find_block(key);
+    block != nullptr ? start_copies(key, *block) : forget_repair(key);
   }
 }
 

@@ -74,9 +74,10 @@ class Catalog final : public StorageCatalog {
 
   void run_backlog_step() override {
     context_.inventory_queue.begin_step(std::bind_front(&Catalog::apply_report, this));
+    blocks_.continue_releases();
   }
 
-  bool has_backlog() const override { return !context_.inventory_queue.is_empty(); }
+  bool has_backlog() const override { return !context_.inventory_queue.is_empty() || blocks_.has_backlog(); }
 
   CatalogEffects take_effects() override {
     examine_changed_blocks();

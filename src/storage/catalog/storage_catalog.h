@@ -133,7 +133,7 @@ class StorageCatalog {
 
   /// Call about every 100 ms.
   virtual void advance_time(TimePoint now) = 0;
-  /// Processes a bounded part of the inventories that wait. advance_time does so too.
+  /// Processes a bounded part of the inventories and releases that wait. advance_time does so too.
   virtual void run_backlog_step() = 0;
   virtual bool has_backlog() const = 0;
   /// Cheap when there are no effects.

@@ -7,7 +7,7 @@
 namespace lockstep::storage {
 namespace {
 
-constexpr int kInventoryPageReplicaCount = 4000;
+constexpr int kInventoryPageReplicaCount = 2000;
 /// A scrub counts a smaller replica with this size, for the cost of opening and syncing it.
 constexpr uint64_t kMinimumScrubCostBytes = uint64_t{1} << 20;
 

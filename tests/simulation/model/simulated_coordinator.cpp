@@ -1,5 +1,7 @@
 #include "simulation/model/simulated_coordinator.h"
 
+#include "common/cpu_time.h"
+
 namespace lockstep::simulation {
 
 SimulatedCoordinator::SimulatedCoordinator(World& world, size_t index)
@@ -86,12 +88,10 @@ void SimulatedCoordinator::load_core(const MetadataSnapshot& snapshot) {
                                    .replication_factor = world_.shape.replication_factor,
                                    .stream_replication_factor = world_.shape.stream_replication_factor,
                                    .get_confirmation_age = get_confirmation_age};
-  measure_step([&] {
-    Result<std::unique_ptr<CoordinatorCore>> core =
-        CoordinatorCore::load(options, snapshot, kernel.get_time());
-    kernel.check_invariant(core.ok(), "the records do not load: {}", core.status().message());
-    if (core.ok()) core_ = *std::move(core);
-  });
+  // The server loads on another thread, so this is not a step.
+  Result<std::unique_ptr<CoordinatorCore>> core = CoordinatorCore::load(options, snapshot, kernel.get_time());
+  kernel.check_invariant(core.ok(), "the records do not load: {}", core.status().message());
+  if (core.ok()) core_ = *std::move(core);
 }
 
 void SimulatedCoordinator::stop_leading() {
@@ -137,9 +137,9 @@ void SimulatedCoordinator::call_core(const Action& call) {
 }
 
 void SimulatedCoordinator::measure_step(const Action& step) {
-  const TimePoint start_time = Clock::now();
+  const double start_seconds = get_thread_cpu_seconds();
   step();
-  const Duration duration = Clock::now() - start_time;
+  const Duration duration = from_seconds(get_thread_cpu_seconds() - start_seconds);
   load_.busy_duration += duration;
   load_.longest_step_duration = std::max(load_.longest_step_duration, duration);
 }
@@ -167,6 +167,7 @@ void SimulatedCoordinator::apply_effects() {
       call_core([&] { core_->handle_transaction_result(result, world_.kernel.get_time()); });
     });
   }
+  if (effects.has_backlog) call_core([] {});
   if (effects.stop_reason.ok()) return;
   world_.kernel.check_invariant(effects.stop_reason.code() == ErrorCode::kUnavailable,
                                 "the leader stopped: {}", effects.stop_reason.message());
