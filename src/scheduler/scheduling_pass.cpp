@@ -4,9 +4,6 @@
 
 namespace lockstep::scheduling {
 
-/// Bounds the leader's step. The next pass continues at the same position of the queue.
-constexpr size_t kMaximumPassTaskCount = 1000;
-
 SchedulingDecisions SchedulingPass::make_decisions() && {
   enqueue_gangs();
   for (auto& [stage, producers] : queues_.producers) {
@@ -18,7 +15,7 @@ SchedulingDecisions SchedulingPass::make_decisions() && {
     candidates_.pop();
     if (candidate.gang != nullptr) {
       serve_gang(*candidate.gang);
-    } else if (decisions_.processes.size() >= kMaximumPassTaskCount) {
+    } else if (decisions_.processes.size() >= options_.maximum_pass_task_count) {
       decisions_.is_truncated = true;
       break;
     } else {

@@ -20,6 +20,8 @@ struct SchedulerOptions {
   /// Later gangs may run on slots that the first blocked gang has accumulated, up to this fraction of its
   /// rank_count. journal/decisions/gang-backfill.md compares values.
   double backfill_fraction = 1;
+  /// A pass that has placed this many tasks ends, and the next one continues at that position of the queue.
+  size_t maximum_pass_task_count = SIZE_MAX;
 };
 
 struct StageKey {

@@ -66,6 +66,33 @@ TEST_F(TaskStageTest, SendsShuffleConsumerOnlyItsSectionsAfterAllProducers) {
   EXPECT_THAT(input.parts(0).section_sizes_bytes(), ElementsAre(3, 4, 2));
 }
 
+TEST(LargeJobTest, LaunchRecoveryAndDeletionOfSeveralStepsLoseAndRepeatNoTask) {
+  constexpr size_t kTaskCount = 2500;
+  ScriptedCluster cluster(4, 1000);
+  const uint64_t job_id = *cluster.submit_job(
+      make_job({{.process_count = kTaskCount}, {.input_stages = {0}, .is_output = true}}));
+  const auto finish_tasks = [&](std::span<const RunningTask> tasks) {
+    for (const RunningTask& task : tasks)
+      cluster.finish_task(task, {{task.launch.attempt().task_index(), "a"}});
+  };
+  finish_tasks(cluster.list_tasks(0));
+  const std::vector<RunningTask> consumers = cluster.list_tasks(1);
+  ASSERT_EQ(consumers.size(), kTaskCount);
+  finish_tasks(std::span(consumers).first(kTaskCount - 1));
+  ASSERT_OK(cluster.fail_over());
+  cluster.advance_time(1s);
+  EXPECT_THAT(cluster.list_tasks(0), IsEmpty());
+  ASSERT_EQ(cluster.list_tasks(1).size(), 1);
+  finish_tasks(cluster.list_tasks(1));
+  cluster.advance_time(12s);
+  EXPECT_EQ(cluster.count_replicas(), 3 * kTaskCount);
+  proto::ClientRequest request;
+  request.mutable_delete_job_output()->set_job_id(job_id);
+  ASSERT_OK(cluster.execute_request(request));
+  cluster.advance_time(2s);
+  EXPECT_EQ(cluster.count_replicas(), 0);
+}
+
 TEST(SharedInputTest, WorkerReceivesAShuffleWithSectionTablesOnceAndAgainAfterItsRecomputation) {
   ScriptedCluster cluster(3, 1, {.replication_factor = 1});
   ASSERT_OK(cluster.submit_job(

@@ -38,7 +38,7 @@ struct CoreContext {
   const std::unique_ptr<RecordWriter> owned_writer;  ///< Created before `catalog`, which refers to it.
   RecordWriter& writer = *owned_writer;
   Outbox outbox;
-  Scheduler scheduler;
+  Scheduler scheduler{{.maximum_pass_task_count = kStepItemCount}};
   SchedulingStore scheduling_store{scheduler, writer, clock};
   std::unique_ptr<StorageCatalog> catalog;
   RollbackDetector rollback_detector;
