@@ -8,6 +8,9 @@ namespace {
 constexpr size_t kMaximumRecentChangeCount = 65'536;
 constexpr size_t kMaximumWatchCount = 10'000;
 
+/// The epoch alone can repeat after a restore of the metadata store.
+uint64_t get_term_id(const CatalogContext& context) { return context.log.get_epoch() ^ context.options.seed; }
+
 }  // namespace
 
 void DatasetWatches::add_watch(const Principal& principal, const wire::CatalogRequest& request,
@@ -18,7 +21,7 @@ void DatasetWatches::add_watch(const Principal& principal, const wire::CatalogRe
   }
   const wire::WatchDatasets& options = request.watch_datasets();
   const Duration timeout = std::chrono::milliseconds(options.timeout_milliseconds());
-  const bool is_current_epoch = std::cmp_equal(options.cursor().epoch(), context_.log.get_epoch());
+  const bool is_current_epoch = options.cursor().epoch() == get_term_id(context_);
   watches_.push_back({.principal = principal,
                       .name_prefix = request.dataset_name(),
                       .change_count = is_current_epoch ? options.cursor().change_count() : 0,
@@ -57,7 +60,7 @@ bool DatasetWatches::answer_watch(Watch& watch) {
   }
   if (needs_listing) response.Clear();
   response.set_needs_listing(needs_listing);
-  response.mutable_next_cursor()->set_epoch(context_.log.get_epoch());
+  response.mutable_next_cursor()->set_epoch(get_term_id(context_));
   response.mutable_next_cursor()->set_change_count(change_count);
   watch.respond(std::move(response));
   return true;
