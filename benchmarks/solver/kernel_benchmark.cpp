@@ -140,7 +140,7 @@ void add_kernel_variants(std::string_view name, KernelKind kind, const ScanSimul
     const Workload workload = kWorkloads[index];
     const std::shared_ptr kernel = make_frame_kernel(kind, simulator.get_probe().shape, workload.mode_count);
     const auto process_frames =
-        [=, interpolating_kernel = InterpolatingKernel(*kernel, simulator.get_probe().shape),
+        [=, interpolating_kernel = InterpolatingKernel(*kernel, kind, simulator.get_probe().shape),
          shifter = ProbeShifter(*kernel)]() mutable {
           std::ranges::rotate(*nodes, nodes->begin() + 1);
           NodeData& node = nodes->front();

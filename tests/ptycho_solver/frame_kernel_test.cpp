@@ -52,6 +52,7 @@ struct KernelOptions {
   Quantization object_quantization = kObjectQuantization;
   bool has_object_sums = true;
   bool has_probe_sums = true;
+  std::optional<float> dark_intensity;  ///< Of FrameOperands::beam_rows.
   std::optional<Position> fraction;
   /// Multiplies the probe and the measured amplitudes, and divides the quantization scales accordingly.
   float amplitude_factor = 1;
@@ -83,6 +84,7 @@ FrameTerms run_kernel(KernelKind kind, const FrameProblem& problem, const Kernel
   for (float& value : get_block_values(std::span(probe))) value *= factor;
   std::vector<SumBlock> probe_sums(probe.size());
   std::vector<int32_t> object_sums(object.size(), kInitialObjectSum);
+  const std::vector<BeamRow> beam_rows = find_beam_rows(probe, shape, options.dark_intensity.value_or(0));
   const FrameOperands operands{
       .pixels =
           options.pixel_type == PixelType::kUint16 ? static_cast<void*>(counts.data()) : intensities.data(),
@@ -93,10 +95,11 @@ FrameTerms run_kernel(KernelKind kind, const FrameProblem& problem, const Kernel
       .probe_sums = options.has_probe_sums ? probe_sums.data() : nullptr,
       .object_quantization = {options.object_quantization.scale / factor / factor,
                               options.object_quantization.limit},
-      .probe_quantization = {kProbeQuantization.scale / factor, kProbeQuantization.limit}};
+      .probe_quantization = {kProbeQuantization.scale / factor, kProbeQuantization.limit},
+      .beam_rows = options.dark_intensity ? beam_rows.data() : nullptr};
   // An earlier frame fills the scratch memory with NaN.
   const std::vector<float> invalid_object(object.size(), NAN);
-  InterpolatingKernel interpolating_kernel(*kernel, shape);
+  InterpolatingKernel interpolating_kernel(*kernel, kind, shape);
   FrameTerms terms;
   FrameOperands invalid_operands{
       .pixels = counts.data(), .object = {&invalid_object[first_index], stride}, .probe = probe.data()};
@@ -335,6 +338,42 @@ TEST_P(FrameKernelTest, OmitsAnOutputWithoutChangingTheOthers) {
                                           .fraction = fraction}));
     }
   }
+}
+
+TEST_P(FrameKernelTest, OmitsOnlyTermsThatRoundToZero) {
+  for (const uint32_t mode_count : {1, 3}) {
+    // The amplitude outside the beam passes through the range in which terms begin to round to 0.
+    for (float amplitude = 1e-6f; amplitude < 0.1f; amplitude *= 1.7f) {
+      FrameProblem problem(shape_, mode_count);
+      for (size_t index = 0; index < problem.probe.values.size(); ++index) {
+        const size_t row = index / shape_.width % shape_.height, column = index % shape_.width;
+        if (column < 3 * row || column >= 4 * row) problem.probe.values[index] *= amplitude;
+      }
+      const float dark_intensity = 4 * amplitude * amplitude;
+      EXPECT_TRUE(run_kernel(kind_, problem, {.dark_intensity = dark_intensity}) ==
+                  run_kernel(kind_, problem))
+          << amplitude;
+      const Position fraction{0.4, 0.7};
+      const FrameTerms terms =
+          run_kernel(kind_, problem, {.dark_intensity = dark_intensity, .fraction = fraction});
+      EXPECT_TRUE(are_near(terms.object, run_kernel(kind_, problem, {.fraction = fraction}).object, 1.5f))
+          << amplitude;
+      if (kind_ == KernelKind::kAvx512) {
+        EXPECT_TRUE(terms == run_kernel(KernelKind::kAvx2, problem,
+                                        {.dark_intensity = dark_intensity, .fraction = fraction}));
+      }
+    }
+  }
+}
+
+TEST(BeamRowTest, SpansTheBlocksWithABrightPixelInTheSumOfTheModes) {
+  Probe probe{2, {2, 70}, std::vector<Complex>(280)};
+  probe.values[3] = 2;
+  probe.values[20] = probe.values[140 + 20] = 2;
+  probe.values[140 + 50] = {0, 3};
+  const std::vector<BeamRow> rows = find_beam_rows(convert_to_blocks(probe), probe.shape, 5);
+  EXPECT_EQ(std::tuple(rows[0].first_block, rows[0].end_block, rows[0].dark_intensity), std::tuple(1, 4, 4));
+  EXPECT_EQ(rows[1].first_block, rows[1].end_block);
 }
 
 TEST_P(FrameKernelTest, ClampsInterpolatedTermsAtTheLimit) {

@@ -29,8 +29,7 @@ KernelKind select_fastest_kernel(FrameShape shape) {
 std::unique_ptr<FrameKernel> make_frame_kernel(KernelKind kind, FrameShape shape, uint32_t mode_count) {
   LOCKSTEP_CHECK(is_kernel_supported(kind, shape));
   if (kind == KernelKind::kGeneral) return make_general_kernel(shape, mode_count);
-  return make_simd_kernel(kind == KernelKind::kAvx512 ? kAvx512Algorithms : kAvx2Algorithms, shape,
-                          mode_count);
+  return make_simd_kernel(get_simd_algorithms(kind), shape, mode_count);
 }
 
 std::vector<ComplexBlock> convert_to_blocks(const Probe& probe) {
@@ -61,6 +60,40 @@ Probe convert_to_probe(std::span<const ComplexBlock> blocks, FrameShape shape) {
     }
   }
   return probe;
+}
+
+LOCKSTEP_VECTOR_CLONES std::vector<BeamRow> find_beam_rows(std::span<const ComplexBlock> modes,
+                                                           FrameShape shape, float dark_intensity) {
+  const ProbeLayout layout(shape.height, shape.width);
+  std::vector<BeamRow> rows(shape.height);
+  for (size_t row = 0; row < shape.height; ++row) {
+    std::array<float, kBlockSize> maxima{};
+    const auto add_if_dark = [&](size_t block) {
+      std::array<float, kBlockSize> intensities{};
+      for (size_t index = row * layout.row_block_count + block; index < modes.size();
+           index += layout.get_block_count()) {
+#pragma omp simd
+        for (size_t lane = 0; lane < kBlockSize; ++lane) {
+          intensities[lane] += modes[index].real[lane] * modes[index].real[lane] +
+                               modes[index].imaginary[lane] * modes[index].imaginary[lane];
+        }
+      }
+      uint32_t is_bright = 0;
+#pragma omp simd reduction(| : is_bright)
+      for (size_t lane = 0; lane < kBlockSize; ++lane)
+        is_bright |= intensities[lane] <= dark_intensity ? 0 : 1;
+      if (is_bright != 0) return false;
+#pragma omp simd
+      for (size_t lane = 0; lane < kBlockSize; ++lane)
+        maxima[lane] = intensities[lane] > maxima[lane] ? intensities[lane] : maxima[lane];
+      return true;
+    };
+    BeamRow& beam = rows[row] = {0, static_cast<uint32_t>(layout.row_block_count)};
+    while (beam.first_block < beam.end_block && add_if_dark(beam.first_block)) ++beam.first_block;
+    while (beam.first_block < beam.end_block && add_if_dark(beam.end_block - 1)) --beam.end_block;
+    beam.dark_intensity = std::ranges::max(maxima);
+  }
+  return rows;
 }
 
 LOCKSTEP_VECTOR_CLONES double compute_inner_product(std::span<const ComplexBlock> left,

@@ -69,6 +69,10 @@ inline float get_pixel_intensity(const void* pixels, PixelType type, size_t inde
 std::vector<ComplexBlock> convert_to_blocks(const Probe& probe);
 Probe convert_to_probe(std::span<const ComplexBlock> blocks, FrameShape shape);
 
+/// Returns the FrameOperands::beam_rows of `modes`. A beam includes every intensity above `dark_intensity`.
+std::vector<BeamRow> find_beam_rows(std::span<const ComplexBlock> modes, FrameShape shape,
+                                    float dark_intensity);
+
 /// Returns the real part of the inner product. The order of the additions is the same on every CPU.
 double compute_inner_product(std::span<const ComplexBlock> left, std::span<const ComplexBlock> right);
 

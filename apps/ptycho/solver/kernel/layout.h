@@ -62,6 +62,13 @@ struct Quantization {
   float limit = 0;
 };
 
+/// The blocks of one row of the probe that the beam illuminates.
+struct BeamRow {
+  uint32_t first_block = 0;
+  uint32_t end_block = 0;
+  float dark_intensity = 0;  ///< No pixel of the other blocks has more, summed over the modes.
+};
+
 /// The operands of one frame's gradient terms. An output that is null is not computed.
 struct FrameOperands {
   const void* pixels = nullptr;               ///< In the kernel's pixel order.
@@ -75,6 +82,9 @@ struct FrameOperands {
   /// Receives the terms of `object_sums` in their place, with their scale but neither clamped nor rounded. It
   /// may equal `object`. Its rows must have room for whole blocks.
   PlanarView<float> object_terms;
+  /// Optional, for each row of `probe`. It lets a kernel omit the object's terms that would round to 0, and
+  /// store 0 for them in `object_terms`.
+  const BeamRow* beam_rows = nullptr;
 
   [[gnu::always_inline]] bool has_output() const {
     return object_sums.data != nullptr || object_terms.data != nullptr || probe_sums != nullptr;

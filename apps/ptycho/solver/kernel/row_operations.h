@@ -33,28 +33,27 @@ struct RowVector {
   }
 };
 
-/// Calls `visit(block_index, visit_vectors)` for each block of a row of `width` pixels.
-/// `visit_vectors(function)` calls `function` with each RowVector of that block.
+/// Calls `visit(RowVector)` for each vector of the blocks from `first_block` to before `end_block`, in a row
+/// of `width` pixels.
 template <typename Visitor>
-void visit_row_blocks(size_t width, Visitor visit) {
-  const auto visit_block = [&](size_t block, size_t pixel_count) {
-    visit(block, [=](auto function) {
-      size_t remainder = pixel_count;
-      visit_block_vectors([&](size_t lane) {
-        const size_t lane_count = remainder < kLaneCount ? remainder : kLaneCount;
-        function(RowVector{block, lane, lane_count});
-        remainder -= lane_count;
-      });
+void visit_row_vectors(size_t width, size_t first_block, size_t end_block, Visitor visit) {
+  const auto visit_block = [&](size_t block, size_t remainder) {
+    visit_block_vectors([&](size_t lane) {
+      const size_t lane_count = remainder < kLaneCount ? remainder : kLaneCount;
+      visit(RowVector{block, lane, lane_count});
+      remainder -= lane_count;
     });
   };
-  for (size_t block = 0; block < width / kBlockSize; ++block) visit_block(block, kBlockSize);
-  if (width % kBlockSize != 0) visit_block(width / kBlockSize, width % kBlockSize);
+  const size_t whole_end = end_block < width / kBlockSize ? end_block : width / kBlockSize;
+  size_t block = first_block;
+  for (; block < whole_end; ++block) visit_block(block, kBlockSize);
+  if (block < end_block) visit_block(block, width % kBlockSize);
 }
 
-/// Calls `visit(RowVector)` for each vector of each block of a row of `width` pixels.
+/// The same for all blocks.
 template <typename Visitor>
 void visit_row_vectors(size_t width, Visitor visit) {
-  visit_row_blocks(width, [&](size_t, auto visit_vectors) { visit_vectors(visit); });
+  visit_row_vectors(width, 0, (width + kBlockSize - 1) / kBlockSize, visit);
 }
 
 /// Returns the index of a row's first block in ProbeLayout.
@@ -86,78 +85,94 @@ class TermWriter {
     if (operands_.probe_sums != nullptr) {
       for (size_t mode = 0; mode < plan_.mode_count; ++mode) add_probe_terms(mode, row, next_row, residuals);
     }
-    const auto write_object_terms = [&](auto mode_count) {
-      if (operands_.object_terms.data != nullptr) {
-        store_object_terms(row, next_row, residuals, mode_count);
-      } else if (operands_.object_sums.data != nullptr) {
-        add_object_terms(row, next_row, residuals, mode_count);
-      }
-    };
-    if (plan_.mode_count == 1) return write_object_terms(std::integral_constant<size_t, 1>());
-    write_object_terms(plan_.mode_count);
+    if (operands_.object_terms.data == nullptr && operands_.object_sums.data == nullptr) return;
+    if (plan_.mode_count == 1)
+      return write_object_terms(row, next_row, residuals, std::integral_constant<size_t, 1>());
+    write_object_terms(row, next_row, residuals, plan_.mode_count);
   }
 
  private:
-  /// Returns a function of a block and a first lane, which sums conj(probe) * residual over the modes.
-  auto make_object_term_function(size_t row, size_t next_row, RowResiduals residuals, auto mode_count) const {
-    return [=, probe = operands_.probe + get_probe_row_index(plan_, 0, row),
-            next_probe = operands_.probe + get_probe_row_index(plan_, 0, next_row),
-            mode_stride = get_probe_row_index(plan_, 1, 0)](size_t block, size_t lane) {
+  BeamRow get_whole_row() const { return {0, static_cast<uint32_t>(plan_.horizontal.block_count)}; }
+  BeamRow get_beam_row(size_t row) const {
+    return operands_.beam_rows != nullptr ? operands_.beam_rows[row] : get_whole_row();
+  }
+
+  /// Returns the blocks outside which the object's terms round to 0. It does not read the probe.
+  BeamRow select_blocks(size_t row, RowResiduals residuals, auto mode_count) const {
+    const BeamRow beam = get_beam_row(row);
+    FloatVector real_sums[kBlockSize / kLaneCount] = {};
+    FloatVector imaginary_sums[kBlockSize / kLaneCount] = {};
+    const auto add_powers = [&](size_t first_block, size_t end_block) {
+      for (size_t mode = 0; mode < mode_count; ++mode) {
+        for (size_t block = first_block; block < end_block; ++block) {
+          visit_block_vectors([&](size_t lane) {
+            const auto [real, imaginary] = load_lanes(residuals.get_block(mode, block), lane);
+            const size_t index = lane / kLaneCount;
+            real_sums[index] = multiply_add(real, real, real_sums[index]);
+            imaginary_sums[index] = multiply_add(imaginary, imaginary, imaginary_sums[index]);
+          });
+        }
+      }
+    };
+    add_powers(0, beam.first_block);
+    add_powers(beam.end_block, plan_.horizontal.block_count);
+    // By the Cauchy-Schwarz inequality, these products bound the terms' squares. The limit allows for
+    // rounding.
+    for (size_t index = 0; index < kBlockSize / kLaneCount; ++index) {
+      if (!are_all_below((real_sums[index] + imaginary_sums[index]) * beam.dark_intensity, 0.249f))
+        return get_whole_row();
+    }
+    return beam;
+  }
+
+  /// Calls `visit(RowVector, terms)` with the sums of conj(probe) * residual over the modes.
+  void visit_object_terms(size_t row, size_t next_row, BeamRow blocks, RowResiduals residuals,
+                          auto mode_count, auto visit) const {
+    const ComplexBlock* const probe = operands_.probe + get_probe_row_index(plan_, 0, row);
+    const ComplexBlock* const next_probe = operands_.probe + get_probe_row_index(plan_, 0, next_row);
+    const size_t mode_stride = get_probe_row_index(plan_, 1, 0);
+    visit_row_vectors(plan_.horizontal.size, blocks.first_block, blocks.end_block, [&](RowVector vector) {
       const auto compute_term = [&](size_t mode) {
-        prefetch_block(next_probe + mode * mode_stride + block, lane);
-        return multiply_conjugate(load_lanes(residuals.get_block(mode, block), lane),
-                                  load_lanes(probe[mode * mode_stride + block], lane));
+        prefetch_block(next_probe + mode * mode_stride + vector.block, vector.first_lane);
+        return multiply_conjugate(load_lanes(residuals.get_block(mode, vector.block), vector.first_lane),
+                                  load_lanes(probe[mode * mode_stride + vector.block], vector.first_lane));
       };
       ComplexVector sum = compute_term(0);
       for (size_t mode = 1; mode < mode_count; ++mode) {
         const ComplexVector term = compute_term(mode);
         sum = {sum.real + term.real, sum.imaginary + term.imaginary};
       }
-      return sum;
-    };
+      visit(vector, sum);
+    });
   }
 
-  void store_object_terms(size_t row, size_t next_row, RowResiduals residuals, auto mode_count) const {
-    const auto compute_terms = make_object_term_function(row, next_row, residuals, mode_count);
-    const PlanarView<float> output = operands_.object_terms;
-    const size_t block_count = plan_.horizontal.block_count;
-    for (size_t block = 0; block < block_count; ++block) {
-      prefetch_pixel(output, next_row, block * kBlockSize);
-      visit_block_vectors([&](size_t lane) {
-        const ComplexVector terms = compute_terms(block, lane);
-        store_vector(terms.real, output.get_real_row(row) + block * kBlockSize + lane);
-        store_vector(terms.imaginary, output.get_imaginary_row(row) + block * kBlockSize + lane);
-      });
+  void write_object_terms(size_t row, size_t next_row, RowResiduals residuals, auto mode_count) const {
+    const BeamRow blocks = select_blocks(row, residuals, mode_count);
+    if (const PlanarView<float> output = operands_.object_terms; output.data != nullptr) {
+      const auto store_terms = [&](RowVector vector, const ComplexVector& terms) {
+        const size_t column = vector.block * kBlockSize + vector.first_lane;
+        if (vector.first_lane == 0) prefetch_pixel(output, next_row, column);
+        store_vector(terms.real, output.get_real_row(row) + column);
+        store_vector(terms.imaginary, output.get_imaginary_row(row) + column);
+      };
+      const auto store_zeros = [&](RowVector vector) { store_terms(vector, ComplexVector{}); };
+      visit_row_vectors(plan_.horizontal.size, 0, blocks.first_block, store_zeros);
+      visit_object_terms(row, next_row, blocks, residuals, mode_count, store_terms);
+      visit_row_vectors(plan_.horizontal.size, blocks.end_block, plan_.horizontal.block_count, store_zeros);
+      return;
     }
-  }
-
-  void add_object_terms(size_t row, size_t next_row, RowResiduals residuals, auto mode_count) const {
-    const auto compute_terms = make_object_term_function(row, next_row, residuals, mode_count);
     const FloatVector limit = broadcast_value(operands_.object_quantization.limit);
     const PlanarView<int32_t> sums = operands_.object_sums;
-    const size_t first_block = get_probe_row_index(plan_, 0, row);
-    const size_t next_block = get_probe_row_index(plan_, 0, next_row);
-    uint8_t* const is_in_beam = plan_.is_block_in_beam;
-    visit_row_blocks(plan_.horizontal.size, [&](size_t block, auto visit_vectors) {
-      ComplexVector terms[kBlockSize / kLaneCount];
-      visit_block_vectors([&](size_t lane) { terms[lane / kLaneCount] = compute_terms(block, lane); });
-      if (is_in_beam[next_block + block]) prefetch_pixel(sums, next_row, (block + 1) * kBlockSize - 1);
-      // Outside the beam, the terms round to 0 and the sums need no access.
-      if (!is_in_beam[first_block + block]) {
-        FloatVector power{};
-        for (const ComplexVector& values : terms) power = add_power(values, power);
-        if (are_all_below(power, 0.25f)) return;
-        is_in_beam[first_block + block] = true;
-      }
-      visit_vectors([&](RowVector vector) {
-        vector.add_terms(round_clamped(terms[vector.first_lane / kLaneCount].real, limit),
-                         sums.get_real_row(row));
-      });
-      visit_vectors([&](RowVector vector) {
-        vector.add_terms(round_clamped(terms[vector.first_lane / kLaneCount].imaginary, limit),
-                         sums.get_imaginary_row(row));
-      });
-    });
+    // An unaligned row has one more cache line than blocks.
+    const BeamRow next_beam = get_beam_row(next_row);
+    for (size_t block = next_beam.first_block;
+         block < next_beam.end_block + (next_beam.first_block < next_beam.end_block); ++block)
+      prefetch_pixel(sums, next_row, block * kBlockSize);
+    visit_object_terms(row, next_row, blocks, residuals, mode_count,
+                       [&](RowVector vector, const ComplexVector& terms) {
+                         vector.add_terms(round_clamped(terms.real, limit), sums.get_real_row(row));
+                         vector.add_terms(round_clamped(terms.imaginary, limit), sums.get_imaginary_row(row));
+                       });
   }
 
   void add_probe_terms(size_t mode, size_t row, size_t next_row, RowResiduals residuals) const {

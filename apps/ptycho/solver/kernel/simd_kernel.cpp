@@ -11,9 +11,6 @@ namespace {
 
 using Radices = std::vector<size_t>;
 
-/// SimdPlan::is_block_in_beam is cleared after this many frames, because the beam's area can shrink.
-constexpr size_t kBeamResetFrameCount = 64;
-
 /// Returns the fewest kStripRadices with the product `size`, and among those the ones with the least sum.
 std::optional<Radices> factorize_size(size_t size, size_t maximum_radix = SIZE_MAX) {
   if (size == 1) return Radices();
@@ -107,9 +104,7 @@ class SimdKernel final : public FrameKernel {
         vertical_(shape.height, vertical_radices),
         horizontal_(shape.width, horizontal_radices),
         plan_{vertical_.get_plan(), horizontal_.get_plan(), mode_count},
-        scratch_(std::make_unique_for_overwrite<ComplexBlock[]>(passes.get_scratch_block_count(plan_))),
-        is_block_in_beam_(shape.height * get_block_count(shape.width)) {
-    plan_.is_block_in_beam = is_block_in_beam_.data();
+        scratch_(std::make_unique_for_overwrite<ComplexBlock[]>(passes.get_scratch_block_count(plan_))) {
     plan_.scratch = scratch_.get();
   }
 
@@ -135,7 +130,6 @@ class SimdKernel final : public FrameKernel {
   }
 
   float accumulate_gradients(const FrameOperands& operands) override {
-    if (++frame_count_ % kBeamResetFrameCount == 0) std::ranges::fill(is_block_in_beam_, false);
     return passes_.accumulate_gradients(plan_, operands);
   }
 
@@ -158,8 +152,6 @@ class SimdKernel final : public FrameKernel {
   AxisTransform horizontal_;
   SimdPlan plan_;
   std::unique_ptr<ComplexBlock[]> scratch_;
-  std::vector<uint8_t> is_block_in_beam_;
-  size_t frame_count_ = 0;
 };
 
 }  // namespace

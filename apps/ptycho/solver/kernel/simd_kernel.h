@@ -9,6 +9,10 @@ namespace lockstep::ptycho {
 
 bool is_simd_shape(FrameShape shape);
 
+inline const SimdAlgorithms& get_simd_algorithms(KernelKind kind) {
+  return kind == KernelKind::kAvx512 ? kAvx512Algorithms : kAvx2Algorithms;
+}
+
 /// Requires is_simd_shape.
 std::unique_ptr<FrameKernel> make_simd_kernel(const SimdAlgorithms& algorithms, FrameShape shape,
                                               uint32_t mode_count);

@@ -1,8 +1,9 @@
+#include "ptycho/solver/kernel/line_filter.h"
 #include "ptycho/solver/kernel/strip_passes.h"
 #include "ptycho/solver/kernel/tiled_passes.h"
 
 namespace lockstep::ptycho {
 
-const SimdAlgorithms kAvx512Algorithms{tiled::kPasses, strip::kPasses};
+const SimdAlgorithms kAvx512Algorithms{tiled::kPasses, strip::kPasses, filter_line};
 
 }  // namespace lockstep::ptycho

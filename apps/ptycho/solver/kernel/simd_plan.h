@@ -33,9 +33,6 @@ struct SimdPlan {
   AxisPlan horizontal;
   size_t mode_count = 0;
   ComplexBlock* scratch = nullptr;  ///< Not initialized.
-  /// For each block of a mode, whether a recent frame had a nonzero object term there. No result depends
-  /// on it.
-  uint8_t* is_block_in_beam = nullptr;
 };
 
 /// The members of FrameKernel with the same names describe the functions.
@@ -49,9 +46,43 @@ struct SimdPasses {
                                ComplexBlock* mode);
 };
 
+inline constexpr size_t kTapCount = 4;
+
+/// Output i is the weighted sum of the inputs from i - `offset`.
+struct Filter {
+  float taps[kTapCount];
+  size_t offset;
+};
+
+/// Filters kTapCount lines into one, and that line cyclically. A line is the real or the imaginary parts of a
+/// row.
+struct LineFilterOperands {
+  size_t width = 0;
+  Filter vertical;
+  Filter horizontal;
+  const float* inputs[kTapCount];  ///< They are whole cache lines apart.
+  float* scratch = nullptr;        ///< Aligned, with room for `width` values and four times kBlockSize.
+  float* output = nullptr;         ///< With room for whole blocks.
+  /// Without `output`, the results are clamped at `limit`, rounded and added to these.
+  int32_t* sums = nullptr;
+  float limit = 0;
+  // The lines to prefetch.
+  const float* next_input = nullptr;
+  const void* next_output = nullptr;
+};
+
+/// Copies the ends of `line` cyclically to as many elements before and after it as a Filter reads.
+[[gnu::always_inline]] inline void extend_line(float* line, size_t width) {
+  for (size_t index = 0; index < kTapCount / 2; ++index) {
+    *(line - index - 1) = *(line + width - index - 1);
+    line[width + index] = line[index];
+  }
+}
+
 struct SimdAlgorithms {
   SimdPasses tiled;
   SimdPasses strip;
+  void (*filter_line)(const LineFilterOperands& operands);
 };
 
 extern const SimdAlgorithms kAvx2Algorithms;

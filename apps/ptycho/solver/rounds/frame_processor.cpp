@@ -4,6 +4,14 @@
 
 namespace lockstep::ptycho {
 
+namespace {
+
+/// Of the probe's mean intensity. With the object's quantization, the terms of such pixels nearly always
+/// round to 0.
+constexpr double kDarkIntensityFraction = 3e-4;
+
+}  // namespace
+
 PassOptions make_pass_options(const UpdateRule& rule, uint32_t round, bool computes_weights) {
   return {.computes_probe_gradient = rule.is_probe_round(round),
           .refines_positions = computes_weights && rule.can_refine_positions(round),
@@ -17,12 +25,17 @@ FrameProcessor::FrameProcessor(const NodeState& state)
           make_frame_kernel(state.frames.kernel_kind, state.frames.scan.frame_shape, state.model.mode_count)),
       probe_shifter_(*kernel_) {
   if (state.model.placement.position_mode != PositionMode::kWhole)
-    interpolating_kernel_.emplace(*kernel_, state.frames.scan.frame_shape);
+    interpolating_kernel_.emplace(*kernel_, select_fastest_kernel({kBlockSize, kBlockSize}),
+                                  state.frames.scan.frame_shape);
 }
 
 void FrameProcessor::begin_pass(const PassOptions& options) {
   LOCKSTEP_CHECK(!options.shifts_probe || !(options.computes_probe_gradient || options.refines_positions));
   options_ = options;
+  const ScanSummary& scan = state_->frames.scan;
+  const double dark_intensity =
+      kDarkIntensityFraction * scan.mean_frame_intensity / scan.frame_shape.pixel_count();
+  beam_rows_ = find_beam_rows(state_->probe, scan.frame_shape, static_cast<float>(dark_intensity));
   if (options.shifts_probe) probe_shifter_.set_probe(state_->probe, state_->model.mode_count);
 }
 
@@ -36,7 +49,8 @@ float FrameProcessor::process_frame(size_t frame_index, std::span<int32_t> objec
                          .object = state_->region.get_view<const float>(state_->object, area),
                          .probe = state_->probe.data(),
                          .object_quantization = state_->get_object_quantization(),
-                         .probe_quantization = state_->get_probe_quantization()};
+                         .probe_quantization = state_->get_probe_quantization(),
+                         .beam_rows = beam_rows_.data()};
   const Position fraction{position.row - area.row, position.column - area.column};
   const bool is_held_out = state_->is_held_out(frame_index);
   if (options_.computes_object_gradient && !is_held_out)
@@ -51,6 +65,7 @@ float FrameProcessor::process_frame(size_t frame_index, std::span<int32_t> objec
   } else if (fraction == Position{}) {
     error = kernel_->accumulate_gradients(operands);
   } else if (options_.shifts_probe) {
+    operands.beam_rows = nullptr;
     operands.probe = probe_shifter_.shift_probe(fraction).data();
     error = kernel_->accumulate_gradients(operands);
   } else {

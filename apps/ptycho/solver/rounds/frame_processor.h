@@ -42,6 +42,7 @@ class FrameProcessor {
   std::optional<InterpolatingKernel> interpolating_kernel_;  ///< Unless all positions are whole.
   ProbeShifter probe_shifter_;
   PassOptions options_;
+  std::vector<BeamRow> beam_rows_;
 };
 
 }  // namespace lockstep::ptycho

@@ -23,18 +23,24 @@ constexpr uint32_t kMinimumProbeStepCount = 75;
 
 // journal/decisions/solver-interpolation.md has the measurements behind these values.
 
-/// For several modes or refined positions. Rarer steps cause bursts of the error, and a step in every round
-/// would be stale.
+/// An extended model has several modes or refined positions. Rarer steps cause bursts of the error, and a
+/// step in every round would be stale.
 constexpr uint32_t kMinimumExtendedProbeInterval = 2;
 constexpr uint32_t kMaximumExtendedProbeInterval = 3;
 constexpr uint32_t kMinimumExtendedProbeStepCount = 100;
+/// From this interval, the probe of an extended model has its whole velocity gain.
+constexpr float kExtendedVelocityInterval = 2.5f;
 constexpr uint32_t kPipelinedPositionInterval = 4;
 /// The last rounds shift the probe, but at most one in kRoundsPerShiftingRound.
 constexpr uint32_t kShiftingRoundCount = 10;
 constexpr uint32_t kRoundsPerShiftingRound = 5;
 
+bool is_extended_model(const ScanModel& model) {
+  return model.mode_count > 1 || model.placement.position_mode == PositionMode::kRefined;
+}
+
 uint32_t select_probe_interval(const SolverParameters& parameters, const ScanModel& model) {
-  if (model.mode_count == 1 && model.placement.position_mode != PositionMode::kRefined)
+  if (!is_extended_model(model))
     return std::clamp(parameters.round_count / kMinimumProbeStepCount, 1u, kDefaultProbeInterval);
   if (parameters.schedule.mode == UpdateMode::kSynchronous) return 1;
   // An estimated probe needs more steps.
@@ -58,8 +64,9 @@ UpdateRule make_update_rule(const SolverParameters& parameters, const ScanModel&
     rule.probe_gains = kProbeGains[object_delay];
     if (object_delay == 0) rule.object_gains.step_size = kSynchronousStepSize;
     // More frequent steps must not accelerate the probe faster than the object can follow.
-    rule.probe_gains.velocity_gain *=
-        std::min(1.0f, static_cast<float>(probe_interval) / kDefaultProbeInterval);
+    const float velocity_interval =
+        is_extended_model(model) ? kExtendedVelocityInterval : kDefaultProbeInterval;
+    rule.probe_gains.velocity_gain *= std::min(1.0f, static_cast<float>(probe_interval) / velocity_interval);
   } else {
     rule.probe_gains = kStaleProbeGains[object_delay];
   }
