@@ -6,16 +6,14 @@
 #include <mutex>
 #include <numeric>
 #include <random>
+#include <set>
 
 #include "ptycho/records/tile_grid.h"
 #include "ptycho/solver/input/frame_exchange.h"
-#include "ptycho/solver/rounds/frame_balancer.h"
 #include "thread_gang/thread_gang.h"
 
 namespace lockstep::ptycho {
 namespace {
-
-using testing::ElementsAre;
 
 constexpr uint16_t kSide = 128;
 
@@ -76,67 +74,79 @@ TEST(FrameDivisionTest, AcceptsMoreNodesThanFrames) {
   EXPECT_EQ(std::ranges::count(shares, 1, &std::vector<FrameCell>::size), 3);
 }
 
-TEST(FrameBordersTest, BoundsTheCopiesOfCoincidentFrames) {
-  const std::vector<FrameCell> cells(4000);
-  const std::vector<uint32_t> owners =
-      assign_frames_to_nodes(cells, std::vector<uint32_t>(40, 100), std::vector<double>(40, 1));
-  const BorderPlan plan = plan_borders(cells, owners, 40, {16, 32});
-  std::vector<uint32_t> borrowed_counts(40);
-  for (const Border& border : plan.borders) {
-    borrowed_counts[border.first_node] += border.frame_count - border.split;
-    borrowed_counts[border.second_node] += border.split;
-  }
-  EXPECT_THAT(borrowed_counts, testing::Each(100));
-}
-
-class FrameBalancerTest : public testing::Test {
- protected:
-  static constexpr uint32_t kNodeCount = 25;
-
-  FrameBalancerTest() {
-    std::vector<uint32_t> read_counts(kNodeCount);
-    read_counts[0] = cells_.size();
-    const auto owners = assign_frames_to_nodes(cells_, read_counts, std::vector<double>(kNodeCount, 1));
-    borders_ = plan_borders(cells_, owners, kNodeCount, {1, 1}).borders;
-    for (const uint32_t owner : owners) ++loads_[owner].frame_count;
-  }
-
-  /// Balances after each of `count` intervals. Returns the slowest node's last time, relative to the mean.
-  double run_intervals(std::span<const double> frame_costs, int count) {
-    std::vector<int32_t> microseconds(kNodeCount), frame_counts(kNodeCount);
-    for (int interval = 0; interval < count; ++interval) {
-      for (size_t node = 0; node < kNodeCount; ++node) {
-        frame_counts[node] = static_cast<int32_t>(loads_[node].frame_count);
-        microseconds[node] = static_cast<int32_t>(100 * frame_costs[node] * frame_counts[node]);
-      }
-      EXPECT_EQ(std::reduce(frame_counts.begin(), frame_counts.end()), cells_.size());
-      update_frame_costs(microseconds, frame_counts, loads_);
-      balance_borders(borders_, loads_);
+/// What each node holds in a HolderPlan.
+struct Holdings {
+  Holdings(std::span<const FrameCell> cells, std::span<const NodeCapacity> capacities, double frame_side)
+      : own_counts(capacities.size()), held_cells(capacities.size()) {
+    std::vector<uint32_t> read_counts(capacities.size());
+    read_counts[0] = cells.size();
+    plan = plan_holders(cells, read_counts, capacities, kMaximumHolderCount, frame_side, frame_side);
+    EXPECT_EQ(std::set(plan.item_ids.begin(), plan.item_ids.end()).size(), cells.size());
+    EXPECT_EQ(std::ranges::max(plan.item_ids), cells.size() - 1);
+    for (size_t index = 0; index < cells.size(); ++index) {
+      const std::span<const uint32_t> holders = plan.groups[plan.group_indices[index]].get_holders();
+      EXPECT_EQ(std::set(holders.begin(), holders.end()).size(), holders.size());
+      ++own_counts[holders[0]];
+      for (const uint32_t holder : holders) held_cells[holder].push_back(cells[index]);
     }
-    return kNodeCount * std::ranges::max(microseconds) /
-           std::reduce(microseconds.begin(), microseconds.end(), 0.0);
   }
 
-  std::vector<FrameCell> cells_ = make_raster();
-  std::vector<Border> borders_;
-  std::vector<NodeLoad> loads_{kNodeCount};
+  /// Returns the mean area of the nodes' positions, relative to that of equal squares.
+  double compute_relative_area() const {
+    double sum = 0;
+    for (const std::vector<FrameCell>& cells : held_cells) {
+      const auto [top, bottom] = std::ranges::minmax(cells, {}, &FrameCell::row);
+      const auto [left, right] = std::ranges::minmax(cells, {}, &FrameCell::column);
+      sum += (bottom.row - top.row + 1) * (right.column - left.column + 1);
+    }
+    return sum / (kSide * kSide);
+  }
+
+  HolderPlan plan;
+  std::vector<uint32_t> own_counts;
+  std::vector<std::vector<FrameCell>> held_cells;
 };
 
-TEST_F(FrameBalancerTest, FollowsSpeedsThatDifferByAFactorOfTwoAndChange) {
-  std::vector<double> costs = draw_weights(kNodeCount);
-  for (int change = 0; change < 2; ++change) {
-    EXPECT_GT(run_intervals(costs, 1), 1.2);
-    EXPECT_LT(run_intervals(costs, 8), 1.1);
-    std::ranges::reverse(costs);
+TEST(FrameHoldersTest, GivesEveryFrameOfADenseScanFourNearHoldersAlsoAtItsEdges) {
+  for (const size_t node_count : {4, 25, 37, 100}) {
+    const Holdings holdings(make_raster(), std::vector<NodeCapacity>(node_count), 40);
+    for (const WorkGroup& group : holdings.plan.groups) EXPECT_EQ(group.holder_count, 4) << node_count;
+    EXPECT_LT(holdings.compute_relative_area(), 5.5) << node_count;
   }
 }
 
-TEST_F(FrameBalancerTest, RecoversFromAPause) {
-  std::vector<double> costs(kNodeCount, 1);
-  costs[7] = 100;
-  run_intervals(costs, 1);
-  costs[7] = 1;
-  EXPECT_LT(run_intervals(costs, 3), 1.05);
+TEST(FrameHoldersTest, GivesTwoNodesAllFramesOfADenseScan) {
+  const Holdings holdings(make_raster(), std::vector<NodeCapacity>(2), 40);
+  EXPECT_THAT(holdings.held_cells, testing::Each(testing::SizeIs(kSide * kSide)));
+}
+
+TEST(FrameHoldersTest, SharesOnlyTheEdgesOfASparseScan) {
+  const double area = Holdings(make_raster(), std::vector<NodeCapacity>(16), 3).compute_relative_area();
+  EXPECT_GT(area, 1.2);
+  EXPECT_LT(area, 1.8);
+}
+
+TEST(FrameHoldersTest, BoundsTheCopiesOfCoincidentFrames) {
+  const Holdings holdings(std::vector<FrameCell>(4000), std::vector<NodeCapacity>(40), 40);
+  EXPECT_THAT(holdings.held_cells, testing::Each(testing::SizeIs(400)));
+}
+
+TEST(FrameHoldersTest, BorrowsOnlyWhatFitsIntoANodesMemory) {
+  std::vector<NodeCapacity> capacities(16);
+  capacities[3].maximum_frame_count = 10;
+  capacities[5].maximum_frame_count = 1500;
+  const Holdings holdings(make_raster(), capacities, 40);
+  EXPECT_THAT(holdings.own_counts, testing::Each(1024));
+  EXPECT_EQ(holdings.held_cells[3].size(), 1024);
+  EXPECT_THAT(holdings.held_cells[5].size(), testing::AllOf(testing::Gt(1024), testing::Le(1500)));
+}
+
+TEST(FrameHoldersTest, KeepsAHolderOfEveryFrameOutsideAnyTenthOfConsecutiveNodes) {
+  const Holdings holdings(make_raster(), std::vector<NodeCapacity>(100), 40);
+  for (const WorkGroup& group : holdings.plan.groups) {
+    const auto [first, last] = std::ranges::minmax(group.get_holders());
+    EXPECT_GE(last - first, 10);
+  }
 }
 
 constexpr uint64_t kFramesPerRank = 10;
@@ -154,29 +164,29 @@ std::vector<OwnedInputRecord> make_rank_frames(uint32_t rank) {
   return frames;
 }
 
-TEST(FrameExchangeTest, GivesEveryFrameIntactToItsOwnerAndToTheOtherNodeOfItsBorder) {
+TEST(FrameExchangeTest, GivesEveryFrameIntactToEachOfItsHolders) {
   std::mutex mutex;
   std::vector<uint64_t> own_indices;
-  std::map<std::pair<uint32_t, uint32_t>, std::vector<uint64_t>> indices_by_slot;
+  std::map<uint32_t, std::vector<uint64_t>> indices_by_item;
+  std::vector<WorkGroup> groups;
   const Status status = run_thread_gang({2, 1, 3}, [&](Communicator& communicator) -> Status {
-    const uint32_t node = communicator.node_index();
-    const ExchangeOptions options{{}, {6, 10}, std::array{10.0f, 35.0f, 15.0f}[node], /*has_borders=*/true};
+    const float own_count = std::array{10.0f, 35.0f, 15.0f}[communicator.node_index()];
+    const ExchangeOptions options{{}, {6, 10}, {16, 16}, /*holder_count=*/2, {own_count}};
     LOCKSTEP_ASSIGN_OR_RETURN(
         auto exchange,
         FrameExchange::start(communicator, make_rank_frames(communicator.rank()), 120, options));
     LOCKSTEP_ASSIGN_OR_RETURN(const NodeShare share, exchange.receive_share());
-    EXPECT_THAT(share.gang_shares.own_counts, ElementsAre(10, 35, 15));
+    EXPECT_EQ(std::ranges::count(share.frames, true, &ReceivedFrame::is_own), own_count);
     const std::scoped_lock lock(mutex);
-    for (const auto& [record_index, slot, frame] : share.frames) {
+    groups.assign(share.groups.begin(), share.groups.end());
+    for (const auto& [record_index, item_id, is_own, frame] : share.frames) {
       std::vector<NonzeroPixel> pixels;
       LOCKSTEP_RETURN_IF_ERROR(decode_nonzero_pixels(frame, pixels));
       EXPECT_EQ(pixels.at(255).intensity, frame.frame_index + 1);
       EXPECT_EQ(record_index, 2 * frame.frame_index);
       if (communicator.local_rank() > 0) continue;
-      if (slot.has_border()) indices_by_slot[{slot.border_index, slot.offset}].push_back(frame.frame_index);
-      if (!slot.has_border() ||
-          share.gang_shares.borders[slot.border_index].get_processing_node(slot.offset) == node)
-        own_indices.push_back(frame.frame_index);
+      indices_by_item[item_id].push_back(frame.frame_index);
+      if (is_own) own_indices.push_back(frame.frame_index);
     }
     return {};
   });
@@ -184,9 +194,13 @@ TEST(FrameExchangeTest, GivesEveryFrameIntactToItsOwnerAndToTheOtherNodeOfItsBor
   std::vector<uint64_t> expected_indices(60);
   std::iota(expected_indices.begin(), expected_indices.end(), 0);
   EXPECT_THAT(own_indices, testing::WhenSorted(expected_indices));
-  EXPECT_FALSE(indices_by_slot.empty());
-  for (const auto& [slot, indices] : indices_by_slot)
-    EXPECT_THAT(indices, ElementsAre(indices[0], indices[0]));
+  EXPECT_EQ(std::ranges::max(groups, {}, &WorkGroup::holder_count).holder_count, 2);
+  for (uint32_t item_id = 0; const WorkGroup& group : groups) {
+    for (const uint32_t end_id = item_id + group.item_count; item_id < end_id; ++item_id) {
+      const std::vector<uint64_t>& indices = indices_by_item.at(item_id);
+      EXPECT_EQ(indices, std::vector(group.holder_count, indices[0]));
+    }
+  }
 }
 
 }  // namespace

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "ptycho/solver/rounds/node_speed.h"
 #include "thread_gang/thread_gang.h"
 #include "utilities/core_count.h"
 
@@ -52,13 +51,13 @@ TEST_F(NodeCoresTest, BindsEquallyManyNodesToEachCore) {
 
 TEST_F(NodeCoresTest, NodesOnAMoreCrowdedCoreAreSlower) {
   run_gang(std::vector<uint32_t>(17, 1), [](Communicator& communicator) {
-    EXPECT_EQ(estimate_node_speed(communicator).value(), communicator.node_index() < 9 ? 1.0f / 9 : 1.0f / 8);
+    EXPECT_EQ(compute_core_share(communicator).value(), communicator.node_index() < 9 ? 1.0f / 9 : 1.0f / 8);
   });
 }
 
 TEST_F(NodeCoresTest, NodesThatShareCoresAreAsFastAsTheirRankCount) {
   run_gang({2, 2, 2},
-           [](Communicator& communicator) { EXPECT_EQ(estimate_node_speed(communicator).value(), 2); });
+           [](Communicator& communicator) { EXPECT_EQ(compute_core_share(communicator).value(), 2); });
 }
 
 TEST_F(NodeCoresTest, DoesNotBindFewNodes) {

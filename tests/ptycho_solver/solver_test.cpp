@@ -1,6 +1,8 @@
 #include <array>
 #include <numeric>
+#include <random>
 #include <set>
+#include <thread>
 
 #include "ptycho/simulation/image_error.h"
 #include "ptycho/solver/rounds/node_state.h"
@@ -13,6 +15,7 @@
 namespace lockstep::ptycho {
 namespace {
 
+using namespace std::chrono_literals;
 using Placement = std::vector<uint32_t>;
 
 constexpr UpdateSchedule kSynchronousSchedule{.mode = UpdateMode::kSynchronous, .probe_interval = 1};
@@ -289,7 +292,9 @@ TEST_P(ReproducibilityTest, GivesTheSameBitsWhenFramesMoveDuringTheRounds) {
     parameters_.checkpoint_interval = interval;
     parameters_.allreduce_mode = mode;
     std::array<std::set<double>, 3> frame_counts;
-    stage_.on_work_reported = [&](uint32_t node, double count) { frame_counts.at(node).insert(count); };
+    stage_.on_work_reported = [&](uint32_t node, double count, Duration) {
+      frame_counts.at(node).insert(count);
+    };
     // The second node has too few frames to compute on all of its ranks, so it is slow and gives frames away.
     const SolverResult result = run_gang({1, 8, 1}, parameters_).value();
     EXPECT_GT(frame_counts[1].size(), 1) << "no frame has moved";
@@ -308,6 +313,63 @@ TEST_P(ReproducibilityTest, GivesTheSameBitsAfterARestoreOfSumsThatWereCopiedInL
       ASSERT_TRUE(are_identical(run_gang({3, 1}, parameters_).value(), expected))
           << "round " << stage_.restored_round;
     }
+  }
+}
+
+class ShareHistoryTest : public SolverTest, public testing::WithParamInterface<Variant> {
+ protected:
+  /// Makes one node ten times as slow for a while, then another, and pauses the others at random.
+  void delay_nodes(uint32_t seed, size_t node_count) {
+    randoms_.clear();
+    for (uint32_t node = 0; node < node_count; ++node) randoms_.emplace_back(100 * seed + node);
+    rounds_.assign(node_count, 0);
+    stage_.on_work_reported = [this, seed](uint32_t node, double frame_count, Duration busy_duration) {
+      if ((seed + rounds_[node]++ / 20) % rounds_.size() == node) {
+        std::this_thread::sleep_for(std::clamp<Duration>(10 * busy_duration, 20ms, 40ms));
+      } else if (frame_count > 0 && randoms_[node]() % 16 == 0) {
+        std::this_thread::sleep_for(8ms);
+      }
+    };
+  }
+
+  std::vector<std::mt19937> randoms_;
+  std::vector<uint32_t> rounds_;
+};
+
+INSTANTIATE_TEST_SUITE_P(
+    Options, ShareHistoryTest,
+    testing::Values(
+        Variant{"Default", 64, {.schedule = {.probe_interval = 4}}},
+        Variant{"Synchronous", 64, {.schedule = kSynchronousSchedule}},
+        Variant{"LongDelays", 64, {.schedule = {.object_delay = 2, .probe_interval = 2, .probe_delay = 3}}},
+        Variant{"Dense", 64, {.allreduce_mode = AllreduceMode::kDense}},
+        Variant{"ModesAndRefinement", 48, {.probe_mode_count = 2, .schedule = {.probe_interval = 3}}}),
+    testing::PrintToStringParamName());
+
+TEST_P(ShareHistoryTest, GivesTheSameBitsWithFollowersAndHandoffsAndAfterTheirCheckpoints) {
+  simulate_scan(900, GetParam().frame_size, 170);
+  SolverParameters parameters = GetParam().parameters;
+  parameters.round_count = 48;
+  parameters.checkpoint_interval = 7;
+  const SolverResult expected = run_gang({1}, parameters).value();
+  std::map<std::string, double> metrics;
+  stage_.on_progress_reported = [&](const Progress& progress) { metrics = progress.metrics; };
+  bool needs_follower = true;
+  bool needs_handoff = parameters.allreduce_mode == AllreduceMode::kRegion;
+  // The history depends on the host's load. Every run must give the same bits, and some run has each event.
+  for (uint32_t seed = 0; needs_follower || needs_handoff; ++seed) {
+    ASSERT_LT(seed, 30) << "needs_follower " << needs_follower << ", needs_handoff " << needs_handoff;
+    const Placement placement{1, 2, 1, 1, 2, 1};
+    delay_nodes(seed, placement.size());
+    ASSERT_TRUE(are_identical(run_gang(placement, parameters).value(), expected)) << "seed " << seed;
+    needs_follower &= metrics.at("follower_round_count") == 0;
+    needs_handoff &= metrics.at("handed_off_frame_count") == 0;
+  }
+  stage_.on_work_reported = nullptr;
+  parameters.checkpoint_interval = 0;
+  for (const uint64_t round : {21, 35, 42}) {
+    stage_.restored_round = round;
+    EXPECT_TRUE(are_identical(run_gang({1, 1, 2}, parameters).value(), expected)) << "round " << round;
   }
 }
 

@@ -14,7 +14,7 @@ constexpr size_t kMinimumNodesPerCore = 8;
 /// Returns the cores between which the nodes are divided, or nothing if they are not bound.
 std::vector<size_t> list_bound_cores(const Communicator& communicator) {
   cpu_set_t cores;
-  if (communicator.host_rank_count() != communicator.rank_count()) return {};
+  if (!is_single_host(communicator)) return {};
   if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return {};
   if (communicator.node_count() < kMinimumNodesPerCore * CPU_COUNT(&cores)) return {};
   std::vector<size_t> indices;
@@ -41,13 +41,19 @@ void bind_to_node_core(const Communicator& communicator) {
   sched_setaffinity(0, sizeof(selection), &selection);  // A failure only costs time.
 }
 
-std::optional<size_t> count_nodes_on_bound_core(const Communicator& communicator) {
-  const size_t core_count = list_bound_cores(communicator).size();
-  if (core_count == 0) return std::nullopt;
-  const size_t node_count = communicator.node_count();
-  const size_t core_index = communicator.node_index() * core_count / node_count;
-  const auto get_first_node = [&](size_t core) { return (core * node_count + core_count - 1) / core_count; };
-  return get_first_node(core_index + 1) - get_first_node(core_index);
+Result<float> compute_core_share(Communicator& communicator) {
+  if (const size_t core_count = list_bound_cores(communicator).size(); core_count > 0) {
+    const size_t node_count = communicator.node_count();
+    const size_t core_index = communicator.node_index() * core_count / node_count;
+    const auto get_first_node = [&](size_t core) {
+      return (core * node_count + core_count - 1) / core_count;
+    };
+    return 1 / static_cast<float>(get_first_node(core_index + 1) - get_first_node(core_index));
+  }
+  const size_t rank_count = communicator.local_rank_count();
+  if (is_single_host(communicator)) return static_cast<float>(rank_count);
+  LOCKSTEP_ASSIGN_OR_RETURN(const size_t core_count, compute_node_core_count(communicator));
+  return static_cast<float>(std::min(rank_count, core_count));
 }
 
 }  // namespace lockstep::ptycho

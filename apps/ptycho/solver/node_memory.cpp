@@ -1,11 +1,20 @@
 #include "ptycho/solver/node_memory.h"
 
+#include <fstream>
+
 namespace lockstep::ptycho {
 
 Result<SharedBuffer> NodeArrayAllocator::allocate_arrays(Communicator& communicator) const {
-  LOCKSTEP_ASSIGN_OR_RETURN(SharedBuffer buffer,
-                            communicator.allocate_node_buffer(std::max(size_bytes_, kAlignment)));
-  for (const auto& bind_array : binders_) bind_array(buffer.bytes().data());
+  return bind_arrays(communicator.allocate_node_buffer(std::max(size_bytes_, kAlignment)));
+}
+
+Result<SharedBuffer> NodeArrayAllocator::allocate_rank_arrays(Communicator& communicator) const {
+  return bind_arrays(communicator.allocate_buffer(std::max(size_bytes_, kAlignment)));
+}
+
+Result<SharedBuffer> NodeArrayAllocator::bind_arrays(Result<SharedBuffer> buffer) const {
+  if (!buffer.ok()) return buffer;
+  for (const auto& bind_array : binders_) bind_array(buffer->bytes().data());
   return buffer;
 }
 
@@ -18,6 +27,14 @@ Result<std::vector<size_t>> compute_node_offsets(Communicator& communicator, siz
   std::vector<size_t> offsets{0};
   for (const size_t rank_size : sizes) offsets.push_back(offsets.back() + rank_size);
   return offsets;
+}
+
+Result<uint64_t> read_available_memory_size() {
+  std::ifstream file("/proc/meminfo");
+  for (std::string word; file >> word;) {
+    if (uint64_t kibibytes = 0; word == "MemAvailable:" && file >> kibibytes) return kibibytes * 1024;
+  }
+  return make_error(ErrorCode::kInternal, "cannot read MemAvailable from /proc/meminfo");
 }
 
 }  // namespace lockstep::ptycho

@@ -29,8 +29,12 @@ class NodeArrayAllocator {
 
   /// Collective over the node. The arrays are valid while the returned buffer exists.
   Result<SharedBuffer> allocate_arrays(Communicator& communicator) const;
+  /// Like allocate_arrays, for this rank alone.
+  Result<SharedBuffer> allocate_rank_arrays(Communicator& communicator) const;
 
  private:
+  Result<SharedBuffer> bind_arrays(Result<SharedBuffer> buffer) const;
+
   static constexpr size_t kAlignment = 64;
 
   std::vector<std::function<void(std::byte*)>> binders_;
@@ -39,6 +43,9 @@ class NodeArrayAllocator {
 
 /// Collective over the node. Returns the offset of each local rank's `size` items, followed by their total.
 Result<std::vector<size_t>> compute_node_offsets(Communicator& communicator, size_t size);
+
+/// Returns the bytes that this machine can allocate without swapping.
+Result<uint64_t> read_available_memory_size();
 
 struct IndexRange {
   size_t begin = 0;

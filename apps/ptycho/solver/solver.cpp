@@ -14,8 +14,7 @@ namespace lockstep::ptycho {
 namespace {
 
 constexpr uint32_t kPreviewInterval = 25;
-/// The rounds that a preview's allreduce overlaps. A round starts up to 4 allreduces, and the engine allows
-/// 64 after one that has not been waited for.
+/// The rounds that a preview's allreduce overlaps.
 constexpr uint32_t kPreviewDelay = 12;
 /// A rank has hung if it keeps its peers waiting for this multiple of its longest round.
 constexpr int kStallTimeoutFactor = 20;
@@ -33,8 +32,7 @@ class PhaseTimer {
   /// Adds the times of the rounds of one reconstruction. Their waits are not part of "compute".
   void add_statistics(const RoundStatistics& statistics) {
     for (const auto& [name, seconds] : statistics.get_seconds()) seconds_[name] += seconds;
-    const double wait_seconds =
-        to_seconds(statistics.object_wait + statistics.probe_wait + statistics.offload_wait);
+    const double wait_seconds = to_seconds(statistics.object_wait + statistics.probe_wait);
     seconds_["collectives"] += wait_seconds;
     seconds_["compute"] -= wait_seconds;
   }
@@ -48,28 +46,34 @@ class PhaseTimer {
 
 void report_progress(Gang& gang, const NodeState& state, const Reconstruction& reconstruction,
                      int32_t computing_rank_count, double error) {
-  gang.report_progress({.completed_count = reconstruction.get_round(),
-                        .total_count = state.parameters.round_count,
-                        .metrics = {{"error", error},
-                                    {"slowest_rank", reconstruction.get_statistics().slowest_rank},
-                                    {"computing_rank_count", computing_rank_count},
-                                    {"used_frame_count", state.frames.scan.frame_count},
-                                    {"rejected_frame_count", state.frames.scan.rejection_count},
-                                    {"duplicate_frame_count", state.frames.scan.duplicate_count}}});
+  gang.report_progress(
+      {.completed_count = reconstruction.get_round(),
+       .total_count = state.parameters.round_count,
+       .metrics = {{"error", error},
+                   {"slowest_rank", reconstruction.get_statistics().slowest_rank},
+                   {"computing_rank_count", computing_rank_count},
+                   {"handed_off_frame_count", reconstruction.get_statistics().handed_off_frame_count},
+                   {"follower_round_count", reconstruction.get_statistics().follower_round_count},
+                   {"used_frame_count", state.frames.scan.frame_count},
+                   {"rejected_frame_count", state.frames.scan.rejection_count},
+                   {"duplicate_frame_count", state.frames.scan.duplicate_count}}});
 }
 
 Status run_team_rounds(Gang& gang, const NodeState& state, Reconstruction& reconstruction,
                        PreviewPublisher& previews, CheckpointSaver& checkpoints, int32_t computing_rank_count,
                        PhaseTimer& timer) {
   timer.end_phase("setup");
+  gang.end_phase("setup");
   const uint32_t round_count = state.parameters.round_count;
   Duration stall_timeout = kMinimumStallTimeout;
   for (uint32_t round = reconstruction.get_round(); round < round_count; ++round) {
     const TimePoint round_start_time = Clock::now();
+    reconstruction.start_gradients();
     // A round's error is known when its probe gradient has been applied.
     if (gang.rank() == 0 && state.scalars->latest_error)
       report_progress(gang, state, reconstruction, computing_rank_count, *state.scalars->latest_error);
-    if (round > 0 && round % kPreviewInterval == 0) LOCKSTEP_RETURN_IF_ERROR(previews.update_previews());
+    if (round > 0 && round % kPreviewInterval == 0)
+      LOCKSTEP_RETURN_IF_ERROR(previews.update_previews(reconstruction.get_object()));
     if (round % kPreviewInterval == kPreviewDelay)
       LOCKSTEP_RETURN_IF_ERROR(previews.publish_pending_previews());
     timer.end_phase("compute");
@@ -85,9 +89,7 @@ Status run_team_rounds(Gang& gang, const NodeState& state, Reconstruction& recon
   }
   gang.communicator().set_stall_timeout({});
   LOCKSTEP_RETURN_IF_ERROR(checkpoints.advance_checkpoints());
-  LOCKSTEP_RETURN_IF_ERROR(previews.update_previews());
-  // The preview reads the object, which the pending sums change.
-  reconstruction.get_team().wait_for_ranks();
+  LOCKSTEP_RETURN_IF_ERROR(previews.update_previews(reconstruction.get_object()));
   LOCKSTEP_RETURN_IF_ERROR(reconstruction.finish_rounds());
   LOCKSTEP_RETURN_IF_ERROR(previews.publish_pending_previews());
   if (gang.rank() == 0)
@@ -107,6 +109,7 @@ Status run_rounds(Gang& gang, const NodeState& state, Reconstruction& reconstruc
     return run_team_rounds(gang, state, reconstruction, previews, checkpoints, computing_rank_count, timer);
   }));
   timer.end_phase("compute");
+  gang.end_phase("rounds");
   timer.add_statistics(reconstruction.get_statistics());
   return {};
 }
@@ -130,8 +133,11 @@ Result<ProbeChoice> review_model(Gang& gang, const SolverInput& input, const Pro
                               measure_object_focus(gang, sample, model, final_probe));
     model.absorption_correlation = focus.absorption_correlation;
   }
-  if (!needs_validation) return ProbeChoice::kGiven;
-  return validate_model(gang, sample, input.parameters, input.given.probe, final_probe, fit, model);
+  Result<ProbeChoice> choice = ProbeChoice::kGiven;
+  if (needs_validation)
+    choice = validate_model(gang, sample, input.parameters, input.given.probe, final_probe, fit, model);
+  gang.end_phase("validation trials");
+  return choice;
 }
 
 /// Runs the rounds and writes the output. If they had the wrong axes, scale or curvature, it returns a new
@@ -170,6 +176,7 @@ Result<std::optional<StartingPoint>> reconstruct_scan(Gang& gang, SolverInput& i
         StartingPoint{model, uses_twin ? make_twin_probe(input.given.probe) : input.given.probe});
   }
   LOCKSTEP_RETURN_IF_ERROR(write_solver_output(gang, state, model, fit, timer.get_seconds()));
+  gang.end_phase("output");
   return std::optional<StartingPoint>();
 }
 
@@ -181,6 +188,7 @@ Status run_solver(Gang& gang) {
   LOCKSTEP_ASSIGN_OR_RETURN(LoadedScan scan, load_scan(gang, /*shares_frames=*/true));
   SolverInput input{std::move(scan), parameters};
   timer.end_phase("input");
+  gang.end_phase("input");
 
   LOCKSTEP_ASSIGN_OR_RETURN(input.pending_statistics,
                             PendingFrameStatistics::start(gang.communicator(), input.frames));
@@ -190,6 +198,7 @@ Status run_solver(Gang& gang) {
   LOCKSTEP_ASSIGN_OR_RETURN(
       std::optional<StartingPoint> start,
       select_starting_point(gang, input.parameters, input.frames, input.statistics, input.given));
+  if (input.given.mode_count == 0 && gang.restored_round() == 0) gang.end_phase("trials");
   while (start) {
     LOCKSTEP_ASSIGN_OR_RETURN(start, reconstruct_scan(gang, input, std::move(*start), timer));
   }

@@ -21,11 +21,10 @@ Status write_owned_patches(Gang& gang, const NodeState& state) {
   return {};
 }
 
-/// Lists the frames of the last pass, so that the reader would notice one that two nodes processed, or none.
 std::string encode_rank_frames(const Communicator& communicator, const NodeState& state) {
   FrameList frames = state.frames.unused_frames;
   if (communicator.local_rank() == 0) {
-    for (const uint32_t index : state.balancer.get_active_frames())
+    for (size_t index = 0; index < state.frames.positions.size(); ++index)
       frames.used_frames.push_back({state.frames.frame_indices[index], state.get_position(index)});
   }
   return encode_frame_list_record(frames);

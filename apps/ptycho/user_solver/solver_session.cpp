@@ -85,7 +85,7 @@ Result<SolverSession> SolverSession::create(Gang& gang) {
   // A trial must not select fractional positions for a solver that may not support them.
   if (share.parameters.position_mode == PositionMode::kAutomatic)
     share.parameters.position_mode = PositionMode::kWhole;
-  LOCKSTEP_ASSIGN_OR_RETURN(const LoadedScan loaded, load_scan(gang, /*has_borders=*/false));
+  LOCKSTEP_ASSIGN_OR_RETURN(const LoadedScan loaded, load_scan(gang, /*shares_frames=*/false));
   const auto& [input, given] = loaded;
   state.input_end_time = Clock::now();
 

@@ -113,11 +113,12 @@ class StandaloneGang final : public Gang {
 
   void report_progress(const Progress& progress) override {
     LOCKSTEP_CHECK(progress.completed_count <= progress.total_count);
+    if (stage_.on_progress_reported) stage_.on_progress_reported(progress);
   }
 
-  void report_work(double work_amount, Duration /*busy_duration*/) override {
+  void report_work(double work_amount, Duration busy_duration) override {
     if (stage_.on_work_reported && communicator_.local_rank() == 0)
-      stage_.on_work_reported(communicator_.node_index(), work_amount);
+      stage_.on_work_reported(communicator_.node_index(), work_amount, busy_duration);
   }
 
   Status publish_preview(std::string_view, uint32_t height, uint32_t width,

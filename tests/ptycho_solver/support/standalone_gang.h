@@ -13,8 +13,9 @@ struct StandaloneStage {
   std::vector<UploadedDataset> inputs;
   std::filesystem::path directory;  ///< Shared by all ranks. It keeps every checkpoint.
   uint64_t restored_round = 0;
-  /// Each node's first rank calls it in every round, with the number of frames that the node has processed.
-  std::function<void(uint32_t node_index, double frame_count)> on_work_reported;
+  /// Each node's first rank calls it in every round, with the arguments of Gang::report_work.
+  std::function<void(uint32_t node_index, double frame_count, Duration busy_duration)> on_work_reported;
+  std::function<void(const Progress&)> on_progress_reported;
 };
 
 std::filesystem::path get_output_path(const StandaloneStage& stage, uint32_t rank);

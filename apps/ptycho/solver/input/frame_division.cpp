@@ -12,7 +12,9 @@ namespace lockstep::ptycho {
 namespace {
 
 /// An area with a lower ratio of its sides may be cut across either axis.
-constexpr double kSquareAspectRatio = 1.3;
+constexpr double kSquareAspectRatio = 1.1;
+/// The frames from which the shape of an area is estimated.
+constexpr size_t kExtentSampleCount = 1024;
 
 struct Frame {
   std::array<uint16_t, 2> coordinates;
@@ -54,6 +56,23 @@ void select_first_frames(std::span<Frame> frames, size_t count, CutOrder order) 
   }
 }
 
+/// Returns the nodes before a cut across the longer side. They fill whole columns of a grid of squares, so
+/// that neighbouring shares line up and meet at common corners.
+uint32_t count_first_nodes(std::span<const Frame> frames, uint32_t node_count) {
+  std::array<uint16_t, 2> minima{UINT16_MAX, UINT16_MAX}, maxima{};
+  for (size_t index = 0; index < frames.size(); index += frames.size() / kExtentSampleCount + 1) {
+    const Frame& frame = frames[index];
+    for (const size_t axis : {0, 1}) {
+      minima[axis] = std::min(minima[axis], frame.coordinates[axis]);
+      maxima[axis] = std::max(maxima[axis], frame.coordinates[axis]);
+    }
+  }
+  const auto [shorter, longer] = std::minmax({maxima[0] - minima[0] + 1.0, maxima[1] - minima[1] + 1.0});
+  const double column_count =
+      std::clamp<double>(std::round(std::sqrt(node_count * longer / shorter)), 2, node_count);
+  return static_cast<uint32_t>(std::round(node_count * std::floor(column_count / 2) / column_count));
+}
+
 class Bisection {
  public:
   Bisection(std::span<const FrameCell> cells, std::span<const uint32_t> held_counts,
@@ -77,7 +96,7 @@ class Bisection {
       for (const Frame& frame : frames) frame_nodes_[frame.index] = begin_node;
       return;
     }
-    const uint32_t middle_node = std::midpoint(begin_node, end_node);
+    const uint32_t middle_node = begin_node + count_first_nodes(frames, end_node - begin_node);
     const CutOrder order = select_cut_order(begin_node, middle_node, end_node);
     select_first_frames(frames, get_frames(begin_node, middle_node).size(), order);
     divide_between_nodes(begin_node, middle_node);

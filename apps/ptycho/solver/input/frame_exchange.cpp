@@ -8,7 +8,6 @@
 
 #include "ptycho/records/tile_grid.h"
 #include "ptycho/solver/node_memory.h"
-#include "ptycho/solver/rounds/object_region.h"
 
 namespace lockstep::ptycho {
 namespace {
@@ -17,12 +16,14 @@ constexpr uint32_t kCellsPerSide = uint32_t{1} << 15;
 constexpr double kMaximumCellsPerPixel = 16;
 /// Distinguishes a frame's cell in the table from the zero of any other record.
 constexpr uint32_t kFrameFlag = uint32_t{1} << 31;
+constexpr size_t kCapacityValueCount = sizeof(NodeCapacity) / sizeof(uint32_t);
 
 /// Precedes the record in an entry.
 struct EntryHeader {
   uint64_t record_index = 0;
   uint64_t record_size_bytes = 0;
-  BorderSlot slot;
+  uint32_t item_id = 0;
+  uint32_t is_own = 0;  ///< Whether the receiver is the owner.
 };
 
 /// Removes the first entry from `entries`, and returns its header and its record.
@@ -34,7 +35,7 @@ std::pair<EntryHeader, ByteSpan> pop_entry(ByteSpan& entries) {
   return {header, record};
 }
 
-/// Returns a power of two, so that an object tile has a whole number of cells.
+/// Returns a power of two, so that whole positions are exact.
 double select_cells_per_pixel(Position extent) {
   const double limit = kCellsPerSide / (std::max(extent.row, extent.column) + 1);
   return std::min(std::ldexp(1.0, std::ilogb(limit)), kMaximumCellsPerPixel);
@@ -44,14 +45,6 @@ FrameCell convert_to_cell(Position position, const ExchangeOptions& options) {
   const double scale = select_cells_per_pixel(options.extent);
   return {static_cast<uint16_t>((position.row - options.origin.row) * scale),
           static_cast<uint16_t>((position.column - options.origin.column) * scale)};
-}
-
-FrameCell get_tile_shape(Position extent) {
-  const auto count_cells = [&](int64_t pixel_count) {
-    return static_cast<uint16_t>(
-        std::ceil(static_cast<double>(pixel_count) * select_cells_per_pixel(extent)));
-  };
-  return {count_cells(ObjectTiling().get_tile_height()), count_cells(ObjectTiling().tile_width)};
 }
 
 /// Returns the cells of the frames among `records`. Like the object, they start at the least position.
@@ -70,17 +63,19 @@ std::vector<FrameCell> list_frame_cells(std::span<const uint32_t> records) {
 }
 
 Result<std::vector<ReceivedFrame>> parse_entries(ByteSpan entries, const ExchangeOptions& options) {
-  std::vector<std::pair<uint64_t, ReceivedFrame>> keyed_frames;
+  using KeyedFrame = std::pair<std::pair<bool, uint64_t>, ReceivedFrame>;
+  std::vector<KeyedFrame> keyed_frames;
   while (!entries.empty()) {
     const auto [header, record] = pop_entry(entries);
     LOCKSTEP_ASSIGN_OR_RETURN(const InputRecord view, parse_input_record(record));
     const FrameCell cell = convert_to_cell(view.position, options);
-    keyed_frames.emplace_back(get_hilbert_index(kCellsPerSide, cell.row, cell.column),
-                              ReceivedFrame{header.record_index, header.slot, view});
+    keyed_frames.emplace_back(
+        std::pair(header.is_own == 0, get_hilbert_index(kCellsPerSide, cell.row, cell.column)),
+        ReceivedFrame{header.record_index, header.item_id, header.is_own != 0, view});
   }
-  std::ranges::stable_sort(keyed_frames, {}, &std::pair<uint64_t, ReceivedFrame>::first);
+  std::ranges::stable_sort(keyed_frames, {}, &KeyedFrame::first);
   std::vector<ReceivedFrame> frames(keyed_frames.size());
-  std::ranges::transform(keyed_frames, frames.begin(), &std::pair<uint64_t, ReceivedFrame>::second);
+  std::ranges::transform(keyed_frames, frames.begin(), &KeyedFrame::second);
   return frames;
 }
 
@@ -149,8 +144,7 @@ class EntryTransfers {
 
 struct FrameExchange::Routes {
   EntryTransfers transfers;
-  std::vector<uint32_t> own_counts;
-  std::vector<Border> borders;
+  std::vector<WorkGroup> groups;
 };
 
 Result<FrameExchange> FrameExchange::start(Communicator& communicator,
@@ -165,17 +159,19 @@ Result<FrameExchange> FrameExchange::start(Communicator& communicator,
   exchange.communicator_ = &communicator;
   exchange.options_ = options;
   NodeArrayAllocator allocator;
-  allocator.add_array(exchange.table_, 2 * node_count + record_count);
+  allocator.add_array(exchange.table_, (kCapacityValueCount + 1) * node_count + record_count);
   allocator.add_value(exchange.share_sizes_);
   allocator.add_array(exchange.read_entries_, offsets.back());
   LOCKSTEP_ASSIGN_OR_RETURN(exchange.buffer_, allocator.allocate_arrays(communicator));
 
   const std::span<uint32_t> table = exchange.table_;
   if (communicator.local_rank() == 0)
-    table[communicator.node_index()] = std::bit_cast<uint32_t>(options.node_weight);
-  std::atomic_ref(table[node_count + communicator.node_index()]) += static_cast<uint32_t>(frames.size());
+    std::memcpy(&table[kCapacityValueCount * communicator.node_index()], &options.capacity,
+                sizeof(NodeCapacity));
+  const std::span<uint32_t> read_counts = table.subspan(kCapacityValueCount * node_count, node_count);
+  std::atomic_ref(read_counts[communicator.node_index()]) += static_cast<uint32_t>(frames.size());
   for (const OwnedInputRecord& frame : frames) {
-    table[2 * node_count + frame.record_index] =
+    table.last(record_count)[frame.record_index] =
         kFrameFlag + std::bit_cast<uint32_t>(convert_to_cell(frame.view.position, options));
   }
   // One node writes each value, so an integer sum copies its bits.
@@ -185,7 +181,7 @@ Result<FrameExchange> FrameExchange::start(Communicator& communicator,
   for (const OwnedInputRecord& frame : frames) {
     const EntryHeader header{frame.record_index, frame.bytes.size()};
     destination = std::ranges::copy(encode_value(header), destination).out;
-    destination = std::ranges::copy(frame.bytes, destination).out;
+    destination = std::copy(frame.bytes.begin(), frame.bytes.end(), destination);
   }
   LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
   return exchange;
@@ -195,29 +191,30 @@ FrameExchange::Routes FrameExchange::route_frames() const {
   const TimelineSpan span(*communicator_, "route_frames");
   const uint32_t node_count = communicator_->node_count();
   const uint32_t own_node = communicator_->node_index();
-  std::vector<double> weights;
-  for (const uint32_t bits : table_.first(node_count)) weights.push_back(std::bit_cast<float>(bits));
-  const std::span<const uint32_t> read_counts = table_.subspan(node_count, node_count);
-  const std::vector<FrameCell> cells = list_frame_cells(table_.subspan(size_t{2} * node_count));
-  const std::vector<uint32_t> owners = assign_frames_to_nodes(cells, read_counts, weights);
-  const BorderPlan plan = options_.has_borders
-                              ? plan_borders(cells, owners, node_count, get_tile_shape(options_.extent))
-                              : BorderPlan{.slots = std::vector<BorderSlot>(cells.size())};
+  std::vector<NodeCapacity> capacities(node_count);
+  std::ranges::copy(std::as_bytes(table_.first(kCapacityValueCount * node_count)),
+                    std::as_writable_bytes(std::span(capacities)).begin());
+  const std::span<const uint32_t> read_counts = table_.subspan(kCapacityValueCount * node_count, node_count);
+  const std::vector<FrameCell> cells =
+      list_frame_cells(table_.subspan((kCapacityValueCount + 1) * node_count));
+  const double scale = select_cells_per_pixel(options_.extent);
+  const HolderPlan plan =
+      plan_holders(cells, read_counts, capacities, options_.holder_count, scale * options_.frame_shape.height,
+                   scale * options_.frame_shape.width);
 
-  Routes routes{EntryTransfers(*communicator_), std::vector<uint32_t>(node_count), plan.borders};
+  Routes routes{EntryTransfers(*communicator_), plan.groups};
   ByteSpan entries = read_entries_;
   for (uint32_t reader = 0, index = 0; reader < node_count; ++reader) {
     for (const uint32_t end_index = index + read_counts[reader]; index < end_index; ++index) {
-      ++routes.own_counts[owners[index]];
-      const BorderSlot slot = plan.slots[index];
-      const Border holders =
-          slot.has_border() ? plan.borders[slot.border_index] : Border{owners[index], owners[index]};
+      const std::span<const uint32_t> holders = plan.groups[plan.group_indices[index]].get_holders();
       if (reader == own_node) {
-        auto [header, record] = pop_entry(entries);
-        header.slot = slot;
-        routes.transfers.add_entry(holders.first_node, header, record);
-        if (slot.has_border()) routes.transfers.add_entry(holders.second_node, header, record);
-      } else if (holders.first_node == own_node || holders.second_node == own_node) {
+        const auto [header, record] = pop_entry(entries);
+        for (const uint32_t holder : holders) {
+          routes.transfers.add_entry(
+              holder, {header.record_index, record.size(), plan.item_ids[index], holder == holders[0]},
+              record);
+        }
+      } else if (std::ranges::count(holders, own_node) > 0) {
         routes.transfers.add_sender(reader);
       }
     }
@@ -231,22 +228,19 @@ Result<NodeShare> FrameExchange::receive_share() {
   if (communicator_->local_rank() == 0) {
     routes.emplace(route_frames());
     LOCKSTEP_ASSIGN_OR_RETURN(share_sizes_->size_bytes, routes->transfers.exchange_sizes());
-    share_sizes_->border_count = routes->borders.size();
+    share_sizes_->group_count = routes->groups.size();
   }
   LOCKSTEP_RETURN_IF_ERROR(communicator_->node_barrier());
 
   const TimelineSpan span(*communicator_, "receive_frames");
   NodeShare share;
-  GangShares& gang_shares = share.gang_shares;
   NodeArrayAllocator allocator;
-  allocator.add_array(gang_shares.own_counts, communicator_->node_count());
-  allocator.add_array(gang_shares.borders, share_sizes_->border_count);
-  LOCKSTEP_ASSIGN_OR_RETURN(gang_shares.buffer, allocator.allocate_arrays(*communicator_));
+  allocator.add_array(share.groups, share_sizes_->group_count);
+  LOCKSTEP_ASSIGN_OR_RETURN(share.group_buffer, allocator.allocate_arrays(*communicator_));
   LOCKSTEP_ASSIGN_OR_RETURN(share.buffer, communicator_->allocate_node_buffer(share_sizes_->size_bytes));
   buffer_ = {};
   if (routes) {
-    std::ranges::copy(routes->own_counts, gang_shares.own_counts.begin());
-    std::ranges::copy(routes->borders, gang_shares.borders.begin());
+    std::ranges::copy(routes->groups, share.groups.begin());
     LOCKSTEP_RETURN_IF_ERROR(routes->transfers.receive_entries(share.buffer.bytes()));
   }
   LOCKSTEP_RETURN_IF_ERROR(communicator_->node_barrier());

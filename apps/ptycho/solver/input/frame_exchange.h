@@ -2,28 +2,23 @@
 #pragma once
 
 #include "lockstep/collectives.h"
-#include "ptycho/solver/input/frame_borders.h"
+#include "ptycho/solver/input/frame_holders.h"
 #include "ptycho/solver/input/rank_input.h"
 
 namespace lockstep::ptycho {
 
-/// How the frames are divided. Equal on all nodes.
-struct GangShares {
-  std::span<uint32_t> own_counts;  ///< Of each node.
-  std::span<Border> borders;       ///< Their splits give each frame to its owner.
-  SharedBuffer buffer;
-};
-
 struct ReceivedFrame {
   uint64_t record_index = 0;  ///< OwnedInputRecord::record_index.
-  BorderSlot slot;
+  uint32_t item_id = 0;       ///< In NodeShare::groups.
+  bool is_own = false;
   InputRecord view;
 };
 
 /// Equal on the ranks of a node.
 struct NodeShare {
-  GangShares gang_shares;
-  /// The own and the borrowed frames along a Hilbert curve, so that consecutive frames overlap.
+  std::span<WorkGroup> groups;  ///< Equal on all nodes.
+  SharedBuffer group_buffer;
+  /// The own and then the borrowed frames, each along a Hilbert curve, so that consecutive frames overlap.
   std::vector<ReceivedFrame> frames;
   SharedBuffer buffer;
 };
@@ -31,11 +26,12 @@ struct NodeShare {
 struct ExchangeOptions {
   Position origin;  ///< All positions lie from `origin` to `origin` + `extent`.
   Position extent;
-  float node_weight = 1;  ///< Positive. Only this field may differ between nodes.
-  bool has_borders = false;
+  FrameShape frame_shape;
+  uint32_t holder_count = 1;  ///< The most nodes that hold one frame.
+  NodeCapacity capacity;      ///< Only this field may differ between nodes.
 };
 
-/// Gives each node a compact share of the frames in proportion to its weight. Both methods are collective,
+/// Gives each node a compact share of the frames, and copies of its neighbours'. Both methods are collective,
 /// and other collectives may run between them.
 class FrameExchange {
  public:
@@ -48,7 +44,7 @@ class FrameExchange {
   struct Routes;
   struct ShareSizes {
     uint64_t size_bytes;
-    uint64_t border_count;
+    uint64_t group_count;
   };
 
   /// Runs on each node's first rank.
@@ -58,7 +54,7 @@ class FrameExchange {
   ExchangeOptions options_;
   MutableByteSpan read_entries_;
   ShareSizes* share_sizes_ = nullptr;
-  /// The weight of each node, then the frame count of each node, then the cell of each input record.
+  /// The NodeCapacity of each node, then the frame count of each node, then the cell of each input record.
   std::span<uint32_t> table_;
   SharedBuffer buffer_;
   Request table_request_;

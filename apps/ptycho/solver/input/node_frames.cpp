@@ -3,9 +3,9 @@
 #include <cmath>
 #include <numeric>
 
+#include "ptycho/solver/node_cores.h"
 #include "ptycho/solver/node_memory.h"
 #include "ptycho/solver/reduce_fields.h"
-#include "ptycho/solver/rounds/node_speed.h"
 #include "ptycho/solver/screening/input_screening.h"
 
 namespace lockstep::ptycho {
@@ -16,6 +16,8 @@ constexpr double kMinimumMeanFrameIntensity = 1e-3;
 constexpr double kMaximumFrameIntensity = 1e12;
 /// A higher rate of outlier frames indicates a fault of the experiment.
 constexpr int64_t kFramesPerExpectedOutlier = 20;
+/// A node borrows frames only while all that it holds would fit into this fraction of its available memory.
+constexpr double kMaximumMemoryFraction = 0.5;
 
 /// Sums over frames. The intensity is in fixed point, so that the order of the frames has no effect.
 struct FrameTotals {
@@ -59,6 +61,10 @@ struct FrameExtents {
   }
   FrameShape get_frame_shape() const {
     return {static_cast<uint32_t>(height.maximum), static_cast<uint32_t>(width.maximum)};
+  }
+  PixelType get_pixel_type() const {
+    return kind.maximum == static_cast<double>(InputRecordKind::kIntensityFrame) ? PixelType::kFloat32
+                                                                                 : PixelType::kUint16;
   }
 };
 
@@ -136,11 +142,10 @@ Result<ScanSummary> summarize_extents(const FrameExtents& extents) {
         origin.row, extents.row.maximum, origin.column, extents.column.maximum, height, width,
         kMaximumObjectPixelCount);
   }
-  const bool has_intensities = extents.kind.maximum == static_cast<double>(InputRecordKind::kIntensityFrame);
   return ScanSummary{.frame_shape = extents.get_frame_shape(),
                      .origin = origin,
                      .position_extent = extent,
-                     .pixel_type = has_intensities ? PixelType::kFloat32 : PixelType::kUint16};
+                     .pixel_type = extents.get_pixel_type()};
 }
 
 Result<double> decode_frame(const InputRecord& frame, std::span<const uint32_t> order, PixelType type,
@@ -153,40 +158,54 @@ Result<double> decode_frame(const InputRecord& frame, std::span<const uint32_t> 
 /// Collective over the node. Fills the arrays of `frames` from `share`.
 Status decode_frames(Communicator& communicator, const NodeShare& share, NodeFrames& frames) {
   const TimelineSpan span(communicator, "decode_frames");
-  std::vector<size_t> share_indices(share.frames.size());
-  std::iota(share_indices.begin(), share_indices.end(), 0);
-  const auto is_own_frame = [&](size_t index) {
-    const BorderSlot slot = share.frames[index].slot;
-    return !slot.has_border() || share.gang_shares.borders[slot.border_index].get_processing_node(
-                                     slot.offset) == communicator.node_index();
-  };
-  frames.borrowed_count = std::ranges::stable_partition(share_indices, is_own_frame).size();
-  frames.gang_shares = share.gang_shares;
+  frames.borrowed_count = std::ranges::count(share.frames, false, &ReceivedFrame::is_own);
+  frames.groups = share.groups;
+  frames.group_buffer = share.group_buffer;
   const size_t held_count = share.frames.size();
+  BorrowedFrames borrowed{.buffer = share.buffer};
   NodeArrayAllocator allocator;
   allocator.add_array(frames.positions, held_count);
   allocator.add_array(frames.frame_indices, held_count);
   allocator.add_array(frames.record_indices, held_count);
-  allocator.add_array(frames.held_frames, held_count);
+  allocator.add_array(frames.item_ids, held_count);
+  allocator.add_array(borrowed.is_decoded, frames.borrowed_count);
   allocator.add_array(frames.pixels, held_count * frames.get_frame_size_bytes());
   LOCKSTEP_ASSIGN_OR_RETURN(frames.buffer, allocator.allocate_arrays(communicator));
   frames.positions = frames.positions.first(held_count - frames.borrowed_count);
 
   const ScanSummary& scan = frames.scan;
-  const std::vector<uint32_t> order =
-      make_frame_kernel(frames.kernel_kind, scan.frame_shape, 1)->make_pixel_order();
-  const IndexRange part =
-      get_equal_part(held_count, communicator.local_rank(), communicator.local_rank_count());
-  for (size_t index = part.begin; index < part.end; ++index) {
-    const auto& [record_index, slot, frame] = share.frames[share_indices[index]];
-    LOCKSTEP_RETURN_IF_ERROR(decode_frame(frame, order, scan.pixel_type, frames.get_pixels(index)).status());
+  borrowed.pixel_order = make_frame_kernel(frames.kernel_kind, scan.frame_shape, 1)->make_pixel_order();
+  for (size_t index = communicator.local_rank(); index < held_count;
+       index += communicator.local_rank_count()) {
+    const auto& [record_index, item_id, is_own, frame] = share.frames[index];
+    if (is_own) {
+      LOCKSTEP_RETURN_IF_ERROR(
+          decode_frame(frame, borrowed.pixel_order, scan.pixel_type, frames.get_pixels(index)).status());
+    }
     frames.get_held_positions()[index] = {frame.position.row - scan.origin.row,
                                           frame.position.column - scan.origin.column};
     frames.frame_indices[index] = frame.frame_index;
     frames.record_indices[index] = record_index;
-    frames.held_frames[share_indices[index]] = {static_cast<uint32_t>(index), slot};
+    frames.item_ids[index] = item_id;
   }
+  for (const ReceivedFrame& frame : std::span(share.frames).last(frames.borrowed_count))
+    borrowed.records.push_back(frame.view);
+  if (frames.borrowed_count > 0)
+    frames.borrowed_frames = std::make_shared<BorrowedFrames>(std::move(borrowed));
   return communicator.node_barrier();
+}
+
+/// Collective over the node.
+Result<NodeCapacity> measure_capacity(Communicator& communicator, FrameShape shape, PixelType pixel_type) {
+  NodeCapacity capacity;
+  LOCKSTEP_ASSIGN_OR_RETURN(capacity.core_share, compute_core_share(communicator));
+  if (is_single_host(communicator) || communicator.local_rank() != 0) return capacity;
+  LOCKSTEP_ASSIGN_OR_RETURN(const uint64_t available_bytes, read_available_memory_size());
+  const double frame_count = kMaximumMemoryFraction * static_cast<double>(available_bytes) *
+                             communicator.local_rank_count() / communicator.host_rank_count() /
+                             static_cast<double>(shape.pixel_count() * get_pixel_size_bytes(pixel_type));
+  capacity.maximum_frame_count = static_cast<uint32_t>(std::min<double>(frame_count, UINT32_MAX));
+  return capacity;
 }
 
 Result<FrameTotals> count_rank_frames(const RankInput& input) {
@@ -218,9 +237,16 @@ Status validate_totals(const ScanSummary& scan) {
 
 }  // namespace
 
-Result<NodeFrames> load_node_frames(Gang& gang, RankInput input, bool has_borders) {
+void NodeFrames::decode_borrowed_frame(size_t index) const {
+  borrowed_frames->is_decoded[index - positions.size()] = true;
+  // The frame's owner has decoded the same record.
+  LOCKSTEP_CHECK(decode_frame(borrowed_frames->records[index - positions.size()],
+                              borrowed_frames->pixel_order, scan.pixel_type, get_pixels(index))
+                     .ok());
+}
+
+Result<NodeFrames> load_node_frames(Gang& gang, RankInput input, bool shares_frames) {
   Communicator& communicator = gang.communicator();
-  LOCKSTEP_ASSIGN_OR_RETURN(const float node_speed, estimate_node_speed(communicator));
   LOCKSTEP_ASSIGN_OR_RETURN(FrameExtents extents,
                             reduce_extents(communicator, measure_extents(input.frames), input));
   LOCKSTEP_RETURN_IF_ERROR(screen_frames(gang, extents.get_frame_shape(), input));
@@ -230,9 +256,11 @@ Result<NodeFrames> load_node_frames(Gang& gang, RankInput input, bool has_border
   using TotalSum = PendingSum<int64_t, FrameTotals>;
   LOCKSTEP_ASSIGN_OR_RETURN(FrameTotals totals, count_rank_frames(input));
   LOCKSTEP_ASSIGN_OR_RETURN(TotalSum total_sum, TotalSum::start(communicator, totals));
+  ExchangeOptions options{extents.get_origin(), extents.get_position_extent(), extents.get_frame_shape()};
   // On one host, the nodes' times show only the order of their scheduling.
-  const ExchangeOptions options{extents.get_origin(), extents.get_position_extent(), node_speed,
-                                has_borders && !is_single_host(communicator)};
+  if (shares_frames && !is_single_host(communicator)) options.holder_count = kMaximumHolderCount;
+  LOCKSTEP_ASSIGN_OR_RETURN(options.capacity,
+                            measure_capacity(communicator, options.frame_shape, extents.get_pixel_type()));
   LOCKSTEP_ASSIGN_OR_RETURN(
       FrameExchange exchange,
       FrameExchange::start(communicator, std::exchange(input.frames, {}), input.total_record_count, options));

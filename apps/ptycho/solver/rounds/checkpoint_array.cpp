@@ -54,8 +54,10 @@ CheckpointArray::CheckpointArray(const NodeState& state, bool is_compact)
 Result<CheckpointArray> CheckpointArray::create(Communicator& communicator, const NodeState& state,
                                                 bool is_compact) {
   CheckpointArray array(state, is_compact);
-  LOCKSTEP_ASSIGN_OR_RETURN(
-      array.buffer_, communicator.allocate_node_buffer(state.object.size() * array.element_size_bytes_));
+  LOCKSTEP_ASSIGN_OR_RETURN(array.buffer_,
+                            communicator.allocate_buffer(communicator.local_rank() == 0
+                                                             ? state.object.size() * array.element_size_bytes_
+                                                             : 0));
   return array;
 }
 
@@ -81,8 +83,9 @@ void CheckpointArray::copy_field(CopyDirection direction, const Rectangle& patch
   }
 }
 
-void CheckpointArray::copy_object(CopyDirection direction, const Rectangle& patch) const {
-  copy_field<ObjectFormat>(direction, patch, 0, state_->object);
+void CheckpointArray::copy_object(CopyDirection direction, const Rectangle& patch,
+                                  std::span<float> object) const {
+  copy_field<ObjectFormat>(direction, patch, 0, object);
   if (!state_->object_velocity.empty())
     copy_field<VelocityFormat>(direction, patch, 1, state_->object_velocity);
 }
@@ -98,11 +101,11 @@ RegionArray CheckpointArray::describe_patches(std::span<const Rectangle> patches
   const ObjectRegion& region = state_->region;
   const FrameShape shape = state_->frames.scan.object_shape;
   RegionArray array{2 * int64_t{shape.height}, shape.width, region.tiling.tile_width,
-                    ByteSpan(kFillValue).first(element_size_bytes_),
-                    region.make_array_patches(state_->object, patches)};
-  for (size_t index = 0; index < patches.size(); ++index) {
-    array.patches[index].data = &buffer_.bytes()[get_element_index(patches[index]) * element_size_bytes_];
-    array.patches[index].row_stride_bytes = region.stride * element_size_bytes_;
+                    ByteSpan(kFillValue).first(element_size_bytes_)};
+  for (const Rectangle& patch : patches) {
+    array.patches.push_back({convert_to_planar(patch),
+                             &buffer_.bytes()[get_element_index(patch) * element_size_bytes_],
+                             region.stride * element_size_bytes_});
   }
   return array;
 }

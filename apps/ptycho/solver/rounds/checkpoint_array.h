@@ -11,12 +11,12 @@ enum class CopyDirection { kSave, kRestore };
 /// its velocity and of each pending sum.
 class CheckpointArray {
  public:
-  /// Collective over the node. With `is_compact` the fields have the formats of short_float.h, which is
-  /// exact only after a multiple of kRoundingInterval rounds. `state` must outlive the result.
+  /// Only a node's first rank gets memory. With `is_compact` the fields have the formats of short_float.h,
+  /// which is exact only after a multiple of kRoundingInterval rounds. `state` must outlive the result.
   static Result<CheckpointArray> create(Communicator& communicator, const NodeState& state, bool is_compact);
 
-  /// Copies the object and its velocity within `patch`.
-  void copy_object(CopyDirection direction, const Rectangle& patch) const;
+  /// Copies `object` and its velocity within `patch`.
+  void copy_object(CopyDirection direction, const Rectangle& patch, std::span<float> object) const;
   /// Copies the object's sums of `round` within `patch`.
   void copy_sums(CopyDirection direction, const Rectangle& patch, uint32_t round) const;
 

@@ -2,42 +2,41 @@
 #pragma once
 
 #include "ptycho/solver/rounds/checkpoint_array.h"
+#include "ptycho/solver/rounds/checkpoint_corrections.h"
 #include "ptycho/solver/rounds/reconstruction.h"
 
 namespace lockstep::ptycho {
 
-/// A checkpoint's shared state, in a node buffer.
+/// A checkpoint's shared state.
 struct SharedSnapshot {
   struct Header {
     ScanModel model;          ///< It comes first, because it determines the layout of the rest.
     bool is_compact = false;  ///< Of the CheckpointArray.
+    uint32_t writer_count = 0;
   };
 
-  /// Collective over the node.
-  static Result<SharedSnapshot> create(Communicator& communicator, const NodeState& state);
+  static Result<SharedSnapshot> create(Communicator& communicator, const NodeState& state,
+                                       uint32_t writer_count);
 
   Header* header = nullptr;
   MutableByteSpan replicated_state;
-  std::vector<ProbeSums> probe_sums;  ///< By slot. Only the pending ones are valid.
-  /// The memory of `errors` and `corrections`, which one allreduce collects. One node writes each correction,
-  /// so an integer sum copies its bits.
-  std::span<int64_t> distributed_values;
-  std::span<int64_t> errors;  ///< The sums of NodeState::node_errors.
-  /// The current and the next one of each input record. Empty unless positions are refined.
-  std::span<Position> corrections;
+  std::vector<ProbeSums> probe_sums;                 ///< By slot. Only the pending ones are valid.
+  std::span<int64_t> errors;                         ///< NodeState::error_sums.
+  std::span<CheckpointCorrections::Writer> writers;  ///< Empty unless positions are refined.
   SharedBuffer buffer;
 };
 
 /// The checkpoint of round r has the state at the start of that round, and the sums of earlier rounds that
 /// are pending then. The saver copies each sum when its delay ends, and then saves the checkpoint. It waits
-/// for a sum earlier only if the next checkpoint or the end of the rounds comes first. All methods are
-/// collective.
+/// for a sum earlier only if the next checkpoint or the end of the rounds comes first. Each node's
+/// first rank calls the methods in Reconstruction::run_on_team.
 class CheckpointSaver {
  public:
-  /// Precedes Reconstruction::run_on_team. The arguments must outlive the result.
+  /// Collective. Precedes Reconstruction::run_on_team. The arguments must outlive the result.
   static Result<CheckpointSaver> create(Gang& gang, const NodeState& state, Reconstruction& reconstruction);
 
-  /// Between two rounds. Saves the checkpoint whose copy is complete, and copies the state if one is due.
+  /// Between start_gradients and compute_gradients, and after the last round. Saves the checkpoint whose copy
+  /// is complete, and copies the state if one is due.
   Status advance_checkpoints();
   /// Between compute_gradients and apply_gradients.
   Status copy_pending_sums();
@@ -46,8 +45,8 @@ class CheckpointSaver {
   CheckpointSaver(Gang& gang, const NodeState& state, Reconstruction& reconstruction, SharedSnapshot shared,
                   CheckpointArray array);
 
-  CheckpointState describe_checkpoint() const;
-  void copy_state(uint32_t round) const;
+  CheckpointState describe_checkpoint();
+  void copy_state();
 
   Gang* gang_;
   const NodeState* state_;
@@ -55,10 +54,10 @@ class CheckpointSaver {
   uint32_t first_round_;
   SharedSnapshot shared_;
   CheckpointArray array_;
+  std::optional<CheckpointCorrections> corrections_;
   uint32_t checkpoint_round_ = 0;
   /// The checkpoint of `checkpoint_round_` is saved at the start of this round. Empty if none is in progress.
   std::optional<uint32_t> save_round_;
-  Request request_;  ///< Of `distributed_values`.
 };
 
 /// Collective. Restores `state` with its pending sums, and resumes `reconstruction`. Only local rank 0 passes

@@ -1,210 +1,256 @@
 #include "ptycho/solver/rounds/gradient_pass.h"
 
-#include "utilities/vector_clones.h"
-
 namespace lockstep::ptycho {
 namespace {
 
-/// How often the first rank advances the allreduces of earlier rounds between its frames. A thread would
-/// instead wake for each message.
+/// How often the first rank advances the sums between its frames. A thread would instead wake for each
+/// message.
 constexpr Duration kPollInterval = std::chrono::microseconds(300);
-/// The fraction of a pass after which a node offloads frames. Later, it knows more of its lag, but fewer
-/// frames remain and its neighbours wait longer. A synchronous round starts without a lag.
-constexpr double kPipelinedOffloadFraction = 0.25;
-constexpr double kSynchronousOffloadFraction = 0.5;
 /// Fewer interior frames hide less time than their second merge costs.
 constexpr int64_t kMinimumInteriorFrameCount = 32;
+/// An idle node with less than this fraction of its own frames measures its speed with that many. A node
+/// that mostly sleeps would seem faster than it is.
+constexpr double kMeasuredFrameFraction = 0.25;
 
-LOCKSTEP_VECTOR_CLONES void move_sums(int32_t* __restrict source, int32_t* __restrict destination,
-                                      size_t count) {
-  for (size_t index = 0; index < count; ++index) destination[index] += std::exchange(source[index], 0);
+void merge_indices(std::vector<uint32_t>& indices, std::span<const uint32_t> others) {
+  const auto middle = indices.insert(indices.end(), others.begin(), others.end());
+  std::inplace_merge(indices.begin(), middle, indices.end());
 }
 
 }  // namespace
 
-GradientPass::GradientPass(Communicator& communicator, const NodeState& state)
+GradientPass::GradientPass(Communicator& communicator, const NodeState& state, TeamJobs& jobs,
+                           RoundSums& sums, uint64_t& pass_count)
     : communicator_(&communicator),
       state_(&state),
-      node_tiles_(state.region.tiling.get_touched_tiles(state.region.bounds)) {}
-
-Result<GradientPass> GradientPass::create(Communicator& communicator, const NodeState& state,
-                                          const NodeTeam& team) {
-  GradientPass pass(communicator, state);
-  if (team.is_member()) pass.frame_processor_.emplace(state);
-  pass.first_tickets_.resize(team.get_rank_count());
-  pass.accumulators_.resize(team.get_rank_count() - 1);
-  NodeArrayAllocator allocator;
-  allocator.add_array(pass.frame_counters_, team.get_rank_count());
-  for (Accumulator& accumulator : pass.accumulators_) {
-    allocator.add_array(accumulator.changed_tiles,
-                        pass.node_tiles_.row_count * pass.node_tiles_.column_count);
-    allocator.add_array(accumulator.object_sums, state.object.size());
-    allocator.add_array(accumulator.probe_sums, state.probe.size());
-  }
-  LOCKSTEP_ASSIGN_OR_RETURN(pass.buffer_, allocator.allocate_arrays(communicator));
-  LOCKSTEP_ASSIGN_OR_RETURN(pass.offloader_,
-                            FrameOffloader::create(communicator, state.frames, state.balancer));
-  if (state.rule.object_delay == 0 && state.parameters.allreduce_mode == AllreduceMode::kRegion &&
-      !state.region.shared_patches.empty())
-    pass.find_interior_frames();
-  return pass;
+      jobs_(&jobs),
+      sums_(&sums),
+      queue_(&sums.get_queue()),
+      pass_count_(&pass_count),
+      plans_(state.rule.get_object_slot_count()) {
+  if (state.rule.object_delay == 0 && !state.sums_in_place) find_interior_frames();
 }
 
 void GradientPass::find_interior_frames() {
-  for (const Position& position : state_->frames.get_held_positions()) {
-    const Rectangle area = get_reachable_area(position, position, state_->frames.scan);
-    is_interior_.push_back(std::ranges::all_of(state_->region.shared_patches, [&](const Rectangle& patch) {
-      return patch.intersect(area).is_empty();
-    }));
+  std::vector<Rectangle> shared_areas;
+  const std::vector<Rectangle>& areas = state_->region.gang_region->node_areas;
+  for (size_t node = 0; node < areas.size(); ++node) {
+    const Rectangle overlap = areas[node].intersect(areas[communicator_->node_index()]);
+    if (node != communicator_->node_index() && !overlap.is_empty()) shared_areas.push_back(overlap);
   }
-  if (std::ranges::count(is_interior_, true) < kMinimumInteriorFrameCount) is_interior_.clear();
+  for (size_t index = 0; index < state_->frames.get_held_positions().size(); ++index) {
+    const Rectangle reach = convert_to_planar(state_->get_frame_reach(index));
+    is_interior_.push_back(std::ranges::all_of(
+        shared_areas, [&](const Rectangle& area) { return area.intersect(reach).is_empty(); }));
+  }
+  if (shared_areas.empty() || std::ranges::count(is_interior_, true) < kMinimumInteriorFrameCount)
+    is_interior_.clear();
 }
 
-std::span<const uint32_t> GradientPass::select_frames(FrameSelection selection) {
-  const std::span<const uint32_t> active_frames = state_->balancer.get_active_frames();
-  if (selection == FrameSelection::kAll) return active_frames;
-  selected_frames_.clear();
-  for (const uint32_t index : active_frames) {
-    if (is_interior_[index] == (selection == FrameSelection::kInterior)) selected_frames_.push_back(index);
+void GradientPass::start_round(const RoundPlan& plan) {
+  const TimePoint now = Clock::now();
+  if (start_time_) queue_->record_overhead(now - *start_time_ - idle_duration_ - frame_duration_);
+  start_time_ = now;
+  idle_duration_ = frame_duration_ = {};
+  own_totals_ = {};
+  round_ = plan.pass.round;
+  // The deferred terms are of a round whose slot differs, because the object's delay is positive.
+  (plans_[state_->rule.get_object_slot(round_)] = plan).pass.number = ++*pass_count_;
+  sums_->start_array_sum({SumKind::kObject, round_}, state_->get_object_sums(round_));
+  if (plan.computes_weights) sums_->start_array_sum({SumKind::kWeights, round_}, state_->object_weights);
+
+  std::vector<uint32_t> frame_indices = queue_->start_round(round_, now);
+  const auto measured_count = static_cast<size_t>(
+      std::ceil(kMeasuredFrameFraction * static_cast<double>(state_->frames.positions.size())));
+  remaining_measurement_count_ = (measured_count - std::min(measured_count, frame_indices.size()) +
+                                  jobs_->get_team().get_rank_count() - 1) /
+                                 jobs_->get_team().get_rank_count();
+  measurement_pass_ = {++*pass_count_,
+                       round_,
+                       plan.pass.view_index,
+                       {.computes_probe_gradient = false, .shifts_probe = plan.pass.options.shifts_probe},
+                       TermArray::kDiscarded};
+  if (!is_interior_.empty()) {
+    const auto interior =
+        std::ranges::stable_partition(frame_indices, [&](uint32_t index) { return !is_interior_[index]; });
+    interior_frames_.assign(interior.begin(), interior.end());
+    frame_indices.erase(interior.begin(), interior.end());
   }
-  return selected_frames_;
+  start_own_frames(std::move(frame_indices));
+  send_deferred_terms();
 }
 
-Result<PassWork> GradientPass::accumulate_frames(NodeTeam& team, const PassOptions& options,
-                                                 const PassSums& sums, FrameSelection selection) {
-  const TimePoint start_time = Clock::now();
-  const std::span<const uint32_t> active_frames = select_frames(selection);
-  // Only the node that refines a frame's position has its correction.
-  const bool offloads = options.computes_object_gradient && selection != FrameSelection::kInterior &&
-                        !state_->balancer.get_borders().empty() &&
-                        state_->model.placement.position_mode != PositionMode::kRefined;
-  const bool is_first_rank = communicator_->local_rank() == 0;
-  work_ = {.frame_count = active_frames.size()};
-  poll_time_ = start_time;
-  if (offloads && is_first_rank) {
-    const double fraction =
-        state_->rule.object_delay > 0 ? kPipelinedOffloadFraction : kSynchronousOffloadFraction;
-    offload_countdown_ =
-        1 + static_cast<size_t>(fraction * static_cast<double>(work_.frame_count) / team.get_rank_count());
+void GradientPass::start_own_frames(std::vector<uint32_t> frame_indices) {
+  job_frames_ = std::move(frame_indices);
+  jobs_->start_frames(get_plan(round_).pass, job_frames_);
+}
+
+Result<PassWork> GradientPass::finish_frames() {
+  const RoundPlan& plan = get_plan(round_);
+  for (;;) {
+    LOCKSTEP_ASSIGN_OR_RETURN(const Interruption interruption, process_own_frames());
+    std::vector<uint32_t> frame_indices = stop_own_frames();
+    if (interruption == Interruption::kEarlierRound) {
+      jobs_->merge_terms(plan.pass);
+      LOCKSTEP_RETURN_IF_ERROR(process_received_frames());
+    }
+    merge_indices(frame_indices, std::exchange(queued_frames_, {}));
+    if (interruption == Interruption::kLate) {
+      const size_t old_count = frame_indices.size();
+      queue_->hand_off_items(frame_indices, interior_frames_.size(), Clock::now());
+      handoff_count_ += old_count - frame_indices.size();
+      LOCKSTEP_RETURN_IF_ERROR(sums_->poll());
+    }
+    if (!frame_indices.empty()) {
+      start_own_frames(std::move(frame_indices));
+      continue;
+    }
+    jobs_->merge_terms(plan.pass);
+    if (interior_frames_.empty()) break;
+    send_terms(plan, std::exchange(computed_frames_, {}));
+    start_own_frames(std::exchange(interior_frames_, {}));
   }
-  frame_processor_->begin_pass(options);
-  offloader_.begin_pass();
-  process_frames(active_frames, sums);
-  if (offloads) {
-    if (is_first_rank) LOCKSTEP_RETURN_IF_ERROR(wait_for_offloaded_frames());
-    // This wait depends on other nodes. Outside the engine, it would count toward the stall timeout.
-    LOCKSTEP_RETURN_IF_ERROR(communicator_->node_barrier());
+  // Packing and sending would keep the other ranks idle.
+  if (jobs_->get_team().get_rank_count() > 1 && state_->rule.object_delay > 0 && !state_->sums_in_place &&
+      !plan.computes_weights && !plan.computes_probe_weights) {
+    deferred_round_ = round_;
   } else {
-    team.wait_for_ranks();
+    send_terms(plan, std::exchange(computed_frames_, {}));
   }
-  if (offloads && !offloader_.get_received_frames().empty()) {
-    process_frames(offloader_.get_received_frames(), sums);
-    team.wait_for_ranks();
+  return PassWork{own_totals_.frame_count, Clock::now() - *start_time_};
+}
+
+Result<GradientPass::Interruption> GradientPass::process_own_frames() {
+  const TimelineSpan span(*communicator_, "frames");
+  for (;;) {
+    LOCKSTEP_RETURN_IF_ERROR(sums_->poll());
+    if (const std::optional<uint64_t> round = queue_->get_received_round()) {
+      if (*round < round_) return Interruption::kEarlierRound;
+      merge_indices(queued_frames_, queue_->take_received_items().item_indices);
+    }
+    const TimePoint now = Clock::now();
+    const FrameTotals totals = jobs_->get_frame_totals();
+    const WorkProgress progress{
+        own_totals_.frame_count + totals.frame_count,
+        jobs_->count_unfinished_frames() + queued_frames_.size() + interior_frames_.size(),
+        own_totals_.duration + totals.duration};
+    if (queue_->update_progress(progress, now) && get_plan(round_).allows_handoff) return Interruption::kLate;
+    if (!jobs_->process_frames(now + kPollInterval)) return Interruption::kNone;
   }
-  merge_accumulators(team, options, sums);
-  work_.busy_duration = Clock::now() - start_time - work_.wait_duration;
-  frame_duration_ = work_.busy_duration / std::max<int64_t>(1, static_cast<int64_t>(work_.frame_count));
-  return work_;
 }
 
-void GradientPass::advance_communication() {
-  const bool is_offload_due = offload_countdown_ > 0 && --offload_countdown_ == 0;
-  if (!is_offload_due && Clock::now() < poll_time_) return;
-  communicator_->advance_requests();
-  offloader_.poll_messages();
-  if (is_offload_due) offload_frames();
-  poll_time_ = Clock::now() + kPollInterval;
+std::vector<uint32_t> GradientPass::stop_own_frames() {
+  std::vector<uint32_t> remaining_frames = jobs_->stop_frames();
+  std::vector<uint32_t> frame_indices;
+  std::ranges::set_difference(job_frames_, remaining_frames, std::back_inserter(frame_indices));
+  merge_indices(computed_frames_, frame_indices);
+  const FrameTotals totals = jobs_->take_frame_totals();
+  own_totals_.frame_count += totals.frame_count;
+  own_totals_.duration += totals.duration;
+  record_totals(round_, totals);
+  return remaining_frames;
 }
 
-void GradientPass::offload_frames() {
-  offload_countdown_ = 0;
-  work_.frame_count -= offloader_.offload_frames(frame_duration_);
+void GradientPass::record_totals(uint32_t round, const FrameTotals& totals) {
+  state_->node_errors[round] += totals.error;
+  queue_->record_items(totals.frame_count, totals.duration);
+  frame_duration_ += totals.duration;
+  unreported_frame_duration_ += totals.duration;
 }
 
-Status GradientPass::wait_for_offloaded_frames() {
-  if (offload_countdown_ > 0) offload_frames();
-  const TimelineSpan span(*communicator_, "wait offloaded frames");
-  const TimePoint start_time = Clock::now();
-  LOCKSTEP_RETURN_IF_ERROR(offloader_.receive_frames());
-  work_.wait_duration = Clock::now() - start_time;
-  work_.frame_count += offloader_.get_received_frames().size();
+Result<FrameTotals> GradientPass::process_frames(const FramePass& pass,
+                                                 std::span<const uint32_t> frame_indices) {
+  const TimelineSpan span(*communicator_, "frames");
+  jobs_->start_frames(pass, frame_indices);
+  while (jobs_->process_frames(Clock::now() + kPollInterval)) LOCKSTEP_RETURN_IF_ERROR(sums_->poll());
+  jobs_->stop_frames();
+  return jobs_->take_frame_totals();
+}
+
+Status GradientPass::process_received_frames() {
+  const TimelineSpan span(*communicator_, "received frames");
+  const ItemBatch batch = queue_->take_received_items();
+  // The sum of a round is complete only with these frames, so its plan and its view still exist.
+  LOCKSTEP_CHECK(batch.round + state_->rule.object_delay >= round_);
+  RoundPlan plan = get_plan(static_cast<uint32_t>(batch.round));
+  plan.pass.terms = TermArray::kTemporary;
+  LOCKSTEP_ASSIGN_OR_RETURN(const FrameTotals totals, process_frames(plan.pass, batch.item_indices));
+  record_totals(plan.pass.round, totals);
+  jobs_->merge_terms(plan.pass);
+  send_terms(plan, batch.item_indices);
   return {};
 }
 
-void GradientPass::merge_accumulators(NodeTeam& team, const PassOptions& options,
-                                      const PassSums& sums) const {
-  if (accumulators_.empty()) return;
-  const TimelineSpan span(*communicator_, "merge");
-  team.process_items(options.computes_probe_gradient ? team.get_rank_count() : 0, [&](size_t index) {
-    const std::span<int32_t> destination = get_block_values(sums.probe_sums);
-    const IndexRange part = get_equal_part(destination.size(), index, team.get_rank_count());
-    for (const Accumulator& accumulator : accumulators_) {
-      move_sums(&get_block_values(accumulator.probe_sums)[part.begin], &destination[part.begin], part.size());
-    }
-  });
-  const std::vector<Rectangle>& patches = state_->region.patches;
-  team.process_items(options.computes_object_gradient ? patches.size() : 0, [&](size_t index) {
-    for (const Accumulator& accumulator : accumulators_)
-      merge_patch(accumulator, patches[index], sums.object_sums);
-  });
-}
-
-void GradientPass::process_frames(std::span<const uint32_t> frame_indices, PassSums sums) {
-  const size_t local_rank = communicator_->local_rank();
-  const Accumulator* accumulator = local_rank > 0 ? &accumulators_[local_rank - 1] : nullptr;
-  if (accumulator) sums = {accumulator->object_sums, accumulator->probe_sums, sums.error};
-  const NodeFrames& frames = state_->frames;
-  const TimelineSpan span(*communicator_, "frames");
-  int64_t error_sum = 0;
-  for (size_t offset = 0; offset < frame_counters_.size(); ++offset) {
-    const size_t part_index = (local_rank + offset) % frame_counters_.size();
-    const IndexRange part = get_equal_part(frame_indices.size(), part_index, frame_counters_.size());
-    const uint64_t first_ticket = first_tickets_[part_index];
-    first_tickets_[part_index] += part.size();
-    while (const auto index = frame_counters_[part_index].claim_ticket(first_ticket, part.size())) {
-      const uint32_t frame_index = frame_indices[part.begin + *index];
-      if (!offloader_.claim_frame(frame_index)) continue;
-      if (accumulator) mark_changed(*accumulator, frame_index);
-      const float error = frame_processor_->process_frame(frame_index, sums.object_sums, sums.probe_sums);
-      error_sum += quantize_error(error / frames.scan.mean_frame_intensity);
-      if (local_rank == 0) advance_communication();
-    }
+void GradientPass::send_terms(const RoundPlan& plan, std::span<const uint32_t> frame_indices) {
+  const FramePass& pass = plan.pass;
+  // The object's terms can complete the round's sum, upon which the probe's sum starts.
+  if (plan.computes_probe_weights) jobs_->add_probe_weights(pass, frame_indices);
+  if (pass.options.refines_positions) {
+    std::vector<Position> corrections;
+    for (const uint32_t index : frame_indices) corrections.push_back(state_->next_corrections[index]);
+    queue_->publish_values({pass.round, {frame_indices.begin(), frame_indices.end()}},
+                           std::as_bytes(std::span(corrections)));
   }
-  std::atomic_ref(*sums.error) += error_sum;
+  sums_->add_array_terms({SumKind::kObject, pass.round}, jobs_->get_object_terms(pass), frame_indices);
+  if (!plan.computes_weights) return;
+  jobs_->add_object_weights(WeightVersion::kNext, pass.view_index, frame_indices);
+  sums_->add_array_terms({SumKind::kWeights, pass.round}, jobs_->get_weight_terms(), frame_indices);
 }
 
-std::span<bool> GradientPass::get_changed_tiles(const Accumulator& accumulator, const Rectangle& tiles,
-                                                int64_t row) const {
-  return accumulator.changed_tiles.subspan(
-      (tiles.row + row - node_tiles_.row) * node_tiles_.column_count + tiles.column - node_tiles_.column,
-      tiles.column_count);
+void GradientPass::send_deferred_terms() {
+  if (const std::optional<uint32_t> round = std::exchange(deferred_round_, std::nullopt))
+    send_terms(get_plan(*round), std::exchange(computed_frames_, {}));
 }
 
-void GradientPass::mark_changed(const Accumulator& accumulator, size_t frame_index) const {
-  const Rectangle tiles = state_->region.tiling.get_touched_tiles(
-      get_frame_area(state_->get_position(frame_index), state_->frames.scan.frame_shape));
-  for (int64_t row = 0; row < tiles.row_count; ++row) {
-    std::ranges::fill(get_changed_tiles(accumulator, tiles, row), true);
+Status GradientPass::wait_until(const std::function<bool()>& is_done, Duration& total_wait) {
+  if (is_done()) return {};
+  send_deferred_terms();
+  LOCKSTEP_RETURN_IF_ERROR(sums_->poll());
+  while (!is_done()) {
+    if (queue_->get_received_round()) {
+      LOCKSTEP_RETURN_IF_ERROR(process_received_frames());
+      LOCKSTEP_RETURN_IF_ERROR(sums_->poll());
+      continue;
+    }
+    const TimePoint start_time = Clock::now();
+    queue_->announce_idle(start_time);
+    LOCKSTEP_RETURN_IF_ERROR(measure_speed() ? sums_->poll() : sums_->wait_for_event());
+    const Duration duration = Clock::now() - start_time;
+    idle_duration_ += duration;
+    total_wait += duration;
   }
+  return {};
 }
 
-void GradientPass::merge_patch(const Accumulator& accumulator, const Rectangle& patch,
-                               std::span<int32_t> sums) const {
+bool GradientPass::measure_speed() {
+  if (remaining_measurement_count_ == 0) return false;
+  const auto frame_index = static_cast<uint32_t>(measured_frame_count_++ % state_->frames.positions.size());
+  queue_->record_items(1, jobs_->time_frame(measurement_pass_, frame_index));
+  --remaining_measurement_count_;
+  if (frame_index + 1 < state_->frames.positions.size()) return true;
+  // Otherwise these sums would overflow.
   const ObjectRegion& region = state_->region;
-  const Rectangle tiles = region.tiling.get_touched_tiles(patch);
-  const std::span<bool> is_changed = get_changed_tiles(accumulator, tiles, 0);
-  // Only changed tiles are accessed, because the others may be in an allreduce.
-  for (auto begin = std::ranges::find(is_changed, true); begin != is_changed.end();) {
-    const auto end = std::find(begin, is_changed.end(), false);
-    std::fill(begin, end, false);
-    const Rectangle area = patch.intersect(region.tiling.get_tile_pixels(
-        {tiles.row, tiles.column + (begin - is_changed.begin()), 1, end - begin}));
-    int32_t* source = region.get_view(accumulator.object_sums, area).data;
-    int32_t* destination = region.get_view(sums, area).data;
-    for (int64_t row = 0; row < 2 * area.row_count; ++row)
-      move_sums(source + row * region.stride, destination + row * region.stride, area.column_count);
-    begin = std::find(end, is_changed.end(), true);
+  for (const Rectangle& patch : region.patches) {
+    int32_t* terms = region.get_view(jobs_->get_object_terms(measurement_pass_), patch).data;
+    for (int64_t row = 0; row < 2 * patch.row_count; ++row)
+      std::fill_n(terms + row * region.stride, patch.column_count, 0);
   }
+  return true;
+}
+
+void GradientPass::start_weight_sum(SumKey key, WeightVersion version, uint32_t view_index) {
+  sums_->start_array_sum(key, state_->object_weights);
+  jobs_->add_object_weights(version, view_index, queue_->get_assigned_items());
+  sums_->add_array_terms(key, jobs_->get_weight_terms(), queue_->get_assigned_items());
+}
+
+Result<int64_t> GradientPass::compute_error(FramePass pass) {
+  remaining_measurement_count_ = 0;
+  pass.number = ++*pass_count_;
+  pass.options.computes_object_gradient = pass.options.computes_probe_gradient = false;
+  LOCKSTEP_ASSIGN_OR_RETURN(const FrameTotals totals, process_frames(pass, queue_->get_assigned_items()));
+  unreported_frame_duration_ += totals.duration;
+  return totals.error;
 }
 
 }  // namespace lockstep::ptycho

@@ -1,89 +1,97 @@
-// Sums the gradient terms of a node's frames, with work stealing between its ranks.
+// Computes the frames that a node is assigned or handed in each round, and sends their terms.
 #pragma once
 
-#include "ptycho/solver/rounds/frame_offloader.h"
-#include "ptycho/solver/rounds/frame_processor.h"
-#include "ptycho/solver/rounds/node_team.h"
+#include "ptycho/solver/rounds/round_statistics.h"
+#include "ptycho/solver/rounds/round_sums.h"
+#include "ptycho/solver/rounds/team_jobs.h"
 
 namespace lockstep::ptycho {
 
-/// The node's sums to which a pass adds.
-struct PassSums {
-  std::span<int32_t> object_sums;
-  std::span<SumBlock> probe_sums;
-  int64_t* error = nullptr;  ///< A sum of results of quantize_error.
+/// What each frame contributes to one round.
+struct RoundPlan {
+  FramePass pass;  ///< Its `number` is set by GradientPass.
+  bool computes_weights = false;
+  bool computes_probe_weights = false;
+  bool allows_handoff = false;
 };
 
-/// What a node did in a pass. Only its first rank gets exact values.
+/// What a node did for its own part of a round.
 struct PassWork {
   size_t frame_count = 0;
   Duration busy_duration{};
-  Duration wait_duration{};  ///< For the frames that neighbours offload.
 };
 
-/// An interior frame cannot reach the region's shared patches. Every other frame is exterior.
-enum class FrameSelection { kAll, kExterior, kInterior };
-
-/// The team's first rank adds to the node's sums, which it then sends from its cache. Each other rank has a
-/// private accumulator. See journal/decisions/solver-round.md.
+/// Runs on a node's first rank, for one run of the rounds.
 class GradientPass {
  public:
-  /// Collective over the node. `communicator` and `state` must outlive the result.
-  static Result<GradientPass> create(Communicator& communicator, const NodeState& state,
-                                     const NodeTeam& team);
+  /// The arguments must outlive this object. Pass numbers continue from `pass_count`.
+  GradientPass(Communicator& communicator, const NodeState& state, TeamJobs& jobs, RoundSums& sums,
+               uint64_t& pass_count);
 
-  /// Collective over `team`, whose ranks wait for each other after the frames. `sums.error` is complete when
-  /// one rank returns, and the other sums when all have.
-  Result<PassWork> accumulate_frames(NodeTeam& team, const PassOptions& options, const PassSums& sums,
-                                     FrameSelection selection = FrameSelection::kAll);
-  /// Whether a round should process its interior frames last, while it exchanges the shared patches.
-  bool defers_interior_frames() const { return !is_interior_.empty(); }
-  /// Collective over the teams of all nodes. Follows the last pass, also after an error.
-  Status finish_passes() { return offloader_.finish_passes(); }
+  /// Starts the round's sums over the object, and gives its frames to the node's other ranks.
+  void start_round(const RoundPlan& plan);
+  /// Computes the frames that remain or hands them off. The node may be handed more until the round's object
+  /// sum is complete; its error and its terms for the probe are complete by then.
+  Result<PassWork> finish_frames();
+  /// Computes the frames that this node is handed until `is_done`. Adds the idle time to `total_wait`.
+  Status wait_until(const std::function<bool()>& is_done, Duration& total_wait);
+
+  /// Between rounds. Sums the weights of the assigned frames into `object_weights`.
+  void start_weight_sum(SumKey key, WeightVersion version, uint32_t view_index);
+  /// Between rounds. Returns the error of the assigned frames, without any gradient.
+  Result<int64_t> compute_error(FramePass pass);
+
+  /// Return the node's time in frames, and the frames that it has handed off, since their previous call.
+  Duration take_frame_duration() { return std::exchange(unreported_frame_duration_, {}); }
+  size_t take_handoff_count() { return std::exchange(handoff_count_, 0); }
 
  private:
-  struct Accumulator {
-    std::span<bool> changed_tiles;  ///< Row-major, over the region's bounds.
-    std::span<int32_t> object_sums;
-    std::span<SumBlock> probe_sums;
-  };
+  /// Why process_own_frames has returned.
+  enum class Interruption { kNone, kLate, kEarlierRound };
 
-  GradientPass(Communicator& communicator, const NodeState& state);
-
+  const RoundPlan& get_plan(uint32_t round) const { return plans_[state_->rule.get_object_slot(round)]; }
   void find_interior_frames();
-  std::span<const uint32_t> select_frames(FrameSelection selection);
-  void process_frames(std::span<const uint32_t> frame_indices, PassSums sums);
-  /// Runs on the first rank after each of its frames.
-  void advance_communication();
-  void offload_frames();
-  /// Runs on the first rank after its last active frame.
-  Status wait_for_offloaded_frames();
-  void merge_accumulators(NodeTeam& team, const PassOptions& options, const PassSums& sums) const;
-  /// Returns the `changed_tiles` in row `row` of `tiles`.
-  std::span<bool> get_changed_tiles(const Accumulator& accumulator, const Rectangle& tiles,
-                                    int64_t row) const;
-  void mark_changed(const Accumulator& accumulator, size_t frame_index) const;
-  void merge_patch(const Accumulator& accumulator, const Rectangle& patch, std::span<int32_t> sums) const;
+  void start_own_frames(std::vector<uint32_t> frame_indices);
+  Result<Interruption> process_own_frames();
+  /// Returns the frames that were not computed.
+  std::vector<uint32_t> stop_own_frames();
+  Status process_received_frames();
+  /// Computes all `frame_indices`, and polls between them.
+  Result<FrameTotals> process_frames(const FramePass& pass, std::span<const uint32_t> frame_indices);
+  void record_totals(uint32_t round, const FrameTotals& totals);
+  /// Sends all that `plan` needs from these computed and merged frames.
+  void send_terms(const RoundPlan& plan, std::span<const uint32_t> frame_indices);
+  void send_deferred_terms();
+  /// Computes a frame only to measure this node's speed. Returns false if it has measured enough.
+  bool measure_speed();
 
   Communicator* communicator_;
   const NodeState* state_;
-  std::optional<FrameProcessor> frame_processor_;  ///< Only on the team's ranks.
-  std::vector<Accumulator> accumulators_;          ///< From local rank 1.
-  /// For each rank of the team, over the equal part of the frames that it processes first.
-  std::span<TicketCounter> frame_counters_;
-  Rectangle node_tiles_;  ///< The region's bounds, in tiles.
-  SharedBuffer buffer_;
-  std::vector<uint64_t> first_tickets_;  ///< Of the next pass, for each of `frame_counters_`.
-  FrameOffloader offloader_;
-  std::vector<bool> is_interior_;  ///< For each held frame.
-  std::vector<uint32_t> selected_frames_;
+  TeamJobs* jobs_;
+  RoundSums* sums_;
+  WorkQueue* queue_;
+  uint64_t* pass_count_;
+  std::vector<RoundPlan> plans_;   ///< By object slot.
+  std::vector<bool> is_interior_;  ///< For each held frame, or empty if no frame is computed last.
 
-  // The state of the first rank.
-  PassWork work_;
-  TimePoint poll_time_;
-  Duration frame_duration_{};  ///< The busy duration per frame of the previous pass.
-  /// The frames that the rank processes before it offloads. 0 if it has done so, or will not in this pass.
-  size_t offload_countdown_ = 0;
+  // Of the current round. All lists of frames ascend.
+  uint32_t round_ = 0;
+  std::optional<TimePoint> start_time_;
+  Duration idle_duration_{};
+  Duration frame_duration_{};  ///< Including the frames of earlier rounds.
+  FrameTotals own_totals_;     ///< Of the stopped jobs.
+  std::vector<uint32_t> job_frames_;
+  std::vector<uint32_t> queued_frames_;    ///< Received, and not yet in a job.
+  std::vector<uint32_t> interior_frames_;  ///< Follow once the terms of the others are sent.
+  std::vector<uint32_t> computed_frames_;  ///< Whose terms are not yet sent.
+  /// The round of `computed_frames_`, if their terms are sent while the other ranks start the next round.
+  std::optional<uint32_t> deferred_round_;
+  FramePass measurement_pass_;
+  size_t remaining_measurement_count_ = 0;
+
+  size_t measured_frame_count_ = 0;
+  Duration unreported_frame_duration_{};
+  size_t handoff_count_ = 0;
 };
 
 }  // namespace lockstep::ptycho

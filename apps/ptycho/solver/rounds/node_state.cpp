@@ -39,12 +39,6 @@ Quantization NodeState::get_probe_quantization() const {
                            get_residual_step(*this));
 }
 
-Request NodeState::start_object_allreduce(Communicator& communicator, std::span<int32_t> sums) const {
-  return parameters.allreduce_mode == AllreduceMode::kDense
-             ? communicator.start_node_allreduce(sums)
-             : communicator.start_region_allreduce(object_plan, get_plan_offset_bytes(sums));
-}
-
 Result<NodeState> allocate_node_state(Communicator& communicator, const SolverParameters& parameters,
                                       const NodeFrames& input, const ScanModel& model) {
   NodeState state{.parameters = parameters, .rule = make_update_rule(parameters, model), .model = model};
@@ -52,7 +46,9 @@ Result<NodeState> allocate_node_state(Communicator& communicator, const SolverPa
   RegionPlanner planner;
   LOCKSTEP_RETURN_IF_ERROR(
       planner.start_plan(communicator, state.frames, parameters.allreduce_mode, state.region));
-  LOCKSTEP_ASSIGN_OR_RETURN(state.balancer, FrameBalancer::create(communicator, state.frames));
+  state.has_shared_groups =
+      std::ranges::any_of(input.groups, [](const WorkGroup& group) { return group.holder_count > 1; });
+  state.sums_in_place = state.is_dense() || communicator.node_count() == 1;
   const ScanSummary& scan = state.frames.scan;
   const size_t padded_pixel_count = state.get_probe_layout().get_block_count() * kBlockSize;
   const size_t block_count = model.mode_count * state.get_probe_layout().get_block_count();
@@ -68,16 +64,23 @@ Result<NodeState> allocate_node_state(Communicator& communicator, const SolverPa
   LOCKSTEP_ASSIGN_OR_RETURN(state.replicated_buffer, replicated.allocate_arrays(communicator));
 
   const size_t element_count = state.region.get_element_count();
-  const ProbeSums::Shape sum_shape{block_count, scan.frame_shape.pixel_count(), communicator.node_count()};
+  const ProbeSums::Shape sum_shape{block_count, scan.frame_shape.pixel_count(), communicator.node_count(),
+                                   state.has_shared_groups ? communicator.node_count() : 0};
   std::vector<std::span<int32_t>> probe_sums(state.rule.get_probe_slot_count());
   state.object_sums.resize(state.rule.get_object_slot_count());
+  LOCKSTEP_RETURN_IF_ERROR(planner.finish_plan(communicator, state.region));
   NodeArrayAllocator local;
   local.add_array(state.object, element_count);
   local.add_array(state.object_velocity, state.rule.object_gains.momentum > 0 ? element_count : 0);
   local.add_array(state.object_weights, element_count);
   for (std::span<int32_t>& sums : state.object_sums) local.add_array(sums, element_count);
+  for (const TermArray array : {TermArray::kCurrent, TermArray::kTemporary, TermArray::kDiscarded}) {
+    const bool is_used = array == TermArray::kDiscarded ? state.has_shared_groups : !state.sums_in_place;
+    local.add_array(state.object_terms[static_cast<size_t>(array)], is_used ? element_count : 0);
+  }
   local.add_array(state.patch_weights, state.region.patches.size());
   local.add_array(state.node_errors, parameters.round_count + 1);
+  local.add_array(state.error_sums, parameters.round_count + 1);
   local.add_array(state.error_history, parameters.round_count);
   local.add_array(state.object_step_sizes, element_count / 2);
   for (std::span<Position>* corrections : {&state.corrections, &state.next_corrections}) {
@@ -89,18 +92,6 @@ Result<NodeState> allocate_node_state(Communicator& communicator, const SolverPa
   }
   LOCKSTEP_ASSIGN_OR_RETURN(state.buffer, local.allocate_arrays(communicator));
   for (const std::span<int32_t> values : probe_sums) state.probe_sums.emplace_back(values, sum_shape);
-
-  if (parameters.allreduce_mode == AllreduceMode::kRegion) {
-    RegionDeclaration declaration{.row_count = 2 * int64_t{scan.object_shape.height},
-                                  .column_count = scan.object_shape.width,
-                                  .tile_size = state.region.tiling.tile_width};
-    if (communicator.local_rank() == 0) {
-      declaration.needed = declaration.contributed =
-          state.region.make_array_patches(state.object_weights, state.region.patches);
-    }
-    LOCKSTEP_ASSIGN_OR_RETURN(state.object_plan, communicator.plan_region_allreduce({&declaration, 1}));
-  }
-  LOCKSTEP_RETURN_IF_ERROR(planner.finish_plan(communicator, state.region));
   return state;
 }
 

@@ -4,7 +4,6 @@
 #include <array>
 
 #include "ptycho/solver/model/scan_model.h"
-#include "ptycho/solver/rounds/frame_balancer.h"
 #include "ptycho/solver/rounds/object_region.h"
 #include "ptycho/solver/rounds/probe_sums.h"
 #include "ptycho/solver/rounds/update_rule.h"
@@ -42,11 +41,20 @@ struct ReplicatedScalars {
   std::array<ProbeSumHeader, kMaximumPendingProbeSumCount> probe_sum_headers{};
 };
 
+/// Selects one of NodeState::object_terms.
+enum class TermArray : uint8_t {
+  kCurrent,    ///< For the frames of the current round.
+  kTemporary,  ///< For terms that are sent as soon as they are computed.
+  kDiscarded,  ///< For frames that only measure the node's speed.
+};
+
 struct NodeState {
   SolverParameters parameters;
   UpdateRule rule;
   NodeFrames frames;
-  FrameBalancer balancer;
+  bool has_shared_groups = false;  ///< Whether any frame of the scan has several holders.
+  /// Whether the object's terms are added to the arrays of their sums, which are then summed as dense arrays.
+  bool sums_in_place = false;
   ObjectRegion region;
   ScanModel model;
   /// Set in a trial: this many last frames add only to the error, and the others only to the gradients.
@@ -66,23 +74,32 @@ struct NodeState {
   std::span<float> object;
   std::span<float> object_velocity;             ///< Empty without momentum.
   std::vector<std::span<int32_t>> object_sums;  ///< By slot.
+  /// By TermArray. Zero except between a frame and the sending of its terms. Empty if unused.
+  std::array<std::span<int32_t>, 3> object_terms;
   std::span<int32_t> object_weights;   ///< In the real parts. Zero unless new weights are being summed.
   std::span<float> object_step_sizes;  ///< Real, with rows of region.stride.
   std::span<float> patch_weights;      ///< The greatest weight in each of the region's patches.
 
-  // For each held frame, but current only for the active ones. Empty unless positions are refined.
+  // For each held frame. Empty unless positions are refined.
   std::span<Position> corrections;
   std::span<Position> next_corrections;  ///< Replace `corrections` together with `next_illumination`.
 
   std::span<float> probe_intensity;   ///< In ProbeLayout, summed over the modes.
   std::vector<ProbeSums> probe_sums;  ///< By slot.
-  /// The quantized errors of the node's frames in each round and in the final state. After a restore, node 0
-  /// has those of all nodes for the earlier rounds.
+  /// The quantized errors of the frames that the node computed in each round, and in the final state.
   std::span<int64_t> node_errors;
-  std::span<double> error_history;  ///< On node 0, after the last round.
+  std::span<int64_t> error_sums;    ///< Over all nodes, as far as they are known.
+  std::span<double> error_history;  ///< After the last round.
   SharedBuffer buffer;
-  RegionPlanId object_plan;  ///< Of `object_weights`, which the `object_sums` follow in `buffer`.
 
+  bool is_dense() const { return parameters.allreduce_mode == AllreduceMode::kDense; }
+  /// A dense sum takes each node's terms only once.
+  bool can_hand_off_frames() const { return has_shared_groups && !sums_in_place; }
+  /// Returns the pixels that the frame can touch, with any correction.
+  Rectangle get_frame_reach(size_t frame_index) const {
+    const Position position = frames.get_held_positions()[frame_index];
+    return get_reachable_area(position, position, frames.scan);
+  }
   ProbeLayout get_probe_layout() const {
     return {frames.scan.frame_shape.height, frames.scan.frame_shape.width};
   }
@@ -115,13 +132,6 @@ struct NodeState {
   /// The quantizations of the gradient terms for the current probe.
   Quantization get_object_quantization() const;
   Quantization get_probe_quantization() const;
-
-  /// Returns the offset that selects `sums` in `object_plan`.
-  size_t get_plan_offset_bytes(std::span<int32_t> sums) const {
-    return (sums.data() - object_weights.data()) * sizeof(int32_t);
-  }
-  /// Collective. Adds `sums`, which is `object_weights` or one of `object_sums`, over the nodes.
-  Request start_object_allreduce(Communicator& communicator, std::span<int32_t> sums) const;
 };
 
 /// Returns the quantization of terms up to `maximum_term` with which a sum of `term_count` terms fits 32

@@ -5,62 +5,65 @@
 
 namespace lockstep::ptycho {
 
-/// Hands out consecutive tickets, each to one rank. It lives in a node buffer and is never reset.
-class alignas(64) TicketCounter {
- public:
-  /// Claims one of the `count` tickets from `first_ticket`, and returns its offset. All earlier tickets must
-  /// have been claimed.
-  std::optional<size_t> claim_ticket(uint64_t first_ticket, size_t count);
-
- private:
-  std::atomic<uint64_t> next_ticket_;
-};
-
-/// The computing ranks of a node, which are its first ranks. They make the same calls in the same order, and
-/// the calls of the other ranks have no effect. A wait has no timeout, because the gang ends if one of its
-/// ranks does.
+/// The computing ranks of a node, which are its first ranks. The first one starts one job at a time, and any
+/// of them may claim its items. A job waits only for the ranks that have claimed an item, so a rank without
+/// a CPU delays the others by at most that item.
 class NodeTeam {
  public:
   /// Collective over the node. The team has a rank for each core that `frame_count` frames can use.
   static Result<NodeTeam> create(Communicator& communicator, size_t frame_count);
 
-  uint32_t get_rank_count() const { return rank_count_; }
-  bool is_member() const { return is_member_; }
+  uint32_t get_rank_count() const { return static_cast<uint32_t>(parts_.size()); }
+  bool is_member() const { return local_rank_ < parts_.size(); }
 
-  /// Calls `process(index)` on one rank for each index below `item_count`. It does not wait for the other
-  /// ranks.
-  template <typename Function>
-  void process_items(size_t item_count, Function process) {
-    while (const auto index =
-               is_member_ ? counters_->tickets.claim_ticket(ticket_count_, item_count) : std::nullopt) {
-      process(*index);
-      ++unreported_count_;
-    }
-    ticket_count_ += item_count;
-    expected_count_ += static_cast<uint32_t>(item_count);
-  }
+  /// Returns an item of the current job, which this rank must then finish. A rank begins with its own equal
+  /// part of the items, and sees what the first rank wrote before start_job.
+  std::optional<size_t> claim_item();
+  void finish_item();
 
-  /// Returns when all items so far are processed. It does not wait for a rank that took none.
-  void wait_for_items();
-  /// Returns when every rank of the team has called it.
-  void wait_for_ranks();
+  // The methods of the first rank.
+
+  /// All items of the previous job must be finished or cancelled.
+  void start_job(size_t item_count);
+  /// Cancels the items that no rank has claimed, and returns them in ascending order.
+  std::vector<size_t> cancel_items();
+  size_t count_unfinished_items() const;
+  /// Returns whether all items are finished or cancelled, after at most about `timeout`.
+  bool wait_for_items(Duration timeout);
+  /// Makes the current or next wait_for_job of each other rank return false, once.
+  void dismiss_helpers();
+
+  /// For the other ranks. Returns true when a job has started since its previous call.
+  bool wait_for_job();
 
  private:
-  struct Counters {
-    TicketCounter tickets;
-    std::atomic<uint32_t> finished_count;  ///< Of items and arrivals, modulo 2^32: a futex.
+  /// The unclaimed items: the first in the low half, and their end in the high half.
+  struct alignas(64) Part {
+    std::atomic<uint64_t> range;
+  };
+  /// A value on which ranks can sleep.
+  struct alignas(64) Futex {
+    std::atomic<uint32_t> value;
     std::atomic<uint32_t> sleeping_rank_count;
+
+    /// May return early.
+    void wait_for_change(uint32_t old_value, std::optional<Duration> timeout);
+    void wake_ranks();
+  };
+  struct Counters {
+    Futex unfinished_item_count;
+    Futex event_count;  ///< Of jobs and dismissals.
+    std::atomic<uint32_t> dismissal_count;
   };
 
   NodeTeam() = default;
 
-  uint32_t rank_count_ = 1;
-  bool is_member_ = false;
+  size_t local_rank_ = 0;
   SharedBuffer buffer_;
+  std::span<Part> parts_;
   Counters* counters_ = nullptr;
-  uint64_t ticket_count_ = 0;
-  uint32_t expected_count_ = 0;    ///< The `finished_count` that ends the next wait.
-  uint32_t unreported_count_ = 0;  ///< What this rank adds to `finished_count` in the next wait.
+  uint32_t seen_event_count_ = 0;
+  uint32_t seen_dismissal_count_ = 0;
 };
 
 }  // namespace lockstep::ptycho

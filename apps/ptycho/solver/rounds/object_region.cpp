@@ -68,18 +68,14 @@ Rectangle get_reachable_area(Position first, Position last, const ScanSummary& s
 
 void RegionPlanner::add_node_frames(const Communicator& communicator, const NodeFrames& frames,
                                     ObjectTiling tiling) const {
-  const std::span<const Position> positions = frames.get_held_positions();
-  for (size_t frame = 0; frame < positions.size(); ++frame) {
-    const Rectangle tiles =
-        tiling.get_touched_tiles(get_reachable_area(positions[frame], positions[frame], frames.scan));
+  for (const Position& position : frames.positions) {
+    const Rectangle tiles = tiling.get_touched_tiles(get_reachable_area(position, position, frames.scan));
     for (int64_t row = tiles.row; row < tiles.end_row(); ++row) {
-      const size_t first_index = row * tile_column_count_ + tiles.column;
-      std::ranges::fill(is_touched_.subspan(first_index, tiles.column_count), true);
-      if (frame >= frames.positions.size()) continue;
-      for (int32_t& count : frame_counts_.subspan(first_index, tiles.column_count)) ++count;
+      for (int32_t& count :
+           frame_counts_.subspan(row * tile_column_count_ + tiles.column, tiles.column_count))
+        ++count;
     }
   }
-  std::ranges::copy(is_touched_, node_counts_.begin());
   std::ranges::transform(frame_counts_, claims_.begin(),
                          [&](int32_t count) { return count > 0 ? make_claim(count, communicator) : 0; });
 }
@@ -91,29 +87,27 @@ Status RegionPlanner::start_plan(Communicator& communicator, const NodeFrames& f
   const Rectangle object_tiles = tiling.get_touched_tiles(object_);
   tile_column_count_ = object_tiles.column_count;
   const size_t tile_count = object_tiles.row_count * object_tiles.column_count;
+  node_tiles_ = tiling.get_touched_tiles(get_bounding_area(frames));
+  const Rectangle area = object_.intersect(tiling.get_tile_pixels(node_tiles_));
+  const Rectangle bounds = mode == AllreduceMode::kDense ? object_ : area;
+  region = {
+      .tiling = tiling, .bounds = bounds, .stride = get_planar_stride(bounds.column_count), .area = area};
+
+  std::span<int32_t> sums;
   NodeArrayAllocator allocator;
-  allocator.add_array(is_touched_, tile_count);
-  std::span<int32_t> counts;
-  allocator.add_array(counts, 2 * tile_count);
+  const size_t area_value_count = communicator.node_count() * sizeof(Rectangle) / sizeof(int32_t);
+  allocator.add_array(sums, area_value_count + tile_count);
   allocator.add_array(claims_, tile_count);
   LOCKSTEP_ASSIGN_OR_RETURN(buffer_, allocator.allocate_arrays(communicator));
-  frame_counts_ = counts.first(tile_count);
-  node_counts_ = counts.last(tile_count);
-  if (communicator.local_rank() == 0) add_node_frames(communicator, frames, tiling);
-  count_request_ = communicator.start_node_allreduce(counts);
+  node_areas_ = {reinterpret_cast<Rectangle*>(sums.data()), communicator.node_count()};
+  frame_counts_ = sums.last(tile_count);
+  if (communicator.local_rank() == 0) {
+    // One node writes each area, so an integer sum copies its bits.
+    node_areas_[communicator.node_index()] = convert_to_planar(area);
+    add_node_frames(communicator, frames, tiling);
+  }
+  count_request_ = communicator.start_node_allreduce(sums);
   claim_request_ = communicator.start_node_allreduce(claims_, Reduction::kMaximum);
-  LOCKSTEP_RETURN_IF_ERROR(communicator.node_barrier());
-
-  const auto is_touched = [&](int64_t row, int64_t column) {
-    return is_touched_[row * tile_column_count_ + column];
-  };
-  node_tiles_ = tiling.get_touched_tiles(get_bounding_area(frames));
-  const Rectangle bounds =
-      mode == AllreduceMode::kDense ? object_ : object_.intersect(tiling.get_tile_pixels(node_tiles_));
-  region = {.tiling = tiling,
-            .bounds = bounds,
-            .stride = get_planar_stride(bounds.column_count),
-            .patches = find_tile_runs(tiling, node_tiles_, object_, is_touched)};
   return {};
 }
 
@@ -125,11 +119,17 @@ Status RegionPlanner::finish_plan(const Communicator& communicator, ObjectRegion
     return claim > 0 && claim % communicator.node_count() == communicator.node_index();
   };
   region.owned_patches = find_tile_runs(region.tiling, node_tiles_, object_, is_owned);
-  region.shared_patches =
-      find_tile_runs(region.tiling, node_tiles_, object_, [&](int64_t row, int64_t column) {
-        const size_t index = row * tile_column_count_ + column;
-        return is_touched_[index] && node_counts_[index] > 1;
-      });
+  region.patches = find_tile_runs(region.tiling, node_tiles_, object_, [&](int64_t row, int64_t column) {
+    return frame_counts_[row * tile_column_count_ + column] > 0;
+  });
+  if (communicator.local_rank() == 0) {
+    region.gang_region =
+        std::make_shared<SharedRegion>(SharedRegion{2 * object_.row_count,
+                                                    object_.column_count,
+                                                    region.tiling.tile_width,
+                                                    {node_areas_.begin(), node_areas_.end()},
+                                                    {frame_counts_.begin(), frame_counts_.end()}});
+  }
   region.maximum_overlap = static_cast<uint32_t>(std::ranges::max(frame_counts_));
   return {};
 }

@@ -16,15 +16,23 @@ struct ObjectTiling {
   Rectangle get_tile_pixels(const Rectangle& tiles) const;
 };
 
+/// Returns the elements of a planar array that hold the pixels of `area`.
+inline Rectangle convert_to_planar(const Rectangle& area) {
+  return {2 * area.row, area.column, 2 * area.row_count, area.column_count};
+}
+
 /// Rectangles are in object pixels. A patch is a run of tiles in one row of tiles, clipped to the object.
 struct ObjectRegion {
   ObjectTiling tiling;
-  Rectangle bounds;                       ///< What the node's arrays span.
-  size_t stride = 0;                      ///< PlanarView::stride of those arrays.
-  std::vector<Rectangle> patches;         ///< The tiles that the node's held frames touch.
-  std::vector<Rectangle> owned_patches;   ///< Those that this node stores. Each touched tile has one owner.
-  std::vector<Rectangle> shared_patches;  ///< Those that other nodes also have.
-  uint32_t maximum_overlap = 0;           ///< The most frames of the scan that touch one tile.
+  Rectangle bounds;                      ///< What the node's arrays span.
+  size_t stride = 0;                     ///< PlanarView::stride of those arrays.
+  Rectangle area;                        ///< The tiles around the node's held frames.
+  std::vector<Rectangle> patches;        ///< The tiles in `area` that any frame of the scan touches.
+  std::vector<Rectangle> owned_patches;  ///< Those that this node stores. Each touched tile has one owner.
+  uint32_t maximum_overlap = 0;          ///< The most frames of the scan that touch one tile.
+  /// The `area` of each node and the frames on each tile, in the engine's coordinates. Only on the first
+  /// rank.
+  std::shared_ptr<const SharedRegion> gang_region;
 
   /// The size of one of the node's complex arrays.
   size_t get_element_count() const { return 2 * bounds.row_count * stride; }
@@ -35,16 +43,10 @@ struct ObjectRegion {
     return {array.data() + 2 * (area.row - bounds.row) * stride + (area.column - bounds.column), stride};
   }
 
-  /// Describes `areas` of one of the node's complex arrays to the engine.
+  /// Describes `part` of one of the node's complex arrays to the engine.
   template <typename Value>
-  std::vector<ArrayPatch> make_array_patches(std::span<Value> array, std::span<const Rectangle> areas) const {
-    std::vector<ArrayPatch> array_patches;
-    for (const Rectangle& area : areas) {
-      array_patches.push_back({{2 * area.row, area.column, 2 * area.row_count, area.column_count},
-                               get_view(array, area).data,
-                               stride * sizeof(Value)});
-    }
-    return array_patches;
+  ArrayPatch make_array_patch(std::span<Value> array, const Rectangle& part) const {
+    return {convert_to_planar(part), get_view(array, part).data, stride * sizeof(Value)};
   }
 };
 
@@ -60,8 +62,8 @@ Rectangle get_reachable_area(Position first, Position last, const ScanSummary& s
 /// Plans a region in two steps, between which other collectives may run. Both steps are collective.
 class RegionPlanner {
  public:
-  /// Sets all of `region` but `owned_patches`, `shared_patches` and `maximum_overlap`. In dense mode the
-  /// bounds are the whole object.
+  /// Sets the `tiling`, `bounds`, `stride` and `area` of `region`. In dense mode the bounds are the whole
+  /// object.
   Status start_plan(Communicator& communicator, const NodeFrames& frames, AllreduceMode mode,
                     ObjectRegion& region);
   /// Sets the remaining fields.
@@ -74,11 +76,10 @@ class RegionPlanner {
   Rectangle node_tiles_;
   int64_t tile_column_count_ = 0;
   // Row-major maps of all tiles of the object.
-  std::span<bool> is_touched_;
   std::span<int32_t> frame_counts_;
-  std::span<int32_t> node_counts_;
   /// The greatest claim owns a tile: that of the node with the most own frames on it.
   std::span<int32_t> claims_;
+  std::span<Rectangle> node_areas_;
   SharedBuffer buffer_;
   Request count_request_;
   Request claim_request_;

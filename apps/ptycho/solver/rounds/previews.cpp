@@ -68,9 +68,9 @@ Result<PreviewPublisher> PreviewPublisher::create(Gang& gang, const NodeState& s
   return publisher;
 }
 
-Status PreviewPublisher::update_previews() {
+Status PreviewPublisher::update_previews(std::span<float> object) {
   LOCKSTEP_RETURN_IF_ERROR(publish_pending_previews());
-  if (gang_->communicator().local_rank() == 0) sample_owned_patches();
+  sample_owned_patches(object);
   request_ = gang_->communicator().start_node_reduce(samples_.as_span<int32_t>());
   return {};
 }
@@ -81,15 +81,14 @@ Status PreviewPublisher::publish_pending_previews() {
   return gang_->rank() == 0 ? publish_images() : Status();
 }
 
-void PreviewPublisher::sample_owned_patches() const {
+void PreviewPublisher::sample_owned_patches(std::span<float> object) const {
   const std::span<int32_t> samples = samples_.as_span<int32_t>();
   std::ranges::fill(samples, 0);
   for (const Rectangle& patch : state_->region.owned_patches) {
     for (int64_t row = divide_rounding_up(patch.row, step_); row * step_ < patch.end_row(); ++row) {
       for (int64_t column = divide_rounding_up(patch.column, step_); column * step_ < patch.end_column();
            ++column) {
-        const PlanarView<float> pixel =
-            state_->region.get_view(state_->object, {row * step_, column * step_});
+        const PlanarView<float> pixel = state_->region.get_view(object, {row * step_, column * step_});
         const size_t index = 2 * (row * shape_.width + column);
         samples[index] = quantize_term(*pixel.get_real_row(0), kSampleQuantization);
         samples[index + 1] = quantize_term(*pixel.get_imaginary_row(0), kSampleQuantization);

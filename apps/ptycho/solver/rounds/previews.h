@@ -18,15 +18,16 @@ class PreviewPublisher {
   /// Collective. `gang` and `state` must outlive the result.
   static Result<PreviewPublisher> create(Gang& gang, const NodeState& state);
 
-  /// Collective, between rounds. Publishes the images of the previous call and starts to collect the next.
-  Status update_previews();
-  /// Collective. Waits for the last images and publishes them.
+  /// Each node's first rank calls these two. Publishes the images of the previous call, and starts to
+  /// collect those of `object`.
+  Status update_previews(std::span<float> object);
+  /// Waits for the last images and publishes them.
   Status publish_pending_previews();
 
  private:
   PreviewPublisher(Gang& gang, const NodeState& state);
 
-  void sample_owned_patches() const;
+  void sample_owned_patches(std::span<float> object) const;
   Status publish_images() const;
 
   Gang* gang_;

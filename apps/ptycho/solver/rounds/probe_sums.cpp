@@ -6,6 +6,7 @@
 namespace lockstep::ptycho {
 namespace {
 
+constexpr int kDigitBitCount = 8;
 constexpr double kErrorScale = 0x1p30;
 /// Keeps the sum over kMaximumUsedFrameCount frames below 2^63.
 constexpr double kMaximumRelativeError = 0x1p10;
@@ -20,18 +21,17 @@ double compute_mean_error(int64_t error_sum, uint64_t frame_count) {
   return static_cast<double>(error_sum) / kErrorScale / static_cast<double>(frame_count);
 }
 
-void ProbeSums::set_error(int64_t quantized_error) const {
-  for (int32_t& digit : get_error_digits()) {
-    digit = static_cast<int32_t>(quantized_error % (1 << kErrorDigitBits));
-    quantized_error >>= kErrorDigitBits;
+void write_digits(int64_t value, std::span<int32_t> digits) {
+  for (int32_t& digit : digits.first<kDigitCount>()) {
+    digit = static_cast<int32_t>(value % (1 << kDigitBitCount));
+    value >>= kDigitBitCount;
   }
 }
 
-int64_t ProbeSums::get_error() const {
+int64_t read_digits(std::span<const int32_t> digits) {
   int64_t sum = 0;
-  for (size_t index = 0; index < kErrorDigitCount; ++index) {
-    sum += int64_t{get_error_digits()[index]} << (index * kErrorDigitBits);
-  }
+  for (size_t index = 0; index < kDigitCount; ++index)
+    sum += int64_t{digits[index]} << (index * kDigitBitCount);
   return sum;
 }
 

@@ -1,44 +1,47 @@
 #include "ptycho/solver/rounds/reconstruction.h"
 
+#include <bit>
+#include <cstring>
+
 #include "ptycho/solver/model/initial_probe.h"
 #include "ptycho/solver/rounds/updates.h"
 
 namespace lockstep::ptycho {
 namespace {
 
-/// More parts than ranks, so that a delayed rank delays no other.
-constexpr size_t kWeightPartCount = 16;
+/// The frames' CPU time and the handoffs, which follow the errors in an ErrorSum.
+constexpr size_t kCounterCount = 2;
 
 }  // namespace
 
-Reconstruction::Reconstruction(Communicator& communicator, const NodeState& state, NodeTeam team,
-                               GradientPass gradient_pass)
-    : communicator_(&communicator),
-      state_(&state),
-      team_(std::move(team)),
-      gradient_pass_(std::move(gradient_pass)),
-      object_requests_(state.rule.get_object_slot_count()),
-      probe_requests_(state.rule.get_probe_slot_count()) {}
+Reconstruction::Reconstruction(Communicator& communicator, const NodeState& state, RoundViews views,
+                               TeamJobs jobs)
+    : communicator_(&communicator), state_(&state), views_(std::move(views)), jobs_(std::move(jobs)) {}
 
 Result<Reconstruction> Reconstruction::create(Communicator& communicator, const NodeState& state) {
-  LOCKSTEP_ASSIGN_OR_RETURN(NodeTeam team, NodeTeam::create(communicator, state.frames.positions.size()));
-  LOCKSTEP_ASSIGN_OR_RETURN(GradientPass gradient_pass, GradientPass::create(communicator, state, team));
-  Reconstruction reconstruction(communicator, state, std::move(team), std::move(gradient_pass));
+  LOCKSTEP_ASSIGN_OR_RETURN(RoundViews views, RoundViews::create(communicator, state));
+  LOCKSTEP_ASSIGN_OR_RETURN(TeamJobs jobs, TeamJobs::create(communicator, views.get_views()));
+  Reconstruction reconstruction(communicator, state, std::move(views), std::move(jobs));
   NodeArrayAllocator allocator;
-  allocator.add_value(reconstruction.statistics_);
-  allocator.add_value(reconstruction.final_error_);
-  allocator.add_value(reconstruction.fitted_error_sum_);
-  allocator.add_array(reconstruction.node_frame_times_, communicator.node_count());
-  allocator.add_array(reconstruction.final_node_times_, communicator.node_count());
+  allocator.add_value(reconstruction.errors_);
   LOCKSTEP_ASSIGN_OR_RETURN(reconstruction.buffer_, allocator.allocate_arrays(communicator));
+  // Its connections open during the rest of the set-up.
+  if (communicator.local_rank() == 0) LOCKSTEP_RETURN_IF_ERROR(reconstruction.prepare_run());
   return reconstruction;
+}
+
+Status Reconstruction::prepare_run() {
+  LOCKSTEP_ASSIGN_OR_RETURN(RoundSums sums, RoundSums::create(*communicator_, *state_));
+  run_ = std::make_unique<Run>(Run{std::move(sums)});
+  return {};
 }
 
 Status Reconstruction::start_from_probe(Probe probe, bool is_on_all_nodes) {
   round_ = 0;
   if (communicator_->local_rank() == 0) {
     std::ranges::fill(state_->replicated_buffer.as_span<int32_t>(), 0);
-    std::ranges::fill(state_->node_errors, 0);
+    for (const std::span<int64_t> errors : {state_->node_errors, state_->error_sums})
+      std::ranges::fill(errors, 0);
     for (const std::span<Position> corrections : {state_->corrections, state_->next_corrections})
       std::ranges::fill(corrections, Position{});
     for (const Rectangle& patch : state_->region.patches) reset_object_patch(*state_, patch);
@@ -48,7 +51,7 @@ Status Reconstruction::start_from_probe(Probe probe, bool is_on_all_nodes) {
                                                    state_->frames.scan.mean_frame_intensity));
     set_initial_probe(*state_, probe);
   }
-  if (is_on_all_nodes) return communicator_->node_barrier();
+  if (is_on_all_nodes) return {};
   // The other nodes' copies are zero, so this sum is a broadcast.
   initial_probe_request_ = communicator_->start_node_allreduce(state_->replicated_buffer.as_span<int32_t>());
   return {};
@@ -56,154 +59,162 @@ Status Reconstruction::start_from_probe(Probe probe, bool is_on_all_nodes) {
 
 Status Reconstruction::run_on_team(const std::function<Status()>& run_rounds) {
   LOCKSTEP_RETURN_IF_ERROR(initial_probe_request_.wait());
-  LOCKSTEP_RETURN_IF_ERROR(initialize_step_sizes());
   communicator_->set_background_progress(false);
-  Status status = communicator_->run_on_first_ranks(team_.get_rank_count(), [&] {
-    // A checkpoint does not store pending weights.
-    if (scalars_.next_weight_round.value_or(round_) < round_) start_weight_allreduce(WeightVersion::kNext);
-    const Status outcome = run_rounds();
-    const Status final_status = gradient_pass_.finish_passes();
-    return outcome.ok() ? final_status : outcome;
-  });
+  const auto run_first_body = [&] {
+    Status status = run_first_rank(run_rounds);
+    jobs_.dismiss_helpers();
+    run_.reset();
+    return status;
+  };
+  Status status = communicator_->run_on_first_ranks(1, run_first_body, [&] { jobs_.serve_jobs(); });
   communicator_->set_background_progress(true);
   return status;
 }
 
-void Reconstruction::start_weight_allreduce(WeightVersion version) {
-  team_.process_items(kWeightPartCount, [&](size_t index) {
-    accumulate_object_weights(*state_, version, state_->balancer.get_active_frames(), state_->object_weights,
-                              index, kWeightPartCount);
-  });
-  team_.wait_for_items();
-  weight_request_ = state_->start_object_allreduce(*communicator_, state_->object_weights);
-}
-
-Status Reconstruction::sum_object_weights(float scale) {
-  start_weight_allreduce(WeightVersion::kCurrent);
-  LOCKSTEP_RETURN_IF_ERROR(weight_request_.wait());
-  team_.process_items(state_->region.patches.size(),
-                      [&](size_t index) { measure_patch_weight(*state_, index, scale); });
-  team_.wait_for_items();
-  return {};
-}
-
-void Reconstruction::replace_step_sizes(const WeightScales& scales) {
-  const std::vector<Rectangle>& patches = state_->region.patches;
-  team_.process_items(patches.size(),
-                      [&](size_t index) { convert_object_weights(*state_, patches[index], scales); });
-  clear_dense_sums(state_->object_weights);
-  team_.wait_for_items();
+Status Reconstruction::run_first_rank(const std::function<Status()>& run_rounds) {
+  if (!run_) LOCKSTEP_RETURN_IF_ERROR(prepare_run());
+  run_->pass.emplace(*communicator_, *state_, jobs_, run_->sums, pass_count_);
+  run_->first_round = run_->error_sum.end_round = round_;
+  run_->error_roles = run_->sums.get_roles();
+  // The next wait returns any error again.
+  jobs_.set_poll_function([this] { static_cast<void>(run_->sums.poll()); });
+  views_.restart_at_round(round_);
+  scalars_ = *state_->scalars;
+  LOCKSTEP_RETURN_IF_ERROR(initialize_step_sizes());
+  // A checkpoint does not store pending weights.
+  if (scalars_.next_weight_round.value_or(round_) < round_)
+    run_->pass->start_weight_sum({SumKind::kWeights, *scalars_.next_weight_round}, WeightVersion::kNext, 0);
+  LOCKSTEP_RETURN_IF_ERROR(run_rounds());
+  return run_->sums.finish();
 }
 
 Status Reconstruction::initialize_step_sizes() {
-  scalars_ = *state_->scalars;
+  const SumKey key{SumKind::kInitialWeights, round_};
+  run_->pass->start_weight_sum(key, WeightVersion::kCurrent, 0);
+  Duration wait_duration{};
+  LOCKSTEP_RETURN_IF_ERROR(wait_for_sum(key, wait_duration));
   WeightScales& scales = scalars_.weight_scales;
-  LOCKSTEP_RETURN_IF_ERROR(sum_object_weights(scales.scale));
   if (round_ == 0) {
-    double maximum_weight = team_.is_member() ? state_->get_maximum_node_weight() : 0;
-    LOCKSTEP_RETURN_IF_ERROR(communicator_->allreduce(std::span(&maximum_weight, 1), Reduction::kMaximum));
-    scales.maximum_weight = scalars_.latest_maximum_weight = static_cast<float>(maximum_weight);
+    for (size_t index = 0; index < state_->region.patches.size(); ++index)
+      measure_patch_weight(*state_, index, scales.scale);
+    std::vector<int32_t> weights(communicator_->node_count());
+    weights[communicator_->node_index()] = std::bit_cast<int32_t>(state_->get_maximum_node_weight());
+    LOCKSTEP_RETURN_IF_ERROR(sum_values(SumKind::kMaximumWeight, weights));
+    // Floats that are not negative have the order of their bits.
+    scales.maximum_weight = scalars_.latest_maximum_weight = std::bit_cast<float>(std::ranges::max(weights));
   }
-  replace_step_sizes(scales);
+  const ObjectUpdate update{.weight_scales = scales};
+  jobs_.start_update(update);
+  finish_update(update);
   return {};
 }
 
-Result<PassWork> Reconstruction::compute_gradients() {
+Status Reconstruction::sum_values(SumKind kind, std::span<int32_t> values) {
+  run_->sums.start_dense_sum({kind, round_}, run_->sums.get_queue().get_roles(), values);
+  Duration wait_duration{};
+  return wait_for_sum({kind, round_}, wait_duration);
+}
+
+Status Reconstruction::wait_for_sum(SumKey key, Duration& total_wait) {
+  return run_->pass->wait_until([&] { return run_->sums.is_complete(key); }, total_wait);
+}
+
+void Reconstruction::start_gradients() {
+  if (run_->plan) return;
   const UpdateRule& rule = state_->rule;
   const bool is_probe_round = rule.is_probe_round(round_);
-  const ProbeSums& probe_sums = state_->get_probe_sums(round_);
-  const bool computes_probe_weights = is_probe_round && std::exchange(scalars_.needs_probe_weights, false);
   const bool computes_weights = scalars_.next_weight_round == round_;
-  team_.process_items(computes_probe_weights ? kWeightPartCount : 0, [&](size_t index) {
-    accumulate_probe_weights(*state_, state_->balancer.get_active_frames(), probe_sums.get_weights(), index,
-                             kWeightPartCount);
-  });
-
-  // The probe may change as soon as this rank has processed its frames.
+  // With a handoff, the probe's sum starts only after the object's, which needs a longer delay.
+  const RoundPlan& plan = run_->plan.emplace(RoundPlan{
+      .pass = {.round = round_,
+               .view_index = views_.get_view_index(round_),
+               .options = make_pass_options(rule, round_, computes_weights)},
+      .computes_weights = computes_weights,
+      .computes_probe_weights = is_probe_round && std::exchange(scalars_.needs_probe_weights, false),
+      .allows_handoff =
+          state_->can_hand_off_frames() && (!is_probe_round || rule.probe_delay > rule.object_delay)});
   scalars_.object_sum_scales[rule.get_object_slot(round_)] = state_->get_object_quantization().scale;
   if (is_probe_round) {
     scalars_.probe_sum_headers[rule.get_probe_slot(round_)] = {state_->get_probe_quantization().scale,
-                                                               computes_probe_weights};
-    if (communicator_->local_rank() == 0) {
-      probe_sums.set_maximum_object_weight(communicator_->node_index(), state_->get_maximum_node_weight());
+                                                               plan.computes_probe_weights};
+    state_->get_probe_sums(round_).set_maximum_object_weight(communicator_->node_index(),
+                                                             state_->get_maximum_node_weight());
+  }
+  if (plan.pass.options.refines_positions) run_->correction_round = round_;
+  include_error_roles();
+  statistics_.add_roles(run_->sums.get_queue().get_roles());
+  views_.copy_state(round_);
+  run_->pass->start_round(plan);
+}
+
+Result<PassWork> Reconstruction::compute_gradients() {
+  start_gradients();
+  const bool allows_handoff = std::exchange(run_->plan, std::nullopt)->allows_handoff;
+  LOCKSTEP_ASSIGN_OR_RETURN(const PassWork work, run_->pass->finish_frames());
+  if (state_->rule.is_probe_round(round_)) {
+    const auto start_sum = [this, round = round_, roles = run_->sums.get_roles()] {
+      start_probe_sum(round, roles);
+    };
+    if (allows_handoff) {
+      run_->sums.call_after_sum({SumKind::kObject, round_}, start_sum);
+    } else {
+      start_sum();
     }
   }
-  const PassOptions options = make_pass_options(rule, round_, computes_weights);
-  const PassSums sums{state_->get_object_sums(round_), probe_sums.get_gradient(),
-                      &state_->node_errors[round_]};
-  LOCKSTEP_ASSIGN_OR_RETURN(const PassWork work, sum_frames(options, sums));
-  if (computes_weights) start_weight_allreduce(WeightVersion::kNext);
-  unreported_frame_count_ += work.frame_count;
-  unreported_frame_time_ += work.busy_duration;
-  if (communicator_->local_rank() == 0) statistics_->offload_wait += work.wait_duration;
-  if (!is_probe_round) return work;
-  if (communicator_->local_rank() == 0) {
-    probe_sums.set_error(state_->node_errors[round_]);
-    probe_sums.get_node_times()[communicator_->node_index()] = take_frame_microseconds();
-    probe_sums.get_node_frame_counts()[communicator_->node_index()] =
-        static_cast<int32_t>(std::exchange(unreported_frame_count_, 0));
-  }
-  probe_requests_[rule.get_probe_slot(round_)] =
-      communicator_->start_node_allreduce(probe_sums.get_values(computes_probe_weights));
+  LOCKSTEP_RETURN_IF_ERROR(run_->sums.poll());
   return work;
 }
 
-Result<PassWork> Reconstruction::sum_frames(const PassOptions& options, const PassSums& sums) {
-  Request& request = object_requests_[state_->rule.get_object_slot(round_)];
-  if (!gradient_pass_.defers_interior_frames()) {
-    LOCKSTEP_ASSIGN_OR_RETURN(const PassWork work, gradient_pass_.accumulate_frames(team_, options, sums));
-    request = state_->start_object_allreduce(*communicator_, sums.object_sums);
-    return work;
-  }
-  LOCKSTEP_ASSIGN_OR_RETURN(const PassWork exterior, gradient_pass_.accumulate_frames(
-                                                         team_, options, sums, FrameSelection::kExterior));
-  const size_t offset_bytes = state_->get_plan_offset_bytes(sums.object_sums);
-  request = communicator_->start_incremental_region_allreduce(state_->object_plan, offset_bytes);
-  team_.wait_for_items();
-  if (communicator_->local_rank() == 0) {
-    for (const ArrayPatch& patch :
-         state_->region.make_array_patches(sums.object_sums, state_->region.shared_patches))
-      LOCKSTEP_RETURN_IF_ERROR(
-          communicator_->finish_region_tiles(state_->object_plan, offset_bytes, 0, patch.rectangle));
-  }
-  LOCKSTEP_ASSIGN_OR_RETURN(const PassWork interior, gradient_pass_.accumulate_frames(
-                                                         team_, options, sums, FrameSelection::kInterior));
-  // Only the first rank has declared patches, so its wait for `request` finishes all tiles.
-  team_.wait_for_items();
-  return PassWork{exterior.frame_count + interior.frame_count,
-                  exterior.busy_duration + interior.busy_duration, exterior.wait_duration};
+void Reconstruction::start_probe_sum(uint32_t round, const NodeRoles& roles) {
+  const ProbeSums& sums = state_->get_probe_sums(round);
+  sums.set_error(state_->node_errors[round]);
+  sums.get_node_times()[communicator_->node_index()] = take_frame_microseconds();
+  if (state_->has_shared_groups) run_->sums.get_queue().write_reports(roles, sums.get_speed_reports());
+  const bool has_weights = scalars_.probe_sum_headers[state_->rule.get_probe_slot(round)].has_weights;
+  run_->sums.start_dense_sum({SumKind::kProbe, round}, roles, sums.get_values(has_weights));
 }
 
 int32_t Reconstruction::take_frame_microseconds() {
-  const int64_t microseconds = std::exchange(unreported_frame_time_, {}) / std::chrono::microseconds(1);
+  const int64_t microseconds = run_->pass->take_frame_duration() / std::chrono::microseconds(1);
   return static_cast<int32_t>(std::min<int64_t>(microseconds, INT32_MAX));
 }
 
-Status Reconstruction::wait_for_request(Request& request, Duration& total_wait) {
-  const TimePoint start_time = Clock::now();
-  LOCKSTEP_RETURN_IF_ERROR(request.wait());
-  if (communicator_->local_rank() == 0) total_wait += Clock::now() - start_time;
+Status Reconstruction::wait_for_object_sums(uint32_t round) {
+  if (scalars_.next_weight_round == round)
+    LOCKSTEP_RETURN_IF_ERROR(wait_for_sum({SumKind::kWeights, round}, statistics_.object_wait));
+  if (round < run_->first_round) return {};
+  LOCKSTEP_RETURN_IF_ERROR(wait_for_sum({SumKind::kObject, round}, statistics_.object_wait));
+  if (run_->correction_round != round) return {};
+  run_->correction_round.reset();
+  WorkQueue& queue = run_->sums.get_queue();
+  LOCKSTEP_RETURN_IF_ERROR(
+      run_->pass->wait_until([&] { return queue.has_all_values(round); }, statistics_.object_wait));
+  const ItemValues values = queue.take_values(round);
+  LOCKSTEP_CHECK(values.bytes.size() == values.item_indices.size() * sizeof(Position));
+  for (size_t index = 0; index < values.item_indices.size(); ++index) {
+    std::memcpy(&state_->next_corrections[values.item_indices[index]],
+                &values.bytes[index * sizeof(Position)], sizeof(Position));
+  }
   return {};
 }
 
-Status Reconstruction::wait_for_object_sums(uint32_t round) {
-  return wait_for_request(object_requests_[state_->rule.get_object_slot(round)], statistics_->object_wait);
-}
-
 Status Reconstruction::wait_for_probe_sums(uint32_t round) {
-  return wait_for_request(probe_requests_[state_->rule.get_probe_slot(round)], statistics_->probe_wait);
+  return round < run_->first_round ? Status()
+                                   : wait_for_sum({SumKind::kProbe, round}, statistics_.probe_wait);
 }
 
 Status Reconstruction::apply_gradients() {
   const TimelineSpan span(*communicator_, "update");
   const UpdateRule& rule = state_->rule;
-  if (rule.is_probe_round(int64_t{round_} - rule.probe_delay)) {
+  std::optional<uint32_t> sum_round;
+  if (round_ >= rule.object_delay)
+    LOCKSTEP_RETURN_IF_ERROR(wait_for_object_sums(sum_round.emplace(round_ - rule.object_delay)));
+  if (rule.is_probe_round(int64_t{round_} - rule.probe_delay))
     LOCKSTEP_RETURN_IF_ERROR(wait_for_probe_sums(round_ - rule.probe_delay));
-  }
-  team_.process_items(1, [&](size_t) { update_replicated_state(); });
-  if (round_ >= rule.object_delay) LOCKSTEP_RETURN_IF_ERROR(apply_object_sums(round_ - rule.object_delay));
-  team_.wait_for_items();
-  scalars_ = *state_->scalars;
+  const ObjectUpdate update = plan_update(sum_round, views_.get_view_index(round_ + 1));
+  jobs_.start_update(update);
+  update_replicated_state();
+  finish_update(update);
   ++round_;
   if (std::isnormal(scalars_.peak_intensity)) return {};
   return make_error(ErrorCode::kInvalidArgument,
@@ -211,50 +222,34 @@ Status Reconstruction::apply_gradients() {
                     scalars_.peak_intensity, round_);
 }
 
-Status Reconstruction::apply_object_sums(uint32_t round) {
-  const bool has_weights = scalars_.next_weight_round == round;
-  if (has_weights) LOCKSTEP_RETURN_IF_ERROR(wait_for_request(weight_request_, statistics_->object_wait));
-  LOCKSTEP_RETURN_IF_ERROR(wait_for_object_sums(round));
-  const std::vector<Rectangle>& patches = state_->region.patches;
-  team_.process_items(patches.size(), [&](size_t index) {
-    if (has_weights) {
-      measure_patch_weight(*state_, index, scalars_.next_weight_scales.scale);
-      convert_object_weights(*state_, patches[index], scalars_.next_weight_scales);
-    }
-    update_object_patch(*state_, patches[index], round,
-                        scalars_.object_sum_scales[state_->rule.get_object_slot(round)]);
-  });
-  if (has_weights) clear_dense_sums(state_->object_weights);
-  clear_dense_sums(state_->get_object_sums(round));
-  return {};
+ObjectUpdate Reconstruction::plan_update(std::optional<uint32_t> round, uint32_t view_index) const {
+  ObjectUpdate update{views_.get_view_index(round_), view_index, std::nullopt, round};
+  if (!round) return update;
+  if (scalars_.next_weight_round == round) update.weight_scales = scalars_.next_weight_scales;
+  update.sum_scale = scalars_.object_sum_scales[state_->rule.get_object_slot(*round)];
+  return update;
 }
 
-void Reconstruction::clear_dense_sums(std::span<int32_t> sums) {
-  if (state_->parameters.allreduce_mode != AllreduceMode::kDense) return;
-  team_.wait_for_items();
-  team_.process_items(team_.get_rank_count(), [&](size_t index) {
-    const IndexRange part = get_equal_part(sums.size(), index, team_.get_rank_count());
-    std::ranges::fill(sums.subspan(part.begin, part.size()), 0);
-  });
+void Reconstruction::finish_update(const ObjectUpdate& update) {
+  jobs_.finish_job();
+  if (update.weight_scales) jobs_.clear_dense_sums(state_->object_weights);
+  if (update.sum_round) jobs_.clear_dense_sums(state_->get_object_sums(*update.sum_round));
 }
 
-bool Reconstruction::is_next_illumination_due() const {
-  return scalars_.next_weight_round && *scalars_.next_weight_round + state_->rule.object_delay == round_;
-}
-
-void Reconstruction::update_replicated_state() const {
+void Reconstruction::update_replicated_state() {
   const UpdateRule& rule = state_->rule;
   ReplicatedScalars& scalars = *state_->scalars = scalars_;
-  if (is_next_illumination_due()) {
+  if (scalars.next_weight_round && *scalars.next_weight_round + rule.object_delay == round_) {
     std::ranges::copy(state_->next_illumination, state_->illumination.begin());
     std::ranges::copy(state_->next_corrections, state_->corrections.begin());
     scalars.weight_scales = scalars.next_weight_scales;
     scalars.next_weight_round.reset();
   }
   if (rule.is_probe_round(int64_t{round_} - rule.probe_delay)) apply_probe_sums(round_ - rule.probe_delay);
+  scalars_ = scalars;
 }
 
-void Reconstruction::apply_probe_sums(uint32_t round) const {
+void Reconstruction::apply_probe_sums(uint32_t round) {
   ReplicatedScalars& scalars = *state_->scalars;
   const ProbeSums& sums = state_->get_probe_sums(round);
   const ProbeSumHeader header = scalars.probe_sum_headers[state_->rule.get_probe_slot(round)];
@@ -263,60 +258,104 @@ void Reconstruction::apply_probe_sums(uint32_t round) const {
   scalars.residual_amplitude =
       static_cast<float>(std::sqrt(error * scan.mean_frame_intensity / scan.frame_shape.pixel_count()));
   scalars.latest_maximum_weight = sums.get_maximum_object_weight();
-  statistics_->add_frame_times(*communicator_, sums.get_node_times(), node_frame_times_);
-  // Only the node that refines a frame's position has its correction.
-  if (state_->rule.position_interval == 0 || round_ < UpdateRule::kFirstPositionRound)
-    state_->balancer.balance_frames(sums.get_node_times(), sums.get_node_frame_counts());
+  statistics_.add_frame_times(*communicator_, sums.get_node_times());
+  run_->sums.get_queue().apply_reports(sums.get_speed_reports());
   if (header.has_weights) convert_probe_weights(*state_, sums.get_weights());
   update_probe(*state_, sums.get_gradient(), header.scale);
+  views_.mark_probe_changed();
   std::ranges::fill(sums.get_values(header.has_weights), 0);
   analyze_probe(*state_, round_ + 1);
 }
 
-Status Reconstruction::accumulate_errors(bool measures_fitted_frames, int64_t* error_sum) {
-  const PassOptions options{.computes_object_gradient = false,
-                            .computes_probe_gradient = false,
-                            .shifts_probe = state_->rule.shifts_probe(round_),
-                            .measures_fitted_frames = measures_fitted_frames};
-  const PassSums sums{state_->get_object_sums(round_), state_->get_probe_sums(round_).get_gradient(),
-                      error_sum};
-  return gradient_pass_.accumulate_frames(team_, options, sums).status();
+void Reconstruction::include_error_roles() {
+  const std::span<const NodeRole> roles = run_->sums.get_queue().get_roles();
+  for (size_t node = 0; node < roles.size(); ++node) {
+    NodeRole& role = run_->error_roles[node];
+    role = roles[node] == NodeRole::kRelay ? NodeRole::kRelay
+                                           : std::max(std::min(role, roles[node]), NodeRole::kLeaf);
+  }
+}
+
+void Reconstruction::start_error_sum() {
+  ErrorSum& sum = run_->error_sum;
+  sum = {sum.end_round, round_};
+  const NodeRoles roles = std::exchange(run_->error_roles, run_->sums.get_roles());
+  // A node may be handed frames of a round until that round's sum is complete.
+  for (uint32_t round = round_ - std::min(round_ - sum.first_round, state_->rule.object_delay);
+       round < round_; ++round)
+    run_->sums.call_after_sum({SumKind::kObject, round}, [] {});
+  run_->sums.call_after_sum({SumKind::kObject, round_ - 1}, [this, roles] { send_errors(roles); });
+}
+
+void Reconstruction::send_errors(const NodeRoles& roles) {
+  ErrorSum& sum = run_->error_sum;
+  std::vector<int64_t> values(&state_->node_errors[sum.first_round],
+                              state_->node_errors.data() + sum.end_round);
+  // A follower's values are ignored, so it keeps them.
+  const bool is_contributor = roles[communicator_->node_index()] <= NodeRole::kLeaf;
+  values.push_back(is_contributor ? jobs_.take_frame_cpu_time() / std::chrono::microseconds(1) : 0);
+  values.push_back(is_contributor ? static_cast<int64_t>(run_->pass->take_handoff_count()) : 0);
+  sum.digits.resize(values.size() * kDigitCount);
+  for (size_t index = 0; index < values.size(); ++index)
+    write_digits(values[index], std::span(sum.digits).subspan(index * kDigitCount));
+  run_->sums.start_dense_sum({SumKind::kErrors, sum.end_round}, roles, sum.digits);
+}
+
+Status Reconstruction::wait_for_error_sum() {
+  ErrorSum& sum = run_->error_sum;
+  LOCKSTEP_RETURN_IF_ERROR(wait_for_sum({SumKind::kErrors, sum.end_round}, statistics_.probe_wait));
+  const auto read_value = [&](size_t index) {
+    return read_digits(std::span(sum.digits).subspan(index * kDigitCount));
+  };
+  const size_t round_count = sum.digits.size() / kDigitCount - kCounterCount;
+  for (size_t index = 0; index < round_count; ++index)
+    state_->error_sums[sum.first_round + index] = read_value(index);
+  statistics_.frame_cpu += std::chrono::microseconds(read_value(round_count));
+  statistics_.handed_off_frame_count += read_value(round_count + 1);
+  return {};
+}
+
+Result<int64_t> Reconstruction::compute_error(bool measures_fitted_frames) {
+  return run_->pass->compute_error({.round = round_,
+                                    .options = {.shifts_probe = state_->rule.shifts_probe(round_),
+                                                .measures_fitted_frames = measures_fitted_frames}});
 }
 
 Status Reconstruction::finish_rounds() {
-  for (uint32_t round = round_ - std::min(round_, state_->rule.object_delay); round < round_; ++round) {
-    LOCKSTEP_RETURN_IF_ERROR(apply_object_sums(round));
-    team_.wait_for_items();
+  const uint32_t first_round = round_ - std::min(round_, state_->rule.object_delay);
+  for (uint32_t round = first_round; round < round_; ++round)
+    LOCKSTEP_RETURN_IF_ERROR(wait_for_object_sums(round));
+  // No frame needs an earlier view now, so the object returns to the state's own array.
+  for (uint32_t round = first_round; round < round_; ++round) {
+    const ObjectUpdate update = plan_update(round, 0);
+    jobs_.start_update(update);
+    finish_update(update);
+    views_.restart_at_round(round_);
   }
-  if (communicator_->local_rank() == 0) {
-    std::ranges::fill(final_node_times_, 0);
-    final_node_times_[communicator_->node_index()] = take_frame_microseconds();
-  }
-  Request time_request = communicator_->start_node_reduce(final_node_times_);
-  const std::span<int64_t> errors = state_->node_errors;
-  LOCKSTEP_RETURN_IF_ERROR(accumulate_errors(/*measures_fitted_frames=*/false, &errors[round_]));
-  LOCKSTEP_RETURN_IF_ERROR(communicator_->start_node_allreduce(errors).wait());
-  LOCKSTEP_RETURN_IF_ERROR(time_request.wait());
-  const auto compute_error = [&](int64_t sum) {
+  LOCKSTEP_ASSIGN_OR_RETURN(state_->node_errors[round_], compute_error(/*measures_fitted_frames=*/false));
+  include_error_roles();
+  run_->error_sum = {run_->error_sum.end_round, round_ + 1};
+  send_errors(run_->error_roles);
+  std::vector<int32_t> node_times(communicator_->node_count());
+  node_times[communicator_->node_index()] = take_frame_microseconds();
+  LOCKSTEP_RETURN_IF_ERROR(sum_values(SumKind::kFinalTimes, node_times));
+  statistics_.add_frame_times(*communicator_, node_times);
+  LOCKSTEP_RETURN_IF_ERROR(wait_for_error_sum());
+  const auto convert_error = [&](int64_t sum) {
     return compute_mean_error(sum, state_->frames.scan.frame_count);
   };
-  if (communicator_->rank() == 0) {
-    std::ranges::transform(errors.first(round_), state_->error_history.begin(), compute_error);
-    statistics_->add_frame_times(*communicator_, final_node_times_, node_frame_times_);
-  }
-  if (communicator_->local_rank() == 0) *final_error_ = compute_error(errors[round_]);
+  std::ranges::transform(state_->error_sums.first(round_), state_->error_history.begin(), convert_error);
+  errors_->final_error = convert_error(state_->error_sums[round_]);
   return {};
 }
 
 Status Reconstruction::compute_fitted_error() {
-  if (communicator_->local_rank() == 0) *fitted_error_sum_ = 0;
-  team_.wait_for_ranks();
-  LOCKSTEP_RETURN_IF_ERROR(accumulate_errors(/*measures_fitted_frames=*/true, fitted_error_sum_));
-  return communicator_->start_node_allreduce(std::span(fitted_error_sum_, 1)).wait();
-}
-
-double Reconstruction::get_fitted_error() const {
-  return compute_mean_error(*fitted_error_sum_, state_->frames.scan.frame_count);
+  LOCKSTEP_ASSIGN_OR_RETURN(const int64_t error, compute_error(/*measures_fitted_frames=*/true));
+  std::array<int32_t, kDigitCount> digits{};
+  write_digits(error, digits);
+  LOCKSTEP_RETURN_IF_ERROR(sum_values(SumKind::kFittedError, digits));
+  errors_->fitted_error = compute_mean_error(read_digits(digits), state_->frames.scan.frame_count);
+  return {};
 }
 
 }  // namespace lockstep::ptycho

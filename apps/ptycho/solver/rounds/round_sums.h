@@ -1,0 +1,76 @@
+// The sums over all nodes that the rounds need, and the messages that move frames between the nodes.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "lockstep/work_queue.h"
+#include "ptycho/solver/rounds/node_state.h"
+
+namespace lockstep::ptycho {
+
+enum class SumKind : uint8_t {
+  kObject,
+  kWeights,
+  kProbe,
+  kInitialWeights,
+  kMaximumWeight,
+  kErrors,
+  kFinalTimes,
+  kFittedError,
+};
+
+struct SumKey {
+  SumKind kind = SumKind::kObject;
+  uint32_t round = 0;
+
+  SumExchange::SumId get_id() const { return uint64_t{round} << 8 | static_cast<uint8_t>(kind); }
+};
+
+using NodeRoles = std::vector<NodeRole>;
+
+/// Only a node's first rank has one. It serves one run of the rounds.
+class RoundSums {
+ public:
+  /// All nodes call it in the same order. `state` must outlive the result.
+  static Result<RoundSums> create(Communicator& communicator, const NodeState& state);
+
+  WorkQueue& get_queue() { return queue_; }
+  NodeRoles get_roles() const { return {queue_.get_roles().begin(), queue_.get_roles().end()}; }
+
+  /// Starts a sum over the object with the current roles. Its result replaces `sums`.
+  void start_array_sum(SumKey key, std::span<int32_t> sums);
+  /// Sends and clears the `terms` of these frames. With NodeState::sums_in_place a sum needs exactly one
+  /// call, whose `terms` are its `sums`. Otherwise it takes any number.
+  void add_array_terms(SumKey key, std::span<int32_t> terms, std::span<const uint32_t> frame_indices);
+  void start_dense_sum(SumKey key, std::span<const NodeRole> roles, std::span<int32_t> values);
+  /// False before the sum is started.
+  bool is_complete(SumKey key) const;
+  /// Calls `function` in a later poll or wait, once that sum is complete and the earlier functions have run.
+  void call_after_sum(SumKey key, std::function<void()> function);
+
+  /// Sends the queue's messages with the next poll, wait or terms.
+  void post_messages();
+  /// Never blocks. After an error, it returns that error again.
+  Status poll();
+  /// Blocks until a sum completes or a message arrives.
+  Status wait_for_event();
+  /// Follows the last sum.
+  Status finish() { return exchange_.finish(); }
+
+ private:
+  RoundSums(const NodeState& state, SumExchange exchange, WorkQueue queue)
+      : state_(&state), exchange_(std::move(exchange)), queue_(std::move(queue)) {}
+
+  Status handle_events();
+
+  const NodeState* state_;
+  SumExchange exchange_;
+  WorkQueue queue_;
+  Status status_;
+  std::set<SumExchange::SumId> started_ids_;
+  std::map<SumExchange::SumId, NodeRoles> dense_array_roles_;  ///< Of the sums that lack their terms.
+  std::deque<std::pair<SumKey, std::function<void()>>> deferred_calls_;
+};
+
+}  // namespace lockstep::ptycho

@@ -1,0 +1,202 @@
+#include "lockstep/work_balancer.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace lockstep {
+namespace {
+
+// journal/decisions/shared-frames.md has the measurements behind these values.
+
+/// The weights of the latest report in the moving averages. A slowdown is followed faster than a recovery.
+constexpr double kSlowerSampleWeight = 0.6;
+constexpr double kFasterSampleWeight = 0.35;
+constexpr double kDeviationSampleWeight = 0.25;
+/// Limits the effect of one pause on an estimate.
+constexpr double kMaximumSampleRatio = 4;
+
+/// A node's slowness is the time that it would need for its home groups, relative to the median.
+struct SlownessThreshold {
+  double entry = 0;
+  double exit = 0;
+};
+constexpr SlownessThreshold kLeafThreshold{1.35, 1.2};
+constexpr SlownessThreshold kFollowerThreshold{2.5, 2};
+/// The greatest fraction of the gang's speed that followers may withhold.
+constexpr double kMaximumFollowerCapacity = 0.04;
+
+/// A holder takes another node's items only if it would finish earlier by this fraction of a round, because
+/// they widen the area of its terms.
+constexpr double kForeignPenalty = 0.01;
+/// Each call continues from the previous shares.
+constexpr int kSweepCount = 12;
+
+double limit_sample(double sample, double estimate) {
+  return estimate > 0 ? std::min(sample, kMaximumSampleRatio * estimate) : sample;
+}
+
+void update_average(double& average, double sample) {
+  average += (sample > average ? kSlowerSampleWeight : kFasterSampleWeight) * (sample - average);
+}
+
+double compute_median(std::vector<double> values) {
+  if (values.empty()) return 0;
+  const auto median = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, median);
+  return *median;
+}
+
+}  // namespace
+
+double WorkBalancer::Node::get_expected_item_seconds() const { return item_seconds + item_deviation_seconds; }
+
+WorkBalancer::WorkBalancer(std::span<const WorkGroup> groups, uint32_t node_count)
+    : groups_(groups.begin(), groups.end()), nodes_(node_count), roles_(node_count, NodeRole::kRelay) {
+  for (uint32_t index = 0; index < groups.size(); ++index) {
+    const WorkGroup& group = groups[index];
+    LOCKSTEP_CHECK(group.holder_count >= 1 && group.holder_count <= kMaximumHolderCount);
+    shares_.push_back({static_cast<double>(group.item_count)});
+    for (const uint32_t holder : group.get_holders()) nodes_.at(holder).group_indices.push_back(index);
+    nodes_[group.holders[0]].home_item_count += group.item_count;
+  }
+  for (Node& node : nodes_) node.item_count = node.home_item_count;
+}
+
+void WorkBalancer::apply_reports(std::span<const SpeedReport> reports) {
+  LOCKSTEP_CHECK(reports.size() == nodes_.size());
+  update_estimates(reports);
+  const double typical_seconds = compute_typical_seconds();
+  if (typical_seconds == 0) return;
+  select_roles(typical_seconds);
+  for (int sweep = 0; sweep < kSweepCount; ++sweep) {
+    for (size_t index = 0; index < groups_.size(); ++index)
+      balance_group(sweep % 2 == 0 ? index : groups_.size() - 1 - index, kForeignPenalty * typical_seconds);
+  }
+}
+
+void WorkBalancer::update_estimates(std::span<const SpeedReport> reports) {
+  const double typical_seconds = compute_typical_seconds();
+  std::vector<double> item_seconds;
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    const SpeedReport report = reports[index];
+    if (!std::isnormal(report.item_seconds) || report.item_seconds < 0) continue;
+    const double overhead_seconds = std::isfinite(report.overhead_seconds) ? report.overhead_seconds : 0;
+    item_seconds.push_back(report.item_seconds);
+    Node& node = nodes_[index];
+    if (node.item_seconds == 0) node.item_seconds = report.item_seconds;
+    const double sample = limit_sample(report.item_seconds, node.item_seconds);
+    node.item_deviation_seconds +=
+        kDeviationSampleWeight * (std::abs(sample - node.item_seconds) - node.item_deviation_seconds);
+    update_average(node.item_seconds, sample);
+    update_average(node.overhead_seconds, limit_sample(std::max(overhead_seconds, 0.0),
+                                                       std::max(node.overhead_seconds, typical_seconds / 4)));
+  }
+  const double median = compute_median(std::move(item_seconds));
+  for (Node& node : nodes_) {
+    if (node.item_seconds == 0) node.item_seconds = median;
+  }
+}
+
+double WorkBalancer::compute_typical_seconds() const {
+  std::vector<double> seconds;
+  for (const Node& node : nodes_) {
+    if (node.home_item_count > 0) seconds.push_back(node.get_home_seconds());
+  }
+  return compute_median(std::move(seconds));
+}
+
+void WorkBalancer::select_roles(double typical_seconds) {
+  std::vector<std::pair<double, uint32_t>> slow_nodes;
+  double total_capacity = 0;
+  for (uint32_t index = 0; index < nodes_.size(); ++index) {
+    const Node& node = nodes_[index];
+    const double slowness = node.get_home_seconds() / typical_seconds;
+    const NodeRole role = roles_[index];
+    if (slowness > (role == NodeRole::kFollower ? kFollowerThreshold.exit : kFollowerThreshold.entry))
+      slow_nodes.emplace_back(-slowness, index);
+    roles_[index] = slowness > (role == NodeRole::kRelay ? kLeafThreshold.entry : kLeafThreshold.exit)
+                        ? NodeRole::kLeaf
+                        : NodeRole::kRelay;
+    if (node.home_item_count > 0) total_capacity += node.home_item_count / slowness;
+  }
+  std::ranges::sort(slow_nodes);
+  double withheld_capacity = 0;
+  for (const auto& [negated_slowness, index] : slow_nodes) {
+    if (!is_dispensable(index, typical_seconds)) continue;
+    withheld_capacity -= nodes_[index].home_item_count / negated_slowness;
+    if (withheld_capacity > kMaximumFollowerCapacity * total_capacity) break;
+    roles_[index] = NodeRole::kFollower;
+  }
+}
+
+bool WorkBalancer::is_dispensable(uint32_t node_index, double typical_seconds) const {
+  // One fast holder among several slow ones may already be the only one for other groups.
+  return std::ranges::all_of(nodes_[node_index].group_indices, [&](uint32_t group_index) {
+    const WorkGroup& group = groups_[group_index];
+    const auto fast_count = std::ranges::count_if(group.get_holders(), [&](uint32_t holder) {
+      return nodes_[holder].get_home_seconds() / typical_seconds <= kFollowerThreshold.exit;
+    });
+    return fast_count >= (group.holder_count > 2 ? 2 : 1);
+  });
+}
+
+void WorkBalancer::balance_group(size_t group_index, double foreign_penalty_seconds) {
+  const WorkGroup& group = groups_[group_index];
+  if (group.holder_count == 1) return;
+  std::array<double, kMaximumHolderCount>& shares = shares_[group_index];
+  // A holder's finish time without this group, and its items per second.
+  std::array<double, kMaximumHolderCount> start_times{};
+  std::array<double, kMaximumHolderCount> rates{};
+  for (size_t index = 0; index < group.holder_count; ++index) {
+    Node& node = nodes_[group.holders[index]];
+    node.item_count -= shares[index];
+    const double item_seconds = node.get_expected_item_seconds();
+    start_times[index] =
+        node.overhead_seconds + node.item_count * item_seconds + (index > 0 ? foreign_penalty_seconds : 0);
+    rates[index] = roles_[group.holders[index]] == NodeRole::kFollower ? 0 : 1 / item_seconds;
+  }
+  // Removes the latest holder until all that remain start before the common finish time.
+  double finish_time = 0;
+  for (;;) {
+    double item_sum = group.item_count;
+    double rate_sum = 0;
+    size_t latest_index = 0;
+    for (size_t index = 0; index < group.holder_count; ++index) {
+      if (rates[index] == 0) continue;
+      if (rate_sum == 0 || start_times[index] > start_times[latest_index]) latest_index = index;
+      item_sum += start_times[index] * rates[index];
+      rate_sum += rates[index];
+    }
+    finish_time = item_sum / rate_sum;
+    if (start_times[latest_index] <= finish_time || rate_sum == rates[latest_index]) break;
+    rates[latest_index] = 0;
+  }
+  for (size_t index = 0; index < group.holder_count; ++index) {
+    shares[index] = std::max(finish_time - start_times[index], 0.0) * rates[index];
+    nodes_[group.holders[index]].item_count += shares[index];
+  }
+}
+
+std::array<uint32_t, kMaximumHolderCount> WorkBalancer::get_item_counts(size_t group_index) const {
+  const WorkGroup& group = groups_[group_index];
+  const std::array<double, kMaximumHolderCount>& shares = shares_[group_index];
+  std::array<uint32_t, kMaximumHolderCount> counts{};
+  uint32_t remaining_count = group.item_count;
+  size_t greatest_index = SIZE_MAX;
+  for (size_t index = 0; index < group.holder_count; ++index) {
+    if (roles_[group.holders[index]] == NodeRole::kFollower) continue;
+    counts[index] = static_cast<uint32_t>(std::min<double>(std::round(shares[index]), remaining_count));
+    remaining_count -= counts[index];
+    if (greatest_index == SIZE_MAX || shares[index] > shares[greatest_index]) greatest_index = index;
+  }
+  counts[greatest_index] += remaining_count;
+  return counts;
+}
+
+SpeedReport WorkBalancer::get_expected_speed(uint32_t node_index) const {
+  const Node& node = nodes_[node_index];
+  return {static_cast<float>(node.get_expected_item_seconds()), static_cast<float>(node.overhead_seconds)};
+}
+
+}  // namespace lockstep
