@@ -16,6 +16,8 @@ enum class NodeRole : uint8_t {
   kDetached,  ///< Is sent no result. It keeps this role in all sums that are started later.
 };
 
+constexpr bool adds_terms(NodeRole role) { return role == NodeRole::kRelay || role == NodeRole::kLeaf; }
+
 /// A two-dimensional array of 32-bit integers, of which each node holds a rectangle. Equal on all nodes.
 struct SharedRegion {
   int64_t row_count = 0;

@@ -25,14 +25,17 @@ struct WorkGroup {
 struct SpeedReport {
   float item_seconds = 0;      ///< What one more item adds to the node's round.
   float overhead_seconds = 0;  ///< The rest of a round, without waits for other nodes.
+  float link_seconds = 0;      ///< The longest SumExchange::take_link_delay.
 };
 
 /// Selects each node's role and items so that all nodes finish a round together. It performs no I/O, and is
 /// deterministic: nodes that apply the same reports have the same assignment.
 class WorkBalancer {
  public:
-  /// Every node starts as a relay with its home groups.
-  WorkBalancer(std::span<const WorkGroup> groups, uint32_t node_count);
+  /// Every node starts as a relay with its home groups. A follower other than node 0 is detached once more
+  /// than `maximum_missed_report_count` of its reports in a row are missing, unless its items need it.
+  WorkBalancer(std::span<const WorkGroup> groups, uint32_t node_count,
+               uint32_t maximum_missed_report_count = UINT32_MAX);
 
   /// Updates the roles and the assignment. `reports` has an element for each node.
   void apply_reports(std::span<const SpeedReport> reports);
@@ -54,6 +57,8 @@ class WorkBalancer {
     double item_seconds = 0;
     double item_deviation_seconds = 0;
     double overhead_seconds = 0;
+    double link_seconds = 0;
+    uint32_t missed_report_count = 0;  ///< In a row, as a follower.
 
     double get_expected_item_seconds() const;
     double get_home_seconds() const {
@@ -65,7 +70,9 @@ class WorkBalancer {
   /// Returns the median time that a node would need for its home groups, or 0 without any estimate.
   double compute_typical_seconds() const;
   void select_roles(double typical_seconds);
-  bool is_dispensable(uint32_t node_index, double typical_seconds) const;
+  /// Returns each node's time for its home groups, relative to `typical_seconds`. A slow link adds to it.
+  std::vector<double> compute_slowness(double typical_seconds) const;
+  bool is_dispensable(uint32_t node_index, std::span<const double> slowness) const;
   /// Gives the group's items to the holders that would otherwise finish first.
   void balance_group(size_t group_index, double foreign_penalty_seconds);
 
@@ -73,6 +80,7 @@ class WorkBalancer {
   std::vector<std::array<double, kMaximumHolderCount>> shares_;  ///< The items of each group's holders.
   std::vector<Node> nodes_;
   std::vector<NodeRole> roles_;
+  uint32_t maximum_missed_report_count_;
 };
 
 }  // namespace lockstep

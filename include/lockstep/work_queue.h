@@ -27,6 +27,15 @@ struct ItemValues {
   std::vector<std::byte> bytes;
 };
 
+/// Equal on all nodes.
+struct WorkOptions {
+  /// Whether a round starts without the sums of the previous one. A node may then be later before it hands
+  /// off items.
+  bool has_delayed_sums = true;
+  /// See WorkBalancer. A follower's report is missing while it lags by two reports or more.
+  uint32_t maximum_missed_report_count = UINT32_MAX;
+};
+
 /// Gives each item of a round to exactly one node. The nodes start with the assignment of a WorkBalancer. A
 /// node that is late hands items to their other holders with one message, which nobody answers or awaits.
 ///
@@ -37,7 +46,7 @@ class WorkQueue {
   /// `groups` is equal on all nodes. `item_ids` lists the items of this node's groups in any order, and an
   /// item index is an index into it.
   WorkQueue(std::span<const WorkGroup> groups, uint32_t node_count, uint32_t node_index,
-            std::span<const uint32_t> item_ids);
+            std::span<const uint32_t> item_ids, const WorkOptions& options = {});
 
   /// Returns whether any group of the gang has several holders. Otherwise no role or assignment ever changes.
   bool has_shared_groups() const { return has_shared_groups_; }
@@ -65,6 +74,8 @@ class WorkQueue {
   void record_items(size_t item_count, Duration item_duration);
   /// Records a round's time outside its items and its waits for other nodes.
   void record_overhead(Duration duration);
+  /// Records a result of SumExchange::take_link_delay, before write_reports.
+  void record_link_delay(Duration delay);
   /// Writes this node's part of the zeroed `reports`, which has an element for each node. All nodes call it
   /// equally often, and sum `reports` with `roles`. A follower's report arrives through another node.
   void write_reports(std::span<const NodeRole> roles, std::span<SpeedReport> reports);
@@ -108,6 +119,14 @@ class WorkQueue {
     Duration item_duration{};
     size_t round_count = 0;
     Duration overhead{};
+    Duration link_delay{};
+  };
+  /// Fractions of a round.
+  struct Thresholds {
+    double handoff_lead;  ///< A node hands items to a holder that will finish this much earlier.
+    double
+        announced_change;  ///< A node tells its peers again when it will finish if that changes by this much.
+    double handoff_interval;  ///< Between two handoffs, and the least work that is worth one.
   };
 
   void list_assigned_items();
@@ -121,6 +140,7 @@ class WorkQueue {
 
   WorkBalancer balancer_;
   uint32_t node_index_;
+  Thresholds thresholds_;
   bool has_shared_groups_ = false;
   std::vector<uint32_t> first_item_ids_;  ///< Of each group.
   std::vector<HeldItem> items_;

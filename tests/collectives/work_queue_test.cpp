@@ -98,6 +98,43 @@ TEST(WorkBalancerTest, KeepsTheSlowerOfTwoNodesWorking) {
   EXPECT_THAT(balance_nodes(balancer, std::array{1.0, 3.0}, 3), testing::Each(testing::DoubleNear(150, 5)));
 }
 
+TEST(WorkBalancerTest, TakesAllWorkFromANodeWithASlowLinkUntilItRecovers) {
+  constexpr float kRoundSeconds = 4 * kGroupSize;
+  WorkBalancer balancer(make_torus_groups(), kNodeCount);
+  std::vector<SpeedReport> reports(kNodeCount, {1, 0, 10 * kRoundSeconds});
+  balancer.apply_reports(reports);
+  EXPECT_THAT(balancer.get_roles(), testing::Each(NodeRole::kRelay)) << "all links are equally slow";
+  for (SpeedReport& report : reports) report.link_seconds = kRoundSeconds / 10;
+  for (int index = 0; index < 20; ++index) balancer.apply_reports(reports);
+  reports[14].link_seconds = 4 * kRoundSeconds;
+  balancer.apply_reports(reports);
+  EXPECT_EQ(balancer.get_roles()[14], NodeRole::kFollower);
+  EXPECT_EQ(std::ranges::count(balancer.get_roles(), NodeRole::kRelay), kNodeCount - 1);
+  EXPECT_GT(balance_nodes(balancer, std::vector(kNodeCount, 1.0), 20)[14], 0.85 * kRoundSeconds);
+  EXPECT_EQ(balancer.get_roles()[14], NodeRole::kRelay);
+}
+
+TEST(WorkBalancerTest, DetachesOnlyAFollowerThatLagsAndIsNotNodeZero) {
+  WorkBalancer balancer(make_torus_groups(), kNodeCount, /*maximum_missed_report_count=*/3);
+  std::vector<double> costs(kNodeCount, 1);
+  costs[0] = costs[14] = costs[17] = 10;
+  balance_nodes(balancer, costs, 1);
+  costs[0] = costs[14] = costs[27] = 0;
+  balance_nodes(balancer, costs, 3);
+  EXPECT_EQ(balancer.get_roles()[14], NodeRole::kFollower);
+  balance_nodes(balancer, costs, 1);
+  EXPECT_EQ(balancer.get_roles()[14], NodeRole::kDetached);
+  EXPECT_EQ(balancer.get_roles()[0], NodeRole::kFollower);
+  EXPECT_EQ(balancer.get_roles()[17], NodeRole::kFollower);
+  EXPECT_EQ(balancer.get_roles()[27], NodeRole::kRelay);
+  // Its neighbours must then work, however slow they become.
+  costs.assign(kNodeCount, 1);
+  costs[15] = costs[20] = costs[21] = 10;
+  EXPECT_EQ(balance_nodes(balancer, costs, 10)[14], 0);
+  EXPECT_EQ(balancer.get_roles()[14], NodeRole::kDetached);
+  EXPECT_EQ(balancer.get_roles()[15], NodeRole::kLeaf);
+}
+
 TEST(WorkBalancerTest, IgnoresReportsThatAreNotTimes) {
   WorkBalancer balancer(make_torus_groups(), kNodeCount);
   std::vector<SpeedReport> reports(kNodeCount, {1, 0});

@@ -1,6 +1,5 @@
 #include "collectives/shared_work/region_sum.h"
 
-#include "collectives/shared_work/relay_grid.h"
 #include "collectives/topology.h"
 
 namespace lockstep::collectives {

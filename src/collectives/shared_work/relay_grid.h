@@ -5,8 +5,6 @@
 
 namespace lockstep::collectives {
 
-constexpr bool adds_terms(NodeRole role) { return role == NodeRole::kRelay || role == NodeRole::kLeaf; }
-
 /// One node's neighbours in a tree.
 struct TreeLinks {
   std::optional<uint32_t> parent;

@@ -7,7 +7,7 @@
 namespace lockstep {
 namespace {
 
-// journal/decisions/shared-frames.md has the measurements behind these values.
+// journal/decisions/work-balancing.md has the measurements behind these values.
 
 /// The weights of the latest report in the moving averages. A slowdown is followed faster than a recovery.
 constexpr double kSlowerSampleWeight = 0.6;
@@ -23,6 +23,10 @@ struct SlownessThreshold {
 };
 constexpr SlownessThreshold kLeafThreshold{1.35, 1.2};
 constexpr SlownessThreshold kFollowerThreshold{2.5, 2};
+/// A link counts as slow by what its delay exceeds this multiple of the median delay.
+constexpr double kNormalLinkDelayRatio = 4;
+/// The part of a link's delay that remains after a report without one.
+constexpr double kLinkDelayDecay = 0.7;
 /// The greatest fraction of the gang's speed that followers may withhold.
 constexpr double kMaximumFollowerCapacity = 0.04;
 
@@ -30,7 +34,7 @@ constexpr double kMaximumFollowerCapacity = 0.04;
 /// they widen the area of its terms.
 constexpr double kForeignPenalty = 0.01;
 /// Each call continues from the previous shares.
-constexpr int kSweepCount = 12;
+constexpr int kSweepCount = 4;
 
 double limit_sample(double sample, double estimate) {
   return estimate > 0 ? std::min(sample, kMaximumSampleRatio * estimate) : sample;
@@ -51,8 +55,12 @@ double compute_median(std::vector<double> values) {
 
 double WorkBalancer::Node::get_expected_item_seconds() const { return item_seconds + item_deviation_seconds; }
 
-WorkBalancer::WorkBalancer(std::span<const WorkGroup> groups, uint32_t node_count)
-    : groups_(groups.begin(), groups.end()), nodes_(node_count), roles_(node_count, NodeRole::kRelay) {
+WorkBalancer::WorkBalancer(std::span<const WorkGroup> groups, uint32_t node_count,
+                           uint32_t maximum_missed_report_count)
+    : groups_(groups.begin(), groups.end()),
+      nodes_(node_count),
+      roles_(node_count, NodeRole::kRelay),
+      maximum_missed_report_count_(maximum_missed_report_count) {
   for (uint32_t index = 0; index < groups.size(); ++index) {
     const WorkGroup& group = groups[index];
     LOCKSTEP_CHECK(group.holder_count >= 1 && group.holder_count <= kMaximumHolderCount);
@@ -80,10 +88,15 @@ void WorkBalancer::update_estimates(std::span<const SpeedReport> reports) {
   std::vector<double> item_seconds;
   for (size_t index = 0; index < nodes_.size(); ++index) {
     const SpeedReport report = reports[index];
-    if (!std::isnormal(report.item_seconds) || report.item_seconds < 0) continue;
+    Node& node = nodes_[index];
+    const bool is_missing = !std::isnormal(report.item_seconds) || report.item_seconds < 0;
+    node.missed_report_count =
+        is_missing && roles_[index] == NodeRole::kFollower ? node.missed_report_count + 1 : 0;
+    if (is_missing) continue;
     const double overhead_seconds = std::isfinite(report.overhead_seconds) ? report.overhead_seconds : 0;
     item_seconds.push_back(report.item_seconds);
-    Node& node = nodes_[index];
+    node.link_seconds = std::max<double>(std::isfinite(report.link_seconds) ? report.link_seconds : 0,
+                                         kLinkDelayDecay * node.link_seconds);
     if (node.item_seconds == 0) node.item_seconds = report.item_seconds;
     const double sample = limit_sample(report.item_seconds, node.item_seconds);
     node.item_deviation_seconds +=
@@ -106,37 +119,51 @@ double WorkBalancer::compute_typical_seconds() const {
   return compute_median(std::move(seconds));
 }
 
+std::vector<double> WorkBalancer::compute_slowness(double typical_seconds) const {
+  std::vector<double> link_seconds;
+  for (const Node& node : nodes_) {
+    if (node.home_item_count > 0) link_seconds.push_back(node.link_seconds);
+  }
+  const double normal_link_seconds = kNormalLinkDelayRatio * compute_median(std::move(link_seconds));
+  std::vector<double> slowness;
+  for (const Node& node : nodes_) {
+    const double seconds = std::max(node.get_home_seconds(), node.link_seconds - normal_link_seconds);
+    slowness.push_back(roles_[slowness.size()] == NodeRole::kDetached ? HUGE_VAL : seconds / typical_seconds);
+  }
+  return slowness;
+}
+
 void WorkBalancer::select_roles(double typical_seconds) {
+  const std::vector<double> slowness = compute_slowness(typical_seconds);
   std::vector<std::pair<double, uint32_t>> slow_nodes;
   double total_capacity = 0;
   for (uint32_t index = 0; index < nodes_.size(); ++index) {
-    const Node& node = nodes_[index];
-    const double slowness = node.get_home_seconds() / typical_seconds;
-    const NodeRole role = roles_[index];
-    if (slowness > (role == NodeRole::kFollower ? kFollowerThreshold.exit : kFollowerThreshold.entry))
-      slow_nodes.emplace_back(-slowness, index);
-    roles_[index] = slowness > (role == NodeRole::kRelay ? kLeafThreshold.entry : kLeafThreshold.exit)
-                        ? NodeRole::kLeaf
-                        : NodeRole::kRelay;
-    if (node.home_item_count > 0) total_capacity += node.home_item_count / slowness;
+    NodeRole& role = roles_[index];
+    if (role == NodeRole::kDetached) continue;
+    if (slowness[index] > (role == NodeRole::kFollower ? kFollowerThreshold.exit : kFollowerThreshold.entry))
+      slow_nodes.emplace_back(-slowness[index], index);
+    role = slowness[index] > (role == NodeRole::kRelay ? kLeafThreshold.entry : kLeafThreshold.exit)
+               ? NodeRole::kLeaf
+               : NodeRole::kRelay;
+    if (nodes_[index].home_item_count > 0) total_capacity += nodes_[index].home_item_count / slowness[index];
   }
   std::ranges::sort(slow_nodes);
   double withheld_capacity = 0;
   for (const auto& [negated_slowness, index] : slow_nodes) {
-    if (!is_dispensable(index, typical_seconds)) continue;
+    if (!is_dispensable(index, slowness)) continue;
     withheld_capacity -= nodes_[index].home_item_count / negated_slowness;
     if (withheld_capacity > kMaximumFollowerCapacity * total_capacity) break;
-    roles_[index] = NodeRole::kFollower;
+    const bool lags = index > 0 && nodes_[index].missed_report_count > maximum_missed_report_count_;
+    roles_[index] = lags ? NodeRole::kDetached : NodeRole::kFollower;
   }
 }
 
-bool WorkBalancer::is_dispensable(uint32_t node_index, double typical_seconds) const {
+bool WorkBalancer::is_dispensable(uint32_t node_index, std::span<const double> slowness) const {
   // One fast holder among several slow ones may already be the only one for other groups.
   return std::ranges::all_of(nodes_[node_index].group_indices, [&](uint32_t group_index) {
     const WorkGroup& group = groups_[group_index];
-    const auto fast_count = std::ranges::count_if(group.get_holders(), [&](uint32_t holder) {
-      return nodes_[holder].get_home_seconds() / typical_seconds <= kFollowerThreshold.exit;
-    });
+    const auto fast_count = std::ranges::count_if(
+        group.get_holders(), [&](uint32_t holder) { return slowness[holder] <= kFollowerThreshold.exit; });
     return fast_count >= (group.holder_count > 2 ? 2 : 1);
   });
 }
@@ -154,7 +181,7 @@ void WorkBalancer::balance_group(size_t group_index, double foreign_penalty_seco
     const double item_seconds = node.get_expected_item_seconds();
     start_times[index] =
         node.overhead_seconds + node.item_count * item_seconds + (index > 0 ? foreign_penalty_seconds : 0);
-    rates[index] = roles_[group.holders[index]] == NodeRole::kFollower ? 0 : 1 / item_seconds;
+    rates[index] = adds_terms(roles_[group.holders[index]]) ? 1 / item_seconds : 0;
   }
   // Removes the latest holder until all that remain start before the common finish time.
   double finish_time = 0;
@@ -185,7 +212,7 @@ std::array<uint32_t, kMaximumHolderCount> WorkBalancer::get_item_counts(size_t g
   uint32_t remaining_count = group.item_count;
   size_t greatest_index = SIZE_MAX;
   for (size_t index = 0; index < group.holder_count; ++index) {
-    if (roles_[group.holders[index]] == NodeRole::kFollower) continue;
+    if (!adds_terms(roles_[group.holders[index]])) continue;
     counts[index] = static_cast<uint32_t>(std::min<double>(std::round(shares[index]), remaining_count));
     remaining_count -= counts[index];
     if (greatest_index == SIZE_MAX || shares[index] > shares[greatest_index]) greatest_index = index;
@@ -196,7 +223,8 @@ std::array<uint32_t, kMaximumHolderCount> WorkBalancer::get_item_counts(size_t g
 
 SpeedReport WorkBalancer::get_expected_speed(uint32_t node_index) const {
   const Node& node = nodes_[node_index];
-  return {static_cast<float>(node.get_expected_item_seconds()), static_cast<float>(node.overhead_seconds)};
+  return {static_cast<float>(node.get_expected_item_seconds()), static_cast<float>(node.overhead_seconds),
+          static_cast<float>(node.link_seconds)};
 }
 
 }  // namespace lockstep

@@ -6,14 +6,8 @@
 namespace lockstep {
 namespace {
 
-// Fractions of a round. journal/decisions/shared-frames.md has the measurements behind them.
+// journal/decisions/work-balancing.md has the measurements behind these values and the Thresholds.
 
-/// A node hands items to a holder that will finish this much earlier.
-constexpr double kHandoffLead = 0.25;
-/// A node tells its peers again when it will finish if that time has changed by this much.
-constexpr double kAnnouncedChange = 0.15;
-/// Between two handoffs, and the least work that is worth one.
-constexpr double kHandoffInterval = 0.08;
 /// The earlier rounds count as this fraction of a round's items in the estimate of its remaining time.
 constexpr double kPriorWeight = 0.3;
 /// Shorter differences are less than a message's latency.
@@ -58,8 +52,6 @@ NodeMessage make_message(uint32_t node_index, MessageKind kind, uint64_t round,
   return message;
 }
 
-bool is_working(NodeRole role) { return role == NodeRole::kRelay || role == NodeRole::kLeaf; }
-
 void update_average(double& average, double sample) {
   average = average == 0 ? sample : average + kRecentSampleWeight * (sample - average);
 }
@@ -67,8 +59,10 @@ void update_average(double& average, double sample) {
 }  // namespace
 
 WorkQueue::WorkQueue(std::span<const WorkGroup> groups, uint32_t node_count, uint32_t node_index,
-                     std::span<const uint32_t> item_ids)
-    : balancer_(groups, node_count), node_index_(node_index) {
+                     std::span<const uint32_t> item_ids, const WorkOptions& options)
+    : balancer_(groups, node_count, options.maximum_missed_report_count),
+      node_index_(node_index),
+      thresholds_(options.has_delayed_sums ? Thresholds{0.4, 0.3, 0.15} : Thresholds{0.25, 0.15, 0.08}) {
   uint32_t item_count = 0;
   size_t held_count = 0;
   for (const WorkGroup& group : groups) {
@@ -135,7 +129,7 @@ Duration WorkQueue::get_round_fraction(double fraction) const {
   double sum = 0;
   size_t count = 0;
   for (const auto& [node_index, peer] : peers_) {
-    if (!peer.round || !is_working(get_roles()[node_index])) continue;
+    if (!peer.round || !adds_terms(get_roles()[node_index])) continue;
     sum += peer.round_seconds;
     ++count;
   }
@@ -145,13 +139,13 @@ Duration WorkQueue::get_round_fraction(double fraction) const {
 
 void WorkQueue::announce_progress(TimePoint now) {
   announced_finish_time_ = finish_time_;
-  if (!is_working(get_roles()[node_index_])) return;
+  if (!adds_terms(get_roles()[node_index_])) return;
   const ProgressNote note{static_cast<float>(to_seconds(finish_time_ - now)),
                           static_cast<float>(recent_overhead_seconds_ +
                                              item_seconds_ * static_cast<double>(assigned_items_.size())),
                           static_cast<float>(item_seconds_)};
   for (const auto& [node_index, peer] : peers_) {
-    if (is_working(get_roles()[node_index]))
+    if (adds_terms(get_roles()[node_index]))
       messages_.push_back(
           make_message(node_index, MessageKind::kProgress, *round_, {}, get_object_bytes(note)));
   }
@@ -166,10 +160,10 @@ void WorkQueue::announce_idle(TimePoint now) {
 
 std::optional<TimePoint> WorkQueue::estimate_finish_time(uint32_t node_index, const Peer& peer,
                                                          TimePoint now) const {
-  if (!peer.round || !is_working(get_roles()[node_index])) return std::nullopt;
+  if (!peer.round || !adds_terms(get_roles()[node_index])) return std::nullopt;
   // A peer that has not started this round may be the cause of the delay.
   if (*peer.round < *round_) {
-    if (*peer.round + 1 < *round_ || peer.finish_time + get_round_fraction(kHandoffLead) < now)
+    if (*peer.round + 1 < *round_ || peer.finish_time + get_round_fraction(thresholds_.handoff_lead) < now)
       return std::nullopt;
     return std::max(peer.finish_time, now) + from_seconds(peer.round_seconds);
   }
@@ -185,10 +179,12 @@ bool WorkQueue::update_progress(const WorkProgress& progress, TimePoint now) {
   if (sample_count == 0 || sample_count < kPriorWeight * item_count) return false;
   item_seconds_ = (prior_count * recent_item_seconds_ + to_seconds(progress.item_duration)) / sample_count;
   finish_time_ = now + from_seconds(item_seconds_ * static_cast<double>(progress.remaining_count));
-  if (std::chrono::abs(finish_time_ - announced_finish_time_) > get_round_fraction(kAnnouncedChange))
+  if (std::chrono::abs(finish_time_ - announced_finish_time_) >
+      get_round_fraction(thresholds_.announced_change))
     announce_progress(now);
-  if (now < next_handoff_time_ || finish_time_ - now < get_round_fraction(kHandoffInterval)) return false;
-  const TimePoint early_time = finish_time_ - get_round_fraction(kHandoffLead);
+  if (now < next_handoff_time_ || finish_time_ - now < get_round_fraction(thresholds_.handoff_interval))
+    return false;
+  const TimePoint early_time = finish_time_ - get_round_fraction(thresholds_.handoff_lead);
   return std::ranges::any_of(peers_, [&](const auto& entry) {
     return estimate_finish_time(entry.first, entry.second, now).value_or(early_time) < early_time;
   });
@@ -202,7 +198,7 @@ void WorkQueue::hand_off_items(std::vector<uint32_t>& item_indices, size_t other
     std::vector<uint32_t> candidates;  ///< Indices into `item_indices`, the preferred ones last.
     std::vector<uint32_t> item_ids;
   };
-  next_handoff_time_ = now + get_round_fraction(kHandoffInterval);
+  next_handoff_time_ = now + get_round_fraction(thresholds_.handoff_interval);
   const auto get_group = [&](uint32_t index) -> const WorkGroup& {
     return balancer_.get_groups()[items_[item_indices[index]].group_index];
   };
@@ -222,7 +218,7 @@ void WorkQueue::hand_off_items(std::vector<uint32_t>& item_indices, size_t other
   }
 
   std::vector<bool> is_handed_off(item_indices.size());
-  const Duration margin = get_round_fraction(kHandoffLead) / 2;
+  const Duration margin = get_round_fraction(thresholds_.handoff_lead) / 2;
   finish_time_ =
       now + from_seconds(item_seconds_ * static_cast<double>(item_indices.size() + other_item_count));
   for (;;) {
@@ -283,11 +279,15 @@ void WorkQueue::record_overhead(Duration duration) {
   }
 }
 
+void WorkQueue::record_link_delay(Duration delay) {
+  report_measurement_.link_delay = std::max(report_measurement_.link_delay, delay);
+}
+
 std::optional<uint32_t> WorkQueue::find_reporter(uint32_t node_index, std::span<const NodeRole> roles) const {
   for (const WorkGroup& group : balancer_.get_groups()) {
     if (std::ranges::count(group.get_holders(), node_index) == 0) continue;
     for (const uint32_t holder : group.get_holders()) {
-      if (is_working(roles[holder])) return holder;
+      if (adds_terms(roles[holder])) return holder;
     }
   }
   return std::nullopt;
@@ -301,9 +301,10 @@ void WorkQueue::write_reports(std::span<const NodeRole> roles, std::span<SpeedRe
     report = {static_cast<float>(to_seconds(measurement.item_duration) /
                                  static_cast<double>(measurement.item_count)),
               static_cast<float>(to_seconds(measurement.overhead) /
-                                 static_cast<double>(std::max<size_t>(measurement.round_count, 1)))};
+                                 static_cast<double>(std::max<size_t>(measurement.round_count, 1))),
+              static_cast<float>(to_seconds(measurement.link_delay))};
   }
-  if (!is_working(roles[node_index_])) {
+  if (!adds_terms(roles[node_index_])) {
     if (const std::optional<uint32_t> reporter = find_reporter(node_index_, roles))
       messages_.push_back(
           make_message(*reporter, MessageKind::kReport, report_number_, {}, get_object_bytes(report)));
@@ -332,7 +333,7 @@ void WorkQueue::publish_values(const ItemBatch& batch, ByteSpan bytes) {
   for (size_t offset = 0; const uint32_t index : batch.item_indices) {
     const ByteSpan value = bytes.subspan(std::exchange(offset, offset + value_size), value_size);
     for (const uint32_t holder : balancer_.get_groups()[items_[index].group_index].get_holders()) {
-      if (holder == node_index_) continue;
+      if (holder == node_index_ || get_roles()[holder] == NodeRole::kDetached) continue;
       auto& [item_ids, values] = payloads[holder];
       item_ids.push_back(items_[index].id);
       values.insert(values.end(), value.begin(), value.end());

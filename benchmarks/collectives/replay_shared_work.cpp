@@ -1,0 +1,349 @@
+// Projects the efficiency of shared work from recorded machine speeds. It runs the real WorkQueue of every
+// node in simulated time, with the rounds of the preset `facility`. Messages take time and CPU time, but no
+// bandwidth.
+#include <cmath>
+#include <deque>
+#include <fstream>
+#include <numeric>
+#include <random>
+#include <ranges>
+#include <sstream>
+
+#include "lockstep/work_queue.h"
+
+namespace lockstep {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kStep = 250us;
+constexpr Duration kHopDuration = 2ms;
+constexpr Duration kTraceInterval = 200ms;
+constexpr uint32_t kRoundCount = 300;
+constexpr uint32_t kGroupSize = 24;
+constexpr uint32_t kHomeItemCount = 4 * kGroupSize;
+constexpr double kItemSeconds = 0.022 / kHomeItemCount;
+constexpr double kOverheadSeconds = 0.002;  ///< Of a round on a node, at full speed.
+// These are assumptions, in the time of a whole node.
+constexpr double kMessageSeconds = 25e-6;
+constexpr double kExtraTermsSeconds = 500e-6;  ///< For received items that cannot join the node's own terms.
+/// A node's sum waits for the items of the nodes within this many rows and columns.
+constexpr int kDependencyRadius = 3;
+constexpr uint32_t kProbeInterval = 4;  ///< The sum of a probe round is applied before the next one.
+/// Of the logarithms of a machine's speed, and of its speed in one round. Both are from timelines of 100
+/// machines.
+constexpr double kMachineDeviation = 0.12;
+constexpr double kRoundDeviation = 0.12;
+
+struct Options {
+  std::vector<std::vector<double>> trace;  ///< For each machine and interval. Empty for full speed.
+  int side = 20;                           ///< The nodes form a square grid.
+  uint32_t seed = 0;   ///< Selects the noise, the trace's first interval and the order of its machines.
+  uint32_t delay = 1;  ///< The rounds between a region sum and the first round that needs it.
+  bool predicts = true;
+  bool hands_off = true;
+  bool has_fault = false;  ///< One machine falls to a tenth of its speed in a round from 100 to 103.
+};
+
+/// Each quarter of a node's items is also held by the three nodes at that corner, or at the nearest inner
+/// one.
+std::vector<WorkGroup> make_groups(int side) {
+  std::vector<WorkGroup> groups;
+  const auto get_node = [&](int row, int column) { return static_cast<uint32_t>(row * side + column); };
+  const auto list_neighbours = [&](int index) {
+    return std::array{index == 0 ? 1 : index - 1, index + 1 == side ? index - 1 : index + 1};
+  };
+  for (int row = 0; row < side; ++row) {
+    for (int column = 0; column < side; ++column) {
+      for (const int other_row : list_neighbours(row)) {
+        for (const int other_column : list_neighbours(column)) {
+          groups.push_back({kGroupSize,
+                            4,
+                            {get_node(row, column), get_node(other_row, column), get_node(row, other_column),
+                             get_node(other_row, other_column)}});
+        }
+      }
+    }
+  }
+  return groups;
+}
+
+class Replay {
+ public:
+  explicit Replay(const Options& options) : options_(options), random_(options.seed) {
+    const std::vector<WorkGroup> groups = make_groups(options.side);
+    const auto node_count = static_cast<uint32_t>(groups.size() / 4);
+    std::vector<std::vector<uint32_t>> item_ids(node_count);
+    for (uint32_t id = 0; id < groups.size() * kGroupSize; ++id) {
+      for (const uint32_t holder : groups[id / kGroupSize].get_holders()) item_ids[holder].push_back(id);
+    }
+    // A rotation keeps the machines that were slow together as neighbours.
+    const size_t first_trace_row = random_();
+    for (uint32_t index = 0; index < node_count; ++index) {
+      Node& node = nodes_.emplace_back(
+          Node{WorkQueue(groups, node_count, index, item_ids[index], {.has_delayed_sums = options.delay > 0}),
+               item_ids[index]});
+      node.machine_speed = draw_factor(kMachineDeviation);
+      if (!options.trace.empty())
+        node.trace = options.trace[(first_trace_row + index) % options.trace.size()];
+    }
+    first_interval_ = options.trace.empty() ? 0 : random_() % (options.trace[0].size() / 2);
+    rounds_.assign(kRoundCount, {std::vector(node_count, kHomeItemCount), std::vector<TimePoint>(node_count),
+                                 node_count, std::vector<SpeedReport>(node_count)});
+  }
+
+  void run_rounds() {
+    for (; rounds_.back().incomplete_home_count > 0; now_ += kStep) {
+      for (uint32_t index = 0; index < nodes_.size(); ++index) advance_node(index);
+    }
+    const auto item_count = static_cast<double>(nodes_.size()) * kHomeItemCount * kRoundCount;
+    fmt::print(
+        "{:.3f} s, efficiency {:.3f}; items away from home {:.1f}%, handed off {:.1f}%; leaves {:.1f}%, "
+        "followers {:.1f}%; {:.1f} messages per node and round\n",
+        to_seconds(now_ - kStartTime),
+        item_count * (kItemSeconds + kOverheadSeconds / kHomeItemCount) / capacity_seconds_,
+        100 * foreign_count_ / item_count, 100 * handoff_count_ / item_count,
+        100 * role_counts_[1] * kHomeItemCount / item_count,
+        100 * role_counts_[2] * kHomeItemCount / item_count, message_count_ * kHomeItemCount / item_count);
+  }
+
+ private:
+  static constexpr TimePoint kStartTime{1h};
+
+  struct Round {
+    std::vector<uint32_t> missing_counts;     ///< Of each node's home items.
+    std::vector<TimePoint> completion_times;  ///< Of each node's home items.
+    uint32_t incomplete_home_count;
+    std::vector<SpeedReport> reports;
+    int64_t probe_count = 0;
+    std::optional<TimePoint> probe_time;
+  };
+
+  struct Node {
+    WorkQueue queue;
+    std::vector<uint32_t> item_ids;
+    std::span<const double> trace;
+    double machine_speed = 1;
+    double round_speed = 1;
+    double speed = 1;
+    std::deque<std::pair<TimePoint, NodeMessage>> inbox;
+    uint32_t started_count = 0;
+    std::optional<TimePoint> next_start_time;
+    std::optional<uint32_t> probe_round;  ///< Whose sum the node has yet to start.
+    std::vector<uint32_t> items;
+    std::vector<uint32_t> computed_items;
+    ItemBatch received;
+    size_t received_computed_count = 0;
+    size_t trial_count = 0;
+    WorkProgress progress;
+    double available_seconds = 0;  ///< Of work at full speed. It is negative while the node is busy.
+  };
+
+  double draw_factor(double deviation) { return std::exp(deviation * std::normal_distribution()(random_)); }
+
+  double get_speed(uint32_t index) const {
+    const Node& node = nodes_[index];
+    const size_t interval = first_interval_ + (now_ - kStartTime) / kTraceInterval;
+    const bool has_fault =
+        options_.has_fault && index == nodes_.size() / 2 + options_.side / 2 && now_ >= fault_time_;
+    return node.machine_speed * node.round_speed *
+           (node.trace.empty() ? 1 : node.trace[interval % node.trace.size()]) * (has_fault ? 0.1 : 1);
+  }
+
+  void advance_node(uint32_t index) {
+    Node& node = nodes_[index];
+    const double speed = node.speed = get_speed(index);
+    capacity_seconds_ += speed * to_seconds(kStep);
+    node.available_seconds = std::min(node.available_seconds, 0.0) + speed * to_seconds(kStep);
+    if (node.available_seconds <= 0) return;
+    for (; !node.inbox.empty() && node.inbox.front().first <= now_; node.inbox.pop_front())
+      LOCKSTEP_CHECK(node.queue.handle_message(node.inbox.front().second, now_).ok());
+    start_probe_sum(index);
+    while (node.available_seconds > 0 && do_work(index, speed)) {
+    }
+    for (NodeMessage& message : node.queue.take_messages()) {
+      node.available_seconds -= kMessageSeconds;
+      ++message_count_;
+      Node& receiver = nodes_[std::exchange(message.node_index, index)];
+      receiver.inbox.emplace_back(now_ + kHopDuration, std::move(message));
+    }
+  }
+
+  /// Returns false if the node waits.
+  bool do_work(uint32_t index, double speed) {
+    Node& node = nodes_[index];
+    const auto compute_item = [&] {
+      node.available_seconds -= kItemSeconds;
+      node.queue.record_items(1, from_seconds(kItemSeconds / speed));
+    };
+    if (node.received.item_indices.empty() && node.queue.get_received_round()) {
+      node.received = node.queue.take_received_items();
+      if (node.received.round + 1 == node.started_count && !node.items.empty())
+        std::ranges::move(std::exchange(node.received.item_indices, {}), std::back_inserter(node.items));
+    }
+    if (!node.received.item_indices.empty()) {
+      compute_item();
+      if (++node.received_computed_count < node.received.item_indices.size()) return true;
+      node.received_computed_count = 0;
+      node.available_seconds -= kExtraTermsSeconds;
+      send_terms(index, node.received.round, node.received.item_indices);
+    } else if (!node.items.empty()) {
+      node.progress.remaining_count = node.items.size();
+      if (options_.hands_off && node.queue.update_progress(node.progress, now_)) {
+        node.queue.hand_off_items(node.items, 0, now_);
+        handoff_count_ += static_cast<double>(node.progress.remaining_count - node.items.size());
+      }
+      if (!node.items.empty()) {
+        compute_item();
+        ++node.progress.completed_count;
+        node.progress.item_duration += from_seconds(kItemSeconds / speed);
+        node.computed_items.push_back(node.items.back());
+        node.items.pop_back();
+      }
+      if (node.items.empty()) send_terms(index, node.started_count - 1, node.computed_items);
+    } else if (can_start_round(index)) {
+      start_round(index, speed);
+    } else {
+      node.queue.announce_idle(now_);
+      if (node.trial_count == 0) return false;
+      --node.trial_count;
+      compute_item();
+    }
+    return true;
+  }
+
+  void send_terms(uint32_t index, uint64_t round_index, std::vector<uint32_t>& items) {
+    Round& round = rounds_[round_index];
+    for (const uint32_t item : std::exchange(items, {})) {
+      const uint32_t home = nodes_[index].item_ids[item] / kHomeItemCount;
+      foreign_count_ += home != index ? 1 : 0;
+      LOCKSTEP_CHECK(round.missing_counts[home] > 0);
+      if (--round.missing_counts[home] > 0) continue;
+      round.completion_times[home] = now_;
+      --round.incomplete_home_count;
+    }
+  }
+
+  static bool applies_probe(uint32_t round) { return round > 0 && round % kProbeInterval == 0; }
+
+  bool can_start_round(uint32_t index) {
+    Node& node = nodes_[index];
+    if (!node.next_start_time) node.next_start_time = find_start_time(index, node.started_count);
+    return node.next_start_time && *node.next_start_time <= now_;
+  }
+
+  /// Returns when a node has the region sum of `round`, if that is known.
+  std::optional<TimePoint> find_sum_time(int index, uint32_t round) const {
+    const int side = options_.side;
+    const auto get_range = [&](int center) {
+      return std::views::iota(std::max(0, center - kDependencyRadius),
+                              std::min(side, center + kDependencyRadius + 1));
+    };
+    if (rounds_[round].missing_counts[index] > 0) return std::nullopt;
+    TimePoint time;
+    double relay_speed = 1;
+    const std::span<const NodeRole> roles = nodes_[index].queue.get_roles();
+    for (const int row : get_range(index / side)) {
+      for (const int column : get_range(index % side)) {
+        if (rounds_[round].missing_counts[row * side + column] > 0) return std::nullopt;
+        time = std::max(time, rounds_[round].completion_times[row * side + column]);
+        if (roles[row * side + column] == NodeRole::kRelay)
+          relay_speed = std::min(relay_speed, nodes_[row * side + column].speed);
+      }
+    }
+    return time + 2 * kHopDuration + from_seconds(kOverheadSeconds / relay_speed);
+  }
+
+  /// A node starts a probe's sum, which carries the reports, when it has the region sum of that round.
+  void start_probe_sum(uint32_t index) {
+    Node& node = nodes_[index];
+    if (!node.probe_round ||
+        find_sum_time(static_cast<int>(index), *node.probe_round).value_or(TimePoint::max()) > now_)
+      return;
+    Round& round = rounds_[*std::exchange(node.probe_round, std::nullopt)];
+    const std::span<const NodeRole> roles = node.queue.get_roles();
+    if (options_.predicts) node.queue.write_reports(roles, round.reports);
+    if (adds_terms(roles[index]) && ++round.probe_count == std::ranges::count_if(roles, adds_terms))
+      round.probe_time = now_ + 4 * kHopDuration;
+  }
+
+  std::optional<TimePoint> find_start_time(uint32_t index, uint32_t round) const {
+    const std::optional<TimePoint> probe_time =
+        applies_probe(round) ? rounds_[round - kProbeInterval].probe_time : TimePoint();
+    if (round == kRoundCount || !probe_time) return std::nullopt;
+    const std::optional<TimePoint> sum_time =
+        round <= options_.delay ? TimePoint()
+                                : find_sum_time(static_cast<int>(index), round - 1 - options_.delay);
+    return sum_time ? std::max(sum_time, probe_time) : std::nullopt;
+  }
+
+  void start_round(uint32_t index, double speed) {
+    Node& node = nodes_[index];
+    const uint32_t round = node.started_count++;
+    node.next_start_time.reset();
+    start_probe_sum(index);
+    if (options_.predicts && applies_probe(round))
+      node.queue.apply_reports(rounds_[round - kProbeInterval].reports);
+    if (round % kProbeInterval == 0) node.probe_round = round;
+    if (round == 100 + options_.seed % kProbeInterval) fault_time_ = std::min(fault_time_, now_);
+    node.available_seconds -= kOverheadSeconds;
+    node.queue.record_overhead(from_seconds(kOverheadSeconds / speed));
+    node.items = node.queue.start_round(round, now_ + from_seconds(kOverheadSeconds / speed));
+    node.trial_count = kHomeItemCount / 4 - std::min<size_t>(kHomeItemCount / 4, node.items.size());
+    node.progress = {};
+    node.round_speed = draw_factor(kRoundDeviation);
+    ++role_counts_[static_cast<size_t>(node.queue.get_roles()[index])];
+  }
+
+  const Options& options_;
+  std::mt19937 random_;
+  std::vector<Node> nodes_;
+  std::vector<Round> rounds_;
+  size_t first_interval_ = 0;
+  TimePoint now_ = kStartTime;
+  TimePoint fault_time_ = TimePoint::max();
+  double capacity_seconds_ = 0;
+  double foreign_count_ = 0;
+  double handoff_count_ = 0;
+  double message_count_ = 0;
+  std::array<double, 4> role_counts_{};
+};
+
+/// A row has a machine's percentage of CPU time in each interval.
+std::vector<std::vector<double>> read_trace(const std::string& path) {
+  std::ifstream file(path);
+  std::vector<std::vector<double>> rows;
+  for (std::string line; std::getline(file, line);) {
+    std::istringstream fields(line);
+    std::vector<double>& row = rows.emplace_back();
+    for (std::string field; std::getline(fields, field, ',');)
+      row.push_back(std::max(std::stod(field), 1.0) / 100);
+    if (row.size() < 2)
+      throw std::invalid_argument(fmt::format("line {} of {} has fewer than 2 values", rows.size(), path));
+  }
+  if (rows.empty()) throw std::invalid_argument(fmt::format("cannot read {}", path));
+  return rows;
+}
+
+}  // namespace
+}  // namespace lockstep
+
+int main(int argument_count, char** arguments) try {
+  if (argument_count != 6 || std::stoi(arguments[2]) < 2 || std::stoul(arguments[5]) > 1)
+    throw std::invalid_argument(
+        "usage: replay_shared_work TRACE.csv|steady|fault GRID_SIDE SEED both|prediction|handoffs|none "
+        "DELAY(0|1)");
+  const std::string source = arguments[1];
+  const std::string_view rule = arguments[4];
+  lockstep::Options options{.side = std::stoi(arguments[2]),
+                            .seed = static_cast<uint32_t>(std::stoul(arguments[3])),
+                            .delay = static_cast<uint32_t>(std::stoul(arguments[5])),
+                            .predicts = rule == "both" || rule == "prediction",
+                            .hands_off = rule == "both" || rule == "handoffs",
+                            .has_fault = source == "fault"};
+  if (source != "steady" && source != "fault") options.trace = lockstep::read_trace(source);
+  lockstep::Replay(options).run_rounds();
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 1;
+}
