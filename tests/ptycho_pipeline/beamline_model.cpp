@@ -233,8 +233,7 @@ class Simulation {
                           std::back_inserter(operations));
       }
     }
-    for (const auto& [index, outcome] : wrong_outcomes_)
-      outcomes_[index] = outcome == 'R' && outcomes_[index] != 'E' ? 'W' : outcome;
+    for (const auto& [index, outcome] : wrong_outcomes_) outcomes_[index] = outcome;
     return outcomes_;
   }
 
@@ -294,9 +293,7 @@ class Simulation {
 
   void record_outcome(const ScanStatus& scan, char outcome) {
     outcomes_[scan.series.number] = outcome;
-    if (std::string_view("WwUR").find(outcome) == std::string_view::npos) return;
-    char& recorded = wrong_outcomes_[scan.series.number];
-    if (recorded != 'W' && recorded != 'w') recorded = outcome;
+    if (outcome == 'W' || outcome == 'U') wrong_outcomes_.try_emplace(scan.series.number, outcome);
   }
 
   bool has_frames(size_t scan_index) const {
@@ -304,7 +301,7 @@ class Simulation {
         frame_spools_, [&](const ModelSpool& spool) { return !spool.compute_extent(scan_index).is_empty(); });
   }
 
-  /// Returns 'U' or 'R' as defined in beamline_model.h, or else 'W'.
+  /// Returns 'U' as defined in beamline_model.h, or else 'W'.
   char classify_wrong_pairing(size_t scan_index, size_t other_index) const {
     if (model_.sends_series_id) return 'W';
     const auto has_no_evidence = [&](double time) {
@@ -317,7 +314,7 @@ class Simulation {
       const double other_end_time = position_spools_[index].compute_extent(other_index).last_time;
       if (frames.is_empty() || std::abs(other_end_time - frames.last_time) > tolerance) continue;
       const double decision_time = frames.last_time + 2 * tolerance - model_.gateways[index].clock_error;
-      if (has_no_evidence(decision_time)) return has_no_evidence(HUGE_VAL) ? 'U' : 'R';
+      if (has_no_evidence(decision_time)) return 'U';
     }
     return 'W';
   }
@@ -346,16 +343,10 @@ class Simulation {
     }
     for (const auto& [frame_index, source_index] : scan_indices_by_frame) {
       if (source_index == scan_index && model_.scans[scan_index].missed_trigger_count == 0) continue;
-      if (!scan.pairing_warning.empty()) return 'w';
-      const auto concerns_pairing = [](const std::string& warning) {
-        return warning.find("paired") != std::string::npos;
-      };
-      return std::ranges::any_of(scan.warnings, concerns_pairing)
-                 ? classify_wrong_pairing(scan_index, source_index)
-                 : 'W';
+      return scan.is_short_series ? classify_wrong_pairing(scan_index, source_index) : 'W';
     }
     if (scan_indices_by_frame.size() < model_.scans[scan_index].trigger_count) return '~';
-    return scan.pairing_warning.empty() ? '+' : '!';
+    return '+';
   }
 
   const BeamlineModel& model_;

@@ -54,13 +54,12 @@ struct BeamlineModel {
   size_t active_scan_limit = ControllerOptions().active_scan_limit;
 };
 
-/// Returns a character for each scan: '+' for all its own positions, '!' for those with a warning about a
-/// late source, '~' for some of them, 'E' for an error, '?' if it got no answer, and '.' if no frame arrived.
+/// Returns a character for each scan: '+' for all its own positions, '~' for some of them, 'E' for an error,
+/// '?' if it got no answer, and '.' if no frame arrived.
 ///
-/// If any version of the scan had a wrong position, the character is 'w' with that warning and 'W' without.
-/// There are two exceptions, in both of which the other scan's acquisition ended together with the series,
-/// and the scan had a warning. 'U': nothing ever arrived of the series' own acquisition or of the other
-/// series. 'R': those messages arrived only after the decision, and a later version withdrew the result.
+/// If any version of the scan had a wrong position, the character is 'W'. The exception is 'U': a PandABox's
+/// other acquisition ended together with a short series, the scan has a warning, and until the decision
+/// nothing arrived of the series' own acquisition or of the other series.
 std::string run_beamline_model(const BeamlineModel& model);
 
 }  // namespace lockstep::ptycho

@@ -29,6 +29,7 @@ TEST(BeamlineModelTest, PairsEveryScanWithoutFaults) {
           BeamlineModel model = make_regular_model(6, duration, duration + gap);
           model.batch_size = batch_size;
           model.position_latency = latency;
+          model.has_pandabox = true;
           model.sends_series_id = duration + gap < 1.3;  // Arrival times cannot separate such scans.
           EXPECT_EQ(run_beamline_model(model), "++++++");
           model.gateways.push_back({.clock_error = 0.2});
@@ -61,7 +62,7 @@ TEST(BeamlineModelTest, ScansAfterAnAbsentOrExtraAcquisitionGetTheirOwnPositions
   model.scans[1].has_acquisition = false;
   model.scans[2].has_series = false;
   model.scans[4].trigger_count = 25;
-  EXPECT_EQ(run_beamline_model(model), "+E.!!!!");
+  EXPECT_EQ(run_beamline_model(model), "+E.++++");
 }
 
 TEST(BeamlineModelTest, SeriesSurvivesAnInterruptionWithinIt) {
@@ -79,18 +80,19 @@ TEST(BeamlineModelTest, DoesNotJoinTheHeadOfOneAcquisitionWithTheTailOfTheNext) 
   model.gateways[0].faults = {{kLoss, 12.05, 18.05, false, true}};
   EXPECT_EQ(run_beamline_model(model), "EEE");
   model.scans.insert(model.scans.begin(), {4, 4});
-  EXPECT_EQ(run_beamline_model(model), "+EE!");
+  EXPECT_EQ(run_beamline_model(model), "+EEE");
 }
 
 TEST(BeamlineModelTest, RefusesAnAcquisitionThatMissedATrigger) {
   BeamlineModel model = make_regular_model(3, 4, 6);
   model.scans[1].missed_trigger_count = 1;
-  EXPECT_EQ(run_beamline_model(model), "+E!");
+  EXPECT_EQ(run_beamline_model(model), "+E+");
 }
 
 TEST(BeamlineModelTest, ClockErrorOfOnePeriodIsHarmlessAndSuchALatencyFails) {
   for (const double duration : {0.02, 3.0}) {
     BeamlineModel model = make_regular_model(5, duration, 4);
+    model.has_pandabox = true;
     for (const double clock_error : {-4, 4}) {
       model.gateways = {{}, {.clock_error = clock_error}};
       EXPECT_EQ(run_beamline_model(model), "+++++");
@@ -133,35 +135,34 @@ TEST(BeamlineModelTest, PositionsSentInAdvanceNeedASeriesId) {
   }
 }
 
-TEST(BeamlineModelTest, WarningAboutALatePandaboxLastsUntilAPause) {
+TEST(BeamlineModelTest, PandaboxThatMayBeLateIsRefusedUntilAPause) {
   BeamlineModel model = make_regular_model(60, 4, 6);
   model.has_pandabox = true;
   model.scans[1].has_acquisition = false;
   model.scans.back().start_time += 60;
-  EXPECT_EQ(run_beamline_model(model), "+E" + std::string(57, '!') + "+");
+  EXPECT_EQ(run_beamline_model(model), "+E" + std::string(57, 'E') + "+");
 }
 
-TEST(BeamlineModelTest, WarningAboutALateProgramDoesNotExpire) {
+TEST(BeamlineModelTest, ProgramThatMayBeLateIsRefusedAfterAnyPause) {
   BeamlineModel model = make_regular_model(45, 4, 6);
   model.scans[1].has_acquisition = false;
   for (size_t index = 3; index < 45; ++index) model.scans[index].start_time += 100;
   model.scans.back().start_time += 100;
-  EXPECT_EQ(run_beamline_model(model), "+E" + std::string(43, '!'));
+  EXPECT_EQ(run_beamline_model(model), "+E" + std::string(43, 'E'));
 }
 
-TEST(BeamlineModelTest, SurplusAcquisitionWithdrawsTheScansSinceAnAbsentOne) {
+TEST(BeamlineModelTest, SourceThatFallsAScanBehindFailsTheScansUntilItCatchesUp) {
   BeamlineModel model = make_regular_model(20, 4, 6);
   model.scans[1].has_acquisition = false;
-  model.scans.back().has_series = false;
-  EXPECT_EQ(run_beamline_model(model), "+" + std::string(18, 'E') + ".");
+  model.scans[17].has_series = false;
+  EXPECT_EQ(run_beamline_model(model), "+" + std::string(16, 'E') + ".++");
 }
 
-TEST(BeamlineModelTest, NextScanThatArrivesAtItsOwnPaceWithdrawsNoPairingByEndTime) {
+TEST(BeamlineModelTest, UnpairedNextScanDoesNotAffectAShortOne) {
   for (const double duration : {0.5, 4.0}) {
     for (const ModelScan next : {ModelScan{20, duration, false}, ModelScan{20, duration, true, false},
                                  ModelScan{20, duration, true, true, 8, 1}}) {
-      const BeamlineModel model{.scans = {{10, duration}, next},
-                                .batch_size = duration > 1 && next.has_series ? kModelFrameCount : 1};
+      const BeamlineModel model{.scans = {{10, duration}, next}, .batch_size = 1, .has_pandabox = true};
       EXPECT_EQ(run_beamline_model(model).front(), '+') << duration << ' ' << next.trigger_count;
     }
   }
@@ -300,6 +301,7 @@ uint32_t read_environment_number(const char* name, uint32_t default_value) {
 /// A model with one gateway also runs with a standby.
 void check_seed(uint32_t seed, std::map<char, int>& counts) {
   std::vector<BeamlineModel> models{ModelGenerator(seed).generate_model()};
+  models[0].has_pandabox = !models[0].sends_series_id && seed % 3 > 0;
   if (models[0].gateways.size() == 1 && !models[0].gateways[0].faults.empty()) {
     models.push_back(models[0]);
     models[1].has_standby = true;
@@ -307,7 +309,7 @@ void check_seed(uint32_t seed, std::map<char, int>& counts) {
   }
   for (const BeamlineModel& model : models) {
     const std::string outcomes = run_beamline_model(model);
-    EXPECT_EQ(outcomes.find_first_of("Ww?"), std::string::npos)
+    EXPECT_EQ(outcomes.find_first_of("W?"), std::string::npos)
         << "seed " << seed << ": " << outcomes << ", " << describe_model(model);
     for (const char outcome : outcomes) ++counts[outcome];
   }
@@ -320,7 +322,7 @@ TEST(BeamlineModelTest, NoSeriesGetsOtherPositionsUnderRareCombinationsOfFaults)
         92129, 42629, 46219, 80542, 203136, 222282, 274708, 400564, 428055, 479205,  27933,  28153, 28177,
         31971, 32067, 53918, 56726, 65585,  71860,  76112,  77509,  109571, 1001469, 1137745})
     check_seed(seed, counts);
-  EXPECT_EQ(counts['U'] + counts['R'], 0);
+  EXPECT_EQ(counts['U'], 0);
 }
 
 TEST(BeamlineModelTest, ClockErrorOfALongPeriodGivesNoSeriesOtherPositions) {
@@ -328,58 +330,60 @@ TEST(BeamlineModelTest, ClockErrorOfALongPeriodGivesNoSeriesOtherPositions) {
   for (uint32_t seed = 0; seed < 3000; ++seed) {
     const BeamlineModel model = ModelGenerator(seed).generate_model(/*maximum_clock_error=*/15);
     if (std::abs(model.gateways.back().clock_error) <= 5) continue;
-    if (run_beamline_model(model).find_first_of("WwUR?") != std::string::npos) failed_seeds.push_back(seed);
+    if (run_beamline_model(model).find_first_of("WU?") != std::string::npos) failed_seeds.push_back(seed);
   }
   EXPECT_EQ(failed_seeds, std::vector<uint32_t>());
 }
 
 BeamlineModel generate_model_with_standby(uint32_t seed) {
   BeamlineModel model = ModelGenerator(seed).generate_model();
-  model.has_standby = true;
+  model.has_standby = model.has_pandabox = true;
   model.gateways.emplace_back();
   return model;
 }
 
 TEST(BeamlineModelTest, RefusesAnEarlierAcquisitionIfOnlyTheStandbyHasTheRightOne) {
-  for (const uint32_t seed : {619753, 689516})
-    EXPECT_EQ(run_beamline_model(generate_model_with_standby(seed)).at(1), 'E') << seed;
+  for (const uint32_t seed : {619753, 689516}) {
+    const BeamlineModel model = generate_model_with_standby(seed);
+    EXPECT_EQ(run_beamline_model(model).at(1), 'E') << describe_model(model);
+  }
 }
 
 TEST(BeamlineModelTest, ClockErrorDoesNotHideAnUnpairedAcquisition) {
-  const std::string outcomes = run_beamline_model(ModelGenerator(620140).generate_model());
-  EXPECT_EQ(outcomes.substr(0, 5), "+++E.");
-  EXPECT_EQ(outcomes.find_first_of("WwUR?"), std::string::npos) << outcomes;
+  BeamlineModel model = ModelGenerator(620140).generate_model();
+  model.has_pandabox = true;
+  const std::string outcomes = run_beamline_model(model);
+  EXPECT_EQ(outcomes.substr(0, 5), "++EE.");
+  EXPECT_EQ(outcomes.find_first_of("WU?"), std::string::npos) << outcomes;
 }
 
 TEST(BeamlineModelTest, RefusesADelayedCopyIfTheStandbyHasTheSeriesWithoutSamples) {
   const std::string outcomes = run_beamline_model(generate_model_with_standby(640261));
-  EXPECT_EQ(outcomes.substr(0, 3), "++E");
-  EXPECT_EQ(outcomes.find_first_of("WwUR?"), std::string::npos) << outcomes;
+  EXPECT_EQ(outcomes.at(2), 'E');
+  EXPECT_EQ(outcomes.find_first_of("WU?"), std::string::npos)
+      << outcomes << describe_model(generate_model_with_standby(640261));
 }
 
 TEST(BeamlineModelTest, MessagesOfAnotherGatewayOrOfALaterTimeRefuteAPairing) {
   for (const uint32_t seed : {405905, 423133}) {
     BeamlineModel model = generate_model_with_standby(seed);
-    EXPECT_EQ(run_beamline_model(model).find_first_of("WwUR?"), std::string::npos) << seed;
+    EXPECT_EQ(run_beamline_model(model).find_first_of("WU?"), std::string::npos) << describe_model(model);
     model.sends_series_id = true;
     EXPECT_EQ(run_beamline_model(model).find_first_not_of("+E"), std::string::npos) << seed;
   }
 }
 
-// Known issue: these messages equal those of one correct scan.
+// Known issue: with a PandABox, these messages equal those of one correct, short scan.
 TEST(BeamlineModelTest, DelayedAcquisitionDoesNotReplaceAnAbsentOne) {
   BeamlineModel model = make_regular_model(2, 4, 6);
   model.batch_size = kModelFrameCount;
   model.scans[0].has_series = model.scans[1].has_acquisition = false;
   model.gateways[0].faults = {{kStall, 13, 20, false, true}};
+  EXPECT_EQ(run_beamline_model(model), ".E");
+  model.has_pandabox = true;
+  for (ModelScan& scan : model.scans)
+    scan = {scan.start_time + 3.5, 0.5, scan.has_series, scan.has_acquisition};
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_beamline_model(model), ".E"), ".U");
-}
-
-// Known issue: a source that falls one scan behind sends the messages of this model too.
-TEST(BeamlineModelTest, SourceThatFallsAScanBehindFailsTheLaterScans) {
-  BeamlineModel model = make_regular_model(4, 4, 6);
-  model.scans[1].has_acquisition = false;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_beamline_model(model), "+EEE"), "+E!!");
 }
 
 // Known issue: each of these correct scans has the messages of one with wrong positions.
@@ -398,8 +402,8 @@ TEST(BeamlineModelTest, NoSeriesGetsOtherPositions) {
   for (uint32_t index = 0; index < read_environment_number("LOCKSTEP_SEED_COUNT", 3000); ++index)
     check_seed(first_seed + index, counts);
   for (const auto& [outcome, count] : counts) std::cout << outcome << ' ' << count << '\n';
-  const int correct_count = counts['+'] + counts['!'];
-  EXPECT_LT(counts['U'] + counts['R'], correct_count / 5000);
+  const int correct_count = counts['+'];
+  EXPECT_LT(counts['U'], correct_count / 5000);
   EXPECT_GT(correct_count, counts['E']);
 }
 

@@ -43,13 +43,13 @@ class PositionPairingTest : public testing::Test {
     PairingEvidence evidence = evidence_;
     evidence.acquisitions = acquisitions_;
     if (std::ranges::count(evidence.waiting_scans, &scan) == 0) evidence.waiting_scans.push_back(&scan);
-    const ArrivalMatching matching(evidence);
-    return pair_positions(matching, *matching.find_series(scan.name), has_timed_out_);
+    const PairingInput input(evidence);
+    return pair_positions(input, *input.find_series(scan.name), has_timed_out_);
   }
 
   std::vector<std::string> get_paired_names(const ScanStatus& scan) {
     const Pairing pairing = pair_scan(scan).value();
-    EXPECT_EQ(pairing.error + pairing.warning, "");
+    EXPECT_EQ(pairing.error, "");
     return pairing.stream_names;
   }
 
@@ -75,42 +75,43 @@ TEST_F(PositionPairingTest, PairsFramesThatASlowLinkDelays) {
   EXPECT_THAT(get_paired_names(make_scan(1, {0, 100, 100, 115})), ElementsAre("a"));
 }
 
-TEST_F(PositionPairingTest, SamplesSentAtTheEndWaitForPossibleCompetitors) {
-  const ScanStatus scan = make_scan(1, {0, 100, 100, 110});
+TEST_F(PositionPairingTest, ShortSeriesNeedsAPandaboxAndWaitsForPossibleCompetitors) {
+  const ScanStatus scan = make_scan(1, {0, 100, 109.9, 110});
   add_acquisition("a", {0, 100, 110.3, 110.3});
   evidence_.observed_until_time = 110.5;
   EXPECT_FALSE(pair_scan(scan));
   evidence_.observed_until_time = 113;
+  EXPECT_THAT(pair_scan(scan).value().error, HasSubstr("must arrive during a scan"));
+  evidence_.has_pandabox = true;
   EXPECT_THAT(get_paired_names(scan), ElementsAre("a"));
   add_acquisition("b", {0, 100, 110.6, 110.6});
-  EXPECT_THAT(pair_scan(scan).value().error, HasSubstr("several acquisitions"));
+  EXPECT_THAT(pair_scan(scan).value().error, HasSubstr("several series or acquisitions"));
 }
 
 TEST_F(PositionPairingTest, RefusesAnAcquisitionThatFitsTwoSeries) {
+  evidence_.has_pandabox = true;
   const ScanStatus next = make_scan(2, {0, 100, 100.4, 100.5});
   evidence_.waiting_scans = {&next};
   add_acquisition("a", {0, 100, 100.2, 100.2});
-  EXPECT_THAT(pair_scan(make_scan(1, {0, 100, 100, 100.1})).value().error, HasSubstr("another series"));
+  EXPECT_THAT(pair_scan(make_scan(1, {0, 100, 100, 100.1})).value().error, HasSubstr("several series"));
 }
 
 TEST_F(PositionPairingTest, RefusesASourceThatMayBeOneScanLate) {
-  evidence_.history.unpaired_series = {{100, 100, 95}};
-  add_acquisition("a", {0, 100, 110, 110});
+  evidence_.history.acquisition_deficit = 1;
+  add_acquisition("a", {0, 100, 100, 110});
   EXPECT_THAT(pair_scan(make_scan(2, {0, 100, 100, 110})).value().error, HasSubstr("a scan late"));
 }
 
-TEST_F(PositionPairingTest, EarlierAcquisitionWithoutASeriesIsAnErrorUntilTheSourceWasOnTime) {
+TEST_F(PositionPairingTest, EarlierAcquisitionWithoutASeriesIsAnErrorUntilARestart) {
   add_acquisition("a", {0, 100, 89, 99});
   add_acquisition("b", {0, 100, 100, 110});
   EXPECT_THAT(pair_scan(make_scan(1, {0, 100, 100, 110})).value().error, HasSubstr("a scan late"));
-  evidence_.history.source_timing = SourceTiming::kOnTime;
-  const Pairing pairing = pair_scan(make_scan(1, {0, 100, 100, 110})).value();
-  EXPECT_THAT(pairing.stream_names, ElementsAre("b"));
-  EXPECT_THAT(pairing.warning, HasSubstr("has no partner"));
+  evidence_.history.restart_time = 99;
+  EXPECT_THAT(get_paired_names(make_scan(1, {0, 100, 100, 110})), ElementsAre("b"));
 }
 
 TEST_F(PositionPairingTest, IgnoresALateCopyOfAPairedAcquisition) {
-  evidence_.history.last_paired_time = 99;
+  evidence_.history.retired_time = 99;
   add_acquisition("a", {0, 100, 89, 99});
   add_acquisition("b", {0, 100, 100, 110});
   EXPECT_THAT(get_paired_names(make_scan(2, {0, 100, 100, 110})), ElementsAre("b"));
@@ -150,27 +151,22 @@ TEST_F(PositionPairingTest, UsesTheShortHeadFromBeforeAHandover) {
 TEST_F(PositionPairingTest, UsesBothSharesOfAPushSourceDuringAHandover) {
   add_acquisition("head", {0, 110, 100, 101}, PartEnd::kInterrupted).rising_count = 60;
   add_acquisition("tail", {10, 200, 100.1, 102}, PartEnd::kEndMessage, kGateway + 1).rising_count = 140;
-  EXPECT_THAT(get_paired_names(make_scan(1, {0, 200, 100, 102})), ElementsAre("tail", "head"));
+  ScanStatus scan = make_scan(1, {0, 200, 100, 102});
+  scan.merge_part(kGateway + 1, 0, {.series = {1}, .data = {11, 199, 100.1, 102}});
+  EXPECT_THAT(get_paired_names(scan), ElementsAre("head", "tail"));
 }
 
 TEST_F(PositionPairingTest, IgnoresTheNextAcquisitionInTheBacklogOfAPausedGateway) {
   ScanStatus scan = make_scan(1, {0, 74, 100, 107});
-  scan.merge_part(kGateway + 1, 0, {.series = {1}, .data = {72, 100, 102, 103}});
+  scan.merge_part(kGateway + 1, 0, {.series = {1}, .data = {72, 100, 102, 103.5}});
   add_acquisition("next", {0, 100, 107, 107});
-  add_acquisition("tail", {70, 100, 102, 103}, PartEnd::kEndMessage, kGateway + 1);
+  add_acquisition("tail", {70, 100, 102, 103.5}, PartEnd::kEndMessage, kGateway + 1);
   EXPECT_THAT(get_paired_names(scan), ElementsAre("tail"));
 }
 
-TEST_F(PositionPairingTest, EarlierSeriesOfAnotherGatewayIsNotUnpaired) {
-  const ScanStatus earlier = make_scan(1, {0, 100, 100, 100.5});
-  evidence_.waiting_scans = {&earlier};
-  add_acquisition("a", {0, 100, 100, 100.5});
-  ScanStatus scan{.name = "2"};
-  scan.merge_part(kGateway + 1, 0, {.series = {2}, .data = {0, 100, 104, 104.5}});
-  add_acquisition("b", {0, 100, 104, 104.5}, PartEnd::kEndMessage, kGateway + 1);
-  EXPECT_THAT(pair_scan(scan).value().error, HasSubstr("delayed copy"));
-  acquisitions_.back().connection_time = 102;
-  EXPECT_THAT(get_paired_names(scan), ElementsAre("b"));
+TEST_F(PositionPairingTest, LostLastMessageCostsOnlyItsFramesWithASeriesId) {
+  add_named_acquisition("a", {0, 90, 100, 109}, 1);
+  EXPECT_THAT(get_paired_names(make_scan(1, {0, 100, 100, 110})), ElementsAre("a"));
 }
 
 TEST_F(PositionPairingTest, LaterVersionOfAPairedSeriesIsNotUnpaired) {

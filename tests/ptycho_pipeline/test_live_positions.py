@@ -201,7 +201,6 @@ def test_malformed_message_does_not_fail_the_next_scan(start_beamline, publisher
     assert [(scan["version"], scan["error"]) for scan in pipeline.wait_for_scans(1)] == [(1, "")]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a source that missed triggers")
 def test_lost_last_message_costs_only_its_frames(start_beamline, publisher):
     detector, pipeline = start_beamline()
     detector.send_series(1)
@@ -257,27 +256,15 @@ def test_positions_of_a_paused_gateway_give_a_new_version(start_beamline, publis
     assert read_image(wait_until(list_complete_scans)[0]["result_file"]) == expected_image
 
 
-def test_surplus_acquisition_withdraws_a_pairing_by_end_time(
+def test_positions_without_a_series_id_that_arrive_at_once_are_stored_for_a_command(
     start_beamline, publisher, reconstruct_again, expected_image
 ):
-    def send_acquisition():
-        x, y = publisher.translations.T.tolist()
-        publisher.socket.send_json({"message_type": "data", "frame_number": 0, "x": x, "y": y})
-        publisher.socket.send_json({"message_type": "series-end"})
-
-    detector, pipeline = start_beamline()
-    detector.send_start(1)
-    detector.send_frames(1, range(99))
-    pipeline.wait_for_frames(99)
-    detector.send_frames(1, [99])
-    send_acquisition()
-    assert "only by their end time" in pipeline.wait_for_scans(1)[0]["warning"]
-    send_acquisition()
-    (scan,) = wait_until(lambda: [scan for scan in pipeline.wait_for_scans(1) if scan["version"] == 2])
-    assert "withdrawn" in scan["error"]
-    assert [path.suffix for path in pipeline.output_directory.iterdir()] == [".withdrawn"] * 2
-    arguments = ["reconstruct", scan["name"], "--output", pipeline.output_directory / "again.h5"]
-    assert "--positions is required" in pipeline.cluster.run(*arguments, check=False).stderr
+    detector, pipeline = start_beamline(idle_timeout=5)
+    detector.send_series(1)
+    publisher.send_batches(ALL_BATCHES)
+    publisher.socket.send_json({"message_type": "series-end"})
+    (scan,) = pipeline.wait_for_scans(1)
+    assert f"`lockstep reconstruct {scan['name']} --positions NAME`" in scan["error"]
     assert reconstruct_again(scan, "--positions", f"{pipeline.name}/positions/1") == expected_image
 
 

@@ -126,8 +126,9 @@ def test_hung_position_spool_keeps_the_arrival_times(start_detector, start_pipel
         for index, (x, y) in enumerate(small_scan.read_translations().tolist()):
             detector.send_frames(1, [index])
             socket.send_json({"message_type": "data", "frame_number": index, "x": [x], "y": [y]})
+            time.sleep(0.02)  # The exposure time.
         detector.send_end(1)
-        time.sleep(4)  # The duration of the fault.
+        time.sleep(2)  # The rest of the fault.
         descriptor = os.open(fifo_path, os.O_RDONLY | os.O_NONBLOCK)
         fifo_path.unlink()
         os.close(descriptor)

@@ -7,14 +7,13 @@
 namespace lockstep::ptycho {
 namespace {
 
-using Series = ArrivalMatching::Series;
-
 /// Older acquisitions stay stored, but are no longer paired.
 constexpr size_t kMaximumAcquisitionCount = 160;
 /// With this many, the positions that arrived after the latest routed frames wait in their spool.
 constexpr size_t kBacklogAcquisitionCount = 64;
-/// This many consecutive late reports show that a gateway's clock was set back.
-constexpr uint32_t kMaximumLateReportCount = 3;
+constexpr size_t kMaximumRecentSeriesCount = 32;
+/// A series stays in the record for this time if it lacks positions.
+constexpr double kIncompleteSeriesSeconds = 60;
 
 double get_first_unrouted_time(const GatewayReport& report, const Routes& routes) {
   for (const Part& part : report.frames.parts) {
@@ -33,29 +32,39 @@ std::string get_position_error(const GatewayTable& gateways) {
 
 bool has_idle_timeout_passed(const PairingEvidence& evidence, const Series& series) {
   return !std::isinf(evidence.observed_until_time) &&
-         evidence.observed_until_time >= series.get_frames().last_time + evidence.idle_timeout_seconds;
+         evidence.observed_until_time >= series.frames.last_time + evidence.idle_timeout_seconds;
 }
 
 /// Returns whether an unreachable gateway may have the positions of a series that ended at `end_time`.
 bool may_hold_positions(const PairingEvidence& evidence, double end_time) {
-  return std::ranges::any_of(evidence.coverage_by_gateway, [&](const auto& entry) {
-    return entry.second.unreachable_time < end_time + evidence.idle_timeout_seconds;
-  });
+  return evidence.unreachable_time < end_time + evidence.idle_timeout_seconds;
+}
+
+/// Returns the acquisitions that `series` has claimed or that a later decision must consider for it.
+std::vector<Acquisition> list_candidate_acquisitions(const PairingInput& input, const Series& series) {
+  std::vector<Acquisition> acquisitions;
+  for (const Chain& chain : input.chains) {
+    const bool may_belong = chain.names_series() ? chain.get_last_part().series.number == series.number
+                                                 : is_counted_for(input, series, chain);
+    if (chain.owner != &series && !(may_belong && chain.owner == nullptr)) continue;
+    for (const Acquisition* part : chain.parts) acquisitions.push_back(*part);
+  }
+  return acquisitions;
 }
 
 /// Keeps in the scan's status what its pairing needs after the series is retired.
-void retain_evidence(const ArrivalMatching& matching, ActiveScan& scan) {
+void retain_evidence(const PairingInput& input, ActiveScan& scan) {
   const ScanStatus& status = scan.get_status();
-  const Series* series = matching.find_series(status.name);
+  const Series* series = input.find_series(status.name);
   if (series == nullptr || !status.is_paired) return;
-  const PairingEvidence& evidence = matching.get_evidence();
+  const PairingEvidence& evidence = input.evidence;
   const bool is_unreported =
-      status.has_pending_positions && evidence.observed_until_time < series->interval.get_decision_time();
-  scan.set_pending_positions(series->summary.is_incomplete() &&
-                             (is_unreported || may_hold_positions(evidence, series->get_frames().last_time)));
+      status.has_pending_positions && evidence.observed_until_time < series->get_decision_time();
+  scan.set_pending_positions(series->is_incomplete() &&
+                             (is_unreported || may_hold_positions(evidence, series->frames.last_time)));
   // A gateway whose report has expired can still return with the missing positions.
-  if (status.has_pending_positions || (status.is_finished && series->summary.is_incomplete())) {
-    scan.set_acquisitions(list_candidate_acquisitions(matching, *series));
+  if (status.has_pending_positions || (status.is_finished && series->is_incomplete())) {
+    scan.set_acquisitions(list_candidate_acquisitions(input, *series));
   } else if (!status.is_provisional) {
     scan.set_acquisitions({});
   }
@@ -63,27 +72,16 @@ void retain_evidence(const ArrivalMatching& matching, ActiveScan& scan) {
 
 }  // namespace
 
-void AcquisitionRouter::measure_clocks(const GatewayReports& reports, double now) {
-  for (const auto& [id, report] : reports) {
-    // The first report that a controller sees can have any age.
-    const auto known = gateways_.find(id);
-    if (report.socket_index != 0 || report.publication_time == 0 || known == gateways_.end() ||
-        known->second.report.revision == report.revision)
-      continue;
-    double& offset = clock_offsets_.try_emplace(id, -HUGE_VAL).first->second;
-    const double sample = report.publication_time - now;
-    uint32_t& late_count = late_report_counts_[id];
-    late_count = sample < offset - kClockToleranceSeconds ? late_count + 1 : 0;
-    offset = late_count >= kMaximumLateReportCount ? sample : std::max(offset, sample);
+void restart_pairing(ControllerRecord& record) {
+  PairingHistory& history = record.pairing_history;
+  double time = std::max(history.restart_time, history.retired_time);
+  for (const Acquisition& acquisition : record.acquisitions) time = std::max(time, acquisition.part.end_time);
+  for (const SeriesSummary& series : history.recent_series) {
+    time = std::max(time, series.further_frames.last_time);
+    for (const auto& [id, frames] : series.frames_by_gateway) time = std::max(time, frames.last_time);
   }
-}
-
-double AcquisitionRouter::get_clock_lag_seconds(GatewayId gateway_id) const {
-  const auto own = clock_offsets_.find(gateway_id);
-  if (own == clock_offsets_.end()) return 0;
-  double lag_seconds = 0;
-  for (const auto& [id, offset] : clock_offsets_) lag_seconds = std::max(lag_seconds, offset - own->second);
-  return lag_seconds;
+  history.restart_time = time;
+  history.acquisition_deficit = 0;
 }
 
 double AcquisitionRouter::get_observed_until_time() const {
@@ -94,7 +92,7 @@ double AcquisitionRouter::get_observed_until_time() const {
     double own_time = get_first_unrouted_time(report, record_.routes);
     if (report.is_capturing)
       own_time = std::min({own_time, report.frames.indexed_until_time, report.positions.indexed_until_time});
-    time = std::min(time, own_time + get_clock_lag_seconds(id));
+    time = std::min(time, own_time);
   }
   return time;
 }
@@ -112,10 +110,7 @@ void AcquisitionRouter::route_acquisitions() {
       if (route.stream_name.empty() && !part.data.is_empty() && !must_wait) {
         route.stream_name =
             fmt::format("{}/positions/{}", options_.pipeline_name, ++record_.acquisition_count);
-        const double connection_time =
-            std::max(gateway.report.start_time, options_.subscribes ? 0 : gateway.takeover_time);
-        acquisitions.push_back(
-            {route.stream_name, id, part, connection_time <= part.start_time ? connection_time : 0});
+        acquisitions.push_back({route.stream_name, id, part});
       }
       const auto entry = std::ranges::find(acquisitions, route.stream_name, &Acquisition::stream_name);
       if (entry != acquisitions.end()) entry->part = part;
@@ -136,13 +131,11 @@ PairingEvidence AcquisitionRouter::collect_evidence(std::span<ActiveScan* const>
   for (const ActiveScan* scan : scans) {
     if (scan->needs_pairing()) evidence.waiting_scans.push_back(&scan->get_status());
   }
-  for (const auto& [id, offset] : clock_offsets_)
-    evidence.coverage_by_gateway[id] = {get_clock_lag_seconds(id)};
   for (const auto& [id, gateway] : gateways_) {
     if (gateway.report.socket_index != 0 || !gateway.report.may_hold_messages() || gateway.is_reachable())
       continue;
-    GatewayCoverage& coverage = evidence.coverage_by_gateway[id];
-    coverage.unreachable_time = gateway.report.positions.indexed_until_time + coverage.clock_lag_seconds;
+    evidence.unreachable_time =
+        std::min(evidence.unreachable_time, gateway.report.positions.indexed_until_time);
   }
   return evidence;
 }
@@ -156,7 +149,7 @@ void AcquisitionRouter::record_series(const ScanStatus& status, bool is_new_deci
   }
   // The previous controller may have saved the decision in the scan's status, but not in its record.
   const auto is_recent = [&](const auto& source) {
-    return source.second.frames.is_empty() || source.second.frames.last_time > history.last_paired_time;
+    return source.second.frames.is_empty() || source.second.frames.last_time > history.retired_time;
   };
   if (is_new_decision || (status.is_paired && std::ranges::all_of(status.sources, is_recent)))
     history.recent_series.push_back(summarize_series(status));
@@ -190,14 +183,12 @@ void AcquisitionRouter::handle_deleted_scan(const std::string& scan_name) {
   }
 }
 
-bool AcquisitionRouter::ensure_parts_stored(const ArrivalMatching& matching, const Series& series,
+bool AcquisitionRouter::ensure_parts_stored(const PairingInput& input, const Series& series,
                                             const Pairing& pairing) {
   bool is_stored = true;
-  for (const Chain& chain : matching.get_chains()) {
+  for (const Chain& chain : input.chains) {
     // The positions that an error offers must be complete, unless they are those of a later scan.
-    if (!pairing.error.empty() &&
-        (chain.names_series() || !series.interval.contains(chain.get_gateway_id(), chain.samples)))
-      continue;
+    if (!pairing.has_positions() && !is_counted_for(input, series, chain)) continue;
     for (const Acquisition* acquisition : chain.parts) {
       const auto route = record_.routes.find(acquisition->part.id);
       if (route == record_.routes.end() ||
@@ -210,58 +201,85 @@ bool AcquisitionRouter::ensure_parts_stored(const ArrivalMatching& matching, con
   return is_stored;
 }
 
-std::optional<Pairing> AcquisitionRouter::claim_acquisitions(const ArrivalMatching& matching,
+std::optional<Pairing> AcquisitionRouter::claim_acquisitions(const PairingInput& input,
                                                              const ActiveScan& scan, double observed_time) {
-  const PairingEvidence& evidence = matching.get_evidence();
-  const Series* series = matching.find_series(scan.get_status().name);
+  const PairingEvidence& evidence = input.evidence;
+  const Series* series = input.find_series(scan.get_status().name);
   if (series == nullptr) return Pairing{.error = "the arrival times of the frames are unknown"};
   // After an outage, the spool of positions may be further behind than the spool of frames.
-  if (evidence.observed_until_time < series->get_frames().last_time) return std::nullopt;
+  if (evidence.observed_until_time < series->frames.last_time) return std::nullopt;
   const bool has_timed_out = scan.get_idle_seconds(observed_time) >= options_.idle_timeout_seconds ||
                              has_idle_timeout_passed(evidence, *series) ||
                              (record_.is_stopping && std::isinf(evidence.observed_until_time));
-  std::optional<Pairing> pairing = pair_positions(matching, *series, has_timed_out);
-  if (!pairing || !ensure_parts_stored(matching, *series, *pairing)) return std::nullopt;
+  std::optional<Pairing> pairing = pair_positions(input, *series, has_timed_out);
+  if (!pairing || !ensure_parts_stored(input, *series, *pairing)) return std::nullopt;
   const std::string source_error = get_position_error(gateways_);
-  if (!pairing->error.empty() && !source_error.empty()) pairing->error += ": " + source_error;
-  PairingHistory& history = record_.pairing_history;
-  history.source_timing = infer_source_timing(matching, *series, *pairing);
-  if (pairing->error.empty() && pairing->warning.empty())
-    history.on_time_until = std::max(history.on_time_until, series->get_frames().last_time);
+  if (!pairing->has_positions() && !source_error.empty()) pairing->error += ": " + source_error;
   return pairing;
 }
 
-std::vector<std::string> AcquisitionRouter::find_changed_pairings(const ArrivalMatching& matching) {
-  const PairingEvidence& evidence = matching.get_evidence();
+std::vector<std::string> AcquisitionRouter::find_changed_pairings(const PairingInput& input) {
+  const PairingEvidence& evidence = input.evidence;
   provisional_scan_names_.clear();
   uploading_scan_names_.clear();
-  for (const auto& orphan : matching.get_orphans())
-    record_.is_pairing |= orphan.has_ended && !orphan.is_certain;
   std::vector<std::string> changed_names;
-  for (const Series& series : matching.get_series()) {
-    const SeriesSummary& decision = series.summary;
-    if (!decision.is_paired || decision.scan_name.empty() ||
-        (decision.stream_names.empty() && !decision.lacks_positions))
-      continue;
+  for (const Series& series : input.series) {
+    if (!series.is_paired || series.scan_name.empty() || !series.lacks_positions) continue;
     const std::optional<Pairing> pairing =
-        pair_positions(matching, series, has_idle_timeout_passed(evidence, series));
+        pair_positions(input, series, has_idle_timeout_passed(evidence, series));
     record_.is_pairing |= !pairing;
-    const bool has_new_candidate =
-        pairing && decision.stream_names.empty() && !pairing->is_absent && !pairing->is_short;
-    if (pairing && (has_new_candidate || pairing->error.empty() || pairing->withdraws_claim)) {
-      const bool has_changed = has_new_candidate || pairing->withdraws_claim ||
-                               (!decision.has_warning && !pairing->warning.empty()) ||
-                               (decision.lacks_positions && pairing->sample_count > decision.sample_count);
-      const bool is_uploading =
-          (has_changed || decision.lacks_positions) && !ensure_parts_stored(matching, series, *pairing);
-      if (has_changed && !is_uploading) changed_names.push_back(decision.scan_name);
-      if (has_changed || is_uploading) uploading_scan_names_.insert(decision.scan_name);
+    if (pairing && pairing->has_positions()) {
+      const bool has_changed = series.stream_names.empty() || pairing->sample_count > series.sample_count;
+      const bool is_uploading = !ensure_parts_stored(input, series, *pairing);
+      if (has_changed && !is_uploading) changed_names.push_back(series.scan_name);
+      if (has_changed || is_uploading) uploading_scan_names_.insert(series.scan_name);
     }
-    if (decision.lacks_positions && (!pairing || may_hold_positions(evidence, series.get_frames().last_time)))
-      provisional_scan_names_.insert(decision.scan_name);
+    if (!pairing || may_hold_positions(evidence, series.frames.last_time))
+      provisional_scan_names_.insert(series.scan_name);
   }
   provisional_scan_names_.insert(uploading_scan_names_.begin(), uploading_scan_names_.end());
   return changed_names;
+}
+
+bool AcquisitionRouter::retire_oldest_series(const PairingInput& input) {
+  constexpr ptrdiff_t kSuccessorCount = 2;
+  const PairingEvidence& evidence = input.evidence;
+  PairingHistory& history = record_.pairing_history;
+  const auto oldest = std::ranges::find_if(input.series, &Series::is_paired);
+  if (input.series.end() - oldest <= kSuccessorCount) return false;
+  const auto successors_end = oldest + kSuccessorCount + 1;
+  const bool may_change =
+      !uploading_scan_names_.empty() || evidence.unreachable_time < HUGE_VAL ||
+      (oldest->lacks_positions &&
+       evidence.observed_until_time <= oldest->frames.last_time + kIncompleteSeriesSeconds) ||
+      !std::ranges::all_of(input.series.begin(), successors_end, &Series::is_paired);
+  if (may_change && history.recent_series.size() <= kMaximumRecentSeriesCount) return false;
+  // A gateway that has returned is delivering its backlog.
+  const auto is_uploading = [&](const Series& series) {
+    return uploading_scan_names_.contains(series.scan_name);
+  };
+  if (evidence.observed_until_time < oldest->get_decision_time() ||
+      std::any_of(oldest, successors_end, is_uploading))
+    return false;
+
+  if (oldest->frames.last_time > history.retired_time) {
+    history.acquisition_deficit = compute_acquisition_deficit(input, *oldest);
+    history.retired_time = oldest->frames.last_time;
+  }
+  // The status of an incomplete scan has its candidates. They would displace the backlog of a gateway that is
+  // unreachable, or whose report has expired. Otherwise a later series may still have the number of one.
+  const bool needs_room =
+      evidence.unreachable_time < HUGE_VAL ||
+      (oldest->frames_by_gateway.size() == 1 && record_.acquisitions.size() > kMaximumRecentSeriesCount);
+  std::set<std::string> stream_names;
+  for (const Acquisition& entry : list_candidate_acquisitions(input, *oldest)) {
+    if (oldest->has_claimed(entry) || !entry.part.has_series || (needs_room && oldest->is_incomplete()))
+      stream_names.insert(entry.stream_name);
+  }
+  std::erase(history.recent_series, static_cast<const SeriesSummary&>(*oldest));
+  std::erase_if(record_.acquisitions,
+                [&](const Acquisition& entry) { return stream_names.contains(entry.stream_name); });
+  return true;
 }
 
 std::vector<std::string> AcquisitionRouter::pair_scans(
@@ -271,28 +289,23 @@ std::vector<std::string> AcquisitionRouter::pair_scans(
   PairingEvidence evidence = collect_evidence(scans);
   for (const ActiveScan* scan : scans) restore_series(scan->get_status(), evidence);
   evidence = collect_evidence(scans);
-  auto matching = std::make_unique<ArrivalMatching>(evidence);
+  auto input = std::make_unique<PairingInput>(evidence);
   record_.is_pairing = false;
   for (ActiveScan* scan : scans) {
     if (!scan->needs_pairing() || scan->get_status().seal_time == 0) continue;
-    const std::optional<Pairing> pairing = claim_acquisitions(*matching, *scan, observed_time);
+    const std::optional<Pairing> pairing = claim_acquisitions(*input, *scan, observed_time);
     record_.is_pairing |= !pairing;
     if (!pairing) continue;
     scan->apply_pairing(*pairing, is_selected(scan->get_status()));
     record_series(scan->get_status(), true);
     evidence = collect_evidence(scans);
-    matching = std::make_unique<ArrivalMatching>(evidence);
+    input = std::make_unique<PairingInput>(evidence);
   }
-  std::vector<std::string> changed_names = find_changed_pairings(*matching);
-  std::set<GatewayId> reading_gateway_ids;
-  for (const auto& [id, gateway] : gateways_) {
-    if (gateway.report.socket_index == 0 && gateway.report.may_hold_messages())
-      reading_gateway_ids.insert(id);
-  }
-  for (ActiveScan* scan : scans) retain_evidence(*matching, *scan);
-  while (retire_oldest_series(*matching, reading_gateway_ids, uploading_scan_names_, record_)) {
+  std::vector<std::string> changed_names = find_changed_pairings(*input);
+  for (ActiveScan* scan : scans) retain_evidence(*input, *scan);
+  while (retire_oldest_series(*input)) {
     evidence = collect_evidence(scans);
-    matching = std::make_unique<ArrivalMatching>(evidence);
+    input = std::make_unique<PairingInput>(evidence);
   }
   for (ActiveScan* scan : scans) {
     if (std::erase(changed_names, scan->get_status().name) > 0 && scan->get_status().is_finished)

@@ -8,18 +8,19 @@
 
 namespace lockstep::ptycho {
 
+/// Makes the pairing ignore the numbers of the earlier series and acquisitions.
+void restart_pairing(ControllerRecord& record);
+
 class AcquisitionRouter {
  public:
   /// The references must stay valid.
   AcquisitionRouter(const ControllerOptions& options, const GatewayTable& gateways, ControllerRecord& record)
       : options_(options), gateways_(gateways), record_(record) {}
 
-  /// Compares the gateways' clocks. Call it before `reports` enter the table.
-  void measure_clocks(const GatewayReports& reports, double now);
   /// Gives each reported part with positions a stream and an entry in ControllerRecord::acquisitions.
   void route_acquisitions();
-  /// Pairs the sealed `scans`, and gives a finished one a new version if its pairing has changed. Returns the
-  /// names of the inactive scans whose pairing has changed.
+  /// Pairs the sealed `scans`, and gives a finished one a new version if it has further positions. Returns
+  /// the names of the inactive scans that have.
   std::vector<std::string> pair_scans(std::span<ActiveScan* const> scans, double observed_time,
                                       const std::function<bool(const ScanStatus&)>& is_selected);
   /// Returns whether, at the last pairing, a gateway could have positions that the scan lacks.
@@ -29,27 +30,24 @@ class AcquisitionRouter {
   void handle_deleted_scan(const std::string& scan_name);
 
  private:
-  double get_clock_lag_seconds(GatewayId gateway_id) const;
   double get_observed_until_time() const;
   PairingEvidence collect_evidence(std::span<ActiveScan* const> scans) const;
   void record_series(const ScanStatus& status, bool is_new_decision);
   /// Returns a retired series and its acquisitions to the record once its late messages have arrived.
   void restore_series(const ScanStatus& status, const PairingEvidence& evidence);
   /// Ends the parts that `pairing` needs, and returns whether the reachable gateways have stored them.
-  bool ensure_parts_stored(const ArrivalMatching& matching, const ArrivalMatching::Series& series,
-                           const Pairing& pairing);
+  bool ensure_parts_stored(const PairingInput& input, const Series& series, const Pairing& pairing);
   /// Returns the pairing of `scan` once it is decided and its positions are stored.
-  std::optional<Pairing> claim_acquisitions(const ArrivalMatching& matching, const ActiveScan& scan,
+  std::optional<Pairing> claim_acquisitions(const PairingInput& input, const ActiveScan& scan,
                                             double observed_time);
-  std::vector<std::string> find_changed_pairings(const ArrivalMatching& matching);
+  std::vector<std::string> find_changed_pairings(const PairingInput& input);
+  /// Removes the oldest of the recent series and its acquisitions from the record, if no further message
+  /// should concern it, and returns whether it has. This invalidates `input`.
+  bool retire_oldest_series(const PairingInput& input);
 
   const ControllerOptions& options_;
   const GatewayTable& gateways_;
   ControllerRecord& record_;
-  /// A report takes time to arrive, so each is the highest difference between a report's time and its
-  /// arrival.
-  std::map<GatewayId, double> clock_offsets_;
-  std::map<GatewayId, uint32_t> late_report_counts_;  ///< Of consecutive reports far below that offset.
   std::set<std::string> provisional_scan_names_;
   std::set<std::string> uploading_scan_names_;  ///< Their pairing waits for a reachable gateway.
 };

@@ -17,11 +17,9 @@ constexpr double kDeletionCheckSeconds = 5;
 /// The delay before another job for a retryable scan doubles from the first value to the second.
 constexpr double kFirstJobRetrySeconds = 5;
 constexpr double kMaximumJobRetrySeconds = 300;
-constexpr char kEndTimeWarning[] =
-    "the positions have no series_id and were paired only by their end time, which the delayed positions of "
+constexpr char kShortSeriesWarning[] =
+    "the positions were paired by their arrival times, which in a scan of under 1 s the delayed positions of "
     "another scan can share";
-constexpr char kWithdrawalError[] =
-    "later messages have put the scan's positions in doubt, so its earlier result is withdrawn";
 
 /// Returns whether a finished scan lacks live positions, and its status has what a new pairing needs.
 bool can_use_late_positions(const ScanStatus& status) {
@@ -128,33 +126,23 @@ void ActiveScan::set_acquisitions(std::vector<Acquisition> acquisitions) {
   status_.acquisitions = std::move(acquisitions);
 }
 
-void ActiveScan::withdraw_claim() {
-  if (status_.position_stream_names.empty()) return;
-  status_.withdrawn_stream_names = std::exchange(status_.position_stream_names, {});
-  status_.result.file.clear();
-}
-
 void ActiveScan::apply_pairing(const Pairing& pairing, bool is_selected) {
   needs_save_ = true;
   status_.is_paired = true;
-  if (pairing.withdraws_claim) withdraw_claim();
-  const bool is_withdrawn = !status_.withdrawn_stream_names.empty();
-  status_.lacks_acquisition = (pairing.is_absent || pairing.is_short) && !is_withdrawn;
-  if (pairing.error.empty() && !is_withdrawn) {
+  status_.lacks_acquisition = pairing.outcome == PairingOutcome::kIncomplete;
+  if (pairing.outcome == PairingOutcome::kContradicted) status_.position_stream_names.clear();
+  if (pairing.has_positions()) {
     for (const std::string& name : pairing.stream_names) {
       if (std::ranges::count(status_.position_stream_names, name) == 0)
         status_.position_stream_names.push_back(name);
     }
     status_.claimed_sample_count = pairing.sample_count;
-    if (!pairing.warning.empty() && status_.pairing_warning.empty())
-      status_.warnings.push_back(status_.pairing_warning = pairing.warning);
-    std::erase(status_.warnings, kEndTimeWarning);
-    if (pairing.is_by_end_time) status_.warnings.emplace_back(kEndTimeWarning);
+    status_.is_short_series |= pairing.outcome == PairingOutcome::kPairedShortSeries;
   }
+  if (status_.is_short_series) status_.warnings.emplace_back(kShortSeriesWarning);
   // A later version keeps the positions of the earlier ones, whether or not it finds more.
   if (!status_.position_stream_names.empty()) return;
   std::string message = pairing.error;
-  if (is_withdrawn) message = fmt::format("{}{}{}", kWithdrawalError, message.empty() ? "" : ": ", message);
   if (!pairing.stream_names.empty()) {
     message += fmt::format(
         "; the nearest unused positions are kept as {}; select the right ones with `lockstep reconstruct {} "
@@ -171,9 +159,7 @@ void ActiveScan::begin_next_version(double observed_time) {
   next.job_id = {};
   next.seal_time = 0;
   if (!next.has_lost_options) next.error.clear();
-  std::erase_if(next.warnings, [&](const std::string& warning) {
-    return warning != next.pairing_warning && warning != kEndTimeWarning;
-  });
+  next.warnings.clear();
   next.result = {.file = status_.result.file};
   next.is_provisional = true;
   next.has_outdated_geometry = false;
@@ -226,12 +212,10 @@ std::optional<Step> ActiveScan::select_step(const ScanContext& context) {
   if (needs_result && has_job && is_pending(Step::kStartSolver) && has_turn(context))
     return Step::kStartSolver;
   if (!is_sealed() || needs_pairing()) return std::nullopt;
-  // A later controller must not claim positions that kStorePositions has removed.
-  if (saved_status_.withdrawn_stream_names != status_.withdrawn_stream_names) return std::nullopt;
   // Live positions cannot be read again, so a failed scan stores them too.
   const bool needs_file = needs_result && status_.position_origin == PositionOrigin::kFile;
   if (!status_.has_positions && is_pending(Step::kStorePositions) &&
-      (needs_file || !status_.position_stream_names.empty() || !status_.withdrawn_stream_names.empty())) {
+      (needs_file || !status_.position_stream_names.empty())) {
     return Step::kStorePositions;
   }
   if (needs_result && !has_job) return std::nullopt;
@@ -318,13 +302,6 @@ bool ActiveScan::handle_outcome(const Operation& operation, const Outcome& outco
     if (step == Step::kStorePositions && status_.position_origin == PositionOrigin::kFile &&
         get_idle_seconds(observed_time) < options_->idle_timeout_seconds) {
       return false;
-    }
-    // The new samples contradict those of the earlier version.
-    if (step == Step::kStorePositions && status_.version > 1 && !status_.position_stream_names.empty() &&
-        outcome.status.code() == ErrorCode::kInvalidArgument) {
-      record_error(fmt::format("{}: {}", kWithdrawalError, outcome.status.message()));
-      withdraw_claim();
-      return true;
     }
     // A dataset that stays behind does not invalidate the result.
     if (step != Step::kCleanUp) record_error(outcome.status.message());

@@ -72,7 +72,6 @@ class ActiveScan {
   bool has_turn(const ScanContext& context);
   std::optional<Step> select_step(const ScanContext& context);
   void handle_seal(uint64_t frame_count, double unix_time);
-  void withdraw_claim();
   void record_error(std::string error);
 
   const ControllerOptions* options_;

@@ -154,28 +154,8 @@ struct Acquisition {
   std::string stream_name;
   GatewayId gateway_id = 0;
   Part part;
-  double connection_time = 0;  ///< The gateway cannot have received what the source sent before this time.
 
   friend bool operator==(const Acquisition&, const Acquisition&) = default;
-};
-
-/// A series or an acquisition without a partner, after which one source may be a scan late.
-struct UnpairedSeries {
-  uint64_t end_index = 0;              ///< Of its received frames or samples.
-  uint64_t announced_frame_count = 0;  ///< For an acquisition with an end message, its length.
-  double end_time = 0;                 ///< Of the last series that has followed it without a long pause.
-  double duration_seconds = 0;
-  bool is_acquisition = false;
-  bool is_isolated = false;  ///< The other source sent nothing meanwhile.
-
-  friend bool operator==(const UnpairedSeries&, const UnpairedSeries&) = default;
-};
-
-/// What earlier scans show about a position source that names no series. The values are stored.
-enum class SourceTiming {
-  kUnknown = 0,
-  kOnTime = 1,     ///< A series has got its positions.
-  kMayBeLate = 2,  ///< None has, and one ended without any positions.
 };
 
 /// What the pairing of live positions needs to know about a scan.
@@ -185,32 +165,25 @@ struct SeriesSummary {
   uint64_t announced_frame_count = 0;
   std::map<GatewayId, Extent> frames_by_gateway;  ///< Of the first socket.
   Extent further_frames;                          ///< Of the other sockets.
-  bool has_ended = false;
   bool lacks_limits = false;         ///< Neither its start message nor its end message has arrived.
   uint64_t assumed_frame_count = 0;  ///< Without a start message, what the previous series announced.
   bool is_paired = false;            ///< The fields below describe that decision.
 
   std::vector<std::string> stream_names;
   uint64_t sample_count = 0;
-  bool has_warning = false;
   bool lacks_positions = false;  ///< Further samples would improve its result.
 
-  /// A failed series counts too, because it may be the rival of another for a late acquisition.
+  /// A failed series counts too, because it may compete with another for a late acquisition.
   bool is_incomplete() const { return lacks_positions || stream_names.empty(); }
 
   friend bool operator==(const SeriesSummary&, const SeriesSummary&) = default;
 };
 
-/// Times outside `recent_series` are on the clock of the gateway that is furthest ahead.
 struct PairingHistory {
-  SourceTiming source_timing = SourceTiming::kUnknown;
-  std::vector<SeriesSummary> recent_series;  ///< Later messages can change their pairings.
-  std::vector<UnpairedSeries>
-      unpaired_series;  ///< From before `recent_series`: the latest one of each length.
-  double last_paired_time =
-      0;                     ///< An acquisition that ended earlier belongs to no series of `recent_series`.
-  double restart_time = 0;   ///< A series that ended earlier does not count as unpaired.
-  double on_time_until = 0;  ///< The end of the last series that got its positions without a warning.
+  std::vector<SeriesSummary> recent_series;  ///< Later messages can add to their positions.
+  double retired_time = 0;                   ///< The end of the last series that has left `recent_series`.
+  int64_t acquisition_deficit = 0;           ///< The result of compute_acquisition_deficit for that series.
+  double restart_time = 0;                   ///< Earlier series and acquisitions are not counted.
 
   friend bool operator==(const PairingHistory&, const PairingHistory&) = default;
 };

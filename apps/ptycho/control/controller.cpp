@@ -28,7 +28,6 @@ std::vector<Operation> Controller::handle_reports(const GatewayReports& reports,
   observed_time_ += elapsed_seconds;
   record_.is_stopping = is_stopping;
   update_options_periods(options_, reports, record_);
-  acquisition_router_.measure_clocks(reports, now);
   update_gateway_table(gateways_, reports, saved_record_, elapsed_seconds);
   is_pairing_due_ = true;
   return advance_state();

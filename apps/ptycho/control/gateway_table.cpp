@@ -29,10 +29,7 @@ void update_gateway_table(GatewayTable& table, const GatewayReports& reports,
     const auto [position, is_new] = table.try_emplace(id);
     GatewayEntry& entry = position->second;
     if (is_new || entry.report.revision != report.revision) {
-      const bool takes_over =
-          !is_new && report.is_standby && report.is_capturing && !entry.report.is_capturing;
-      entry = {.report = report,
-               .takeover_time = takes_over ? report.frames.indexed_until_time : entry.takeover_time};
+      entry = {.report = report};
     } else if (!report.has_stopped) {
       entry.silent_seconds += elapsed_seconds;
       if (is_report_needed(report, published)) entry.overdue_seconds += elapsed_seconds;

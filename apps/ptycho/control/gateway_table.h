@@ -9,7 +9,6 @@ struct GatewayEntry {
   GatewayReport report;
   double silent_seconds = 0;   ///< Since its report changed.
   double overdue_seconds = 0;  ///< The part of that time during which the controller needed a report.
-  double takeover_time = 0;    ///< When it last began to capture as a standby, on its own clock.
 
   /// A gateway reports every second while the controller needs it, and otherwise every 10 s.
   /// A blocked one delivers its messages no sooner than a silent one.

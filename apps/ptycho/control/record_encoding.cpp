@@ -22,15 +22,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     positions, message_count, malformed_message_count, malformed_message_error, forwarding_error,
     position_error, spool_bytes, spool_free_bytes, spool_capacity_seconds, warnings, is_blocked)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Route, scan_name, stream_name, has_ended, is_released)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Acquisition, stream_name, gateway_id, part, connection_time)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UnpairedSeries, end_index, announced_frame_count, end_time,
-                                                duration_seconds, is_acquisition, is_isolated)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Acquisition, stream_name, gateway_id, part)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SeriesSummary, scan_name, number, announced_frame_count,
-                                                frames_by_gateway, further_frames, has_ended, is_paired,
-                                                stream_names, sample_count, has_warning, lacks_positions,
-                                                lacks_limits, assumed_frame_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PairingHistory, source_timing, recent_series, unpaired_series,
-                                                last_paired_time, restart_time, on_time_until)
+                                                frames_by_gateway, further_frames, is_paired, stream_names,
+                                                sample_count, lacks_positions, lacks_limits,
+                                                assumed_frame_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PairingHistory, recent_series, retired_time,
+                                                acquisition_deficit, restart_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OptionsPeriod, job_id.value, start_time, position_origin,
                                                 options_digest)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ArrivalOrder, start_time, sequence_numbers)
@@ -53,10 +51,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     ScanStatus, series, sources, announced_frame_count, start_time, end_time, has_metadata, has_end_message,
     has_all_frames, options_job_id.value, position_origin, previous_scan_name, version, job_id.value,
     seal_time, distinct_frame_count, error, warnings, is_provisional, is_paired, has_positions,
-    position_stream_names, claimed_sample_count, withdrawn_stream_names, lacks_acquisition, pairing_warning,
-    position_file_time, is_queued, follows_gateway_failure, is_retryable, retry_count, selected_result_file,
-    result, is_finished, previous_scan_order, previous_frame_count, has_outdated_geometry, has_lost_options,
-    has_pending_positions, acquisitions)
+    position_stream_names, claimed_sample_count, lacks_acquisition, is_short_series, position_file_time,
+    is_queued, follows_gateway_failure, is_retryable, retry_count, selected_result_file, result, is_finished,
+    previous_scan_order, previous_frame_count, has_outdated_geometry, has_lost_options, has_pending_positions,
+    acquisitions)
 
 template <typename Record>
 std::string encode_control_record(const Record& record) {

@@ -72,10 +72,8 @@ struct ScanStatus {
   bool has_positions = false;
   std::vector<std::string> position_stream_names;  ///< Of the live positions that it has claimed.
   uint64_t claimed_sample_count = 0;               ///< Of those streams that were complete at the claim.
-  std::vector<std::string>
-      withdrawn_stream_names;      ///< Of an earlier version's claim that later messages have put in doubt.
-  bool lacks_acquisition = false;  ///< The pairing failed because none fits or has enough samples.
-  std::string pairing_warning;
+  bool lacks_acquisition = false;      ///< The pairing failed because none fits or has enough samples.
+  bool is_short_series = false;        ///< See PairingOutcome::kPairedShortSeries.
   bool has_pending_positions = false;  ///< It lacks positions that a gateway has yet to report.
   /// While it is provisional, the acquisitions that may be its own. They outlast the controller's record.
   std::vector<Acquisition> acquisitions;

@@ -122,7 +122,7 @@ bool decompress_block(PixelType type, const Block& block, MutableByteSpan pixels
   if (block.encoding == FrameEncoding::kSparse) return decode_sparse_block(type, block.bytes, pixels);
   if (block.encoding == FrameEncoding::kLz4Block) return decompress_lz4(block.bytes, pixels);
   if (block.encoding == FrameEncoding::kRaw) {
-    std::ranges::copy(block.bytes, pixels.begin());
+    std::copy_n(block.bytes.data(), block.bytes.size(), pixels.data());
     return true;
   }
   planes.resize(pixels.size());

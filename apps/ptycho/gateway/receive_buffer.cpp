@@ -52,7 +52,7 @@ MutableByteSpan ReceiveBuffer::prepare_space(size_t message_size_bytes) {
   if (!chunk_ || get_capacity_bytes() < message_size_bytes) {
     std::shared_ptr<Chunk> chunk(pool_->take_chunk(message_size_bytes).release(),
                                  std::bind_front(&ChunkPool::return_chunk, pool_));
-    std::ranges::copy(pending_, chunk->bytes.get());
+    std::copy_n(pending_.data(), pending_.size(), chunk->bytes.get());
     pending_ = {chunk->bytes.get(), pending_.size()};
     chunk_ = std::move(chunk);
   }

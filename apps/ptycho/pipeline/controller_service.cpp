@@ -1,6 +1,7 @@
 #include <thread>
 
 #include "ptycho/control/controller.h"
+#include "ptycho/control/options_periods.h"
 #include "ptycho/pipeline/scan_operations.h"
 #include "ptycho/pipeline/scan_retention.h"
 #include "ptycho/pipeline/services.h"
@@ -219,6 +220,7 @@ Status control_pipeline(Task& task, const PipelineOptions& options) {
     LOCKSTEP_ASSIGN_OR_RETURN(record.acquisition_count, find_last_acquisition_number(*client, options.name));
   }
   if (std::exchange(record.job_id, task.job_id()) != task.job_id()) restart_pairing(record);
+  update_options_periods(make_controller_options(options), {}, record);
   record.socket_count = options.get_socket_count();
   record.is_stopping = record.is_drained = record.has_stopped = false;
   // The job keeps the epochs in the scans' statuses rising after the pipeline's state was deleted.

@@ -298,10 +298,6 @@ Status ScanOperations::clean_up(const ScanStatus& status, Outcome& outcome) {
   } else if (status.job_id == JobId()) {
     fmt::print("{}: stored {} frames\n", scan.get_name(), status.frame_count);
   }
-  if (!status.withdrawn_stream_names.empty()) {
-    const std::lock_guard lock(hdf5_mutex_);
-    withdraw_scan_result_files(status);
-  }
   LOCKSTEP_RETURN_IF_ERROR(record_series(status));
   LOCKSTEP_RETURN_IF_ERROR(ignore_not_found(client_.delete_dataset(scan.get_probe_name())));
   LOCKSTEP_ASSIGN_OR_RETURN(const ScanDescription description, scan.read_description());

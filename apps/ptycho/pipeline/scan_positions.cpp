@@ -61,37 +61,10 @@ Result<int64_t> load_position_file(Client& client, const PipelineOptions& option
                           count);
 }
 
-/// Removes the translations from the description. The first of their streams that was deleted gets a copy.
-Status withdraw_positions(Client& client, const std::vector<std::string>& labels, const ScanStatus& status,
-                          const std::vector<Translation>& translations) {
-  constexpr char kRestoredKey[] = "restored/1";
-  if (translations.empty()) return {};
-  for (const std::string& name : status.withdrawn_stream_names) {
-    LOCKSTEP_RETURN_IF_ERROR(
-        client.create_stream(name, {.required_labels = labels, .attributes = {{kRestoredKey, status.name}}}));
-    LOCKSTEP_ASSIGN_OR_RETURN(const DatasetInfo stream, client.get_dataset(name));
-    if (!stream.attributes.contains(kRestoredKey)) continue;
-    if (stream.is_sealed) break;
-    LOCKSTEP_ASSIGN_OR_RETURN(const auto writer, client.open_stream_writer(name));
-    LOCKSTEP_RETURN_IF_ERROR(
-        writer
-            ->append_record(to_bytes(encode_position_event({.translations = translations}, status.end_time)))
-            .status());
-    LOCKSTEP_RETURN_IF_ERROR(writer->close());
-    LOCKSTEP_RETURN_IF_ERROR(client.seal_stream(name));
-    break;
-  }
-  return StoredScan(client, status.get_stream_name())
-      .append_description_record(
-          encode_translations_record(0, std::vector<Translation>(translations.size(), {NAN, NAN})), labels);
-}
-
 }  // namespace
 
 Status store_positions(Client& client, const PipelineOptions& options, const ScanStatus& status,
                        ScanDescription& description, Outcome& outcome) {
-  if (!status.withdrawn_stream_names.empty())
-    return withdraw_positions(client, options.reconstruction.labels, status, description.translations);
   ScanDescription loaded{{.frame_count = description.metadata.frame_count}, description.translations};
   int64_t file_time = 0;
   for (const std::string& name : status.position_stream_names) {

@@ -96,15 +96,4 @@ Status rewrite_scan_result_files(const ScanStatus& status, ScanResult result, co
   return write_scan_result_files(status, result, command, check_controller).status();
 }
 
-void withdraw_scan_result_files(ScanStatus status) {
-  const std::filesystem::path path = status.result.file = status.selected_result_file;
-  if (path.empty() || !is_own_file(path, status)) return;
-  for (const std::string name : {get_picture_path(path), path}) {
-    // After another error, the scan's status still says that the result is withdrawn.
-    std::string target = name + ".withdrawn";
-    for (int number = 2; rename_exclusively(name.c_str(), target.c_str()) != 0 && errno == EEXIST; ++number)
-      target = fmt::format("{}.{}.withdrawn", name, number);
-  }
-}
-
 }  // namespace lockstep::ptycho

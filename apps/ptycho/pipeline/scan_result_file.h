@@ -21,8 +21,4 @@ Result<std::filesystem::path> write_scan_result_files(const ScanStatus& status, 
 Status rewrite_scan_result_files(const ScanStatus& status, ScanResult result, const std::string& command,
                                  const std::function<Status()>& check_controller);
 
-/// Appends ".withdrawn" to the names of the files of the scan's earlier version. No other thread may be
-/// inside HDF5.
-void withdraw_scan_result_files(ScanStatus status);
-
 }  // namespace lockstep::ptycho

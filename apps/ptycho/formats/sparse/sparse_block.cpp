@@ -48,7 +48,7 @@ class BlockEncoder {
   void append_block(ByteSpan pixels, std::string& output) {
     if (!has_whole_groups<Word>(pixels.size())) {
       const MutableByteSpan copy = scratch_.allocate_bytes(pixels.size());
-      std::ranges::copy(pixels, copy.begin());
+      std::copy_n(pixels.data(), pixels.size(), copy.data());
       pixels = pad_last_group<Word>(copy, 0);
     }
     const Compacted nonzero = compact_groups<Word>(pixels, 0);
